@@ -55,7 +55,7 @@ A log's header has its *lineage*: a random id for each forcing. Raft's messages 
 descendant may erase a log. A number would not do: two halves that were both forced would have the same one. A leadership's number has the generation above its index, since
 nodes refuse a leader with a lower one, and a forcing may shorten the log.
 
-- The longest log switches first, and each other only if it is no longer than that. So an interrupted forcing can be forced again, [with two gaps](bugs/forcing-is-not-atomic.md).
+- All of them [stop first](bugs/forcing-is-not-atomic.md). Then the longest log switches, and each other only if it is no longer than that. So an interrupted forcing can be forced again.
 - A switched replica that lacks the new entry would go by its old members after a restart: the model's fifth finding. It now gets a note too.
 - A shard that was forced down to one replica does not restart by itself. It may have grown since, and this be its old disk.
 - A commit may be lost if those that are gone are a majority of either set (`may_lose_commits`). A replica counts as gone if its log ends in a damaged write, which its header remembers until

@@ -64,8 +64,8 @@ That dropped later commits for a moment, and failed an assertion of openraft's i
 | The notes | **0 of about 750** | The model guards this too, and so does a directed test. |
 | The leaver as a learner; asking learners; handing over | **0 of 200 each** | Each needs an acknowledgement that is forgotten within milliseconds. Only the model guards these. |
 
-**Still open.** A majority that is abandoned but not fenced may replace the forced survivor while they are apart. Then neither generation names the other's nodes, so the old one goes on leading after the
-network has healed. The new one loses nothing. A leader could ask its contacts now and then. `left_behind::*` in `crates/consensus/tests/group` is expected to fail, and about one seed in 2,000 meets it.
+A majority that is abandoned but not fenced may replace the forced survivor while they are apart. Then neither generation names the other's nodes, so the old one went on leading after the
+network had healed. A leader now asks its contacts, and all that have been members since it started, every 5 s. `left_behind::*` in `crates/consensus/tests/group` holds that; about one seed in 2,000 had met it.
 
 ## What the older simulation gave up
 

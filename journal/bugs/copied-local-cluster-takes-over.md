@@ -13,5 +13,7 @@
 **Fix.** A move also checks the addresses in the replicas' logs. And `up` moves nothing while the folder that `cluster.json` last came up in still has the cluster's key.
 To refuse only stale contacts was the first idea, but a copy with every contact edited took over too.
 
-**Still open.** A copy that has once come up at the original's addresses has forgotten where it came from: `a_copy_that_has_run_*` in `crates/cli/tests/cluster/addresses.rs` is expected to fail.
-Nor is a copy on another machine known as one, and `--moved` cannot check a folder of format 7 that has no replica.
+A copy that came up once at the original's addresses used to forget where it came from. It now keeps that in `copied-from`.
+
+**What cannot be done.** A folder that was copied to another machine has the same bytes as one that was moved there. So to edit its addresses and bring it up there, like `--moved`,
+is the operator's word that the original is stopped for good. That is now among the assumptions.

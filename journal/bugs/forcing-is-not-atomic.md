@@ -11,5 +11,18 @@ The next `force-recover` refuses, and the `--accept-loss` that it advises drops 
 Either way the next `force-recover` says that jobs may be lost, and names nodes that are up and were named. `kiln cluster up` does not force such a plan. On real processes, killing both survivors
 as the first note appeared gave that refusal five times in five, and `--accept-loss` then lost none of 297 jobs.
 
-**Still open.** No fix has been tried. A first step in which every kept replica stops voting and reports its log would close the first. For the second, a plan could finish a forcing that it finds begun.
-The three tests that name this file, in `crates/consensus/tests/group/forcing.rs`, are expected to fail.
+**Fix.** A forcing has two steps. First each kept replica checks that it is as the plan found it, and writes the note of the new generation, which stops it for good.
+Those that run are asked before those that are shelved, so an election just after the plan makes the first one refuse, and nothing changes. Only when all have stopped does any enter.
+So a generation that has a log has every commit that its voters helped to make. A plan then takes up either kind of leftover:
+
+- *Notes, and no log.* That generation has committed nothing if the voters that are seen outside it leave it no majority. The plan starts from the longest old log, and descends from the note.
+- *Some logs.* A stopped replica that is no longer than what the forcing kept counts as if it had entered.
+
+| Option | Why not |
+|---|---|
+| Hold the replicas still in memory, for a while | A restart or a pause ends the hold, so the argument needs a clock. |
+| Only the first of those two rules, with no step that stops | A learner and the seed can be a majority of the new voters, while the other kept voter commits with an abandoned one. |
+
+**What is left** is a needless warning, and no loss: if one forcing is overtaken *and* the next is interrupted, a stopped log is longer than the first one kept. It cannot be told from an old disk
+that went on, whose entries may have the same terms and indexes as the new generation's. The model has the one-step forcing, of which this is a special case, but not the two rules above.
+They are held by `crates/consensus/tests/group/forcing.rs`, which cuts the power at each write.

@@ -1,7 +1,7 @@
 //! Forces a shard that has no quorum to start a new [generation](crate::lineage).
 //!
-//! The replicas that answer become its voters, with the logs that they have. The longest of those gets
-//! an entry that says so, and Raft does the rest.
+//! The replicas that answer become its voters, with the logs that they have. Once all of them have
+//! stopped, the longest of those gets an entry that says so, and Raft does the rest.
 
 use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
@@ -53,7 +53,7 @@ pub struct RecoveryPlan {
     /// The replicas that may be the only ones to have had some commit. If there is none, nothing is
     /// lost, unless a disk that was vouched for is old.
     pub at_risk: BTreeSet<ReplicaPlace>,
-    request: EnterGeneration,
+    request: ForceRecover,
 }
 
 /// Plans a forced recovery of `shard`, from the replicas at `addresses` and those that they name. It
@@ -83,7 +83,7 @@ impl RecoveryPlan {
         vouched: &[NodeId],
     ) -> Result<Self, OperatorError> {
         let logs = Vec::from_iter(replies.iter().filter_map(|it| Some((it, it.disk_state.log()?))));
-        let survivors = survivors(&logs, vouched)?;
+        let (from, survivors) = survivors(&logs, vouched)?;
         let &(seed_reply, seed) = survivors.first().ok_or(OperatorError::NoReplica)?;
         let is_kept = |id| survivors.iter().any(|(_, it)| it.id == id);
         let is_trusted = |id| {
@@ -93,28 +93,39 @@ impl RecoveryPlan {
                     && (it.is_recovered || vouched.contains(&reply.from.node))
             })
         };
-        let later = latest_beyond(seed, replies);
+        let later = latest_beyond(from, seed, replies);
         let lists = [&seed.members].into_iter().chain(later.iter().map(|it| &it.members));
         let abandoned = lists.flat_map(|it| voters_of(it, |id| !is_kept(id))).collect();
 
+        // A generation has committed nothing while too few of its first voters have entered it.
+        let never_began = |it: &MembersNote| {
+            it.lineage != *from
+                && it.opens_generation_within(seed.last)
+                && !may_lose_commits(it.members.get_joint_config(), is_trusted)
+        };
+        let begun = later.iter().filter(|it| !never_began(it));
         let mut at_risk =
-            BTreeSet::from_iter(later.iter().flat_map(|it| voters_of(&it.members, |_| true)));
+            BTreeSet::from_iter(begun.flat_map(|it| voters_of(&it.members, |_| true)));
         if may_lose_commits(seed.members.get_joint_config(), is_trusted) {
             at_risk.extend(voters_of(&seed.members, |id| !is_trusted(id)));
         }
-        let went_on = logs.iter().filter(|(_, it)| has_gone_on(it, &seed.lineage));
+        let went_on = logs.iter().filter(|(_, it)| it.has_gone_on_after(from));
         at_risk.extend(went_on.map(|(reply, _)| ReplicaPlace::from(&reply.from)));
 
-        let mut lineage = later.map_or_else(|| seed.lineage.clone(), |it| it.lineage);
+        let mut lineage = later.map_or_else(|| from.clone(), |it| it.lineage);
         let id = seed_reply.nonce.wrapping_add(lineage.generation() as u64);
         lineage.forcings.push(Forcing { id, kept: seed.last });
-        let request = EnterGeneration {
+        let generation = EnterGeneration {
             shard,
-            from: seed.lineage.clone(),
+            from: from.clone(),
             lineage,
             term: survivors.iter().map(|(_, it)| it.term()).max().unwrap_or(0).saturating_add(1),
             voters: survivors.iter().map(|(reply, it)| (it.id, reply.from.clone())).collect(),
         };
+        // Those that run are asked first. If they have elected a leader since, nothing is changed.
+        let (shelved, running): (Vec<&Log>, _) = survivors.iter().partition(|it| is_shelved(it.0));
+        let places = running.iter().chain(&shelved).map(|(reply, _)| reply.from.address).collect();
+        let request = ForceRecover { generation, seed: seed_reply.from.address, places };
         let kept = survivors.iter().map(|(reply, _)| ReplicaPlace::from(&reply.from)).collect();
         Ok(Self { kept, abandoned, at_risk, request })
     }
@@ -135,11 +146,9 @@ impl RecoveryPlan {
 
     /// Hands the request to the first of the nodes that lets this side in.
     async fn send(&self, network: &Network) -> Result<(), OperatorError> {
-        let places = Vec::from_iter(self.kept.iter().map(|it| it.address));
         let mut outcome = Err(OperatorError::NoReplica);
-        for &address in &places {
-            let answer =
-                ask(network, address, ForceRecover(self.request.clone(), places.clone())).await;
+        for &ReplicaPlace { address, .. } in &self.kept {
+            let answer = ask(network, address, self.request.clone()).await;
             outcome = answer.and_then(|it| it.map_err(|reason| refused(address, reason)));
             if !matches!(outcome, Err(OperatorError::Starting(_))) {
                 break;
@@ -149,18 +158,26 @@ impl RecoveryPlan {
     }
 
     async fn has_leader(&self, network: &Network) -> bool {
+        let EnterGeneration { shard, lineage, .. } = &self.request.generation;
         // No replica has this id, and only a leader that a quorum has just confirmed says so.
-        let probe = &Probe { shard: self.request.shard, asker: Some(0), from: None };
+        let probe = &Probe { shard: *shard, asker: Some(0), from: None };
         let ask =
             |it: &ReplicaPlace| crate::peers::call(network, it.address, probe, QUORUM_TIMEOUT);
         let mut replies = join_all(self.kept.iter().map(ask)).await.into_iter().flatten();
-        replies.any(|it| it.removal.is_some_and(|it| it.lineage == self.request.lineage))
+        replies.any(|it| it.removal.is_some_and(|it| it.lineage == *lineage))
     }
 }
 
-/// The replicas that can carry on, of the latest generation that continues a vouched one's. The one
+fn is_shelved(reply: &ProbeReply) -> bool {
+    matches!(reply.disk_state, DiskState::Shelved(_))
+}
+
+/// The latest generation that continues a vouched one's, and its replicas that can carry on. The one
 /// with the longest log is first.
-fn survivors<'a>(logs: &[Log<'a>], vouched: &[NodeId]) -> Result<Vec<Log<'a>>, OperatorError> {
+fn survivors<'a>(
+    logs: &[Log<'a>],
+    vouched: &[NodeId],
+) -> Result<(&'a Lineage, Vec<Log<'a>>), OperatorError> {
     let usable = || logs.iter().copied().filter(|(reply, _)| !reply.has_failed);
     let latest = |is_wanted: &dyn Fn(&Log) -> bool| {
         let lineages = usable().filter(is_wanted).map(|(_, it)| &it.lineage);
@@ -176,8 +193,11 @@ fn survivors<'a>(logs: &[Log<'a>], vouched: &[NodeId]) -> Result<Vec<Log<'a>>, O
     if follows_unseen_leader || survivors.iter().any(|(_, it)| it.has_quorum) {
         return Err(OperatorError::HasLeader);
     }
+    // An interrupted forcing may have stopped some of its voters, and not taken them in.
+    let was_missed =
+        |(reply, it): &Log| is_shelved(reply) && it.lineage != *lineage && it.could_be_in(lineage);
+    survivors.extend(usable().filter(was_missed));
     // Of a folder and its copy, the one that is still in its place goes first.
-    let is_shelved = |it: &ProbeReply| matches!(it.disk_state, DiskState::Shelved(_));
     survivors.sort_by_key(|(reply, it)| (std::cmp::Reverse(it.last), is_shelved(reply)));
     let mut nodes = BTreeSet::new();
     survivors.retain(|(reply, _)| nodes.insert(reply.from.node));
@@ -186,21 +206,18 @@ fn survivors<'a>(logs: &[Log<'a>], vouched: &[NodeId]) -> Result<Vec<Log<'a>>, O
         survivors.first().map(|it| it.1).filter(|it| it.members.voter_ids().next().is_some());
     let seed = seed.ok_or(OperatorError::NoReplica)?;
     survivors.retain(|(_, it)| it.id == seed.id || seed.members.get_node(&it.id).is_some());
-    Ok(survivors)
+    Ok((lineage, survivors))
 }
 
-/// The latest members that any node has heard of, if the log `seed` does not reach them.
-fn latest_beyond(seed: &ReplicaProgress, replies: &[ProbeReply]) -> Option<MembersNote> {
-    let is_beyond = |it: &MembersNote| it.lineage == seed.lineage && it.committed > seed.last;
-    let later =
-        |it: &ProbeReply| it.descendant_of(&seed.lineage).or(it.note.clone().filter(is_beyond));
+/// The latest members that any node has heard of, if the log `seed` of `lineage` does not reach them.
+fn latest_beyond(
+    lineage: &Lineage,
+    seed: &ReplicaProgress,
+    replies: &[ProbeReply],
+) -> Option<MembersNote> {
+    let is_beyond = |it: &MembersNote| it.lineage == *lineage && it.committed > seed.last;
+    let later = |it: &ProbeReply| it.descendant_of(lineage).or(it.note.clone().filter(is_beyond));
     replies.iter().filter_map(later).max_by_key(|it| (it.lineage.generation(), it.committed))
-}
-
-/// Whether `log` is of a generation that went on after `lineage` had left it behind.
-fn has_gone_on(log: &ReplicaProgress, lineage: &Lineage) -> bool {
-    let forcing = lineage.forcings.get(log.lineage.generation());
-    lineage.continues(&log.lineage) && forcing.is_some_and(|it| log.last > it.kept)
 }
 
 fn voters_of(members: &Membership, is_wanted: impl Fn(u64) -> bool) -> BTreeSet<ReplicaPlace> {

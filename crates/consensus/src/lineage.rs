@@ -65,6 +65,13 @@ pub(crate) struct MembersNote {
 }
 
 impl MembersNote {
+    /// Whether it names the first voters of a forced generation, which kept no more than the log `last`.
+    pub fn opens_generation_within(&self, last: Option<LogId>) -> bool {
+        let index = |entry: Option<LogId>| entry.map(|it| it.index);
+        self.lineage.forcings.last().is_some_and(|it| it.kept <= last)
+            && index(self.committed) == index(self.lineage.start())
+    }
+
     /// Whether a node that has this learns nothing from `other`.
     pub fn covers(&self, other: &Self) -> bool {
         self.lineage.descends_from(&other.lineage)

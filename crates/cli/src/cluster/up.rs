@@ -1,8 +1,10 @@
 //! `kiln cluster up` and `down`: a cluster whose nodes are processes of this machine.
 
 use std::{
+    ffi::OsString,
     fs,
     num::NonZeroUsize,
+    os::unix::ffi::{OsStrExt, OsStringExt},
     path::{Path, PathBuf},
     process::Child,
     time::Duration,
@@ -36,6 +38,8 @@ const LEAST_DEFAULT_MEMORY_BYTES: u64 = 1 << 30;
 /// starts doubles each time, and they span about three seconds.
 const STARTS_PER_NODE: u32 = 6;
 const FIRST_START_GAP: Duration = Duration::from_millis(100);
+/// In a copy of a cluster's folder, this has the path of the original.
+const ORIGINAL_FILE: &str = "copied-from";
 const CALLS_AT_ONCE: usize = 128;
 const FOLLOW_MOVES_EVERY: Duration = Duration::from_secs(1);
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
@@ -149,6 +153,7 @@ async fn record_moves(folder: &ClusterFolder, names: &[String]) -> Result<()> {
     let configs = stopped.filter_map(|path| NodeConfig::read(&path).ok());
     let moved = Vec::from_iter(configs.filter(|it| kiln_node::may_have_moved(it).unwrap_or(false)));
     if let Some(original) = original_of(folder)? {
+        fs::write(folder.path().join(ORIGINAL_FILE), original.as_os_str().as_bytes())?;
         for config in &moved {
             ensure!(
                 !kiln_node::has_run_elsewhere(config).await?,
@@ -164,14 +169,16 @@ async fn record_moves(folder: &ClusterFolder, names: &[String]) -> Result<()> {
     Ok(())
 }
 
-/// The folder that the cluster last came up in, if that is another and still has the cluster.
+/// Another folder that the cluster has come up in, and that still has it.
 fn original_of(folder: &ClusterFolder) -> Result<Option<PathBuf>> {
     let file = folder.read()?;
+    let noted = fs::read(folder.path().join(ORIGINAL_FILE)).ok().map(OsString::from_vec);
     // A node's folder is `nodes/NAME` in the cluster's.
-    let last = local(&file).find_map(|it| it.dir.as_ref()?.ancestors().nth(2)?.canonicalize().ok());
+    let last = local(&file).find_map(|it| it.dir.as_ref()?.ancestors().nth(2));
+    let mut others = noted.iter().map(Path::new).chain(last).flat_map(Path::canonicalize);
     let authority = |dir: &Path| fs::read(dir.join(AUTHORITY_FILE)).ok();
     let own = authority(folder.path());
-    Ok(last.filter(|it| it != folder.path() && own.is_some() && authority(it) == own))
+    Ok(others.find(|it| it != folder.path() && own.is_some() && authority(it) == own))
 }
 
 /// Keeps recovering the shards that a move has left without a quorum, and returns only if that fails.

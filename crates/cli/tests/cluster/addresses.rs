@@ -144,9 +144,7 @@ fn a_copy_of_a_local_cluster_at_other_addresses_does_not_take_the_originals_plac
     }
 }
 
-/// An open bug: see `journal/bugs/copied-local-cluster-takes-over.md`.
 #[test]
-#[should_panic = "the copy was moved"]
 fn a_copy_that_has_run_at_the_originals_addresses_is_not_moved_either() {
     let (_original, copy) = cluster_and_copy();
     copy.up();

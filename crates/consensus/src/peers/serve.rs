@@ -10,8 +10,8 @@ use openraft::raft::{
 };
 
 use super::wire::{
-    Append, Appended, Appends, CreateReplica, DiskState, EnterGeneration, ForceRecover, GetRoom,
-    GetStatus, Initialize, InstallSnapshot, Probe, ProbeReply, RaftEnvelope, RequestVote,
+    Append, Appended, Appends, CreateReplica, DiskState, ForceRecover, ForceReplica, ForcingStep,
+    GetRoom, GetStatus, Initialize, InstallSnapshot, Probe, ProbeReply, RaftEnvelope, RequestVote,
     SnapshotChunk, TransferLeader,
 };
 use crate::{
@@ -42,7 +42,7 @@ impl<C: LogCommand> Replicas<C> {
         self.route(router, |this, request| async move {
             tokio::spawn(this.on_force_recover(request)).await.map_err(|it| it.to_string())?
         });
-        self.route(router, Self::on_enter_generation);
+        self.route(router, Self::on_force_replica);
         self.route(router, Self::on_status);
         self.route(router, Self::on_get_room);
         let this = self.clone();
@@ -213,34 +213,34 @@ impl<C: LogCommand> Replicas<C> {
         self.status()
     }
 
-    async fn on_force_recover(
-        self,
-        ForceRecover(request, places): ForceRecover,
-    ) -> Result<(), String> {
-        let enter = async |&address| {
+    async fn on_force_recover(self, request: ForceRecover) -> Result<(), String> {
+        let ForceRecover { generation, seed, places } = request;
+        let ask = async |step, address| {
+            let request = ForceReplica(step, generation.clone());
             let answer = match address == self.me().address {
-                true => Ok(self.clone().on_enter_generation(request.clone()).await),
+                true => Ok(self.clone().on_force_replica(request).await),
                 false => super::call(self.network(), address, &request, CALL_TIMEOUT).await,
             };
             answer.map_err(|it| it.to_string()).flatten().map_err(|why| format!("{address}: {why}"))
         };
+        // None enters until all have stopped, so none can help to commit what the seed lacks.
+        for &address in &places {
+            ask(ForcingStep::Stop, address).await?;
+        }
         // The longest log goes first, so the latest generation always has it.
-        let (first, rest) = places.split_first().ok_or("no replica was named")?;
-        enter(first).await?;
-        let failures = Vec::from_iter(
-            join_all(Vec::from_iter(rest.iter().map(enter)))
-                .await
-                .into_iter()
-                .filter_map(Result::err),
-        );
+        ask(ForcingStep::Enter, seed).await?;
+        let rest = places.iter().filter(|&&it| it != seed).map(|&it| ask(ForcingStep::Enter, it));
+        let answers = join_all(Vec::from_iter(rest)).await;
+        let failures = Vec::from_iter(answers.into_iter().filter_map(Result::err));
         (2 * failures.len() < places.len()).then_some(()).ok_or(failures.join("; "))
     }
 
-    async fn on_enter_generation(self, request: EnterGeneration) -> Result<(), String> {
-        let handle = self.handle(request.shard).ok_or("it has no replica of this shard")?;
+    async fn on_force_replica(self, request: ForceReplica) -> Result<(), String> {
+        let ForceReplica(_, generation) = &request;
+        let handle = self.handle(generation.shard).ok_or("it has no replica of this shard")?;
         // The replica must stop to be forced, so it is spared a request that would be refused.
         if let Some(running) = handle.disk_state().await.progress() {
-            request.check(Some(running))?;
+            generation.check(Some(running))?;
         }
         handle.force(request).await
     }

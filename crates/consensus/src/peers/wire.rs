@@ -44,7 +44,7 @@ calls! {
     CreateReplica => Result<ReplicaId, String>, "create_replica", Control, Operator;
     Initialize => Result<(), String>, "initialize", Control, Operator;
     ForceRecover => Result<(), String>, "force_recover", Control, Operator;
-    EnterGeneration => Result<(), String>, "enter_generation", Control, Node;
+    ForceReplica => Result<(), String>, "enter_generation", Control, Node;
     GetStatus => Vec<crate::ReplicaStatus>, "status", Control, Anyone;
     GetRoom => Option<u64>, "room", Control, Node;
 }
@@ -242,6 +242,17 @@ impl ReplicaProgress {
     pub fn term(&self) -> u64 {
         self.vote.map_or(0, |vote| vote.leader_id.term)
     }
+
+    /// Whether its generation went on after `lineage` had left it behind.
+    pub fn has_gone_on_after(&self, lineage: &Lineage) -> bool {
+        let forcing = lineage.forcings.get(self.lineage.generation());
+        lineage.continues(&self.lineage) && forcing.is_some_and(|it| self.last > it.kept)
+    }
+
+    /// Whether it is of `lineage`, or would be if an interrupted forcing had reached it.
+    pub fn could_be_in(&self, lineage: &Lineage) -> bool {
+        lineage.continues(&self.lineage) && !self.has_gone_on_after(lineage)
+    }
 }
 
 impl DiskState {
@@ -298,16 +309,32 @@ pub(crate) struct GetRoom(pub ShardId);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetStatus;
 
-/// Has a node take these replicas into a new generation, the first before the rest. So an operator
-/// needs to be let in by only one of them.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ForceRecover(pub EnterGeneration, pub Vec<SocketAddr>);
+/// Has a node take replicas into a new generation, so an operator needs to be let in by only one of them.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ForceRecover {
+    pub generation: EnterGeneration,
+    /// Where the longest log is.
+    pub seed: SocketAddr,
+    /// Where all of them are, in the order in which they are to stop.
+    pub places: Vec<SocketAddr>,
+}
+
+/// What a forced recovery asks of each replica, in order.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) enum ForcingStep {
+    /// To note the new generation, and so take no more part in its own.
+    Stop,
+    Enter,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ForceReplica(pub ForcingStep, pub EnterGeneration);
 
 /// Takes a replica into a new generation, with the log that it has.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct EnterGeneration {
     pub shard: ShardId,
-    /// The generation that the replica must be in.
+    /// The generation that the replica must be in, or [could be](ReplicaProgress::could_be_in).
     pub from: Lineage,
     pub lineage: Lineage,
     /// The term of the entry that names the voters. It is later than any that they have seen.
@@ -324,7 +351,7 @@ impl EnterGeneration {
     /// Fails unless the replica is still as the operator found it.
     pub fn check(&self, replica: Option<&ReplicaProgress>) -> Result<(), String> {
         let fits = |it: &ReplicaProgress| {
-            it.lineage == self.from
+            it.could_be_in(&self.from)
                 && self.lineage.descends_from(&self.from)
                 && self.voters.contains_key(&it.id)
                 && it.last <= self.kept()

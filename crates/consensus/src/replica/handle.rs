@@ -21,7 +21,7 @@ use crate::{
     lineage::{Lineage, MembersNote},
     peers::{
         Peers,
-        wire::{CreateReplica, DiskState, EnterGeneration, ProbeReply, ReplicaProgress},
+        wire::{CreateReplica, DiskState, ForceReplica, ProbeReply, ReplicaProgress},
     },
     raft::{Membership, RaftMember, ReplicaId, is_voter},
     storage::ReplicaFiles,
@@ -40,7 +40,7 @@ pub(crate) struct ReplicaHandle {
 
 pub(crate) enum LifecycleRequest {
     Create(CreateReplica, Reply<ReplicaId>),
-    Force(EnterGeneration, Reply<()>),
+    Force(ForceReplica, Reply<()>),
     Stop,
 }
 
@@ -133,7 +133,7 @@ impl ReplicaHandle {
         self.request(|reply| LifecycleRequest::Create(create, reply)).await
     }
 
-    pub async fn force(&self, force: EnterGeneration) -> Result<(), String> {
+    pub async fn force(&self, force: ForceReplica) -> Result<(), String> {
         self.request(|reply| LifecycleRequest::Force(force, reply)).await
     }
 

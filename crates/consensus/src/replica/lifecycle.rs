@@ -22,7 +22,7 @@ use crate::{
     lineage::{Lineage, MembersNote},
     peers::{
         client::PeerClients,
-        wire::{CreateReplica, DiskState, EnterGeneration, ReplicaProgress},
+        wire::{CreateReplica, DiskState, ForceReplica, ForcingStep, ReplicaProgress},
     },
     raft::{LogId, RaftMember, ReplicaId},
     recovery::{Floor, FloorSearch, confirm_unwanted, probe_contacts, search_for_floor},
@@ -41,7 +41,7 @@ pub(crate) struct Lifecycle<C> {
 enum LifecycleStep {
     Load,
     Create(CreateReplica, Reply<ReplicaId>),
-    Force(EnterGeneration, Reply<()>),
+    Force(ForceReplica, Reply<()>),
     /// A leader with these members has no use for the replica.
     Erase(MembersNote),
     Stop,
@@ -248,12 +248,13 @@ impl<C: LogCommand> Lifecycle<C> {
     }
 
     /// The replica has promised nothing in the new generation, and its floor is that one's first entry.
-    async fn force(&mut self, force: EnterGeneration, reply: Reply<()>) -> LifecycleStep {
+    async fn force(&mut self, request: ForceReplica, reply: Reply<()>) -> LifecycleStep {
+        let ForceReplica(step, force) = request;
         let forced = async {
             let saved = self.handle.files.load().await.map_err(|error| error.to_string())?;
             let mut saved = saved.ok_or("it has no replica of this shard")?;
             let own = progress(&saved);
-            force.check(Some(&own))?;
+            force.check(Some(&own).filter(|_| !self.handle.is_superseded(&force.lineage)))?;
             let first = saved.enter_generation(&force).map_err(|error| error.to_string())?;
             saved.log.vote = Floor { term: force.term, log: None }.vote(&own);
             // Until its log has the first entry, only this says whom to ask after a restart.
@@ -264,9 +265,9 @@ impl<C: LogCommand> Lifecycle<C> {
             Ok((saved, first))
         };
         let (saved, first) = match forced.await {
-            Ok(forced) => forced,
-            Err(reason) => {
-                _ = reply.send(Err(reason));
+            Ok(forced) if step == ForcingStep::Enter => forced,
+            outcome => {
+                _ = reply.send(outcome.map(drop));
                 return LifecycleStep::Load;
             }
         };
@@ -323,6 +324,7 @@ impl<C: LogCommand> Lifecycle<C> {
             step = await_request(handle, &mut self.requests, occupant) => step,
             () = handle.until_superseded(&running.lineage) => LifecycleStep::Load,
             note = watchdog::until_removed(handle, &running) => LifecycleStep::Erase(note),
+            never = watchdog::look_for_forcings(handle, &running) => match never {},
             never = scrub::run(handle, &running, &snapshots) => match never {},
             never = running.enable_elections_at_floor() => match never {},
             never = proposer::run(handle, &running, &event_sender) => match never {},

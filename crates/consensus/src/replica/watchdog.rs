@@ -4,7 +4,9 @@
 //! Raft's timeouts are long, so that a stalled machine causes no election. A leader that is known
 //! to be dead, or whose machine is out of reach, need not be waited for.
 
-use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{
+    collections::BTreeSet, convert::Infallible, sync::atomic::Ordering::Relaxed, time::Duration,
+};
 
 use kiln_types::NodeId;
 use openraft::raft::TransferLeaderRequest;
@@ -14,7 +16,10 @@ use super::{ReplicaHandle, RunningReplica};
 use crate::{
     config::{ELECTION_MAX, HEARTBEAT, QUORUM_TIMEOUT},
     lineage::MembersNote,
-    peers::wire::ReplicaProgress,
+    peers::{
+        ask_around,
+        wire::{Probe, ReplicaProgress},
+    },
     raft::{Vote, is_voter},
     recovery::{FloorSearch, ProbeRound, probe_contacts, search_for_floor},
 };
@@ -29,6 +34,27 @@ const PROBE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Every node dials a new leader, which may overflow its machine's accept queue. So an unanswered
 /// probe of the machine counts only against a leader whose term is at least this old.
 const SETTLED_TERM: Duration = Duration::from_secs(5);
+const LOOK_FOR_FORCINGS_EVERY: Duration = Duration::from_secs(5);
+
+/// Has a leader ask every node that it knows to have had a replica whether the shard has been forced.
+/// A majority that has replaced the forced survivors sends them nothing else, and would never stop.
+pub(super) async fn look_for_forcings(
+    handle: &ReplicaHandle,
+    running: &RunningReplica,
+) -> Infallible {
+    let mut known = BTreeSet::from_iter(running.contacts.iter().map(|it| it.address));
+    known.extend(&handle.config.contacts);
+    loop {
+        known.extend(running.members().nodes().map(|(_, it)| it.address));
+        sleep(LOOK_FOR_FORCINGS_EVERY).await;
+        if running.raft.is_leader() {
+            let (probe, known) = (Probe::anonymous(handle.shard()), Vec::from_iter(known.clone()));
+            for reply in ask_around(&handle.peers.network, &probe, known).await {
+                handle.look_for_descendant(&reply, &running.lineage);
+            }
+        }
+    }
+}
 
 /// Returns the shard's members if the replica turns out to have been replaced.
 pub(super) async fn until_removed(handle: &ReplicaHandle, running: &RunningReplica) -> MembersNote {

@@ -277,9 +277,7 @@ async fn a_restarted_replica_counts_only_if_the_operator_vouches_for_it() {
     cluster.force(&[1]).await;
 }
 
-/// An open bug: see `journal/bugs/forcing-is-not-atomic.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic = "a commit is lost"]
 async fn a_forcing_that_abandons_nobody_loses_nothing_if_the_others_elect_a_leader_meanwhile() {
     let mut cluster = Cluster::new(3, 3).await;
     cluster.commit("a").await;
@@ -308,10 +306,14 @@ async fn a_forcing_that_abandons_nobody_loses_nothing_if_the_others_elect_a_lead
     assert!(cluster.list(cluster.leader().await.0).contains(&"b".into()), "a commit is lost");
 }
 
-/// An open bug: see `journal/bugs/forcing-is-not-atomic.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic = "are at risk"]
-async fn a_forcing_that_is_cut_short_between_its_note_and_its_log_is_just_forced_again() {
+async fn a_forcing_that_is_cut_short_at_any_write_is_just_forced_again() {
+    for write in 0..16 {
+        force_again_after_a_power_loss(A_WHILE / 30 + write * A_WHILE / 15).await;
+    }
+}
+
+async fn force_again_after_a_power_loss(after: std::time::Duration) {
     let mut cluster = Cluster::new(3, 3).await;
     cluster.commit("a").await;
     cluster.settle(&[0, 1, 2], &["a"]).await;
@@ -325,7 +327,7 @@ async fn a_forcing_that_is_cut_short_between_its_note_and_its_log_is_just_forced
     sleep(A_WHILE).await;
     let (plan, operator) = (cluster.plan(&[0, 1, 2]).await.unwrap(), cluster.operator());
     let crash = async {
-        sleep(A_WHILE / 10).await;
+        sleep(after).await;
         [0, 1, 2].map(|node| cluster.nodes[node].disk.image())
     };
     let (_, images) = tokio::join!(plan.carry_out(&operator), crash);
@@ -338,13 +340,13 @@ async fn a_forcing_that_is_cut_short_between_its_note_and_its_log_is_just_forced
         cluster.start(node).await;
     }
     sleep(A_WHILE).await;
-    cluster.force(&[0, 1, 2]).await;
+    if cluster.leadership().is_none() {
+        cluster.force(&[0, 1, 2]).await;
+    }
     cluster.settle(&[0, 1, 2], &["a"]).await;
 }
 
-/// An open bug: see `journal/bugs/forcing-is-not-atomic.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic = "are at risk"]
 async fn a_forcing_of_three_that_reaches_one_is_just_forced_again() {
     let mut cluster = Cluster::new(3, 3).await;
     cluster.commit("a").await;
@@ -362,4 +364,38 @@ async fn a_forcing_of_three_that_reaches_one_is_just_forced_again() {
     sleep(A_WHILE).await;
     cluster.force(&[0, 1, 2]).await;
     cluster.settle(&[0, 1, 2], &["a"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forcing_that_is_overtaken_after_it_has_stopped_some_replicas_loses_nothing() {
+    for overtaker in 0..3 {
+        let mut cluster = Cluster::new(5, 5).await;
+        cluster.commit("a").await;
+        cluster.settle(&[0, 1, 2, 3, 4], &["a"]).await;
+        (0..5).for_each(|node| cluster.nodes[node].endpoint.cut());
+        cluster.until("nobody leads", |it| it.leadership().is_none()).await;
+        cluster.kill(0).await;
+        cluster.start(0).await;
+        (0..3).for_each(|node| cluster.nodes[node].endpoint.heal());
+        let plan = cluster.plan(&[0, 1, 2]).await.unwrap();
+        assert!(plan.at_risk.is_empty());
+
+        // One that the plan keeps commits with the two that it abandons.
+        (3..5).for_each(|node| cluster.nodes[node].endpoint.heal());
+        cluster.until("node 0 may vote", |it| it.role(0) != Some(ReplicaRole::Recovering)).await;
+        let others = Vec::from_iter((0..3).filter(|&it| it != overtaker));
+        others.iter().for_each(|&node| cluster.nodes[node].endpoint.cut());
+        sleep(A_WHILE).await;
+        cluster.commit("b").await;
+        (3..5).for_each(|node| cluster.nodes[node].endpoint.cut());
+        others.iter().for_each(|&node| cluster.nodes[node].endpoint.heal());
+        assert!(plan.carry_out(&cluster.operator()).await.is_err());
+
+        sleep(A_WHILE).await;
+        if cluster.leadership().is_none() {
+            cluster.force(&[0, 1, 2]).await;
+        }
+        cluster.commit("c").await;
+        assert_eq!(cluster.list(cluster.leader().await.0), ["a", "b", "c"]);
+    }
 }

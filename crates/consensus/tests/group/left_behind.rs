@@ -6,7 +6,6 @@ use crate::cluster::{Cluster, Node};
 
 /// See `journal/simulating-changes.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "never came true: the old generation stops")]
 async fn a_majority_that_has_replaced_the_forced_survivor_stops_once_it_can_reach_it() {
     let mut cluster = Cluster::new(4, 3).await;
     cluster.config.contacts = cluster.nodes.iter().map(|it| it.endpoint.address()).collect();
