@@ -69,6 +69,13 @@ impl SimCluster {
         Self::new(rng.random(), random_shape(rng, Layers::All, node_count), 0)
     }
 
+    /// A farm of 5 to 8 nodes and 3 to 5 shards.
+    pub fn with_many_shards(rng: &mut Rng) -> Self {
+        let (node_count, shard_count) = (rng.random_range(5..=8), rng.random_range(3..=5));
+        let shape = SimConfig { shard_count, ..random_shape(rng, Layers::All, node_count) };
+        Self::new(rng.random(), shape, 0)
+    }
+
     /// The nodes at the contacts' addresses start. `spare_count` more machines stand unused.
     pub fn new(seed: u64, shape: SimConfig, spare_count: usize) -> Self {
         set_now(Duration::ZERO);

@@ -63,12 +63,29 @@ pub struct Passed {
 /// Runs one seed of [`Scenario::Faults`].
 fn run(seed: u64) -> Result<Passed, String> {
     let mut rng = Rng::seed_from_u64(seed);
-    let mut cluster = SimCluster::random(&mut rng);
+    let cluster = SimCluster::random(&mut rng);
+    run_under_faults(cluster, rng, 0)
+}
+
+/// Runs one seed of [`Scenario::Rush`].
+fn run_rush(seed: u64) -> Result<Passed, String> {
+    let mut rng = Rng::seed_from_u64(seed);
+    let cluster = SimCluster::with_many_shards(&mut rng);
+    let first_job_count = 2 * usize::from(cluster.shape.shard_count);
+    run_under_faults(cluster, rng, first_job_count)
+}
+
+/// `first_job_count` jobs are submitted together, besides those that come one at a time.
+fn run_under_faults(
+    mut cluster: SimCluster,
+    mut rng: Rng,
+    first_job_count: usize,
+) -> Result<Passed, String> {
     cluster.run_client("the cluster is bootstrapped", client::bootstrap)?;
 
     let calm_at = cluster.now() + FAULTS_LAST;
     let seed = rng.random();
-    let jobs = cluster.start_client(move |client| client.run_jobs(seed, calm_at));
+    let jobs = cluster.start_client(move |client| client.run_jobs(seed, first_job_count, calm_at));
     let mut faults = Faults::new(rng.random(), calm_at);
     while cluster.now() < calm_at {
         faults.inject_due(&mut cluster);

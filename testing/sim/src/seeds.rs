@@ -12,6 +12,8 @@ use crate::{EventCounts, Layers, Passed, changes::run_changes};
 pub enum Scenario {
     /// Jobs, under faults that come at random.
     Faults,
+    /// The same, with more shards, and so many jobs at once that the shards must share the slots.
+    Rush,
     /// Jobs, while the shards' members change under aimed faults.
     Changes,
     /// The same changes and forced recoveries too, with consensus alone.
@@ -23,6 +25,7 @@ impl Scenario {
     pub fn run(self, seed: u64) -> Result<Passed, String> {
         match self {
             Self::Faults => crate::run(seed),
+            Self::Rush => crate::run_rush(seed),
             Self::Changes => run_changes(seed, Layers::All),
             Self::Consensus => run_changes(seed, Layers::Consensus),
         }

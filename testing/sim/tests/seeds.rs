@@ -36,6 +36,12 @@ fn assert_met(totals: &EventCounts, least: u64, kinds: &[&str]) {
 }
 
 #[test]
+fn the_promises_hold_while_many_shards_share_the_slots() {
+    let totals = check(Scenario::Rush, &Vec::from_iter(0..12));
+    assert_met(&totals, 100, &["jobs", "cancels acknowledged", "leaderships"]);
+}
+
+#[test]
 fn no_commit_is_lost_while_members_change() {
     let totals = check(Scenario::Consensus, &Vec::from_iter(0..120));
     let changes =

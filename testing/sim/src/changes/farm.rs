@@ -183,7 +183,8 @@ impl Farm {
     pub fn submit_jobs(&mut self) {
         if self.cluster.shape.layers == Layers::All {
             let (seed, end) = (self.rng.random(), now() + Duration::from_secs(6));
-            self.pending.push(self.cluster.start_client(move |client| client.run_jobs(seed, end)));
+            self.pending
+                .push(self.cluster.start_client(move |client| client.run_jobs(seed, 0, end)));
         }
     }
 

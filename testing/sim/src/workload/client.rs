@@ -76,10 +76,13 @@ impl SimClient {
         }
     }
 
-    /// Submits jobs until `end`, and returns when all have been joined.
-    pub async fn run_jobs(self, seed: u64, end: Duration) {
+    /// Submits `first_count` jobs at once and more until `end`, and returns when all have been joined.
+    pub async fn run_jobs(self, seed: u64, first_count: usize, end: Duration) {
         let (mut rng, mut jobs) = (Rng::seed_from_u64(seed), JoinSet::new());
         jobs.spawn(self.clone().cancel_during_faults(Rng::from_rng(&mut rng), end));
+        for _ in 0..first_count {
+            jobs.spawn(self.clone().run_job(Rng::from_rng(&mut rng)));
+        }
         while now() < end {
             jobs.spawn(self.clone().run_job(Rng::from_rng(&mut rng)));
             sleep(Duration::from_millis(rng.random_range(0..2500))).await;
