@@ -12,7 +12,7 @@ use kiln_types::AttemptId;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    node::{Node, success},
+    node::{Node, join, payload, spawn, success},
     rig::{Rig, SHARD, Worker},
 };
 
@@ -179,6 +179,39 @@ async fn a_node_that_was_away_through_an_election_stops_only_what_was_cancelled_
     let late = victim.unwrap() - healed;
     assert!(late < STOP_WITHIN, "it stopped {late:?} after the node came back");
     assert!(bystander.is_none_or(|ended| ended > victim.unwrap() + SECOND));
+}
+
+/// How long it takes to cancel a job that has a task on each node, when all but ten are frozen.
+async fn delay_with_silent_nodes(silent_count: usize) -> Duration {
+    let rig = Rig::start().await;
+    let wide: crate::node::Guest = |attempt| {
+        async {
+            if attempt.spec().entrypoint == "root" {
+                let children = spawn(attempt, "leaf", payload(0), 1_000).await?;
+                join(attempt, children.len()).await?;
+            }
+            attempt.sleep(Duration::MAX).await.map(|()| success(0))
+        }
+        .boxed()
+    };
+    let mut nodes = Vec::new();
+    for number in 0..silent_count + 10 {
+        nodes.push(Node::named(&format!("n{number}"), &rig, wide, 1).await);
+    }
+    let task = rig.submit(1, "root").await;
+    for node in &nodes {
+        node.until_started("leaf").await;
+    }
+    nodes[..silent_count].iter().for_each(Node::freeze);
+    cancel(&rig, AttemptId { task, number: 1 }).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancel_takes_no_longer_for_many_silent_nodes_than_for_one() {
+    for silent_count in [1, 129, 700] {
+        let took = delay_with_silent_nodes(silent_count).await;
+        assert!((PROBE_TIMEOUT..PROBE_TIMEOUT + SECOND / 2).contains(&took), "{took:?}");
+    }
 }
 
 /// Expected to fail: see `journal/bugs/k33-slow-acknowledgements.md`.

@@ -106,6 +106,11 @@ impl Node {
         self.endpoint.cut();
     }
 
+    /// Its connections stay open, and carry nothing.
+    pub fn freeze(&self) {
+        self.endpoint.stall();
+    }
+
     /// Loses its connections, and can then dial every address but `peer`.
     pub fn cut_from(&self, peer: SocketAddr) {
         *self.unreachable.lock() = Some(peer);
