@@ -28,7 +28,7 @@ mod tests;
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use kiln_types::{AttemptId, JobId, JobKey, Outcome, TaskId};
+use kiln_types::{AttemptId, JobId, JobKey, Outcome, Rules, TaskId};
 use serde::{Deserialize, Serialize};
 
 pub use command::{Effect, LedgerCommand, Submission};
@@ -67,6 +67,8 @@ pub struct Ledger {
     /// randomness. It is used only to keep a new leader from recording its results as today's.
     #[serde(default)]
     upgraded_unix_us: u64,
+    #[serde(default = "Rules::unstated")]
+    rules: Rules,
     /// The effects of the command that is being applied. It is empty between commands.
     #[serde(skip)]
     effects: Vec<Effect>,
@@ -107,6 +109,11 @@ impl Ledger {
         self.review_room();
         self.update_history(details);
         effects.append(&mut self.effects);
+    }
+
+    /// Applies later commands by `rules`.
+    pub fn enter_rules(&mut self, rules: Rules) {
+        self.rules = rules;
     }
 
     /// The cluster's nodes.

@@ -8,7 +8,7 @@ use kiln_protocol::{
     audit::AuditEvent,
     session::{MAX_LOGGED_BYTES, Retention},
 };
-use kiln_types::NodeId;
+use kiln_types::{NodeId, Rules};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -48,6 +48,8 @@ impl ShardState {
         if self.format == 7 {
             self.ledger.convert_from_format_7();
         }
+        self.ledger.enter_rules(Rules::of_format(format));
+        self.catalog.enter_rules(Rules::of_format(format));
         self.format = format;
     }
 

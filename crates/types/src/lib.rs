@@ -11,6 +11,7 @@ mod node;
 mod object;
 mod outcome;
 mod records;
+mod rules;
 mod spec;
 mod timing;
 mod tree;
@@ -32,6 +33,7 @@ pub use object::{
 };
 pub use outcome::{Failure, FailureKind, NamesDigest, Outcome, Publication, Refusal, Stopped};
 pub use records::{MAX_PACK_RECORDS, RecordSet};
+pub use rules::Rules;
 pub use spec::{
     Equivalent, HANDLE_BYTES, Limits, MAX_PAYLOAD_BYTES, MAX_SHOWN_PATH_BYTES, NAMED_OBJECTS,
     Options, Payload, Read, ResultDigest, Spec,
