@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use kiln_store::LocalPath;
+use kiln_files::{LocalFiles, LocalPath};
 use kiln_types::{Handle, Object, Refusal};
 
 use crate::{Blob, Client, Error};
@@ -28,6 +28,11 @@ impl Client {
         &self.store
     }
 
+    /// Moves files between this machine's disks and the store, with progress and in stages.
+    pub fn files(&self) -> LocalFiles {
+        LocalFiles::new(&self.store)
+    }
+
     /// Stores `bytes` durably.
     pub async fn put_bytes(&self, bytes: impl Into<Bytes>) -> Result<Blob, Error> {
         self.store.put_bytes(bytes.into()).await?.object.try_into()
@@ -39,18 +44,13 @@ impl Client {
         // The lowest address tells clusters apart well enough: a mix-up costs one full upload.
         let cluster = self.contacts().iter().min().map(ToString::to_string).unwrap_or_default();
         let index_prefix = cache_dir().map(|cache| cache.join(format!("indexes/{cluster}-")));
-        LocalPath {
-            path: path.into(),
-            index_prefix,
-            trusts_index: true,
-            honours_ignore_files: true,
-        }
+        LocalPath { index_prefix, honours_ignore_files: true, ..path.into() }
     }
 
     /// Stores a file as a blob, or a folder as a tree. See [`Self::local_path`].
     pub async fn put_path(&self, path: &Path) -> Result<Object, Error> {
         let store = self.store.labelled(&path_label(path));
-        Ok(store.put_path(self.local_path(path), |_| ()).await?.object)
+        Ok(LocalFiles::new(&store).put_path(self.local_path(path), |_| ()).await?.object)
     }
 
     /// Finds out where `handle` is stored.
@@ -72,6 +72,6 @@ impl Client {
 
     /// Writes a blob or a tree to `path`, or fails and leaves nothing there.
     pub async fn get(&self, object: &Object, path: &Path) -> Result<(), Error> {
-        Ok(self.store.get(object, path, |_| ()).await?)
+        Ok(self.files().get(object, path, |_| ()).await?)
     }
 }

@@ -6,7 +6,7 @@
 //! | `cluster` | Calls to other processes: the catalog, and the nodes that hold packs. |
 //! | `read` | The [`Reader`], which walks objects. Nodes and clients share it. |
 //! | `node` | The [`Store`]: attempts' writes, serving peers, scrubbing, repair and garbage collection. |
-//! | `client` | The [`StoreClient`]: put, get, sync and pins. |
+//! | `client` | The [`StoreClient`]: uploads and pins. |
 //!
 //! Three terms are used throughout. A *holder* of a pack is a node that has a copy of it. A copy
 //! *counts* toward durability if it is undamaged and its holder has checked it since it last started.
@@ -25,10 +25,7 @@ mod read;
 mod tuning;
 mod wire;
 
-pub use client::{
-    IGNORE_FILE, LocalPath, Original, Originals, Piece, Progress, ShortPack, Staged, StoreClient,
-    Stored, Wanted, check_output_folder,
-};
+pub use client::{Piece, Progress, ShortPack, StoreClient, Stored};
 pub use cluster::Shards;
 pub use config::{StoreConfig, Wiring};
 pub use error::StoreError;

@@ -14,8 +14,8 @@ use std::{
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use kiln_client::{Blob, Client, Error, JobRequest, Joined, Tree};
+use kiln_files::{LocalFiles, Original, Originals};
 use kiln_protocol::SubmitError;
-use kiln_store::{Original, Originals};
 use kiln_types::{Handle, MAX_ENTRYPOINT_BYTES, Object, ObjectKind, TaskId};
 use rustix::fs::{FileType, fstat, makedev};
 use serde::{Deserialize, Serialize};
@@ -286,7 +286,8 @@ async fn real_times(client: &Client, args: &ExecArgs) -> Result<Tree> {
         Some((from_root(guest_path)?, local))
     };
     let mounts = args.dirs.iter().map(|dir| source_and_guest_path(dir)).filter_map(mount);
-    let table = client.store().labelled("files' times").put_times(mounts.collect()).await;
+    let store = client.store().labelled("files' times");
+    let table = LocalFiles::new(&store).put_times(mounts.collect()).await;
     Ok(table.map_err(Error::from).context("cannot store the files' times")?.object.try_into()?)
 }
 
@@ -327,7 +328,8 @@ async fn deliver(
     let mut paths = moves.split(|&byte| byte == 0).map(|it| OsStr::from_bytes(it).into());
     let moves = std::iter::from_fn(|| paths.next().zip(paths.next())).collect();
     let (files, originals) = (output.files.object(), Originals { mounts: args.originals(), moves });
-    let stage = client.store().stage_merge(files, folder, originals, fetch_progress());
+    let local = client.files();
+    let stage = local.stage_merge(files, folder, originals, fetch_progress());
     fetch(stage).await.map(drop).with_context(unwritable)
 }
 

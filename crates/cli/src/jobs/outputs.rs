@@ -12,7 +12,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use kiln_client::{Client, Error, Joined, json};
-use kiln_store::{LocalPath, Wanted, check_output_folder};
+use kiln_files::{LocalPath, Wanted, check_output_folder};
 use kiln_types::{Item, Object};
 
 use crate::objects::{fetch, fetch_progress};
@@ -52,7 +52,7 @@ impl OutputArgs {
         }
         self.check()?;
         let local = LocalPath { honours_ignore_files: false, ..client.local_path(&self.output) };
-        fetch(client.store().stage_sync(local, entries, fetch_progress())).await?;
+        fetch(client.files().stage_sync(local, entries, fetch_progress())).await?;
         ensure!(
             left_out.is_empty(),
             "other outputs, which have been written, are in the way of {}; `kiln get` can fetch {}",
@@ -90,7 +90,7 @@ async fn insert(
     for part in name.parent().into_iter().flatten() {
         let outer = entries.entry(part.into()).or_insert(Wanted::Folder(BTreeMap::new()));
         if let Wanted::Item(Item::Folder(tree)) = outer {
-            *outer = Wanted::Folder(client.store().entries(tree).await.map_err(Error::from)?);
+            *outer = Wanted::Folder(client.files().entries(tree).await.map_err(Error::from)?);
         }
         let Wanted::Folder(inner) = outer else { return Ok(false) };
         entries = inner;

@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use kiln_client::{Client, Error, path_label};
-use kiln_store::{LocalPath, Progress, Staged, StoreError, Stored};
+use kiln_files::{LocalFiles, LocalPath, Staged};
+use kiln_store::{Progress, StoreError, Stored};
 use kiln_types::Handle;
 use serde_json::json;
 
@@ -73,7 +74,7 @@ async fn upload_local(
     let counter = output::byte_counter("storing");
     let progress = move |progress: Progress| counter.set_position(progress.read_bytes);
     let stored = match local {
-        Some(local) => store.put_path(local, progress).await,
+        Some(local) => LocalFiles::new(&store).put_path(local, progress).await,
         None => store.put_stream(output::Blocking(std::io::stdin()), progress).await,
     };
     let path = path.unwrap_or("standard input".into());
@@ -91,7 +92,7 @@ pub async fn get(context: &Context, args: GetArgs) -> Result<()> {
         Ok(None) => client.resolve(handle).await?,
         Err(unsearched) => client.resolve(handle).await.or(Err(unsearched))?,
     };
-    let signals = fetch(client.store().stage_get(&object, &path, fetch_progress())).await?;
+    let signals = fetch(client.files().stage_get(&object, &path, fetch_progress())).await?;
     // A get that fails leaves nothing, so no signal may fail it from here on.
     std::mem::forget(signals);
     if context.json {

@@ -1,17 +1,12 @@
 //! Puts objects into a cluster, and gets them out, from a process that is not a node.
 
-mod folder;
 mod layout;
-mod local;
 mod put;
-mod put_path;
-mod put_times;
 mod read_buffer;
 mod source;
 mod under_replicated;
 mod upload;
 mod verify_links;
-mod write;
 
 use std::{ops::Deref, sync::Arc, time::Duration};
 
@@ -20,12 +15,10 @@ use kiln_catalog::{AccountCommand, Command, Pin, Statement};
 use kiln_format::Link;
 use kiln_net::Network;
 use kiln_types::{Handle, NodeRef, ShardId};
-pub use local::{IGNORE_FILE, LocalPath};
 pub use put::{Progress, Stored};
 pub use source::Piece;
 use tokio::{sync::Semaphore, time::Instant};
 pub use under_replicated::ShortPack;
-pub use write::{Original, Originals, Staged, Wanted, check_output_folder};
 
 use crate::{
     Reader, Shards, Tuning,
@@ -84,6 +77,11 @@ impl StoreClient {
     /// The same client, but what it puts or pins is listed among the pins under `label`.
     pub fn labelled(&self, label: &str) -> Self {
         Self { label: label.into(), ..self.clone() }
+    }
+
+    /// How long it waits for holders or the catalog before it fails.
+    pub fn patience(&self) -> Duration {
+        self.cluster().tuning.patience()
     }
 
     /// Keeps an object for at least `duration`, or until it is unpinned. Returns false if the
@@ -157,8 +155,4 @@ impl Deref for StoreClient {
     fn deref(&self) -> &Reader {
         &self.reader
     }
-}
-
-fn local_error(path: &std::path::Path, error: impl std::fmt::Display) -> crate::StoreError {
-    crate::StoreError::Local(format!("{}: {error}", path.display()))
 }

@@ -89,7 +89,7 @@ impl StoreClient {
     /// Does the work of every put. Also returns a link to each file and folder, in the order in
     /// which they ended. `patience` is how long the last step waits for all the object's packs to
     /// have their copies.
-    pub(super) async fn upload(
+    pub async fn upload(
         &self,
         pieces: impl Iterator<Item = io::Result<Piece>> + Send + 'static,
         patience: Duration,

@@ -3,7 +3,6 @@
 use std::{
     io::{self, Read},
     ops::Range,
-    path::Path,
 };
 
 use bytes::Bytes;
@@ -11,7 +10,7 @@ use kiln_format::Boundaries;
 use kiln_types::Object;
 use tokio::sync::mpsc;
 
-use super::{folder::in_path, read_buffer::ReadBuffer};
+use super::read_buffer::ReadBuffer;
 use crate::{StoreError, error::Result, read::inline_bytes};
 
 const BATCH_STEPS: usize = 8192;
@@ -94,7 +93,8 @@ impl Cutter {
     fn add(&mut self, piece: Piece) -> io::Result<()> {
         let boundary = match piece {
             Piece::File { name, executable, bytes } => {
-                self.add_file(bytes).map_err(|error| in_path(Path::new(&name), error))?;
+                let named = |it: io::Error| io::Error::new(it.kind(), format!("{name}: {it}"));
+                self.add_file(bytes).map_err(named)?;
                 Boundary::EndFile { name, executable }
             }
             Piece::Symlink { name, to } => Boundary::Symlink { name, to },

@@ -120,7 +120,8 @@ impl Reader {
         self.stream_ahead(blob, range, 12)
     }
 
-    pub(crate) fn stream_ahead(
+    /// Like [`Self::stream`], with this many pieces on their way at once.
+    pub fn stream_ahead(
         &self,
         blob: &Object,
         range: Range<u64>,

@@ -5,6 +5,7 @@ use std::{
     io::{self, Read},
 };
 
+use kiln_files::LocalFiles;
 use kiln_store::{Durability, StoreError, Tuning};
 use kiln_types::{Item, TreeEntry};
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
@@ -268,7 +269,11 @@ async fn get_fails_and_leaves_nothing_unless_what_it_wrote_is_fsynced() {
         seccompiler::apply_filter(&BpfProgram::try_from(filter.unwrap()).unwrap()).unwrap();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         for object in objects {
-            let got = runtime.block_on(client.get(&object, &dir.path().join("out"), |_| {}));
+            let got = runtime.block_on(LocalFiles::new(&client).get(
+                &object,
+                &dir.path().join("out"),
+                |_| {},
+            ));
             assert!(matches!(got, Err(StoreError::Local(_))), "{got:?}");
             assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
         }

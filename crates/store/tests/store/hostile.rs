@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use kiln_catalog::{Command, PackFacts, PackReport};
+use kiln_files::LocalFiles;
 use kiln_store::{IsSettled, Shards, StoreError, Tuning};
 use kiln_types::{Handle, Home, Item, Object, ObjectKind, PackId, TreeEntry};
 
@@ -71,7 +72,7 @@ async fn get_does_not_replace_a_device_or_a_socket() {
     let (client, path) = (rig.client(), dir.path().join("socket"));
     let _socket = std::os::unix::net::UnixListener::bind(&path).unwrap();
     let object = client.put_bytes(data(1, 9)).await.unwrap().object;
-    assert!(client.get(&object, &path, |_| {}).await.is_err() && !path.is_file());
+    assert!(LocalFiles::new(&client).get(&object, &path, |_| {}).await.is_err() && !path.is_file());
 }
 
 /// Each of these packs refers to a thousand others, so a few hundred would not fit in one command.

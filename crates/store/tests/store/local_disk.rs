@@ -17,7 +17,8 @@ use std::{
     time::Duration,
 };
 
-use kiln_store::{LocalPath, Original, Originals, StoreClient, StoreError, Wanted};
+use kiln_files::{LocalFiles, LocalPath, Original, Originals, Wanted};
+use kiln_store::{StoreClient, StoreError};
 use kiln_types::Object;
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 use tempfile::TempDir;
@@ -33,6 +34,7 @@ const OUTPUTS: [&str; 2] = ["a", "b"];
 
 struct Disk {
     client: StoreClient,
+    files: LocalFiles,
     dir: TempDir,
     _rig: Rig,
 }
@@ -41,7 +43,8 @@ impl Disk {
     fn new() -> Self {
         let (rig, dir) =
             (Rig::new(1, QUICK), TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
-        Self { client: rig.client(), dir, _rig: rig }
+        let client = rig.client();
+        Self { files: LocalFiles::new(&client), client, dir, _rig: rig }
     }
 
     fn path(&self, name: &str) -> PathBuf {
@@ -56,7 +59,7 @@ impl Disk {
     async fn tree(&self, files: &Files) -> Object {
         let folder = format!("tree{}", rand::random::<u64>());
         files.iter().for_each(|(name, text)| self.write(&format!("{folder}/{name}"), text));
-        self.client.put_path(&self.path(&folder), |_| {}).await.unwrap().object
+        self.files.put_path(&self.path(&folder), |_| {}).await.unwrap().object
     }
 
     /// Writes `tree` at `out/game`.
@@ -64,18 +67,18 @@ impl Disk {
         let entries = [("game".into(), Wanted::Item(tree.clone().into()))].into();
         let (local, once) = (LocalPath::from(&self.path("out")), Once::new());
         fs::create_dir_all(&local.path).unwrap();
-        self.client.stage_sync(local, entries, |_| once.call_once(&midway)).await?.commit().await
+        self.files.stage_sync(local, entries, |_| once.call_once(&midway)).await?.commit().await
     }
 
     /// Stores `in`, with an index.
     async fn put(&self, midway: impl Fn()) -> Object {
         let index_prefix = Some(self.path("indexes/"));
         let (local, once) = (LocalPath { index_prefix, ..(&self.path("in")).into() }, Once::new());
-        self.client.put_path(local, |_| once.call_once(&midway)).await.unwrap().object
+        self.files.put_path(local, |_| once.call_once(&midway)).await.unwrap().object
     }
 
     async fn assert_is_as_on_disk(&self, stored: Object) {
-        let reread = self.client.put_path(&self.path("in"), |_| {}).await.unwrap();
+        let reread = self.files.put_path(&self.path("in"), |_| {}).await.unwrap();
         assert_eq!(stored.handle, reread.object.handle);
     }
 
@@ -209,7 +212,7 @@ async fn outputs_change_all_at_once_and_their_folders_stay_the_same_folders() {
     let disk = Disk::new();
     let out = disk.path("out");
     let write = async |entries| {
-        let staged = disk.client.stage_sync(LocalPath::from(&out), entries, |_| {});
+        let staged = disk.files.stage_sync(LocalPath::from(&out), entries, |_| {});
         staged.await.unwrap().commit().await.unwrap();
     };
     let [(old, old_entries), (new, new_entries)] =
@@ -247,7 +250,7 @@ async fn no_outputs_are_written_to_a_folder_that_is_out_of_sight() {
     let disk = Disk::new();
     let hidden = disk.path(".kiln-get-0123456789abcdef/stand-in-0");
     let (_, entries) = version(&disk, "new").await;
-    let staged = disk.client.stage_sync(LocalPath::from(&hidden), entries, |_| {}).await;
+    let staged = disk.files.stage_sync(LocalPath::from(&hidden), entries, |_| {}).await;
     assert!(staged.is_err_and(|it| it.to_string().contains("`cd` to it again")));
 }
 
@@ -267,7 +270,7 @@ async fn a_large_output_that_stays_as_it_is_is_not_read_again_after_others_have_
         LocalPath { index_prefix: Some(disk.path("indexes/")), ..(&disk.path("out")).into() };
     let write = async |tree: &Object| {
         let entries = [("game".into(), Wanted::Item(tree.clone().into()))].into();
-        let staged = disk.client.stage_sync(local.clone(), entries, |_| {});
+        let staged = disk.files.stage_sync(local.clone(), entries, |_| {});
         staged.await.unwrap().commit().await.unwrap();
     };
     write(&trees[0]).await;
@@ -302,7 +305,7 @@ async fn a_private_folder_that_was_moved_onto_a_public_one_stays_private() {
     let (tree, work) = (disk.tree(&files(&[("public/key", "secret")])).await, disk.path("work"));
     let mounts = vec![Original { inside: "".into(), path: work.clone() }];
     let originals = Originals { mounts, moves: [("public".into(), "private".into())].into() };
-    disk.client.stage_merge(&tree, &work, originals, |_| {}).await.unwrap().commit().await.unwrap();
+    disk.files.stage_merge(&tree, &work, originals, |_| {}).await.unwrap().commit().await.unwrap();
     assert_eq!(fs::read_to_string(work.join("public/key")).unwrap(), "secret");
     assert_eq!(work.join("public").metadata().unwrap().mode() & 0o777, 0o700);
 }
@@ -312,7 +315,7 @@ async fn a_get_fails_if_a_file_cannot_be_closed() {
     let disk = Disk::new();
     let (blob, path) = (disk.client.put_bytes(data(1, 9)).await.unwrap().object, disk.path("got"));
     with_failing(libc::SYS_close, async {
-        assert!(disk.client.get(&blob, &path, |_| {}).await.is_err());
+        assert!(disk.files.get(&blob, &path, |_| {}).await.is_err());
     });
     assert!(!path.exists());
 }
@@ -327,7 +330,7 @@ async fn a_put_beside_a_get_stores_nothing_of_its_staging_folder() {
         let beside = tokio::task::block_in_place(|| runtime.block_on(disk.put(|| {})));
         assert_eq!(beside.handle, alone.handle);
     };
-    disk.client.get(&blob.object, &disk.path("in/got"), put).await.unwrap();
+    disk.files.get(&blob.object, &disk.path("in/got"), put).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -403,7 +406,7 @@ for byte in iter(lambda: sys.stdin.buffer.read(1), b''):
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_file_that_the_kernel_makes_up_at_each_read_can_be_put() {
-    Disk::new().client.put_path(Path::new("/proc/sys/kernel/random/uuid"), |_| {}).await.unwrap();
+    Disk::new().files.put_path(Path::new("/proc/sys/kernel/random/uuid"), |_| {}).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -414,6 +417,6 @@ async fn a_tree_with_the_longest_paths_can_be_put_and_got() {
         let entry = kiln_types::TreeEntry { name: "d".repeat(254), item: tree.into() };
         tree = disk.client.put_tree(vec![entry]).await.unwrap().object;
     }
-    disk.client.get(&tree, &disk.path("in"), |_| {}).await.unwrap();
+    disk.files.get(&tree, &disk.path("in"), |_| {}).await.unwrap();
     disk.assert_is_as_on_disk(tree).await;
 }

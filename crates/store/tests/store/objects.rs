@@ -6,6 +6,7 @@ use std::{
 };
 
 use futures::TryStreamExt;
+use kiln_files::LocalFiles;
 use kiln_store::Durability;
 use kiln_types::{Home, Item, TreeEntry};
 
@@ -66,10 +67,13 @@ async fn a_folder_survives_put_and_get_and_a_task_makes_the_same_tree() {
     symlink("../outside", from.join("link")).unwrap();
     let client = rig.client();
     let task = tokio::spawn(async move {
-        let stored = client.put_path(&from, |_| {}).await.unwrap();
-        client.get(&stored.object.handle.into(), &to, |_| {}).await.unwrap();
-        assert_eq!(client.put_path(&to, |_| {}).await.unwrap().object.handle, stored.object.handle);
-        assert!(client.get(&stored.object, &to, |_| {}).await.is_err());
+        let stored = LocalFiles::new(&client).put_path(&from, |_| {}).await.unwrap();
+        LocalFiles::new(&client).get(&stored.object.handle.into(), &to, |_| {}).await.unwrap();
+        assert_eq!(
+            LocalFiles::new(&client).put_path(&to, |_| {}).await.unwrap().object.handle,
+            stored.object.handle
+        );
+        assert!(LocalFiles::new(&client).get(&stored.object, &to, |_| {}).await.is_err());
         let entries = client.list(&stored.object, None, 10).await.unwrap();
         assert_eq!(client.put_tree(entries).await.unwrap().object.handle, stored.object.handle);
         stored.object

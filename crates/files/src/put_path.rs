@@ -18,20 +18,20 @@ use std::{
 };
 
 use kiln_format::Link;
+use kiln_store::{Piece, Progress, StoreError, Stored};
 use kiln_types::{Home, Object};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use tokio::{sync::mpsc, task::spawn_blocking};
 
-use super::{
-    Piece, Progress, StoreClient, Stored,
+use crate::{
+    LocalFiles, Result,
     folder::{Folder, in_path},
     local::{
         CheckedFile, EntryKind, KnownObject, LocalPath, Scanned, ScannedEntry, Stamp, Verdict,
         inode_of,
     },
 };
-use crate::{StoreError, error::Result};
 
 /// How many times a put starts, if what it stores keeps changing.
 const MAX_TRIES: usize = 3;
@@ -54,7 +54,7 @@ struct Reading {
     unproved: Mutex<HashSet<Stamp>>,
 }
 
-impl StoreClient {
+impl LocalFiles {
     /// Stores a file or a folder. If it is interrupted, doing it again sends only what is missing.
     pub async fn put_path(
         &self,
@@ -88,7 +88,7 @@ impl StoreClient {
         progress: impl Fn(Progress),
     ) -> Result<Stored> {
         if root.has_stored_parts() {
-            let patience = PATIENCE_WITH_OLD_PARTS.min(self.cluster().tuning.patience());
+            let patience = PATIENCE_WITH_OLD_PARTS.min(self.store.patience());
             match self.put_scanned(reading, &mut root, patience, &progress).await {
                 // The cluster has collected or lost some of what the index remembers.
                 Err(
@@ -102,7 +102,7 @@ impl StoreClient {
                 outcome => return outcome,
             }
         }
-        self.put_scanned(reading, &mut root, self.cluster().tuning.patience(), &progress).await
+        self.put_scanned(reading, &mut root, self.store.patience(), &progress).await
     }
 
     /// Uploads what has changed in `root`. However little that is, a node verifies that the whole
@@ -115,7 +115,7 @@ impl StoreClient {
         progress: impl Fn(Progress),
     ) -> Result<Stored> {
         let pieces = walk_ahead(reading.clone(), root.clone());
-        let (stored, links) = self.upload(pieces, patience, progress).await?;
+        let (stored, links) = self.store.upload(pieces, patience, progress).await?;
         // If something was left out, the links no longer line up with the scan.
         if root.stored().is_none() && !reading.has_changed.load(Relaxed) {
             let (reading, mut root) =

@@ -20,8 +20,9 @@ use super::{
     ignore::{IGNORE_FILE, IgnoreFile, ignored_by, is_below_strangers_file},
     stamp::{Mount, Stamp},
 };
-use crate::client::{
-    folder::{Folder, MAX_PATH_BYTES, file_type, in_path, is_on_known_disk},
+use crate::{
+    folder::{Folder, MAX_PATH_BYTES, file_type, in_path},
+    linux::{OPEN_AS_PLACE, is_on_known_disk},
     write::{is_temporary, mark::MARK},
 };
 
@@ -52,7 +53,7 @@ struct Parent<'a> {
 
 pub fn scan(local: &LocalPath) -> io::Result<Scanned> {
     let failed = |error: io::Error| in_path(&local.path, error);
-    let opened = rustix::fs::open(&local.path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+    let opened = rustix::fs::open(&local.path, OPEN_AS_PLACE | OFlags::CLOEXEC, Mode::empty());
     let opened = opened.map_err(|error| failed(error.into()))?;
     let stat = fstat(&opened)?;
     if file_type(&stat) != FileType::Directory {
@@ -128,7 +129,9 @@ impl Scan<'_> {
     ) -> io::Result<Option<ScannedEntry>> {
         let stat = parent.folder.stat(&name).map_err(|error| in_path(path, error))?;
         let is_folder = stat.as_ref().map(file_type) == Some(FileType::Directory);
-        if ignored_by(parent.rules, path, is_folder).is_some() {
+        let is_ignored = ignored_by(parent.rules, path, is_folder).is_some();
+        let filter = self.local.filter.as_ref().zip(stat.as_ref());
+        if filter.map_or(is_ignored, |(keeps, stat)| !keeps(path, stat, is_ignored)) {
             return Ok(None);
         }
         if path.as_os_str().len() - self.root.as_os_str().len() > MAX_PATH_BYTES + 1 {
@@ -176,6 +179,7 @@ impl Scan<'_> {
             return Ok(Vec::new());
         }
         let (above, excluded) = read_rules_above(self.root, true)?;
+        let excluded = excluded.filter(|_| self.local.filter.is_none());
         let advice = "`kiln put --no-ignore` stores it all the same";
         excluded.map_or(Ok(above), |it| Err(io::Error::other(format!("{it}; {advice}"))))
     }

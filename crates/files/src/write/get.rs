@@ -13,12 +13,9 @@ use super::{
     moves::{Executable, Moves},
     staging::Staging,
 };
-use crate::{
-    client::{StoreClient, folder::Folder, local_error},
-    error::Result,
-};
+use crate::{LocalFiles, Result, folder::Folder, local_error};
 
-impl StoreClient {
+impl LocalFiles {
     /// Writes `object` at `path`, or fails and leaves `path` as it was. A file replaces a file, and
     /// a folder only an empty folder. `progress` is given the bytes written so far.
     pub async fn get(&self, object: &Object, path: &Path, progress: impl Fn(u64)) -> Result<()> {
@@ -46,7 +43,7 @@ impl StoreClient {
         check_replaceable(&target, name, kind).map_err(failed)?;
         let (staging, place) = (Staging::new(target, parent).await?, Place::new(0, name));
         let items = vec![(place.clone(), Wanted::Item(object.clone().into()))];
-        Download::new(self, &staging, Default::default()).run(items, progress).await?;
+        Download::new(&self.store, &staging, Default::default()).run(items, progress).await?;
         let plan = move |moves: &mut Moves| {
             check_replaceable(&moves.site.target, place.path.as_os_str(), kind)
                 .map_err(|error| moves.site.error_at(&place.path, error))?;

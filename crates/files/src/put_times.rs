@@ -8,19 +8,19 @@ use std::{
 };
 
 use kiln_format::times::{PathKey, row};
+use kiln_store::{StoreError, Stored};
 use tokio::task::spawn_blocking;
 
-use super::{
-    StoreClient, Stored,
+use crate::{
+    LocalFiles, Result,
     folder::in_path,
     local::{LocalPath, ScannedEntry},
 };
-use crate::{StoreError, error::Result};
 
 /// What is mounted at each path from a program's root: a local file or folder, or something else.
 type Mounts = BTreeMap<PathKey, Option<LocalPath>>;
 
-impl StoreClient {
+impl LocalFiles {
     /// Stores a table of times for `mounts`. Each has a relative path from the program's root, and
     /// what is there, unless that is not on this machine and so has no times.
     pub async fn put_times(&self, mounts: Vec<(PathBuf, Option<LocalPath>)>) -> Result<Stored> {
@@ -30,7 +30,9 @@ impl StoreClient {
         let mounts = Mounts::from_iter(mounts.into_iter().map(|(path, local)| (key(path), local)));
         let times = spawn_blocking(move || read_times(&mounts)).await?;
         let times = times.map_err(|error| StoreError::Local(error.to_string()))?;
-        self.put_tree(times.into_iter().map(|(path, time_ns)| row(path, time_ns)).collect()).await
+        self.store
+            .put_tree(times.into_iter().map(|(path, time_ns)| row(path, time_ns)).collect())
+            .await
     }
 }
 

@@ -13,8 +13,7 @@ use std::{
 
 use rustix::{
     fs::{
-        AtFlags, FileType, Gid, Mode, RenameFlags, Stat, Uid, XattrFlags, fchmod, fchown,
-        fgetxattr, fremovexattr, fsetxattr, fstat, linkat, mkdirat, renameat, renameat_with,
+        AtFlags, FileType, Gid, Mode, Stat, Uid, fchmod, fchown, fstat, linkat, mkdirat, renameat,
     },
     io::Errno,
 };
@@ -23,10 +22,10 @@ use super::{
     download::Place,
     staging::{Mount, Site, copy, mount_of},
 };
-use crate::client::folder::{Folder, file_type};
-
-const ACL: &str = "system.posix_acl_access";
-const MAX_ACL_BYTES: usize = 64 << 10;
+use crate::{
+    folder::{Folder, file_type},
+    linux::{acl_of, rename_to_free_name, set_acl},
+};
 
 /// Whether a file that replaces another is executable.
 #[derive(Clone, Copy, PartialEq)]
@@ -85,13 +84,10 @@ impl<'a> Moves<'a> {
         self.at(&place.path, |this, folder, name| {
             let place = this.bring(place, folder)?;
             let (from, staged) = this.staging_for(folder)?.locate(&place.staged)?;
-            let renamed = match renameat_with(&from, staged, folder, name, RenameFlags::NOREPLACE) {
-                // This file system has only the plain call.
-                Err(Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP) => match folder.stat(name)? {
-                    Some(_) => Err(Errno::EXIST),
-                    None => renameat(&from, staged, folder, name),
-                },
-                renamed => renamed,
+            let renamed = match rename_to_free_name((&from, staged), (folder, name)) {
+                Some(renamed) => renamed,
+                None if folder.stat(name)?.is_some() => Err(Errno::EXIST),
+                None => renameat(&from, staged, folder, name),
             };
             renamed.map_err(explain_clash)?;
             this.undo.push(Undo::TakeOut(place.clone()));
@@ -295,10 +291,8 @@ pub fn keep_access(
         // Another group gets no more than everyone had.
         mode &= !0o070 | (mode & 0o007) << 3;
     }
-    match acl {
-        Some(acl) => fsetxattr(new, ACL, &acl, XattrFlags::empty())?,
-        None if staged_acl.is_some() => fremovexattr(new, ACL)?,
-        None => {}
+    if acl != staged_acl {
+        set_acl(new, acl.as_deref())?;
     }
     match fchmod(new, Mode::from_raw_mode(mode)) {
         // This file system keeps no modes.
@@ -308,13 +302,6 @@ pub fn keep_access(
     // Only root may give a file away.
     _ = fchown(new, Some(Uid::from_raw(old.st_uid)), None);
     new.sync_all()
-}
-
-fn acl_of(file: &File) -> Option<Vec<u8>> {
-    fgetxattr(file, ACL, &mut [0u8; 0]).ok()?;
-    let mut acl = vec![0; MAX_ACL_BYTES];
-    let len_bytes = fgetxattr(file, ACL, &mut acl[..]).ok()?;
-    Some(acl[..len_bytes].into())
 }
 
 /// Says why a name that was free by comparison of bytes may be taken.

@@ -24,13 +24,10 @@ use super::{
     sync::create_folder,
 };
 use crate::{
-    client::{
-        StoreClient,
-        folder::{Folder, file_type},
-        local::{IGNORE_FILE, is_ignored},
-        local_error,
-    },
-    error::Result,
+    LocalFiles, Result,
+    folder::{Folder, file_type},
+    local::{IGNORE_FILE, is_ignored},
+    local_error,
 };
 
 /// A file or a folder on this machine, from which a part of a tree was derived.
@@ -132,7 +129,7 @@ enum MergeStep {
     Enter,
 }
 
-impl StoreClient {
+impl LocalFiles {
     /// Prepares to add the contents of `tree` to the folder `path`, which is made if need be. Files
     /// and symlinks replace those of their names. If anything else is in the way, nothing changes.
     /// A file keeps the permissions of the one that it replaces, or else of its original.
@@ -147,7 +144,7 @@ impl StoreClient {
         let to_lock = target.descend("".as_ref()).map_err(|error| local_error(path, error))?;
         let (mut staging, root) = (Staging::new(target, path).await?, Place::new(0, ""));
         let items = vec![(root.clone(), Wanted::Item(tree.clone().into()))];
-        Download::new(self, &staging, originals.clone()).run(items, progress).await?;
+        Download::new(&self.store, &staging, originals.clone()).run(items, progress).await?;
         staging.target_lock = Some(Lock::take(&to_lock, path).await?);
         let plan = move |moves: &mut Moves| {
             // The first pass moves nothing, and finds what is in the way.

@@ -9,7 +9,7 @@ use std::{
 };
 
 use super::{EntryKind, LocalPath, ScannedEntry};
-use crate::client::folder::boot_id;
+use crate::linux::boot_id;
 
 /// The checksum depends on this, so raising the version here makes older files count as damaged.
 const CHECKSUM_CONTEXT: &str = "kiln local index, version 3";

@@ -12,10 +12,7 @@ use std::{
 };
 
 use rustix::{
-    fs::{
-        AtFlags, FileType, Mode, RenameFlags, Stat, fstat, linkat, mkdirat, renameat,
-        renameat_with, unlinkat,
-    },
+    fs::{AtFlags, FileType, Mode, Stat, fstat, linkat, mkdirat, renameat, unlinkat},
     io::Errno,
 };
 
@@ -24,7 +21,10 @@ use super::{
     moves::{Executable, keep_access},
     staging::{Site, is_staging_name, mount_of},
 };
-use crate::client::folder::{Folder, file_type};
+use crate::{
+    folder::{Folder, file_type},
+    linux::exchange,
+};
 
 /// What each file that was linked was like just before, by its inode.
 pub type Linked = HashMap<u64, Stat>;
@@ -293,10 +293,6 @@ fn can_exchange(staging: &Folder) -> io::Result<()> {
     let [a, b] = ["left", "right"].map(OsStr::new);
     [a, b].into_iter().try_for_each(|it| mkdirat(staging, it, Mode::RWXU))?;
     exchange(staging, a, staging, b)
-}
-
-fn exchange(a: &Folder, a_name: &OsStr, b: &Folder, b_name: &OsStr) -> io::Result<()> {
-    Ok(renameat_with(a, a_name, b, b_name, RenameFlags::EXCHANGE)?)
 }
 
 /// The deepest folder that has all of `paths` inside it.

@@ -24,12 +24,13 @@ use std::{
     io,
 };
 
+pub use download::{close, write_with_holes};
 use kiln_types::Item;
 pub use merge::{Original, Originals};
 use staging::{Site, Staging};
 pub use sync::check_output_folder;
 
-use crate::error::Result;
+use crate::Result;
 
 /// What should be at a path.
 #[derive(Debug)]

@@ -14,7 +14,7 @@ use super::{
     KnownObject, ScannedEntry,
     stamp::{Stamp, Times},
 };
-use crate::client::folder::{Folder, file_type};
+use crate::folder::{Folder, file_type};
 
 const READ_BYTES: u64 = 1 << 20;
 
@@ -104,7 +104,12 @@ pub fn hash_file(folder: &Folder, path: &Path, mut entry: ScannedEntry) -> Scann
     entry
 }
 
-fn handle_of(folder: &Folder, path: &Path, stamp: Option<Stamp>) -> io::Result<(Handle, Verdict)> {
+/// The handle that the file at `path` in `folder` would have, and whether `stamp` stands for that.
+pub fn handle_of(
+    folder: &Folder,
+    path: &Path,
+    stamp: Option<Stamp>,
+) -> io::Result<(Handle, Verdict)> {
     let (parent, name) = folder.locate(path)?;
     let (file, mut hasher) = (parent.open_file(name)?, BlobHasher::default());
     if !file.metadata()?.is_file() {

@@ -10,10 +10,7 @@ use rustix::{
     io::Errno,
 };
 
-use crate::{
-    client::{folder::Folder, local_error},
-    error::Result,
-};
+use crate::{Result, folder::Folder, local_error};
 
 pub const NAME: &str = ".kiln-get-lock";
 const PAUSE: Duration = Duration::from_millis(10);

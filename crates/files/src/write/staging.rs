@@ -12,18 +12,16 @@ use std::{
 
 use parking_lot::RwLock;
 use rustix::fs::{
-    AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, fstat, mkdirat, openat, readlinkat, renameat,
-    statx, symlinkat, unlinkat,
+    AtFlags, FileType, Mode, OFlags, fstat, mkdirat, openat, readlinkat, renameat, symlinkat,
+    unlinkat,
 };
 
 use super::lock::{self, Lock};
 use crate::{
-    StoreError,
-    client::{
-        folder::{Folder, boot_id, file_type, in_path, is_on_known_disk},
-        local_error,
-    },
-    error::Result,
+    Result, StoreError,
+    folder::{Folder, file_type, in_path},
+    linux::{boot_id, can_sync_file_system, mount_id, sync_file_system},
+    local_error,
 };
 
 /// A staging folder's name goes on with eight digits of the boot's id, and eight random ones.
@@ -105,8 +103,7 @@ impl Site {
                 _ => _ = unlinkat(&target, &name, AtFlags::REMOVEDIR),
             }
         };
-        let can_sync_all =
-            syncfs_reports_errors() && (is_on_known_disk(&staging) || is_on_overlay(&staging));
+        let can_sync_all = can_sync_file_system(&staging);
         let site = Self { target, path: path.into(), name, staging, opened, can_sync_all, lock };
         mkdirat(&site.staging, NEW, Mode::RWXU)?;
         Ok(site)
@@ -129,7 +126,7 @@ impl Site {
     }
 
     pub fn sync_all(&self) -> io::Result<()> {
-        rustix::fs::syncfs(&self.opened).map_err(|error| self.error_at("".as_ref(), error))
+        sync_file_system(&self.opened).map_err(|error| self.error_at("".as_ref(), error))
     }
 
     fn remove_abandoned(&self) -> io::Result<()> {
@@ -173,8 +170,7 @@ impl Drop for Site {
 pub type Mount = (u64, Option<u64>);
 
 pub fn mount_of(folder: &Folder) -> io::Result<Mount> {
-    let id = statx(folder, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID).map(|it| it.stx_mnt_id);
-    Ok((fstat(folder)?.st_dev, id.ok()))
+    Ok((fstat(folder)?.st_dev, mount_id(folder)))
 }
 
 /// Copies what is at `old` in `from`, and all below it, to `new` in `to`, durably.
@@ -215,18 +211,6 @@ fn remove(parent: &Folder, name: &OsStr, staging: &Folder, lock: Option<Lock>) -
         Err(rustix::io::Errno::NOENT | rustix::io::Errno::NOTEMPTY) => Ok(()),
         removed => Ok(removed?),
     }
-}
-
-/// Before Linux 5.8, `syncfs` succeeds even if a write has failed. Mounts' ids came in that release
-/// too, and asking for one is surer than reading the kernel's name.
-fn syncfs_reports_errors() -> bool {
-    let root = statx(CWD, "/", AtFlags::empty(), StatxFlags::MNT_ID);
-    root.is_ok_and(|it| it.stx_mask & StatxFlags::MNT_ID.bits() != 0)
-}
-
-/// An overlay passes a sync on to the file system below it.
-fn is_on_overlay(folder: &Folder) -> bool {
-    rustix::fs::fstatfs(folder).is_ok_and(|it| it.f_type == libc::OVERLAYFS_SUPER_MAGIC)
 }
 
 fn own_prefix() -> String {

@@ -14,11 +14,7 @@ use std::{
 use rustix::fs::{FileType, Mode, OFlags, openat, renameat};
 
 use super::{is_temporary, staging::Site};
-use crate::{
-    StoreError,
-    client::{folder::Folder, local_error},
-    error::Result,
-};
+use crate::{Result, StoreError, folder::Folder, local_error};
 
 pub const MARK: &str = ".kiln-outputs";
 const TEXT: &str = "`kiln run` writes a job's outputs here, and replaces any of the same name.";

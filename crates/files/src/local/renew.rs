@@ -13,7 +13,7 @@ use super::{
     EntryKind, LocalPath, ScannedEntry,
     stamp::{Stamp, TICK_NS},
 };
-use crate::client::folder::Folder;
+use crate::folder::Folder;
 
 /// A smaller file is read again about as quickly as it is stamped.
 const MIN_RENEWED_BYTES: u64 = 16 << 10;
@@ -21,7 +21,7 @@ const MIN_RENEWED_BYTES: u64 = 16 << 10;
 impl LocalPath {
     /// Updates the indexes of `entries`, which were scanned in `folder`, this path. `linked` has what
     /// each file was like just before it was linked, by its inode. Blocks.
-    pub(in crate::client) fn renew_stamps(
+    pub(crate) fn renew_stamps(
         &self,
         folder: &Folder,
         entries: &mut [ScannedEntry],

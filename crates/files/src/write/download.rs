@@ -12,6 +12,7 @@ use std::{
 };
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+use kiln_store::{StoreClient, StoreError};
 use kiln_types::{Item, Object};
 use parking_lot::Mutex;
 use rustix::{
@@ -24,13 +25,8 @@ use super::{
     staging::{NEW, Site, Staging},
 };
 use crate::{
-    StoreError,
-    client::{
-        StoreClient,
-        folder::{Folder, MAX_PATH_BYTES},
-    },
-    error::Result,
-    read::inline_handle,
+    Result,
+    folder::{Folder, MAX_PATH_BYTES},
 };
 
 const FILES_AT_ONCE: usize = 32;
@@ -140,7 +136,7 @@ impl<'a> Download<'a> {
         pieces_at_once: usize,
         wrote: &impl Fn(u64),
     ) -> Result<()> {
-        if blob.handle.len_bytes == 0 && blob.handle != inline_handle(&[]) {
+        if blob.handle.len_bytes == 0 && blob.handle != kiln_format::blob_handle(&[])? {
             return Err(StoreError::Invalid(format!("{} cannot exist", blob.handle)));
         }
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
@@ -214,17 +210,17 @@ impl<'a> Download<'a> {
     }
 }
 
-/// Dropping a file throws away the error of closing it, which is where a file server that is full
+/// Closes a file. Dropping it throws away the error of closing it, which is where a file server that is full
 /// may say so.
 #[allow(unsafe_code, reason = "the standard library cannot report that error")]
-fn close(file: File) -> io::Result<()> {
+pub fn close(file: File) -> io::Result<()> {
     // SAFETY: the descriptor was `file`'s alone, and is not used again.
     let is_closed = unsafe { libc::close(file.into_raw_fd()) == 0 };
     if is_closed { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 /// Appends to a new file, and leaves a hole for each long run of zeros.
-fn write_with_holes(file: &mut File, bytes: &[u8]) -> io::Result<()> {
+pub fn write_with_holes(file: &mut File, bytes: &[u8]) -> io::Result<()> {
     static ZEROS: [u8; 32 << 10] = [0; 32 << 10];
     let is_hole = Vec::from_iter(bytes.chunks(ZEROS.len()).map(|block| block == ZEROS));
     let mut rest = bytes;

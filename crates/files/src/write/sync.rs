@@ -27,14 +27,10 @@ use super::{
     stand_in::StandIns,
 };
 use crate::{
-    StoreError,
-    client::{
-        StoreClient,
-        folder::Folder,
-        local::{EntryKind, LocalPath, ScannedEntry, hash_file},
-        local_error,
-    },
-    error::Result,
+    LocalFiles, Result, StoreError,
+    folder::Folder,
+    local::{EntryKind, LocalPath, ScannedEntry, hash_file},
+    local_error,
 };
 
 const COMPARISONS_AT_ONCE: usize = 32;
@@ -58,7 +54,7 @@ struct Found {
     aliases: Vec<OsString>,
 }
 
-impl StoreClient {
+impl LocalFiles {
     /// Prepares to give the folder `local` these entries, and to leave its others alone. The folder
     /// is made if need be, and must pass [`check_output_folder`]. `progress` is given the bytes
     /// written so far.
@@ -115,7 +111,7 @@ impl StoreClient {
             items.extend(wanted.map(|wanted| (place.clone(), wanted)));
             steps.push((place, step));
         }
-        Download::new(self, &staging, Default::default()).run(items, progress).await?;
+        Download::new(&self.store, &staging, Default::default()).run(items, progress).await?;
         let plan = move |site: &Site| {
             let changed = aliases.iter().map(Path::new).chain(steps.iter().map(|it| &*it.0.path));
             let stand_ins = StandIns::place(site, &Vec::from_iter(changed), &outputs);
@@ -177,7 +173,7 @@ impl StoreClient {
     pub async fn entries(&self, tree: &Object) -> Result<BTreeMap<OsString, Wanted>> {
         let (mut entries, mut after) = (BTreeMap::new(), None);
         loop {
-            let page = self.list(tree, after.as_deref(), PAGE_LEN).await?;
+            let page = self.store.list(tree, after.as_deref(), PAGE_LEN).await?;
             after = page.get(PAGE_LEN - 1).map(|last| last.name.clone());
             entries.extend(page.into_iter().map(|it| (it.name.into(), Wanted::Item(it.item))));
             if after.is_none() {
@@ -190,7 +186,7 @@ impl StoreClient {
 type Move = fn(&mut Moves, &Place) -> io::Result<()>;
 
 /// Refuses a folder that holds someone else's files. This is only an early warning, since
-/// [`StoreClient::stage_sync`] checks the folder that it has opened and locked.
+/// [`LocalFiles::stage_sync`] checks the folder that it has opened and locked.
 pub fn check_output_folder(path: &Path) -> Result<()> {
     // `build/../game` leads nowhere now, but will lead to `game` once `build` has been made.
     let mut eventual = PathBuf::new();
@@ -244,7 +240,7 @@ pub async fn create_folder(path: &Path) -> Result<Folder> {
 
 /// Scans only what has the outputs' names. The rest may be another command's.
 fn find(local: &LocalPath, folder: &Folder, names: Vec<OsString>) -> io::Result<Found> {
-    let failed = |error| crate::client::folder::in_path(&local.path, error);
+    let failed = |error| crate::folder::in_path(&local.path, error);
     let listed = folder.names().map_err(failed)?;
     let (exact, others): (Vec<_>, Vec<_>) =
         names.into_iter().partition(|name| listed.binary_search(name).is_ok());

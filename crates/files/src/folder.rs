@@ -16,20 +16,19 @@ use std::{
 };
 
 use rustix::{
-    fs::{
-        AtFlags, Dir, FileType, Mode, OFlags, Stat, StatxFlags, fstat, openat, statat, statx,
-        unlinkat,
-    },
+    fs::{AtFlags, Dir, FileType, Mode, OFlags, Stat, fstat, openat, statat, unlinkat},
     io::Errno,
 };
+
+use crate::linux::{OPEN_AS_PLACE, mount_id};
 
 /// The longest path inside a tree that is stored or written. It bounds how deep a walk goes.
 pub const MAX_PATH_BYTES: usize = 4095;
 
-/// `PATH` needs no right to read the folder.
-const FOLDER_FLAGS: OFlags = OFlags::PATH.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
+const FOLDER_FLAGS: OFlags = OPEN_AS_PLACE.union(OFlags::DIRECTORY).union(OFlags::CLOEXEC);
 const LEASE_PAUSE: Duration = Duration::from_millis(10);
 
+/// An open folder. What is below it is reached through no symlink.
 pub struct Folder(OwnedFd);
 
 impl Folder {
@@ -51,6 +50,7 @@ impl Folder {
         Self::open(path)
     }
 
+    /// The folder of this name in it.
     pub fn child(&self, name: impl AsRef<OsStr>) -> io::Result<Self> {
         Ok(Self(openat(self, name.as_ref(), FOLDER_FLAGS | OFlags::NOFOLLOW, Mode::empty())?))
     }
@@ -68,6 +68,7 @@ impl Folder {
         Ok((self.descend(parent)?, name))
     }
 
+    /// Whether the two are one folder.
     pub fn is(&self, other: &Self) -> io::Result<bool> {
         let (ours, theirs) = (fstat(self)?, fstat(other)?);
         Ok((ours.st_dev, ours.st_ino) == (theirs.st_dev, theirs.st_ino))
@@ -100,6 +101,7 @@ impl Folder {
         }
     }
 
+    /// The type of what has this name, if anything does.
     pub fn type_of(&self, name: impl AsRef<OsStr>) -> io::Result<Option<FileType>> {
         Ok(self.stat(name)?.as_ref().map(file_type))
     }
@@ -176,13 +178,8 @@ impl Folder {
     }
 
     fn is_on_mount_of(&self, other: &Self) -> io::Result<bool> {
-        let id = |folder| {
-            let stat = statx(folder, "", AtFlags::EMPTY_PATH, StatxFlags::MNT_ID).ok()?;
-            (stat.stx_mask & StatxFlags::MNT_ID.bits() != 0).then_some(stat.stx_mnt_id)
-        };
-        match id(self).zip(id(other)) {
+        match mount_id(self).zip(mount_id(other)) {
             Some((ours, theirs)) => Ok(ours == theirs),
-            // Linux gives no mount's id before 5.8.
             None => Ok(fstat(self)?.st_dev == fstat(other)?.st_dev),
         }
     }
@@ -203,20 +200,6 @@ impl AsFd for Folder {
 
 pub fn file_type(stat: &Stat) -> FileType {
     FileType::from_raw_mode(stat.st_mode)
-}
-
-/// Whether `file` is on a local disk's file system that is known to move a file's status change
-/// time at each change, and to report each failed write when it is synced as a whole.
-pub fn is_on_known_disk(file: impl AsFd) -> bool {
-    use libc::{BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, F2FS_SUPER_MAGIC, XFS_SUPER_MAGIC};
-    let known = [EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC];
-    rustix::fs::fstatfs(file).is_ok_and(|it| known.contains(&it.f_type))
-}
-
-/// A number that is new each time this machine starts.
-pub fn boot_id() -> Option<u128> {
-    let text = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
-    u128::from_str_radix(&text.trim().replace('-', ""), 16).ok()
 }
 
 pub fn in_path(path: &Path, error: io::Error) -> io::Error {

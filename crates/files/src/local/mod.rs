@@ -4,7 +4,7 @@
 //! file was, and that still holds for every file whose [`Stamp`] is unchanged. Git's index works the
 //! same way. A stamp goes into the index only if it was proved as the file was [`read`].
 
-#[path = "../../../../../sdk/rust/kiln/src/testing/ignore.rs"]
+#[path = "../../../../sdk/rust/kiln/src/testing/ignore.rs"]
 mod ignore;
 mod index;
 mod read;
@@ -17,20 +17,27 @@ use std::{
     io,
     os::fd::AsFd,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 pub use ignore::IGNORE_FILE;
 use kiln_types::{Handle, PackId};
-pub(super) use read::{CheckedFile, Verdict, hash_file};
-pub(super) use scan::{inode_of, is_ignored};
+pub(super) use read::{CheckedFile, hash_file};
+pub use read::{Verdict, handle_of};
+use rustix::fs::Stat;
+pub(super) use scan::inode_of;
+pub use scan::is_ignored;
 use serde::{Deserialize, Serialize};
-use stamp::Mount;
-pub(super) use stamp::Stamp;
+pub use stamp::{Mount, Stamp};
 
 use super::folder::Folder;
 
+/// Says whether something is to be stored. It is given the whole path, which leads through no
+/// symlink, the metadata, and whether an ignore file names it.
+pub type Filter = Arc<dyn Fn(&Path, &Stat, bool) -> bool + Send + Sync>;
+
 /// A file or a folder on this machine, and how to treat it.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct LocalPath {
     /// Where it is. It may be a symlink, but those inside it are never followed.
     pub path: PathBuf,
@@ -42,6 +49,8 @@ pub struct LocalPath {
     pub trusts_index: bool,
     /// Whether to leave out what [`IGNORE_FILE`]s name, in it or in the folders above it.
     pub honours_ignore_files: bool,
+    /// It has the last word on what is left out.
+    pub filter: Option<Filter>,
 }
 
 /// Reads everything, and leaves nothing out.
@@ -52,6 +61,7 @@ impl<P: AsRef<Path> + ?Sized> From<&P> for LocalPath {
             index_prefix: None,
             trusts_index: true,
             honours_ignore_files: false,
+            filter: None,
         }
     }
 }

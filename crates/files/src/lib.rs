@@ -1,0 +1,45 @@
+//! Stores a user's own files, and writes objects among them. Only clients use this crate.
+//!
+//! | Module | Its job |
+//! |---|---|
+//! | `local` | Scans folders, and knows from an index which files have not changed. |
+//! | `put_path`, `put_times` | Upload what a scan found. |
+//! | `write` | Downloads objects, and moves them into place. |
+//! | `folder` | An open folder, through which all of those reach the disk. |
+//! | `linux` | Every call that POSIX does not have. A port begins by replacing it. |
+
+mod folder;
+mod linux;
+mod local;
+mod put_path;
+mod put_times;
+mod write;
+
+use std::{fmt::Display, path::Path};
+
+pub use folder::Folder;
+use kiln_store::{StoreClient, StoreError};
+pub use linux::boot_id;
+pub use local::{Filter, IGNORE_FILE, LocalPath, Mount, Stamp, Verdict, handle_of, is_ignored};
+pub use write::{
+    Original, Originals, Staged, Wanted, check_output_folder, close, write_with_holes,
+};
+
+type Result<T, E = StoreError> = std::result::Result<T, E>;
+
+/// Moves files between this machine's disks and a cluster's store.
+#[derive(Clone)]
+pub struct LocalFiles {
+    store: StoreClient,
+}
+
+impl LocalFiles {
+    /// What it stores is pinned under the label of `store`.
+    pub fn new(store: &StoreClient) -> Self {
+        Self { store: store.clone() }
+    }
+}
+
+fn local_error(path: &Path, error: impl Display) -> StoreError {
+    StoreError::Local(format!("{}: {error}", path.display()))
+}
