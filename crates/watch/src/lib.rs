@@ -23,13 +23,13 @@ mod testing;
 pub use critical::{PathStep, TimeSplit, critical_path};
 pub use failure::failure_path;
 pub use kiln_protocol::watch::{
-    AttemptRecord, Fate, JobView, Select, TaskStatus, TaskView, TasksPage,
+    AttemptRecord, Fate, JobView, PEEK_BYTES, Select, TaskStatus, TaskView, TasksPage,
 };
 pub use kiln_protocol::{CauseTotal, MissCause, Misses};
 pub use label::{fate_word, job_word, label, status_word, time};
 pub use logs::{LogFollower, LogLine, log_tail};
 pub use misses::{cause_json, cause_text, misses};
-pub use queries::{JobList, jobs, jobs_between, latest_job, one_task, page, rerun};
+pub use queries::{JobList, jobs, jobs_between, latest_job, one_task, page, peek, rerun};
 pub use tasks::Tasks;
 pub use trace::write_trace;
 pub use usage::{EntrypointUse, SlotUse};

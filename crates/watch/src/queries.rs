@@ -134,7 +134,7 @@ pub async fn one_task(
 }
 
 /// What a node knows of some attempts of `job`, if it answers.
-pub(crate) async fn peek(
+pub async fn peek(
     client: &Client,
     job: JobId,
     node: NodeId,

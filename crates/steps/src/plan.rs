@@ -1,0 +1,92 @@
+//! What a client asks to have built. Paths are absolute, or relative to [`Plan::cwd`].
+
+use serde::{Deserialize, Serialize};
+
+/// The longest name that a command's task may have.
+const MAX_NAME_BYTES: usize = 128;
+
+/// A graph of steps.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Plan {
+    /// Every command's working folder: an absolute path, through no symlink.
+    pub cwd: String,
+    /// Every command's environment, on top of the image's.
+    pub env: Vec<(String, String)>,
+    /// The steps, in any order.
+    pub steps: Vec<Step>,
+    /// How many steps of each pool may run at once. Zero is no limit.
+    pub pools: Vec<u32>,
+    /// No step starts once this many have failed. Zero is no limit.
+    pub max_failures: u32,
+}
+
+/// One node of the graph.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Step {
+    /// The steps that must succeed first, by their indexes.
+    pub after: Vec<u32>,
+    /// The paths that it is meant to make. Their folders are made for it.
+    pub outputs: Vec<String>,
+    /// What it runs. A step with none only stands for those that it comes after.
+    pub action: Option<Action>,
+    /// Whether it runs only if another step needs it, perhaps by an [`Amendment`].
+    pub on_demand: bool,
+}
+
+/// A step's command.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Action {
+    /// What people know it by.
+    pub name: String,
+    /// The program, and its arguments.
+    pub args: Vec<String>,
+    /// More paths whose folders are made for it. It need not leave them.
+    pub side_outputs: Vec<String>,
+    /// The paths and contents of files that only this step sees.
+    pub given_files: Vec<(String, String)>,
+    /// An index in [`Plan::pools`].
+    pub pool: Option<u32>,
+    /// Whether it must run even if an earlier result would do.
+    pub never_reuse: bool,
+    /// The memory that an earlier build's [`Report`](crate::Report) said that it needs.
+    pub memory_bytes: Option<u64>,
+    /// About how long it takes, in any unit. The longest path through the graph starts first.
+    pub cost: u64,
+    /// A file with an [`Amendment`] for this step, made by a step that it comes after.
+    pub amended_by: Option<String>,
+}
+
+impl Action {
+    /// The name of its task: the end of [`Self::name`], which says most.
+    pub fn task_name(&self) -> &str {
+        &self.name[self.name.ceil_char_boundary(self.name.len().saturating_sub(MAX_NAME_BYTES))..]
+    }
+}
+
+/// More paths for a step, which were not known until another had run.
+#[derive(Clone, Debug, Default)]
+pub struct Amendment {
+    /// One of the step's [`outputs`](Step::outputs).
+    pub output: String,
+    /// More paths that it makes.
+    pub outputs: Vec<String>,
+    /// Paths that it reads. It comes after the steps that make them.
+    pub inputs: Vec<String>,
+}
+
+impl Plan {
+    /// `path` as a command's observations name it: from the root, with no leading slash.
+    pub fn rooted(&self, path: &str) -> String {
+        let mut names = Vec::new();
+        for name in self.names(path) {
+            if name == ".." { _ = names.pop() } else { names.push(name) }
+        }
+        names.join("/")
+    }
+
+    /// The names that lead from the root to `path`. They may include `..`.
+    pub(crate) fn names<'a>(&'a self, path: &'a str) -> impl DoubleEndedIterator<Item = &'a str> {
+        let start = if path.starts_with('/') { "" } else { &self.cwd };
+        start.split('/').chain(path.split('/')).filter(|name| !matches!(*name, "" | "."))
+    }
+}

@@ -1,0 +1,216 @@
+//! One run of a plan: a state machine that says what to start, and is told what has ended.
+
+mod amend;
+mod end;
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    rc::Rc,
+};
+
+pub use end::{Ending, Exit};
+
+use crate::{
+    Action, Item, Plan, Result, Store, TreeId,
+    changes::{Changes, Stamp},
+    folders::{Folders, Found},
+    graph::Graph,
+    memory::MemorySearch,
+};
+
+/// A plan that is being carried out.
+pub struct Run<'a> {
+    plan: &'a Plan,
+    folders: Folders<'a>,
+    graph: Graph,
+    steps: Vec<Progress>,
+    /// The step that is meant to make each path, by that path from the root.
+    producers: BTreeMap<String, usize>,
+    /// The steps that each file amends, likewise.
+    amended: HashMap<String, Vec<usize>>,
+    /// The view that follows each set of steps.
+    views: HashMap<Vec<usize>, Rc<Changes>>,
+    /// One of `views`, with some more folders. Steps that share a view mostly need the same ones.
+    prepared: HashMap<(*const Changes, Vec<String>), Rc<Changes>>,
+    /// The changes of every result that has been accepted.
+    accepted: Rc<Changes>,
+    /// The steps of those results, in the order of their stamps.
+    stamped: Vec<usize>,
+    /// For each path that steps keep changing at the same time, a pool in which they take turns.
+    turns: HashMap<String, usize>,
+    failures: u32,
+}
+
+/// What is known of one step.
+struct Progress {
+    /// Its latest view.
+    view: Rc<Changes>,
+    /// The folders that this view lacks, and that were made for it.
+    made_folders: Vec<String>,
+    /// What its latest run changed.
+    changes: Rc<Changes>,
+    /// The inputs from an amendment that it has yet to be ordered after.
+    new_inputs: Vec<String>,
+    also_after: Vec<u32>,
+    has_conflicted: bool,
+    may_reuse: bool,
+    memory: MemorySearch,
+}
+
+/// A command to run. [`Run::end`] must be told how it ends.
+pub struct Start<'a> {
+    /// Its step's index.
+    pub step: usize,
+    /// What to run.
+    pub action: &'a Action,
+    /// The absolute path of each folder, and what is to be mounted there.
+    pub mounts: Vec<(String, TreeId)>,
+    /// Its limit on memory.
+    pub memory_bytes: u64,
+    /// Whether an earlier result will do.
+    pub may_reuse: bool,
+}
+
+impl<'a> Run<'a> {
+    /// Begins to carry out `plan` in `folders`, which come with their absolute paths.
+    pub fn new(plan: &'a Plan, store: &'a dyn Store, folders: &[(String, TreeId)]) -> Result<Self> {
+        let sent = folders.iter().map(|(path, tree)| (plan.rooted(path), *tree));
+        let mut run = Self {
+            plan,
+            folders: Folders::new(store, sent.collect()),
+            graph: Graph::new(plan)?,
+            steps: Vec::with_capacity(plan.steps.len()),
+            producers: BTreeMap::new(),
+            amended: HashMap::new(),
+            views: HashMap::new(),
+            prepared: HashMap::new(),
+            accepted: Rc::default(),
+            stamped: Vec::new(),
+            turns: HashMap::new(),
+            failures: 0,
+        };
+        for (index, step) in plan.steps.iter().enumerate() {
+            let action = step.action.as_ref();
+            run.producers.extend(step.outputs.iter().map(|path| (plan.rooted(path), index)));
+            if let Some(file) = action.and_then(|it| it.amended_by.as_ref()) {
+                run.amended.entry(plan.rooted(file)).or_default().push(index);
+            }
+            run.steps.push(Progress {
+                view: run.accepted.clone(),
+                made_folders: Vec::new(),
+                changes: run.accepted.clone(),
+                new_inputs: Vec::new(),
+                also_after: Vec::new(),
+                has_conflicted: false,
+                may_reuse: action.is_some_and(|it| !it.never_reuse),
+                memory: MemorySearch::new(action.and_then(|it| it.memory_bytes)),
+            });
+        }
+        match run.amended.keys().find(|file| !run.producers.contains_key(*file)) {
+            Some(file) => Err(format!("/{file} amends a step, but no step makes it")),
+            None => Ok(run),
+        }
+    }
+
+    /// Whether so many steps have failed that no more will start.
+    pub fn is_stopping(&self) -> bool {
+        self.plan.max_failures > 0 && self.failures >= self.plan.max_failures
+    }
+
+    /// How many commands' results have been accepted.
+    pub fn results(&self) -> usize {
+        self.stamped.len()
+    }
+
+    /// How many steps have failed.
+    pub fn failures(&self) -> u32 {
+        self.failures
+    }
+
+    /// The most urgent command that can start now. If there is none, and none is under way, the
+    /// run is over.
+    pub fn start(&mut self) -> Result<Option<Start<'a>>> {
+        while !self.is_stopping()
+            && let Some(step) = self.graph.take()
+        {
+            if !self.steps[step].new_inputs.is_empty() {
+                self.order_after_new_inputs(step)?;
+                self.graph.put_back(step, None);
+                continue;
+            }
+            // While a step waited to run again, others may have changed its files once more.
+            self.order_after_conflicts(step);
+            self.steps[step].view = self.view(step);
+            match &self.plan.steps[step].action {
+                None => self.succeed(step)?,
+                Some(action) => {
+                    let mounts = self.prepare(step, action)?;
+                    let Progress { memory, may_reuse, .. } = self.steps[step];
+                    let memory_bytes = memory.bytes;
+                    return Ok(Some(Start { step, action, mounts, memory_bytes, may_reuse }));
+                }
+            }
+        }
+        Ok(None)
+    }
+
+    fn view(&mut self, step: usize) -> Rc<Changes> {
+        let mut after = self.graph.after(step).to_vec();
+        after.sort_unstable();
+        after.dedup();
+        let view = self.views.entry(after).or_insert_with_key(|after| {
+            let earlier = after.iter().map(|&earlier| &self.steps[earlier]);
+            Changes::merge(earlier.flat_map(|it| [&it.view, &it.changes]).collect())
+        });
+        view.clone()
+    }
+
+    /// A step's view, with its own changes.
+    fn view_at_end(&self, step: usize) -> Rc<Changes> {
+        Changes::merge(vec![&self.steps[step].view, &self.steps[step].changes])
+    }
+
+    /// Stores a step's view, with the folders of its outputs and the files that it is given.
+    fn prepare(&mut self, step: usize, action: &Action) -> Result<Vec<(String, TreeId)>> {
+        let (plan, folders, view) = (self.plan, &self.folders, &self.steps[step].view);
+        let (mut additions, mut made_folders) = (Changes::default(), Vec::new());
+        let outputs = plan.steps[step].outputs.iter().chain(&action.side_outputs);
+        let given = action.given_files.iter().map(|(path, content)| (path, Some(content)));
+        for (path, content) in outputs.map(|path| (path, None)).chain(given) {
+            let mut names = plan.names(path);
+            let name = names.next_back().unwrap_or_default();
+            let (folder, found) = folders.resolve(view, names)?;
+            if let Some(content) = content {
+                let whole = format!("{folder}/{name}");
+                let outside = || format!("{path} is in none of the folders that were sent");
+                let blob = folders.store.make_blob(content.as_bytes())?;
+                let file = Some(Item::File { blob, executable: false });
+                additions.replace(&folders.names(&whole)?.ok_or_else(outside)?, Stamp::MAX, file);
+            }
+            if let (Found::Nothing, Some(names)) = (found, folders.names(&folder)?) {
+                additions.enter(&names, Stamp::MAX);
+                made_folders.push(folder);
+            }
+        }
+        made_folders.dedup();
+        let merge = || Changes::merge(vec![view, &Rc::new(additions)]);
+        let trees = if action.given_files.is_empty() {
+            let key = (Rc::as_ptr(view), made_folders.clone());
+            folders.trees(self.prepared.entry(key).or_insert_with(merge))
+        } else {
+            folders.trees(&merge())
+        };
+        self.steps[step].made_folders = made_folders;
+        trees
+    }
+
+    fn succeed(&mut self, step: usize) -> Result<()> {
+        self.graph.succeed(step);
+        self.read_amendments(step)
+    }
+
+    /// What to call a step in a message.
+    fn name(&self, step: usize) -> &'a str {
+        self.plan.steps[step].outputs.first().map_or("a step", |output| output)
+    }
+}

@@ -1,0 +1,34 @@
+//! How stored files and folders are reached.
+
+use std::rc::Rc;
+
+use crate::{Amendment, Result};
+
+/// A [`Store`]'s number for a file's content.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct BlobId(pub usize);
+
+/// A [`Store`]'s number for a folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct TreeId(pub usize);
+
+/// What a name in a folder stands for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[allow(missing_docs, reason = "the names say it")]
+pub enum Item {
+    File { blob: BlobId, executable: bool },
+    Folder(TreeId),
+    Symlink(Rc<str>),
+}
+
+/// Reads and makes objects.
+pub trait Store {
+    /// A folder's entries, in order of name.
+    fn list(&self, tree: TreeId) -> Result<Vec<(String, Item)>>;
+    /// Makes a folder.
+    fn make_tree(&self, entries: Vec<(&str, Item)>) -> Result<TreeId>;
+    /// Makes a file's content.
+    fn make_blob(&self, bytes: &[u8]) -> Result<BlobId>;
+    /// Reads the amendments in a file, whose format is the build tool's. Errors call it `path`.
+    fn amendments(&self, path: &str, blob: BlobId) -> Result<Vec<Amendment>>;
+}

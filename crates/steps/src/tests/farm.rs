@@ -1,0 +1,202 @@
+//! A store in memory, and commands in a tiny language that run against it.
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::BTreeMap,
+};
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use crate::{
+    Amendment, BlobId, Ending, Exit, Item, Plan, Report, Result, Run, Start, Store, TreeId,
+};
+
+/// Each path under the working folder, with its content, or `None` for a folder.
+pub(super) type Disk = BTreeMap<String, Option<String>>;
+
+/// The most memory that a node has.
+const NODE_BYTES: u64 = 15 << 30;
+
+#[derive(Default)]
+pub(super) struct Farm {
+    blobs: RefCell<Vec<String>>,
+    trees: RefCell<Vec<Vec<(String, Item)>>>,
+    /// How many entries the run has put in trees.
+    pub(super) written_entries: Cell<usize>,
+}
+
+impl Store for Farm {
+    fn list(&self, tree: TreeId) -> Result<Vec<(String, Item)>> {
+        Ok(self.trees.borrow()[tree.0].clone())
+    }
+
+    fn make_tree(&self, entries: Vec<(&str, Item)>) -> Result<TreeId> {
+        self.written_entries.update(|count| count + entries.len());
+        Ok(self.add_tree(entries.into_iter().map(|(name, item)| (name.into(), item)).collect()))
+    }
+
+    fn make_blob(&self, bytes: &[u8]) -> Result<BlobId> {
+        self.blobs.borrow_mut().push(String::from_utf8(bytes.into()).unwrap());
+        Ok(BlobId(self.blobs.borrow().len() - 1))
+    }
+
+    /// They look like `output:outputs:inputs`, with commas between them.
+    fn amendments(&self, _: &str, blob: BlobId) -> Result<Vec<Amendment>> {
+        let parse = |text: &str| {
+            let parts = Vec::from_iter(text.split(':'));
+            let list = |part: &str| Vec::from_iter(part.split_terminator('+').map(String::from));
+            Amendment { output: parts[0].into(), outputs: list(parts[1]), inputs: list(parts[2]) }
+        };
+        Ok(self.blobs.borrow()[blob.0].split(',').map(parse).collect())
+    }
+}
+
+/// What a client has after a build.
+#[derive(Debug, Default)]
+pub(super) struct Built {
+    pub(super) disk: Disk,
+    pub(super) reports: Vec<Report>,
+    pub(super) failures: u32,
+    /// Each command's step, and whether it might have been reused.
+    pub(super) runs: Vec<(usize, bool)>,
+    pub(super) most_at_once: usize,
+}
+
+impl Farm {
+    fn add_tree(&self, mut entries: Vec<(String, Item)>) -> TreeId {
+        entries.sort_by(|a, b| a.0.cmp(&b.0));
+        assert!(entries.is_sorted_by(|a, b| a.0 < b.0), "a name is there twice");
+        self.trees.borrow_mut().push(entries);
+        TreeId(self.trees.borrow().len() - 1)
+    }
+
+    /// Stores what is under `prefix`. Content that begins with `->` is a symlink.
+    pub(super) fn put(&self, disk: &Disk, prefix: &str) -> TreeId {
+        let mut entries = BTreeMap::new();
+        for (path, content) in disk {
+            let Some(rest) = path.strip_prefix(prefix) else { continue };
+            let name = rest.split('/').next().unwrap();
+            entries.entry(name.to_owned()).or_insert_with(|| match content {
+                Some(text) if name == rest => match text.strip_prefix("->") {
+                    Some(target) => Item::Symlink(target.into()),
+                    None => Item::File {
+                        blob: self.make_blob(text.as_bytes()).unwrap(),
+                        executable: false,
+                    },
+                },
+                _ => Item::Folder(self.put(disk, &format!("{prefix}{name}/"))),
+            });
+        }
+        self.add_tree(Vec::from_iter(entries))
+    }
+
+    fn get(&self, tree: TreeId, prefix: &str, disk: &mut Disk) {
+        for (name, item) in self.list(tree).unwrap() {
+            let content = match item {
+                Item::File { blob, .. } => Some(self.blobs.borrow()[blob.0].clone()),
+                Item::Symlink(target) => Some(format!("->{target}")),
+                Item::Folder(inner) => {
+                    self.get(inner, &format!("{prefix}{name}/"), disk);
+                    None
+                }
+            };
+            disk.insert([prefix, &name].concat(), content);
+        }
+    }
+
+    /// The result of a command that changed `files`, and did nothing else.
+    pub(super) fn exit(&self, files: &Disk) -> Exit {
+        let files = self.add_tree(vec![("b".into(), Item::Folder(self.put(files, "")))]);
+        Exit { is_success: true, digest: 0, files, removed: Vec::new(), missed: Vec::new() }
+    }
+
+    fn execute(&self, start: &Start) -> (Ending, Effects) {
+        let mut disk = Disk::new();
+        self.get(start.mounts[0].1, "", &mut disk);
+        let effects = interpret(&start.action.args[0], &mut disk);
+        let rooted =
+            |paths: &[String]| Vec::from_iter(paths.iter().map(|path| format!("b/{path}")));
+        let ending = if start.memory_bytes > NODE_BYTES {
+            Ending::NoNode("no node".into())
+        } else if effects.memory_bytes > start.memory_bytes {
+            Ending::OutOfMemory
+        } else {
+            let (removed, missed) = (rooted(&effects.removed), rooted(&effects.missed));
+            let is_success = !effects.has_failed;
+            Ending::Exited(Exit { is_success, removed, missed, ..self.exit(&effects.files) })
+        };
+        (ending, effects)
+    }
+
+    /// Runs `plan`, with its commands ending in an order that `seed` picks.
+    pub(super) fn build(&self, plan: &Plan, disk: Disk, seed: u64) -> Result<Built> {
+        let mut run = Run::new(plan, self, &[("/b".into(), self.put(&disk, ""))])?;
+        let mut built = Built { disk, ..Built::default() };
+        let (mut running, mut random) = (Vec::new(), StdRng::seed_from_u64(seed));
+        loop {
+            while let Some(start) = run.start()? {
+                built.runs.push((start.step, start.may_reuse));
+                running.push((start.step, self.execute(&start)));
+            }
+            built.most_at_once = built.most_at_once.max(running.len());
+            if running.is_empty() {
+                return Ok(Built { failures: run.failures(), ..built });
+            }
+            let (step, (ending, effects)) = running.remove(random.random_range(0..running.len()));
+            if let Some(report) = run.end(step, ending)? {
+                assert_eq!(report.to_string().parse(), Ok(report.clone()));
+                effects.removed.iter().for_each(|path| remove(&mut built.disk, path));
+                built.disk.extend(effects.files);
+                built.reports.push(report);
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Effects {
+    files: Disk,
+    removed: Vec<String>,
+    missed: Vec<String>,
+    memory_bytes: u64,
+    has_failed: bool,
+}
+
+fn remove(disk: &mut Disk, path: &str) {
+    disk.retain(|other, _| other != path && !other.starts_with(&format!("{path}/")));
+}
+
+/// Each word of a script is a sign and its operand. A script gathers text as it goes.
+///
+/// `=TEXT` adds to that, `<PATH` adds a file or fails, and `?PATH` adds it if it exists. `>PATH`
+/// writes the text, and `+PATH` appends it. `-PATH` removes, and `*N` takes N GiB of memory.
+pub(super) fn interpret(script: &str, disk: &mut Disk) -> Effects {
+    let (mut effects, mut text) = (Effects::default(), String::new());
+    for (sign, operand) in script.split_whitespace().map(|word| word.split_at(1)) {
+        let content = disk.get(operand).cloned().flatten().unwrap_or_default();
+        match sign {
+            "=" => text += operand,
+            "<" | "?" if disk.contains_key(operand) => text += &content,
+            "<" | "?" => {
+                let mut folders = operand.match_indices('/').map(|(at, _)| &operand[..at]);
+                let first = folders.find(|&folder| !disk.contains_key(folder));
+                effects.missed.push(first.unwrap_or(operand).into());
+                if sign == "<" {
+                    return Effects { has_failed: true, ..effects };
+                }
+            }
+            ">" | "+" => {
+                let content = if sign == "+" { content + &text } else { text.clone() };
+                disk.insert(operand.into(), Some(content.clone()));
+                effects.files.insert(operand.into(), Some(content));
+            }
+            "-" => {
+                remove(disk, operand);
+                remove(&mut effects.files, operand);
+                effects.removed.push(operand.into());
+            }
+            _ => effects.memory_bytes = operand.parse::<u64>().unwrap() << 30,
+        }
+    }
+    effects
+}
