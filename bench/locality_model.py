@@ -26,7 +26,7 @@ DESIGNS = {"in order": (3, 1 << 20, False), "overtaking": (8, 128 << 10, True)}
 
 
 def lay_out(objects, nodes, rng):
-    """Each pack's three holders, as store/client/layout.rs chooses them."""
+    """Each pack's three holders, as objects/client/layout.rs chooses them."""
     holders = {}
     for blob in objects:
         ring = rng.sample(range(nodes), nodes)

@@ -16,7 +16,7 @@ last second, asks nobody. The answers become receipts, so the ledger still refus
 the commit. A result that contains a whole 40 GB snapshot asks every holder of that snapshot.
 
 A pack's references cover all its records, so they can name a lost pack that the result does not need. When one is
-missing, `store/read/needs.rs` follows the result's own links before anything is waited for.
+missing, `objects/read/needs.rs` follows the result's own links before anything is waited for.
 
 ## How the second run's bytes reach those who wait
 

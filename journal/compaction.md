@@ -22,7 +22,7 @@ Small packs are not merged, since that would change ids. A pack with one chunk l
 
 ## How it works
 
-Once a period shard 0's leader (`store/node/leading/compact.rs`) reads the jobs, pins and packs, and has holders follow links from
+Once a period shard 0's leader (`store/leading/compact.rs`) reads the jobs, pins and packs, and has holders follow links from
 the roots (`mark.rs`). A record's number is its place in the pack as first written, so a set of records is a small bitmap. A pack that refers to no other,
 and into which links of four fifths of its size lead, is taken as whole without a call. That is nearly every pack.
 

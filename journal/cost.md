@@ -55,7 +55,7 @@ need as many connections, on paper, so nothing was changed. A real node's disk i
 
 ## The proxy and the relay both pay
 
-The figures above are from before small reads went through a caching *proxy*, which a few dozen nodes share (`store/cluster/proxy.rs`). A task reads
+The figures above are from before small reads went through a caching *proxy*, which a few dozen nodes share (`objects/cluster/proxy.rs`). A task reads
 a little from each of many holders, and a handshake with one costs more than its reply. To judge the proxy and the relay, each was switched off in
 an otherwise equal build. These are cold runs of `bench/run.py release --profile thousand --threads`, in turn on a 32-core virtual machine that ran
 nothing else. Each row has its seeds in order. Every answer was right.
@@ -192,7 +192,7 @@ Seeds 1 to 3 on a 32-core virtual machine that ran nothing else. Every answer wa
 ## `files`
 
 Each object was an upload of its own, on any three nodes, so 125,000 of 138,000 fetches opened a connection. One client's small uploads now share
-16 nodes, and move on to others after 512 MB, or sooner where disks are small (`store/client/layout.rs`). Also, a holder gave directions only to packs
+16 nodes, and move on to others after 512 MB, or sooner where disks are small (`objects/client/layout.rs`). Also, a holder gave directions only to packs
 in its own pack's shard, so readers of a tree that was made of other objects asked the catalog 80,000 times. Together: from 1.48x to 1.18x, one run each.
 Separate `kiln put` commands are separate clients, and gain nothing from the first change.
 

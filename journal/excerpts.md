@@ -43,14 +43,14 @@ processor's caches. So the cure is fewer calls and fewer connections, not cheape
 
 ## What was built
 
-1. **Excerpts** (`format/range_proof.rs`, `store/read/range_proofs.rs`). A chunk's BLAKE3 hash is already a tree over 1 KiB blocks. For
+1. **Excerpts** (`format/range_proof.rs`, `objects/read/range_proofs.rs`). A chunk's BLAKE3 hash is already a tree over 1 KiB blocks. For
    a read of up to 32 KiB the holder sends the level-1 node, the blocks touched, and the hashes beside them, as Bao does. The
    hashing is the library's. Handles and disks are unchanged. All that waits for one holder shares a call.
 2. **They go to the stripes.** About ten of those cover a gigabyte, and a node prefers one that it is connected to. Longer reads
    still go to the scattered copy, which `hot` needs.
 3. **They are only a shortcut.** On any failure, or a fifth excerpt of one node, the reader uses chunks as before. So there is
    no second copy of the logic for hedging and loss.
-4. **Directions** (`store/node/location_hints.rs`). Whoever serves a Merkle node says who holds its children. It asks the catalog
+4. **Directions** (`store/location_hints.rs`). Whoever serves a Merkle node says who holds its children. It asks the catalog
    once in 30 s, not once for each reader.
 5. The top of an object is read from any of its holders, where all readers had picked the same one. Small results go to one
    partner, not eight. Wasmtime's pool is set up when the node starts.

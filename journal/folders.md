@@ -10,7 +10,7 @@ Much of what follows was later found to be unsafe, and replaced: see [what the i
 ## Put: an index, as in Git
 
 The client keeps, for each path that it has stored, a tree of each file's device, inode, modification time and status
-change time, with the handle and pack that it got (`store/client/local/`). A put scans the metadata on up to 16
+change time, with the handle and pack that it got (`files/local/`). A put scans the metadata on up to 16
 threads. A file or a whole folder that is unchanged becomes one link to what is stored already.
 
 - **An edit that keeps size and modification time** still moves the status change time, which no program can set.
@@ -64,7 +64,7 @@ and a build needs both. A file that is silently left out is a wrong build, where
 
 ## Outputs: compare, then write
 
-`kiln run` lists the outputs beside a scan of the folder (`store/client/write/sync.rs`). A file of the right length is hashed,
+`kiln run` lists the outputs beside a scan of the folder (`files/write/sync.rs`). A file of the right length is hashed,
 unless the index knows it; all else that differs is fetched into a staging folder, and renamed into place once
 everything has arrived. Nothing about the last run is believed, so a file that someone edited or deleted is put right.
 

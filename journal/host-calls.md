@@ -14,7 +14,7 @@ its 30 ms of compute. An average compile there makes 1,674 lookups, and reads 23
 | All the rest of the host | 4.2 | 2.8 |
 
 - **Each read of a header read and hashed its chunk again.** Chunks that are read four times in a short while now stay in memory, up to 64 MiB
-  a node (`store/read/hot.rs`). A cache that took every chunk would fill on each of 1,000 nodes, with bytes that are read once. Two reads
+  a node (`objects/read/hot.rs`). A cache that took every chunk would fill on each of 1,000 nodes, with bytes that are read once. Two reads
   are not enough either, since a reader that streams touches the chunk at each boundary twice. A tool that reads 4 KiB at a time gains too.
 - **Each host call read the clock four times,** for the lease and for the limit on time, on its way in and out. The way out is now checked only if the
   call waited, and the limit on time only after a wait and at epochs.

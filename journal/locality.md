@@ -34,7 +34,7 @@ come free one at a time, and the one that does is near the first task a few time
 - **Near** means the node where the task's [counterpart](hints.md) ran, which works for a whole tree and without read hints too. If
   the inputs are new, it means up to eight holders of ranges from 128 KiB, where it was three from 1 MiB. If they are the same, holders are not
   looked up at all.
-- **The cache outlives a restart** (`store/disk/cache/`). Each file has an index beside it, of 24 bytes a chunk. Neither is fsynced or has a
+- **The cache outlives a restart** (`disk/cache/`). Each file has an index beside it, of 24 bytes a chunk. Neither is fsynced or has a
   checksum, since every read was verified already. Excerpts are kept there too, with their proofs: on `thousand` they are most of what is read.
   Merkle nodes are still fetched again. Their holders' replies say where packs are, and without those a node would ask the catalog.
 

@@ -18,7 +18,7 @@ and through children's trees. None knew the cache's size. Hints beyond 256 MiB w
 ## One mechanism
 
 All but one of the patterns are a list that the task reads roughly in order: its hints, its arguments, its children's results, the rest of a
-blob, the files that follow one. So each attempt keeps such lists (`store/read/ahead/list.rs`), under two limits on what has been fetched and not read.
+blob, the files that follow one. So each attempt keeps such lists (`objects/read/ahead/list.rs`), under two limits on what has been fetched and not read.
 
 - **Credit** bounds waste. A list of guesses earns 2 MiB with its first read, and twice what is read after that. Hints have no such limit.
 - **Room** bounds eviction. The cache evicts what came first, so an item that is fetched too early is gone before its turn.

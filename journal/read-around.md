@@ -37,7 +37,7 @@ A simulation ran the farm's workload on 1,000 nodes in lockstep, with siblings o
 
 Better suggestions were simulated too: ranked by their counts, and asked for only at a reader's 1st, 2nd, 4th miss and so on. At about 22 MB they still made 300 calls.
 
-The chosen rule (`store/read/ahead/around.rs`) needs no call of its own and no state on the holder, so it replaced the suggestions. It asks for more misses in a folder
+The chosen rule (`objects/read/ahead/around.rs`) needs no call of its own and no state on the holder, so it replaced the suggestions. It asks for more misses in a folder
 of very many files, or of large ones. If a folder was gathered from many tasks' results, its leaf takes a call for each pack.
 
 Holders also referred a reader of small files to peers that *they* had named to it before, so each holder chose different ones. Now each picks the earlier reader whose address is

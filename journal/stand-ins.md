@@ -10,13 +10,13 @@
 | Build the new folder of hard links, and exchange it with the old | Every folder gets a new inode at every build. A shell, a web server, a bind mount or a game's file watcher would be left in the deleted one. |
 | **Exchange the folder with a stand-in of hard links, change it out of sight, and exchange them again** | The same links, and the folders stay the same folders. The moves and their undoing did not have to change. |
 
-These were weighed by reasoning, and only the last was built (`store/client/write/stand_in.rs`). Only the deepest folder that holds every change gets a stand-in,
+These were weighed by reasoning, and only the last was built (`files/write/stand_in.rs`). Only the deepest folder that holds every change gets a stand-in,
 and a single change needs none.
 
 ## What it costs
 
 A link and an unlink for each file in that folder, and three more syncs. A link also moves a file's status change time, which the index
-trusts, so the next run would have read every output again. `store/client/local/renew.rs` stamps the files of 16 KiB or more anew, if they
+trusts, so the next run would have read every output again. `files/local/renew.rs` stamps the files of 16 KiB or more anew, if they
 had their old stamp just before the link and have kept their size and modification time. Smaller files are read again. An index of the
 same files under another path, as for a later `kiln put` of the output folder, is not renewed.
 

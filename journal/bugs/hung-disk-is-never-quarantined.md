@@ -7,7 +7,7 @@
 **Cause.** Small writes to the cache were made on the `bulk` runtime's workers, on the belief that a write to the page cache cannot block. They stopped that runtime,
 which also ran the watchdog. And the watchdog saw only the commit thread's writes.
 
-**Fix.** One thread writes the cache (`store/disk/cache_writer.rs`), and nobody waits for it once the disk has failed. The watchdog runs on the control thread, and also
+**Fix.** One thread writes the cache (`disk/cache_writer.rs`), and nobody waits for it once the disk has failed. The watchdog runs on the control thread, and also
 times the cache's writes and the reads that go to the disk. While a module has been loading for over a second, it creates an unnamed file each second, so that a hang is noticed there too.
 That trial is on the store's file system: it says nothing of a `module_cache` on another disk.
 It costs a thread, and a wake-up for each small write to the cache, which no reader waits for. A read that takes 15 s now fails the disk. The speed was not measured.

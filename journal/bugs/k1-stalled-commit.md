@@ -5,7 +5,7 @@
 
 **Cause.** A hold lasts a period, and nothing checked at the commit that the period had not passed. The same was true of spawns, results, reused results, archived jobs and names.
 
-**Fix.** Holds are dated by an *epoch* (`store/node/epochs.rs`). Before each scan, the collector or the compactor opens a new epoch on every shard, waits its period, and closes all earlier ones on every shard.
+**Fix.** Holds are dated by an *epoch* (`store/epochs.rs`). Before each scan, the collector or the compactor opens a new epoch on every shard, waits its period, and closes all earlier ones on every shard.
 Whoever starts to use stored data notes the latest epoch that their node has heard of, then holds, and sends the epoch with the reference. A closing is an entry in the same log as the reference, so either the reference
 commits first and the scan finds it, or it is refused. No clock is trusted. A refused submit is sent again and admitted afresh, a refused hit is looked up again, and a task whose spawn or result is refused runs again.
 To make that rare, an attempt that has waited holds everything again just before it sends.

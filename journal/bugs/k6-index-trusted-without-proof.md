@@ -7,7 +7,7 @@
 **Cause.** A stamp was trusted unless its file system was known to be bad. Where no lease could be had, a sync or an age of 15 minutes was
 taken as proof that nobody was writing.
 
-**Fix.** A stamp is kept only with proof (`store/client/local/stamp.rs`), taken from the open file before it is read: ext4, XFS, Btrfs or
+**Fix.** A stamp is kept only with proof (`files/local/stamp.rs`), taken from the open file before it is read: ext4, XFS, Btrfs or
 F2FS; the same mount and boot; a read lease; and a tick that is over by the kernel's clock. The file is looked at again afterwards.
 Everything else is read by each put, and each run hashes such outputs again: all on overlays, tmpfs, ZFS, FUSE and network file systems,
 other users' files, and files with whole-second times. So is everything once after a reboot, or in a new container. That was not measured

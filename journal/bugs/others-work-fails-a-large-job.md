@@ -17,7 +17,7 @@ did not fit. Its wait lasts as long as the jobs that have the room. A shard that
 a node, and more with several. Speed was not measured. The formats change.
 
 **Test.** `crates/ledger/src/tests/room.rs`, `crates/shard/tests/shard/room.rs`, `replicas_leave_room_for_one_draft_*` in `crates/consensus/src/storage/tests.rs`, and `the_cache_makes_way_*` in
-`crates/store/src/disk/tests.rs`. Those that are new were seen to fail with the fix switched off. On three nodes with 1 GiB each, three users' jobs of 264 MB each
+`crates/disk/src/tests.rs`. Those that are new were seen to fail with the fix switched off. On three nodes with 1 GiB each, three users' jobs of 264 MB each
 all succeeded. The cache's making way has not been run on a real node whose disk is short.
 
 **Still open.** A node whose packs and archive leave only the documented 2 GiB gives a user about 230 MB. The 2 GiB of work cannot fit there, but up to twice as

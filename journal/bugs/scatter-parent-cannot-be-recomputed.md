@@ -14,4 +14,4 @@ a pack for each child. Only the first 16,384 cuts are kept, so a task with more 
 script and its control now hold.
 
 **Later.** Each cut is made for a child, so a job's limit on tasks bounds them already. All are now kept. The test is `a_parent_that_cuts_a_pack_for_each_of_a_million_children_can_report_them_all`
-in `crates/store/src/node/restore.rs`. It was seen to fail with the fix switched off. No cluster has run such a parent.
+in `crates/store/src/restore.rs`. It was seen to fail with the fix switched off. No cluster has run such a parent.

@@ -9,5 +9,5 @@
 **Fix.** A copy that replaces another is read back from the disk before it counts, and before the old one is erased. If that fails, the disk has failed, until a
 trial write can be read back too. It costs one uncached read of each healed or pruned pack (not measured).
 
-**Test.** `a_disk_that_cannot_read_back_what_it_heals_has_failed` in `crates/store/src/disk/tests.rs`, which failed without the fix.
+**Test.** `a_disk_that_cannot_read_back_what_it_heals_has_failed` in `crates/disk/src/tests.rs`, which failed without the fix.
 The script and its control now hold.

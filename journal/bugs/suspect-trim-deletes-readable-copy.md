@@ -8,5 +8,5 @@
 
 **Fix.** A holder says yes only if it has just read its copy from the disk, and [a healed copy is read back](store-unreadable-disk-never-replaced.md). Repair's new copies are read once too.
 
-**Test.** `a_disk_that_cannot_read_back_what_it_heals_has_failed` in `crates/store/src/disk/tests.rs`, which failed without the fix. It shows that the rewrite is refused, and does not run the trimmer.
+**Test.** `a_disk_that_cannot_read_back_what_it_heals_has_failed` in `crates/disk/src/tests.rs`, which failed without the fix. It shows that the rewrite is refused, and does not run the trimmer.
 The script and its control now hold.

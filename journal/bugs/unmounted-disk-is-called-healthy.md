@@ -12,4 +12,4 @@
 
 **Later.** A new segment could still be made below the mount point, and the cache could make the folder that the trial write then used. Now both a new segment and a trial fail on any other
 device, so a node must be restarted to use a new disk. The cache may still write there, but holds no copies.
-The test is `nothing_is_stored_below_the_mount_point_of_a_disk_that_has_gone` in `crates/store/src/disk/tests.rs`, which needs no root. It was seen to fail without this.
+The test is `nothing_is_stored_below_the_mount_point_of_a_disk_that_has_gone` in `crates/disk/src/tests.rs`, which needs no root. It was seen to fail without this.

@@ -10,5 +10,5 @@
 start with a number for the run that wrote them, so that a late listing skips this run's. The archive and the cache still take a folder that they cannot list
 for empty, which costs misses and leaves its space uncounted until a restart.
 
-**Test.** `packs_that_cannot_be_listed_at_start_up_are_found_once_they_can` in `crates/store/src/disk/tests.rs`, which failed without the fix.
+**Test.** `packs_that_cannot_be_listed_at_start_up_are_found_once_they_can` in `crates/disk/src/tests.rs`, which failed without the fix.
 The script and its control now hold.

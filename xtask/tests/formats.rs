@@ -16,15 +16,18 @@ use proc_macro2::{Delimiter, TokenStream, TokenTree};
 use quote::ToTokens;
 use syn::Item;
 
-const CRATES: [&str; 15] = [
+const CRATES: &[&str] = &[
     "catalog",
     "consensus",
+    "disk",
+    "files",
     "format",
     "hints",
     "kv",
     "ledger",
     "net",
     "node",
+    "objects",
     "observation",
     "protocol",
     "scheduler",
@@ -60,7 +63,7 @@ const BY_HAND: [(&str, &str, &[&str]); 8] = [
     ("disk", "consensus/src/storage/mod.rs", &["encode_header"]),
     ("disk", "format/src/record.rs", &["encode", "node_hash", "links_sum"]),
     ("disk", "shard/src/archive/format.rs", &["append"]),
-    ("disk", "store/src/disk/segment.rs", &["checksum", "header_len_bytes"]),
+    ("disk", "disk/src/segment.rs", &["checksum", "header_len_bytes"]),
     ("disk", "upgrade/src/lib.rs", &["MARK", "write"]),
 ];
 

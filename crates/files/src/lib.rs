@@ -18,7 +18,7 @@ mod write;
 use std::{fmt::Display, path::Path};
 
 pub use folder::Folder;
-use kiln_store::{StoreClient, StoreError};
+use kiln_objects::{StoreClient, StoreError};
 pub use linux::boot_id;
 pub use local::{Filter, IGNORE_FILE, LocalPath, Mount, Stamp, Verdict, handle_of, is_ignored};
 pub use write::{

@@ -18,7 +18,7 @@ use std::{
 };
 
 use kiln_format::Link;
-use kiln_store::{Piece, Progress, StoreError, Stored};
+use kiln_objects::{Piece, Progress, StoreError, Stored};
 use kiln_types::{Home, Object};
 use parking_lot::Mutex;
 use rustix::io::Errno;

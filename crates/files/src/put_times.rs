@@ -8,7 +8,7 @@ use std::{
 };
 
 use kiln_format::times::{PathKey, row};
-use kiln_store::{StoreError, Stored};
+use kiln_objects::{StoreError, Stored};
 use tokio::task::spawn_blocking;
 
 use crate::{

@@ -3,10 +3,9 @@
 use std::{collections::BTreeSet, net::SocketAddr, path::PathBuf, sync::Arc};
 
 use kiln_net::Network;
+use kiln_objects::{Shards, Tuning};
 use kiln_types::{NodeInfo, ShardId};
 use tokio::sync::watch;
-
-use crate::{Shards, Tuning};
 
 /// Which node this is, and what it may use.
 #[derive(Clone, Debug)]

@@ -82,7 +82,7 @@ static ALL: [Sabotage; 17] = [
         name: "the second copy",
         edits: &[
             (
-                "crates/store/src/cluster/ship.rs",
+                "crates/objects/src/cluster/ship.rs",
                 "async fn pass(&mut self, mut untried: Vec<&NodeInfo>) -> bool {",
                 "if self.own.is_some() { untried.truncate(1); self.goal.least = 1 }",
             ),
@@ -94,7 +94,7 @@ static ALL: [Sabotage; 17] = [
     Sabotage {
         name: "the compactor's marking of what links lead to",
         edits: &[(
-            "crates/store/src/node/leading/mark.rs",
+            "crates/store/src/leading/mark.rs",
             "for (cause, TracedRecords { records, size_bytes, links }) in replies {",
             "if links.len() > 1 {
                 let mark = self.marks.entry(pack).or_default();
@@ -196,7 +196,7 @@ static ALL: [Sabotage; 17] = [
     Sabotage {
         name: "the reopening of the cache",
         edits: &[(
-            "crates/store/src/disk/cache/mod.rs",
+            "crates/disk/src/cache/mod.rs",
             "self.index.lock().add(&file, &entries, file.len_bytes);",
             "self.index.lock().entries.clear()",
         )],

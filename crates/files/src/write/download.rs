@@ -12,7 +12,7 @@ use std::{
 };
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use kiln_store::{StoreClient, StoreError};
+use kiln_objects::{StoreClient, StoreError};
 use kiln_types::{Item, Object};
 use parking_lot::Mutex;
 use rustix::{

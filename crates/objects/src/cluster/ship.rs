@@ -1,0 +1,268 @@
+//! Gets one pack fsynced on enough nodes, skipping those that are dead, slow or full.
+
+use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
+
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use kiln_net::Patience;
+use kiln_protocol::RosterEntry;
+use kiln_types::{NodeId, NodeInfo, NodeRef, PackId};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{Cluster, candidates, link_test::LinkTest};
+use crate::{
+    OwnDisk, StoreError,
+    error::Result,
+    wire::{FindRoom, WritePack, WritePackError},
+};
+
+/// A pass ends once this many nodes have refused. Any next one starts with those that have most room.
+const MAX_TRIES: usize = 48;
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+/// A node counts as slow only after it has had the time to write the pack at this rate.
+const SLOW_BYTES_PER_S: f64 = 10e6;
+/// On a full link, it counts as slow once it has had this many times as long as the fastest.
+pub(super) const LAGS_AT_TIMES: u32 = 3;
+
+/// When a shipment may stop. It aims for the number of copies in the pack's manifest.
+#[derive(Clone, Copy)]
+pub struct CopyGoal {
+    /// The shipment fails if it gets fewer copies than this.
+    pub least: usize,
+    /// It aims for this many, if the pack's manifest asks for fewer.
+    pub wanted: u8,
+    /// Whether to wait for slow nodes, for the sake of more than `least`.
+    pub waits_for_slow_nodes: bool,
+}
+
+/// One pack on its way to its holders.
+pub struct Shipment<'a> {
+    cluster: &'a Cluster,
+    /// This process's own disk, if it has one.
+    own: Option<(NodeRef, &'a dyn OwnDisk)>,
+    request: WritePack,
+    goal: CopyGoal,
+    /// Receipts, each with its machine.
+    receipts: Vec<(NodeRef, String)>,
+    /// Why nodes did not store the pack, in the latest pass.
+    refusals: Vec<WritePackError>,
+}
+
+impl<'a> Shipment<'a> {
+    /// `own` is this process's node and disk, if it has them.
+    pub fn new(
+        cluster: &'a Cluster,
+        own: Option<(NodeRef, &'a dyn OwnDisk)>,
+        request: WritePack,
+        goal: CopyGoal,
+    ) -> Self {
+        Self { cluster, own, request, goal, receipts: Vec::new(), refusals: Vec::new() }
+    }
+
+    /// Tries `preferred` in order, and then the whole roster. Returns the holders' receipts.
+    ///
+    /// Promise 1, durable join, rests on this: it succeeds only with enough fsynced copies, on
+    /// different machines where there are any.
+    pub async fn run(self, preferred: Vec<&NodeInfo>) -> Result<Vec<NodeRef>> {
+        let (cluster, patience) = (self.cluster, Patience::new(self.cluster.tuning.patience()));
+        let first = Vec::from_iter(preferred.iter().take(3).map(|it| it.node.address));
+        let is_moving = || first.iter().any(|&node| cluster.is_congested(node));
+        patience.during(is_moving, self.run_with(preferred, &patience)).await
+    }
+
+    async fn run_with(
+        mut self,
+        preferred: Vec<&NodeInfo>,
+        patience: &Patience,
+    ) -> Result<Vec<NodeRef>> {
+        let pack = self.request.pack.manifest.id;
+        let mut is_durable = self.pass(preferred).await;
+        while !is_durable {
+            self.check_quota()?;
+            let roster = self.cluster.catalog.roster().await?;
+            let is_any_down = roster.iter().any(|it| !it.is_up());
+            let mut nodes = candidates(pack, &roster);
+            let mut is_room_unknown = nodes.len() > MAX_TRIES;
+            if is_room_unknown && self.refusals.contains(&WritePackError::Full) {
+                let roomiest = self.find_room(&roster).await;
+                is_room_unknown = roomiest.is_none();
+                let roomiest = roomiest.unwrap_or_default();
+                nodes.sort_by_key(|info| !roomiest.contains(&info.node.id));
+                // One that was full a moment ago would otherwise be tried last.
+                nodes
+                    .iter()
+                    .take(roomiest.len())
+                    .for_each(|it| self.cluster.health.clear(it.node.address));
+            }
+            is_durable = self.pass(nodes).await;
+            if is_room_unknown && self.refusals.len() >= MAX_TRIES {
+                self.refusals
+                    .push(WritePackError::Unreachable("no node says which have room".into()));
+            }
+            if !is_durable {
+                self.check_worth_retrying(patience.is_spent(), is_any_down)?;
+                sleep(RETRY_PAUSE).await;
+            }
+        }
+        let holders: Vec<_> = self.receipts.into_iter().map(|(holder, _)| holder).collect();
+        self.cluster.learn(pack, holders.iter().copied());
+        Ok(holders)
+    }
+
+    /// The nodes that have most room. Every process asks the same node first.
+    async fn find_room(&self, roster: &[RosterEntry]) -> Option<Vec<NodeId>> {
+        for surveyor in candidates(PackId([0; 16]), roster).into_iter().take(3) {
+            if let Ok(Some(nodes)) = self.cluster.call(surveyor.node.address, &FindRoom).await {
+                return Some(nodes);
+            }
+        }
+        None
+    }
+
+    /// Returns an error if the shipment should give up. [`StoreError::Full`] fails a put, and
+    /// eventually a task. So it is never returned while a live node may have room, and nodes that
+    /// are down or failing are waited for until it `is_late`.
+    fn check_worth_retrying(&self, is_late: bool, is_any_down: bool) -> Result<()> {
+        let full_count = self.refusals.iter().filter(|&it| *it == WritePackError::Full).count();
+        let may_have_room =
+            |it: &_| matches!(it, WritePackError::Busy | WritePackError::Unreachable(_));
+        let are_all_full = full_count == self.refusals.len() && !is_any_down;
+        if full_count > 0 && (are_all_full || is_late && !self.refusals.iter().any(may_have_room)) {
+            return Err(StoreError::Full);
+        }
+        let reason = self.refusals.last().map_or("too few are up".into(), ToString::to_string);
+        let reason = || format!("{} nodes must keep a pack, but {reason}", self.goal.least);
+        if is_late { Err(self.cluster.catalog.blame(reason())) } else { Ok(()) }
+    }
+
+    /// A user who is over their quota is refused at once, since no other node would answer otherwise.
+    fn check_quota(&self) -> Result<()> {
+        self.refusals.iter().try_for_each(|refusal| match refusal {
+            WritePackError::OverQuota(over) => Err(StoreError::OverQuota(over.clone())),
+            _ => Ok(()),
+        })
+    }
+
+    /// Offers the pack to each of `untried` at most once. Returns whether it is durable.
+    async fn pass(&mut self, mut untried: Vec<&NodeInfo>) -> bool {
+        let Self { cluster, own, request, goal, receipts, refusals } = self;
+        let (cluster, health, CopyGoal { least, wanted, waits_for_slow_nodes }) =
+            (*cluster, &cluster.health, *goal);
+        let machines = untried.iter().map(|it| &it.machine).chain(receipts.iter().map(|it| &it.1));
+        let least_machines = machines.collect::<BTreeSet<_>>().len().min(least);
+        let is_durable = |receipts: &[(NodeRef, String)]| {
+            receipts.len() >= least
+                && receipts.iter().map(|it| &it.1).collect::<BTreeSet<_>>().len() >= least_machines
+        };
+        let copies = usize::from(request.pack.manifest.copies.max(wanted)).max(least);
+        let allowance = Duration::from_secs_f64(request.pack.data.len() as f64 / SLOW_BYTES_PER_S);
+        let allowance =
+            if waits_for_slow_nodes { allowance + Duration::from_secs(3) } else { allowance };
+        untried.retain(|info| receipts.iter().all(|(holder, _)| holder.id != info.node.id));
+        untried.sort_by_cached_key(|info| health.is_suspect(info.node.address));
+        refusals.clear();
+
+        let mut calls = FuturesUnordered::new();
+        // The nodes that have been asked, and have neither answered nor been slow yet.
+        let mut in_flight = Vec::<&NodeInfo>::new();
+        // A backlog excuses a node only while no other has taken this pack much faster.
+        let (mut asked_at, mut fastest) = (Instant::now(), None::<Duration>);
+        let mut link_test = LinkTest::new(cluster, request.pack.data.len());
+        while !(receipts.len() >= copies && is_durable(receipts)) {
+            while refusals.len() < MAX_TRIES
+                && !matches!(refusals.last(), Some(WritePackError::OverQuota(_)))
+                && let Some(next) =
+                    choose(&mut untried, receipts, &in_flight, copies, least_machines)
+            {
+                in_flight.push(next);
+                calls.push(offer(cluster, *own, request, next));
+            }
+            let is_awaited =
+                |info: &&NodeInfo| waits_for_slow_nodes || !health.is_suspect(info.node.address);
+            if is_durable(receipts) && !in_flight.iter().any(is_awaited) {
+                break;
+            }
+            match within(health.keeps.hedge_delay() + allowance, calls.next()).await {
+                Some(None) => break,
+                Some(Some((info, outcome))) => {
+                    in_flight.retain(|other| other.node != info.node);
+                    // A suspect that answers is trusted again at once. Otherwise later packs would
+                    // avoid it, and break up the stripes that placement relies on.
+                    if waits_for_slow_nodes && outcome.is_ok() {
+                        health.clear(info.node.address);
+                    }
+                    fastest = fastest.or(outcome.is_ok().then(|| asked_at.elapsed()));
+                    match outcome {
+                        Ok(holder) => receipts.push((holder, info.machine.clone())),
+                        Err(refusal) => refusals.push(refusal),
+                    }
+                }
+                None if fastest.is_none_or(|took| asked_at.elapsed() < took * LAGS_AT_TIMES)
+                    && in_flight.iter().any(|it| cluster.is_congested(it.node.address))
+                    && (fastest.is_some() || !link_test.clears_own_link(&untried)) => {}
+                None => {
+                    asked_at = Instant::now();
+                    in_flight.drain(..).for_each(|slow| health.suspect(slow.node.address));
+                    if !waits_for_slow_nodes && is_durable(receipts) {
+                        break;
+                    }
+                }
+            }
+        }
+        is_durable(receipts)
+    }
+}
+
+/// Like `timeout`, but waits in several parts. A stall of this process then uses up only one part,
+/// and does not make every node look slow.
+async fn within<T>(limit: Duration, mut future: impl Future<Output = T> + Unpin) -> Option<T> {
+    const PARTS: u32 = 4;
+    for _ in 0..PARTS {
+        if let Ok(output) = timeout(limit / PARTS, &mut future).await {
+            return Some(output);
+        }
+    }
+    None
+}
+
+/// The next node to ask, if another is needed: the first on a machine that has no copy yet.
+fn choose<'n>(
+    untried: &mut Vec<&'n NodeInfo>,
+    receipts: &[(NodeRef, String)],
+    in_flight: &[&NodeInfo],
+    copies: usize,
+    least_machines: usize,
+) -> Option<&'n NodeInfo> {
+    let used: BTreeSet<_> =
+        receipts.iter().map(|it| &it.1).chain(in_flight.iter().map(|it| &it.machine)).collect();
+    let needs_copy = receipts.len() + in_flight.len() < copies;
+    let needs_machine = needs_copy || used.len() < least_machines;
+    let elsewhere = untried.iter().position(|info| needs_machine && !used.contains(&info.machine));
+    let index = elsewhere.or((needs_copy && !untried.is_empty()).then_some(0))?;
+    Some(untried.remove(index))
+}
+
+fn offer<'a>(
+    cluster: &'a Cluster,
+    own: Option<(NodeRef, &'a dyn OwnDisk)>,
+    request: &'a WritePack,
+    to: &'a NodeInfo,
+) -> BoxFuture<'a, (&'a NodeInfo, Result<NodeRef, WritePackError>)> {
+    let outcome = async move {
+        if let Some((me, disk)) = own.filter(|(me, _)| me.id == to.node.id) {
+            return disk.write_pack(request.pack.clone()).await.map(|()| me);
+        }
+        let sent = Instant::now();
+        cluster.sent_bytes.fetch_add(request.pack.data.len() as u64, Relaxed);
+        let reply = cluster.call(to.node.address, request).await;
+        let holder = reply
+            .map_err(|error| WritePackError::Unreachable(format!("{}: {error}", to.name)))??;
+        cluster.health.keeps.record(sent.elapsed());
+        match holder.id == to.node.id {
+            true => Ok(holder),
+            false => Err(WritePackError::Failed(format!("another node has {}'s address", to.name))),
+        }
+    };
+    let suspect = move |_: &WritePackError| cluster.health.suspect(to.node.address);
+    outcome.map(move |outcome| (to, outcome.inspect_err(suspect))).boxed()
+}

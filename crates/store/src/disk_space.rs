@@ -1,0 +1,63 @@
+//! Makes an attempt's writes wait, for a bounded time, while the cluster's disks are full.
+
+use std::{
+    sync::{Weak, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use kiln_format::Pack;
+use kiln_objects::{Result, StoreError};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::{
+    StoreNode,
+    ship::Shipped,
+    waiting::{Awaited, WriteOwner},
+};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
+
+/// Each try sends a pack to many nodes, so only one of a node's waiting packs retries at a time.
+/// The value is the pause before the next try.
+pub(super) type RetryTurn = tokio::sync::Mutex<Duration>;
+
+impl StoreNode {
+    /// Stores a pack. If every disk is full, it tries again until `full_wait_ms` has passed.
+    pub(super) async fn ship_when_there_is_room(
+        &self,
+        pack: Pack,
+        owner: Weak<WriteOwner>,
+    ) -> Result<Shipped> {
+        let patient = || owner.upgrade().filter(|owner| !owner.fails_when_full.load(Relaxed));
+        let (outcome, limit) = (self.ship_now(&pack).await, self.cluster.tuning.full_wait());
+        let may_wait = matches!(outcome, Err(StoreError::Full)) && !limit.is_zero();
+        let Some(attempt) = patient().filter(|_| may_wait).map(|it| it.attempt.get().copied())
+        else {
+            return outcome;
+        };
+        let _waiting = self.waiting_writes.enter(attempt, Awaited::DiskSpace, pack.data.len());
+        let _problem = self.cluster.network.problems().raise(format_args!(
+            "a task's write waits for disk space, and fails after {} s; unpin, delete jobs or add nodes",
+            limit.as_secs()
+        ));
+        let deadline = Instant::now() + limit;
+        while let Ok(mut pause) = timeout_at(deadline, self.full_disk_retry.lock()).await
+            && Instant::now() < deadline
+            && patient().is_some()
+        {
+            sleep(*pause).await;
+            let outcome = self.ship_now(&pack).await;
+            if !matches!(outcome, Err(StoreError::Full)) {
+                *pause = Duration::ZERO;
+                return outcome;
+            }
+            *pause = (*pause * 2).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+        }
+        // A guest that ignores the error must not wait as long again for each write.
+        if let Some(owner) = owner.upgrade() {
+            owner.fails_when_full.store(true, Relaxed);
+        }
+        Err(StoreError::Full)
+    }
+}

@@ -1,0 +1,53 @@
+//! Evicts data of finished jobs early, when the cluster's disks are nearly full.
+//!
+//! Only arguments and the results of inner tasks are evicted. Those are kept for reuse, and a task
+//! whose result is gone simply runs again. A job's own result is never evicted, nor is anything
+//! pinned.
+
+use std::{collections::HashSet, time::Duration};
+
+use futures::future::join_all;
+use kiln_objects::{GetStats, Result, cluster::ranked};
+use kiln_types::PackId;
+use tokio::time::timeout;
+
+use super::roots::Packs;
+use crate::StoreNode;
+
+/// Disks count as nearly full above this share. The rest is a margin for what is written before the
+/// next collection.
+const NEARLY_FULL_SHARE: f64 = 0.8;
+
+/// Packs are spread evenly enough that a sample of this many nodes represents the cluster.
+const SAMPLED_NODES: usize = 32;
+const STATS_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl StoreNode {
+    /// If the disks are nearly full, removes the least recently used half of `spare`, so that those
+    /// packs are collected.
+    pub(super) async fn evict(&self, spare: &mut HashSet<PackId>, packs: &Packs) -> Result<()> {
+        let held = |pack: &PackId| Some((packs.get(pack)?.held_ms, *pack));
+        let mut by_age: Vec<_> = spare.iter().filter_map(held).collect();
+        if by_age.is_empty() || !self.is_nearly_full().await? {
+            return Ok(());
+        }
+        by_age.sort_unstable();
+        by_age.truncate(by_age.len().div_ceil(2));
+        tracing::warn!(packs = by_age.len(), "disks are nearly full; dropping old inner results");
+        by_age.iter().for_each(|(_, pack)| _ = spare.remove(pack));
+        Ok(())
+    }
+
+    pub(super) async fn is_nearly_full(&self) -> Result<bool> {
+        let up = self.cluster.catalog.nodes_up().await?;
+        let sample = ranked(PackId(rand::random()), &up).into_iter().take(SAMPLED_NODES);
+        let asks =
+            sample.map(|it| timeout(STATS_TIMEOUT, self.cluster.call(it.node.address, &GetStats)));
+        let (mut used_bytes, mut room_bytes) = (0.0, 0.0);
+        for stats in join_all(asks).await.into_iter().flatten().flatten() {
+            used_bytes += stats.durable_bytes as f64;
+            room_bytes += stats.room_bytes as f64;
+        }
+        Ok(used_bytes > NEARLY_FULL_SHARE * (used_bytes + room_bytes))
+    }
+}

@@ -1,0 +1,181 @@
+//! Re-replicates the under-replicated packs of each shard that this node leads.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::{
+    StreamExt,
+    future::{join, join_all},
+    stream,
+};
+use kiln_catalog::{Holder, LiveNodes, MisreplicatedPack};
+use kiln_objects::{Result, cluster::ranked};
+use kiln_types::{NodeInfo, PackId, ShardId};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+use crate::{StoreNode, wire::Replicate};
+
+/// The limit for each shard, which keeps repair from starving builds.
+const COPIES_AT_ONCE: usize = 8;
+/// The limit is higher in a drain, because an operator is waiting, and most packs are so small that
+/// they cost only round trips.
+const COPIES_AT_ONCE_IN_A_DRAIN: usize = 32;
+const TARGETS_TRIED: usize = 4;
+
+/// After this a pass looks at the roster again, so that it does not work from a stale one.
+const MAX_PASS: Duration = Duration::from_secs(20);
+
+/// While the roster is unchanged and no pack is under-replicated, the catalog is searched only once
+/// in this many rounds.
+const IDLE_ROUNDS: u32 = 8;
+
+/// What one shard's repair remembers between rounds.
+#[derive(Default)]
+struct RepairState {
+    live_nodes: LiveNodes,
+    short_since: BTreeMap<PackId, Instant>,
+    idle_rounds: u32,
+}
+
+impl StoreNode {
+    pub(crate) async fn repair_while_leading(
+        self: Arc<Self>,
+        mut leading: watch::Receiver<BTreeSet<ShardId>>,
+    ) {
+        loop {
+            let shards = leading.borrow_and_update().clone();
+            let repairs = async {
+                let maintain = |shard| join(self.repair_forever(shard), self.trim_forever(shard));
+                join_all(shards.into_iter().map(maintain)).await;
+                std::future::pending().await
+            };
+            tokio::select! {
+                () = repairs => {}
+                Ok(()) = leading.changed() => {}
+            }
+        }
+    }
+
+    async fn repair_forever(&self, shard: ShardId) {
+        let mut state = RepairState::default();
+        let mut problem = self.cluster.network.problems().after(Duration::ZERO);
+        loop {
+            sleep(self.cluster.tuning.repair_delay() / 3).await;
+            problem.track("looking for packs to repair", &self.repair(shard, &mut state).await);
+        }
+    }
+
+    async fn repair(&self, shard: ShardId, state: &mut RepairState) -> Result<()> {
+        let up = self.cluster.catalog.nodes_up().await?;
+        let live_nodes = LiveNodes::of(&up);
+        state.idle_rounds += 1;
+        if live_nodes == state.live_nodes
+            && state.short_since.is_empty()
+            && state.idle_rounds < IDLE_ROUNDS
+        {
+            return Ok(());
+        }
+        let mut short = self.cluster.catalog.under_replicated(shard, &live_nodes).await?;
+        let counted = |it: &MisreplicatedPack| {
+            it.location.holders.iter().filter(|it| live_nodes.counts(it)).count()
+        };
+        if short.iter().any(|short_pack| counted(short_pack) == 0) {
+            // A pack with no counted copy can be repaired only from a draining node. Otherwise it
+            // must wait for a holder to return.
+            let sources = LiveNodes::of(&self.cluster.catalog.sources().await?);
+            short.retain(|it| it.location.holders.iter().any(|holder| sources.counts(holder)));
+        }
+        let now = Instant::now();
+        let since = |pack| (pack, state.short_since.get(&pack).copied().unwrap_or(now));
+        let short_since: BTreeMap<_, _> = short.iter().map(|it| since(it.location.pack)).collect();
+        let delay = self.cluster.tuning.repair_delay();
+        short.retain(|it| {
+            short_since.get(&it.location.pack).is_some_and(|&since| now - since >= delay)
+        });
+        sort_for_repair(&mut short, counted);
+        *state = RepairState { live_nodes: live_nodes.clone(), short_since, idle_rounds: 0 };
+
+        let is_drain = !short.is_empty() && self.cluster.catalog.sources().await?.len() > up.len();
+        let at_once = if is_drain { COPIES_AT_ONCE_IN_A_DRAIN } else { COPIES_AT_ONCE };
+        let due = stream::iter(&short).take_until(sleep(MAX_PASS));
+        due.for_each_concurrent(at_once, |it| self.add_copy(it, &live_nodes, &up)).await;
+        Ok(())
+    }
+
+    async fn add_copy(
+        &self,
+        short_pack: &MisreplicatedPack,
+        live_nodes: &LiveNodes,
+        up: &[NodeInfo],
+    ) {
+        let pack = short_pack.location.pack;
+        for target in targets(short_pack, live_nodes, up).into_iter().take(TARGETS_TRIED) {
+            match self.cluster.call(target.node.address, &Replicate(pack)).await {
+                Ok(Ok(())) => return,
+                failure => tracing::debug!(%pack, target = target.name, ?failure, "could not copy"),
+            }
+        }
+    }
+}
+
+/// Writers take turns, so that one user's packs cannot keep another's waiting. Within a turn and
+/// among one writer's packs, those with the fewest copies go first. Ties are shuffled, so that packs
+/// that keep failing do not block the rest.
+fn sort_for_repair(short: &mut [MisreplicatedPack], counted: impl Fn(&MisreplicatedPack) -> usize) {
+    short.sort_by_cached_key(|it| (counted(it), rand::random::<u32>()));
+    let mut turns = BTreeMap::<_, usize>::new();
+    short.sort_by_cached_key(|it| {
+        *turns.entry(it.writer.clone()).and_modify(|it| *it += 1).or_default()
+    });
+}
+
+/// The nodes on which a new copy would help, best first. Those on a machine with no copy come
+/// first, and among them former holders, which may still have the pack.
+fn targets<'a>(
+    short_pack: &MisreplicatedPack,
+    live_nodes: &LiveNodes,
+    up: &'a [NodeInfo],
+) -> Vec<&'a NodeInfo> {
+    let holders = &short_pack.location.holders;
+    let is = |info: &NodeInfo, holder: &Holder| holder.node.id == info.node.id;
+    let counts = |info: &NodeInfo| holders.iter().any(|it| is(info, it) && live_nodes.counts(it));
+    let used: Vec<_> = up.iter().filter(|info| counts(info)).map(|info| &info.machine).collect();
+    let has_enough_nodes = used.len() >= usize::from(short_pack.copies);
+    let mut targets = ranked(short_pack.location.pack, up);
+    targets.retain(|info| !(counts(info) || has_enough_nodes && used.contains(&&info.machine)));
+    targets.sort_by_key(|info| {
+        (used.contains(&&info.machine), !holders.iter().any(|it| is(info, it)))
+    });
+    // Only a few targets are tried in each round. The rest are shuffled, so that the same full
+    // nodes are not tried every time.
+    if let [_best, rest @ ..] = &mut targets[..] {
+        rest.sort_by_cached_key(|info| (used.contains(&&info.machine), rand::random::<u32>()));
+    }
+    targets
+}
+
+#[cfg(test)]
+mod tests {
+    use kiln_catalog::Location;
+
+    use super::*;
+
+    #[test]
+    fn one_user_s_shorter_packs_do_not_all_go_before_another_s() {
+        let pack = |writer: &str, copies| MisreplicatedPack {
+            location: Location { pack: PackId(rand::random()), holders: Vec::new() },
+            copies,
+            writer: Some(writer.into()),
+        };
+        let mut short = vec![pack("mallory", 1); 100];
+        short.extend([pack("alice", 3), pack("alice", 2)]);
+        sort_for_repair(&mut short, |it| it.copies.into());
+        assert_eq!(Vec::from_iter(short[..5].iter().map(|it| it.copies)), [1, 2, 1, 3, 1]);
+    }
+}
