@@ -61,12 +61,12 @@ pub fn quick(flags: &[&str]) -> Result {
 
 /// Flags for nextest. The tests of native commands make cgroups, and act as other users.
 fn without_what_needs_root() -> &'static [&'static str] {
-    if is_root() { &[] } else { &["--filterset", "not binary(=native)"] }
+    if is_root() { &[] } else { &["--filterset", "not (binary(=native) | test(/^native::/))"] }
 }
 
 fn say_what_needed_root() {
     if !is_root() {
-        eprintln!("xtask: NOT RUN: the tests in crates/native/tests, which need root");
+        eprintln!("xtask: NOT RUN: the tests of native commands, which need root");
     }
 }
 

@@ -67,6 +67,9 @@ enum CliCommand {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         args: Vec<OsString>,
     },
+    /// Starts a node's native commands, and kills them if their leases end.
+    #[command(name = kiln_node::NATIVE_HELPER_COMMAND, hide = true)]
+    NativeHelper,
 }
 
 #[derive(Subcommand)]
@@ -156,6 +159,7 @@ fn run_command() -> ExitCode {
         CliCommand::Node(args) => node::run(args).map(succeeded),
         CliCommand::Completions { shell } => print_completions(shell).map(succeeded),
         CliCommand::Compile { args } => Ok(kiln_sandbox::compile_main(args)),
+        CliCommand::NativeHelper => Ok(kiln_native::helper_main()),
     };
     result.unwrap_or_else(|error| errors::report(&error, None, context.json))
 }

@@ -23,7 +23,7 @@ use tokio::{
 const INTERRUPTS: [libc::c_int; 2] = [libc::SIGINT, libc::SIGTERM];
 /// The other signals that are sent to end a process, and that it can catch. One that was ignored at
 /// the start, as a hangup is under `nohup`, stays ignored.
-const OTHER_STOPS: [libc::c_int; 7] = [
+const OTHER_STOPS: [libc::c_int; 11] = [
     libc::SIGHUP,
     libc::SIGQUIT,
     libc::SIGUSR1,
@@ -31,6 +31,10 @@ const OTHER_STOPS: [libc::c_int; 7] = [
     libc::SIGALRM,
     libc::SIGXCPU,
     libc::SIGPWR,
+    libc::SIGVTALRM,
+    libc::SIGPROF,
+    libc::SIGIO,
+    libc::SIGSTKFLT,
 ];
 
 /// `timeout` sends its one signal twice: to its child, and to the child's process group.
@@ -70,7 +74,9 @@ fn reason(kind: Option<SignalKind>) -> Error {
 
 fn listen() -> io::Result<()> {
     let mut streams = Vec::new();
-    let others = OTHER_STOPS.map(SignalKind::from_raw).into_iter().filter(|&it| !is_ignored(it));
+    let others = OTHER_STOPS.into_iter().chain(libc::SIGRTMIN()..=libc::SIGRTMAX());
+    let ignored = ignored_signals();
+    let others = others.filter(|it| ignored >> (it - 1) & 1 == 0).map(SignalKind::from_raw);
     for kind in INTERRUPTS.map(SignalKind::from_raw).into_iter().chain(others) {
         let mut signal = signal(kind)?;
         streams.push(stream::poll_fn(move |cx| signal.poll_recv(cx)).map(move |()| kind));
@@ -103,9 +109,9 @@ pub fn exit(code: i32) -> ! {
     unsafe { libc::_exit(code) }
 }
 
-fn is_ignored(kind: SignalKind) -> bool {
+/// A bit for each signal, from the lowest up.
+fn ignored_signals() -> u64 {
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
     let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
-    let mask = mask.and_then(|it| u64::from_str_radix(it.trim(), 16).ok());
-    mask.is_none_or(|mask| mask >> (kind.as_raw_value() - 1) & 1 == 1)
+    mask.and_then(|it| u64::from_str_radix(it.trim(), 16).ok()).unwrap_or(u64::MAX)
 }

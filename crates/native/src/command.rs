@@ -22,6 +22,8 @@ pub struct Command {
     pub mounts: Vec<Mount>,
     /// A blob. The command depends on all of it, whether or not it reads it.
     pub stdin: Option<ObjectId>,
+    /// Whether to give [`Output::observed`].
+    pub lists_observed: bool,
     /// What it may use.
     pub limits: Limits,
 }
@@ -35,7 +37,11 @@ pub struct Mount {
     pub object: ObjectId,
     /// A table of times for what is in it, by their paths from the command's root: see
     /// [`kiln_format::times`]. An image needs one, or Python finds all of its `.pyc` files stale.
+    /// Only files' rows count, since a folder's time changes with names that nobody looked at.
     pub times: Option<ObjectId>,
+    /// Whether it counts for [`Output::compares_times`]. Its files' pages are then not shared with
+    /// other commands.
+    pub notes_reads: bool,
 }
 
 /// Bounds on all of a command's processes together.
@@ -108,6 +114,10 @@ pub struct Output {
     pub changes: Changes,
     /// All that it observed of its objects.
     pub recorder: Recorder,
+    /// The paths that it looked at, as `docs/tools.md` describes them, if they were asked for.
+    pub observed: Option<Bytes>,
+    /// Whether it found several files and left one unread, as a program does that goes by their times.
+    pub compares_times: bool,
     /// What it used.
     pub usage: Usage,
 }

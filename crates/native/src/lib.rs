@@ -17,7 +17,7 @@
 //! - `changes` reads what a command wrote.
 //! - `sys` has the system calls that `rustix` lacks, and all of the `unsafe` code.
 //!
-//! Files are observed exactly. [`Platform`] stands for what else differs between machines. The
+//! Files are observed exactly. [`Runner::platform`] stands for what else differs between machines. The
 //! clock, randomness and scheduling are not observed, so a command may give other bytes each time.
 
 mod cgroup;
@@ -38,7 +38,6 @@ pub use command::{Command, Ending, Limit, Limits, Mount, Output, Source, SourceE
 pub use control::Control;
 pub use error::{Error, Missing, Unsupported};
 pub use helper::helper_main;
-pub use platform::Platform;
 pub use runner::{HelperCommand, Runner};
 
 /// The user and the group that every command sees itself as. Outside, it is the owner's user.

@@ -1,6 +1,8 @@
 //! What a command can learn of its machine, other than through files.
 
-use std::{collections::BTreeSet, fmt, fs, io};
+use std::{collections::BTreeSet, fs, io};
+
+use kiln_types::Platform;
 
 /// Raise this whenever the sandbox changes anything that a command can see.
 const SANDBOX_VERSION: u32 = 1;
@@ -19,33 +21,20 @@ const PROCESSOR_FIELDS: [&str; 9] = [
     "CPU part",
 ];
 
-/// A class of machines that look the same to a command. A result may be reused only within one.
-///
 /// The kernel's release, the host's name, and the machine's cores and memory are not part of it,
 /// because the sandbox gives its own answers for those.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Platform(pub [u8; 16]);
-
-impl Platform {
-    pub(crate) fn of_this_machine() -> io::Result<Self> {
-        Ok(Self::of(&fs::read_to_string("/proc/cpuinfo")?, rustix::param::page_size()))
-    }
-
-    fn of(cpuinfo: &str, page_bytes: usize) -> Self {
-        let fields = cpuinfo.lines().filter_map(|line| line.split_once(':'));
-        let fields = fields.map(|(name, value)| (name.trim(), value.trim()));
-        // A set, so that the number of cores does not matter but each kind of core does.
-        let fields = BTreeSet::from_iter(fields.filter(|it| PROCESSOR_FIELDS.contains(&it.0)));
-        let all = (SANDBOX_VERSION, std::env::consts::ARCH, page_bytes, fields);
-        let hash = blake3::hash(&postcard::to_stdvec(&all).expect("plain data always encodes"));
-        Self(std::array::from_fn(|index| hash.as_bytes()[index]))
-    }
+pub(crate) fn of_this_machine() -> io::Result<Platform> {
+    Ok(of(&fs::read_to_string("/proc/cpuinfo")?, rustix::param::page_size()))
 }
 
-impl fmt::Display for Platform {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "{:032x}", u128::from_be_bytes(self.0))
-    }
+fn of(cpuinfo: &str, page_bytes: usize) -> Platform {
+    let fields = cpuinfo.lines().filter_map(|line| line.split_once(':'));
+    let fields = fields.map(|(name, value)| (name.trim(), value.trim()));
+    // A set, so that the number of cores does not matter but each kind of core does.
+    let fields = BTreeSet::from_iter(fields.filter(|it| PROCESSOR_FIELDS.contains(&it.0)));
+    let all = (SANDBOX_VERSION, std::env::consts::ARCH, page_bytes, fields);
+    let hash = blake3::hash(&postcard::to_stdvec(&all).expect("plain data always encodes"));
+    Platform(u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index])))
 }
 
 #[cfg(test)]
@@ -59,9 +48,9 @@ mod tests {
                 "processor\t: {number}\nmodel\t\t: 1\ncpu MHz\t\t: {mhz}\nflags\t\t: {flags}\n\n"
             )
         };
-        let small = Platform::of(&core(0, 2000, "sse2"), 4096);
-        assert_eq!(small, Platform::of(&(core(0, 3000, "sse2") + &core(1, 900, "sse2")), 4096));
-        assert_ne!(small, Platform::of(&core(0, 2000, "sse2 avx2"), 4096));
-        assert_ne!(small, Platform::of(&core(0, 2000, "sse2"), 16384));
+        let small = of(&core(0, 2000, "sse2"), 4096);
+        assert_eq!(small, of(&(core(0, 3000, "sse2") + &core(1, 900, "sse2")), 4096));
+        assert_ne!(small, of(&core(0, 2000, "sse2 avx2"), 4096));
+        assert_ne!(small, of(&core(0, 2000, "sse2"), 16384));
     }
 }

@@ -273,18 +273,33 @@ impl<'a> Run<'a> {
     async fn output(self, ending: Ending, upper: Option<OwnedFd>) -> Result<Output, Error> {
         let found = self.view.view.take_found().ok_or(Error::Cancelled)?;
         let room_bytes = self.limits.memory_bytes;
-        let read = move || (upper.map(|it| Changes::read(it, &found, room_bytes)), found.recorder);
-        let (changes, recorder) = spawn_blocking(read).await.map_err(io::Error::from)?;
-        let (ending, changes) = match changes.transpose() {
-            Ok(changes) => (ending, changes.unwrap_or_default()),
-            Err(halt) => (ending_of(halt)?, Changes::default()),
+        let lists_observed = self.view.view.lists_observed;
+        let read = move || {
+            let observed = lists_observed.then(|| found.observed(room_bytes)).transpose();
+            let changes = upper.map(|it| Changes::read(it, &found, room_bytes)).transpose();
+            (changes.and_then(|it| Ok((it, observed?))), found.compares_times(), found.recorder)
+        };
+        let (left, compares_times, recorder) =
+            spawn_blocking(read).await.map_err(io::Error::from)?;
+        let (ending, changes, observed) = match left {
+            Ok((changes, observed)) => (ending, changes.unwrap_or_default(), observed),
+            Err(halt) => (ending_of(halt)?, Changes::default(), None),
         };
         // Standard error comes first, since it usually says what went wrong.
         let [mut stdout, mut stderr] = self.streams.map(|it| it.bytes);
         stderr.truncate(self.limits.stream_bytes as usize);
         stdout.truncate(self.limits.stream_bytes as usize - stderr.len());
         let (stdout, stderr) = (stdout.into(), stderr.into());
-        Ok(Output { ending, stdout, stderr, changes, recorder, usage: self.usage })
+        Ok(Output {
+            ending,
+            stdout,
+            stderr,
+            changes,
+            recorder,
+            observed,
+            compares_times,
+            usage: self.usage,
+        })
     }
 }
 

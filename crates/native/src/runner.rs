@@ -5,15 +5,15 @@ use std::{ffi::OsString, io, path::PathBuf, process::Stdio, sync::Arc, time::Dur
 use async_trait::async_trait;
 use bytes::Bytes;
 use kiln_observation::Recorder;
-use kiln_types::{Item, Object, TreeEntry};
+use kiln_types::{Item, Object, Platform, TreeEntry};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::{sync::Mutex, task::spawn_blocking};
 
 use crate::{
-    Command, Control, Ending, Error, Limits, Missing, Output, Platform, Source, SourceError,
-    Unsupported,
+    Command, Control, Ending, Error, Limits, Missing, Output, Source, SourceError, Unsupported,
     cgroup::{ParentPaths, Parents},
     error::Doing,
+    platform,
     protocol::{Readiness, Socket},
     run,
     view::Server,
@@ -53,7 +53,7 @@ impl Runner {
     /// all the processes of that cgroup first move to a child of it.
     pub async fn start(command: HelperCommand) -> Result<Self, Unsupported> {
         let lacks_sandbox = |why: String| Unsupported::of(Missing::Sandbox, why);
-        let platform = Platform::of_this_machine().map_err(|it| lacks_sandbox(it.to_string()))?;
+        let platform = platform::of_this_machine().map_err(|it| lacks_sandbox(it.to_string()))?;
         let helper = Mutex::new(Helper::start(&command).await?);
         let this = Self { command, platform, helper };
         this.try_a_command().await.map_err(lacks_sandbox)?;
@@ -98,7 +98,15 @@ impl Runner {
         };
         let (env, mounts) = Default::default();
         let args = vec!["/none".into()];
-        let command = Command { args, env, cwd: "/".into(), mounts, stdin: None, limits };
+        let command = Command {
+            args,
+            env,
+            cwd: "/".into(),
+            mounts,
+            stdin: None,
+            lists_observed: false,
+            limits,
+        };
         let (recorder, control) = (Recorder::new(&[], false), Control::new(Duration::MAX));
         match self.run(&command, recorder, Arc::new(NoObjects), &control).await {
             Ok(Output { ending: Ending::Exited(127), .. }) => Ok(()),

@@ -20,4 +20,7 @@ mod shard_backend;
 mod threads;
 
 pub use config::{ConfigError, LogConfig, LogFormat, NodeConfig, parse_size};
-pub use process::{check, has_run_elsewhere, may_have_moved, record_move, run, write_private};
+pub use process::{
+    NATIVE_HELPER_COMMAND, check, has_run_elsewhere, may_have_moved, record_move, run,
+    start_native_runner, write_private,
+};

@@ -4,6 +4,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use kiln_command::KeptStreams;
 use kiln_observation::Recorder;
 use kiln_types::{
     Ancestors, EmbeddedModule, Failure, Manifest, Object, Outcome, Refusal, Spec, Stopped, TaskId,
@@ -153,6 +154,9 @@ pub trait Host: Send + Sync + 'static {
 
     /// Records a line of the attempt's log.
     fn log(&self, line: String);
+
+    /// Keeps the output of a command that is about to fail as a task.
+    fn keep_streams(&self, _streams: KeptStreams) {}
 
     /// Returns once the attempt has held its slot for this much longer.
     async fn sleep(&self, duration: Duration) -> Result<(), Stopped>;

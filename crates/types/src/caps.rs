@@ -22,12 +22,22 @@ pub enum Cap {
     Log,
     /// Read the clocks, and sleep.
     Clock,
+    /// Be a native command. A task that starts one must be able to grant this.
+    Native,
 }
 
 impl Cap {
     /// Every capability.
-    pub const ALL: [Self; 7] =
-        [Self::Spawn, Self::Join, Self::Read, Self::Write, Self::Publish, Self::Log, Self::Clock];
+    pub const ALL: [Self; 8] = [
+        Self::Spawn,
+        Self::Join,
+        Self::Read,
+        Self::Write,
+        Self::Publish,
+        Self::Log,
+        Self::Clock,
+        Self::Native,
+    ];
 }
 
 impl fmt::Display for Cap {

@@ -10,6 +10,7 @@ mod nans;
 mod node;
 mod object;
 mod outcome;
+mod platform;
 mod records;
 mod rules;
 mod spec;
@@ -32,6 +33,7 @@ pub use object::{
     Receipt, RootTags, WriterId,
 };
 pub use outcome::{Failure, FailureKind, NamesDigest, Outcome, Publication, Refusal, Stopped};
+pub use platform::{NATIVE_LABEL, Platform};
 pub use records::{MAX_PACK_RECORDS, RecordSet};
 pub use rules::Rules;
 pub use spec::{

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fmt, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cap, Caps, Handle, Limits, Object, Options, Payload, Refusal, Spec};
+use crate::{Cap, Caps, Handle, Limits, NATIVE_LABEL, Object, Options, Payload, Refusal, Spec};
 
 /// The most that an entrypoint's name may take.
 pub const MAX_ENTRYPOINT_BYTES: usize = 128;
@@ -65,7 +65,17 @@ impl Manifest {
         Self { entrypoints: vec![entrypoint], ..Self::default() }
     }
 
-    /// Whether the module is a WASI command.
+    /// What every image declares, which is the module of a native command.
+    pub fn of_image() -> Self {
+        let mut manifest = Self::of_command();
+        let Entrypoint { caps, options, .. } = &mut manifest.entrypoints[0];
+        *caps = [Cap::Read, Cap::Write, Cap::Native].into_iter().collect();
+        options.limits.memory_bytes = 2 << 30;
+        options.labels.insert(NATIVE_LABEL.into());
+        manifest
+    }
+
+    /// Whether the module is a command, of either kind.
     pub fn is_command(&self) -> bool {
         matches!(&self.entrypoints[..], [only] if only.name == COMMAND)
     }
@@ -145,6 +155,7 @@ impl Entrypoint {
             grants: self.grants,
             options: self.options.clone(),
             nans: crate::Nans::NATIVE,
+            platforms: Vec::new(),
             reads: Vec::new(),
             paths: Vec::new(),
         }

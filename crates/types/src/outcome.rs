@@ -8,7 +8,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cap, Handle, MAX_PAYLOAD_BYTES, Object, Payload};
+use crate::{Cap, Handle, MAX_PAYLOAD_BYTES, NATIVE_LABEL, Object, Payload};
 
 /// The attempt is over and has no outcome: it was fenced or evicted, or its lease lapsed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -210,7 +210,7 @@ pub enum Refusal {
     MissingCapability { entrypoint: String, cap: Cap },
     #[error("the module has no entrypoint `{entrypoint}`; use one of: {}", known.join(", "))]
     UnknownEntrypoint { entrypoint: String, known: Vec<String> },
-    #[error("no node with slots has the labels {labels:?}; drop a label, or start such a node")]
+    #[error("{}", no_node_has(labels))]
     NoNodeWithLabels { labels: BTreeSet<String> },
     #[error(
         "the task may use {memory_bytes} bytes of memory and the largest suitable node has \
@@ -235,6 +235,18 @@ pub enum Refusal {
     TooManyFinishedJobs { limit: String },
     #[error("the task was given `{entrypoint}`, which has not ended; wait for that, or cancel it")]
     GivenTaskIsLive { entrypoint: String },
+}
+
+fn no_node_has(labels: &BTreeSet<String>) -> String {
+    let advice = "make the cluster with --native, or set `native = true` in a node's configuration";
+    let others = BTreeSet::from_iter(labels.iter().filter(|it| *it != NATIVE_LABEL));
+    if others.len() == labels.len() {
+        format!("no node with slots has the labels {labels:?}; drop a label, or start such a node")
+    } else if others.is_empty() {
+        format!("no node with slots runs native programs; {advice}")
+    } else {
+        format!("no node with the labels {others:?} runs native programs; drop a label, {advice}")
+    }
 }
 
 impl Refusal {

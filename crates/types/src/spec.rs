@@ -5,7 +5,9 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Cap, Caps, Home, Nans, Object, Refusal, SpecHash, TaskId};
+use crate::{
+    Cap, Caps, Handle, Home, Nans, Object, ObjectKind, Platform, Refusal, SpecHash, TaskId,
+};
 
 /// The most that a task's arguments or its result may weigh. Anything larger goes in a blob.
 pub const MAX_PAYLOAD_BYTES: usize = 64 * 1024;
@@ -16,6 +18,8 @@ pub const HANDLE_BYTES: usize = 48;
 /// An inline blob up to this size is no larger than a pack's location would be, so it always stays
 /// inline.
 const HINT_BYTES: usize = 64;
+
+const SPEC_CONTEXT: &str = "kiln 2027-01 spec";
 
 /// What crosses a task's boundary: a small value, and the handles that it mentions.
 ///
@@ -142,7 +146,7 @@ pub const MAX_SHOWN_PATH_BYTES: usize = 160;
 /// Everything that is needed to run a task, or to run it again on another node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Spec {
-    /// The WebAssembly component.
+    /// The WebAssembly, or a native command's image.
     pub module: Object,
     /// The function in it.
     pub entrypoint: String,
@@ -157,6 +161,10 @@ pub struct Spec {
     /// The kind of NaN that the node which admitted the job computes. A result is stored or reused
     /// under this spec only if it was computed entirely with that kind.
     pub nans: Nans,
+    /// If it or a descendant may be a native command, the platforms that the farm had when the job
+    /// was admitted. It might be run on any of them, so a result from any will do, and from no other.
+    #[serde(default)]
+    pub platforms: Vec<Platform>,
     /// The byte ranges that it expects to read, for prefetching. If there are none, its object
     /// arguments serve as the hint.
     pub reads: Vec<Read>,
@@ -166,15 +174,21 @@ pub struct Spec {
 }
 
 impl Spec {
-    /// Hashes everything that can affect the task's outcome. Hints are left out.
+    /// Whether it is a native command, which may give other bytes each time that it runs.
+    pub fn is_native(&self) -> bool {
+        self.module.handle.kind == ObjectKind::Tree
+    }
+
+    /// Hashes everything that can affect the task's outcome. Hints are left out, and so are the
+    /// platforms, so that a job's key finds it again after the farm has changed.
     pub fn hash(&self) -> SpecHash {
-        self.hash_with(Some(&self.options))
+        SpecHash(blake3::derive_key(SPEC_CONTEXT, &self.encode(Some(&self.options))))
     }
 
     /// Hashes everything that can affect a successful result: module, entrypoint, arguments,
-    /// capabilities and NaNs. Tasks with the same reuse key may share a result.
+    /// capabilities, NaNs and platforms. Tasks with the same reuse key may share a result.
     pub fn reuse_key(&self) -> SpecHash {
-        self.hash_with(None)
+        self.key(SPEC_CONTEXT, self.encode(None))
     }
 
     /// Like [`Self::reuse_key`], but with each object argument replaced by its kind. Tasks with the
@@ -182,18 +196,30 @@ impl Spec {
     pub fn identity(&self) -> SpecHash {
         let Self { module, entrypoint, args, caps, grants, nans, .. } = self;
         let kinds: Vec<_> = args.objects.iter().map(|object| object.handle.kind).collect();
-        let identity =
-            (module.handle, entrypoint, &args.value, kinds, &args.tasks, caps, grants, nans);
+        // A command sees its image only as one of its arguments.
+        let module = match self.is_native() {
+            true => Handle { len_bytes: 0, hash: [0; 32], ..module.handle },
+            false => module.handle,
+        };
+        let identity = (module, entrypoint, &args.value, kinds, &args.tasks, caps, grants, nans);
         let encoded = postcard::to_stdvec(&identity).expect("plain data always encodes");
-        SpecHash(blake3::derive_key("kiln 2027-01 identity", &encoded))
+        self.key("kiln 2027-01 identity", encoded)
     }
 
-    fn hash_with(&self, options: Option<&Options>) -> SpecHash {
+    fn key(&self, context: &str, mut encoded: Vec<u8>) -> SpecHash {
+        if self.grantable().allows(Cap::Native) {
+            // A command's labels may choose among the platforms.
+            let machines = (&self.platforms, self.is_native().then_some(&self.options.labels));
+            encoded = postcard::to_extend(&machines, encoded).expect("plain data always encodes");
+        }
+        SpecHash(blake3::derive_key(context, &encoded))
+    }
+
+    fn encode(&self, options: Option<&Options>) -> Vec<u8> {
         let objects: Vec<_> = self.objects().map(|object| object.handle).collect();
         let Self { entrypoint, args, caps, grants, nans, .. } = self;
         let identity = (objects, entrypoint, &args.value, &args.tasks, caps, grants, nans, options);
-        let encoded = postcard::to_stdvec(&identity).expect("plain data always encodes");
-        SpecHash(blake3::derive_key("kiln 2027-01 spec", &encoded))
+        postcard::to_stdvec(&identity).expect("plain data always encodes")
     }
 
     /// The module, then the objects in the arguments.
@@ -231,6 +257,7 @@ impl Spec {
             + self.entrypoint.len()
             + HANDLE_BYTES * tasks.len()
             + size_of_val(&self.reads[..])
+            + size_of_val(&self.platforms[..])
             + self.paths.iter().map(|it| size_of::<String>() + it.len()).sum::<usize>()
             + self.objects().map(Object::size_bytes).sum::<usize>()
             + self.options.labels.iter().map(|it| size_of::<String>() + it.len()).sum::<usize>()

@@ -47,8 +47,17 @@ impl Lease {
         self.lasts(RUN_LEASE, now)
     }
 
+    /// When guests must stop, unless it is renewed.
+    pub(crate) fn end(&self) -> Duration {
+        self.end_of(RUN_LEASE)
+    }
+
     fn lasts(&self, length: Duration, now: Duration) -> bool {
+        now < self.end_of(length)
+    }
+
+    fn end_of(&self, length: Duration) -> Duration {
         let asked_at_ns = self.asked_at_ns.load(SeqCst).checked_sub(1);
-        asked_at_ns.is_some_and(|ns| now < Duration::from_nanos(ns) + length)
+        asked_at_ns.map_or(Duration::ZERO, |ns| Duration::from_nanos(ns) + length)
     }
 }

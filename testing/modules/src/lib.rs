@@ -1,6 +1,10 @@
-//! The paths of the modules that are built from `testing/guests`.
+//! The paths of the modules that are built from `testing/guests`, and a small image.
 //!
 //! Each test is a process of its own. If each built its guests, all would queue for Cargo's lock.
+
+mod image;
+
+pub use image::write_image;
 
 /// A task for each host call, and one for each way of misbehaving.
 pub const PROBES: &str = concat!(env!("OUT_DIR"), "/probes.wasm");

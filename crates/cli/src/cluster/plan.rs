@@ -47,6 +47,10 @@ pub struct ClusterShape {
     /// there are fewer than four machines.
     #[arg(long, value_parser = clap::value_parser!(u8).range(3..=6))]
     replicas: Option<u8>,
+    /// Lets the nodes run native Linux programs too, whose sandbox is the kernel. Read
+    /// docs/security.md first.
+    #[arg(long)]
+    pub(super) native: bool,
     /// Sets a field of every node's configuration, or of one node's: `slots=0`,
     /// `n1:labels=["gpu"]`.
     #[arg(long, value_name = "[NODE:]FIELD=VALUE")]
@@ -91,7 +95,8 @@ pub fn write(
     local_dir: impl Fn(&str) -> Option<PathBuf>,
 ) -> Result<ClusterFile> {
     check_names(&nodes, &shape.set)?;
-    let nodes = nodes.iter().map(|node| apply(&shape.set, node)).collect::<Result<Vec<_>>>()?;
+    let nodes = nodes.into_iter().map(|node| NodeConfig { native: shape.native, ..node });
+    let nodes = nodes.map(|node| apply(&shape.set, &node)).collect::<Result<Vec<_>>>()?;
     check_addresses(&nodes)?;
     let shards = shape.shards.unwrap_or(layout::default_shards(nodes.len()));
     let machines = Vec::from_iter(nodes.iter().map(|node| &*node.machine));

@@ -103,6 +103,9 @@ pub async fn bring_up(
     folder: &ClusterFolder,
     args: &UpArgs,
 ) -> Result<ClusterFile> {
+    if args.shape.native {
+        kiln_node::start_native_runner().await?;
+    }
     let mut file = if folder.has_cluster() { reopen(folder, args)? } else { create(folder, args)? };
     fs::create_dir_all(folder.path().join("logs"))?;
     let names: Vec<_> = local(&file).map(|node| node.name.clone()).collect();
@@ -263,6 +266,12 @@ fn reopen(folder: &ClusterFolder, args: &UpArgs) -> Result<ClusterFile> {
     ensure!(
         args.nodes.is_none_or(|asked| asked.get() == count),
         "the cluster in {dir} has {count} nodes; ask for that many, or use another folder"
+    );
+    let is_native = |node: &NodeEntry| NodeConfig::read(&node.config).is_ok_and(|it| it.native);
+    ensure!(
+        !args.shape.native || local(&file).any(is_native),
+        "the cluster in {dir} was made without --native; set `native = true` in each node's file in \
+         {dir}/config and restart it, or use another folder"
     );
     let slots = NodeConfig::read(&last.config)?.slots;
     if args.slots.is_some_and(|asked| asked != slots) {

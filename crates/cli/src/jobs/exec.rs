@@ -1,4 +1,4 @@
-//! `kiln exec`: runs a WASI program on the cluster as if it ran here.
+//! `kiln exec`: runs a WASI or a native program on the cluster as if it ran here.
 //!
 //! The output streams and the exit code belong to the program. So Kiln prints nothing of its own
 //! unless it fails, or standard error is a terminal.
@@ -14,11 +14,12 @@ use std::{
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use kiln_client::{Blob, Client, Error, JobRequest, Joined, Tree};
+use kiln_command::{KeptStreams, Settings, without_quote};
 use kiln_files::{LocalFiles, Original, Originals};
 use kiln_protocol::SubmitError;
-use kiln_types::{Handle, MAX_ENTRYPOINT_BYTES, Object, ObjectKind, TaskId};
+use kiln_types::{Failure, Handle, MAX_ENTRYPOINT_BYTES, Object, ObjectKind, Outcome, TaskId};
 use rustix::fs::{FileType, fstat, makedev};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_json::json;
 
 use super::{
@@ -33,9 +34,19 @@ use crate::{
 };
 
 const READ_BYTES: u64 = 4 << 20;
+const LONG_LIST_BYTES: usize = 24 << 10;
 
 #[derive(clap::Args)]
 pub struct ExecArgs {
+    /// Runs a native Linux program, with this folder or tree as its root file system.
+    #[arg(long, value_name = "IMAGE")]
+    image: Option<String>,
+    /// A native program's working folder. Default: /.
+    #[arg(long, value_name = "GUEST", requires = "image")]
+    cwd: Option<String>,
+    /// How many cores a native program has. Default: 1.
+    #[arg(long, value_name = "N", requires = "image", value_parser = clap::value_parser!(u32).range(1..=1024))]
+    cores: Option<u32>,
     /// Mounts a folder, a file or a handle at the path GUEST, which defaults to PATH. The original
     /// is never changed. May be repeated.
     #[arg(long = "dir", value_name = "PATH[::GUEST]")]
@@ -47,14 +58,15 @@ pub struct ExecArgs {
     #[arg(short, long, value_name = "OUT")]
     output: Option<PathBuf>,
     /// The program's own name, argv[0]. Default: the name of its file.
-    #[arg(long, value_name = "NAME")]
+    #[arg(long, value_name = "NAME", conflicts_with = "image")]
     argv0: Option<String>,
     /// Which times the program sees on the files that are mounted from this machine.
     #[arg(long, value_enum, default_value_t = Times::Auto)]
     times: Times,
     #[command(flatten)]
     options: JobArgs,
-    /// A .wasm file or the handle of a stored one, followed by the program's arguments.
+    /// A .wasm file or the handle of a stored one, or with --image a program in the image or in a
+    /// mount. Then the program's arguments.
     #[arg(required = true, trailing_var_arg = true, value_name = "TOOL [ARG]")]
     command: Vec<String>,
 }
@@ -76,36 +88,22 @@ enum Mount {
     Folder(Tree),
 }
 
-/// A command's result, as `docs/tools.md` describes it.
-#[derive(Deserialize)]
-struct CommandResult {
-    /// `None` if the program tried to read standard input, and that had been withheld.
-    code: Option<u32>,
-    stdout: Blob,
-    stderr: Blob,
-    files: Tree,
-    moves: Option<Blob>,
-    #[serde(default)]
-    compares_times: bool,
-}
+type CommandResult = kiln_command::CommandResult<Blob, Tree>;
 
 pub async fn exec(context: &Context, args: ExecArgs) -> Result<ExitCode> {
     let command = run_and_deliver(context, args);
     if io::stderr().is_terminal() { command.await } else { output::quietly(command).await }
 }
 
-async fn run_and_deliver(context: &Context, args: ExecArgs) -> Result<ExitCode> {
-    let (tool, words) = args.command.split_first().context("name a program to run")?;
-    let name = args.name(tool)?;
+async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCode> {
+    args.place_mounts()?;
+    let name = args.name()?;
     let env = args.env()?;
-    args.dirs.iter().try_for_each(|dir| check_guest_path(dir))?;
     if context.cluster.is_none() {
         cluster::start_local(context).await?;
     }
     let client = context.connect().await?;
-    let mounts = try_join_all(args.dirs.iter().map(|dir| mount(&client, dir)));
-    let (tool, mounts) = tokio::try_join!(stored(&client, tool), mounts)?;
-    ensure!(tool.handle.kind == ObjectKind::Blob, "the program must be a .wasm file, not a folder");
+    let command = StoredCommand::store(&client, &args, name, env).await?;
 
     // Standard input may never end, or be meant for the next command, and real times would keep
     // other checkouts from reusing the result. So the program gets each only once it has shown
@@ -122,18 +120,11 @@ async fn run_and_deliver(context: &Context, args: ExecArgs) -> Result<ExitCode> 
     let mut key_suffix = String::new();
     let (task, joined, code, output) = loop {
         let withholds = stdin.is_none();
-        let job = match &times {
-            None => JobRequest::new(tool.handle, &name, &(words, &env, &stdin, &mounts, withholds)),
-            Some(times) => JobRequest::new(
-                tool.handle,
-                &name,
-                &(words, &env, &stdin, &mounts, withholds, times),
-            ),
-        };
+        let job = command.job(&stdin, &times, may_add_times);
         let mut job = args.options.clone().apply(job?);
         job.overrides.cache = Some(job.reuse);
         job.key += &key_suffix;
-        let (task, joined) = match run(&client, &job).await {
+        let (task, joined) = match run(context, &client, &job).await {
             // The key may name this command with its input, as one that was made up for it does.
             Err(error) if withholds && is_key_in_use(&error) && is_stdin_finite() => {
                 stdin = Some(Blob::try_from(upload_stdin(&client).await?.object)?);
@@ -156,7 +147,7 @@ async fn run_and_deliver(context: &Context, args: ExecArgs) -> Result<ExitCode> 
         }
     };
     deliver(context, &client, &output, &args).await?;
-    if let Some(path) = args.unmounted(words).filter(|_| code != 0 && io::stderr().is_terminal()) {
+    if let Some(path) = args.unmounted().filter(|_| code != 0 && io::stderr().is_terminal()) {
         note(format!("note: it cannot see {path}, or any file here; try `--dir .::/`"));
     }
     if context.json {
@@ -164,6 +155,71 @@ async fn run_and_deliver(context: &Context, args: ExecArgs) -> Result<ExitCode> 
     }
     // A shell sees only the low eight bits, so a code such as 256 must not turn into success.
     Ok(u8::try_from(code).unwrap_or((code as u8).max(1)).into())
+}
+
+/// What is the same each time that the command is submitted.
+struct StoredCommand {
+    module: Handle,
+    name: String,
+    words: Vec<String>,
+    env: Vec<String>,
+    mounts: Vec<(String, Mount)>,
+    settings: Settings<Blob>,
+}
+
+impl StoredCommand {
+    async fn store(
+        client: &Client,
+        args: &ExecArgs,
+        name: String,
+        mut env: Vec<String>,
+    ) -> Result<Self> {
+        let module = async {
+            let Some(image) = &args.image else {
+                let tool = stored(client, &args.command[0]).await?;
+                let is_file = tool.handle.kind == ObjectKind::Blob;
+                ensure!(is_file, "the program must be a .wasm file, not a folder");
+                return Ok(tool);
+            };
+            stored_image(client, image).await
+        };
+        let mounts = try_join_all(args.dirs.iter().map(|dir| mount(client, dir)));
+        let (module, mut mounts) = tokio::try_join!(module, mounts)?;
+        let mut words = args.command.clone();
+        match args.image {
+            Some(_) => mounts.insert(0, ("/".into(), Mount::Folder(module.clone().try_into()?))),
+            None => drop(words.remove(0)),
+        }
+        let settings = Settings {
+            cwd: args.cwd(),
+            cores: args.cores.unwrap_or(1),
+            more_args: store_if_long(client, &mut words).await?,
+            more_env: store_if_long(client, &mut env).await?,
+            ..Settings::default()
+        };
+        Ok(Self { module: module.handle, name, words, env, mounts, settings })
+    }
+
+    /// Arguments that have their defaults are left off the end, since they are in a result's key.
+    fn job(
+        &self,
+        stdin: &Option<Blob>,
+        times: &Option<Tree>,
+        may_add_times: bool,
+    ) -> Result<JobRequest, Error> {
+        let Self { module, name, words, env, mounts, settings } = self;
+        let withholds = stdin.is_none();
+        let is_native = module.kind == ObjectKind::Tree;
+        if is_native || settings.more_args.is_some() || settings.more_env.is_some() {
+            let checks_times = may_add_times && times.is_none();
+            let settings = Settings { checks_times, ..settings.clone() };
+            JobRequest::new(*module, name, &(words, env, stdin, mounts, withholds, times, settings))
+        } else if times.is_some() {
+            JobRequest::new(*module, name, &(words, env, stdin, mounts, withholds, times))
+        } else {
+            JobRequest::new(*module, name, &(words, env, stdin, mounts, withholds))
+        }
+    }
 }
 
 fn print_report(task: TaskId, joined: &Joined, code: u32, output: &CommandResult) -> Result<()> {
@@ -180,10 +236,40 @@ fn print_report(task: TaskId, joined: &Joined, code: u32, output: &CommandResult
 }
 
 impl ExecArgs {
-    fn name(&self, tool: &str) -> Result<String> {
+    fn cwd(&self) -> String {
+        Path::new("/").join(self.cwd.as_deref().unwrap_or("/")).to_string_lossy().into()
+    }
+
+    /// Checks where each mount goes. A native program's relative paths start at its working folder.
+    fn place_mounts(&mut self) -> Result<()> {
+        let cwd = PathBuf::from(self.cwd());
+        for dir in &mut self.dirs {
+            let (source, guest_path) = source_and_guest_path(dir);
+            let Some(place) = from_root(&cwd.join(guest_path).to_string_lossy()) else {
+                bail!(
+                    "a program sees nothing above its working folder, so nothing can be mounted at \
+                     {guest_path}; give it a place, as in `--dir {source}::/in`"
+                );
+            };
+            if self.image.is_some() {
+                ensure!(
+                    place != Path::new(""),
+                    "the image is at /, so {source} cannot be; try `--dir {source}::/in --cwd /in`"
+                );
+                *dir = format!("{source}::/{}", place.display());
+            }
+        }
+        Ok(())
+    }
+
+    fn name(&self) -> Result<String> {
+        let tool = &self.command[0];
         let of_file = Path::new(tool).file_name().filter(|_| tool.parse::<Handle>().is_err());
         let of_file = of_file.map_or("command".into(), |name| name.to_string_lossy().into());
-        let name = self.argv0.clone().unwrap_or(of_file);
+        let mut name = self.argv0.clone().unwrap_or(of_file);
+        if self.image.is_some() {
+            name.truncate(name.floor_char_boundary(MAX_ENTRYPOINT_BYTES));
+        }
         let advice = "give it a shorter one with --argv0";
         ensure!(name.len() <= MAX_ENTRYPOINT_BYTES, "the program's name is too long; {advice}");
         Ok(name)
@@ -191,8 +277,10 @@ impl ExecArgs {
 
     /// If nothing is mounted, the first argument that names a local file. The user probably forgot
     /// `--dir`.
-    fn unmounted<'a>(&self, words: &'a [String]) -> Option<&'a String> {
-        words.iter().find(|word| self.dirs.is_empty() && Path::new(word).exists())
+    fn unmounted(&self) -> Option<&String> {
+        self.command[1..]
+            .iter()
+            .find(|word| self.dirs.is_empty() && self.image.is_none() && Path::new(word).exists())
     }
 
     /// The mounts that came from this machine's disk.
@@ -236,17 +324,6 @@ fn from_root(guest_path: &str) -> Option<PathBuf> {
     Some(path)
 }
 
-/// The program's working folder is its root, which has nothing above it.
-fn check_guest_path(dir: &str) -> Result<()> {
-    let (source, guest_path) = source_and_guest_path(dir);
-    ensure!(
-        from_root(guest_path).is_some(),
-        "a program sees nothing above its working folder, so nothing can be mounted at \
-         {guest_path}; give it a place, as in `--dir {source}::/in`"
-    );
-    Ok(())
-}
-
 async fn mount(client: &Client, dir: &str) -> Result<(String, Mount)> {
     let (source, guest_path) = source_and_guest_path(dir);
     let object = stored(client, source).await?;
@@ -263,6 +340,25 @@ async fn stored(client: &Client, source: &str) -> Result<Object> {
         Ok(handle) => Ok(handle.into()),
         Err(_) => Ok(upload(client, source.as_ref()).await?.object),
     }
+}
+
+async fn stored_image(client: &Client, source: &str) -> Result<Object> {
+    let image = stored(client, source).await?;
+    ensure!(
+        image.handle.kind == ObjectKind::Tree,
+        "an image is a folder or a tree's handle; `kiln image import` makes one of an archive"
+    );
+    Ok(image)
+}
+
+/// Moves a list that is too long for a spec into a blob.
+async fn store_if_long(client: &Client, list: &mut Vec<String>) -> Result<Option<Blob>> {
+    let text = String::from_iter(list.iter().flat_map(|it| [it, "\0"]));
+    if text.len() <= LONG_LIST_BYTES {
+        return Ok(None);
+    }
+    list.clear();
+    Ok(Some(client.put_bytes(text).await?))
 }
 
 fn is_stdin_null() -> bool {
@@ -291,17 +387,34 @@ async fn real_times(client: &Client, args: &ExecArgs) -> Result<Tree> {
     Ok(table.map_err(Error::from).context("cannot store the files' times")?.object.try_into()?)
 }
 
-async fn run(client: &Client, job: &JobRequest) -> Result<(TaskId, Joined)> {
+async fn run(context: &Context, client: &Client, job: &JobRequest) -> Result<(TaskId, Joined)> {
     let wait = async |task| {
         let joined = if io::stderr().is_terminal() {
             live::follow_quietly(client, task).await?
         } else {
             client.join(task).await?
         };
+        if let (Outcome::Failed(failure), Some(log)) = (&joined.outcome, &joined.log)
+            && !context.json
+            && show_kept_streams(client, log).await.is_ok()
+        {
+            bail!(Error::Failed(without_quote(Failure::clone(failure)).into()));
+        }
         joined.payload()?;
         Ok(joined)
     };
     until_interrupted(client, submit_job(client, job), false, |_| (), wait).await
+}
+
+/// Prints what a program had printed when it exceeded a limit.
+async fn show_kept_streams(client: &Client, log: &Object) -> Result<()> {
+    let log = match kiln_store::inline_log_bytes(log) {
+        Some(bytes) => bytes.clone(),
+        None => client.store().read(log, 0..log.handle.len_bytes).await?,
+    };
+    let streams = KeptStreams::from_log(&log).context("the log is not a command's")?;
+    _ = Blocking(io::stdout()).write_all(streams.stdout);
+    Ok(Blocking(io::stderr()).write_all(streams.stderr)?)
 }
 
 async fn deliver(

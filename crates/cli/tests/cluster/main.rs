@@ -27,6 +27,7 @@ mod memory;
 mod metrics;
 mod modules;
 mod nans;
+mod native;
 mod native_code;
 mod nesting;
 mod objects;

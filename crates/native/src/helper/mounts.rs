@@ -93,7 +93,7 @@ pub(super) struct Outside {
 /// Makes a command's root, and moves there. Its mount namespace must be a new copy of the helper's.
 pub(super) fn enter_command(setup: &Setup) -> io::Result<Outside> {
     mount("tmpfs", "/scratch", NO_PRIVILEGE, SCRATCH_OPTIONS)?;
-    ["/scratch/upper", "/scratch/work", "/scratch/shm"].into_iter().try_for_each(fs::create_dir)?;
+    ["/scratch/upper", "/scratch/work"].into_iter().try_for_each(fs::create_dir)?;
     // The paths are relative, so that the command cannot read its view's number from its mounts.
     chdir(format!("/views/{}", setup.view)).doing("finding the view")?;
     // An overlay's root shows the times of its upper folder.
@@ -107,8 +107,8 @@ pub(super) fn enter_command(setup: &Setup) -> io::Result<Outside> {
         proc: make_proc().doing("making /proc")?,
     };
     chdir("/root")?;
+    mount_bind("dev/shm", "/dev/shm").doing("/dev/shm")?;
     mount_move("/dev", "dev").doing("/dev")?;
-    mount_bind("/scratch/shm", "dev/shm").doing("/dev/shm")?;
     make_root_here()?;
     Ok(outside)
 }

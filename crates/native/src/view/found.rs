@@ -1,6 +1,9 @@
 //! What one command has found in its view so far.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use kiln_format::times::{PathKey, UNDATED_NS};
 use kiln_observation::{ObjectId, Recorder};
@@ -8,7 +11,7 @@ use kiln_types::Object;
 
 use super::{
     Halt, INDEX_BITS, ROOT,
-    layout::Layout,
+    layout::{Layout, Terms},
     wire::{Attributes, Listed},
 };
 
@@ -21,7 +24,7 @@ pub(crate) type Index = usize;
 
 pub(crate) struct Found {
     pub(crate) recorder: Recorder,
-    nodes: Vec<Node>,
+    pub(super) nodes: Vec<Node>,
     /// The files that it may read, by their shared node ids.
     pub(super) files: HashMap<u64, Index>,
     own_bytes: u64,
@@ -31,8 +34,12 @@ pub(super) struct Node {
     pub(super) attributes: Attributes,
     pub(super) body: Body,
     /// The names in a folder that have been looked up, and exist.
-    names: HashMap<Box<str>, Index>,
+    pub(super) names: HashMap<Box<str>, Index>,
+    /// Those that do not exist, if they are to be listed.
+    pub(super) missing_names: HashSet<Box<str>>,
     pub(super) listing: Option<Arc<[Listed]>>,
+    /// This is known only of a file whose mount notes reads. No other view shares such a file.
+    pub(super) was_read: Option<bool>,
 }
 
 pub(super) enum Body {
@@ -46,8 +53,7 @@ pub(super) struct Folder {
     pub(super) tree: Option<ObjectId>,
     /// The mounts under it, which hide what its tree has at their paths.
     pub(super) layout: Option<Arc<Layout>>,
-    /// Its mount's table of times.
-    pub(super) times: Option<ObjectId>,
+    pub(super) terms: Terms,
     pub(super) is_scratch: bool,
     pub(super) parent_path: PathKey,
 }
@@ -69,7 +75,8 @@ impl Node {
     }
 
     fn new(attributes: Attributes, body: Body) -> Self {
-        Self { attributes, body, names: HashMap::new(), listing: None }
+        let (names, missing_names, listing, was_read) = Default::default();
+        Self { attributes, body, names, missing_names, listing, was_read }
     }
 }
 
@@ -110,6 +117,12 @@ impl Found {
         Ok(index)
     }
 
+    pub(super) fn keep_miss(&mut self, folder: Index, name: &str) {
+        if !self.is_all_scratch(folder) && self.nodes[folder].missing_names.insert(name.into()) {
+            self.own_bytes += LISTED_BYTES + name.len() as u64;
+        }
+    }
+
     pub(super) fn keep_listing(&mut self, folder: Index, listing: Arc<[Listed]>) {
         self.own_bytes += listing.iter().map(|it| LISTED_BYTES + it.name.len() as u64).sum::<u64>();
         self.nodes[folder].listing = Some(listing);
@@ -137,7 +150,7 @@ impl Found {
 
     /// Whether this is a scratch folder with no mount under it.
     pub(crate) fn is_all_scratch(&self, index: Index) -> bool {
-        let has_no_mounts = |it: &Folder| it.layout.as_ref().is_none_or(|it| it.inner.is_empty());
+        let has_no_mounts = |it: &Folder| it.layout.as_ref().is_none_or(|it| !it.has_mounts());
         self.folder(index).is_ok_and(|(it, _)| it.is_scratch && has_no_mounts(&it))
     }
 }

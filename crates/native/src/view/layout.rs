@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use kiln_format::image;
 use kiln_observation::{ObjectId, Recorder};
 use kiln_types::ObjectKind;
 
@@ -11,6 +12,8 @@ use crate::{Command, Error, MAX_PATH_BYTES, Mount};
 /// Folders of the root that the sandbox mounts over.
 const RESERVED: [&str; 2] = ["dev", "proc"];
 const SCRATCH: &str = "tmp";
+/// This is scratch too, and shows through the sandbox's own `/dev`.
+const SHARED_MEMORY: [&str; 3] = [ROOT, "dev", "shm"];
 const MAX_NAME_BYTES: usize = 255;
 /// A layout is dropped recursively.
 const MAX_DEPTH: usize = 255;
@@ -29,10 +32,19 @@ pub(super) enum Content {
     Inherited,
     /// An empty folder. Lookups in it are not recorded, and what is written there is not kept.
     Scratch,
+    /// Nothing, whatever the mount above has here.
+    Hidden,
     Mounted {
         object: ObjectId,
-        times: Option<ObjectId>,
+        terms: Terms,
     },
+}
+
+/// What holds for all that is in one mount.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct Terms {
+    pub(super) times: Option<ObjectId>,
+    pub(super) notes_reads: bool,
 }
 
 impl Layout {
@@ -43,14 +55,16 @@ impl Layout {
         for name in RESERVED.into_iter().chain([SCRATCH]) {
             top.at(&[ROOT, name]).content = Content::Scratch;
         }
+        top.at(&SHARED_MEMORY).content = Content::Scratch;
+        top.at(&[ROOT, image::FOLDER]).content = Content::Hidden;
         if let Some(object) = command.stdin {
             if !is_a(object, ObjectKind::Blob) {
                 return Err(Error::Invalid("standard input must be a blob".into()));
             }
-            top.at(&[STDIN]).content = Content::Mounted { object, times: None };
+            top.at(&[STDIN]).content = Content::Mounted { object, terms: Terms::default() };
         }
         let mut files = Vec::new();
-        for &Mount { ref path, object, times } in &command.mounts {
+        for &Mount { ref path, object, times, notes_reads } in &command.mounts {
             let refuse = |why| Error::Invalid(format!("cannot mount at {path:?}: {why}"));
             let names = names(path).map_err(refuse)?;
             let place = top.at(&names);
@@ -61,13 +75,18 @@ impl Layout {
             } else if times.is_some_and(|it| !is_a(it, ObjectKind::Tree)) {
                 return Err(refuse("its table of times is not a tree"));
             }
-            place.content = Content::Mounted { object, times };
+            place.content = Content::Mounted { object, terms: Terms { times, notes_reads } };
             files.extend(is_a(object, ObjectKind::Blob).then_some((path, names)));
         }
         match files.iter().find(|(_, names)| !top.at(names).inner.is_empty()) {
             Some((path, _)) => Err(Error::Invalid(format!("{path:?} must be a folder"))),
             None => Ok(top),
         }
+    }
+
+    pub(super) fn has_mounts(&self) -> bool {
+        matches!(self.content, Content::Mounted { .. })
+            || self.inner.values().any(|it| it.has_mounts())
     }
 
     fn at(&mut self, names: &[&str]) -> &mut Self {
@@ -84,8 +103,10 @@ fn names(path: &str) -> Result<Vec<&str>, &'static str> {
         Err("use an absolute path, without `..`")
     } else if path.len() > MAX_PATH_BYTES || names.len() > MAX_DEPTH || names.iter().any(is_long) {
         Err("the path is too long")
-    } else if names.get(1).is_some_and(|it| RESERVED.contains(it)) {
-        Err("/dev and /proc belong to the sandbox")
+    } else if names.get(1).is_some_and(|it| RESERVED.contains(it) || *it == image::FOLDER)
+        && !names.starts_with(&SHARED_MEMORY)
+    {
+        Err("/dev, /proc and /.kiln-image belong to the sandbox")
     } else {
         Ok(names)
     }

@@ -11,6 +11,7 @@
 mod files;
 mod found;
 mod layout;
+mod observed;
 mod server;
 mod wire;
 
@@ -35,7 +36,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::{
     found::{Body, Folder, Node},
-    layout::{Content, Layout},
+    layout::{Content, Layout, Terms},
     wire::Listed,
 };
 pub(crate) use self::{
@@ -70,6 +71,7 @@ pub(crate) struct View {
     source: Arc<dyn Source>,
     runtime: Handle,
     limit_bytes: u64,
+    pub(crate) lists_observed: bool,
     /// This is `None` once the command has ended.
     found: Mutex<Option<Found>>,
     halt: Mutex<Option<Halt>>,
@@ -85,12 +87,19 @@ impl View {
         source: Arc<dyn Source>,
     ) -> Result<Self, Error> {
         let layout = Some(Arc::new(Layout::of(command, &recorder)?));
-        let top = Folder { tree: None, layout, times: None, is_scratch: false, parent_path: TOP };
+        let top = Folder {
+            tree: None,
+            layout,
+            terms: Terms::default(),
+            is_scratch: false,
+            parent_path: TOP,
+        };
         let top = Node::folder(TOP, top);
         Ok(Self {
             source,
             runtime: Handle::current(),
             limit_bytes: command.limits.memory_bytes,
+            lists_observed: command.lists_observed,
             found: Mutex::new(Some(Found::new(recorder, top))),
             halt: Mutex::default(),
             halted: CancellationToken::new(),
@@ -135,23 +144,24 @@ impl View {
         let (folder, parent_path) = self.found()?.folder(parent)?;
         let layout = folder.layout.as_ref().and_then(|it| it.inner.get(name)).cloned();
         let content = layout.as_ref().map_or(Content::Inherited, |it| it.content);
-        let (id, times, is_scratch) = match (content, folder.tree) {
-            (Content::Mounted { object, times }, _) => {
+        let (id, terms, is_scratch) = match (content, folder.tree) {
+            (Content::Mounted { object, terms }, _) => {
                 self.found()?.recorder.observe_entry(object);
-                (Some(object), times, false)
+                (Some(object), terms, false)
             }
             (Content::Inherited, Some(tree)) => {
-                (Some(self.observe(tree, name).await?), folder.times, false)
+                (Some(self.observe(tree, name).await?), folder.terms, false)
             }
-            (Content::Inherited, None) => (None, None, folder.is_scratch),
-            (Content::Scratch, _) => (None, None, true),
+            (Content::Inherited, None) => (None, Terms::default(), false),
+            (Content::Hidden, _) => return Ok(None),
+            (Content::Scratch, _) => (None, Terms::default(), true),
         };
         let item = self.found().map(|it| id.and_then(|id| it.recorder.item(id).cloned()))?;
         let path =
             if (parent, name) == (0, ROOT) { PathKey::root() } else { parent_path.child(name) };
         let is_mount = matches!(content, Content::Mounted { .. });
         let must_be_folder = layout.is_some() && !is_mount;
-        let empty = Folder { tree: None, layout, times, is_scratch, parent_path };
+        let empty = Folder { tree: None, layout, terms, is_scratch, parent_path };
         let mut node = match (id, item) {
             (_, Some(Item::Symlink(target))) if must_be_folder => {
                 let why = format!("a mount's path leads through {name:?}, a symlink to {target:?}");
@@ -162,11 +172,17 @@ impl View {
             (_, Some(Item::Symlink(target))) => Node::symlink(path, target),
             (Some(id), Some(Item::File { object, executable, .. })) => {
                 self.found()?.recorder.observe_whole(id);
-                Node::file(path, object, executable || is_mount)
+                let was_read = terms.notes_reads.then_some(false);
+                Node { was_read, ..Node::file(path, object, executable || is_mount) }
             }
-            _ => return Ok(None),
+            _ => {
+                if self.lists_observed {
+                    self.found()?.keep_miss(parent, name);
+                }
+                return Ok(None);
+            }
         };
-        if let Some(table) = times {
+        if let (Some(table), Body::File(_)) = (terms.times, &node.body) {
             let row = self.observe(table, &path.name()).await?;
             if let Some(Item::Symlink(row)) = self.found()?.recorder.item(row) {
                 node.attributes.time_ns = time_in_row(row).unwrap_or(node.attributes.time_ns);
@@ -209,6 +225,10 @@ impl View {
                     recorder.observe_entry(object);
                     recorder.item(object).map(kind_of)
                 }
+                Content::Hidden => {
+                    kinds.remove(name);
+                    continue;
+                }
                 _ => None,
             };
             kinds.insert(name.clone(), kind.unwrap_or(FileType::Directory));
@@ -243,11 +263,13 @@ impl View {
         }
     }
 
-    /// The file that has this shared node id, if this view has found it.
+    /// The file that has this shared node id, if this view has found it. It is about to be read.
     fn file(&self, node: u64) -> Option<Object> {
-        let found = self.found.lock();
-        let found = found.as_ref()?;
-        match &found.node(*found.files.get(&node)?).ok()?.body {
+        let mut found = self.found.lock();
+        let found = found.as_mut()?;
+        let node = found.nodes.get_mut(*found.files.get(&node)?)?;
+        node.was_read = node.was_read.and(Some(true));
+        match &node.body {
             Body::File(object) => Some(object.clone()),
             _ => None,
         }

@@ -185,7 +185,8 @@ impl Server {
         let mut node = number << INDEX_BITS | index as u64;
         if let Body::File(object) = &found.node(index)?.body {
             // No overlay covers standard input, so a lock on it would be one on the shared file.
-            let only_view = (found.child(0, STDIN) == Some(index)).then_some(number);
+            let is_stdin = found.child(0, STDIN) == Some(index);
+            let only_view = (is_stdin || found.node(index)?.was_read.is_some()).then_some(number);
             node = self.files.lock().acquire((object.handle, attributes, only_view));
             found.files.insert(node, index);
         }

@@ -12,7 +12,7 @@ tests![
     a_renamed_folder_keeps_the_modes_and_times_of_all_that_is_in_it,
     the_root_has_the_time_of_any_other_mounted_folder,
     holes_take_no_memory_and_are_reported,
-    mounts_nest_and_only_they_are_kept_under_tmp,
+    mounts_nest_and_only_what_leads_to_them_is_kept_under_tmp,
     equal_files_at_two_paths_are_two_files,
     what_a_tree_cannot_hold_is_an_ending_of_its_own,
     a_large_folder_lists_whole_and_in_order,
@@ -97,7 +97,7 @@ async fn holes_take_no_memory_and_are_reported() {
     assert_eq!(Changes::next_data(&file, data.end).unwrap(), None);
 }
 
-async fn mounts_nest_and_only_they_are_kept_under_tmp() {
+async fn mounts_nest_and_only_what_leads_to_them_is_kept_under_tmp() {
     let job = Job::start().await.files(&[("a/old", ""), ("b/kept", ""), ("c", "")]);
     let (inner, tool) = (job.store.tree(&[("new", "")]), job.store.blob("#!/bin/sh\necho ran"));
     let script = "find . /tmp -type f; b/tool; touch /tmp/x /tmp/deep/x /tmp/deep/work/x";
@@ -106,7 +106,7 @@ async fn mounts_nest_and_only_they_are_kept_under_tmp() {
     let output = job.succeed().await;
     let expected = "./a/new\n./b/kept\n./b/tool\n./c/d/new\n/tmp/deep/work/new\nran\n";
     assert_eq!(stdout(&output), expected);
-    assert_eq!(changes(&output), ["tmp/deep/work/x: "]);
+    assert_eq!(changes(&output), ["tmp/deep/work/x: ", "tmp/deep/x: "]);
 }
 
 async fn equal_files_at_two_paths_are_two_files() {

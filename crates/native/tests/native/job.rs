@@ -40,7 +40,15 @@ impl Job {
         };
         let env = vec![("PATH".into(), "/usr/bin:/bin".into())];
         let (args, mounts, objects) = Default::default();
-        let command = Command { args, env, cwd: "/".into(), mounts, stdin: None, limits };
+        let command = Command {
+            args,
+            env,
+            cwd: "/".into(),
+            mounts,
+            stdin: None,
+            lists_observed: false,
+            limits,
+        };
         let (source, control) = (Arc::new(store.clone()), Control::new(Duration::MAX));
         let this = Self { runner: runner.into(), store, source, command, objects, control };
         this.clone().mount("/", this.store.image())
@@ -72,7 +80,12 @@ impl Job {
 
     pub fn mount(mut self, path: &str, object: Object) -> Self {
         let object = self.hold(object);
-        self.command.mounts.push(Mount { path: path.into(), object, times: None });
+        self.command.mounts.push(Mount {
+            path: path.into(),
+            object,
+            times: None,
+            notes_reads: false,
+        });
         self
     }
 

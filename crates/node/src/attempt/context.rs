@@ -17,6 +17,8 @@ use crate::{
 /// What all of a node's attempts share.
 pub(crate) struct NodeContext {
     pub(crate) modules: ModuleLoader,
+    /// Only on a node whose operator allows native commands.
+    pub(crate) native: Option<kiln_native::Runner>,
     pub(crate) store: Store,
     pub(crate) kv: Kv,
     pub(crate) observations: Arc<Observations>,

@@ -9,6 +9,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
+use kiln_command::KeptStreams;
 use kiln_observation::{PAGE_LEN, Recorder};
 use kiln_sandbox::HostError;
 use kiln_store::{
@@ -111,30 +112,61 @@ impl AttemptHost {
         Ok(())
     }
 
-    /// Awaits a read from the store, without a slot. If the data is lost, this asks for it to be recomputed.
-    async fn fetch<T, F: Future<Output = Result<T, StoreError>>>(
+    /// Awaits a read from the store, without a slot.
+    async fn fetch<T>(
         &self,
-        work: impl Fn() -> F,
+        read: impl Future<Output = Result<T, StoreError>>,
     ) -> Result<T, HostError> {
-        in_store(
-            &self.node.store,
-            &self.attempt,
-            with_recovery(&self.node.store, &self.attempt, work),
-        )
-        .await
+        in_store(&self.node.store, &self.attempt, read).await
     }
 
-    /// Like [`Self::fetch`], for entries of a tree, which the guest may go on to link to.
+    /// Reads part of a blob. If the data is lost, this asks for it to be recomputed.
+    pub(super) async fn fetch_range(
+        &self,
+        blob: &Object,
+        range: Range<u64>,
+    ) -> Result<Bytes, StoreError> {
+        self.ahead.note_read(blob, &range);
+        let store = &self.node.store;
+        with_recovery(store, &self.attempt, || store.read(blob, range.clone())).await
+    }
+
+    /// The outer `None` means that the answer needs [`Self::fetch_entry`].
+    pub(super) fn lookup_in_memory(&self, tree: &Object, name: &str) -> Option<Option<TreeEntry>> {
+        self.ahead.note_lookup(tree);
+        self.node.store.lookup_in_memory(tree, name)
+    }
+
+    pub(super) async fn fetch_entry(
+        &self,
+        tree: &Object,
+        name: &str,
+    ) -> Result<Option<TreeEntry>, StoreError> {
+        self.ahead.note_lookup_miss(tree);
+        self.fetch_from(tree, || self.node.store.lookup(tree, name)).await
+    }
+
+    pub(super) async fn fetch_page(
+        &self,
+        tree: &Object,
+        after: Option<&str>,
+        limit: usize,
+    ) -> Result<Vec<TreeEntry>, StoreError> {
+        self.ahead.note_lookup(tree);
+        self.fetch_from(tree, || self.node.store.list(tree, after, limit)).await
+    }
+
+    /// Reads entries of a tree, which the guest may go on to link to.
     async fn fetch_from<T, F: Future<Output = Result<T, StoreError>>>(
         &self,
         tree: &Object,
         work: impl Fn() -> F,
-    ) -> Result<T, HostError> {
+    ) -> Result<T, StoreError> {
         let read = || async {
             let entries = work().await?;
             Box::pin(self.scratch.hold_stand_in(tree)).await.map(|()| entries)
         };
-        self.fetch(read).await
+        with_recovery(&self.node.store, &self.attempt, read).await
     }
 
     fn after_hint(&self, was_taken: bool) {
@@ -298,12 +330,12 @@ impl kiln_sandbox::Host for AttemptHost {
     }
 
     async fn extract(&self, outer: &Object, inner: &EmbeddedModule) -> Result<Object, HostError> {
-        self.fetch(|| extract(&self.node, &self.attempt, &self.scratch, outer, inner)).await
+        let work = || extract(&self.node, &self.attempt, &self.scratch, outer, inner);
+        self.fetch(with_recovery(&self.node.store, &self.attempt, work)).await
     }
 
     async fn read(&self, blob: &Object, range: Range<u64>) -> Result<Vec<Bytes>, HostError> {
-        self.ahead.note_read(blob, &range);
-        Ok(vec![self.fetch(|| self.node.store.read(blob, range.clone())).await?])
+        Ok(vec![self.fetch(self.fetch_range(blob, range)).await?])
     }
 
     fn prefetch(&self, blob: &Object, range: Range<u64>) {
@@ -331,13 +363,11 @@ impl kiln_sandbox::Host for AttemptHost {
     }
 
     async fn lookup(&self, tree: &Object, name: &str) -> Result<Option<TreeEntry>, HostError> {
-        self.ahead.note_lookup(tree);
-        if let Some(found) = self.node.store.lookup_in_memory(tree, name) {
+        if let Some(found) = self.lookup_in_memory(tree, name) {
             return Ok(found);
         }
-        self.ahead.note_lookup_miss(tree);
         // Boxed, so that the usual lookup is a small future.
-        Box::pin(self.fetch_from(tree, || self.node.store.lookup(tree, name))).await
+        Box::pin(self.fetch(self.fetch_entry(tree, name))).await
     }
 
     async fn list(
@@ -346,8 +376,7 @@ impl kiln_sandbox::Host for AttemptHost {
         after: Option<&str>,
         limit: usize,
     ) -> Result<Vec<TreeEntry>, HostError> {
-        self.ahead.note_lookup(tree);
-        self.fetch_from(tree, || self.node.store.list(tree, after, limit)).await
+        self.fetch(self.fetch_page(tree, after, limit)).await
     }
 
     async fn create(&self) -> Result<Box<dyn kiln_sandbox::BlobSink>, HostError> {
@@ -400,6 +429,10 @@ impl kiln_sandbox::Host for AttemptHost {
 
     fn log(&self, line: String) {
         self.log.add(&line);
+    }
+
+    fn keep_streams(&self, streams: KeptStreams) {
+        streams.to_log().inspect(|log| self.log.add(log));
     }
 
     async fn sleep(&self, duration: Duration) -> Result<(), Stopped> {

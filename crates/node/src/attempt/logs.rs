@@ -124,9 +124,9 @@ impl AttemptLogs {
 }
 
 impl AttemptLog {
-    pub(crate) fn add(&self, line: &str) {
+    pub(crate) fn add(&self, line: &(impl AsRef<[u8]> + ?Sized)) {
         let bytes = &mut self.buffer().lock().bytes;
-        bytes.extend(line.as_bytes());
+        bytes.extend(line.as_ref());
         bytes.push(b'\n');
     }
 

@@ -1,14 +1,15 @@
 //! Runs one attempt on this node, by connecting the worker, the sandbox and the store.
 //!
 //! Start with `runner`, which takes an attempt from its inputs to its durable result. While the guest
-//! runs, `host` answers its calls, and `spawns` prepares its children for the ledger. The other files
-//! each handle one concern for those three.
+//! runs, `host` answers its calls, and `spawns` prepares its children for the ledger. `native` runs a
+//! native command in place of a guest. The other files each handle one concern for those three.
 
 mod buffers;
 mod context;
 mod embedded;
 mod host;
 mod logs;
+mod native;
 mod recovery;
 mod result_prefetch;
 mod runner;

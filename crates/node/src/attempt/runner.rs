@@ -3,6 +3,8 @@
 //! 1. `prepare` fetches the module and the start of the inputs, and reserves memory, on the bulk runtime.
 //! 2. `compute` takes a slot and runs the guest, on a guest thread.
 //! 3. `report` makes the result durable, and gives it to the worker for the ledger.
+//!
+//! For a native command, `native::compute` takes the place of the first two.
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -21,6 +23,7 @@ use super::{
     MAX_RENEWALS,
     context::NodeContext,
     host::AttemptHost,
+    native,
     recovery::{outwait_loss, restore, with_recovery_and_retry},
     store_errors::{classify, classify_module_error, unstorable},
     throttle::LoadThrottle,
@@ -44,6 +47,7 @@ impl kiln_worker::Runner for NodeRunner {
         let spec = host.attempt.spec().clone();
         let may_wait = host.attempt.follows_a_miss() || host.attempt.must_reserve_memory();
         match self.0.modules.sandbox.loaded(spec.module.handle) {
+            _ if spec.is_native() => drop(self.0.bulk.spawn(until_stopped(host, run_native))),
             Some(module) if inputs.is_empty() && !may_wait => compute(host, module, spec),
             _ => drop(self.0.bulk.spawn(until_stopped(host, move |host| prepare(host, inputs)))),
         }
@@ -71,6 +75,14 @@ async fn until_stopped<F: Future>(
         biased;
         _ = host.attempt.stopped() => {}
         _ = work(host.clone()) => {}
+    }
+}
+
+async fn run_native(host: Arc<AttemptHost>) {
+    let spec = with_readable_arguments(&host).await;
+    match native::compute(&host, &spec).await {
+        Ok(outcome) => report(host, outcome).await,
+        Err(Stopped) => sleep(GIVE_UP_PAUSE).await,
     }
 }
 

@@ -49,6 +49,11 @@ pub struct NodeConfig {
     /// Labels that tasks can require of a node.
     #[serde(default)]
     pub labels: BTreeSet<String>,
+    /// Whether it runs native Linux commands, which are two to three times as fast as WebAssembly. It is
+    /// off by default because their sandbox is the kernel, so a flaw in that gives a user the node.
+    /// See `docs/security.md` and `journal/native-tools.md`.
+    #[serde(default)]
+    pub native: bool,
     /// Set only in a cluster of one node, which can keep only one copy of anything.
     #[serde(default)]
     pub alone: bool,

@@ -51,6 +51,11 @@ impl NodeConfig {
                 "give words, without spaces or commas".into(),
             ),
             (
+                "labels",
+                !self.labels.contains(kiln_types::NATIVE_LABEL),
+                "that label is Kiln's own; set `native = true` instead".into(),
+            ),
+            (
                 "max_waiting_guests",
                 self.max_waiting_guests <= MAX_WAITING_GUESTS,
                 format!("give at most {MAX_WAITING_GUESTS}"),

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use kiln_net::{Problem, Problems};
 use kiln_sandbox::{Module, ModuleLoadError, Sandbox, UserKey};
 use kiln_store::{Store, StoreError};
-use kiln_types::{Manifest, Object, Refusal};
+use kiln_types::{Manifest, Object, ObjectKind, Refusal};
 use kiln_worker::Attempt;
 use tokio::{
     runtime,
@@ -99,7 +99,9 @@ impl ModuleLoader {
         user: UserKey,
         module: &Object,
     ) -> Result<Arc<Manifest>, ModuleError> {
-        if let Some(known) = self.sandbox.known_manifest(module.handle) {
+        if module.handle.kind == ObjectKind::Tree {
+            return Ok(Arc::new(Manifest::of_image()));
+        } else if let Some(known) = self.sandbox.known_manifest(module.handle) {
             return known.map_err(ModuleError::Refused);
         }
         let (this, module) = (self.clone(), module.clone());

@@ -8,6 +8,7 @@ mod data_dir;
 mod gate;
 mod home;
 mod ledger_room;
+mod native;
 mod preflight;
 mod revocations;
 mod shutdown;
@@ -17,6 +18,7 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 use anyhow::{Context as _, Result};
 use kiln_consensus::{ConsensusConfig, FolderDisk, Replicas};
 use kiln_kv::{Kv, KvHost};
+use kiln_native::Runner;
 use kiln_net::{Network, Router, Runtimes, Tls};
 use kiln_protocol::{
     GetConfig, GetNodeInfo, GetNodeStats, Identify, Leaders, NodeProcess, NodeStats, PingPeers,
@@ -41,6 +43,7 @@ pub(crate) use self::revocations::RevocationList;
 pub use self::{
     credentials::write_private,
     home::{has_run_elsewhere, may_have_moved, record_move},
+    native::{NATIVE_HELPER_COMMAND, start_native_runner},
     preflight::check,
 };
 use crate::{
@@ -89,7 +92,8 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     let listener = home::listen(&network, &config, listen, advertise).await?;
     let listener = listener.with_limits(config.limits).with_descriptors(descriptor_limit());
     let address = advertise.unwrap_or(listener.address());
-    let info = describe(&config, address);
+    let native = native::start_if_allowed(&config, &runtimes.bulk).await?;
+    let info = describe(&config, address, native.as_ref());
 
     let contacts = [configured.clone(), contacts::load(&config.dir)].concat();
     let consensus = consensus_config(&config, contacts);
@@ -123,7 +127,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
         Store::open(store_config(&config, &info), wiring).context("cannot open the store")?;
     runtimes.bulk.spawn(ledger_room::keep(disk, &replicas, &store, &config.dir));
     let sandbox = sandbox(&config, compiler, worker.clone());
-    let context = build_context(&config, &info, sandbox, store, kv, &network, &runtimes)?;
+    let context = build_context(&config, &info, (sandbox, native), store, kv, &network, &runtimes)?;
     let NodeContext { store, observations, profiles, logs, .. } = &*context;
 
     let mut router = Router::default();
@@ -172,7 +176,7 @@ fn start_sessions(worker: Worker, runner: NodeRunner) -> Result<()> {
 fn build_context(
     config: &NodeConfig,
     info: &NodeInfo,
-    sandbox: Sandbox,
+    (sandbox, native): (Sandbox, Option<Runner>),
     store: Store,
     kv: Kv,
     network: &Network,
@@ -190,6 +194,7 @@ fn build_context(
         throttle: config.shares_machine.then(LoadThrottle::new),
         descriptor_check: DescriptorCheck::default(),
         memory_check: MemoryCheck::start(&bulk),
+        native,
         store,
         kv,
         bulk,
@@ -200,7 +205,8 @@ fn descriptor_limit() -> usize {
     getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
 }
 
-fn describe(config: &NodeConfig, address: SocketAddr) -> NodeInfo {
+fn describe(config: &NodeConfig, address: SocketAddr, native: Option<&Runner>) -> NodeInfo {
+    let own_labels = native.into_iter().flat_map(|runner| runner.platform().labels());
     let (id, incarnation) = (NodeId::from_name(&config.name), Incarnation(rand::random()));
     NodeInfo {
         node: NodeRef { id, incarnation, address },
@@ -209,7 +215,7 @@ fn describe(config: &NodeConfig, address: SocketAddr) -> NodeInfo {
         slots: config.slots,
         memory_bytes: config.memory_bytes,
         disk_bytes: config.disk_bytes,
-        labels: config.labels.clone(),
+        labels: config.labels.iter().cloned().chain(own_labels).collect(),
     }
 }
 

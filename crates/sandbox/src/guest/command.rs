@@ -1,9 +1,8 @@
-//! Runs a WASI command as a task. Its arguments and its result are ordinary payloads, so nothing
-//! else in Kiln needs to know what it is. `docs/tools.md` describes both.
+//! Runs a WASI command as a task.
 
+use kiln_command::{CommandResult, Invocation, KEPT_STREAM_BYTES, KeptStreams, strings_in};
 use kiln_types::{Failure, FailureKind, ObjectKind, Outcome};
 use kiln_wasi::{HostItem, MAX_PARAMS, MODULE, ObjectId, Process, ProcessSetup, Stdin};
-use serde::{Deserialize, Serialize};
 use wasmtime::{Caller, Error, Extern, InstancePre, Linker, Module, Result, format_err};
 
 use super::{
@@ -13,49 +12,13 @@ use super::{
     wasi::{GuestExit, halt_to_error, unexpected},
     wit,
 };
-use crate::{line_table::LineTable, text::shorten};
+use crate::{HostError, line_table::LineTable};
 
 /// What a shell reports for a program that aborted, and `wasmtime run` for one that trapped.
 const CRASH_CODE: u32 = 134;
-/// How much of standard error a failure quotes.
-const QUOTED_BYTES: usize = 2048;
 /// Go's scheduler cannot do without any of these, however the program is linked or stripped. The C
 /// library takes a mount's name in either form, so it does no harm that other programs match.
 const GO_IMPORTS: [&str; 4] = ["clock_time_get", "poll_oneoff", "random_get", "sched_yield"];
-
-#[derive(Deserialize)]
-struct CommandArgs {
-    args: Vec<String>,
-    env: Vec<String>,
-    stdin: Option<HandleIndex>,
-    mounts: Vec<(String, HandleIndex)>,
-    #[serde(default)]
-    withholds_stdin: bool,
-    #[serde(default)]
-    times: Option<HandleIndex>,
-}
-
-#[derive(Serialize)]
-struct CommandResult {
-    /// `None` if the command tried to read standard input, and that had been withheld.
-    code: Option<u32>,
-    stdout: HandleIndex,
-    stderr: HandleIndex,
-    files: HandleIndex,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    moves: Option<HandleIndex>,
-    /// Whether a client that has the files' real times should run it again with them.
-    compares_times: bool,
-}
-
-/// An index into a payload's objects.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-enum HandleIndex {
-    #[serde(rename = "$blob")]
-    Blob(usize),
-    #[serde(rename = "$tree")]
-    Tree(usize),
-}
 
 pub(super) fn link(module: &Module) -> Result<InstancePre<Guest>> {
     let mut linker = Linker::new(module.engine());
@@ -102,7 +65,7 @@ pub(super) async fn run(
     lines: &LineTable,
 ) -> Result<Outcome> {
     let store = owner.get();
-    store.data_mut().wasi.setup = Some(Box::new(store.data_mut().command_setup()?));
+    store.data_mut().wasi.setup = Some(Box::new(store.data_mut().command_setup().await?));
     let ended = async {
         let instance = instance.instantiate_async(&mut *store).await?;
         instance.get_typed_func::<(), ()>(&mut *store, "_start")?.call_async(&mut *store, ()).await
@@ -115,7 +78,7 @@ pub(super) async fn run(
         Err(error) if let Some(&GuestExit(code)) = error.downcast_ref() => (code, None),
         Err(error) => match failure::trapped(&error, lines) {
             crash if crash.kind == FailureKind::Trap => (Some(CRASH_CODE), Some(crash)),
-            _ => return Err(guest.quoting_stderr(error).await),
+            _ => return Err(guest.keeping_streams(error).await),
         },
     };
     // A failure that may have come of a deadline is not reused, or it would never pass again.
@@ -141,59 +104,57 @@ fn mount_name_for_go(path: String) -> String {
 }
 
 impl Guest {
-    fn command_setup(&mut self) -> Result<ProcessSetup, Failure> {
+    async fn command_setup(&mut self) -> Result<ProcessSetup> {
         let spec = self.spec.clone();
-        let invalid = |why: &dyn std::fmt::Display| {
-            misuse(shorten(format!("the arguments are not those of a command: {why}")))
-        };
-        let CommandArgs { mut args, env, stdin, mounts, withholds_stdin, times } =
-            rmp_serde::from_slice(&spec.args.value).map_err(|error| invalid(&error))?;
-        args.insert(0, spec.entrypoint.clone());
-        if args.iter().chain(&env).any(|string| string.contains('\0')) {
-            return Err(invalid(&"an argument or a variable has a NUL in it"));
+        let Invocation { mut args, mut env, stdin, mounts, withholds_stdin, times, settings } =
+            Invocation::decode(&spec.args)?;
+        if settings.cwd != "/" || settings.cores != 1 || settings.observes {
+            let message = "only a native command has a working folder, several cores or a list \
+                           of what it observed";
+            return Err(misuse(message).into());
         }
         // The id of each object argument is its index in the payload's table.
         self.handles.receive_args(&spec.args)?;
-        let item = |handle| {
-            let (HandleIndex::Blob(index) | HandleIndex::Tree(index)) = handle;
-            let kind = spec.args.objects.get(index).map(|object| object.handle.kind);
-            match (handle, kind) {
-                (HandleIndex::Blob(_), Some(ObjectKind::Blob)) => {
-                    Ok(HostItem::File { blob: ObjectId(index as u32), executable: false })
-                }
-                (HandleIndex::Tree(_), Some(ObjectKind::Tree)) => {
-                    Ok(HostItem::Folder(ObjectId(index as u32)))
-                }
-                _ => Err(invalid(&"a handle is not in their table")),
-            }
+        args.insert(0, spec.entrypoint.clone());
+        args.extend(self.strings(settings.more_args).await?);
+        env.extend(self.strings(settings.more_env).await?);
+        let item = |index: u32| match spec.args.objects[index as usize].handle.kind {
+            ObjectKind::Blob => HostItem::File { blob: ObjectId(index), executable: false },
+            ObjectKind::Tree => HostItem::Folder(ObjectId(index)),
         };
-        let stdin = match stdin.map(item).transpose()? {
-            Some(HostItem::File { blob, .. }) => Stdin::Blob(blob),
-            Some(_) => return Err(invalid(&"standard input is a tree")),
+        let stdin = match stdin {
+            Some(blob) => Stdin::Blob(ObjectId(blob)),
             None if withholds_stdin => Stdin::Withheld,
             None => Stdin::Empty,
         };
-        let times = match times.map(item).transpose()? {
-            Some(HostItem::Folder(table)) => Some(table),
-            Some(_) => return Err(invalid(&"the table of times is a blob")),
-            None => None,
-        };
         let may_be_go = GO_IMPORTS.iter().all(|name| self.manifest.imports(name));
         let mounts = mounts.into_iter().map(|(path, handle): (String, _)| {
-            let item = item(handle)?;
+            let item = item(handle);
             let is_renamed = may_be_go && matches!(item, HostItem::Folder(_));
-            Ok((if is_renamed { mount_name_for_go(path) } else { path }, item))
+            (if is_renamed { mount_name_for_go(path) } else { path }, item)
         });
-        let mounts = mounts.collect::<Result<_, Failure>>()?;
         Ok(ProcessSetup {
             args,
             env,
             stdin,
-            mounts,
-            times,
+            mounts: mounts.collect(),
+            times: times.map(ObjectId),
             prints_to_log: false,
             ..self.task_setup()
         })
+    }
+
+    /// The arguments or the variables that came in a blob.
+    async fn strings(&mut self, blob: Option<u32>) -> Result<Vec<String>> {
+        let blob = blob.map(|id| self.handles.observe_whole(id)).transpose()?;
+        let Some(blob) = blob.filter(|it| it.handle.len_bytes > 0) else { return Ok(Vec::new()) };
+        let strings = match self.host.read(&blob, 0..blob.handle.len_bytes).await {
+            Ok(pieces) => strings_in(&pieces.concat())?,
+            Err(HostError::Stopped(stopped)) => return Err(stopped.into()),
+            Err(HostError::Data(why)) => return Err(Failure::new(FailureKind::Error, why).into()),
+        };
+        self.handles.memory.grow(blob.handle.len_bytes as usize + size_of_val(&strings[..]))?;
+        Ok(strings)
     }
 
     async fn command_result(
@@ -209,30 +170,30 @@ impl Guest {
             process.print_error(self, &report).await.map_err(unexpected)?;
         }
         let made = process.finish(self).await.map_err(halt_to_error)?;
-        let objects = [made.stdout, made.stderr, made.files].into_iter().chain(made.moves);
-        let objects = objects.map(|ObjectId(id)| id).collect();
-        let stdout = HandleIndex::Blob(0);
-        let stderr = HandleIndex::Blob(1);
-        let files = HandleIndex::Tree(2);
-        let moves = made.moves.map(|_| HandleIndex::Blob(3));
-        let compares_times = made.compares_times;
-        let result = CommandResult { code, stdout, stderr, files, moves, compares_times };
-        let value = rmp_serde::to_vec_named(&result)?;
+        let result = CommandResult {
+            code,
+            stdout: made.stdout.0,
+            stderr: made.stderr.0,
+            files: made.files.0,
+            moves: made.moves.map(|it| it.0),
+            compares_times: made.compares_times,
+            removed: None,
+            observed: None,
+        };
+        let (value, objects) = result.encode();
         Ok(wit::Sent { value, objects, tasks: Vec::new() })
     }
 
-    /// Adds the end of standard error to `error`. A failed task has no result, so the failure
-    /// message is the only place where that output can be shown.
-    async fn quoting_stderr(&mut self, error: Error) -> Error {
-        let Some(process) = self.wasi.process.take() else { return error };
-        match process.stderr_tail(self, QUOTED_BYTES).await {
-            Ok(tail) if !tail.is_empty() && !error.is::<kiln_types::Stopped>() => {
-                let mut failure = failure::cause(&error);
-                failure.message +=
-                    &format!("\nIts standard error ended with:\n{}", tail.trim_end());
-                error.context(failure)
-            }
-            _ => error,
-        }
+    /// A failed task has no result, so its output goes to its log, and to the end of `error`.
+    async fn keeping_streams(&mut self, error: Error) -> Error {
+        let process = self.wasi.process.take().filter(|_| !error.is::<kiln_types::Stopped>());
+        let Some(process) = process else { return error };
+        let Ok([stdout, stderr]) = &process.stream_tails(self, KEPT_STREAM_BYTES).await else {
+            return error;
+        };
+        let streams = KeptStreams { stdout, stderr };
+        self.host.keep_streams(streams);
+        let failure = streams.quoted_in(failure::cause(&error));
+        error.context(failure)
     }
 }

@@ -93,7 +93,11 @@ impl Guest {
         let (module, manifest) = match child.module {
             None => (self.spec.module.clone(), Ok(self.manifest.clone())),
             Some(id) => {
-                let module = self.handles.observe_whole_of(ObjectKind::Blob, id)?;
+                // An image is also among its command's arguments, and is observed there.
+                let module = match self.handles.granted(id)? {
+                    image if image.handle.kind == ObjectKind::Tree => image.clone(),
+                    _ => self.handles.observe_whole(id)?,
+                };
                 let manifest = self.host.manifest(&module).await?;
                 (module, manifest)
             }
@@ -120,6 +124,9 @@ impl Guest {
             Err(refusal) => return Ok(Err(refusal)),
         };
         spec.nans = self.spec.nans;
+        if spec.grantable().allows(Cap::Native) {
+            spec.platforms = self.spec.platforms.clone();
+        }
         spec.paths = self.paths_of(&child.args.objects);
         spec.options = overridden(spec.options, &child)?;
         let hints = child.reads.iter().filter_map(|hint| read_hint(&spec, hint));

@@ -11,7 +11,7 @@ use kiln_protocol::{
     session::too_large_to_log,
     watch::JobLookupError,
 };
-use kiln_types::{HoldEpoch, JobId, JobKey, Refusal, Spec, TaskId};
+use kiln_types::{Cap, HoldEpoch, JobId, JobKey, Platform, Refusal, Spec, TaskId};
 use tokio::time::timeout;
 
 use super::{
@@ -115,6 +115,12 @@ pub(crate) async fn commit_submission(
     event: Option<AuditEvent>,
 ) -> Result<Result<JobId, SubmitError>, NotLeader> {
     job.default_quota_bytes = inbox.archive.services().default_quota_bytes(&job.user).await;
+    if job.spec.grantable().allows(Cap::Native) {
+        let platforms = inbox.ask(|_, state| {
+            Platform::of_nodes(state.ledger.roster().members().map(|member| &member.info))
+        });
+        Arc::make_mut(&mut job.spec).platforms = platforms.await?;
+    }
     let room = inbox.log_budget.reserve(&job).await;
     let job = Box::new(job);
     let reply = inbox.call(|reply| LeaderCall::Submit { job, held, event, room, reply });

@@ -276,13 +276,20 @@ impl Process {
         Ok(host.log(String::from_utf8_lossy(line).into()).await?)
     }
 
-    /// The last `len_bytes` of standard error, to explain a failure.
-    pub async fn stderr_tail(&self, host: &mut impl WasiHost, len_bytes: usize) -> Result<String> {
-        let size = self.fs.size(host, self.streams[1])?;
-        let start = size.saturating_sub(len_bytes as u64);
-        let mut tail = vec![0; (size - start) as usize];
-        self.fs.read(host, self.streams[1], start, &mut tail).await?;
-        Ok(String::from_utf8_lossy(&tail).into())
+    /// The last `len_bytes` of standard output and of standard error, for a command that has failed.
+    pub async fn stream_tails(
+        &self,
+        host: &mut impl WasiHost,
+        len_bytes: usize,
+    ) -> Result<[Vec<u8>; 2]> {
+        let mut tails = [Vec::new(), Vec::new()];
+        for (tail, stream) in tails.iter_mut().zip(self.streams) {
+            let size = self.fs.size(host, stream)?;
+            let start = size.saturating_sub(len_bytes as u64);
+            tail.resize((size - start) as usize, 0);
+            self.fs.read(host, stream, start, tail).await?;
+        }
+        Ok(tails)
     }
 
     /// Adds to standard error, as a shell does when a program crashes.

@@ -240,6 +240,23 @@ impl Attempt {
         self.check_live()
     }
 
+    /// When the attempt must stop, by the lease's clock, unless its lease is renewed.
+    pub fn lease_end(&self) -> Duration {
+        self.shared.lease(self.shard).end()
+    }
+
+    /// Waits until [`Self::lease_end`] is later than `known`, for a guest that has no checkpoints.
+    pub async fn lease_end_after(&self, known: Duration) -> Duration {
+        let lease = self.shared.lease(self.shard);
+        loop {
+            let renewed = lease.renewed.notified();
+            if lease.end() > known {
+                return lease.end();
+            }
+            renewed.await;
+        }
+    }
+
     /// How long the attempt has held a slot.
     pub fn slot_time(&self) -> Duration {
         let (held, since) = *self.held_time.lock();
@@ -407,7 +424,7 @@ impl Attempt {
     }
 
     /// Returns when the attempt must stop, or give up its slot.
-    async fn until_interrupted(&self) {
+    pub async fn until_interrupted(&self) {
         let is_interrupted = || self.signal.is_stopped() || !self.signal.is(SlotHold::Held);
         self.signal.until(|| is_interrupted().then_some(())).await;
     }

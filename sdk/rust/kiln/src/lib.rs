@@ -43,7 +43,7 @@ pub use error::{Context, Error, ErrorKind, Result};
 /// | Setting | Meaning |
 /// |---|---|
 /// | `caps(..)` | What it may do: `spawn`, `join`, `read`, `write`, `publish`, `log`, `clock` |
-/// | `grants(..)` | What its descendants may do, besides that |
+/// | `grants(..)` | What its descendants may do, besides that. `native` lets it start native commands. |
 /// | `cache` | Its result may be reused for arguments in which all that it read is the same |
 /// | `retries = 2` | How often to run it again if it fails |
 /// | `memory = "64 MiB"`, `logs = "1 MiB"` | Limits on memory (at most 4 GiB) and log volume |

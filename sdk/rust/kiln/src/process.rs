@@ -17,27 +17,58 @@
 //! }
 //! ```
 //!
-//! A program is any WASI preview 1 command. `docs/tools.md` says what it sees, and what cannot run.
+//! A program is any WASI preview 1 command, or a Linux program in an image: see [`Command::native`].
+//! `docs/tools.md` says what it sees, and what cannot run.
 
 use std::{collections::BTreeMap, fmt};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Blob, Call, Error, Result, Task, Tree};
+use crate::{
+    Blob, Call, Error, Object, Result, Task, Tree,
+    payload::{Reader, encode_for},
+    sys::{self, HANDLE_BYTES, MAX_PAYLOAD_BYTES},
+};
 
 /// How much of a failed program's standard error its [`Error`] quotes.
 const QUOTED_BYTES: u64 = 3000;
+const MAX_NAME_BYTES: usize = 128;
 
 /// A program to run, and all that it is given. Starting one needs `spawn`, and `read` and `write`
 /// in `caps` or `grants`. It sees the real time only if `clock` is there too.
 #[derive(Clone, Debug)]
 pub struct Command {
-    program: Blob,
+    /// The program, or a native program's image.
+    module: Mount,
     name: String,
     args: Vec<String>,
     env: BTreeMap<String, String>,
     stdin: Option<Blob>,
     mounts: Vec<(String, Mount)>,
+    times: Option<Tree>,
+    settings: Settings,
+}
+
+/// The seventh argument of a command's task. Only a test's stand-in for a command needs it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct Settings {
+    /// See [`Command::current_dir`].
+    pub cwd: String,
+    /// See [`Command::cores`].
+    pub cores: u32,
+    /// See [`Command::observe`].
+    pub observes: bool,
+    /// The arguments, each followed by a NUL, if they and the variables take over 64 KiB.
+    pub more_args: Option<Blob>,
+    /// The variables, likewise.
+    pub more_env: Option<Blob>,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self { cwd: "/".into(), cores: 1, observes: false, more_args: None, more_env: None }
+    }
 }
 
 /// What can be put at a path: a blob as a file, or a tree as a folder.
@@ -64,7 +95,41 @@ pub struct Output {
     pub files: Tree,
 }
 
-/// A program's exit code. One that crashed has 134, and says where on its standard error.
+/// An [`Output`], and what else is known of a native program.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Details {
+    /// How it exited.
+    #[serde(rename = "code")]
+    pub status: ExitStatus,
+    /// What it wrote to standard output.
+    pub stdout: Blob,
+    /// What it wrote to standard error.
+    pub stderr: Blob,
+    /// As [`Output::files`].
+    pub files: Tree,
+    /// What [`Self::removed_paths`] reads.
+    pub removed: Option<Blob>,
+    /// What [`Self::observations`] reads.
+    pub observed: Option<Blob>,
+}
+
+/// What a native program learned of a path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Seen {
+    /// It is a file, any of which the program may have read.
+    File,
+    /// It is a folder.
+    Folder,
+    /// It is a folder, and the program listed it.
+    Listed,
+    /// It is a symlink.
+    Symlink,
+    /// Its folder has nothing of that name.
+    Missing,
+}
+
+/// A program's exit code. A WASI program that crashed has 134, and says where on its standard error.
+/// A native one that a signal killed has 128 plus the signal's number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct ExitStatus(u32);
@@ -72,18 +137,35 @@ pub struct ExitStatus(u32);
 impl Command {
     /// Runs the WebAssembly in `program`, with no arguments, variables, input or mounts.
     pub fn new(program: Blob) -> Self {
+        Self::of(program.into())
+    }
+
+    /// Runs a Linux program with `image` as its root file system, and with the image's variables.
+    /// `program` is a path in the image or in a mount, or a name to look for in `PATH`. Starting it
+    /// also needs `native` in `grants`.
+    pub fn native(image: Tree, program: impl AsRef<str>) -> Self {
+        let name = program.as_ref().rsplit('/').next().unwrap_or_default();
+        let mut command = Self::of(image.into());
+        command.arg0(&name[..name.floor_char_boundary(MAX_NAME_BYTES)]);
+        command.arg(program).mount("/", image);
+        command
+    }
+
+    fn of(module: Mount) -> Self {
         Self {
-            program,
+            module,
             name: "command".into(),
             args: Vec::new(),
             env: BTreeMap::new(),
             stdin: None,
             mounts: Vec::new(),
+            times: None,
+            settings: Settings::default(),
         }
     }
 
     /// Sets the program's own name, `argv[0]`, which is also the name under which its task is
-    /// shown.
+    /// shown. For a native program it sets only the latter.
     pub fn arg0(&mut self, name: impl AsRef<str>) -> &mut Self {
         self.name = name.as_ref().into();
         self
@@ -94,7 +176,7 @@ impl Command {
         self.args([arg])
     }
 
-    /// Adds arguments. Together with the variables, they may take 64 KiB.
+    /// Adds arguments. They may take 2 MiB. Over 64 KiB, with the variables, needs `write` in `caps`.
     pub fn args(&mut self, args: impl IntoIterator<Item = impl AsRef<str>>) -> &mut Self {
         self.args.extend(args.into_iter().map(|arg| arg.as_ref().into()));
         self
@@ -123,9 +205,34 @@ impl Command {
     }
 
     /// Mounts a tree or a blob at `path`. Only what the program reads is fetched, and its writes
-    /// never change the original. Its working folder is `/`.
+    /// never change the original.
     pub fn mount(&mut self, path: impl AsRef<str>, object: impl Into<Mount>) -> &mut Self {
         self.mounts.push((path.as_ref().into(), object.into()));
+        self
+    }
+
+    /// Gives the mounted files the times in a table, which a client has stored. The result is then
+    /// reused only while the times that the program could see are the same.
+    pub fn times(&mut self, table: Tree) -> &mut Self {
+        self.times = Some(table);
+        self
+    }
+
+    /// Sets a native program's working folder, which is otherwise `/`.
+    pub fn current_dir(&mut self, path: impl AsRef<str>) -> &mut Self {
+        self.settings.cwd = path.as_ref().into();
+        self
+    }
+
+    /// Gives a native program this many cores, and not one.
+    pub fn cores(&mut self, count: u32) -> &mut Self {
+        self.settings.cores = count;
+        self
+    }
+
+    /// Asks for a native program's [`Details::observations`].
+    pub fn observe(&mut self, observes: bool) -> &mut Self {
+        self.settings.observes = observes;
         self
     }
 
@@ -133,12 +240,40 @@ impl Command {
     /// it is spawned. Its result is reused while all that it read is unchanged, unless
     /// [`Call::cache`] forbids that.
     pub fn call(&self) -> Call<Output> {
+        self.call_for()
+    }
+
+    /// Like [`Self::call`], but the result also says what a native program removed and observed.
+    pub fn detailed_call(&self) -> Call<Details> {
+        self.call_for()
+    }
+
+    fn call_for<T>(&self) -> Call<T> {
+        let module = match self.module {
+            Mount::File(program) => program.id(),
+            Mount::Folder(image) => image.id(),
+        };
+        let mut call = Call::with_args(&self.name, self.encode());
+        call.child.iter_mut().for_each(|child| child.module = Some(module));
+        call
+    }
+
+    fn encode(&self) -> Result<sys::Sent> {
+        let Self { args, stdin, mounts, times, settings, .. } = self;
         let env: Vec<_> = self.env.iter().map(|(name, value)| format!("{name}={value}")).collect();
-        let args = crate::payload::encode_for(
-            crate::payload::Reader::Host,
-            &(&self.args, env, self.stdin, &self.mounts),
-        );
-        Call::with_args(&self.name, args).module(&self.program)
+        let in_full = |args: &[String], env: &[String], settings: &Settings| {
+            encode_for(Reader::Host, &(args, env, stdin, mounts, false, times, settings))
+        };
+        let is_wasi = matches!(self.module, Mount::File(_));
+        let sent = match is_wasi && times.is_none() && *settings == Settings::default() {
+            true => encode_for(Reader::Host, &(args, &env, stdin, mounts))?,
+            false => in_full(args, &env, settings)?,
+        };
+        if sent.value.len() + HANDLE_BYTES * sent.objects.len() <= MAX_PAYLOAD_BYTES {
+            return Ok(sent);
+        }
+        let (more_args, more_env) = (Some(blob_of(args)?), Some(blob_of(&env)?));
+        in_full(&[], &[], &Settings { more_args, more_env, ..settings.clone() })
     }
 
     /// Starts it at once, as a child task.
@@ -170,13 +305,47 @@ impl Output {
     }
 }
 
+impl Details {
+    /// The paths that it removed, with all that was under them, named as in `files`. That has
+    /// whatever took their place. Needs `read`.
+    pub async fn removed_paths(&self) -> Result<Vec<String>> {
+        Ok(text_of(self.removed).await?.split_terminator('\0').map(String::from).collect())
+    }
+
+    /// Each path that it looked up in its image and its mounts, in order, and named as in `files`.
+    /// None leads through a symlink. Needs `read`, and [`Command::observe`].
+    pub async fn observations(&self) -> Result<Vec<(Seen, String)>> {
+        let parse = |row: &str| match row.split_at_checked(1) {
+            Some(("f", path)) => Ok((Seen::File, path.into())),
+            Some(("d", path)) => Ok((Seen::Folder, path.into())),
+            Some(("l", path)) => Ok((Seen::Listed, path.into())),
+            Some(("s", path)) => Ok((Seen::Symlink, path.into())),
+            Some(("m", path)) => Ok((Seen::Missing, path.into())),
+            _ => Err(Error::msg(format_args!("`{row}` is not an observation"))),
+        };
+        text_of(self.observed).await?.split_terminator('\0').map(parse).collect()
+    }
+}
+
+async fn text_of(blob: Option<Blob>) -> Result<String> {
+    let Some(blob) = blob else { return Ok(String::new()) };
+    Ok(String::from_utf8(blob.bytes().await?)?)
+}
+
+fn blob_of(strings: &[String]) -> Result<Blob> {
+    if strings.iter().any(|it| it.contains('\0')) {
+        return Err(Error::msg("an argument or a variable has a NUL in it"));
+    }
+    Blob::from_bytes(String::from_iter(strings.iter().flat_map(|it| [it, "\0"])).as_bytes())
+}
+
 impl ExitStatus {
     /// Whether the code is zero.
     pub fn success(self) -> bool {
         self.0 == 0
     }
 
-    /// The code. It is never `None`, since there are no signals.
+    /// The code. It is never `None`.
     pub fn code(self) -> Option<i32> {
         Some(self.0 as i32)
     }

@@ -63,3 +63,7 @@ pub(crate) fn mount_folder() -> std::path::PathBuf {
 /// The most that one read or write asks for. The host allows more, but larger buffers cost a short
 /// task more in page faults than they save in calls.
 pub(crate) const TRANSFER_BYTES: usize = 256 << 10;
+
+/// The most that arguments or a result may take, and what each handle counts for.
+pub(crate) const MAX_PAYLOAD_BYTES: usize = 64 << 10;
+pub(crate) const HANDLE_BYTES: usize = 48;

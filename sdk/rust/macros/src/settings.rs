@@ -4,7 +4,7 @@ use proc_macro2::TokenStream;
 use serde_json::{Map, Value};
 use syn::{Error, Lit, LitInt, LitStr, Result, Token, meta::ParseNestedMeta, parse::Parser};
 
-const CAPS: [&str; 7] = ["spawn", "join", "read", "write", "publish", "log", "clock"];
+const CAPS: [&str; 8] = ["spawn", "join", "read", "write", "publish", "log", "clock", "native"];
 /// The sandbox's own limit.
 const MAX_MEMORY_BYTES: u64 = 4 << 30;
 const SIZE_UNITS: [(&str, u64); 4] =

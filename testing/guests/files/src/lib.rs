@@ -76,6 +76,33 @@ async fn run_all(
     try_join_all(scripts.iter().map(run)).await
 }
 
+/// What a native command did.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Report {
+    code: Option<i32>,
+    stdout: String,
+    files: Vec<String>,
+    removed: Vec<String>,
+    observed: Vec<String>,
+}
+
+/// Runs a shell's script in `sources`, with arguments that are too long for a spec.
+#[kiln::task(caps(spawn, read, write), grants(native), cache)]
+async fn run_native(image: Tree, sources: Tree, script: String) -> Result<Report> {
+    let mut command = Command::native(image, "sh");
+    command.args(["-c", &script]).args(std::iter::repeat_n("an-argument", 10_000));
+    let details = command.mount("/src", sources).current_dir("/src").observe(true).detailed_call();
+    let details = details.await?;
+    let observed = details.observations().await?.into_iter();
+    Ok(Report {
+        code: details.status.code(),
+        stdout: String::from_utf8(details.stdout.bytes().await?)?,
+        files: details.files.walk().await?.into_iter().map(|it| it.name).collect(),
+        removed: details.removed_paths().await?,
+        observed: observed.map(|(seen, path)| format!("{seen:?} {path}")).collect(),
+    })
+}
+
 /// Asks for eight random bytes at `address`, and says that these are the bounds of its memory.
 #[cfg(target_family = "wasm")]
 #[kiln::task]

@@ -58,6 +58,7 @@ fn spec(args: Payload) -> Spec {
         grants: caps,
         options,
         nans,
+        platforms: Vec::new(),
         reads: Vec::new(),
         paths: Vec::new(),
     }

@@ -57,7 +57,7 @@ impl CallSummary {
             record_key: taken.unwrap_or_else(|| spec.reuse_key()),
             is_reusable: call.is_reusable,
             entrypoint: digest(&spec.entrypoint),
-            module: digest(&spec.module.handle) as u32,
+            module: if spec.is_native() { 0 } else { digest(&spec.module.handle) as u32 },
             capabilities: digest(&(spec.caps, spec.grants)) as u32,
             arguments,
         }

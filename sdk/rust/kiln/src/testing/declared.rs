@@ -1,10 +1,11 @@
 //! What an entrypoint declares, and the spawns that are refused because of it.
 
 use super::failures::failure;
-use crate::{ErrorKind, entrypoint::Entrypoint, sys};
-
-const MAX_PAYLOAD_BYTES: usize = 64 << 10;
-const HANDLE_BYTES: usize = 48;
+use crate::{
+    ErrorKind,
+    entrypoint::Entrypoint,
+    sys::{self, HANDLE_BYTES, MAX_PAYLOAD_BYTES},
+};
 
 /// The settings of an entrypoint that the test host enforces.
 #[derive(Clone, Copy)]
@@ -38,7 +39,7 @@ impl TaskSettings {
     /// The test itself.
     pub(super) const FIRST: Self = Self {
         name: "the test",
-        caps: &["spawn", "read", "write", "publish", "log", "clock"],
+        caps: &["spawn", "read", "write", "publish", "log", "clock", "native"],
         log_bytes: u64::MAX,
         ..Self::DEFAULT
     };

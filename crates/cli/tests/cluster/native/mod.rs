@@ -1,0 +1,63 @@
+//! Native commands on real nodes, from a shell and from a task. These tests need root.
+
+mod promises;
+mod reuse;
+mod running;
+
+use std::{fs, os::unix::fs::symlink, path::Path, process::Command};
+
+use crate::{
+    harness::{Cluster, Running},
+    trace::traced,
+};
+
+const PROGRAMS: [&str; 11] =
+    ["sh", "cat", "env", "head", "ln", "ls", "mkdir", "nproc", "rm", "sleep", "truncate"];
+
+/// A cluster that runs native commands, and an image of a few of this machine's programs.
+struct Farm {
+    cluster: Cluster,
+    image: String,
+}
+
+impl Farm {
+    fn start(flags: &str) -> Self {
+        Self::of(traced(&format!("--native --set memory_bytes=4294967296 {flags}")))
+    }
+
+    fn of(cluster: Cluster) -> Self {
+        let image = cluster.path("image");
+        kiln_test_modules::write_image(image.as_ref(), &PROGRAMS).unwrap();
+        symlink("opt/real", Path::new(&image).join("linked")).unwrap();
+        fs::create_dir(cluster.path("src")).unwrap();
+        Self { image: cluster.put(&image), cluster }
+    }
+
+    /// A shell that works in the test's `src` folder, at `/src`.
+    fn shell(&self, flags: &[&str], script: &str) -> Command {
+        let dir = format!("--dir={}::/src", self.cluster.path("src"));
+        let mut command =
+            self.cluster.command(&["exec", "--image", &self.image, "--cwd=/src", &dir]);
+        command.args(flags).args(["sh", "-c", script]);
+        command
+    }
+
+    fn sh(&self, flags: &[&str], script: &str) -> Running {
+        Running::start(&mut self.shell(flags, script))
+    }
+
+    #[track_caller]
+    fn printed(&self, flags: &[&str], script: &str) -> String {
+        let mut running = self.sh(flags, script);
+        let (succeeded, stdout) = running.finish();
+        assert!(succeeded, "{stdout}{}", running.stderr());
+        stdout
+    }
+
+    /// Starts a task of `testing/guests/files` that takes the image, `src` and a script.
+    fn task(&self, flags: &[&str], entrypoint: &str, script: &str) -> Running {
+        let sources = self.cluster.put(&self.cluster.path("src"));
+        let call = [kiln_test_modules::FILES_TASKS, entrypoint, &self.image, &sources, script];
+        self.cluster.kiln(&[&["run", "--no-fetch"], flags, &call].concat())
+    }
+}

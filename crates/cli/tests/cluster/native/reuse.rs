@@ -1,0 +1,83 @@
+//! When a native command's result will do again.
+
+use std::{
+    fs,
+    os::unix::fs::symlink,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use super::Farm;
+use crate::{observation::await_records, trace::starts};
+
+impl Farm {
+    fn await_records(&self) {
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        runtime.block_on(async { await_records(&self.cluster.client().await).await });
+    }
+
+    fn reused_and_printed(&self, flags: &[&str], script: &str) -> (bool, String) {
+        let report = self.sh(&[&["--json"], flags].concat(), script).ok();
+        self.await_records();
+        (report["reused"] == true, String::from_utf8(self.cluster.get(&report["stdout"])).unwrap())
+    }
+}
+
+#[test]
+fn a_command_is_reused_until_a_file_a_miss_a_listing_or_a_link_that_it_saw_changes() {
+    let mut farm = Farm::start("--nodes 3 --slots 2");
+    for name in ["src/one", "src/two", "src/listed/a"] {
+        farm.cluster.write(name, &name[4..]);
+    }
+    let link = farm.cluster.path("src/link");
+    symlink("one", &link).unwrap();
+    let script = "sh -c 'cat link missing /etc/rules; echo \"\" listed/*'";
+    assert_eq!(farm.reused_and_printed(&[], script), (false, "one listed/a\n".into()));
+    for (changed, is_reused, stdout) in [
+        ("src/unrelated", true, "one listed/a\n"),
+        ("src/listed/a", true, "one listed/a\n"),
+        ("image/bin/unrelated", true, "one listed/a\n"),
+        ("src/listed/b", false, "one listed/a listed/b\n"),
+        ("src/one", false, "+ listed/a listed/b\n"),
+        ("src/missing", false, "++ listed/a listed/b\n"),
+        ("image/etc/rules", false, "+++ listed/a listed/b\n"),
+    ] {
+        farm.cluster.write(changed, "+");
+        farm.image = farm.cluster.put(&farm.cluster.path("image"));
+        assert_eq!(farm.reused_and_printed(&[], script), (is_reused, stdout.into()), "{changed}");
+    }
+    assert!(!farm.reused_and_printed(&["--no-cache"], script).0);
+    assert!(!farm.reused_and_printed(&["--cores=2"], script).0);
+    fs::remove_file(&link).and_then(|()| symlink("two", &link)).unwrap();
+    assert_eq!(farm.reused_and_printed(&[], script), (false, "two++ listed/a listed/b\n".into()));
+}
+
+#[test]
+fn a_cached_parent_depends_on_what_its_command_saw_and_a_failure_is_never_reused() {
+    let mut farm = Farm::start("--nodes 1");
+    let mut run = |changed, script| {
+        farm.cluster.write(changed, changed);
+        farm.image = farm.cluster.put(&farm.cluster.path("image"));
+        let result = farm.task(&[], "run_native", script).ok()["result"].take();
+        farm.await_records();
+        (result, starts(&farm.cluster, "run_native"), starts(&farm.cluster, "sh"))
+    };
+    let first = run("src/a", "cat a b; true");
+    assert_eq!(run("src/unrelated", "cat a b; true"), first);
+    assert_eq!(run("image/unrelated", "cat a b; true"), first);
+    assert_eq!(run("src/b", "cat a b; true").0["stdout"], "src/asrc/b");
+    assert_eq!([run("src/a", "false").2, run("src/a", "false").2], [3, 4]);
+}
+
+#[test]
+fn a_program_that_compares_times_is_given_the_real_ones() {
+    let farm = Farm::start("--nodes 1");
+    for (newer, older) in [("a", "b"), ("b", "a")] {
+        for (name, time_s) in [(newer, 1_600_000_001), (older, 1_600_000_000)] {
+            let file = fs::File::open(farm.cluster.write(&format!("src/{name}"), name)).unwrap();
+            file.set_modified(UNIX_EPOCH + Duration::from_secs(time_s)).unwrap();
+        }
+        let script = "if [ a -nt b ]; then cat a; else cat b; fi";
+        assert_eq!(farm.reused_and_printed(&[], script).1, newer);
+        assert_eq!(farm.reused_and_printed(&[], "cat a b").0, newer == "b");
+    }
+}

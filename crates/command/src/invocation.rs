@@ -1,0 +1,147 @@
+//! A command's arguments.
+
+use std::fmt::Display;
+
+use kiln_types::{Failure, FailureKind, ObjectKind, Payload};
+use serde::{Deserialize, Serialize};
+
+use crate::HandleIndex;
+
+/// The most that a blob of arguments or of variables may take. Linux allows 2 MiB for both.
+pub const MAX_LIST_BYTES: u64 = 2 << 20;
+/// Linux also counts a pointer for each string.
+const POINTER_BYTES: usize = 8;
+const MAX_REASON_BYTES: usize = 2048;
+
+/// All that a command is given. Each object is an index into its spec's arguments.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Invocation {
+    /// Its arguments. A native command's first is its program.
+    pub args: Vec<String>,
+    /// Its variables, each as `NAME=VALUE`.
+    pub env: Vec<String>,
+    /// A blob.
+    pub stdin: Option<u32>,
+    /// Trees and blobs, each after its path.
+    pub mounts: Vec<(String, u32)>,
+    /// Whether the command ends with no exit code if it reads an input that it was not given.
+    pub withholds_stdin: bool,
+    /// A table of times for the mounts.
+    pub times: Option<u32>,
+    /// The rest.
+    pub settings: Settings<u32>,
+}
+
+/// A command's seventh argument, in which `B` stands for a blob.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Settings<B> {
+    /// A native command's working folder.
+    pub cwd: String,
+    /// How many cores a native command has.
+    pub cores: u32,
+    /// Whether a native command's result lists what it looked at.
+    pub observes: bool,
+    /// Whether a native command's result says if it seemed to compare files' times.
+    pub checks_times: bool,
+    /// Further arguments, for [`strings_in`].
+    pub more_args: Option<B>,
+    /// Further variables, likewise.
+    pub more_env: Option<B>,
+}
+
+impl<B> Default for Settings<B> {
+    fn default() -> Self {
+        let (observes, checks_times, more_args, more_env) = Default::default();
+        Self { cwd: "/".into(), cores: 1, observes, checks_times, more_args, more_env }
+    }
+}
+
+#[derive(Deserialize)]
+struct Encoded {
+    args: Vec<String>,
+    env: Vec<String>,
+    stdin: Option<HandleIndex>,
+    mounts: Vec<(String, HandleIndex)>,
+    #[serde(default)]
+    withholds_stdin: bool,
+    #[serde(default)]
+    times: Option<HandleIndex>,
+    #[serde(default)]
+    settings: Settings<HandleIndex>,
+}
+
+impl Invocation {
+    /// Decodes a spec's arguments, and checks that each object is of the kind that it must be.
+    pub fn decode(payload: &Payload) -> Result<Self, Failure> {
+        let Encoded { args, env, stdin, mounts, withholds_stdin, times, settings } =
+            rmp_serde::from_slice(&payload.value).map_err(invalid)?;
+        if args.iter().chain(&env).any(|string| string.contains('\0')) {
+            return Err(invalid("an argument or a variable has a NUL in it"));
+        }
+        let of_kind = |handle: Option<_>, wanted, otherwise| match handle {
+            None => Ok(None),
+            Some(handle) => match resolve(payload, handle)? {
+                (index, kind) if kind == wanted => Ok(Some(index)),
+                _ => Err(invalid(otherwise)),
+            },
+        };
+        let list = |handle| match of_kind(handle, ObjectKind::Blob, "a list is a tree")? {
+            Some(index) if payload.objects[index as usize].handle.len_bytes > MAX_LIST_BYTES => {
+                Err(too_long())
+            }
+            index => Ok(index),
+        };
+        let mounts = mounts.into_iter().map(|(path, it)| Ok((path, resolve(payload, it)?.0)));
+        let Settings { cwd, cores, observes, checks_times, more_args, more_env } = settings;
+        let (more_args, more_env) = (list(more_args)?, list(more_env)?);
+        Ok(Self {
+            args,
+            env,
+            stdin: of_kind(stdin, ObjectKind::Blob, "standard input is a tree")?,
+            mounts: mounts.collect::<Result<_, Failure>>()?,
+            withholds_stdin,
+            times: of_kind(times, ObjectKind::Tree, "the table of times is a blob")?,
+            settings: Settings { cwd, cores, observes, checks_times, more_args, more_env },
+        })
+    }
+}
+
+/// The strings in a blob of arguments or of variables, in which a NUL follows each.
+pub fn strings_in(blob: &[u8]) -> Result<Vec<String>, Failure> {
+    let text = str::from_utf8(blob).map_err(|_| invalid("an argument or a variable is not UTF-8"));
+    let strings = text?.split_terminator('\0');
+    if (blob.len() + POINTER_BYTES * strings.clone().count()) as u64 > MAX_LIST_BYTES {
+        return Err(too_long());
+    }
+    Ok(strings.map(String::from).collect())
+}
+
+fn resolve(payload: &Payload, handle: HandleIndex) -> Result<(u32, ObjectKind), Failure> {
+    let (index, kind) = match handle {
+        HandleIndex::Blob(index) => (index, ObjectKind::Blob),
+        HandleIndex::Tree(index) => (index, ObjectKind::Tree),
+    };
+    match payload.objects.get(index as usize) {
+        Some(object) if object.handle.kind == kind => Ok((index, kind)),
+        _ => Err(invalid("a handle is not in their table")),
+    }
+}
+
+fn too_long() -> Failure {
+    let message = "a command's arguments may take 2 MiB, and so may its variables; \
+                   mount a response file for more";
+    Failure::new(FailureKind::Misuse, message)
+}
+
+fn invalid(why: impl Display) -> Failure {
+    let mut message = format!("the arguments are not those of a command: {why}");
+    message.truncate(message.floor_char_boundary(MAX_REASON_BYTES));
+    Failure::new(FailureKind::Misuse, message)
+}
+
+#[test]
+fn a_list_keeps_its_empty_strings_but_cannot_have_millions() {
+    assert_eq!(strings_in(b"a\0\0b c\0").unwrap(), ["a", "", "b c"]);
+    assert_eq!(strings_in(&[0; 1 << 20]), Err(too_long()));
+}

@@ -1,0 +1,22 @@
+//! What a command is given and what it gives back, whether it is WASI or native.
+//!
+//! Both are ordinary payloads, so nothing but a command's runner needs to know what it is.
+//! `docs/tools.md` describes them for those who write clients.
+
+mod invocation;
+mod result;
+mod streams;
+
+pub use invocation::{Invocation, MAX_LIST_BYTES, Settings, strings_in};
+pub use result::CommandResult;
+use serde::{Deserialize, Serialize};
+pub use streams::{KEPT_STREAM_BYTES, KeptStreams, without_quote};
+
+/// An index into a payload's objects.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum HandleIndex {
+    #[serde(rename = "$blob")]
+    Blob(u32),
+    #[serde(rename = "$tree")]
+    Tree(u32),
+}

@@ -1,0 +1,57 @@
+//! Says what a command looked at, by the paths that it knows.
+
+use bytes::Bytes;
+
+use super::{
+    Found, Halt,
+    found::{Body, Index},
+};
+
+impl Found {
+    /// A letter, a path and a NUL for each name that was looked up, as `docs/tools.md`
+    /// describes. The list may take `room_bytes`.
+    pub(crate) fn observed(&self, room_bytes: u64) -> Result<Bytes, Halt> {
+        let (mut rows, mut size_bytes) = (Vec::new(), 0);
+        let mut add = |letter: char, path: &str| {
+            rows.push(format!("{letter}{path}\0"));
+            size_bytes += (size_of::<String>() + 2 * path.len()) as u64;
+            if size_bytes > room_bytes { Err(Halt::Memory) } else { Ok(()) }
+        };
+        let mut to_visit = Vec::from_iter(self.root().map(|root| (root, String::new())));
+        if let Some(root) = self.root() {
+            add(self.letter(root)?, "")?;
+        }
+        while let Some((index, prefix)) = to_visit.pop() {
+            let node = self.node(index)?;
+            for name in &node.missing_names {
+                add('m', &format!("{prefix}{name}"))?;
+            }
+            for (name, &child) in node.names.iter().filter(|it| !self.is_all_scratch(*it.1)) {
+                add(self.letter(child)?, &format!("{prefix}{name}"))?;
+                to_visit.push((child, format!("{prefix}{name}/")));
+            }
+        }
+        rows.sort_unstable_by(|a, b| a[1..].cmp(&b[1..]));
+        Ok(rows.concat().into())
+    }
+
+    fn letter(&self, index: Index) -> Result<char, Halt> {
+        let node = self.node(index)?;
+        Ok(match node.body {
+            Body::File(_) => 'f',
+            Body::Symlink(_) => 's',
+            Body::Folder(_) if node.listing.is_some() => 'l',
+            Body::Folder(_) => 'd',
+        })
+    }
+
+    /// Whether the command behaved as `make` or `test -nt` does in the mounts whose reads are noted:
+    /// it found several files, and left one unread. An empty file cannot be seen to be read.
+    pub(crate) fn compares_times(&self) -> bool {
+        let files =
+            self.nodes.iter().filter_map(|it| Some((it.was_read?, it.attributes.size_bytes)));
+        files.clone().count() >= 2
+            && (files.clone().any(|(was_read, size_bytes)| !was_read && size_bytes > 0)
+                || files.clone().all(|(was_read, _)| !was_read))
+    }
+}

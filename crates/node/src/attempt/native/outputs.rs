@@ -1,0 +1,173 @@
+//! Stores what a native command has left, as its result.
+
+use std::{collections::HashMap, io, os::unix::fs::FileExt, sync::Arc};
+
+use bytes::Bytes;
+use kiln_command::CommandResult;
+use kiln_native::{Change, ChangeKind, Changes, Output};
+use kiln_sandbox::Host;
+use kiln_types::{Failure, FailureKind, Item, Object, Payload, TreeEntry};
+
+use super::{AttemptHost, NoResult};
+
+/// The attempt can be stopped or preempted each time that it has stored this much.
+const STEP_BYTES: usize = 1 << 20;
+
+pub(super) async fn store(
+    host: Arc<AttemptHost>,
+    code: u32,
+    output: Output,
+) -> Result<Payload, NoResult> {
+    let host = &*host;
+    host.set_memory(output.usage.memory_bytes);
+    let removed = output.changes.list().iter().filter(|it| it.kind == ChangeKind::Removed);
+    let removed = String::from_iter(removed.flat_map(|it| [&it.path, "\0"]));
+    let mut result = CommandResult {
+        code: Some(code),
+        stdout: store_bytes(host, output.stdout).await?,
+        stderr: store_bytes(host, output.stderr).await?,
+        files: store_tree(host, &output.changes).await?,
+        moves: None,
+        compares_times: output.compares_times,
+        removed: None,
+        observed: None,
+    };
+    if !removed.is_empty() {
+        result.removed = Some(store_bytes(host, removed.into()).await?);
+    }
+    if let Some(observed) = output.observed {
+        result.observed = Some(store_bytes(host, observed).await?);
+    }
+    if host.is_recording() {
+        host.observed(output.recorder);
+    }
+    Ok(payload(result))
+}
+
+/// The result of a command that must be run again with its standard input.
+pub(super) async fn wanting_stdin(host: &AttemptHost) -> Result<Payload, NoResult> {
+    let stdout = store_bytes(host, Bytes::new()).await?;
+    let (stderr, files) = (stdout.clone(), host.make_tree(Vec::new()).await?);
+    let (code, moves, compares_times, removed, observed) = Default::default();
+    Ok(payload(CommandResult {
+        code,
+        stdout,
+        stderr,
+        files,
+        moves,
+        compares_times,
+        removed,
+        observed,
+    }))
+}
+
+fn payload(result: CommandResult<Object>) -> Payload {
+    let (value, objects) = result.encode();
+    Payload { value: value.into(), objects, tasks: Vec::new() }
+}
+
+/// Holes take no memory, so nothing else has bounded the files' lengths.
+pub(super) fn check_size(output: &Output, limit_bytes: u64) -> Result<(), Failure> {
+    let lengths = output.changes.list().iter().map(|change| match change.kind {
+        ChangeKind::File { len_bytes, .. } => len_bytes,
+        _ => 0,
+    });
+    let stream_bytes = (output.stdout.len() + output.stderr.len()) as u64;
+    if lengths.fold(stream_bytes, u64::saturating_add) <= limit_bytes {
+        return Ok(());
+    }
+    let message =
+        format!("the command wrote over {limit_bytes} bytes; write less, or raise `writes`");
+    Err(Failure::new(FailureKind::WriteLimit, message))
+}
+
+async fn store_tree(host: &AttemptHost, changes: &Changes) -> Result<Object, NoResult> {
+    let mut tree = OpenFolders { host, root: Vec::new(), inner: Vec::new() };
+    let mut files = HashMap::<&str, Item>::new();
+    for Change { path, kind } in changes.list() {
+        let item = match kind {
+            ChangeKind::Removed => continue,
+            ChangeKind::Folder => {
+                tree.enter(path).await?;
+                continue;
+            }
+            &ChangeKind::File { len_bytes, executable } => {
+                let object = store_file(host, changes, path, len_bytes).await?;
+                files.entry(path).or_insert(Item::File { object, executable }).clone()
+            }
+            ChangeKind::HardLink(first) => files.get(&**first).cloned().ok_or(NoResult::Stopped)?,
+            ChangeKind::Symlink(target) => Item::Symlink(target.clone()),
+        };
+        let (folder, name) = path.rsplit_once('/').unwrap_or(("", path));
+        tree.enter(folder).await?;
+        tree.add(name, item);
+    }
+    tree.enter("").await?;
+    Ok(host.make_tree(tree.root).await?)
+}
+
+/// The folders that lead to the latest change, each with its entries so far.
+struct OpenFolders<'a> {
+    host: &'a AttemptHost,
+    root: Vec<TreeEntry>,
+    inner: Vec<(&'a str, Vec<TreeEntry>)>,
+}
+
+impl<'a> OpenFolders<'a> {
+    /// Stores the folders that do not lead to `path`, and opens those that do.
+    async fn enter(&mut self, path: &'a str) -> Result<(), NoResult> {
+        let names = path.split_terminator('/');
+        let shared = self.inner.iter().zip(names.clone()).take_while(|(it, name)| it.0 == *name);
+        let shared_count = shared.count();
+        while self.inner.len() > shared_count
+            && let Some((name, entries)) = self.inner.pop()
+        {
+            let folder = self.host.make_tree(entries).await?;
+            self.add(name, Item::Folder(folder));
+        }
+        self.inner.extend(names.skip(shared_count).map(|name| (name, Vec::new())));
+        Ok(())
+    }
+
+    fn add(&mut self, name: &str, item: Item) {
+        let entries = self.inner.last_mut().map_or(&mut self.root, |it| &mut it.1);
+        entries.push(TreeEntry { name: name.into(), item });
+    }
+}
+
+async fn store_file(
+    host: &AttemptHost,
+    changes: &Changes,
+    path: &str,
+    len_bytes: u64,
+) -> Result<Object, NoResult> {
+    let file = changes.open(path).map_err(unreadable)?;
+    let piece = |start: u64| {
+        let mut piece = vec![0; (len_bytes - start).min(STEP_BYTES as u64) as usize];
+        file.read_exact_at(&mut piece, start).map(|()| piece.into())
+    };
+    store_pieces(host, (0..len_bytes).step_by(STEP_BYTES).map(piece)).await
+}
+
+async fn store_bytes(host: &AttemptHost, bytes: Bytes) -> Result<Object, NoResult> {
+    let piece = |start| Ok(bytes.slice(start..bytes.len().min(start + STEP_BYTES)));
+    store_pieces(host, (0..bytes.len()).step_by(STEP_BYTES).map(piece)).await
+}
+
+async fn store_pieces(
+    host: &AttemptHost,
+    pieces: impl Iterator<Item = io::Result<Bytes>>,
+) -> Result<Object, NoResult> {
+    let mut blob = host.create().await?;
+    for piece in pieces {
+        host.checkpoint().await?;
+        blob.write(piece.map_err(unreadable)?).await?;
+    }
+    Ok(blob.finish().await?)
+}
+
+/// The files are in memory, so this is the machine's fault, and another may do better.
+fn unreadable(error: io::Error) -> NoResult {
+    tracing::warn!(%error, "cannot read what a native command wrote");
+    NoResult::Stopped
+}
