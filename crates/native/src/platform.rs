@@ -1,6 +1,6 @@
 //! What a command can learn of its machine, other than through files.
 
-use std::{collections::BTreeSet, fs, io};
+use std::collections::BTreeSet;
 
 use kiln_types::Platform;
 
@@ -9,10 +9,11 @@ const SANDBOX_VERSION: u32 = 1;
 
 /// The lines of `/proc/cpuinfo` that a program can also learn from the processor itself, on x86-64
 /// and then on Arm. `gcc -march=native` reads the model and the caches as well as the features.
-const PROCESSOR_FIELDS: [&str; 9] = [
+const PROCESSOR_FIELDS: [&str; 10] = [
     "vendor_id",
     "cpu family",
     "model",
+    "model name",
     "cache size",
     "flags",
     "Features",
@@ -21,18 +22,25 @@ const PROCESSOR_FIELDS: [&str; 9] = [
     "CPU part",
 ];
 
-/// The kernel's release, the host's name, and the machine's cores and memory are not part of it,
-/// because the sandbox gives its own answers for those.
-pub(crate) fn of_this_machine() -> io::Result<Platform> {
-    Ok(of(&fs::read_to_string("/proc/cpuinfo")?, rustix::param::page_size()))
+/// The lines of `/proc/cpuinfo` that commands are shown.
+pub(crate) fn describe_processor(cpuinfo: &str) -> String {
+    let is_shown = |line: &&str| {
+        line.split_once(':').is_some_and(|it| PROCESSOR_FIELDS.contains(&it.0.trim()))
+    };
+    // Each counts once, so that the number of cores does not matter but each kind of core does.
+    let mut seen = BTreeSet::new();
+    cpuinfo
+        .lines()
+        .filter(is_shown)
+        .filter(|it| seen.insert(*it))
+        .flat_map(|it| [it, "\n"])
+        .collect()
 }
 
-fn of(cpuinfo: &str, page_bytes: usize) -> Platform {
-    let fields = cpuinfo.lines().filter_map(|line| line.split_once(':'));
-    let fields = fields.map(|(name, value)| (name.trim(), value.trim()));
-    // A set, so that the number of cores does not matter but each kind of core does.
-    let fields = BTreeSet::from_iter(fields.filter(|it| PROCESSOR_FIELDS.contains(&it.0)));
-    let all = (SANDBOX_VERSION, std::env::consts::ARCH, page_bytes, fields);
+/// The kernel's release, the host's name, and the machine's cores and memory are not part of it,
+/// because the sandbox gives its own answers for those.
+pub(crate) fn of(processor: &str, page_bytes: usize) -> Platform {
+    let all = (SANDBOX_VERSION, std::env::consts::ARCH, page_bytes, processor);
     let hash = blake3::hash(&postcard::to_stdvec(&all).expect("plain data always encodes"));
     Platform(u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index])))
 }
@@ -48,6 +56,7 @@ mod tests {
                 "processor\t: {number}\nmodel\t\t: 1\ncpu MHz\t\t: {mhz}\nflags\t\t: {flags}\n\n"
             )
         };
+        let of = |cpuinfo: &str, page_bytes| of(&describe_processor(cpuinfo), page_bytes);
         let small = of(&core(0, 2000, "sse2"), 4096);
         assert_eq!(small, of(&(core(0, 3000, "sse2") + &core(1, 900, "sse2")), 4096));
         assert_ne!(small, of(&core(0, 2000, "sse2 avx2"), 4096));

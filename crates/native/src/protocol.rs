@@ -90,6 +90,7 @@ pub(crate) struct Setup {
     pub(crate) env: Vec<(String, String)>,
     pub(crate) cwd: String,
     pub(crate) has_stdin: bool,
+    pub(crate) processor: String,
     pub(crate) cores: u32,
     pub(crate) memory_bytes: u64,
 }

@@ -40,6 +40,7 @@ const MAX_CORES: u32 = 1024;
 
 pub(crate) async fn run(
     helper: Arc<Helper>,
+    processor: &str,
     command: &Command,
     recorder: Recorder,
     source: Arc<dyn Source>,
@@ -47,7 +48,7 @@ pub(crate) async fn run(
 ) -> Result<Output, Error> {
     check(command)?;
     let view = View::new(command, recorder, source)?;
-    let mut run = Run::launch(helper, command, view, control).await?;
+    let mut run = Run::launch(helper, processor, command, view, control).await?;
     let stop = run.watch().await.unwrap_or_else(|error| Stop::Failed(error.into()));
     run.conclude(stop).await
 }
@@ -108,6 +109,7 @@ struct Run<'a> {
 impl<'a> Run<'a> {
     async fn launch(
         helper: Arc<Helper>,
+        processor: &str,
         command: &Command,
         view: View,
         control: &'a Control,
@@ -116,7 +118,7 @@ impl<'a> Run<'a> {
         let cgroup = spawn_blocking(move || Cgroup::create(parents, &limits));
         let cgroup = cgroup.await.map_err(io::Error::from)??;
         let view = helper.server.open(view, cgroup.name());
-        let setup = setup_file(command, view.number, helper.server.take_retired())?;
+        let setup = setup_file(command, processor, view.number, helper.server.take_retired())?;
         let ((report, their_report), (lease, their_lease)) = (Socket::pair()?, Socket::pair()?);
         let ((stdout, out), (stderr, err)) = (Stream::open()?, Stream::open()?);
         let (folder, v1_tasks) = cgroup.entrances()?;
@@ -326,7 +328,12 @@ fn ending_of_report(
     }
 }
 
-fn setup_file(command: &Command, view: u64, retired_views: Vec<u64>) -> io::Result<OwnedFd> {
+fn setup_file(
+    command: &Command,
+    processor: &str,
+    view: u64,
+    retired_views: Vec<u64>,
+) -> io::Result<OwnedFd> {
     let setup = Setup {
         view,
         retired_views,
@@ -334,6 +341,7 @@ fn setup_file(command: &Command, view: u64, retired_views: Vec<u64>) -> io::Resu
         env: command.env.clone(),
         cwd: command.cwd.clone(),
         has_stdin: command.stdin.is_some(),
+        processor: processor.into(),
         cores: command.limits.cores,
         memory_bytes: command.limits.memory_bytes,
     };

@@ -34,6 +34,7 @@ pub struct HelperCommand {
 /// process dies, all that it made goes.
 pub struct Runner {
     command: HelperCommand,
+    processor: String,
     platform: Platform,
     helper: Mutex<Arc<Helper>>,
 }
@@ -53,9 +54,12 @@ impl Runner {
     /// all the processes of that cgroup first move to a child of it.
     pub async fn start(command: HelperCommand) -> Result<Self, Unsupported> {
         let lacks_sandbox = |why: String| Unsupported::of(Missing::Sandbox, why);
-        let platform = platform::of_this_machine().map_err(|it| lacks_sandbox(it.to_string()))?;
+        let cpuinfo =
+            std::fs::read_to_string("/proc/cpuinfo").map_err(|it| lacks_sandbox(it.to_string()))?;
+        let processor = platform::describe_processor(&cpuinfo);
+        let platform = platform::of(&processor, rustix::param::page_size());
         let helper = Mutex::new(Helper::start(&command).await?);
-        let this = Self { command, platform, helper };
+        let this = Self { command, processor, platform, helper };
         this.try_a_command().await.map_err(lacks_sandbox)?;
         Ok(this)
     }
@@ -73,7 +77,8 @@ impl Runner {
         source: Arc<dyn Source>,
         control: &Control,
     ) -> Result<Output, Error> {
-        run::run(self.live_helper().await?, command, recorder, source, control).await
+        run::run(self.live_helper().await?, &self.processor, command, recorder, source, control)
+            .await
     }
 
     async fn live_helper(&self) -> io::Result<Arc<Helper>> {

@@ -16,7 +16,7 @@ use crate::{
 
 pub(super) const HOST_NAME: &str = "kiln";
 /// The oldest kernel that is supported, and the one whose calls the filter allows.
-const KERNEL_RELEASE: &str = "6.6.0";
+pub(super) const KERNEL_RELEASE: &str = "6.6.0";
 /// `libc` does not name this for Arm.
 pub(super) const SYS_RENAMEAT: libc::c_long = if cfg!(target_arch = "x86_64") { 264 } else { 38 };
 

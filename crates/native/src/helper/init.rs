@@ -26,7 +26,7 @@ use rustix::{
     thread::{CapabilitySet, CapabilitySets, UnshareFlags, set_capabilities, set_no_new_privs},
 };
 
-use super::{calls, filter, mounts};
+use super::{calls, filter, mounts, proc};
 use crate::{
     error::Doing,
     protocol::{InitFds, Report, Setup, send},
@@ -122,7 +122,7 @@ fn keep_capabilities(kept: CapabilitySet) -> io::Result<()> {
 fn finish_start(first: Pid, proc: OwnedFd) -> io::Result<()> {
     let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
     let status = retry_on_intr(|| waitid(WaitId::Pid(first), options))?;
-    mounts::attach_proc(proc)?;
+    proc::attach(proc)?;
     // It needs this one to read and write the arguments of the calls that it answers.
     keep_capabilities(CapabilitySet::SYS_PTRACE)?;
     // A program that could be only partly loaded has been sent another signal.

@@ -3,13 +3,14 @@
 //! It is a process of its own because a node's threads rule out both entering a user namespace and
 //! forking safely, and because something must kill a node's commands while that node is paused.
 //!
-//! `mounts` makes the file systems of both, and `watchdog` is the helper's loop. `init` is process
+//! `mounts` and `proc` make the file systems, and `watchdog` is the helper's loop. `init` is process
 //! 1, which installs the `filter`, and answers some `calls`, of which `rename` is the hardest.
 
 mod calls;
 mod filter;
 mod init;
 mod mounts;
+mod proc;
 mod rename;
 mod watchdog;
 

@@ -15,11 +15,10 @@ use std::{
 };
 
 use rustix::{
-    fs::{CWD, Mode, OFlags, XattrFlags, open, removexattr, setxattr},
+    fs::{Mode, OFlags, XattrFlags, open, removexattr, setxattr},
     mount::{
-        FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags, MountPropagationFlags,
-        MoveMountFlags, UnmountFlags, fsconfig_create, fsconfig_set_string, fsmount, fsopen,
-        mount_bind, mount_bind_recursive, mount_change, mount_move, move_mount, unmount,
+        MountFlags, MountPropagationFlags, UnmountFlags, mount_bind, mount_bind_recursive,
+        mount_change, mount_move, unmount,
     },
     process::{chdir, pivot_root},
 };
@@ -38,7 +37,7 @@ const DEVICE_LINKS: [(&str, &str); 4] = [
 /// The limit on memory is always met first. A command could take a full disk for its own problem,
 /// and so give a result that depends on the limit. With no size at all, `df` would show no room.
 const SCRATCH_OPTIONS: &str = "size=1024p,nr_inodes=1t";
-const NO_PRIVILEGE: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV);
+pub(super) const NO_PRIVILEGE: MountFlags = MountFlags::NOSUID.union(MountFlags::NODEV);
 
 /// Makes the helper's future root, and moves there.
 pub(super) fn begin() -> io::Result<()> {
@@ -104,7 +103,7 @@ pub(super) fn enter_command(setup: &Setup) -> io::Result<Outside> {
         views: File::from(open_path("/views")?),
         upper: File::open("/scratch/upper")?,
         stdin: File::open(if setup.has_stdin { view::STDIN } else { "/dev/null" })?,
-        proc: make_proc().doing("making /proc")?,
+        proc: super::proc::make(setup).doing("making /proc")?,
     };
     chdir("/root")?;
     mount_bind("dev/shm", "/dev/shm").doing("/dev/shm")?;
@@ -115,23 +114,6 @@ pub(super) fn enter_command(setup: &Setup) -> io::Result<Outside> {
 
 fn times_of(metadata: &Metadata) -> io::Result<FileTimes> {
     Ok(FileTimes::new().set_accessed(metadata.accessed()?).set_modified(metadata.modified()?))
-}
-
-/// It shows only the command's own processes, and not even process 1.
-fn make_proc() -> io::Result<OwnedFd> {
-    let system = fsopen("proc", FsOpenFlags::FSOPEN_CLOEXEC)?;
-    fsconfig_set_string(&system, "subset", "pid")?;
-    fsconfig_set_string(&system, "hidepid", "ptraceable")?;
-    fsconfig_create(&system)?;
-    let flags = MountAttrFlags::MOUNT_ATTR_NOSUID
-        | MountAttrFlags::MOUNT_ATTR_NODEV
-        | MountAttrFlags::MOUNT_ATTR_NOEXEC;
-    Ok(fsmount(system, FsMountFlags::FSMOUNT_CLOEXEC, flags)?)
-}
-
-pub(super) fn attach_proc(proc: OwnedFd) -> io::Result<()> {
-    move_mount(proc, "", CWD, "/proc", MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH)
-        .doing("mounting /proc")
 }
 
 fn open_path(path: &str) -> io::Result<OwnedFd> {
@@ -145,7 +127,7 @@ fn make_root_here() -> io::Result<()> {
     Ok(chdir("/")?)
 }
 
-fn mount(kind: &str, target: &str, flags: MountFlags, options: &str) -> io::Result<()> {
+pub(super) fn mount(kind: &str, target: &str, flags: MountFlags, options: &str) -> io::Result<()> {
     let options = CString::new(options)?;
     rustix::mount::mount(kind, target, kind, flags, &*options)
         .doing(format_args!("mounting {kind}"))

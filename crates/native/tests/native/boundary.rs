@@ -15,6 +15,7 @@ use crate::{Job, control::Marked, printed};
 tests![
     a_command_cannot_reach_a_listener_outside,
     a_command_sees_no_file_or_process_outside,
+    proc_shows_only_the_commands_processes_and_a_made_up_machine,
     a_command_cannot_reach_the_files_of_another,
     a_command_cannot_lock_the_input_of_another,
     a_command_cannot_start_in_or_from_what_process_1_holds,
@@ -67,12 +68,22 @@ pub async fn a_command_sees_no_file_or_process_outside() {
            [ ! -e $root/{path} ]
          done
          if kill -0 {pid} 2>/dev/null; then exit 1; fi
-         cd /proc; echo *; cd self/fd; echo *; cd /dev; echo *; cut -d: -f3 /proc/self/cgroup | uniq"
+         cd /proc; echo [0-9]*; cd self/fd; echo *; cd /dev; echo *; cut -d: -f3 /proc/self/cgroup | uniq"
     );
     let seen = printed(job.sh(&script)).await;
     other.kill().and_then(|()| other.wait()).unwrap();
     let devices = "fd full null random shm stderr stdin stdout tty urandom zero";
-    assert_eq!(seen, format!("2 self thread-self\n0 1 2 3\n{devices}\n/\n"));
+    assert_eq!(seen, format!("2\n0 1 2 3\n{devices}\n/\n"));
+}
+
+async fn proc_shows_only_the_commands_processes_and_a_made_up_machine() {
+    let script = "cd /proc
+        for name in [!0-9]*; do
+          [ -L $name ] || { [ $(stat -fc %T $name) = tmpfs ]; [ ! -w $name ]; find $name ! -empty; }
+        done
+        grep -c ^processor cpuinfo; getconf _NPROCESSORS_ONLN; grep MemTotal meminfo | tr -s ' '";
+    let expected = "cpuinfo\nloadavg\nmeminfo\nstat\nuptime\nversion\n2\n2\nMemTotal: 1048576 kB\n";
+    assert_eq!(printed(Job::start().await.sh(script)).await, expected);
 }
 
 async fn a_command_cannot_reach_the_files_of_another() {
@@ -84,7 +95,7 @@ async fn a_command_cannot_reach_the_files_of_another() {
 # Process 1 makes this call, and must not lend its own descriptors to it.
 for fd in range(3, 32):
     for name in 'root', '2', '3': refused('ENOENT ENOTDIR', os.rename, f'/proc/self/fd/{fd}/{name}', '/x')
-print(*sorted({line.split()[4] for line in open('/proc/self/mountinfo') if ' /dev/' not in line}))";
+print(*sorted({line.split()[4] for line in open('/proc/self/mountinfo') if ' /dev/' not in line and ' /covers/' not in line}))";
     let mut looking = python(&job, script);
     looking.command.stdin = Some(looking.hold(job.store.blob("")));
     assert_eq!(printed(looking).await, "/ /dev /proc\n");
