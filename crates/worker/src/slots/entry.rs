@@ -42,6 +42,8 @@ pub(super) struct SlotEntry {
     pub(super) lends: bool,
     /// Whether it has ever done so. It may then take a slot back from a leaf at any depth.
     pub(super) has_lent: bool,
+    /// How many cores it computes on, besides that of its slot.
+    pub(super) extra_cores: usize,
     /// When it arrived. This is cleared when it first requests a slot.
     pub(super) fetching_since: Option<Instant>,
 }

@@ -35,8 +35,10 @@ pub(crate) struct Slots {
     fetching: BTreeSet<AttemptId>,
     /// The jobs that have an attempt in their queue.
     queued_jobs: BTreeSet<JobId>,
-    /// How many attempts hold a slot, are queued for one, or are fetching.
+    /// How many attempts hold a slot, are queued for one, or are fetching, and their extra cores.
     demand: i32,
+    /// The holders' extra cores.
+    extra_cores: usize,
     request_count: u64,
     peak: u32,
     turns: Turns,
@@ -64,6 +66,7 @@ impl Slots {
             fetching: BTreeSet::new(),
             queued_jobs: BTreeSet::new(),
             demand: 0,
+            extra_cores: 0,
             request_count: 0,
             peak: 0,
             turns: Turns::default(),
@@ -92,6 +95,7 @@ impl Slots {
             is_parent: false,
             lends: false,
             has_lent: false,
+            extra_cores: 0,
             fetching_since: Some(now),
         };
         self.entries.insert(id, entry);
@@ -110,6 +114,17 @@ impl Slots {
     /// Marks the attempt as a restarted parent or an overdue task, which queues as a woken one does.
     pub(crate) fn mark_resuming(&mut self, id: AttemptId) {
         self.entries.entry(id).and_modify(|entry| entry.resumes = true);
+    }
+
+    /// Counts an attempt as load on several slots, so that no other starts on those. One that has
+    /// begun may still use them, since it may be what the others wait for.
+    pub(crate) fn set_cores(&mut self, id: AttemptId, cores: usize) {
+        let Some(entry) = self.entries.get_mut(&id).filter(|it| it.extra_cores == 0) else {
+            return;
+        };
+        entry.extra_cores = cores.min(self.count).saturating_sub(1);
+        self.demand += entry.extra_cores as i32 * i32::from(entry.status.is_demand());
+        self.extra_cores += entry.extra_cores * usize::from(entry.status == SlotStatus::Holding);
     }
 
     pub(crate) fn set_depth(&mut self, id: AttemptId, depth: u32) {
@@ -258,12 +273,17 @@ impl Slots {
     fn assign_slots(&mut self) {
         while self.holders.len() < self.count
             && let Some(next) = self.next_to_run()
+            && (self.holders.len() + self.extra_cores < self.count || !self.is_fresh(next))
         {
             self.set_status(next, SlotStatus::Holding);
         }
         if self.jobs.len() > 1 {
             self.preempt();
         }
+    }
+
+    fn is_fresh(&self, id: AttemptId) -> bool {
+        matches!(self.entries[&id].status, SlotStatus::Queued(key) if key.reason == QueueReason::Fresh)
     }
 
     fn next_to_run(&self) -> Option<AttemptId> {
@@ -290,7 +310,8 @@ impl Slots {
             return;
         };
         let now = Instant::now();
-        self.demand += i32::from(to.is_demand()) - i32::from(entry.status.is_demand());
+        let change = i32::from(to.is_demand()) - i32::from(entry.status.is_demand());
+        self.demand += change * (1 + entry.extra_cores as i32);
         let lasted = now - std::mem::replace(&mut entry.since, now);
         entry.spent[entry.status.phase()] += lasted;
         if !matches!(to, SlotStatus::Queued(_)) {
@@ -305,6 +326,7 @@ impl Slots {
             SlotStatus::Queued(key) => drop(job.queue.remove(&key)),
             SlotStatus::Holding => {
                 self.holders.remove(&id);
+                self.extra_cores -= entry.extra_cores;
                 entry.signal.set_hold(SlotHold::None);
                 if !std::mem::replace(&mut entry.has_held, true) {
                     self.queue_depth.count_one(now);
@@ -318,6 +340,7 @@ impl Slots {
             SlotStatus::Holding => {
                 entry.lends = false;
                 self.holders.insert(id, now);
+                self.extra_cores += entry.extra_cores;
                 self.peak = self.peak.max(self.holders.len() as u32);
                 entry.signal.set_hold(SlotHold::Held);
             }

@@ -224,3 +224,19 @@ async fn turns_reach_every_attempt_that_has_begun_and_take_a_tenth_of_a_slot() {
     assert!(woken.into_iter().all(|id| computed(id) > SECOND / 2));
     assert!(computed(woken[4]) > 3 * SECOND, "a user gains nothing by having more attempts");
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_attempt_with_several_cores_keeps_new_ones_out_unless_they_outrank_it() {
+    let slots = &mut Slots::new(3);
+    let wide = large(slots);
+    slots.set_cores(wide, 100);
+    let next = large(slots);
+    assert!(is(slots, next, SlotHold::None) && slots.free() == -1);
+
+    let newcomer = small(slots);
+    assert!(is(slots, wide, SlotHold::YieldRequested));
+    slots.request(wide);
+    assert!(is(slots, newcomer, SlotHold::Held) && is(slots, next, SlotHold::None));
+    slots.remove(wide);
+    assert!(is(slots, next, SlotHold::Held) && slots.free() == 1);
+}
