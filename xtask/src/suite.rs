@@ -44,7 +44,7 @@ pub fn test() -> Result {
     lanes.extend(GUEST_WORKSPACES.map(|it| Box::new(move || check_guests(it)) as Lane));
     let mut failures = side_by_side(lanes);
     failures.extend(nextest::test("parts", without_what_needs_root()).err());
-    failures.extend(nextest::test("cluster", &[]).err());
+    failures.extend(nextest::test("cluster", without_what_needs_root()).err());
     failures.extend(fault_tests(&apart));
     failures.extend(known_bugs().err());
     say_what_needed_root();
