@@ -1,5 +1,7 @@
 # Outputs that change all at once
 
+**This design has been replaced by [a switch](output-switch.md).**
+
 `kiln run` moved its outputs into place one by one. SIGKILL at the first move left 840 of 2,000 old files and no new one, and a power loss could do the same.
 
 | Option | Why not, or why |

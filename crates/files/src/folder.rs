@@ -106,6 +106,14 @@ impl Folder {
         Ok(self.stat(name)?.as_ref().map(file_type))
     }
 
+    /// Where the symlink of this name leads, if there is one.
+    pub fn link_target(&self, name: impl AsRef<OsStr>) -> io::Result<Option<OsString>> {
+        match rustix::fs::readlinkat(self, name.as_ref(), Vec::new()) {
+            Err(Errno::NOENT | Errno::INVAL) => Ok(None),
+            target => Ok(Some(OsStr::from_bytes(target?.as_bytes()).into())),
+        }
+    }
+
     /// Opens a file for reading. It fails on a symlink, and does not wait for a pipe's writer.
     pub fn open_file(&self, name: &OsStr) -> io::Result<File> {
         let flags = OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC;

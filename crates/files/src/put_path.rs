@@ -31,6 +31,7 @@ use crate::{
         CheckedFile, EntryKind, KnownObject, LocalPath, Scanned, ScannedEntry, Stamp, Verdict,
         inode_of,
     },
+    write::leads_through_switch,
 };
 
 /// How many times a put starts, if what it stores keeps changing.
@@ -220,6 +221,12 @@ impl Reading {
                     executable,
                     bytes: Box::new(Watched { file, stamp, reading, has_ended: false }),
                 })
+            }
+            EntryKind::Symlink(to) if leads_through_switch(to) => {
+                self.changed();
+                Err(io::Error::other(
+                    "a `kiln run` is changing this output; if that was killed, run it again",
+                ))
             }
             EntryKind::Symlink(to) => Ok(Piece::Symlink { name, to: text(to)? }),
             EntryKind::Folder { inode, children } => {

@@ -30,7 +30,7 @@ fn one_node() -> Cluster {
 }
 
 /// A command that runs in the test's own folder, with indexes of its own.
-fn here(cluster: &Cluster, args: &[&str]) -> Command {
+pub fn here(cluster: &Cluster, args: &[&str]) -> Command {
     let mut command = cluster.command(args);
     command.current_dir(cluster.path("")).env("XDG_CACHE_HOME", cluster.path("cache"));
     command
@@ -412,7 +412,7 @@ fn a_file_that_cannot_be_written_whole_is_removed() {
 }
 
 /// `command`, as the last arguments of `wrapper`.
-fn wrapped(wrapper: &[&str], command: &Command) -> Command {
+pub fn wrapped(wrapper: &[&str], command: &Command) -> Command {
     let mut outer = Command::new(wrapper[0]);
     outer.args(&wrapper[1..]).arg(command.get_program()).args(command.get_args());
     outer.current_dir(command.get_current_dir().unwrap_or(".".as_ref()));

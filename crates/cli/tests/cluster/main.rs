@@ -18,6 +18,7 @@ mod history;
 mod holds;
 mod hostile;
 mod jobs;
+mod killed_runs;
 mod links;
 mod load;
 mod local_disk;

@@ -8,7 +8,6 @@
 mod ignore;
 mod index;
 mod read;
-mod renew;
 mod scan;
 mod stamp;
 

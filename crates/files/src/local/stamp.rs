@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::linux::{file_clock, is_on_known_disk, lasting_mount_id, try_read_lease};
 
 /// Twice the kernel's longest tick.
-pub const TICK_NS: i128 = 20_000_000;
+const TICK_NS: i128 = 20_000_000;
 
 /// A mounted file system whose stamps can be trusted. It means nothing after a reboot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

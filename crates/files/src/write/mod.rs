@@ -3,7 +3,7 @@
 //! Every write has two phases. First all that is needed is downloaded into a [`staging`] folder,
 //! and made durable. That can be abandoned at any time, and leaves nothing. Then it is renamed into
 //! place by [`moves`], which is never abandoned, and is undone if it fails. For `kiln run` that
-//! happens behind a [`stand_in`], so that no crash leaves part of it done.
+//! happens through a [`switch`], so that no crash leaves part of it done.
 //!
 //! Nothing is written outside the target, since no name in a tree can have a `/` or be `..`, and
 //! since every path is reached from an open [`Folder`](super::folder::Folder), through no symlink.
@@ -15,7 +15,7 @@ pub(super) mod mark;
 mod merge;
 mod moves;
 mod staging;
-mod stand_in;
+mod switch;
 mod sync;
 
 use std::{
@@ -28,6 +28,7 @@ pub use download::{close, write_with_holes};
 use kiln_types::Item;
 pub use merge::{Original, Originals};
 use staging::{Site, Staging};
+pub use switch::leads_through_switch;
 pub use sync::check_output_folder;
 
 use crate::Result;
@@ -63,9 +64,10 @@ impl Staged {
     }
 }
 
-/// Whether `name` is that of a staging folder or a lock, which are no part of a user's files.
+/// Whether `name` is that of a staging folder, a lock or a switch, which are no part of a user's files.
 pub fn is_temporary(name: &OsStr) -> bool {
-    name == lock::NAME || staging::is_staging_name(name)
+    [lock::NAME, switch::SWITCH, switch::VERSIONS].iter().any(|it| name == *it)
+        || staging::is_staging_name(name)
 }
 
 /// Refuses to make what a later command would take for its own, even on a disk that ignores case.

@@ -54,18 +54,12 @@ pub struct Moves<'a> {
     annexes: BTreeMap<Mount, Site>,
     undo: Vec<Undo>,
     changed_folders: BTreeSet<PathBuf>,
-    /// The folders that are changed in place of those at their paths in the target.
-    hidden: Option<&'a BTreeMap<PathBuf, Folder>>,
 }
 
 impl<'a> Moves<'a> {
     pub fn new(site: &'a Site) -> Self {
         let (annexes, undo, changed_folders) = Default::default();
-        Self { site, annexes, undo, changed_folders, hidden: None }
-    }
-
-    pub fn behind(self, hidden: &'a BTreeMap<PathBuf, Folder>) -> Self {
-        Self { hidden: Some(hidden), ..self }
+        Self { site, annexes, undo, changed_folders }
     }
 
     /// Makes all the moves of `plan` durable, or fails and undoes them.
@@ -112,13 +106,7 @@ impl<'a> Moves<'a> {
             let place = this.bring(place, folder)?;
             let (from, staged) = this.staging_for(folder)?.locate(&place.staged)?;
             let old = folder.stat(name)?;
-            if let Some(old) = &old
-                && file_type(old) != FileType::Symlink
-                && from.type_of(staged)? == Some(file_type(old))
-            {
-                let old_file = folder.open_file(name).ok();
-                keep_access(&from.open_file(staged)?, old, old_file, executable, limit)?;
-            }
+            inherit_access((&from, staged), (folder, name), executable, limit)?;
             let kept = this.place_for_old(&place.path);
             let staging = this.staging_for(folder)?;
             let link = || linkat(folder, name, staging, &kept.staged, AtFlags::empty());
@@ -140,7 +128,7 @@ impl<'a> Moves<'a> {
     /// Leaves the folder at `path` only those of its permissions that are in `limit`.
     pub fn restrict(&mut self, path: &Path, limit: u32) -> io::Result<()> {
         let failed = |error| self.site.error_at(path, error);
-        let folder = self.descend(path).map_err(failed)?;
+        let folder = self.site.target.descend(path).map_err(failed)?;
         let mode = fstat(&folder)?.st_mode & 0o7777;
         if mode & limit != mode {
             let restricted = Mode::from_raw_mode(mode & limit);
@@ -211,20 +199,8 @@ impl<'a> Moves<'a> {
     ) -> io::Result<()> {
         let site = self.site;
         self.changed_folders.extend(path.parent().map(Path::to_owned));
-        let changed = self.locate(path).and_then(|(at, name)| change(self, &at, name));
+        let changed = site.target.locate(path).and_then(|(at, name)| change(self, &at, name));
         changed.map_err(|error| site.error_at(path, error))
-    }
-
-    fn descend(&self, path: &Path) -> io::Result<Folder> {
-        let hidden = path.ancestors().find_map(|it| self.hidden?.get_key_value(it));
-        let inside = hidden.and_then(|(at, folder)| Some((folder, path.strip_prefix(at).ok()?)));
-        let (folder, rest) = inside.unwrap_or((&self.site.target, path));
-        folder.descend(rest)
-    }
-
-    fn locate<'p>(&self, path: &'p Path) -> io::Result<(Folder, &'p OsStr)> {
-        let (parent, name) = path.parent().zip(path.file_name()).ok_or(Errno::INVAL)?;
-        Ok((self.descend(parent)?, name))
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -232,7 +208,7 @@ impl<'a> Moves<'a> {
             return self.site.sync_all();
         }
         self.changed_folders.iter().try_for_each(|path| {
-            match self.descend(path).and_then(|folder| folder.sync()) {
+            match self.site.target.descend(path).and_then(|folder| folder.sync()) {
                 // A folder that may be written to but not read cannot be opened for this.
                 Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                     self.annexes.values().chain([self.site]).try_for_each(Site::sync_all)
@@ -245,27 +221,44 @@ impl<'a> Moves<'a> {
 
 impl Undo {
     fn carry_out(&self, moves: &Moves) -> io::Result<()> {
+        let target = &moves.site.target;
         match self {
             Self::TakeOut(it) => {
-                let (folder, name) = moves.locate(&it.path)?;
+                let (folder, name) = target.locate(&it.path)?;
                 let (staging, staged) = moves.staging_for(&folder)?.locate(&it.staged)?;
                 Ok(renameat(folder, name, staging, staged)?)
             }
             Self::PutBack(it) => {
-                let (folder, name) = moves.locate(&it.path)?;
+                let (folder, name) = target.locate(&it.path)?;
                 Ok(renameat(moves.staging_for(&folder)?, &it.staged, &folder, name)?)
             }
             Self::MakeFolder(path, mode) => {
-                moves.locate(path).and_then(|(folder, name)| Ok(mkdirat(folder, name, *mode)?))
+                target.locate(path).and_then(|(folder, name)| Ok(mkdirat(folder, name, *mode)?))
             }
-            Self::SetMode(path, mode) => Ok(fchmod(moves.descend(path)?.reopen()?, *mode)?),
+            Self::SetMode(path, mode) => Ok(fchmod(target.descend(path)?.reopen()?, *mode)?),
             Self::Impossible => Err(io::ErrorKind::Unsupported.into()),
         }
     }
 }
 
 /// Gives `new` the owner and the permissions of what it replaces, so that a private file stays so.
-pub fn keep_access(
+pub fn inherit_access(
+    (new_folder, new): (&Folder, &OsStr),
+    (old_folder, old): (&Folder, &OsStr),
+    executable: Executable,
+    limit: u32,
+) -> io::Result<()> {
+    if let Some(stat) = old_folder.stat(old)?
+        && file_type(&stat) != FileType::Symlink
+        && new_folder.type_of(new)? == Some(file_type(&stat))
+    {
+        let old_file = old_folder.open_file(old).ok();
+        keep_access(&new_folder.open_file(new)?, &stat, old_file, executable, limit)?;
+    }
+    Ok(())
+}
+
+fn keep_access(
     new: &File,
     old: &Stat,
     old_file: Option<File>,

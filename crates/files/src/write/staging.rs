@@ -1,6 +1,7 @@
 //! The hidden folder in which a download is built, inside the folder that it is for.
 
 use std::{
+    collections::BTreeSet,
     ffi::{OsStr, OsString},
     fs::File,
     io,
@@ -127,6 +128,17 @@ impl Site {
 
     pub fn sync_all(&self) -> io::Result<()> {
         sync_file_system(&self.opened).map_err(|error| self.error_at("".as_ref(), error))
+    }
+
+    /// Makes the entries of these folders of the target durable.
+    pub fn sync_folders(&self, paths: BTreeSet<&Path>) -> io::Result<()> {
+        if self.is_synced_as_a_whole(paths.len()) {
+            return self.sync_all();
+        }
+        paths.into_iter().try_for_each(|path| {
+            let synced = self.target.descend(path).and_then(|it| it.sync());
+            synced.map_err(|error| self.error_at(path, error))
+        })
     }
 
     fn remove_abandoned(&self) -> io::Result<()> {

@@ -4,7 +4,7 @@
 //! own. It is locked from the comparison until the last move.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     ffi::{OsStr, OsString},
     io,
     path::{Component, Path, PathBuf},
@@ -23,8 +23,8 @@ use super::{
     mark::{self, MARK},
     moves::{Executable, Moves, explain_clash},
     reserved_name,
-    staging::{Site, Staging, is_staging_name},
-    stand_in::StandIns,
+    staging::{Site, Staging},
+    switch::{self, Change},
 };
 use crate::{
     LocalFiles, Result, StoreError,
@@ -69,13 +69,13 @@ impl LocalFiles {
         for name in &names {
             check_name(name).map_err(|error| local_error(&local.path.join(name), error))?;
         }
-        let outputs = BTreeSet::from_iter(names.iter().cloned());
-        let (target, lock) = open_locked(&local.path).await?;
-        let target = Arc::new(target);
+        let target = Arc::new(create_folder(&local.path).await?);
+        let lock = Lock::take(&target, &local.path).await?;
         let is_marked = mark::check(&target, &local.path)?;
         let mut staging =
             Staging::new(target.descend("".as_ref()).map_err(failed)?, &local.path).await?;
         staging.target_lock = Some(lock);
+        staging.run(switch::settle).await?;
         if !is_marked {
             let path = local.path.clone();
             let mark = move |site: &Site| {
@@ -91,39 +91,33 @@ impl LocalFiles {
         let mut changes = self.changes(&target, pair_up("".as_ref(), entries, &mut found)).await?;
         changes.sort_by_key(|(_, change)| !matches!(change, SyncChange::Remove));
         let kept = Vec::from_iter(found.iter().map(|it| it.name.clone()).chain([MARK.into()]));
-        let remembered = local.clone();
-        let remember = move || {
-            found.iter().for_each(|it| remembered.join(&it.name).remember(it));
-            found
-        };
-        let mut found = spawn_blocking(remember).await?;
+        spawn_blocking(move || found.iter().for_each(|it| local.join(&it.name).remember(it)))
+            .await?;
 
-        let (mut items, mut steps) = (Vec::new(), Vec::<(Place, Move)>::new());
+        let (mut items, mut steps) = (Vec::new(), Vec::new());
         for (index, (path, change)) in changes.into_iter().enumerate() {
             let place = Place::new(index, path);
-            let (step, wanted): (Move, _) = match change {
-                SyncChange::Remove => (|moves, it| moves.remove(&it.path), None),
-                SyncChange::Add(wanted) => (|moves, it| moves.add(it), Some(wanted)),
-                SyncChange::Replace(wanted) => {
-                    (|moves, it| moves.replace(it, Executable::AsStaged), Some(wanted))
-                }
+            let (step, wanted) = match change {
+                SyncChange::Remove => (Step::Remove, None),
+                SyncChange::Add(wanted) => (Step::Add, Some(wanted)),
+                SyncChange::Replace(wanted) => (Step::Replace, Some(wanted)),
             };
             items.extend(wanted.map(|wanted| (place.clone(), wanted)));
             steps.push((place, step));
         }
         Download::new(&self.store, &staging, Default::default()).run(items, progress).await?;
         let plan = move |site: &Site| {
-            let changed = aliases.iter().map(Path::new).chain(steps.iter().map(|it| &*it.0.path));
-            let stand_ins = StandIns::place(site, &Vec::from_iter(changed), &outputs);
-            let moved = Moves::new(site).behind(&stand_ins.hidden).carry_out(|moves| {
-                stand_ins.sync().map_err(|error| site.error_at("".as_ref(), error))?;
+            if steps.len() > 1 && aliases.is_empty() && switch::carry_out(site, by_path(&steps))? {
+                return Ok(());
+            }
+            Moves::new(site).carry_out(|moves| {
                 aliases.iter().try_for_each(|it| remove_alias(moves, it.as_ref(), &kept))?;
-                steps.iter().try_for_each(|(place, step)| step(moves, place))
-            });
-            let linked = stand_ins.withdraw().map_err(|error| site.error_at("".as_ref(), error));
-            let linked = moved.and(linked)?;
-            local.renew_stamps(&site.target, &mut found, &linked);
-            Ok(())
+                steps.iter().try_for_each(|(place, step)| match step {
+                    Step::Remove => moves.remove(&place.path),
+                    Step::Add => moves.add(place),
+                    Step::Replace => moves.replace(place, Executable::AsStaged),
+                })
+            })
         };
         Ok(Staged { staging, plan: Box::new(plan) })
     }
@@ -183,7 +177,25 @@ impl LocalFiles {
     }
 }
 
-type Move = fn(&mut Moves, &Place) -> io::Result<()>;
+/// A [`SyncChange`] whose download has been staged.
+#[derive(Clone, Copy, PartialEq)]
+enum Step {
+    Remove,
+    Add,
+    Replace,
+}
+
+fn by_path(steps: &[(Place, Step)]) -> BTreeMap<&Path, Change> {
+    let mut changes = BTreeMap::<_, Change>::new();
+    for (place, step) in steps {
+        let change = changes.entry(&*place.path).or_default();
+        change.displaces |= *step != Step::Add;
+        if *step != Step::Remove {
+            change.staged = Some(place.staged.clone());
+        }
+    }
+    changes
+}
 
 /// Refuses a folder that holds someone else's files. This is only an early warning, since
 /// [`LocalFiles::stage_sync`] checks the folder that it has opened and locked.
@@ -200,30 +212,8 @@ pub fn check_output_folder(path: &Path) -> Result<()> {
     match Folder::open(&eventual) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         Err(error) => Err(local_error(path, error)),
-        // It may have been another command's stand-in, which has gone since.
-        Ok(folder) => match mark::check(&folder, &eventual) {
-            Err(error) if folder.is_at(&eventual) => Err(error),
-            _ => Ok(()),
-        },
+        Ok(folder) => mark::check(&folder, &eventual).map(drop),
     }
-}
-
-/// Waits for the lock of the folder at `path`. What is there at first may be a stand-in.
-async fn open_locked(path: &Path) -> Result<(Folder, Lock)> {
-    loop {
-        let folder = create_folder(path).await?;
-        let lock = Lock::take(&folder, path).await;
-        if folder.is_at(path) {
-            return check_in_sight(path).and(lock).map(|lock| (folder, lock));
-        }
-    }
-}
-
-/// A shell stays in its folder when a killed command leaves that out of sight, to be removed.
-fn check_in_sight(path: &Path) -> Result<()> {
-    let real = Path::new(".").join(path).canonicalize().unwrap_or_default();
-    let why = "a command that was killed has replaced this folder; `cd` to it again";
-    if real.iter().any(is_staging_name) { Err(local_error(path, why)) } else { Ok(()) }
 }
 
 fn check_name(name: &OsStr) -> io::Result<()> {

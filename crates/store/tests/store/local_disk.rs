@@ -244,14 +244,31 @@ async fn outputs_change_all_at_once_and_their_folders_stay_the_same_folders() {
     assert!(!files_in(disk.dir.path()).keys().any(|it| it.contains(".kiln-get-")));
 }
 
-/// That is where `-o .` leads in a shell whose folder had a stand-in when a run was killed.
 #[tokio::test(flavor = "multi_thread")]
-async fn no_outputs_are_written_to_a_folder_that_is_out_of_sight() {
+async fn another_programs_saves_neither_fail_nor_are_lost_while_the_outputs_change() {
     let disk = Disk::new();
-    let hidden = disk.path(".kiln-get-0123456789abcdef/stand-in-0");
-    let (_, entries) = version(&disk, "new").await;
-    let staged = disk.files.stage_sync(LocalPath::from(&hidden), entries, |_| {}).await;
-    assert!(staged.is_err_and(|it| it.to_string().contains("`cd` to it again")));
+    let (out, is_done) = (disk.path("out"), Arc::new(AtomicBool::new(false)));
+    let write = async |text| {
+        let (_, entries) = version(&disk, text).await;
+        let staged = disk.files.stage_sync(LocalPath::from(&out), entries, |_| {});
+        staged.await.unwrap().commit().await.unwrap();
+    };
+    write("first").await;
+    let changed = || out.join("a/kept").metadata().map(|it| (it.ctime(), it.ctime_nsec())).unwrap();
+    let (before, has_ended) = (changed(), is_done.clone());
+    let [draft, notes] = ["notes.new", "notes"].map(|it| out.join(it));
+    let editor = std::thread::spawn(move || {
+        for text in (0..).map(|it: u64| it.to_string()).take_while(|_| !has_ended.load(Relaxed)) {
+            fs::write(&draft, &text).and_then(|()| fs::rename(&draft, &notes)).unwrap();
+            assert_eq!(fs::read_to_string(&notes).unwrap(), text);
+        }
+    });
+    for text in ["second", "third", "fourth"] {
+        write(text).await;
+    }
+    is_done.store(true, Relaxed);
+    editor.join().unwrap();
+    assert_eq!(changed(), before, "a file that stays is not touched");
 }
 
 #[tokio::test(flavor = "multi_thread")]
