@@ -101,6 +101,9 @@ enum ClientCommand {
     Put(objects::PutArgs),
     /// Downloads a stored file or folder. If that fails, it leaves nothing behind.
     Get(objects::GetArgs),
+    /// Makes root file systems for native programs.
+    #[command(subcommand)]
+    Image(objects::image::ImageCommand),
     /// Keeps an object from being garbage-collected. `put` pins what it stores for a day.
     Pin(pins::PinArgs),
     /// Removes your pin on an object; an operator removes everyone's. The object is collected some
@@ -195,6 +198,7 @@ impl ClientCommand {
             Self::Delete(args) => delete::delete(context, args).await,
             Self::Put(args) => objects::put(context, args).await,
             Self::Get(args) => objects::get(context, args).await,
+            Self::Image(command) => command.run(context).await,
             Self::Pin(args) => pins::pin(context, args).await,
             Self::Unpin { handle } => pins::unpin(context, handle).await,
             Self::Pins => pins::list(context).await,

@@ -17,6 +17,7 @@ mod client;
 mod cluster_file;
 mod drain;
 mod error;
+mod images;
 mod job;
 pub mod json;
 mod naming;

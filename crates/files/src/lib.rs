@@ -3,7 +3,7 @@
 //! | Module | Its job |
 //! |---|---|
 //! | `local` | Scans folders, and knows from an index which files have not changed. |
-//! | `put_path`, `put_times` | Upload what a scan found. |
+//! | `put_path`, `put_image`, `put_times` | Upload what a scan found. |
 //! | `write` | Downloads objects, and moves them into place. |
 //! | `folder` | An open folder, through which all of those reach the disk. |
 //! | `linux` | Every call that POSIX does not have. A port begins by replacing it. |
@@ -11,6 +11,7 @@
 mod folder;
 mod linux;
 mod local;
+mod put_image;
 mod put_path;
 mod put_times;
 mod write;
@@ -21,6 +22,7 @@ pub use folder::Folder;
 use kiln_objects::{StoreClient, StoreError};
 pub use linux::boot_id;
 pub use local::{Filter, IGNORE_FILE, LocalPath, Mount, Stamp, Verdict, handle_of, is_ignored};
+pub use put_image::ImageAdditions;
 pub use write::{
     Original, Originals, Staged, Wanted, check_output_folder, close, write_with_holes,
 };

@@ -62,12 +62,29 @@ impl LocalFiles {
         local: impl Into<LocalPath>,
         progress: impl Fn(Progress),
     ) -> Result<Stored> {
-        let (local, mut tries) = (Arc::new(local.into()), 0);
+        self.put_amended(local.into(), |_, _| Ok(()), progress).await
+    }
+
+    /// `amend` may add to each scan. It is also given what the index had.
+    pub(crate) async fn put_amended(
+        &self,
+        local: LocalPath,
+        amend: impl Fn(&mut ScannedEntry, Option<&ScannedEntry>) -> io::Result<()>
+        + Send
+        + Sync
+        + 'static,
+        progress: impl Fn(Progress),
+    ) -> Result<Stored> {
+        let (local, amend, mut tries) = (Arc::new(local), Arc::new(amend), 0);
         loop {
             tries += 1;
-            let (scanning, is_last) = (local.clone(), tries == MAX_TRIES);
-            let scanned = spawn_blocking(move || scanning.scan()).await?;
-            let Scanned { root, folder, has_missed } =
+            let (scanning, amend, is_last) = (local.clone(), amend.clone(), tries == MAX_TRIES);
+            let scanned = spawn_blocking(move || {
+                let Scanned { mut root, previous, folder, has_missed } = scanning.scan()?;
+                amend(&mut root, previous.as_ref()).map(|()| (root, folder, has_missed))
+            })
+            .await?;
+            let (root, folder, has_missed) =
                 scanned.map_err(|error| StoreError::Local(error.to_string()))?;
             if has_missed && !is_last {
                 continue;
@@ -229,12 +246,17 @@ impl Reading {
                 ))
             }
             EntryKind::Symlink(to) => Ok(Piece::Symlink { name, to: text(to)? }),
-            EntryKind::Folder { inode, children } => {
-                let parent = match parent {
-                    Some(parent) => {
-                        Some(Arc::new(self.open_folder(parent, &scanned.name, *inode)?))
+            EntryKind::MadeFile(bytes) => Ok(Piece::File {
+                name,
+                executable,
+                bytes: Box::new(io::Cursor::new(bytes.clone())),
+            }),
+            EntryKind::Folder { children, .. } | EntryKind::MadeFolder(children) => {
+                let parent = match (parent, &scanned.kind) {
+                    (Some(parent), &EntryKind::Folder { inode, .. }) => {
+                        Some(Arc::new(self.open_folder(parent, &scanned.name, inode)?))
                     }
-                    None => self.folder.clone(),
+                    _ => self.folder.clone(),
                 };
                 let unwalked = |it: &'a ScannedEntry| {
                     Some(Unwalked {

@@ -55,7 +55,7 @@ fn read_times(mounts: &Mounts) -> io::Result<BTreeMap<PathKey, u64>> {
 }
 
 /// `None` if it has gone since the scan.
-fn modified_ns(path: &Path) -> io::Result<Option<u64>> {
+pub(crate) fn modified_ns(path: &Path) -> io::Result<Option<u64>> {
     match fs::symlink_metadata(path) {
         Ok(it) => {
             let time_ns = i128::from(it.mtime()) * 1_000_000_000 + i128::from(it.mtime_nsec());

@@ -13,6 +13,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use rustix::fs::FileType;
+
 /// These are taken, with all that is under them. A last `*` stands for any ending of the name.
 const TAKEN: &[&str] = &[
     "bin",
@@ -110,9 +112,20 @@ pub const MADE_UP_FILES: [(&str, &str); 4] = [
     ("etc/passwd", "kiln:x:1000:1000::/tmp:/bin/sh\n"),
 ];
 
+/// The variables of a captured image. The user's own are no part of it, as they often hold secrets.
+pub const ENV: [&str; 2] =
+    ["PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin", "LANG=C.UTF-8"];
+
 /// Whether an entry belongs in the image, given that its folder does. The path is relative to the
 /// machine's root, and the metadata is the entry's own, even if it is a symlink.
 pub fn includes(path: &Path, metadata: &Metadata) -> bool {
+    includes_by_mode(path, metadata.mode())
+}
+
+/// Like [`includes`], given the entry's type and permissions as `stat` has them.
+pub fn includes_by_mode(path: &Path, mode: u32) -> bool {
+    let kind = FileType::from_raw_mode(mode);
+    let is_folder = kind == FileType::Directory;
     // No tree can hold any other name.
     let Some(names) = path.iter().map(OsStr::to_str).collect::<Option<Vec<_>>>() else {
         return false;
@@ -120,14 +133,14 @@ pub fn includes(path: &Path, metadata: &Metadata) -> bool {
     // Whether the path and the rule agree as far as both go.
     let agrees = |rule: &str| rule.split('/').zip(&names).all(|(rule, name)| matches(rule, name));
     let is_under = |rule: &&str| names.len() >= rule.split('/').count() && agrees(rule);
-    let is_taken = TAKEN.iter().any(|it| is_under(it) || metadata.is_dir() && agrees(it));
+    let is_taken = TAKEN.iter().any(|it| is_under(it) || is_folder && agrees(it));
     let name = names.last().map_or(String::new(), |it| it.to_lowercase());
-    let is_public = match metadata.file_type() {
-        kind if kind.is_dir() => metadata.mode() & 0o005 == 0o005,
-        kind if kind.is_file() => metadata.mode() & 0o004 != 0,
-        kind => kind.is_symlink(),
+    let is_public = match kind {
+        FileType::Directory => mode & 0o005 == 0o005,
+        FileType::RegularFile => mode & 0o004 != 0,
+        kind => kind == FileType::Symlink,
     };
-    is_taken && is_public && !LEFT_OUT.iter().any(is_under) && !is_secret(&name, metadata.is_dir())
+    is_taken && is_public && !LEFT_OUT.iter().any(is_under) && !is_secret(&name, is_folder)
 }
 
 fn is_secret(name: &str, is_folder: bool) -> bool {

@@ -1,5 +1,6 @@
 //! `kiln put` and `kiln get`.
 
+pub mod image;
 pub mod pins;
 pub mod quota;
 
@@ -47,8 +48,11 @@ pub async fn put(context: &Context, args: PutArgs) -> Result<()> {
     local.honours_ignore_files = !args.no_ignore;
     local.trusts_index = !args.reread;
     let local = (args.path != Path::new("-")).then_some(local);
-    let Stored { object, sent_bytes, read_bytes } =
-        upload_local(&client, local, args.label).await?;
+    print_stored(context, upload_local(&client, local, args.label).await?)
+}
+
+fn print_stored(context: &Context, stored: Stored) -> Result<()> {
+    let Stored { object, sent_bytes, read_bytes } = stored;
     let handle = object.handle;
     let json = json!({ "handle": handle.to_string(), "bytes": handle.len_bytes, "read_bytes": read_bytes, "sent_bytes": sent_bytes });
     context.print(json, handle)
@@ -71,8 +75,7 @@ async fn upload_local(
     let path = local.as_ref().map(|it| it.path.clone());
     let default_label = || path.as_deref().map_or("standard input".into(), path_label);
     let store = client.store().labelled(&label.unwrap_or_else(default_label));
-    let counter = output::byte_counter("storing");
-    let progress = move |progress: Progress| counter.set_position(progress.read_bytes);
+    let progress = upload_progress();
     let stored = match local {
         Some(local) => LocalFiles::new(&store).put_path(local, progress).await,
         None => store.put_stream(output::Blocking(std::io::stdin()), progress).await,
@@ -100,6 +103,12 @@ pub async fn get(context: &Context, args: GetArgs) -> Result<()> {
     } else {
         Ok(())
     }
+}
+
+/// Shows how many bytes have been read.
+pub fn upload_progress() -> impl Fn(Progress) {
+    let counter = output::byte_counter("storing");
+    move |progress| counter.set_position(progress.read_bytes)
 }
 
 /// Shows how many bytes have been fetched.

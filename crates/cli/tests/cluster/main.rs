@@ -17,6 +17,7 @@ mod harness;
 mod history;
 mod holds;
 mod hostile;
+mod images;
 mod jobs;
 mod killed_runs;
 mod links;

@@ -50,6 +50,8 @@ pub struct LocalPath {
     pub honours_ignore_files: bool,
     /// It has the last word on what is left out.
     pub filter: Option<Filter>,
+    /// Whether its files change only by being installed. See [`Mount::of_installed`].
+    pub is_installed: bool,
 }
 
 /// Reads everything, and leaves nothing out.
@@ -61,6 +63,7 @@ impl<P: AsRef<Path> + ?Sized> From<&P> for LocalPath {
             trusts_index: true,
             honours_ignore_files: false,
             filter: None,
+            is_installed: false,
         }
     }
 }
@@ -68,6 +71,8 @@ impl<P: AsRef<Path> + ?Sized> From<&P> for LocalPath {
 /// What a scan found.
 pub(super) struct Scanned {
     pub root: ScannedEntry,
+    /// What the index had.
+    pub previous: Option<ScannedEntry>,
     /// The root, if it is a folder.
     pub folder: Option<Folder>,
     /// Whether something was left out because it went during the scan.
@@ -99,6 +104,10 @@ pub(super) enum EntryKind {
     },
     /// A device, a socket or a pipe.
     Special,
+    /// A file that is on no disk, with its bytes.
+    MadeFile(Vec<u8>),
+    /// A folder that is on no disk, with its entries in byte order of name.
+    MadeFolder(Vec<ScannedEntry>),
 }
 
 /// The object that a file or a folder is.
@@ -134,7 +143,8 @@ impl LocalPath {
 
     /// If no index is kept, no stamp is needed.
     fn mount_of(&self, file: impl AsFd) -> Option<Mount> {
-        self.index_prefix.as_ref().and_then(|_| Mount::of(file))
+        self.index_prefix.as_ref()?;
+        if self.is_installed { Mount::of_installed(file) } else { Mount::of(file) }
     }
 
     /// Notes `root` for the next scan. Blocks.
@@ -149,11 +159,42 @@ impl ScannedEntry {
     pub const EMPTY: Self = Self { name: OsString::new(), kind: EntryKind::Special, content: None };
 
     pub fn children(&self) -> &[Self] {
-        if let EntryKind::Folder { children, .. } = &self.kind { children } else { &[] }
+        match &self.kind {
+            EntryKind::Folder { children, .. } | EntryKind::MadeFolder(children) => children,
+            _ => &[],
+        }
     }
 
     pub fn children_mut(&mut self) -> &mut [Self] {
-        if let EntryKind::Folder { children, .. } = &mut self.kind { children } else { &mut [] }
+        match &mut self.kind {
+            EntryKind::Folder { children, .. } | EntryKind::MadeFolder(children) => children,
+            _ => &mut [],
+        }
+    }
+
+    /// Puts `kind` at `path` in this folder, unless something is in the way. `previous` is what the
+    /// index had for this folder.
+    pub fn add(&mut self, path: &Path, kind: EntryKind, previous: Option<&Self>) {
+        let mut names = path.iter();
+        let (Some(name), EntryKind::Folder { children, .. } | EntryKind::MadeFolder(children)) =
+            (names.next(), &mut self.kind)
+        else {
+            return;
+        };
+        let find = |entries: &[Self]| entries.binary_search_by(|it| (*it.name).cmp(name));
+        let earlier = previous.and_then(|it| it.children().get(find(it.children()).ok()?));
+        match (find(children), names.as_path()) {
+            (Ok(index), rest) => children[index].add(rest, kind, earlier),
+            (Err(index), rest) if rest.as_os_str().is_empty() => {
+                children.insert(index, scan::carry_over(name.into(), kind, earlier));
+            }
+            (Err(index), rest) => {
+                let folder = EntryKind::MadeFolder(Vec::new());
+                children.insert(index, Self { name: name.into(), kind: folder, content: None });
+                children[index].add(rest, kind, earlier);
+            }
+        }
+        self.content = scan::carried_content(&self.kind, previous);
     }
 
     pub fn stamp(&self) -> Option<Stamp> {

@@ -16,7 +16,7 @@ use rustix::{
 };
 
 use super::{
-    EntryKind, LocalPath, Scanned, ScannedEntry,
+    EntryKind, KnownObject, LocalPath, Scanned, ScannedEntry,
     ignore::{IGNORE_FILE, IgnoreFile, ignored_by, is_below_strangers_file},
     stamp::{Mount, Stamp},
 };
@@ -60,7 +60,7 @@ pub fn scan(local: &LocalPath) -> io::Result<Scanned> {
         // A pipe that is named on its own is read like a file.
         let (kind, previous) = (file(&stat, local.mount_of(&opened)), local.previous());
         let root = carry_over(OsString::new(), kind, previous.as_ref());
-        return Ok(Scanned { root, folder: None, has_missed: false });
+        return Ok(Scanned { root, previous, folder: None, has_missed: false });
     }
     let root = local.path.canonicalize().map_err(failed)?;
     let (folder, previous) = (Folder::open(&local.path).map_err(failed)?, local.previous());
@@ -68,7 +68,7 @@ pub fn scan(local: &LocalPath) -> io::Result<Scanned> {
     let above = scan.rules_above()?;
     let walk = || scan.folder(&folder, &root, &Vec::from_iter(&above), previous.as_ref());
     let root = carry_over(OsString::new(), on_threads(walk)?, previous.as_ref());
-    Ok(Scanned { root, folder: Some(folder), has_missed: scan.has_missed.into_inner() })
+    Ok(Scanned { root, previous, folder: Some(folder), has_missed: scan.has_missed.into_inner() })
 }
 
 /// Scans those of `names` that are in `folder`, which is at `local`. Each has an index of its own.
@@ -243,9 +243,16 @@ fn read_rules(folder: &Folder, path: &Path) -> io::Result<IgnoreFile> {
 }
 
 /// Gives `kind` the content that `previous` had, if nothing has changed.
-fn carry_over(name: OsString, kind: EntryKind, previous: Option<&ScannedEntry>) -> ScannedEntry {
-    let content = previous.filter(|it| is_unchanged(&kind, it)).and_then(|it| it.content);
-    ScannedEntry { name, kind, content }
+pub fn carry_over(
+    name: OsString,
+    kind: EntryKind,
+    previous: Option<&ScannedEntry>,
+) -> ScannedEntry {
+    ScannedEntry { content: carried_content(&kind, previous), name, kind }
+}
+
+pub fn carried_content(now: &EntryKind, previous: Option<&ScannedEntry>) -> Option<KnownObject> {
+    previous.filter(|it| is_unchanged(now, it))?.content
 }
 
 fn is_unchanged(now: &EntryKind, previous: &ScannedEntry) -> bool {
@@ -255,9 +262,11 @@ fn is_unchanged(now: &EntryKind, previous: &ScannedEntry) -> bool {
                 previous.content.is_some_and(|it| it.handle.len_bytes == *len_bytes);
             stamp.is_some() && stamp == earlier && had_that_length
         }
-        (EntryKind::Folder { children, .. }, EntryKind::Folder { children: earlier, .. }) => {
+        (EntryKind::Folder { children, .. }, EntryKind::Folder { children: earlier, .. })
+        | (EntryKind::MadeFolder(children), EntryKind::MadeFolder(earlier)) => {
             children.len() == earlier.len() && children.iter().zip(earlier).all(is_same_entry)
         }
+        (EntryKind::MadeFile(bytes), EntryKind::MadeFile(earlier)) => bytes == earlier,
         _ => false,
     }
 }

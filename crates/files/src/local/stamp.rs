@@ -9,7 +9,7 @@
 //!   only at the first write to a page.
 //! - The clock's tick was over, since a second write in the same tick leaves the times as they are.
 
-use std::{fs::File, os::fd::AsFd};
+use std::{fs::File, io, os::fd::AsFd};
 
 use rustix::fs::{Stat, fstat};
 use serde::{Deserialize, Serialize};
@@ -19,18 +19,30 @@ use crate::linux::{file_clock, is_on_known_disk, lasting_mount_id, try_read_leas
 /// Twice the kernel's longest tick.
 const TICK_NS: i128 = 20_000_000;
 
+/// The tick of the coarsest file systems that keep whole seconds.
+const SLOW_TICK_NS: i128 = 2_000_000_000;
+
 /// A mounted file system whose stamps can be trusted. It means nothing after a reboot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Mount {
     device: u64,
     id: u64,
+    is_installed: bool,
 }
 
 impl Mount {
     /// That of `file`, if it is such a one.
     pub fn of(file: impl AsFd) -> Option<Self> {
         let device = fstat(&file).ok().filter(|_| is_on_known_disk(&file))?.st_dev;
-        Some(Self { device, id: lasting_mount_id(file, device)? })
+        Some(Self { device, id: lasting_mount_id(file, device)?, is_installed: false })
+    }
+
+    /// That of files which change only by being installed, as those of `/usr` do. They are seldom
+    /// the user's own, and often on an overlay, so no proof can be had that nobody has one mapped for
+    /// writing. That is assumed, and so is that the file system moves their times.
+    pub fn of_installed(file: impl AsFd) -> Option<Self> {
+        let device = fstat(&file).ok()?.st_dev;
+        Some(Self { device, id: lasting_mount_id(file, device)?, is_installed: true })
     }
 }
 
@@ -59,18 +71,25 @@ pub struct Stamp {
 
 impl Stamp {
     /// `mount` may be that of the file's folder. A file that is mounted by itself from another
-    /// device gets no stamp, and nor does one whose times are in whole seconds.
+    /// device gets no stamp, and nor does one whose times are in whole seconds, unless it is installed.
     pub fn of(stat: &Stat, mount: Option<Mount>) -> Option<Self> {
-        let mount = mount.filter(|it| it.device == stat.st_dev && stat.st_ctime_nsec != 0)?;
+        let is_exact = |it: &Mount| it.device == stat.st_dev && stat.st_ctime_nsec != 0;
+        let mount = mount.filter(|it| it.is_installed || is_exact(it))?;
+        // On an overlay, a file has its layer's device.
+        let mount = Mount { device: stat.st_dev, ..mount };
         Some(Self { mount, inode: stat.st_ino, times: Times::of(stat) })
     }
 
     /// Whether this is the open file's stamp, and every change from now on will alter it.
     pub fn prove(&self, file: &File) -> bool {
         let now = file_clock();
-        self.times.changed_ns + TICK_NS < ns(now.tv_sec, now.tv_nsec)
-            && try_read_lease(file).is_ok()
-            && fstat(file).is_ok_and(|it| Self::of(&it, Mount::of(file)) == Some(*self))
+        let (changed_ns, is_installed) = (self.times.changed_ns, self.mount.is_installed);
+        let tick_ns = if changed_ns % ns(1, 0) == 0 { SLOW_TICK_NS } else { TICK_NS };
+        let mount = if is_installed { Mount::of_installed(file) } else { Mount::of(file) };
+        let is_excused = |it: io::Error| is_installed && it.kind() != io::ErrorKind::WouldBlock;
+        changed_ns + tick_ns < ns(now.tv_sec, now.tv_nsec)
+            && try_read_lease(file).err().is_none_or(is_excused)
+            && fstat(file).is_ok_and(|it| Self::of(&it, mount) == Some(*self))
     }
 }
 
