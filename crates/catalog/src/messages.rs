@@ -7,7 +7,9 @@ use std::{
     sync::Arc,
 };
 
-use kiln_types::{Handle, HoldEpoch, Incarnation, NodeId, NodeInfo, NodeRef, PackId, RecordSet};
+use kiln_types::{
+    Handle, HoldEpoch, Incarnation, NodeId, NodeInfo, NodeRef, PackId, RecordSet, Spread,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -505,28 +507,30 @@ impl AddAssign for ShortCounts {
 /// The nodes that are up. Only their copies count toward durability.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LiveNodes {
-    /// Each node's current incarnation, and a number for its machine.
-    nodes: BTreeMap<NodeId, (Incarnation, u32)>,
-    machine_count: usize,
+    /// Each node's current incarnation, and numbers for its rack and its machine.
+    nodes: BTreeMap<NodeId, (Incarnation, (u32, u32))>,
+    spread: Spread,
 }
 
 impl LiveNodes {
     /// Builds the set from the nodes that are up.
     pub fn of<'a>(up: impl IntoIterator<Item = &'a NodeInfo>) -> Self {
-        let mut machines = BTreeMap::new();
-        let mut nodes = BTreeMap::new();
-        for info in up {
-            let next = machines.len() as u32;
-            let machine = *machines.entry(&info.machine).or_insert(next);
-            nodes.insert(info.node.id, (info.node.incarnation, machine));
-        }
-        Self { nodes, machine_count: machines.len() }
+        let mut numbers = BTreeMap::new();
+        let mut number = |name| {
+            let next = numbers.len() as u32;
+            *numbers.entry(name).or_insert(next)
+        };
+        let nodes = BTreeMap::from_iter(up.into_iter().map(|info| {
+            let site = (number(info.site().rack), number(&info.machine));
+            (info.node.id, (info.node.incarnation, site))
+        }));
+        Self { spread: Spread::of_keys(nodes.values().map(|it| it.1)), nodes }
     }
 
     /// Whether a copy counts toward durability: it is sound, and the incarnation that reported it
     /// is still up.
     pub fn counts(&self, holder: &Holder) -> bool {
-        self.machine_of(holder).is_some()
+        self.site_of(holder).is_some()
     }
 
     /// Whether at least `least` of `holders` count, on as many machines as the cluster allows.
@@ -534,13 +538,13 @@ impl LiveNodes {
         self.nodes.len() >= usize::from(least) && self.satisfies(holders, least)
     }
 
-    /// Whether `holders` have `copies` counted copies on as many machines, or as many as the
+    /// Whether `holders` have `copies` counted copies on as many machines and in two racks, or as many as the
     /// cluster's size allows.
     pub fn satisfies(&self, holders: &[Holder], copies: u8) -> bool {
-        let machines: Vec<_> = holders.iter().filter_map(|it| self.machine_of(it)).collect();
-        let distinct = machines.iter().collect::<BTreeSet<_>>().len();
+        let sites = Vec::from_iter(holders.iter().filter_map(|it| self.site_of(it)));
         let copies = usize::from(copies);
-        machines.len() >= copies.min(self.nodes.len()) && distinct >= copies.min(self.machine_count)
+        sites.len() >= copies.min(self.nodes.len())
+            && Spread::of_keys(sites).covers(self.spread.needed_for(copies))
     }
 
     /// Those of `holders` that have no copy that counts: they are down, draining or damaged, or have
@@ -552,8 +556,8 @@ impl LiveNodes {
         ids.filter(|&id| !counts(id)).collect()
     }
 
-    fn machine_of(&self, holder: &Holder) -> Option<u32> {
-        let &(incarnation, machine) = self.nodes.get(&holder.node.id)?;
-        (holder.is_sound() && incarnation == holder.node.incarnation).then_some(machine)
+    fn site_of(&self, holder: &Holder) -> Option<(u32, u32)> {
+        let &(incarnation, site) = self.nodes.get(&holder.node.id)?;
+        (holder.is_sound() && incarnation == holder.node.incarnation).then_some(site)
     }
 }

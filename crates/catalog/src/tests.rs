@@ -15,6 +15,7 @@ fn node(name: &str, machine: &str, incarnation: u64) -> NodeInfo {
         node: NodeRef { id, incarnation: Incarnation(incarnation), address },
         name: name.into(),
         machine: machine.into(),
+        rack: None,
         slots: 1,
         memory_bytes: 0,
         disk_bytes: 0,

@@ -8,7 +8,7 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use kiln_protocol::{GetRoster, Leaders, RosterView, ShardCounters};
-use kiln_types::{NodeInfo, ShardId};
+use kiln_types::{NodeInfo, ShardId, Site};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -67,6 +67,8 @@ pub struct NodeStatus {
     pub labels: BTreeSet<String>,
     /// The machine that it is on.
     pub machine: String,
+    /// Its rack, if it names one.
+    pub rack: Option<String>,
     /// Where it is reached.
     pub address: SocketAddr,
     /// Its current problems, such as a retry that keeps failing. Each disappears once it is
@@ -173,13 +175,18 @@ impl Demand {
 }
 
 impl NodeStatus {
+    /// Where it is.
+    pub fn site(&self) -> Site<'_> {
+        Site::new(self.rack.as_deref(), &self.machine)
+    }
+
     /// Whether it is up and not draining.
     pub fn is_in_service(&self) -> bool {
         self.up && !self.draining
     }
 
     fn new(info: &NodeInfo) -> Self {
-        let NodeInfo { node, name, machine, slots, memory_bytes, labels, .. } = info.clone();
+        let NodeInfo { node, name, machine, rack, slots, memory_bytes, labels, .. } = info.clone();
         Self {
             name,
             up: false,
@@ -193,6 +200,7 @@ impl NodeStatus {
             memory_bytes,
             labels,
             machine,
+            rack,
             address: node.address,
             problems: Vec::new(),
         }
@@ -209,6 +217,7 @@ fn a_node_that_only_one_shard_has_given_up_is_known_to_be_lost_to_it() {
         node: NodeRef { id, incarnation: Incarnation(1), address },
         name: "d".into(),
         machine: "d".into(),
+        rack: None,
         slots: 1,
         memory_bytes: 1,
         disk_bytes: 1,

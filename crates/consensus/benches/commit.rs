@@ -71,6 +71,7 @@ async fn node(name: String, listener: Listener, authority: &Authority, dir: &Pat
     let info = NodeInfo {
         node: NodeRef { id, incarnation: Incarnation(1), address },
         machine: name.clone(),
+        rack: None,
         name,
         slots: 0,
         memory_bytes: 0,

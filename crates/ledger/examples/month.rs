@@ -155,6 +155,7 @@ fn main() {
         node: node(),
         name: String::new(),
         machine: String::new(),
+        rack: None,
         slots,
         memory_bytes,
         disk_bytes,

@@ -7,7 +7,7 @@ use std::{net::SocketAddr, ops::Range};
 use bytes::Bytes;
 use kiln_catalog::PackFacts;
 use kiln_format::{Fingerprints, Hash, Pack, PackManifest, RangeProof, RecordKind, UploadKey};
-use kiln_types::{Handle, NodeId, NodeRef, Object, PackId};
+use kiln_types::{Handle, NodeId, NodeInfo, NodeRef, Object, PackId};
 use serde::{Deserialize, Serialize};
 
 use crate::StoreError;
@@ -271,8 +271,8 @@ pub struct ListCopies(pub Vec<PackId>);
 
 #[derive(Serialize, Deserialize)]
 pub struct CopyList {
-    pub holder: NodeRef,
-    pub machine: String,
+    /// The holder.
+    pub info: std::sync::Arc<NodeInfo>,
     /// One for each pack asked about: if the node has a copy, its facts and whether it is sound.
     pub copies: Vec<Option<(PackFacts, bool)>>,
 }

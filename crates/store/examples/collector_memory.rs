@@ -154,6 +154,7 @@ async fn peak_bytes_with(pack_count: u32) -> u64 {
         node: node(),
         name: "node".into(),
         machine: String::new(),
+        rack: None,
         slots: 1,
         memory_bytes: 0,
         disk_bytes: 0,

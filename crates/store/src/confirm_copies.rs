@@ -15,7 +15,7 @@ use futures::{StreamExt, stream};
 use kiln_catalog::PackFacts;
 use kiln_format::Link;
 use kiln_objects::{Result, StoreError, cluster::ReportedCopies};
-use kiln_types::{NodeRef, PackId, Receipt, WriterId};
+use kiln_types::{NodeInfo, NodeRef, PackId, Receipt, Spread, WriterId};
 use tokio::time::{Instant, sleep};
 
 use super::{StoreNode, ship::Shipped, waiting::WriteOwner};
@@ -223,10 +223,9 @@ impl StoreNode {
     }
 
     fn is_durable(&self, copies: &ReportedCopies) -> bool {
-        let has_other_machines =
-            || self.partners.borrow().iter().any(|it| it.machine != self.me.machine);
-        let least = usize::from(self.copies);
-        copies.sound.len() >= least && (copies.machine_count() >= least || !has_other_machines())
+        let (least, partners) = (usize::from(self.copies), self.partners.borrow());
+        let possible = Spread::of(partners.iter().chain([&self.me]).map(NodeInfo::site));
+        copies.sound.len() >= least && copies.spread().covers(possible.needed_for(least))
     }
 
     async fn copy_now(

@@ -178,7 +178,7 @@ impl StoreNode {
         let copy =
             |&pack| self.disk.copy(pack).map(|it| (facts_of_copy(&it), self.disk.is_sound(&it)));
         let copies = packs.iter().take(MAX_LISTED_COPIES).map(copy).collect();
-        CopyList { holder: self.me.node, machine: self.me.machine.clone(), copies }
+        CopyList { info: self.me.clone().into(), copies }
     }
 
     fn on_describe(&self, pack: PackId) -> Option<Description<PackManifest>> {

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, net::SocketAddr};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, NodeId};
+use crate::{Incarnation, NodeId, Site};
 
 /// One run of one node, and where to reach it. It is self-contained, so that no node needs a list
 /// of all the others.
@@ -27,6 +27,9 @@ pub struct NodeInfo {
     pub name: String,
     /// The machine that it is on. Copies and replicas are kept on different ones.
     pub machine: String,
+    /// The machines that may be lost together with its own, such as a rack.
+    #[serde(default)]
+    pub rack: Option<String>,
     /// How many tasks it computes for at once. May be zero.
     pub slots: u32,
     /// The memory that it has for guests.
@@ -38,6 +41,11 @@ pub struct NodeInfo {
 }
 
 impl NodeInfo {
+    /// Where it is.
+    pub fn site(&self) -> Site<'_> {
+        Site::new(self.rack.as_deref(), &self.machine)
+    }
+
     /// Whether a task that needs `labels` and `memory_bytes` could run here.
     pub fn suits(&self, labels: &BTreeSet<String>, memory_bytes: u64) -> bool {
         self.slots > 0 && self.memory_bytes >= memory_bytes && self.labels.is_superset(labels)

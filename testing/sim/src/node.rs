@@ -134,6 +134,7 @@ impl SimNode {
         let info = NodeInfo {
             node: NodeRef { id, incarnation, address: self.address() },
             machine: format!("m{}", self.machine),
+            rack: None,
             name,
             slots: shape.slots,
             memory_bytes: 1 << 30,

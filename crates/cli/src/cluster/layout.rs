@@ -2,10 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kiln_types::Site;
+
 /// A shard of four replicas can restart while one is missing, and a shard of three cannot. But two
-/// replicas on one machine are lost together, so the fourth needs a machine of its own.
-pub fn default_replicas(machines: &[&str]) -> u8 {
-    BTreeSet::from_iter(machines).len().clamp(3, 4) as u8
+/// replicas in one rack are lost together, so the fourth needs a rack of its own, or a machine if
+/// there is only one rack.
+pub fn default_replicas(sites: &[Site]) -> u8 {
+    let racks = BTreeSet::from_iter(sites.iter().map(|it| it.rack)).len();
+    let machines = BTreeSet::from_iter(sites.iter().map(|it| it.machine)).len();
+    (if racks > 1 { racks } else { machines }).clamp(3, 4) as u8
 }
 
 /// Every node keeps a session with every shard, so shards are added sparingly.
@@ -13,23 +18,24 @@ pub fn default_shards(node_count: usize) -> u16 {
     (node_count / 250).clamp(2, 16) as u16
 }
 
-/// For each shard, its replicas as indices into `machines`, which names each node's machine.
+/// For each shard, its replicas as indices into `sites`, which has each node's.
 /// The first of each bootstraps the shard, and so leads it at first.
-pub fn replicas(machines: &[&str], shards: u16, replica_count: u8) -> Vec<Vec<usize>> {
-    let mut node_load = vec![0; machines.len()];
+pub fn replicas(sites: &[Site], shards: u16, replica_count: u8) -> Vec<Vec<usize>> {
+    let mut node_load = vec![0; sites.len()];
     let mut machine_load = BTreeMap::<&str, usize>::new();
     let mut choose_replicas = |_| {
-        let mut chosen = Vec::<usize>::new();
-        while let Some(node) = (0..machines.len())
+        let (mut chosen, mut taken) = (Vec::<usize>::new(), Vec::new());
+        while let Some(node) = (0..sites.len())
             .filter(|node| chosen.len() < replica_count.into() && !chosen.contains(node))
             .min_by_key(|&node| {
-                let beside = chosen.iter().filter(|&&other| machines[other] == machines[node]);
-                (beside.count(), node_load[node], machine_load.get(machines[node]).copied())
+                let site = sites[node];
+                (site.crowding(&taken), node_load[node], machine_load.get(site.machine).copied())
             })
         {
             // Leading is more work than following.
             node_load[node] += if chosen.is_empty() { 3 } else { 2 };
-            *machine_load.entry(machines[node]).or_default() += 1;
+            *machine_load.entry(sites[node].machine).or_default() += 1;
+            taken.push(sites[node]);
             chosen.push(node);
         }
         chosen
@@ -41,17 +47,27 @@ pub fn replicas(machines: &[&str], shards: u16, replica_count: u8) -> Vec<Vec<us
 mod tests {
     use super::*;
 
+    fn on<const N: usize>(machines: [&str; N]) -> [Site<'_>; N] {
+        machines.map(|it| Site::new(it.split_once('/').map(|it| it.0), it))
+    }
+
+    #[test]
+    fn no_rack_of_three_has_two_replicas_of_a_shard() {
+        let sites = on(["a/1", "a/2", "a/3", "b/1", "b/2", "c/1"]);
+        assert_eq!(replicas(&sites, 2, default_replicas(&sites)), [[0, 3, 5], [1, 4, 5]]);
+    }
+
     #[test]
     fn replicas_are_spread_over_machines_and_then_over_nodes() {
-        assert_eq!(replicas(&["a"], 2, 3), [[0], [0]]);
-        assert_eq!(replicas(&["a"; 3], 2, 3), [[0, 1, 2], [1, 2, 0]]);
-        assert_eq!(replicas(&["a"; 8], 2, 3), [[0, 1, 2], [3, 4, 5]]);
-        assert_eq!(replicas(&["a", "a", "a", "b", "b", "c"], 2, 3), [[0, 3, 5], [1, 4, 5]]);
+        assert_eq!(replicas(&on(["a"]), 2, 3), [[0], [0]]);
+        assert_eq!(replicas(&on(["a"; 3]), 2, 3), [[0, 1, 2], [1, 2, 0]]);
+        assert_eq!(replicas(&on(["a"; 8]), 2, 3), [[0, 1, 2], [3, 4, 5]]);
+        assert_eq!(replicas(&on(["a", "a", "a", "b", "b", "c"]), 2, 3), [[0, 3, 5], [1, 4, 5]]);
     }
 
     #[test]
     fn a_shard_has_four_replicas_where_each_can_have_a_machine() {
-        assert_eq!(default_replicas(&["a", "a", "b", "b", "c"]), 3);
-        assert_eq!(default_replicas(&["a", "b", "c", "d", "e"]), 4);
+        assert_eq!(default_replicas(&on(["a", "a", "b", "b", "c"])), 3);
+        assert_eq!(default_replicas(&on(["a", "b", "c", "d", "e"])), 4);
     }
 }

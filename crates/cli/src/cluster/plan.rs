@@ -99,13 +99,13 @@ pub fn write(
     let nodes = nodes.map(|node| apply(&shape.set, &node)).collect::<Result<Vec<_>>>()?;
     check_addresses(&nodes)?;
     let shards = shape.shards.unwrap_or(layout::default_shards(nodes.len()));
-    let machines = Vec::from_iter(nodes.iter().map(|node| &*node.machine));
-    let replica_count = shape.replicas.unwrap_or(layout::default_replicas(&machines));
+    let sites = Vec::from_iter(nodes.iter().map(NodeConfig::site));
+    let replica_count = shape.replicas.unwrap_or(layout::default_replicas(&sites));
     ensure!(
         usize::from(replica_count) <= nodes.len().max(3),
         "{replica_count} replicas need as many nodes; name more, or leave --replicas out"
     );
-    let replicas = layout::replicas(&machines, shards, replica_count);
+    let replicas = layout::replicas(&sites, shards, replica_count);
     let (initial_members, others): (Vec<_>, Vec<_>) =
         (0..nodes.len()).partition(|node| replicas.iter().any(|shard| shard.contains(node)));
     let contacts = initial_members.iter().chain(others.iter().take(SPARE_CONTACTS));
@@ -118,7 +118,7 @@ pub fn write(
     in_parallel(&nodes, |node| {
         let contacts = if node.contacts.is_empty() { &contacts } else { &node.contacts }.clone();
         let identity = Identity::new(&node.name, Role::Node)?;
-        let shares_machine = machines.iter().filter(|&&it| it == node.machine).nth(1).is_some();
+        let shares_machine = sites.iter().filter(|it| it.machine == node.machine).nth(1).is_some();
         let adds_fourth_replica = node.adds_fourth_replica || is_short_of_machines;
         folder.write_node(
             &authority,

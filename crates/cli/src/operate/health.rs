@@ -130,6 +130,7 @@ impl HealthReport {
         self.shard_problems()
             .into_iter()
             .chain(self.machine_problems())
+            .chain(self.rack_problems())
             .chain(self.pack_problems())
             .chain(nodes)
             .chain(self.link_problems())
@@ -186,6 +187,19 @@ impl HealthReport {
     /// A cluster on one machine never claimed to outlive it, so that is no problem.
     fn machine_problems(&self) -> Vec<String> {
         if self.has_one_machine() { Vec::new() } else { self.fragile_shards() }
+    }
+
+    /// No shard can outlive each of fewer than three racks.
+    fn rack_problems(&self) -> Vec<String> {
+        let nodes = &self.status.nodes;
+        let racks = BTreeMap::from_iter(
+            nodes.iter().map(|it| (NodeId::from_name(&it.name), it.site().rack)),
+        );
+        if nodes.iter().all(|it| it.rack.is_none()) || BTreeSet::from_iter(racks.values()).len() < 3
+        {
+            return Vec::new();
+        }
+        self.survey.fragile_shards(|node| racks.get(&node).copied())
     }
 
     fn has_one_machine(&self) -> bool {

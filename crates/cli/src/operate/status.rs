@@ -125,7 +125,7 @@ fn node_row(node: &NodeStatus) -> [String; 7] {
         state.into(),
         node.running.to_string(),
         node.slots.to_string(),
-        node.machine.clone(),
+        node.rack.iter().fold(node.machine.clone(), |machine, rack| format!("{rack}/{machine}")),
         node.address.to_string(),
         Vec::from_iter(node.labels.iter().cloned()).join(","),
     ]

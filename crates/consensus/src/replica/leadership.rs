@@ -1,7 +1,7 @@
 //! What a leader may do.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     marker::PhantomData,
     sync::Arc,
 };
@@ -107,6 +107,14 @@ impl<C> Leadership<C> {
     /// Names the nodes that are up, from which to replace a replica whose node stays silent. Each
     /// call replaces the last. A few on each machine are enough.
     pub fn offer_hosts(&self, live: Vec<NodeInfo>) {
+        let mut racks = self.leader.racks.lock();
+        for info in &live {
+            match &info.rack {
+                Some(rack) => racks.insert(info.node.id, rack.clone()),
+                None => racks.remove(&info.node.id),
+            };
+        }
+        drop(racks);
         *self.leader.hosts.lock() = live.iter().map(RaftMember::from).collect();
     }
 
@@ -142,6 +150,8 @@ pub(super) struct LeaderState {
     pub raft_term: u64,
     pub running: Arc<RunningReplica>,
     pub hosts: Mutex<Vec<RaftMember>>,
+    /// The rack of each node that has been offered with one, even if it is away now.
+    pub racks: Mutex<BTreeMap<NodeId, String>>,
     pub leaving: Mutex<BTreeSet<NodeId>>,
     pub room_bytes: Mutex<Option<u64>>,
     backlog: Mutex<ProposalBacklog>,
@@ -156,6 +166,7 @@ impl LeaderState {
             raft_term,
             running,
             hosts: Mutex::default(),
+            racks: Mutex::default(),
             leaving: Mutex::default(),
             room_bytes: Mutex::default(),
             backlog: Mutex::default(),

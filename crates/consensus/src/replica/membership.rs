@@ -111,10 +111,18 @@ impl MembershipKeeper<'_> {
             members.get_node(&id).is_some() && self.running.matched(id) < *goal
         });
         let voters = join_all(members.nodes().map(|(&id, member)| self.examine(id, member))).await;
+        let (hosts, mut racks) =
+            (self.leader.hosts.lock().clone(), self.leader.racks.lock().clone());
+        // In a farm of one rack, it is machines that replicas must be spread over.
+        let is_one = racks.values().min() == racks.values().max();
+        if is_one && hosts.iter().all(|it| racks.contains_key(&it.node)) {
+            racks.clear();
+        }
         Placement {
             voters,
             leader: self.running.id(),
-            hosts: self.leader.hosts.lock().clone(),
+            hosts,
+            racks,
             size: self.running.size_range(&self.handle.config),
             first_host: self.handle.shard().0.into(),
             failures: self.failures,

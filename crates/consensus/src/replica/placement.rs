@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use kiln_types::NodeId;
+
 use crate::{
     raft::{RaftMember, ReplicaId},
     recovery::rule::may_begin_change,
@@ -61,6 +63,8 @@ pub(super) struct Placement {
     pub leader: ReplicaId,
     /// The nodes that are in service.
     pub hosts: Vec<RaftMember>,
+    /// The nodes' racks. Any other node's machine is a rack by itself.
+    pub racks: BTreeMap<NodeId, String>,
     pub size: SizeRange,
     /// Where to start among equal hosts, so that one does not inherit all of a dead node's shards.
     pub first_host: usize,
@@ -69,7 +73,7 @@ pub(super) struct Placement {
     pub may_grow: bool,
 }
 
-/// Whether a shard of `total` replicas stops without a machine that has `count` of them.
+/// Whether a shard of `total` replicas stops without a rack that has `count` of them.
 fn is_vital(count: usize, total: usize) -> bool {
     2 * count >= total
 }
@@ -103,6 +107,10 @@ impl Placement {
         self.voters.iter().filter(|it| it.is_leaving).map(|it| it.id).eq([self.leader])
     }
 
+    fn rack_of<'a>(&'a self, member: &'a RaftMember) -> &'a str {
+        self.racks.get(&member.node).unwrap_or(&member.machine)
+    }
+
     fn followers(&self) -> impl Iterator<Item = &Voter> {
         self.voters.iter().filter(|it| it.id != self.leader)
     }
@@ -129,45 +137,45 @@ impl Placement {
         is_ready.then_some(VoterChange { leaver: Some(leaver.id), host, is_repair: false })
     }
 
-    /// Whether a replica of a shard of `count` is worth having only on a machine of its own. Two of four
-    /// on one machine would stop the shard with that machine.
-    fn needs_own_machine(&self, count: usize) -> bool {
+    /// Whether a replica of a shard of `count` is worth having only in a rack of its own. Two of four
+    /// in one rack would stop the shard with that rack.
+    fn needs_own_rack(&self, count: usize) -> bool {
         count > self.size.least.max(3)
     }
 
     /// Whether the shard does better to give `voter` up than to replace it.
     fn is_surplus(&self, voter: &Voter) -> bool {
-        let (count, machines) = (self.voters.len(), self.machines_besides(Some(voter)));
+        let (count, racks) = (self.voters.len(), self.racks_besides(Some(voter)));
         let will_do = |host: RaftMember| {
-            !self.needs_own_machine(count) || !machines.contains_key(&*host.machine)
+            !self.needs_own_rack(count) || !racks.contains_key(self.rack_of(&host))
         };
         count > self.size.least && !self.host_for(voter, None).is_some_and(will_do)
     }
 
     fn grow(&self) -> Option<VoterChange> {
-        let (count, machines) = (self.voters.len(), self.machines_besides(None));
+        let (count, racks) = (self.voters.len(), self.racks_besides(None));
         let host = self.in_turn(self.best_hosts(None))?;
-        let are_all_apart = machines.len() == count && !machines.contains_key(&*host.machine);
-        (are_all_apart || !self.needs_own_machine(count + 1)).then_some(VoterChange {
+        let are_all_apart = racks.len() == count && !racks.contains_key(self.rack_of(&host));
+        (are_all_apart || !self.needs_own_rack(count + 1)).then_some(VoterChange {
             leaver: None,
             host: Some(host),
             is_repair: false,
         })
     }
 
-    /// Moves one replica off a machine that has several, if a machine that has fewer is in service.
-    /// Replicas double up while too few machines are, and would otherwise stay so.
+    /// Moves one replica out of a rack that has several, if a rack that has fewer is in service.
+    /// Replicas double up while too few racks are, and would otherwise stay so.
     fn spread(&self) -> Option<VoterChange> {
         let neighbours =
-            |it: &Voter| self.machines_besides(Some(it)).get(&*it.member.machine).copied();
+            |it: &Voter| self.racks_besides(Some(it)).get(self.rack_of(&it.member)).copied();
         let crowded = self.followers().max_by_key(|it| (neighbours(it), it.id))?;
         let (count, host) = (neighbours(crowded)?, self.host_for(crowded, None)?);
-        let (machines, total) = (self.machines_besides(Some(crowded)), self.voters.len());
-        let beside = machines.get(&*host.machine).copied().unwrap_or(0);
-        let offered = self.hosts.iter().map(|it| &*it.machine);
-        let machine_count = BTreeSet::from_iter(machines.keys().copied().chain(offered)).len();
-        // A move must lead towards a shard that outlives any machine, and make no other one vital.
-        let helps = !is_vital(count, total) || !is_vital(total.div_ceil(machine_count), total);
+        let (racks, total) = (self.racks_besides(Some(crowded)), self.voters.len());
+        let beside = racks.get(self.rack_of(&host)).copied().unwrap_or(0);
+        let offered = self.hosts.iter().map(|it| self.rack_of(it));
+        let rack_count = BTreeSet::from_iter(racks.keys().copied().chain(offered)).len();
+        // A move must lead towards a shard that outlives any rack, and make no other one vital.
+        let helps = !is_vital(count, total) || !is_vital(total.div_ceil(rack_count), total);
         (beside < count && helps && !is_vital(beside + 1, total)).then_some(VoterChange {
             leaver: Some(crowded.id),
             host: Some(host),
@@ -175,11 +183,11 @@ impl Placement {
         })
     }
 
-    /// How many of the voters other than `one` each machine has.
-    fn machines_besides(&self, one: Option<&Voter>) -> BTreeMap<&str, usize> {
+    /// How many of the voters other than `one` each rack has.
+    fn racks_besides(&self, one: Option<&Voter>) -> BTreeMap<&str, usize> {
         let mut counts = BTreeMap::new();
         for voter in self.voters.iter().filter(|it| one.is_none_or(|one| one.id != it.id)) {
-            *counts.entry(&*voter.member.machine).or_default() += 1;
+            *counts.entry(self.rack_of(&voter.member)).or_default() += 1;
         }
         counts
     }
@@ -193,13 +201,19 @@ impl Placement {
         Some(hosts[self.failures.checked_rem(hosts.len())?].clone())
     }
 
-    /// The free nodes on the machines with the fewest replicas, unless one more would make those vital.
+    /// The free nodes in the racks with the fewest replicas, unless one more would make those vital.
     fn best_hosts(&self, leaver: Option<&Voter>) -> Vec<&RaftMember> {
-        let machines = self.machines_besides(leaver);
+        let racks = self.racks_besides(leaver);
         let total = self.voters.len() + usize::from(leaver.is_none());
         let crowding = |host: &RaftMember| {
-            let beside = machines.get(&*host.machine).copied().unwrap_or(0);
-            (beside > 0 && !is_vital(beside, total) && is_vital(beside + 1, total), beside)
+            let beside = racks.get(self.rack_of(host)).copied().unwrap_or(0);
+            let staying = self.voters.iter().filter(|it| leaver.is_none_or(|one| one.id != it.id));
+            let on_machine = staying.filter(|it| it.member.machine == host.machine).count();
+            (
+                beside > 0 && !is_vital(beside, total) && is_vital(beside + 1, total),
+                beside,
+                on_machine,
+            )
         };
         let is_free = |host: &&RaftMember| self.voters.iter().all(|it| it.member.node != host.node);
         let mut hosts = Vec::from_iter(self.hosts.iter().filter(is_free));

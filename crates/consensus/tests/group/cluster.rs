@@ -86,6 +86,7 @@ impl Cluster {
             let info = NodeInfo {
                 node: NodeRef { id, incarnation: Incarnation(0), address },
                 machine: name.clone(),
+                rack: None,
                 name,
                 slots: 0,
                 memory_bytes: 0,

@@ -353,3 +353,14 @@ async fn a_drain_ends_although_each_try_fills_the_newcomers_link_for_longer_than
     }
     panic!("the newcomer was dropped each time");
 }
+
+#[tokio::test(start_paused = true)]
+async fn replicas_move_apart_once_their_racks_are_named() {
+    let mut cluster = Cluster::new(5, 3).await;
+    cluster.commit("a").await;
+    for (node, rack) in cluster.nodes.iter_mut().zip(["a", "a", "b", "b", "c"]) {
+        node.info.rack = Some(rack.into());
+    }
+    cluster.offer(&[0, 1, 2, 3, 4]).await;
+    cluster.settle(&[0, 2, 4], &["a"]).await;
+}

@@ -31,6 +31,7 @@ impl Rig {
             node,
             name: String::new(),
             machine: String::new(),
+            rack: None,
             slots: 9,
             memory_bytes: 1 << 30,
             disk_bytes: 0,

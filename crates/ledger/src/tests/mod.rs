@@ -33,6 +33,7 @@ fn node(number: u8) -> NodeInfo {
     NodeInfo {
         node: NodeRef { id: NodeId::from_name(&name), incarnation: Incarnation(0), address },
         machine: name.clone(),
+        rack: None,
         name,
         slots: 1,
         memory_bytes: 1 << 30,

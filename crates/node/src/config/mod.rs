@@ -11,7 +11,9 @@ use std::{
 
 use kiln_protocol::session::SharedSettings;
 use kiln_scheduler::Policy;
+use kiln_types::Site;
 use serde::{Deserialize, Serialize};
+
 pub use size::parse_size;
 
 /// All that a node needs to know to start.
@@ -22,6 +24,8 @@ pub struct NodeConfig {
     pub name: String,
     /// The machine that it is on. Copies and replicas are kept on different ones.
     pub machine: String,
+    /// Names the machines that may be lost together with its own. Kiln outlives any one such group.
+    pub rack: Option<String>,
     /// Where it keeps all its state. An emptied folder rejoins as new.
     pub dir: PathBuf,
     /// Its credential: one PEM file, kept outside `dir`.
@@ -143,6 +147,11 @@ pub struct ConfigError {
 }
 
 impl NodeConfig {
+    /// Where it is.
+    pub fn site(&self) -> Site<'_> {
+        Site::new(self.rack.as_deref(), &self.machine)
+    }
+
     /// The default is this low because each suspended guest takes about seven of a process's 65,530
     /// memory mappings.
     pub fn default_max_waiting_guests() -> usize {

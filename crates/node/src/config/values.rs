@@ -19,6 +19,7 @@ impl NodeConfig {
         let rules = [
             ("name", !self.name.is_empty(), "give the name in the node's credential".into()),
             ("machine", !self.machine.is_empty(), "name the machine that the node is on".into()),
+            ("rack", self.rack.iter().all(is_word), "give one word, or leave it out".into()),
             (
                 "listen",
                 listen.port() != 0,

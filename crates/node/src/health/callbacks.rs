@@ -198,6 +198,7 @@ mod tests {
             node: node(name, ([10, 0, 0, 1], 1).into()),
             name: name.into(),
             machine: name[..1].into(),
+            rack: None,
             slots: 0,
             memory_bytes: 0,
             disk_bytes: 0,

@@ -212,6 +212,7 @@ fn describe(config: &NodeConfig, address: SocketAddr, native: Option<&Runner>) -
         node: NodeRef { id, incarnation, address },
         name: config.name.clone(),
         machine: config.machine.clone(),
+        rack: config.rack.clone(),
         slots: config.slots,
         memory_bytes: config.memory_bytes,
         disk_bytes: config.disk_bytes,

@@ -207,7 +207,9 @@ impl Upload {
         self.used.lock().insert(id, Vec::new());
         let targets = match self.small_uploads.group_for(&pack, offset_bytes, &layout) {
             Some(group) => layout.targets_in_group(id, group),
-            None => layout.targets(&pack, offset_bytes, &mut self.scattered.lock()),
+            None => {
+                layout.targets((id, len_bytes as u64), offset_bytes, &mut self.scattered.lock())
+            }
         };
         let goal = CopyGoal { least: layout.least, wanted: COPIES, waits_for_slow_nodes: true };
         let request = WritePack { pack, key: Some(self.key) };

@@ -2,12 +2,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
 use futures::{StreamExt, stream};
 use kiln_catalog::PackFacts;
-use kiln_types::{NodeRef, PackId};
+use kiln_types::{NodeInfo, NodeRef, PackId, Spread};
 use tokio::time::timeout;
 
 use super::Cluster;
@@ -20,8 +21,8 @@ const CALLS_AT_ONCE: usize = 128;
 pub struct ReportedCopies {
     /// `None` if nobody has a copy, not even one that is damaged or unchecked.
     pub facts: Option<PackFacts>,
-    /// The nodes that have a sound copy, each with its machine.
-    pub sound: BTreeMap<NodeRef, String>,
+    /// The nodes that have a sound copy.
+    pub sound: BTreeMap<NodeRef, Arc<NodeInfo>>,
     /// The known holders that have not answered.
     pub silent: Vec<NodeRef>,
 }
@@ -44,9 +45,9 @@ impl ReportedCopies {
         known.digest == facts.digest && facts.dropped.is_subset(&known.dropped)
     }
 
-    /// How many machines have a sound copy.
-    pub fn machine_count(&self) -> usize {
-        self.sound.values().collect::<BTreeSet<_>>().len()
+    /// How far apart the sound copies are.
+    pub fn spread(&self) -> Spread {
+        Spread::of(self.sound.values().map(|it| it.site()))
     }
 }
 
@@ -92,7 +93,8 @@ impl Cluster {
         while !short.is_empty()
             && let Ok(Some((reply, ListCopies(asked)))) = timeout(patience, replies.next()).await
         {
-            let Ok(CopyList { holder, machine, copies }) = reply else { continue };
+            let Ok(CopyList { info, copies }) = reply else { continue };
+            let holder = info.node;
             for (pack, copy) in asked.into_iter().zip(copies) {
                 let Some(known) = all.get_mut(&pack) else { continue };
                 // Another node may have taken a holder's address, and cannot answer for it.
@@ -100,7 +102,7 @@ impl Cluster {
                 let copy = copy.filter(|(facts, _)| facts.id == pack && is_usable(facts));
                 let Some((facts, is_sound)) = copy else { continue };
                 if known.agrees_with(facts) && is_sound {
-                    known.sound.insert(holder, machine.clone());
+                    known.sound.insert(holder, info.clone());
                 }
                 if has_enough(known) {
                     short.remove(&pack);

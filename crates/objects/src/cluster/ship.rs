@@ -1,11 +1,11 @@
 //! Gets one pack fsynced on enough nodes, skipping those that are dead, slow or full.
 
-use std::{collections::BTreeSet, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use kiln_net::Patience;
 use kiln_protocol::RosterEntry;
-use kiln_types::{NodeId, NodeInfo, NodeRef, PackId};
+use kiln_types::{NodeId, NodeInfo, NodeRef, PackId, Site, Spread};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Cluster, candidates, link_test::LinkTest};
@@ -42,8 +42,8 @@ pub struct Shipment<'a> {
     own: Option<(NodeRef, &'a dyn OwnDisk)>,
     request: WritePack,
     goal: CopyGoal,
-    /// Receipts, each with its machine.
-    receipts: Vec<(NodeRef, String)>,
+    /// Receipts, each with the node that was asked.
+    receipts: Vec<(NodeRef, NodeInfo)>,
     /// Why nodes did not store the pack, in the latest pass.
     refusals: Vec<WritePackError>,
 }
@@ -62,7 +62,7 @@ impl<'a> Shipment<'a> {
     /// Tries `preferred` in order, and then the whole roster. Returns the holders' receipts.
     ///
     /// Promise 1, durable join, rests on this: it succeeds only with enough fsynced copies, on
-    /// different machines where there are any.
+    /// different machines and racks where there are any.
     pub async fn run(self, preferred: Vec<&NodeInfo>) -> Result<Vec<NodeRef>> {
         let (cluster, patience) = (self.cluster, Patience::new(self.cluster.tuning.patience()));
         let first = Vec::from_iter(preferred.iter().take(3).map(|it| it.node.address));
@@ -148,11 +148,11 @@ impl<'a> Shipment<'a> {
         let Self { cluster, own, request, goal, receipts, refusals } = self;
         let (cluster, health, CopyGoal { least, wanted, waits_for_slow_nodes }) =
             (*cluster, &cluster.health, *goal);
-        let machines = untried.iter().map(|it| &it.machine).chain(receipts.iter().map(|it| &it.1));
-        let least_machines = machines.collect::<BTreeSet<_>>().len().min(least);
-        let is_durable = |receipts: &[(NodeRef, String)]| {
+        let all = untried.iter().copied().chain(receipts.iter().map(|it| &it.1));
+        let needed = Spread::of(all.map(NodeInfo::site)).needed_for(least);
+        let is_durable = |receipts: &[(NodeRef, NodeInfo)]| {
             receipts.len() >= least
-                && receipts.iter().map(|it| &it.1).collect::<BTreeSet<_>>().len() >= least_machines
+                && Spread::of(receipts.iter().map(|it| it.1.site())).covers(needed)
         };
         let copies = usize::from(request.pack.manifest.copies.max(wanted)).max(least);
         let allowance = Duration::from_secs_f64(request.pack.data.len() as f64 / SLOW_BYTES_PER_S);
@@ -171,8 +171,7 @@ impl<'a> Shipment<'a> {
         while !(receipts.len() >= copies && is_durable(receipts)) {
             while refusals.len() < MAX_TRIES
                 && !matches!(refusals.last(), Some(WritePackError::OverQuota(_)))
-                && let Some(next) =
-                    choose(&mut untried, receipts, &in_flight, copies, least_machines)
+                && let Some(next) = choose(&mut untried, receipts, &in_flight, copies, needed)
             {
                 in_flight.push(next);
                 calls.push(offer(cluster, *own, request, next));
@@ -193,7 +192,7 @@ impl<'a> Shipment<'a> {
                     }
                     fastest = fastest.or(outcome.is_ok().then(|| asked_at.elapsed()));
                     match outcome {
-                        Ok(holder) => receipts.push((holder, info.machine.clone())),
+                        Ok(holder) => receipts.push((holder, info.clone())),
                         Err(refusal) => refusals.push(refusal),
                     }
                 }
@@ -225,21 +224,23 @@ async fn within<T>(limit: Duration, mut future: impl Future<Output = T> + Unpin)
     None
 }
 
-/// The next node to ask, if another is needed: the first on a machine that has no copy yet.
+/// The next node to ask, if another is needed: the first of those that are furthest from the copies so far.
 fn choose<'n>(
     untried: &mut Vec<&'n NodeInfo>,
-    receipts: &[(NodeRef, String)],
+    receipts: &[(NodeRef, NodeInfo)],
     in_flight: &[&NodeInfo],
     copies: usize,
-    least_machines: usize,
+    needed: Spread,
 ) -> Option<&'n NodeInfo> {
-    let used: BTreeSet<_> =
-        receipts.iter().map(|it| &it.1).chain(in_flight.iter().map(|it| &it.machine)).collect();
-    let needs_copy = receipts.len() + in_flight.len() < copies;
-    let needs_machine = needs_copy || used.len() < least_machines;
-    let elsewhere = untried.iter().position(|info| needs_machine && !used.contains(&info.machine));
-    let index = elsewhere.or((needs_copy && !untried.is_empty()).then_some(0))?;
-    Some(untried.remove(index))
+    let used = receipts.iter().map(|it| &it.1).chain(in_flight.iter().copied());
+    let used = Vec::from_iter(used.map(NodeInfo::site));
+    let spread = Spread::of(used.iter().copied());
+    if used.len() >= copies && spread.covers(needed) {
+        return None;
+    }
+    let widens = |site: Site| Spread::of(used.iter().copied().chain([site])) != spread;
+    let index = (0..untried.len()).min_by_key(|&index| untried[index].site().crowding(&used))?;
+    (used.len() < copies || widens(untried[index].site())).then(|| untried.remove(index))
 }
 
 fn offer<'a>(

@@ -396,6 +396,7 @@ fn node(name: &str) -> NodeInfo {
         node: NodeRef { id: NodeId::from_name(name), incarnation: Incarnation(0), address },
         name: name.into(),
         machine: name.into(),
+        rack: None,
         slots: 4,
         memory_bytes: 16 << 30,
         disk_bytes: 0,

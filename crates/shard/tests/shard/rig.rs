@@ -98,6 +98,7 @@ pub fn info(name: &str, endpoint: &Endpoint) -> NodeInfo {
         node: NodeRef { id, incarnation: Incarnation(1), address },
         name: name.into(),
         machine: name.into(),
+        rack: None,
         slots: 100,
         memory_bytes: 1 << 30,
         disk_bytes: 0,

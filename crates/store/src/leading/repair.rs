@@ -135,7 +135,7 @@ fn sort_for_repair(short: &mut [MisreplicatedPack], counted: impl Fn(&Misreplica
     });
 }
 
-/// The nodes on which a new copy would help, best first. Those on a machine with no copy come
+/// The nodes on which a new copy would help, best first. Those furthest from the other copies come
 /// first, and among them former holders, which may still have the pack.
 fn targets<'a>(
     short_pack: &MisreplicatedPack,
@@ -145,17 +145,30 @@ fn targets<'a>(
     let holders = &short_pack.location.holders;
     let is = |info: &NodeInfo, holder: &Holder| holder.node.id == info.node.id;
     let counts = |info: &NodeInfo| holders.iter().any(|it| is(info, it) && live_nodes.counts(it));
-    let used: Vec<_> = up.iter().filter(|info| counts(info)).map(|info| &info.machine).collect();
+    let kept = Vec::from_iter(up.iter().filter(|info| counts(info)));
+    let used = Vec::from_iter(kept.iter().map(|info| info.site()));
     let has_enough_nodes = used.len() >= usize::from(short_pack.copies);
-    let mut targets = ranked(short_pack.location.pack, up);
-    targets.retain(|info| !(counts(info) || has_enough_nodes && used.contains(&&info.machine)));
-    targets.sort_by_key(|info| {
-        (used.contains(&&info.machine), !holders.iter().any(|it| is(info, it)))
-    });
+    // Packs that share two holders get the same third, so that repair makes few new groups.
+    let group = match kept[..] {
+        [a, b] => PackId(std::array::from_fn(|at| [a, b][at / 8].node.id.0[at % 8])),
+        _ => short_pack.location.pack,
+    };
+    let mut targets = ranked(group, up);
+    let crowding = |info: &NodeInfo| info.site().crowding(&used);
+    let machines = BTreeSet::from_iter(used.iter().map(|it| it.machine)).len();
+    let widens = |info: &NodeInfo| match crowding(info) {
+        (0, _) => true,
+        (_, on_machine) => on_machine == 0 && machines < usize::from(short_pack.copies),
+    };
+    targets.retain(|info| !(counts(info) || has_enough_nodes && !widens(info)));
+    targets.sort_by_cached_key(|info| (crowding(info), !holders.iter().any(|it| is(info, it))));
     // Only a few targets are tried in each round. The rest are shuffled, so that the same full
-    // nodes are not tried every time.
+    // nodes, or those of a full rack, are not tried every time.
     if let [_best, rest @ ..] = &mut targets[..] {
-        rest.sort_by_cached_key(|info| (used.contains(&&info.machine), rand::random::<u32>()));
+        rest.sort_by_cached_key(|info| {
+            let (in_rack, on_machine) = crowding(info);
+            (in_rack == used.len(), on_machine > 0, rand::random::<u32>())
+        });
     }
     targets
 }

@@ -300,8 +300,16 @@ impl Rig {
             let (id, address) = (NodeId::from_name(&name), endpoints[index].address());
             let node = NodeRef { id, incarnation: Incarnation(0), address };
             let (machine, labels) = (format!("m{machine}"), BTreeSet::new());
-            let info =
-                NodeInfo { node, name, machine, slots: 1, memory_bytes: 0, disk_bytes: 0, labels };
+            let info = NodeInfo {
+                node,
+                name,
+                machine,
+                rack: None,
+                slots: 1,
+                memory_bytes: 0,
+                disk_bytes: 0,
+                labels,
+            };
             ledger.roster.lock().push(RosterEntry {
                 info,
                 liveness: Liveness::Crashed,

@@ -19,6 +19,7 @@ fn config() -> WorkerConfig {
         node: NodeRef { id, incarnation: Incarnation(0), address },
         name: String::new(),
         machine: String::new(),
+        rack: None,
         slots: 4,
         memory_bytes: 1000 << 20,
         disk_bytes: 0,

@@ -123,7 +123,8 @@ impl Cluster {
         Active { kind, nodes, cut_from: Vec::new(), from_s, cut, bit: false }
     }
 
-    pub(super) async fn harm(&self, kind: Kind, nodes: Vec<usize>) -> Result<Active> {
+    /// Inflicts `kind` on all of `nodes` at one moment.
+    pub async fn harm(&self, kind: Kind, nodes: Vec<usize>) -> Result<Active> {
         let (from_s, node) = (now_s(), nodes[0]);
         if matches!(kind, Kind::Stop | Kind::StopLeader) {
             self.terminate(node).await?;

@@ -9,6 +9,7 @@ mod lasting;
 mod lateness;
 mod ledger;
 mod quotas;
+mod racks;
 mod zombies;
 
 use std::path::Path;
@@ -92,6 +93,7 @@ pub fn all() -> Vec<Scenario> {
         fence::all,
         lasting::all,
         disks::all,
+        racks::all,
         quotas::all,
         cancel::all,
         crashes::all,

@@ -18,10 +18,12 @@ impl Sessions {
     pub(in crate::leader) fn send_partners(&mut self, up: &[&NodeInfo]) {
         self.send_proxies(up);
         let one_machine = up.windows(2).all(|pair| pair[0].machine == pair[1].machine);
+        let one_rack = up.windows(2).all(|pair| pair[0].site().rack == pair[1].site().rack);
         for (index, node) in up.iter().enumerate() {
             let Some(session) = self.session_mut(node.node.id) else { continue };
             let following = up[index + 1..].iter().chain(&up[..index]);
             let partners = following.filter(|other| one_machine || other.machine != node.machine);
+            let partners = partners.filter(|it| one_rack || it.site().rack != node.site().rack);
             let partners: Vec<_> = partners.take(PARTNERS).collect();
             if !partners.iter().map(|partner| &partner.node).eq(&session.partners) {
                 session.partners = partners.iter().map(|partner| partner.node).collect();

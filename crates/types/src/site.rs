@@ -1,0 +1,56 @@
+//! What nodes fail together, and how far apart some of them are.
+
+use std::collections::BTreeSet;
+
+/// Where a node is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Site<'a> {
+    /// Its rack. A machine that names none is a rack by itself.
+    pub rack: &'a str,
+    /// Its machine.
+    pub machine: &'a str,
+}
+
+impl<'a> Site<'a> {
+    /// The site of a node on `machine`.
+    pub fn new(rack: Option<&'a str>, machine: &'a str) -> Self {
+        Self { rack: rack.unwrap_or(machine), machine }
+    }
+
+    /// How many of `others` share its rack, and then its machine. Less is better for one more copy.
+    pub fn crowding(self, others: &[Site]) -> (usize, usize) {
+        let racked = others.iter().filter(|it| it.rack == self.rack).count();
+        (racked, others.iter().filter(|it| it.machine == self.machine).count())
+    }
+}
+
+/// How many machines and racks some nodes are on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub struct Spread {
+    racks: usize,
+    machines: usize,
+}
+
+impl Spread {
+    /// Counts the distinct racks and machines among `sites`.
+    pub fn of<'a>(sites: impl IntoIterator<Item = Site<'a>>) -> Self {
+        Self::of_keys(sites.into_iter().map(|it| (it.rack, it.machine)))
+    }
+
+    /// The same, from anything that stands for each node's rack and machine.
+    pub fn of_keys<K: Ord>(sites: impl IntoIterator<Item = (K, K)>) -> Self {
+        let (racks, machines): (BTreeSet<K>, BTreeSet<K>) = sites.into_iter().unzip();
+        Self { racks: racks.len(), machines: machines.len() }
+    }
+
+    /// What `copies` need in a farm of this spread: a machine each, and two racks. A third rack would
+    /// guard against little, and a small one would have to hold everything.
+    pub fn needed_for(self, copies: usize) -> Self {
+        Self { racks: self.racks.min(copies).min(2), machines: self.machines.min(copies) }
+    }
+
+    /// Whether it has at least the racks and the machines of `needed`.
+    pub fn covers(self, needed: Self) -> bool {
+        self.racks >= needed.racks && self.machines >= needed.machines
+    }
+}
