@@ -19,6 +19,7 @@ struct Runs {
 pub fn repeat(count: &str, flags: &[&str]) -> Result {
     tools::set_up_python()?;
     tools::set_up_nextest()?;
+    tools::set_up_generators()?;
     test("default", &[&["--stress-count", count], flags].concat())
 }
 

@@ -20,7 +20,8 @@ use crate::{
 const FORMAT: &str = "fmt --all --check";
 const CLIPPY: &str = "--workspace --all-targets -- -D warnings";
 /// Guests are compiled to WebAssembly, so they are outside Kiln's own workspace.
-const GUEST_WORKSPACES: [&str; 3] = ["testing/guests", "bench/replay/guest", "examples"];
+const GUEST_WORKSPACES: [&str; 4] =
+    ["crates/driver/guest", "testing/guests", "bench/replay/guest", "examples"];
 
 type Failures = Vec<String>;
 type Lane<'a> = Box<dyn FnOnce() -> Failures + Send + 'a>;
@@ -39,6 +40,7 @@ pub fn test() -> Result {
         Box::new(build_and_run_patient_tests),
         Box::new(|| in_turn([harness::build(&apart), build_sabotaged])),
         Box::new(|| in_turn(install_browser)),
+        Box::new(|| Vec::from_iter(tools::set_up_generators().err())),
     ];
     lanes.extend(lint_lanes());
     lanes.extend(GUEST_WORKSPACES.map(|it| Box::new(move || check_guests(it)) as Lane));
@@ -61,7 +63,11 @@ pub fn quick(flags: &[&str]) -> Result {
 
 /// Flags for nextest. The tests of native commands make cgroups, and act as other users.
 fn without_what_needs_root() -> &'static [&'static str] {
-    if is_root() { &[] } else { &["--filterset", "not (binary(=native) | test(/^native::/))"] }
+    if is_root() {
+        &[]
+    } else {
+        &["--filterset", "not (binary(=native) | test(/^(native|ninja)::/))"]
+    }
 }
 
 fn say_what_needed_root() {

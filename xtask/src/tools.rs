@@ -21,6 +21,7 @@ const NEXTEST: &str = "0.9.143";
 const DENY: &str = "0.22.3";
 const RUFF: &str = "0.17.5";
 const MYPY: &str = "2.5.0";
+const GENERATORS: [&str; 3] = ["cmake==4.5.2", "meson==1.13.1", "ninja==1.13.2"];
 
 /// Fails unless this is the pinned compiler, since another has other lints.
 pub fn require_pinned_rust() -> Result {
@@ -79,6 +80,16 @@ fn python_tool(name: &str, version: &str) -> std::result::Result<Command, String
     let mut command = Command::new(program);
     command.current_dir(root()).env("PYTHONPATH", folder);
     Ok(command)
+}
+
+/// Installs the programs that the tests of `kiln ninja` use, and compare it with.
+pub fn set_up_generators() -> Result {
+    let folder = folder().join("generators");
+    if GENERATORS.iter().all(|it| folder.join(it.replace("==", "-") + ".dist-info").exists()) {
+        return Ok(());
+    }
+    let install = ["-m", "pip", "install", "--quiet", "--upgrade", "--target"];
+    run_aside(python().args(install).arg(folder).args(GENERATORS))
 }
 
 /// Installs what `bench/check.py` imports under `target/`, unless Python has it already.

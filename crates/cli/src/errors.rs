@@ -32,6 +32,16 @@ impl Display for DetailedError {
 
 impl std::error::Error for DetailedError {}
 
+/// A context for any error: its words, and fields to add to the error's JSON.
+#[derive(Debug)]
+pub struct Fields(pub &'static str, pub Value);
+
+impl Display for Fields {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(self.0)
+    }
+}
+
 /// The client's error that `error` wraps, if there is one.
 fn client_error(error: &anyhow::Error) -> Option<&Error> {
     error.downcast_ref::<DetailedError>().map(|with| &with.error).or(error.downcast_ref())
@@ -63,7 +73,8 @@ pub fn report(error: &anyhow::Error, outage: Option<Outage>, as_json: bool) -> E
     if as_json {
         let is_io = error.chain().any(|cause| cause.is::<io::Error>());
         let code = client_error.map_or(if is_io { "io" } else { "other" }, Error::code);
-        let mut report = with_fields.map_or(json!({}), |with| with.fields.clone());
+        let fields = error.downcast_ref::<Fields>().map(|it| &it.1);
+        let mut report = fields.or(with_fields.map(|it| &it.fields)).cloned().unwrap_or(json!({}));
         if let Some(Value::Object(fields)) = outage.map(|outage| outage.to_json()) {
             fields.into_iter().for_each(|(name, value)| report[name] = value);
         }

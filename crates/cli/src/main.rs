@@ -8,6 +8,7 @@ mod jobs;
 mod log_limit;
 mod module;
 mod new;
+mod ninja;
 mod node;
 mod objects;
 mod operate;
@@ -52,6 +53,8 @@ enum CliCommand {
     Build(module::BuildArgs),
     /// Runs a WASI program on the cluster, with its streams and exit code as if it ran here.
     Exec(exec::ExecArgs),
+    /// Builds a Ninja project, such as CMake or Meson has configured, on the cluster.
+    Ninja(ninja::NinjaArgs),
     #[command(flatten)]
     Client(ClientCommand),
     /// Runs one node until it is stopped. On SIGTERM it first hands its work to other nodes.
@@ -147,15 +150,19 @@ fn main() {
 }
 
 fn run_command() -> ExitCode {
-    let Cli { command, context } = Cli::try_parse().unwrap_or_else(|error| {
-        jobs::parse_with_numbers(std::env::args_os()).unwrap_or_else(|| error.exit())
-    });
+    let Cli { command, context } =
+        Cli::try_parse_from(ninja::arguments()).unwrap_or_else(|error| {
+            jobs::parse_with_numbers(std::env::args_os()).unwrap_or_else(|| error.exit())
+        });
     raise_open_file_limit();
     let succeeded = |()| ExitCode::SUCCESS;
     let result = match command {
         CliCommand::New(args) => new::new(&context, args).map(succeeded),
         CliCommand::Build(args) => module::build(&context, args).map(succeeded),
         CliCommand::Exec(args) => run_client(&context, exec::exec(&context, args)),
+        CliCommand::Ninja(args) => {
+            run_client(&context, ninja::ninja(&context, args).map_ok(succeeded))
+        }
         CliCommand::Client(command) => {
             run_client(&context, command.run(&context).map_ok(succeeded))
         }

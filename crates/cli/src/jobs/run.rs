@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// However many signals come, a cancel has this long to reach the cluster.
-const CANCEL_PATIENCE: Duration = Duration::from_secs(1);
+pub const CANCEL_PATIENCE: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct RunArgs {

@@ -32,6 +32,7 @@ mod nans;
 mod native;
 mod native_code;
 mod nesting;
+mod ninja;
 mod objects;
 mod observation;
 mod operating;

@@ -1,0 +1,312 @@
+//! The loop of a build: see what is stale, run what can run, and look again.
+
+use std::{
+    fs::{File, TryLockError},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use ahash::{AHashMap, AHashSet};
+use kiln_client::Client;
+use kiln_ninja::{EdgeId, PathId, canonical};
+use kiln_types::Object;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    Counts, Event, Options,
+    disk::Disk,
+    environment::{self, Variables},
+    error::{At, Error, Result},
+    logs::Logs,
+    memory::{Memory, MemoryFile, PastStep},
+    paths::Mapping,
+    project::{Project, Step},
+    stale::Survey,
+};
+
+/// Ninja gives up after as many.
+const MAX_REGENERATIONS: usize = 100;
+const LOCK_PAUSE: Duration = Duration::from_millis(50);
+/// CMake builds its probes of this machine in folders below these, one small step at a time.
+const PROBE_FOLDERS: [&str; 2] = ["/CMakeFiles/CMakeScratch/", "/CMakeFiles/CMakeTmp"];
+
+/// What became of a step in this build.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Reused,
+    Ran,
+    Failed,
+}
+
+/// One run of `kiln ninja`.
+pub struct Build<'a> {
+    pub(crate) options: &'a Options,
+    pub(crate) tell: &'a (dyn Fn(Event) + Sync),
+    pub(crate) interrupt: CancellationToken,
+    pub(crate) began: Instant,
+    pub(crate) variables: Variables,
+    pub(crate) mapping: Mapping,
+    pub(crate) project: Project,
+    pub(crate) memory: Memory,
+    pub(crate) disk: Arc<Disk>,
+    pub(crate) image: Option<Object>,
+    /// Whether every step runs on this machine, and is judged only as Ninja would judge it.
+    pub(crate) is_all_here: bool,
+    pub(crate) fates: AHashMap<EdgeId, Fate>,
+    /// The steps that came back from the cluster to run here, each with the places that it is known
+    /// to depend on.
+    pub(crate) returned: AHashMap<EdgeId, Vec<String>>,
+    /// Those of them that read what was not sent. Nobody knows all that they depend on.
+    pub(crate) unfathomed: AHashSet<EdgeId>,
+    /// The steps that failed for want of an old output, and are sent once more.
+    pub(crate) retried: AHashSet<EdgeId>,
+    pub(crate) warned: AHashSet<String>,
+    /// How many steps are expected to end in this build.
+    pub(crate) total: usize,
+    pub(crate) counts: Counts,
+    /// Stands for the options that could change a step's result.
+    settings: blake3::Hasher,
+}
+
+impl<'a> Build<'a> {
+    /// Reads the build file. `interrupt` stops the build, and cancels its job.
+    pub fn new(
+        options: &'a Options,
+        tell: &'a (dyn Fn(Event) + Sync),
+        interrupt: CancellationToken,
+    ) -> Result<Self> {
+        let folder = Project::place_of(&options.folder)?;
+        let (project, (memory, disk)) = rayon::join(
+            || Project::read(&folder, &options.file),
+            || MemoryFile::of(&folder).load(),
+        );
+        let variables = environment::variables(&options.variables)?;
+        let mut settings = blake3::Hasher::new();
+        settings.update(format!("{:?}", (&variables, &options.mapping)).as_bytes());
+        Ok(Self {
+            options,
+            tell,
+            interrupt,
+            began: Instant::now(),
+            variables,
+            mapping: Mapping(options.mapping.clone()),
+            project: project?,
+            memory,
+            disk: disk.into(),
+            image: None,
+            is_all_here: true,
+            fates: AHashMap::new(),
+            returned: AHashMap::new(),
+            unfathomed: AHashSet::new(),
+            retried: AHashSet::new(),
+            warned: AHashSet::new(),
+            total: 0,
+            counts: Counts::default(),
+            settings,
+        })
+    }
+
+    /// Builds the targets. It calls `connect` only if there is something for the cluster to do.
+    pub async fn run<E: From<Error>>(
+        &mut self,
+        connect: impl AsyncFn() -> Result<Client, E>,
+    ) -> Result<(), E> {
+        if !self.regenerate().await? {
+            return Ok(());
+        }
+        for warning in self.project.manifest.warnings() {
+            (self.tell)(Event::Warning(warning.clone()));
+        }
+        self.is_all_here = PROBE_FOLDERS.iter().any(|it| self.project.folder.contains(it));
+        if let Some(image) = &self.options.image {
+            let handle = match image.parse() {
+                Ok(handle) => handle,
+                Err(_) => self.image(&connect().await?).await?.handle,
+            };
+            self.settings.update(&handle.hash);
+        }
+        let targets = self.project.targets(&self.options.targets)?;
+        self.make(&targets, connect).await
+    }
+
+    /// What has been done so far. Regenerating the build file does not count.
+    pub fn counts(&self) -> Counts {
+        self.counts
+    }
+
+    /// Brings the build file up to date. Returns false if a dry run ends here, as Ninja's does.
+    async fn regenerate(&mut self) -> Result<bool> {
+        let file = canonical(&self.options.file);
+        for _ in 0..MAX_REGENERATIONS {
+            let manifest = &self.project.manifest;
+            let target = manifest.find(&file).and_then(|it| Some((it, manifest.producer(it)?)));
+            let Some((target, maker)) = target else { return Ok(true) };
+            let time_ns = self.project.modified_ns(&file);
+            self.make(&[target], async || Err(Error::Cluster(kiln_client::Error::NotConfigured)))
+                .await?;
+            let restats = self.project.step(maker).is_some_and(|it| it.command.restat);
+            let has_run = std::mem::take(&mut self.fates).contains_key(&maker);
+            self.counts = Counts::default();
+            if !has_run || restats && self.project.modified_ns(&file) == time_ns {
+                return Ok(true);
+            } else if self.options.is_dry_run {
+                return Ok(false);
+            }
+            self.project = Project::read(&self.project.folder, &file)?;
+        }
+        Err(Error::Refused(format!(
+            "{file} is still stale after {MAX_REGENERATIONS} tries; is one of its inputs dated in the future?"
+        )))
+    }
+
+    async fn make<E: From<Error>>(
+        &mut self,
+        targets: &[PathId],
+        connect: impl AsyncFn() -> Result<Client, E>,
+    ) -> Result<(), E> {
+        let mut lock = self.lock().await?;
+        let mut logs = Logs::load(&self.project.log_folder())?;
+        loop {
+            let survey = self.survey(targets, &logs)?;
+            self.take_stock(&survey, &mut logs)?;
+            let (here, for_cluster) = self.runnable(&survey);
+            if self.interrupt.is_cancelled() {
+                return Err(Error::Interrupted.into());
+            } else if self.options.is_dry_run {
+                self.pretend(&survey);
+                return Ok(());
+            } else if self.failures_left() == Some(0) || here.is_empty() && for_cluster.is_empty() {
+                let count = self.count(Fate::Failed);
+                return if count == 0 { Ok(()) } else { Err(Error::StepsFailed(count).into()) };
+            } else if here.is_empty() {
+                let client = self.interrupt.run_until_cancelled(connect()).await;
+                let client = client.ok_or(Error::Interrupted)??;
+                let outcome = self.run_job(&client, &survey, for_cluster, &mut logs).await;
+                self.save_memory();
+                outcome?;
+            } else {
+                // A step may itself build in this folder, as `meson test` does.
+                drop(lock);
+                let ended = self.run_here(&here).await;
+                lock = self.lock().await?;
+                logs = Logs::load(&self.project.log_folder())?;
+                self.record_here(ended, &mut logs)?;
+                self.save_memory();
+            }
+        }
+    }
+
+    /// Updates the counts, and tells Ninja of the steps whose inputs changed as they ran.
+    fn take_stock(&mut self, survey: &Survey, logs: &mut Logs) -> Result<()> {
+        let (mut steps, mut stale_count) = (0, 0);
+        for step in survey.order.iter().filter_map(|&it| self.project.step(it)) {
+            let (status, has_ended) = (survey.status(step.id), self.fates.contains_key(&step.id));
+            steps += 1;
+            stale_count += usize::from(status.is_stale && !has_ended);
+            if status.is_disproved && has_ended && !self.unfathomed.contains(&step.id) {
+                logs.disown(step)?;
+            }
+        }
+        let ran = self.fates.len() - self.count(Fate::Reused);
+        let reused = usize::saturating_sub(steps, ran + stale_count);
+        self.counts = Counts { steps, ran, reused, ..self.counts };
+        self.total = self.fates.len() + stale_count;
+        Ok(())
+    }
+
+    /// The steps that can run on this machine now, and the edges that wait for no such step. Edges
+    /// that only carry an order are among the latter, unless there is nothing else.
+    pub(crate) fn runnable(&self, survey: &Survey) -> (Vec<EdgeId>, Vec<EdgeId>) {
+        let (mut here, mut for_cluster, mut blocked) = (Vec::new(), Vec::new(), AHashSet::new());
+        let mut has_work = false;
+        for id in survey.unsettled() {
+            let step = self.project.step(id).filter(|_| survey.status(id).is_stale);
+            if self.fates.get(&id) == Some(&Fate::Failed)
+                || self.project.before(id).any(|it| blocked.contains(&it))
+            {
+                blocked.insert(id);
+            } else if step.is_some_and(|it| self.runs_here(it)) {
+                blocked.insert(id);
+                here.extend((!survey.status(id).waits).then_some(id));
+            } else {
+                for_cluster.push(id);
+                has_work |= step.is_some();
+            }
+        }
+        (here, if has_work { for_cluster } else { Vec::new() })
+    }
+
+    fn runs_here(&self, step: Step) -> bool {
+        let is_named = |name: &String| step.rule() == name || step.outputs().any(|it| it == name);
+        self.is_all_here
+            || step.edge.is_console()
+            || step.command.generator
+            || self.options.local.iter().any(is_named)
+            || self.returned.contains_key(&step.id)
+            || self.options.dirs.is_empty() && self.past(step).is_some_and(|it| it.runs_here)
+    }
+
+    fn pretend(&mut self, survey: &Survey) {
+        for id in survey.unsettled().filter(|&it| survey.status(it).is_stale) {
+            self.report(id, Fate::Ran, &[], &[]);
+        }
+    }
+
+    pub(crate) fn key(&self, step: Step) -> [u8; 32] {
+        let mut hasher = self.settings.clone();
+        for text in [&*step.command.line, step.response()].into_iter().chain(step.outputs()) {
+            hasher.update(text.as_bytes()).update(&[0]);
+        }
+        hasher.finalize().into()
+    }
+
+    /// The step's last success, if that was with the same command and options.
+    pub(crate) fn past(&self, step: Step) -> Option<&PastStep> {
+        self.memory.steps.get(step.name).filter(|it| it.key == self.key(step))
+    }
+
+    pub(crate) async fn image(&mut self, client: &Client) -> Result<Object> {
+        if let Some(image) = &self.image {
+            return Ok(image.clone());
+        }
+        let progress = |read_bytes| (self.tell)(Event::Sending { read_bytes });
+        let image =
+            crate::shown::store_image(client, self.options.image.as_deref(), progress).await?;
+        Ok(self.image.insert(image).clone())
+    }
+
+    fn count(&self, fate: Fate) -> usize {
+        self.fates.values().filter(|it| **it == fate).count()
+    }
+
+    /// `None` if there is no limit.
+    pub(crate) fn failures_left(&self) -> Option<u32> {
+        let limit = self.options.max_failures;
+        (limit > 0).then(|| limit.saturating_sub(self.count(Fate::Failed) as u32))
+    }
+
+    /// Keeps other builds by Kiln out of the folder, where its file system has locks.
+    async fn lock(&self) -> Result<File> {
+        let folder = &self.project.folder;
+        let (file, mut has_waited) = (File::open(folder).at(folder)?, false);
+        while let Err(TryLockError::WouldBlock) = file.try_lock() {
+            if !std::mem::replace(&mut has_waited, true) {
+                (self.tell)(Event::Warning(format!("waiting for another build in {folder}")));
+            }
+            let pause = self.interrupt.run_until_cancelled(tokio::time::sleep(LOCK_PAUSE));
+            pause.await.ok_or(Error::Interrupted)?;
+        }
+        Ok(file)
+    }
+
+    fn save_memory(&mut self) {
+        if !self.is_all_here
+            && let Err(error) =
+                MemoryFile::of(&self.project.folder).save(&mut self.memory, &self.disk)
+        {
+            (self.tell)(Event::Warning(format!(
+                "cannot remember this build, so the next one will send every step again: {error}"
+            )));
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! The environment variables that steps get on the cluster. `docs/ninja.md` lists them.
+//!
+//! A result is reused only under the same variables, so none that names a user is passed on.
+
+use std::{collections::BTreeMap, env, fs, os::unix::fs::MetadataExt};
+
+use crate::{
+    error::{Error, Result},
+    paths::{self, Resolver},
+};
+
+/// These change what compilers and linkers make.
+const PASSED_ON: [&str; 11] = [
+    "COMPILER_PATH",
+    "CPATH",
+    "CPLUS_INCLUDE_PATH",
+    "C_INCLUDE_PATH",
+    "GCC_EXEC_PREFIX",
+    "LD_RUN_PATH",
+    "LIBRARY_PATH",
+    "PKG_CONFIG_PATH",
+    "PYTHONHASHSEED",
+    "PYTHONPATH",
+    "SOURCE_DATE_EPOCH",
+];
+/// Caches that steps filled would be of no use afterwards.
+const FIXED: [(&str, &str); 4] = [
+    ("CCACHE_DISABLE", "1"),
+    ("HOME", "/tmp"),
+    ("LANG", "C.UTF-8"),
+    ("PYTHONDONTWRITEBYTECODE", "1"),
+];
+
+/// An empty folder at the front of `PATH`. What a step looks for there, it looked for in `PATH`.
+pub const SEARCH_MARKER: &str = "/.kiln-path";
+const USUAL_PATH: [&str; 6] =
+    ["/usr/local/sbin", "/usr/local/bin", "/usr/sbin", "/usr/bin", "/sbin", "/bin"];
+
+pub const LIBRARY_PATH: &str = "LD_LIBRARY_PATH";
+
+pub type Variables = BTreeMap<String, String>;
+
+/// All but the two search paths, unless they are among `requested`. Each of those is `NAME` or `NAME=VALUE`.
+pub fn variables(requested: &[String]) -> Result<Variables> {
+    let mut variables = Variables::from(FIXED.map(|(name, value)| (name.into(), value.into())));
+    for variable in PASSED_ON.into_iter().chain(requested.iter().map(String::as_str)) {
+        let (name, value) = match variable.split_once('=').ok_or_else(|| env::var(variable)) {
+            Ok((name, value)) => (name, value.into()),
+            Err(Ok(value)) => (variable, value),
+            Err(Err(env::VarError::NotPresent)) => continue,
+            Err(Err(_)) => return Err(Error::Refused(format!("${variable} is not UTF-8"))),
+        };
+        variables.insert(name.into(), value);
+    }
+    Ok(variables)
+}
+
+/// The folders of this process's `PATH`.
+pub fn local_path() -> Vec<String> {
+    let path = env::var("PATH").unwrap_or(USUAL_PATH.join(":"));
+    path.split(':').map(|it| if it.is_empty() { "." } else { it }.into()).collect()
+}
+
+/// The place of the program that this process's `PATH` finds for `name`.
+pub fn find_program(name: &str) -> Option<String> {
+    let is_program = |it: fs::Metadata| it.is_file() && it.mode() & 0o111 != 0;
+    let folders = local_path().into_iter().filter(|it| it.starts_with('/'));
+    let mut paths = folders.map(|it| paths::join(&it, name));
+    paths.find(|it| fs::metadata(it).is_ok_and(is_program)).map(|it| Resolver::new("/").place(&it))
+}
+
+/// The folders of [`LIBRARY_PATH`]. Every program searches them as it starts.
+pub fn local_libraries() -> Vec<String> {
+    let path = env::var(LIBRARY_PATH).unwrap_or_default();
+    path.split_terminator(':').map(String::from).collect()
+}
+
+/// The `PATH` of steps, given those folders of this machine's that they can see. The usual ways of
+/// listing the system's folders all give the same one.
+pub fn search_path(visible: &[&str]) -> String {
+    let is_usual = |it: &&str| USUAL_PATH.contains(it) || it.ends_with("/games");
+    let first_bin = visible.iter().find(|it| it.ends_with("/bin"));
+    let is_usual = visible.iter().all(is_usual) && first_bin == Some(&"/usr/local/bin");
+    [&[SEARCH_MARKER][..], if is_usual { &USUAL_PATH[..] } else { visible }].concat().join(":")
+}

@@ -1,0 +1,162 @@
+//! Downloads all that a step did. Many steps' downloads run at once, and change nothing yet.
+
+use std::{
+    fs::File,
+    os::unix::fs::OpenOptionsExt,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use kiln_client::Client;
+use kiln_driver::Output;
+use kiln_types::{Item, Object, TreeEntry};
+use tokio::task::spawn_blocking;
+
+use crate::{
+    disk::{Disk, State},
+    error::{At, Error, Result, from_cluster},
+    paths::{self, Mapping},
+    shown::Shown,
+};
+
+const PAGE_LEN: usize = 1024;
+const FILES_AT_ONCE: usize = 8;
+const MAX_PATH_BYTES: usize = 4095;
+
+pub enum Change {
+    /// With all that is below it.
+    Removed,
+    Folder,
+    Symlink(String),
+    /// It is not downloaded if the file here seems to be the same.
+    File {
+        object: Object,
+        executable: bool,
+        staged: Option<PathBuf>,
+    },
+}
+
+#[derive(Default)]
+pub struct Fetched {
+    pub messages: Vec<u8>,
+    /// What the step looked for, as the sandbox lists it.
+    pub observed: Bytes,
+    /// Those in the folders that were sent, in the order in which to make them.
+    pub changes: Vec<(String, Change)>,
+    /// A place outside those folders that the step changed.
+    pub elsewhere: Option<String>,
+}
+
+pub struct Fetcher {
+    pub client: Client,
+    pub shown: Arc<Shown>,
+    pub disk: Arc<Disk>,
+    pub mapping: Mapping,
+    pub staging: PathBuf,
+    pub staged_count: AtomicU64,
+}
+
+impl Fetcher {
+    pub async fn fetch(&self, output: &Output) -> Result<Fetched> {
+        let (stdout, stderr, observed, (changes, elsewhere)) = tokio::try_join!(
+            self.read(Some(&output.stdout)),
+            self.read(Some(&output.stderr)),
+            self.read(output.observed.as_ref()),
+            self.changes(output),
+        )?;
+        Ok(Fetched { messages: [stdout, stderr].concat(), observed, changes, elsewhere })
+    }
+
+    async fn read(&self, blob: Option<&Object>) -> Result<Bytes> {
+        let Some(blob) = blob else { return Ok(Bytes::new()) };
+        Ok(self.client.read(blob).await?)
+    }
+
+    async fn changes(&self, output: &Output) -> Result<(Vec<(String, Change)>, Option<String>)> {
+        let (removed, written) =
+            tokio::try_join!(self.read(output.removed.as_ref()), self.flatten(&output.files))?;
+        let removed = String::from_utf8_lossy(&removed);
+        let removed = removed.split_terminator('\0').map(|it| (format!("/{it}"), Change::Removed));
+        let (mut changes, mut elsewhere) = (Vec::new(), None);
+        for (path, change) in removed.chain(written) {
+            if path[1..].split('/').any(|it| matches!(it, "" | "." | "..")) {
+                return Err(Error::Refused(format!("a node sent the bad path {path:?}")));
+            }
+            let place = self.mapping.inward(&path);
+            if self.shown.choice.has(&place) {
+                changes.push(self.download(place, change));
+            } else if self.shown.is_elsewhere(&place) {
+                elsewhere.get_or_insert(place);
+            }
+        }
+        Ok((stream::iter(changes).buffered(FILES_AT_ONCE).try_collect().await?, elsewhere))
+    }
+
+    /// The files, symlinks and empty folders of a tree that stands for the root.
+    async fn flatten(&self, root: &Object) -> Result<Vec<(String, Change)>> {
+        let (mut unlisted, mut changes) = (vec![("/".to_owned(), root.clone())], Vec::new());
+        while let Some((folder, tree)) = unlisted.pop() {
+            if folder.len() > MAX_PATH_BYTES {
+                return Err(rustix::io::Errno::NAMETOOLONG).at(folder);
+            }
+            let entries = list(&self.client, &tree).await?;
+            if entries.is_empty() && folder != "/" {
+                changes.push((folder.clone(), Change::Folder));
+            }
+            for TreeEntry { name, item } in entries {
+                let path = paths::join(&folder, &name);
+                match item {
+                    Item::Folder(tree) => unlisted.push((path, tree)),
+                    Item::Symlink(target) => changes.push((path, Change::Symlink(target))),
+                    Item::File { object, executable, .. } => {
+                        changes.push((path, Change::File { object, executable, staged: None }));
+                    }
+                }
+            }
+        }
+        Ok(changes)
+    }
+
+    async fn download(&self, place: String, mut change: Change) -> Result<(String, Change)> {
+        if let Change::File { object, executable, staged } = &mut change {
+            let (disk, path) = (self.disk.clone(), place.clone());
+            let state = spawn_blocking(move || disk.state(&path)).await.at(&place)?;
+            if state != (State::File { handle: object.handle, executable: *executable }) {
+                *staged = Some(self.stage(&place, object, *executable).await?);
+            }
+        }
+        Ok((place, change))
+    }
+
+    /// Downloads the file that is meant for `place`.
+    pub async fn stage(&self, place: &str, blob: &Object, executable: bool) -> Result<PathBuf> {
+        let path = self.staging.join(self.staged_count.fetch_add(1, Relaxed).to_string());
+        let mode = if executable { 0o777 } else { 0o666 };
+        let mut file =
+            File::options().write(true).create_new(true).mode(mode).open(&path).at(place)?;
+        let mut pieces = self.client.store().stream(blob, 0..u64::MAX);
+        while let Some(piece) = pieces.try_next().await.map_err(from_cluster)? {
+            let write = move || kiln_files::write_with_holes(&mut file, &piece).map(|()| file);
+            file = spawn_blocking(write).await.at(place)?.at(place)?;
+        }
+        kiln_files::close(file).at(place).map(|()| path)
+    }
+}
+
+pub async fn list(client: &Client, tree: &Object) -> Result<Vec<TreeEntry>> {
+    let mut entries = Vec::<TreeEntry>::new();
+    loop {
+        let after = entries.last().map(|it| it.name.as_str());
+        let page = client.store().list(tree, after, PAGE_LEN).await.map_err(from_cluster)?;
+        let is_last = page.len() < PAGE_LEN;
+        entries.extend(page);
+        if is_last {
+            return Ok(entries);
+        }
+    }
+}

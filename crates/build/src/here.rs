@@ -1,0 +1,193 @@
+//! Runs steps on this machine, as Ninja would.
+
+use std::{
+    fs, io,
+    path::Path,
+    process::Stdio,
+    time::{Duration, Instant},
+};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use kiln_ninja::EdgeId;
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
+use tokio::process::Command;
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    build::{Build, Fate},
+    disk::{State, just_now_ns},
+    error::{At, Error, Result},
+    logs::Logs,
+    paths::{self, Resolver},
+    project::{Step, timed_inputs},
+    record::{InputTimes, Success},
+};
+
+/// How long a command has to end by itself once the build is interrupted.
+const GRACE: Duration = Duration::from_secs(2);
+
+/// A step that is running.
+struct Started {
+    id: EdgeId,
+    at: Instant,
+    /// An input that is newer than this was changed after the step began.
+    limit_ns: i64,
+}
+
+impl Build<'_> {
+    /// Runs steps that do not depend on each other. Gives each that ended, and its success if any.
+    pub(crate) async fn run_here(&mut self, ids: &[EdgeId]) -> Vec<(EdgeId, Option<Success>)> {
+        let pool_of = |it: &&EdgeId| self.project.manifest.edge(**it).pool();
+        let (free, pooled): (Vec<EdgeId>, Vec<_>) =
+            ids.iter().partition(|it| pool_of(it).is_none());
+        let mut ended = Vec::new();
+        for (ids, limit) in [(free, self.options.local_jobs.max(1)), (pooled, 1)] {
+            let (mut waiting, mut running) = (ids.into_iter(), FuturesUnordered::new());
+            loop {
+                while running.len() < limit
+                    && !self.interrupt.is_cancelled()
+                    && self.failures_left() != Some(0)
+                    && let Some(id) = waiting.next()
+                {
+                    running.extend(self.start(id));
+                }
+                let Some((started, outcome)) = running.next().await else { break };
+                ended.push((started.id, self.end(&started, outcome)));
+            }
+        }
+        ended
+    }
+
+    fn start(&mut self, id: EdgeId) -> Option<impl Future<Output = (Started, Outcome)> + use<>> {
+        let is_console = self.project.manifest.edge(id).is_console();
+        if is_console {
+            self.report(id, Fate::Ran, &[], &[]);
+        }
+        let step = self.project.step(id)?;
+        let newest_ns = InputTimes::default().newest_ns(&self.project, step, &[]);
+        let started = Started { id, at: Instant::now(), limit_ns: newest_ns.max(just_now_ns()) };
+        let (command, interrupt) = (self.prepare(step), self.interrupt.clone());
+        Some(async move { (started, async { run(command?, is_console, interrupt).await }.await) })
+    }
+
+    fn prepare(&self, step: Step) -> Result<Command> {
+        for path in step.files().map(|it| self.project.absolute(it)) {
+            fs::create_dir_all(paths::parent(&path)).at(paths::parent(&path))?;
+        }
+        if let Some(path) = step.response_file() {
+            fs::write(self.project.absolute(path), step.response()).at(path)?;
+        }
+        let mut command = Command::new("/bin/sh");
+        command.arg("-c").current_dir(&self.project.folder).kill_on_drop(true);
+        if !step.edge.is_console() {
+            command.arg(with_one_stream(&step.command.line));
+            command
+                .stdin(Stdio::null())
+                .stdout(Stdio::piped())
+                .stderr(Stdio::piped())
+                .process_group(0);
+        } else if self.options.spares_stdout {
+            command.arg(&step.command.line).stdout(io::stderr());
+        } else {
+            command.arg(&step.command.line);
+        }
+        Ok(command)
+    }
+
+    fn end(&mut self, started: &Started, outcome: Outcome) -> Option<Success> {
+        let (step, mut messages) = (self.project.step(started.id)?, Vec::new());
+        let success = outcome.and_then(|output| {
+            messages = [output.stdout, output.stderr].concat();
+            match output.status.code() {
+                Some(0) => self.success(step, started, &mut messages),
+                Some(code) => Err(Error::Refused(format!("it exited with code {code}"))),
+                None => Err(Error::Refused(format!("it ended with {}", output.status))),
+            }
+        });
+        match &success {
+            Ok(_) if step.edge.is_console() => {}
+            Ok(_) => self.report(started.id, Fate::Ran, &messages, &[]),
+            Err(_) if self.interrupt.is_cancelled() => {}
+            Err(error) => self.report(started.id, Fate::Failed, &messages, &[error.to_string()]),
+        }
+        success.ok()
+    }
+
+    fn success(&self, step: Step, started: &Started, messages: &mut Vec<u8>) -> Result<Success> {
+        let (project, command) = (&self.project, step.command);
+        let discovered = self.consume_lists(step, messages)?;
+        // A generator rewrites some of its own inputs.
+        let limit_ns = if command.generator { i64::MAX } else { started.limit_ns };
+        let inputs_ns = InputTimes::default().newest_ns(project, step, &discovered).min(limit_ns);
+        Ok(Success { duration: started.at.elapsed(), inputs_ns, discovered })
+    }
+
+    pub(crate) fn record_here(
+        &mut self,
+        ended: Vec<(EdgeId, Option<Success>)>,
+        logs: &mut Logs,
+    ) -> Result<()> {
+        for (id, success) in ended {
+            let Some((step, success)) = self.project.step(id).zip(success) else {
+                self.forget(id, logs)?;
+                continue;
+            };
+            self.log_success(step, &success, logs)?;
+            if self.unfathomed.contains(&id) {
+                self.memory.steps.remove(step.name);
+            } else if !self.is_all_here {
+                self.remember_unobserved(id, &success.discovered);
+            }
+        }
+        Ok(())
+    }
+
+    /// Nothing watches a step here, so it is taken to read what it declares, and what it was seen
+    /// to read on the cluster.
+    fn remember_unobserved(&mut self, id: EdgeId, discovered: &[String]) {
+        let Some(step) = self.project.step(id) else { return };
+        let seen_before = || {
+            let facts =
+                self.past(step).filter(|it| it.runs_here).into_iter().flat_map(|it| it.saw.iter());
+            facts.map(|it| self.memory.fact(it).0.to_owned()).collect()
+        };
+        let seen = self.returned.get(&id).cloned().unwrap_or_else(seen_before);
+        let declared = timed_inputs(step.edge).map(|it| self.project.manifest.path(it));
+        let inputs = declared.chain(discovered.iter().chain(&seen).map(String::as_str));
+        let mut resolver = Resolver::new(&self.project.folder);
+        let mut fact = |path: &str, lists: bool| {
+            let place = resolver.route(path).end;
+            let state = match self.disk.state(&place) {
+                State::Folder if lists => self.disk.listing(&place),
+                state => state,
+            };
+            self.memory.add_fact(&place, state)
+        };
+        let saw = inputs.map(|it| fact(it, true)).collect();
+        let left = step.outputs().map(|it| fact(it, false)).collect();
+        self.remember(id, saw, left);
+    }
+}
+
+type Outcome = Result<std::process::Output>;
+
+/// Ninja gives a command one pipe for both of its streams.
+pub fn with_one_stream(line: &str) -> String {
+    format!("exec 2>&1; {line}")
+}
+
+async fn run(mut command: Command, is_console: bool, interrupt: CancellationToken) -> Outcome {
+    let shell = Path::new("/bin/sh");
+    let child = command.spawn().at(shell)?;
+    let pid = child.id().and_then(|it| Pid::from_raw(it as i32));
+    let mut output = std::pin::pin!(child.wait_with_output());
+    if let Some(output) = interrupt.run_until_cancelled(&mut output).await {
+        return output.at(shell);
+    }
+    let kill = if is_console { kill_process } else { kill_process_group };
+    _ = pid.map(|it| kill(it, Signal::TERM));
+    if tokio::time::timeout(GRACE, output).await.is_err() {
+        _ = pid.map(|it| kill(it, Signal::KILL));
+    }
+    Err(Error::Interrupted)
+}

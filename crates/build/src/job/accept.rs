@@ -1,0 +1,240 @@
+//! Decides whether a step's result on the cluster is the one that it would have had here, and if so
+//! makes it part of the build folder.
+
+use std::fs;
+
+use ahash::{AHashMap, AHashSet};
+use kiln_driver::Finished;
+use kiln_ninja::EdgeId;
+
+use super::{Job, observed::Seen};
+use crate::{
+    Event,
+    build::Fate,
+    disk::{State, just_now_ns, modified_ns},
+    error::{At, Error, Result},
+    fetch::{Change, Fetched},
+    memory::FactId,
+    paths::{self, Resolver},
+    record::Success,
+    shown::Withheld,
+};
+
+/// What changes in a Git repository when `git describe` would print something else.
+const REPOSITORY_PARTS: [&str; 5] = ["HEAD", "logs/HEAD", "packed-refs", "refs/heads", "refs/tags"];
+/// An input that is dated further ahead than this does not pull the time of an output after it.
+const MAX_LEAD_NS: i64 = 2_000_000_000;
+
+/// The state in which a step left each place that it changed.
+type Left = AHashMap<String, State>;
+
+impl Job<'_, '_> {
+    pub(super) async fn take_in(&mut self, finished: Finished, mut fetched: Fetched) -> Result<()> {
+        let Some(&id) = self.edges.get(finished.step as usize) else { return Ok(()) };
+        let mut failure = match &finished.outcome {
+            Ok(output) if output.code == 0 => Vec::new(),
+            Ok(output) => vec![format!("it exited with code {}", output.code)],
+            Err(why) => vec![why.clone()],
+        };
+        if let Ok(text) = str::from_utf8(&fetched.messages) {
+            fetched.messages = self.build.mapping.inward(text).into();
+        }
+        let mut seen = self.read_observed(&fetched.observed);
+        self.order.add(finished.step, &finished.also_after);
+        // Unless it followed the step that replaced a file, it read the old one.
+        let replacers = seen.facts.iter().filter_map(|it| self.replacers.get(it).copied());
+        let is_void = self.order.is_void(finished.step)
+            || !self.order.follows_all(finished.step, replacers.collect());
+        if is_void || self.is_sent_back(id, &mut seen, &fetched, !failure.is_empty()) {
+            self.order.make_void(finished.step);
+            return Ok(());
+        }
+        self.build.forget(id, self.logs)?;
+        let Fetched { mut messages, changes, .. } = fetched;
+        let removed = changes.iter().filter(|it| matches!(it.1, Change::Removed));
+        let removed = AHashSet::from_iter(removed.map(|it| it.0.as_str()));
+        if !removed.is_empty() {
+            let is_gone = |place| paths::ancestors(place).any(|it| removed.contains(it));
+            seen.facts.retain(|&it| !is_gone(self.build.memory.fact(it).0));
+        }
+        let mut left = Left::new();
+        match changes.iter().find(|(place, _)| self.writer.is_edited(place)) {
+            Some((place, _)) => failure.push(format!(
+                "{place} was changed during the build, and so was not overwritten; build again"
+            )),
+            None => left = self.write(id, changes, !failure.is_empty()).await?,
+        }
+        if failure.is_empty() {
+            match self.succeed(id, &finished, (seen.facts, left), &mut messages) {
+                Err(Error::Refused(why)) => failure.push(why),
+                other => other?,
+            }
+        }
+        let fate = match finished.reused {
+            _ if !failure.is_empty() => Fate::Failed,
+            true => Fate::Reused,
+            false => Fate::Ran,
+        };
+        failure.extend(seen.misses.iter().map(|miss| format!("it looked for {miss}")));
+        self.build.report(id, fate, &messages, &failure);
+        Ok(())
+    }
+
+    /// Whether the step must run again, on this machine or with more to see. It says why.
+    fn is_sent_back(
+        &mut self,
+        id: EdgeId,
+        seen: &mut Seen,
+        fetched: &Fetched,
+        has_failed: bool,
+    ) -> bool {
+        let (build, shown) = (&mut *self.build, &self.fetcher.shown);
+        let Some(step) = build.project.step(id) else { return true };
+        let messages = String::from_utf8_lossy(if has_failed { &fetched.messages } else { &[] });
+        seen.misses =
+            shown.sharpen(std::mem::take(&mut seen.misses), &[&step.command.line, &messages]);
+        let mut warn = |place: &str, text: String| {
+            if build.warned.insert(place.into()) {
+                (build.tell)(Event::Warning(format!("{} {text}", step.name)));
+            }
+        };
+        for miss in &seen.unlisted {
+            warn(&miss.place, format!("listed a folder without {miss}"));
+        }
+        let facts = || seen.facts.iter().map(|&it| build.memory.fact(it));
+        let files =
+            facts().filter(|it| matches!(it.1, State::File { .. })).map(|it| it.0.to_owned());
+        let repository = seen.misses.iter().find(|it| it.why == Some(Withheld::Repository));
+        let installs =
+            !seen.misses.is_empty() && [step.rule(), step.name].concat().contains("install");
+        if let Some(repository) = repository {
+            let parts = REPOSITORY_PARTS.map(|it| paths::join(&repository.place, it));
+            build.returned.insert(id, files.chain(parts).collect());
+        } else if fetched.elsewhere.is_some() || installs {
+            build.returned.insert(id, files.chain(fetched.elsewhere.clone()).collect());
+        } else if !has_failed && !seen.misses.is_empty() {
+            for miss in &seen.misses {
+                warn(&miss.place, format!("runs on this machine, because it looked for {miss}"));
+            }
+            build.returned.insert(id, Vec::new());
+            build.unfathomed.insert(id);
+        } else {
+            let is_old = |place| shown.hidden.contains(place) && modified_ns(place).is_some();
+            let is_written = |place| fetched.changes.iter().any(|it| it.0 == place);
+            let is_wanted = |place| messages.contains(paths::split(place).1) && !is_written(place);
+            let mut missing = facts().filter(|it| *it.1 == State::Missing).map(|it| it.0);
+            return has_failed
+                && missing.any(|it| is_old(it) && is_wanted(it))
+                && build.retried.insert(id);
+        }
+        true
+    }
+
+    /// Makes a step's changes, and those that Ninja makes before it runs one.
+    async fn write(
+        &mut self,
+        id: EdgeId,
+        changes: Vec<(String, Change)>,
+        has_failed: bool,
+    ) -> Result<Left> {
+        let (build, writer, mut left) = (&*self.build, &mut self.writer, Left::new());
+        let Some(step) = build.project.step(id) else { return Ok(left) };
+        for place in step.files().map(|it| self.resolver.place(it)) {
+            writer.make_folder(paths::parent(&place)).at(paths::parent(&place))?;
+        }
+        if let Some(path) = step.response_file().filter(|_| has_failed) {
+            fs::write(build.project.absolute(path), step.response()).at(path)?;
+        }
+        for (place, change) in changes {
+            let state = match change {
+                Change::Removed => {
+                    writer.remove(&place, &self.fetcher.shown).map(|()| build.disk.state(&place))
+                }
+                Change::Folder => writer.make_folder(&place).map(|_| State::Folder),
+                Change::Symlink(target) => {
+                    let target = build.mapping.inward(&target);
+                    let is_there = build.disk.state(&place) == State::Symlink(target.clone());
+                    let put = if is_there { Ok(()) } else { writer.put_symlink(&place, &target) };
+                    self.resolver = Resolver::new(&build.project.folder);
+                    put.map(|()| State::Symlink(target))
+                }
+                Change::File { object, executable, mut staged } => {
+                    let state = State::File { handle: object.handle, executable };
+                    // An earlier step may have changed the file since this one was fetched.
+                    if staged.is_none() && build.disk.state(&place) != state {
+                        staged = Some(self.fetcher.stage(&place, &object, executable).await?);
+                    }
+                    let put =
+                        staged.map(|it| writer.put_file(&place, &it, object.handle, just_now_ns()));
+                    put.transpose().map(|_| state)
+                }
+            };
+            self.sightings.forget(&build.mapping.outward(&place));
+            let state = state.at(&place)?;
+            left.insert(place, state);
+        }
+        for folder in writer.made_folders.drain(..) {
+            left.insert(folder.clone(), build.disk.state(&folder));
+        }
+        Ok(left)
+    }
+
+    /// Does what Ninja does after a command has succeeded, and remembers what this one saw and left.
+    fn succeed(
+        &mut self,
+        id: EdgeId,
+        finished: &Finished,
+        (mut saw, mut left): (Vec<FactId>, Left),
+        messages: &mut Vec<u8>,
+    ) -> Result<()> {
+        let build = &mut *self.build;
+        let Some(step) = build.project.step(id) else { return Ok(()) };
+        let discovered = build.consume_lists(step, messages)?;
+        let inputs_ns = self.input_times.newest_ns(&build.project, step, &discovered);
+        let is_endless = self.survey.status(id).is_endless;
+        let now_ns = just_now_ns();
+        let time_ns = if inputs_ns < now_ns + MAX_LEAD_NS { now_ns.max(inputs_ns) } else { now_ns };
+        for place in step.files().map(|it| self.resolver.place(it)) {
+            let is_old = is_endless || modified_ns(&place).is_some_and(|it| it < inputs_ns);
+            let state = left.get(&place);
+            let is_rewritten = matches!(state, Some(State::File { .. }))
+                || left.keys().any(|it| paths::parent(it) == place);
+            if modified_ns(&place).is_none() || state.is_none() {
+                left.insert(place.clone(), build.disk.state(&place));
+            }
+            if is_rewritten && is_old && !step.command.restat && left[&place] != State::Missing {
+                self.writer.touch(&place, time_ns).at(&place)?;
+            }
+        }
+        build.log_success(
+            step,
+            &Success { duration: finished.duration, inputs_ns, discovered },
+            self.logs,
+        )?;
+        if let Some(memory_bytes) = finished.memory_bytes {
+            build.memory.memory_bytes.insert(step.name.into(), memory_bytes);
+        }
+        let memory = &mut build.memory;
+        let left = Vec::from_iter(left.into_iter().map(|(place, it)| memory.add_fact(&place, it)));
+        let is_replaced = |fact: &&FactId| matches!(memory.fact(**fact), (place, State::File { .. }) if !self.fetcher.shown.hidden.contains(place));
+        self.replacers.extend(left.iter().filter(is_replaced).map(|&it| (it, finished.step)));
+        let place_of = |fact: &FactId| memory.facts[*fact as usize].0;
+        let changed = AHashSet::from_iter(left.iter().map(place_of));
+        saw.retain(|it| !changed.contains(&place_of(it)));
+        build.remember(id, saw, left);
+        self.apply_dyndeps(id)
+    }
+
+    /// Reads the dyndep files that a step has made, as the job has.
+    fn apply_dyndeps(&mut self, id: EdgeId) -> Result<()> {
+        let project = &mut self.build.project;
+        for file in project.manifest.edge(id).outputs().to_vec() {
+            let Some(users) = self.dyndep_users.remove(&file) else { continue };
+            project.apply_dyndep(file, &users)?;
+            let mut makers = users.iter().flat_map(|&it| project.before(it));
+            self.is_outgrown |=
+                makers.any(|it| !self.survey.status(it).is_made() && !self.planned.contains(&it));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,159 @@
+//! Sends the stale steps to the cluster as one job, and takes in their results as they end.
+
+mod accept;
+mod observed;
+mod order;
+mod plan;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use ahash::{AHashMap, AHashSet};
+use futures::{StreamExt, stream::FuturesOrdered};
+use kiln_client::Client;
+use kiln_driver::{Finished, Follower};
+use kiln_ninja::{EdgeId, PathId};
+
+use observed::Sightings;
+use order::Order;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    Event,
+    build::Build,
+    error::{At, Error, Result},
+    fetch::{Fetched, Fetcher},
+    logs::Logs,
+    memory::FactId,
+    paths::Resolver,
+    record::InputTimes,
+    shown::Choice,
+    stale::Survey,
+    write::Writer,
+};
+
+/// How many steps' results are downloaded at once.
+const FETCHES_AT_ONCE: usize = 64;
+
+struct Job<'a, 'b> {
+    build: &'a mut Build<'b>,
+    logs: &'a mut Logs,
+    survey: &'a Survey,
+    /// That of each step of the plan.
+    edges: Vec<EdgeId>,
+    planned: AHashSet<EdgeId>,
+    order: Order,
+    /// The steps that have replaced files which other steps can see, by the facts that they left.
+    replacers: AHashMap<FactId, u32>,
+    fetcher: Arc<Fetcher>,
+    writer: Writer,
+    sightings: Sightings,
+    input_times: InputTimes,
+    resolver: Resolver,
+    /// The steps that each dyndep file amends.
+    dyndep_users: BTreeMap<PathId, Vec<EdgeId>>,
+    /// Whether a dyndep file has asked for a step that is not in the plan.
+    is_outgrown: bool,
+}
+
+impl Build<'_> {
+    pub(crate) async fn run_job(
+        &mut self,
+        client: &Client,
+        survey: &Survey,
+        edges: Vec<EdgeId>,
+        logs: &mut Logs,
+    ) -> Result<()> {
+        let choice = Choice::make(&self.project, &self.options.dirs)?;
+        let mut resolver = Resolver::new(&self.project.folder);
+        let steps = self.stale_steps(survey, &edges);
+        let staying = steps.filter(|step| {
+            choice.lacks_program_of(&step.command.line)
+                || !step.files().all(|it| choice.has(&resolver.place(it)))
+        });
+        let staying = Vec::from_iter(staying.map(|it| (it.id, Vec::new())));
+        if !staying.is_empty() {
+            self.returned.extend(staying);
+            return Ok(());
+        }
+        let shown = Arc::new(self.show(choice, survey, &edges));
+        let plan = self.plan(survey, &edges, &shown, logs);
+        let writer = Writer::begin(&self.project.folder, self.disk.clone()).await?;
+        (self.tell)(Event::Sending { read_bytes: 0 });
+        let (interrupt, mapping) = (self.interrupt.clone(), self.mapping.clone());
+        let request = interrupt.run_until_cancelled(async {
+            let (image, mut folders) = shown.send(client, self.image(client)).await?;
+            folders.iter_mut().for_each(|(place, _)| *place = mapping.outward(place));
+            folders.sort_by(|a, b| a.0.cmp(&b.0));
+            Ok::<_, Error>(kiln_driver::request(client, &plan, image, folders).await?)
+        });
+        let request = request.await.ok_or(Error::Interrupted)??;
+        // A submit is never abandoned, since it could then arrive after the cancel.
+        let id = client.submit(&request).await?;
+        self.counts.job = Some(id);
+        (self.tell)(Event::Submitted(id));
+        let (disk, staging, staged_count) = (self.disk.clone(), writer.staging.clone(), 0.into());
+        let fetcher =
+            Fetcher { client: client.clone(), shown, disk, mapping, staging, staged_count };
+        let mut job = Job {
+            dyndep_users: self.dyndep_users(&edges),
+            planned: edges.iter().copied().collect(),
+            build: self,
+            logs,
+            survey,
+            edges,
+            order: Order::of(&plan),
+            replacers: AHashMap::new(),
+            fetcher: fetcher.into(),
+            writer,
+            sightings: Sightings::default(),
+            input_times: InputTimes::default(),
+            resolver,
+            is_outgrown: false,
+        };
+        let has_ended = job.follow(Follower::new(client.clone(), id, &plan)).await;
+        drop(job);
+        if !matches!(has_ended, Ok(true)) {
+            let cancelled = client.cancel(id.root()).await;
+            has_ended?;
+            cancelled?;
+        }
+        Ok(())
+    }
+}
+
+impl Job<'_, '_> {
+    /// Returns false if it stopped before the job ended.
+    async fn follow(&mut self, mut follower: Follower) -> Result<bool> {
+        let (mut fetches, mut has_ended) = (FuturesOrdered::new(), false);
+        let (interrupt, mut has_any) = (self.build.interrupt.clone(), false);
+        while !(has_ended && fetches.is_empty() || self.is_outgrown) {
+            tokio::select! {
+                biased;
+                () = interrupt.cancelled() => return Ok(has_ended),
+                next = follower.next(), if !has_ended && fetches.len() < FETCHES_AT_ONCE => match next? {
+                    Some(finished) => fetches.push_back(self.fetch(finished)),
+                    None => has_ended = true,
+                },
+                Some(fetched) = fetches.next() => {
+                    let (finished, fetched) = fetched.at(&self.build.project.folder)??;
+                    self.take_in(finished, fetched).await?;
+                    has_any = true;
+                }
+            }
+        }
+        has_any
+            .then_some(has_ended)
+            .ok_or(Error::Refused("the job ended without running a step".into()))
+    }
+
+    fn fetch(&self, finished: Finished) -> AbortOnDropHandle<Result<(Finished, Fetched)>> {
+        let fetcher = self.fetcher.clone();
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            let fetched = match &finished.outcome {
+                Ok(output) => fetcher.fetch(output).await?,
+                Err(_) => Fetched::default(),
+            };
+            Ok((finished, fetched))
+        }))
+    }
+}

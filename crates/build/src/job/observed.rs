@@ -1,0 +1,90 @@
+//! Turns what a step looked at on the cluster into facts about this machine.
+
+use ahash::AHashMap;
+
+use super::Job;
+use crate::{
+    disk::{PYTHON_CACHE, State},
+    environment::SEARCH_MARKER,
+    memory::FactId,
+    paths,
+    shown::{Miss, Misses, is_system},
+};
+
+/// The letters with which the sandbox says what a step found.
+const FILE: u8 = b'f';
+const FOLDER: u8 = b'd';
+const LISTED: u8 = b'l';
+const SYMLINK: u8 = b's';
+const MISSING: u8 = b'm';
+
+/// What each row of the sandbox's lists means here. Most are common to many steps.
+#[derive(Default)]
+pub struct Sightings(AHashMap<Vec<u8>, (Option<FactId>, Option<Miss>)>);
+
+impl Sightings {
+    /// To be called when the build has changed what is at a step's `path`.
+    pub fn forget(&mut self, path: &str) {
+        let listed = paths::ancestors(path).map(|it| (LISTED, it));
+        for (kind, path) in [(FILE, path), (SYMLINK, path)].into_iter().chain(listed) {
+            self.0.remove(&[&[kind], &path.as_bytes()[1..]].concat());
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Seen {
+    pub facts: Vec<FactId>,
+    pub misses: Misses,
+    /// What was left out of the folders that it listed.
+    pub unlisted: Misses,
+}
+
+impl Job<'_, '_> {
+    pub(super) fn read_observed(&mut self, rows: &[u8]) -> Seen {
+        let mut seen = Seen::default();
+        for row in rows.split(|&it| it == 0).filter(|it| !it.is_empty()) {
+            let (fact, miss) = self.sightings.0.get(row).cloned().unwrap_or_else(|| {
+                let sighting = self.sight(row[0], &String::from_utf8_lossy(&row[1..]));
+                self.sightings.0.insert(row.into(), sighting.clone());
+                sighting
+            });
+            seen.facts.extend(fact);
+            if row[0] == LISTED { &mut seen.unlisted } else { &mut seen.misses }.extend(miss);
+        }
+        seen
+    }
+
+    fn sight(&mut self, kind: u8, path: &str) -> (Option<FactId>, Option<Miss>) {
+        let (build, shown) = (&mut *self.build, &self.fetcher.shown);
+        let place = build.mapping.inward(&format!("/{path}"));
+        let is_search = paths::parent(&place) == SEARCH_MARKER;
+        let is_in_other_image = kind != MISSING || is_system(&place) || is_search;
+        if !shown.has_own_image && is_in_other_image && !shown.choice.has(&place) {
+            return (None, None);
+        }
+        let (state, miss) = match kind {
+            MISSING if is_search => (build.disk.state(&place), shown.miss_at(&place)),
+            MISSING => (State::Missing, shown.miss_at(&place)),
+            FOLDER if shown.choice.has(&place) => (State::Folder, None),
+            LISTED => match build.disk.listing(&place) {
+                State::Listing(mut names) => {
+                    names.retain(|it| !self.writer.is_new(&paths::join(&place, it)));
+                    let miss = shown.miss_in(&place, &names);
+                    (State::Listing(names), miss)
+                }
+                other => (other, None),
+            },
+            // The file is read first, so that an edit just before that is noticed.
+            _ => match build.disk.state(&place) {
+                State::Missing if shown.choice.has(&place) => (State::Lost, None),
+                _ if self.writer.is_edited(&place) => (State::Lost, None),
+                state => (state, None),
+            },
+        };
+        // What was not sent would seem to have appeared, in every build.
+        let is_fact = kind != MISSING || miss.is_none() && !place.ends_with(PYTHON_CACHE);
+        let miss = miss.or_else(|| shown.missed_library(&place));
+        (is_fact.then(|| build.memory.add_fact(&place, state)), miss)
+    }
+}

@@ -1,0 +1,57 @@
+//! Which of a job's steps came after which, and so whose results depend on whose.
+
+use ahash::AHashSet;
+use kiln_steps::Plan;
+
+pub struct Order {
+    before: Vec<Vec<u32>>,
+    after: Vec<Vec<u32>>,
+    /// The steps whose results do not count.
+    void: AHashSet<u32>,
+}
+
+impl Order {
+    pub fn of(plan: &Plan) -> Self {
+        let lists = vec![Vec::new(); plan.steps.len()];
+        let mut order = Self { before: lists.clone(), after: lists, void: AHashSet::new() };
+        plan.steps.iter().zip(0..).for_each(|(step, index)| order.add(index, &step.after));
+        order
+    }
+
+    pub fn add(&mut self, step: u32, before: &[u32]) {
+        for &earlier in before {
+            let Some(after) = self.after.get_mut(earlier as usize) else { continue };
+            after.push(step);
+            self.before[step as usize].push(earlier);
+            if self.is_void(earlier) {
+                self.make_void(step);
+            }
+        }
+    }
+
+    pub fn is_void(&self, step: u32) -> bool {
+        self.void.contains(&step)
+    }
+
+    /// Throws away the results of a step and of all that follow it.
+    pub fn make_void(&mut self, step: u32) {
+        let mut unvisited = vec![step];
+        while let Some(step) = unvisited.pop() {
+            if self.void.insert(step) {
+                unvisited.extend(&self.after[step as usize]);
+            }
+        }
+    }
+
+    pub fn follows_all(&self, step: u32, mut others: AHashSet<u32>) -> bool {
+        let (mut unvisited, mut seen) = (vec![step], AHashSet::new());
+        others.remove(&step);
+        while let Some(step) = unvisited.pop().filter(|_| !others.is_empty()) {
+            for &earlier in self.before[step as usize].iter().filter(|&&it| seen.insert(it)) {
+                others.remove(&earlier);
+                unvisited.push(earlier);
+            }
+        }
+        others.is_empty()
+    }
+}

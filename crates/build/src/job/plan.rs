@@ -1,0 +1,153 @@
+//! Describes the stale steps to the cluster, and what they are to be shown.
+
+use std::{collections::BTreeSet, fs};
+
+use ahash::AHashMap;
+use kiln_ninja::EdgeId;
+use kiln_steps::{Action, Plan};
+
+use crate::{
+    build::Build,
+    environment,
+    here::with_one_stream,
+    logs::Logs,
+    paths::{Resolver, is_within},
+    project::Step,
+    shown::{Choice, Shown},
+    stale::Survey,
+};
+
+/// A guess at how much source a compiler gets through, for a step that has never run.
+const SOURCE_BYTES_PER_MS: u64 = 8;
+
+impl Build<'_> {
+    pub(super) fn stale_steps<'a>(
+        &'a self,
+        survey: &'a Survey,
+        edges: &'a [EdgeId],
+    ) -> impl Iterator<Item = Step<'a>> {
+        edges
+            .iter()
+            .filter(|it| survey.status(**it).is_stale)
+            .filter_map(|&it| self.project.step(it))
+    }
+
+    pub(super) fn show(&self, choice: Choice, survey: &Survey, edges: &[EdgeId]) -> Shown {
+        let (build_folder, memory) = (self.project.folder.clone(), &self.memory);
+        let mut resolver = Resolver::new(&build_folder);
+        let steps = self.stale_steps(survey, edges).filter(|it| !self.retried.contains(&it.id));
+        let files = steps.flat_map(Step::files).map(|it| resolver.place(it));
+        let left = memory.steps.values().flat_map(|it| it.left.iter());
+        let made =
+            left.map(|it| memory.fact(it).0).chain(choice.outputs.iter().map(String::as_str));
+        let own = self.options.private.iter().cloned().chain(kiln_client::cache_dir());
+        Shown {
+            // An output among the sources may be a file that people edit too.
+            hidden: files.filter(|it| is_within(it, &build_folder)).collect(),
+            made: BTreeSet::from_iter(made.map(String::from)),
+            own: own.filter_map(|it| Some(it.canonicalize().ok()?.to_str()?.into())).collect(),
+            has_own_image: self.options.image.is_none(),
+            withheld: Default::default(),
+            opened: Default::default(),
+            choice,
+            build_folder,
+        }
+    }
+
+    /// Its steps are `edges`, in that order.
+    pub(super) fn plan(
+        &self,
+        survey: &Survey,
+        edges: &[EdgeId],
+        shown: &Shown,
+        logs: &Logs,
+    ) -> Plan {
+        let indexes = AHashMap::from_iter(edges.iter().copied().zip(0..));
+        let steps = edges.iter().map(|&id| {
+            let step = self.project.step(id).filter(|_| survey.status(id).is_stale);
+
+            let after = self.project.before(id).filter_map(|it| indexes.get(&it).copied());
+            kiln_steps::Step {
+                after: BTreeSet::from_iter(after).into_iter().collect(),
+                outputs: self.outputs_of(id),
+                action: step.map(|it| self.action(it, survey, logs)),
+                on_demand: false,
+            }
+        });
+        let mut steps = Vec::from_iter(steps);
+        if steps.iter().flat_map(|it| &it.action).any(|it| it.amended_by.is_some()) {
+            steps.push(self.stand_in_for_rest(survey, &indexes));
+        }
+        let mut variables = self.variables.clone();
+        let path = environment::search_path(&shown.visible_path(&environment::local_path()));
+        variables.entry("PATH".into()).or_insert(path);
+        let libraries = shown.visible_path(&environment::local_libraries()).join(":");
+        if !libraries.is_empty() {
+            variables.entry(environment::LIBRARY_PATH.into()).or_insert(libraries);
+        }
+        Plan {
+            cwd: self.mapping.outward(&self.project.folder),
+            env: variables
+                .into_iter()
+                .map(|(name, it)| (name, self.mapping.outward(&it)))
+                .collect(),
+            steps,
+            pools: self.project.manifest.pools().iter().map(|it| it.depth).collect(),
+            max_failures: self.failures_left().unwrap_or(0),
+        }
+    }
+
+    /// A dyndep file may ask for any output. If it is none of the plan's, the job goes on as if it
+    /// had been made, until the client sees that and plans again.
+    fn stand_in_for_rest(
+        &self,
+        survey: &Survey,
+        planned: &AHashMap<EdgeId, u32>,
+    ) -> kiln_steps::Step {
+        let manifest = &self.project.manifest;
+        let is_there = |id| survey.status(id).is_made() && !manifest.edge(id).is_phony();
+        let rest = manifest.edge_ids().filter(|&it| !planned.contains_key(&it) && !is_there(it));
+        let outputs = rest.flat_map(|it| self.outputs_of(it)).collect();
+        kiln_steps::Step { outputs, on_demand: true, ..kiln_steps::Step::default() }
+    }
+
+    fn outputs_of(&self, id: EdgeId) -> Vec<String> {
+        let manifest = &self.project.manifest;
+        manifest
+            .edge(id)
+            .outputs()
+            .iter()
+            .map(|&it| self.mapping.outward(manifest.path(it)))
+            .collect()
+    }
+
+    fn action(&self, step: Step, survey: &Survey, logs: &Logs) -> Action {
+        let (manifest, command) = (&self.project.manifest, step.command);
+        let outward = |text: &str| self.mapping.outward(text);
+        let is_unmade =
+            |it: &_| manifest.producer(*it).is_some_and(|it| !survey.status(it).is_settled());
+        let response = command.response_file.iter();
+        Action {
+            name: outward(step.name),
+            args: vec!["/bin/sh".into(), "-c".into(), with_one_stream(&outward(&command.line))],
+            side_outputs: command.depfile.as_deref().map(outward).into_iter().collect(),
+            given_files: response.map(|(path, text)| (outward(path), outward(text))).collect(),
+            pool: step.edge.pool().map(|it| it as u32),
+            never_reuse: self.options.never_reuses || survey.status(step.id).is_endless,
+            memory_bytes: self.memory.memory_bytes.get(step.name).copied(),
+            cost: self.expected_ms(step, logs),
+            amended_by: step.edge.dyndep().filter(is_unmade).map(|it| outward(manifest.path(it))),
+        }
+    }
+
+    fn expected_ms(&self, step: Step, logs: &Logs) -> u64 {
+        let logged_ms =
+            logs.commands.get(step.name).map(|it| it.end_ms.saturating_sub(it.start_ms));
+        logged_ms.filter(|&it| it > 0).unwrap_or_else(|| {
+            let source =
+                step.edge.explicit_inputs().first().map(|&it| self.project.manifest.path(it));
+            let metadata = source.and_then(|it| fs::metadata(self.project.absolute(it)).ok());
+            1 + metadata.map_or(0, |it| it.len() / SOURCE_BYTES_PER_MS)
+        })
+    }
+}

@@ -1,0 +1,164 @@
+//! Notes how a step ended: for the user, for Ninja, and for Kiln's next build.
+
+use std::{fs, time::Duration};
+
+use ahash::AHashMap;
+use kiln_ninja::{Deps, EdgeId, PathId, canonical};
+
+use crate::{
+    Event, StepReport,
+    build::{Build, Fate},
+    error::Result,
+    logs::{Entry, Logs},
+    memory::{FactId, PastStep},
+    project::{Project, Step, timed_inputs},
+};
+
+const MSVC_PREFIX: &str = "Note: including file: ";
+
+/// The times of inputs, each of which is read once. An input is not asked about until it is made.
+#[derive(Default)]
+pub struct InputTimes {
+    declared_ns: AHashMap<PathId, i64>,
+    discovered_ns: AHashMap<String, i64>,
+}
+
+impl InputTimes {
+    pub fn newest_ns(&mut self, project: &Project, step: Step, discovered: &[String]) -> i64 {
+        let mut newest_ns =
+            timed_inputs(step.edge).map(|it| self.of(project, it)).fold(1, i64::max);
+        for path in discovered {
+            newest_ns = newest_ns.max(self.discovered_ns.get(path).copied().unwrap_or_else(|| {
+                let time_ns = project.modified_ns(path).unwrap_or(0);
+                *self.discovered_ns.entry(path.clone()).or_insert(time_ns)
+            }));
+        }
+        newest_ns
+    }
+
+    /// A phony output that is no file has the time of its newest input.
+    fn of(&mut self, project: &Project, path: PathId) -> i64 {
+        let (manifest, mut unfinished) = (&project.manifest, vec![(path, false)]);
+        while let Some((path, has_inputs)) = unfinished.pop() {
+            let maker = manifest.producer(path).map(|it| manifest.edge(it));
+            let inputs = maker.filter(|it| it.is_phony()).into_iter().flat_map(timed_inputs);
+            if has_inputs {
+                let newest_ns = inputs.map(|it| self.declared_ns[&it]).max().unwrap_or(0);
+                self.declared_ns.insert(path, newest_ns);
+            } else if !self.declared_ns.contains_key(&path) {
+                let time_ns = project.modified_ns(manifest.path(path));
+                self.declared_ns.insert(path, time_ns.unwrap_or(0));
+                if time_ns.is_none() {
+                    unfinished.push((path, true));
+                    unfinished.extend(inputs.map(|it| (it, false)));
+                }
+            }
+        }
+        self.declared_ns[&path]
+    }
+}
+
+/// What Ninja's logs hold of a success.
+pub struct Success {
+    pub duration: Duration,
+    /// The time of the newest input that the outputs were made from.
+    pub inputs_ns: i64,
+    pub discovered: Vec<String>,
+}
+
+impl Logs {
+    /// Makes Ninja take a step for stale, whatever the times of its outputs.
+    pub fn disown(&mut self, step: Step) -> Result<()> {
+        for output in step.outputs() {
+            if self.commands.get(output).is_some_and(|it| *it != Entry::default()) {
+                self.commands.add(output, Entry::default())?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Build<'_> {
+    pub(crate) fn report(&mut self, id: EdgeId, fate: Fate, messages: &[u8], failure: &[String]) {
+        let Some(step) = self.project.step(id) else { return };
+        let known = self.fates.entry(id).or_insert(fate);
+        if fate != Fate::Reused {
+            *known = fate;
+        }
+        (self.tell)(Event::Step(StepReport {
+            number: self.fates.len(),
+            total: self.total.max(self.fates.len()),
+            description: &step.command.description,
+            command: &step.command.line,
+            outputs: step.outputs().collect(),
+            has_console: step.edge.is_console(),
+            messages,
+            failure,
+        }));
+    }
+
+    /// Returns the inputs that a compiler named. As Ninja does after a success, this removes the
+    /// response file and a depfile that goes into the log, and takes MSVC's list out of its messages.
+    pub(crate) fn consume_lists(&self, step: Step, messages: &mut Vec<u8>) -> Result<Vec<String>> {
+        let (project, path) = (&self.project, step.command.depfile.as_deref());
+        let depfile = path.map(|it| project.read_depfile(it)).transpose()?.flatten();
+        let logged = path.filter(|_| step.command.deps == Deps::Gcc);
+        for path in logged.into_iter().chain(step.response_file()) {
+            _ = fs::remove_file(project.absolute(path));
+        }
+        let mut paths = depfile.map_or(Vec::new(), |it| it.inputs);
+        if step.command.deps == Deps::Msvc {
+            let prefix = Some(&*step.command.msvc_deps_prefix).filter(|it| !it.is_empty());
+            for line in std::mem::take(messages).split_inclusive(|&it| it == b'\n') {
+                match line.strip_prefix(prefix.unwrap_or(MSVC_PREFIX).as_bytes()) {
+                    Some(path) => paths.push(String::from_utf8_lossy(path).trim().into()),
+                    None => messages.extend(line),
+                }
+            }
+        }
+        Ok(paths.iter().map(|it| canonical(&self.mapping.inward(it))).collect())
+    }
+
+    pub(crate) fn log_success(&self, step: Step, success: &Success, logs: &mut Logs) -> Result<()> {
+        let end_ms = self.began.elapsed().as_millis() as u64;
+        let start_ms = end_ms.saturating_sub(success.duration.as_millis() as u64);
+        let command_hash = logs.commands.hash(&step.command.line, step.response());
+        let entry = Entry { start_ms, end_ms, time_ns: success.inputs_ns, command_hash };
+        for output in step.outputs() {
+            if step.command.deps != Deps::None {
+                let time_ns = self.project.modified_ns(output).unwrap_or(0);
+                logs.deps.add(output, time_ns, &success.discovered)?;
+            }
+            let logged = logs.commands.get(output).map(|it| (it.time_ns, it.command_hash));
+            if logged != Some((entry.time_ns, command_hash)) {
+                logs.commands.add(output, entry)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn remember(&mut self, id: EdgeId, saw: Vec<FactId>, left: Vec<FactId>) {
+        let Some(step) = self.project.step(id) else { return };
+        let kept_depfile =
+            step.command.depfile.as_deref().filter(|_| step.command.deps == Deps::None);
+        let past = PastStep {
+            key: self.key(step),
+            saw: saw.into_iter().collect(),
+            left: left.into_iter().collect(),
+            runs_here: self.returned.contains_key(&id)
+                || self.past(step).is_some_and(|it| it.runs_here),
+            is_endless: step
+                .outputs()
+                .chain(kept_depfile)
+                .any(|it| self.project.modified_ns(it).is_none()),
+        };
+        self.memory.steps.insert(step.name.into(), past);
+    }
+
+    /// Makes both tools take a step for stale.
+    pub(crate) fn forget(&mut self, id: EdgeId, logs: &mut Logs) -> Result<()> {
+        let Some(step) = self.project.step(id) else { return Ok(()) };
+        self.memory.steps.remove(step.name);
+        logs.disown(step)
+    }
+}

@@ -1,0 +1,121 @@
+//! What steps are shown of this machine, and what is kept from them.
+
+mod choose;
+mod missed;
+mod send;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+};
+
+use ahash::AHashSet;
+pub use choose::{Choice, is_system};
+pub use missed::{Miss, Misses};
+use parking_lot::RwLock;
+use rustix::fs::{Access, FileType, Stat, access};
+pub use send::store_image;
+
+use crate::{
+    disk::{PYTHON_CACHE, is_bookkeeping},
+    paths::{self, has_any_within},
+};
+
+pub const REPOSITORIES: [&str; 4] = [".git", ".hg", ".jj", ".svn"];
+const PRIVATE: [&str; 11] = [
+    ".aws",
+    ".docker",
+    ".env",
+    ".git-credentials",
+    ".gnupg",
+    ".kube",
+    ".netrc",
+    ".npmrc",
+    ".pgpass",
+    ".pypirc",
+    ".ssh",
+];
+
+/// Why something in a folder that was sent was left out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Withheld {
+    Ignored,
+    Private,
+    Repository,
+    OtherBuild,
+    Unreadable,
+}
+
+pub struct Shown {
+    pub choice: Choice,
+    pub build_folder: String,
+    /// The old outputs of the steps that are to run. A clean build would not have them.
+    pub hidden: AHashSet<String>,
+    /// What steps make, which no ignore file leaves out.
+    pub made: BTreeSet<String>,
+    /// Kiln's own folders and credential.
+    pub own: Vec<String>,
+    /// Whether the image is a capture of this machine.
+    pub has_own_image: bool,
+    /// Filled in as the folders are scanned.
+    pub withheld: RwLock<BTreeMap<String, Withheld>>,
+    /// Folders that would be withheld, but for something in them.
+    pub opened: RwLock<BTreeMap<String, Withheld>>,
+}
+
+impl Shown {
+    /// Whether a scan takes this entry of a folder that it has taken.
+    fn takes(&self, place: &str, stat: &Stat, is_ignored: bool) -> bool {
+        let (folder, name) = paths::split(place);
+        let is_folder = FileType::from_raw_mode(stat.st_mode).is_dir();
+        if place == self.build_folder
+            || is_bookkeeping(name)
+            || !is_folder && self.hidden.contains(place)
+        {
+            return false;
+        }
+        if name == PYTHON_CACHE {
+            return has_any_within(&self.made, place);
+        }
+        let inherited = || self.opened.read().get(folder).copied();
+        let why = self.why_withheld(place, stat).or_else(inherited);
+        let Some(why) = why.or(is_ignored.then_some(Withheld::Ignored)) else { return true };
+        let is_wanted =
+            has_any_within(&self.choice.requested, place) || has_any_within(&self.made, place);
+        if !is_wanted || why == Withheld::Unreadable {
+            self.withheld.write().insert(place.into(), why);
+            return false;
+        }
+        if is_folder && !self.choice.requested.contains(place) {
+            self.opened.write().insert(place.into(), why);
+        }
+        true
+    }
+
+    fn why_withheld(&self, place: &str, stat: &Stat) -> Option<Withheld> {
+        let (name, kind) = (paths::split(place).1, FileType::from_raw_mode(stat.st_mode));
+        let is_readable =
+            || stat.st_mode & 0o444 == 0o444 || access(place, Access::READ_OK).is_ok();
+        let has = |name| kind.is_dir() && Path::new(place).join(name).exists();
+        let is_named = || has_any_within(&self.choice.named, place);
+        if !(kind.is_symlink() || (kind.is_file() || kind.is_dir()) && is_readable()) {
+            Some(Withheld::Unreadable)
+        } else if REPOSITORIES.contains(&name) {
+            Some(Withheld::Repository)
+        } else if PRIVATE.contains(&name) || self.own.iter().any(|it| it == place) {
+            Some(Withheld::Private)
+        } else if !paths::is_within(place, &self.build_folder) && has(".ninja_log") && !is_named() {
+            Some(Withheld::OtherBuild)
+        } else {
+            None
+        }
+    }
+
+    /// Whether what a step does at `place` would be lost, and missed.
+    pub fn is_elsewhere(&self, place: &str) -> bool {
+        let is_cache = place.contains("/__pycache__") || paths::is_within(place, "/var/cache");
+        let is_scratch = paths::parent(place) == "/tmp" || place.starts_with("/tmp/.cache");
+        let leads_to_sent = || has_any_within(&self.choice.folders, place);
+        !(self.choice.has(place) || is_cache || is_scratch || leads_to_sent())
+    }
+}

@@ -1,0 +1,220 @@
+//! Finds the steps that may be stale, without scanning any folder or asking the cluster.
+
+mod facts;
+mod times;
+
+use std::collections::BTreeMap;
+
+use facts::Facts;
+use kiln_ninja::{EdgeId, PathId};
+use rayon::prelude::*;
+use times::{Judgement, Times};
+
+use crate::{
+    build::{Build, Fate},
+    disk::State,
+    error::{Error, Result},
+    logs::Logs,
+    memory::{FactId, PastStep},
+    paths::Resolver,
+    project::timed_inputs,
+};
+
+/// What the targets need.
+#[derive(Default)]
+pub struct Survey {
+    pub targets: Vec<PathId>,
+    /// Each edge comes after those that make its declared inputs.
+    pub order: Vec<EdgeId>,
+    /// That of every edge in the build file.
+    statuses: Vec<Status>,
+}
+
+#[derive(Clone, Default)]
+pub struct Status {
+    is_needed: bool,
+    /// It is stale, or uses what a stale step makes.
+    pub is_stale: bool,
+    /// It comes after a stale step, if only in order.
+    pub waits: bool,
+    /// Ninja would run it in every build.
+    pub is_endless: bool,
+    /// Something that it saw or left has changed.
+    pub is_disproved: bool,
+    generated_inputs: Vec<PathId>,
+}
+
+impl Status {
+    /// Whether its outputs are known to be up to date.
+    pub fn is_made(&self) -> bool {
+        self.is_needed && self.is_settled()
+    }
+
+    pub fn is_settled(&self) -> bool {
+        !self.is_stale && !self.waits
+    }
+}
+
+impl Survey {
+    pub fn status(&self, id: EdgeId) -> &Status {
+        &self.statuses[id.index()]
+    }
+
+    pub fn unsettled(&self) -> impl Iterator<Item = EdgeId> {
+        self.order.iter().copied().filter(|&it| !self.status(it).is_settled())
+    }
+}
+
+impl Build<'_> {
+    /// Dyndep files and compilers' lists can add to what is needed, so this looks until they don't.
+    pub(crate) fn survey(&mut self, targets: &[PathId], logs: &Logs) -> Result<Survey> {
+        let mut targets = targets.to_vec();
+        loop {
+            let survey = self.survey_once(&targets, logs)?;
+            let manifest = &self.project.manifest;
+            let is_new = |it: &&PathId| {
+                manifest.producer(**it).is_some_and(|it| !survey.status(it).is_needed)
+            };
+            targets
+                .extend(survey.statuses.iter().flat_map(|it| &it.generated_inputs).filter(is_new));
+            let mut has_grown = targets.len() > survey.targets.len();
+            for (file, users) in self.dyndep_users(&survey.order) {
+                let maker = self.project.manifest.producer(file);
+                if maker.is_none_or(|it| survey.status(it).is_settled()) {
+                    has_grown |= self.project.apply_dyndep(file, &users)?;
+                }
+            }
+            if !has_grown {
+                return Ok(survey);
+            }
+        }
+    }
+
+    pub(crate) fn dyndep_users(&self, edges: &[EdgeId]) -> BTreeMap<PathId, Vec<EdgeId>> {
+        let mut users = BTreeMap::<_, Vec<_>>::new();
+        for &id in edges {
+            if let Some(file) = self.project.manifest.edge(id).dyndep() {
+                users.entry(file).or_default().push(id);
+            }
+        }
+        users
+    }
+
+    fn survey_once(&self, targets: &[PathId], logs: &Logs) -> Result<Survey> {
+        let (project, manifest) = (&self.project, &self.project.manifest);
+        let order = manifest.order(targets)?;
+        let (times, facts) = rayon::join(
+            || Times::read(project, logs, &self.mapping, &order),
+            || (!self.is_all_here).then(|| Facts::check(project, &self.memory, &self.disk, &order)),
+        );
+        let judged = order.par_iter().map(|&id| self.judge(id, &times, facts.as_ref()));
+        let judged = judged.collect::<Result<Vec<_>>>()?;
+        let mut statuses = vec![Status::default(); manifest.edges().len()];
+        order
+            .iter()
+            .zip(judged)
+            .for_each(|(id, status)| statuses[id.index()] = Status { is_needed: true, ..status });
+        let mut survey = Survey { targets: targets.into(), order, statuses };
+        if survey.statuses.iter().any(|it| it.is_stale || it.is_endless) {
+            self.spread(&mut survey);
+        }
+        self.check_sources(&survey, &times)?;
+        Ok(survey)
+    }
+
+    /// The status of an edge by itself, as if all before it were up to date.
+    fn judge(&self, id: EdgeId, times: &Times, facts: Option<&Facts>) -> Result<Status> {
+        let edge = self.project.manifest.edge(id);
+        let lacks_source = timed_inputs(edge).any(|it| self.is_missing_source(it, times));
+        let Some(step) = self.project.step(id) else {
+            let is_missing = !edge.outputs().iter().all(|&it| times.exists(it));
+            let is_endless = edge.inputs().is_empty() && is_missing;
+            return Ok(Status { is_stale: lacks_source, is_endless, ..Status::default() });
+        };
+        let Judgement { is_stale, generated_inputs } = times.judge(step)?;
+        let past = self.past(step);
+        // A generator's inputs are not observed, and its first run is not Kiln's.
+        let facts = facts.filter(|_| !step.command.generator);
+        let is_disproved = facts.is_some_and(|it| !past.is_some_and(|past| it.hold_for(id, past)));
+        let is_stale = match self.fates.get(&id) {
+            None => is_stale || is_disproved || lacks_source,
+            Some(fate) => *fate == Fate::Failed,
+        };
+        let is_endless =
+            (is_stale || self.fates.contains_key(&id)) && past.is_some_and(|it| it.is_endless);
+        Ok(Status { is_stale, is_endless, is_disproved, generated_inputs, ..Status::default() })
+    }
+
+    /// Marks the steps that use what stale steps make.
+    ///
+    /// A step may use an output that no edge leads it to, so one pass is not enough. Undeclared
+    /// outputs count only in the first, or a step would be stale because of one that follows it.
+    fn spread(&self, survey: &mut Survey) {
+        let mut resolver = Resolver::new(&self.project.folder);
+        let mut declared = vec![false; self.memory.places.len()];
+        let mut undeclared = declared.clone();
+        let file_of = |fact: FactId| match &self.memory.facts[fact as usize] {
+            (place, State::File { .. } | State::Symlink(_)) => Some(*place as usize),
+            _ => None,
+        };
+        let mut is_marked = vec![false; survey.statuses.len()];
+        let mut has_spread = true;
+        while std::mem::take(&mut has_spread) {
+            for &id in &survey.order {
+                self.inherit(id, &mut survey.statuses);
+                let Some(step) = self.project.step(id) else { continue };
+                let (status, past) =
+                    (&mut survey.statuses[id.index()], self.memory.steps.get(step.name));
+                let may_change = |it: usize| declared[it] || status.waits && undeclared[it];
+                let saw_change = |it: &PastStep| it.saw.iter().filter_map(file_of).any(may_change);
+                let is_open = !status.is_stale && !self.fates.contains_key(&id);
+                status.is_stale |= is_open && past.is_some_and(saw_change);
+                if status.is_stale && !std::mem::replace(&mut is_marked[id.index()], true) {
+                    let index = |it| self.memory.places.get_index_of(&resolver.place(it));
+                    step.outputs().filter_map(index).for_each(|it| declared[it] = true);
+                    let left = past.into_iter().flat_map(|it| it.left.iter());
+                    left.filter_map(file_of).for_each(|it| undeclared[it] = true);
+                    has_spread = true;
+                }
+            }
+            undeclared.fill(false);
+        }
+    }
+
+    /// Passes on to an edge what holds for those that make its inputs.
+    fn inherit(&self, id: EdgeId, statuses: &mut [Status]) {
+        let (project, own) = (&self.project, &statuses[id.index()]);
+        // Only declared inputs, which have no cycle, make a step run twice. So every build ends.
+        let has_run = self.fates.contains_key(&id);
+        let generated = own.generated_inputs.iter().copied().filter(|_| !has_run);
+        let inputs = timed_inputs(project.manifest.edge(id)).chain(generated);
+        let (mut is_stale, mut is_endless) = (own.is_stale, own.is_endless);
+        for maker in inputs.filter_map(|it| project.manifest.producer(it)) {
+            let restats = project.step(maker).is_some_and(|it| it.command.restat);
+            is_stale |= statuses[maker.index()].is_stale;
+            is_endless |= statuses[maker.index()].is_endless && !restats;
+        }
+        is_stale |= is_endless && project.step(id).is_some() && !has_run;
+        let waits = project.before(id).any(|it| !statuses[it.index()].is_settled());
+        let own = &mut statuses[id.index()];
+        (own.is_stale, own.is_endless, own.waits) = (is_stale, is_endless, waits);
+    }
+
+    fn is_missing_source(&self, path: PathId, times: &Times) -> bool {
+        self.project.manifest.producer(path).is_none() && !times.exists(path)
+    }
+
+    fn check_sources(&self, survey: &Survey, times: &Times) -> Result<()> {
+        let manifest = &self.project.manifest;
+        let edges = survey.unsettled().map(|it| manifest.edge(it));
+        let inputs =
+            edges.flat_map(|edge| edge.inputs().iter().map(|it| (it, edge.outputs().first())));
+        let mut needed = survey.targets.iter().map(|it| (it, None)).chain(inputs);
+        let Some((&path, user)) = needed.find(|it| self.is_missing_source(*it.0, times)) else {
+            return Ok(());
+        };
+        let user = user.map(|&it| format!(", needed by '{}',", manifest.path(it)));
+        let (path, user) = (manifest.path(path), user.unwrap_or_default());
+        Err(Error::Refused(format!("'{path}'{user} is missing, and no rule makes it")))
+    }
+}

@@ -1,0 +1,116 @@
+//! Ninja's own rules for when a step must run, which go by files' times and its two logs.
+//!
+//! A step that breaks them is stale here too, if only to be reused, so that Ninja is left no work.
+
+use kiln_ninja::{Deps, EdgeId, PathId, canonical};
+use rayon::prelude::*;
+
+use crate::{
+    error::Result,
+    logs::Logs,
+    paths::Mapping,
+    project::{Project, Step, timed_inputs},
+};
+
+/// An input that a compiler named.
+#[derive(Clone, Copy)]
+struct Discovered {
+    time_ns: Option<i64>,
+    /// Its path, if an edge makes it.
+    generated: Option<PathId>,
+}
+
+pub struct Times<'a> {
+    project: &'a Project,
+    logs: &'a Logs,
+    mapping: &'a Mapping,
+    /// That of each path of the build file, if it exists.
+    files_ns: Vec<Option<i64>>,
+    /// The same, but a phony output that is no file has the time of its newest input.
+    inputs_ns: Vec<i64>,
+    /// For each path of the deps log.
+    logged: Vec<Discovered>,
+}
+
+#[derive(Default)]
+pub struct Judgement {
+    pub is_stale: bool,
+    /// The inputs that its compiler named, and that edges make.
+    pub generated_inputs: Vec<PathId>,
+}
+
+impl<'a> Times<'a> {
+    pub fn read(
+        project: &'a Project,
+        logs: &'a Logs,
+        mapping: &'a Mapping,
+        order: &[EdgeId],
+    ) -> Self {
+        let manifest = &project.manifest;
+        let ids = (0..manifest.path_count() as u32).into_par_iter().map(PathId);
+        let files_ns: Vec<_> = ids.map(|it| project.modified_ns(manifest.path(it))).collect();
+        let mut inputs_ns = Vec::from_iter(files_ns.iter().map(|it| it.unwrap_or(0)));
+        for edge in order.iter().map(|&it| manifest.edge(it)).filter(|it| it.is_phony()) {
+            let newest_ns = timed_inputs(edge).map(|it| inputs_ns[it.index()]).max().unwrap_or(0);
+            for output in edge.outputs() {
+                inputs_ns[output.index()] = files_ns[output.index()].unwrap_or(newest_ns);
+            }
+        }
+        let logged = logs.deps.paths().par_iter().map(|it| discover(project, it)).collect();
+        Self { project, logs, mapping, files_ns, inputs_ns, logged }
+    }
+
+    pub fn exists(&self, path: PathId) -> bool {
+        self.files_ns[path.index()].is_some()
+    }
+
+    pub fn judge(&self, step: Step) -> Result<Judgement> {
+        let Some(discovered) = self.discovered(step)? else {
+            return Ok(Judgement { is_stale: true, ..Judgement::default() });
+        };
+        let declared_ns = timed_inputs(step.edge).map(|it| self.inputs_ns[it.index()]);
+        let discovered_ns = discovered.iter().map(|it| it.time_ns.unwrap_or(i64::MAX));
+        let newest_ns = declared_ns.chain(discovered_ns).max().unwrap_or(i64::MIN);
+        let (command, log) = (step.command, &self.logs.commands);
+        let hash = log.hash(&command.line, step.response());
+        let is_fresh = |&output: &PathId| {
+            let Some(time_ns) = self.files_ns[output.index()] else { return false };
+            match log.get(self.project.manifest.path(output)) {
+                None => command.generator && time_ns >= newest_ns,
+                Some(entry) => {
+                    (command.restat || time_ns >= newest_ns)
+                        && (command.generator || entry.command_hash == hash)
+                        && entry.time_ns >= newest_ns
+                }
+            }
+        };
+        Ok(Judgement {
+            is_stale: !step.edge.outputs().iter().all(is_fresh),
+            generated_inputs: discovered.iter().filter_map(|it| it.generated).collect(),
+        })
+    }
+
+    /// `None` if the list is missing or out of date.
+    fn discovered(&self, step: Step) -> Result<Option<Vec<Discovered>>> {
+        if step.command.deps != Deps::None {
+            let time_ns = self.inputs_ns[step.edge.outputs()[0].index()];
+            let deps = self.logs.deps.get(step.name).filter(|it| it.time_ns >= time_ns);
+            return Ok(
+                deps.map(|it| it.inputs.iter().map(|&it| self.logged[it as usize]).collect())
+            );
+        }
+        let Some(path) = &step.command.depfile else { return Ok(Some(Vec::new())) };
+        let local = |path: &String| canonical(&self.mapping.inward(path));
+        let depfile = self.project.read_depfile(path)?;
+        let depfile =
+            depfile.filter(|it| it.outputs.first().is_some_and(|it| local(it) == step.name));
+        Ok(depfile
+            .map(|it| it.inputs.iter().map(|it| discover(self.project, &local(it))).collect()))
+    }
+}
+
+fn discover(project: &Project, path: &str) -> Discovered {
+    let manifest = &project.manifest;
+    let generated = manifest.find(path).filter(|&it| manifest.producer(it).is_some());
+    Discovered { time_ns: project.modified_ns(path), generated }
+}

@@ -1,0 +1,214 @@
+//! Makes steps' changes in the user's folders: each at once, and never over the user's own.
+//!
+//! Like Ninja, it syncs nothing. After a crash every file is read again, so one that was cut off is
+//! seen to be stale.
+
+use std::{
+    fs::{self, File, Metadata, Permissions},
+    io,
+    os::unix::fs::{MetadataExt, PermissionsExt, symlink},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+};
+
+use ahash::AHashMap;
+use kiln_files::Folder;
+use kiln_types::Handle;
+use rustix::{
+    fs::{
+        AtFlags, CWD, Mode, Timespec, Timestamps, UTIME_OMIT, fstat, mkdirat, renameat, utimensat,
+    },
+    io::Errno,
+};
+
+use crate::{
+    disk::{Disk, just_now_ns, nanoseconds},
+    error::{At, Result},
+    paths,
+    shown::Shown,
+};
+
+/// The folder in the build folder that holds downloads. Every scan passes over such a name.
+pub const STAGING: &str = ".kiln-get-0000000000000000";
+/// A file server's clock may run this much faster than ours during a build.
+const DRIFT: Duration = Duration::from_secs(2);
+
+pub struct Writer {
+    pub staging: PathBuf,
+    disk: Arc<Disk>,
+    /// When the folders were about to be read, by the file system's clock and by ours.
+    began: (i64, Instant),
+    /// The status change time of all that this has written.
+    own_ns: AHashMap<String, i64>,
+    /// The folders that it has made since this was last emptied.
+    pub made_folders: Vec<String>,
+}
+
+impl Writer {
+    /// The build folder must be locked. Every change from now on is known for the user's.
+    pub async fn begin(build_folder: &str, disk: Arc<Disk>) -> Result<Self> {
+        let staging = Path::new(build_folder).join(STAGING);
+        _ = fs::remove_dir_all(&staging);
+        let made = fs::create_dir(&staging).and_then(|()| staging.metadata()).at(build_folder)?;
+        let (began, (own_ns, made_folders)) =
+            ((changed_ns(&made), Instant::now()), Default::default());
+        let writer = Self { staging, disk, began, own_ns, made_folders };
+        // Files that are written within one tick of the clock have equal times.
+        let now_ns = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
+        while just_now_ns() < now_ns as i64 && writer.began.1.elapsed() < DRIFT {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        Ok(writer)
+    }
+
+    /// Whether something other than the build has changed the file at `place` since it began.
+    pub fn is_edited(&self, place: &str) -> bool {
+        let Ok(metadata) = fs::symlink_metadata(place) else { return false };
+        let (time_ns, (began_ns, began)) = (changed_ns(&metadata), self.began);
+        let now_ns = began_ns.saturating_add((began.elapsed() + DRIFT).as_nanos() as i64);
+        !metadata.is_dir()
+            && (began_ns + 1..now_ns).contains(&time_ns)
+            && self.own_ns.get(place) != Some(&time_ns)
+    }
+
+    /// Whether something other than the build has made the file at `place` since it began.
+    pub fn is_new(&self, place: &str) -> bool {
+        let born = fs::symlink_metadata(place).and_then(|it| it.created()).ok();
+        let born_ns = born.and_then(|it| Some(it.duration_since(UNIX_EPOCH).ok()?.as_nanos()));
+        born_ns.is_none_or(|it| it as i64 > self.began.0) && self.is_edited(place)
+    }
+
+    /// Opens a folder through no symlink, and makes what is missing of it.
+    pub fn make_folder(&mut self, place: &str) -> io::Result<Folder> {
+        let (mut folder, mut len) = (Folder::open("/".as_ref())?, 0);
+        for name in place.split('/').filter(|it| !it.is_empty()) {
+            len += 1 + name.len();
+            folder = match folder.child(name) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                    mkdirat(&folder, name, Mode::from_raw_mode(0o777))?;
+                    self.made_folders.push(place[..len].into());
+                    folder.child(name)?
+                }
+                child => child?,
+            };
+        }
+        Ok(folder)
+    }
+
+    /// Moves a downloaded file to its place. It keeps the permissions of one that it replaces.
+    pub fn put_file(
+        &mut self,
+        place: &str,
+        staged: &Path,
+        handle: Handle,
+        time_ns: i64,
+    ) -> io::Result<()> {
+        let new_mode = staged.metadata()?.mode();
+        if let Some(old) = fs::symlink_metadata(place).ok().filter(Metadata::is_file) {
+            let may_run = if new_mode & 0o100 == 0 { 0 } else { 0o100 | (old.mode() & 0o044) >> 2 };
+            fs::set_permissions(
+                staged,
+                Permissions::from_mode(old.mode() & 0o666 | 0o400 | may_run),
+            )?;
+        }
+        let file = self.put(
+            place,
+            staged,
+            |from, to| fs::copy(from, to).map(drop),
+            |path| set_time(path, time_ns).and_then(|()| File::open(path)),
+        )?;
+        let stat = fstat(file)?;
+        self.own_ns.insert(place.into(), nanoseconds(stat.st_ctime, stat.st_ctime_nsec as i64));
+        if nanoseconds(stat.st_mtime, stat.st_mtime_nsec as i64) == time_ns {
+            self.disk.note_written(place, &stat, handle);
+        }
+        Ok(())
+    }
+
+    pub fn put_symlink(&mut self, place: &str, target: &str) -> io::Result<()> {
+        let staged = self.staging.join("link");
+        _ = fs::remove_file(&staged);
+        symlink(target, &staged)?;
+        self.put(place, &staged, |_, to| symlink(target, to), |_| Ok(()))?;
+        self.claim(place)
+    }
+
+    /// `prepare` is given the path that is about to be renamed. That is a copy beside `place`, if
+    /// the staging folder is on another file system.
+    fn put<T>(
+        &mut self,
+        place: &str,
+        staged: &Path,
+        copy: impl Fn(&Path, &Path) -> io::Result<()>,
+        prepare: impl Fn(&Path) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let (above, name) = paths::split(place);
+        let (folder, prepared) = (self.make_folder(above)?, prepare(staged)?);
+        match renameat(CWD, staged, &folder, name) {
+            Err(Errno::XDEV) => {}
+            renamed => return Ok(renamed.map(|()| prepared)?),
+        }
+        let annex = tempfile::Builder::new().prefix(".kiln-").tempdir_in(above)?;
+        let near = annex.path().join("new");
+        let prepared = copy(staged, &near).and_then(|()| prepare(&near))?;
+        renameat(CWD, &near, &folder, name)?;
+        fs::remove_file(staged).map(|()| prepared)
+    }
+
+    /// Sets the time of a file or a folder.
+    pub fn touch(&mut self, place: &str, time_ns: i64) -> io::Result<()> {
+        let is_edited = self.is_edited(place);
+        set_time(place.as_ref(), time_ns)?;
+        if is_edited { Ok(()) } else { self.claim(place) }
+    }
+
+    /// Removes what steps were shown at and below `place`, unless the user has changed it since.
+    pub fn remove(&mut self, place: &str, shown: &Shown) -> io::Result<()> {
+        let (above, mut unvisited, mut folders) =
+            (paths::parent(place), vec![place.to_owned()], vec![]);
+        if Folder::open("/".as_ref())?.descend(above[1..].as_ref()).is_err() {
+            return Ok(());
+        }
+        while let Some(place) = unvisited.pop() {
+            let Ok(metadata) = fs::symlink_metadata(&place) else { continue };
+            if self.is_edited(&place) || shown.withheld.read().contains_key(&place) {
+                continue;
+            } else if !metadata.is_dir() {
+                fs::remove_file(place)?;
+                continue;
+            }
+            let entries = fs::read_dir(&place)?.flatten();
+            unvisited.extend(entries.filter_map(|it| it.path().to_str().map(String::from)));
+            folders.push(place);
+        }
+        folders.iter().rev().try_for_each(|folder| match fs::remove_dir(folder) {
+            Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(()),
+            removed => removed,
+        })
+    }
+
+    fn claim(&mut self, place: &str) -> io::Result<()> {
+        self.own_ns.insert(place.into(), changed_ns(&fs::symlink_metadata(place)?));
+        Ok(())
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        // A download that is being cancelled may yet add a file.
+        let was_added_to = |it: io::Error| it.kind() == io::ErrorKind::DirectoryNotEmpty;
+        while fs::remove_dir_all(&self.staging).is_err_and(was_added_to) {}
+    }
+}
+
+fn changed_ns(metadata: &Metadata) -> i64 {
+    nanoseconds(metadata.ctime(), metadata.ctime_nsec())
+}
+
+fn set_time(path: &Path, time_ns: i64) -> io::Result<()> {
+    let (tv_sec, tv_nsec) = (time_ns.div_euclid(1_000_000_000), time_ns.rem_euclid(1_000_000_000));
+    let last_access = Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT };
+    let times = Timestamps { last_access, last_modification: Timespec { tv_sec, tv_nsec } };
+    Ok(utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW)?)
+}

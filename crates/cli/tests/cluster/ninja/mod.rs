@@ -1,0 +1,166 @@
+//! `kiln ninja`, beside the real Ninja. `cargo xtask test` installs that, CMake and Meson.
+
+mod generators;
+mod odd_files;
+mod shown;
+mod turns;
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use serde_json::Value;
+
+use crate::harness::{Cluster, Running};
+
+const PROGRAMS: [&str; 11] =
+    ["sh", "cat", "chmod", "cmp", "cp", "ln", "ls", "mkdir", "rm", "sleep", "touch"];
+/// Each edge of a test's build file gives its own command.
+const RULE: &str = "rule do\n  command = $line\n";
+
+/// A cluster, and a project with the folders `src` and `build`.
+struct Site {
+    cluster: Cluster,
+    image: String,
+}
+
+impl Site {
+    fn start() -> Self {
+        Self::with_image(|_| ())
+    }
+
+    fn with_image(add: impl FnOnce(&Path)) -> Self {
+        let cluster =
+            Cluster::start_with("--native --nodes 2 --slots 4 --set memory_bytes=17179869184");
+        let image = cluster.path("image");
+        kiln_test_modules::write_image(image.as_ref(), &PROGRAMS).unwrap();
+        add(image.as_ref());
+        Self { image: cluster.put(&image), cluster }
+    }
+
+    fn path(&self, name: &str) -> String {
+        self.cluster.path(&format!("home/project/{name}"))
+    }
+
+    fn write(&self, name: &str, text: &str) {
+        self.cluster.write(&format!("home/project/{name}"), text);
+    }
+
+    fn read(&self, name: &str) -> String {
+        fs::read_to_string(self.path(name)).unwrap()
+    }
+
+    fn describe(&self, edges: &str) {
+        self.write("build/build.ninja", &format!("{RULE}{edges}\n"));
+    }
+
+    fn start_kiln(&self, args: &[&str]) -> Running {
+        let common = ["ninja", "--json", "-C", &self.path("build"), "--image", &self.image];
+        let mut command = self.cluster.command(&[&common, args].concat());
+        Running::start(self.surround(&mut command))
+    }
+
+    /// Gives how many steps ran, and how many there are.
+    #[track_caller]
+    fn kiln(&self, args: &[&str]) -> (u64, u64) {
+        counts(&self.start_kiln(args).ok())
+    }
+
+    /// Gives what a build that must fail said.
+    #[track_caller]
+    fn kiln_fails(&self, args: &[&str]) -> String {
+        let mut running = self.start_kiln(args);
+        assert!(!running.finish().0, "{}", running.stderr());
+        running.stderr()
+    }
+
+    fn surround<'a>(&self, command: &'a mut Command) -> &'a mut Command {
+        let tools = tools();
+        let path = format!("{tools}/bin:{}", std::env::var("PATH").unwrap());
+        command.env("PATH", path).env("PYTHONPATH", tools).env("HOME", self.cluster.path("home"));
+        command
+            .env("XDG_CACHE_HOME", self.cluster.path("cache"))
+            .env("KILN_CLUSTER", &self.cluster.dir)
+    }
+
+    /// Runs a program of this machine in the project's folder.
+    fn run(&self, program: &str, args: &[&str]) -> (bool, String) {
+        let mut command = Command::new(program);
+        command.args(args).current_dir(self.path("")).env("KILN_NINJA_IMAGE", &self.image);
+        // Otherwise Meson would put ccache in its commands, if this machine has that.
+        command.env("CC", "cc");
+        let mut running = Running::start(self.surround(&mut command));
+        let (succeeded, stdout) = running.finish();
+        (succeeded, stdout + &running.stderr())
+    }
+
+    fn ninja(&self, args: &[&str]) -> (bool, String) {
+        self.run("ninja", &[&["-C", "build"], args].concat())
+    }
+
+    /// Neither tool has anything to do, and Kiln touches nothing.
+    #[track_caller]
+    fn assert_settled(&self) {
+        let said = self.ninja(&["-n", "-d", "explain"]).1;
+        assert!(said.contains("no work to do"), "{said}");
+        let times = || self.files(|_, it| (it.ctime(), it.ctime_nsec()));
+        let before = times();
+        let mut running = self.start_kiln(&[]);
+        assert!(running.finish().1.contains(r#""job":null"#), "{}", running.stderr());
+        assert_eq!((counts(&running.ok()).0, times()), (0, before));
+    }
+
+    /// From the project as it is now, both tools end alike and leave the same files.
+    #[track_caller]
+    fn assert_same_as_ninja(&self, args: &[&str]) -> bool {
+        let (project, copy) = (self.cluster.path("home/project"), self.cluster.path("copy"));
+        assert!(self.run("cp", &["-a", &project, &copy]).0);
+        let ((succeeded, said), expected) = (self.ninja(args), self.contents());
+        fs::remove_dir_all(&project).and_then(|()| fs::rename(copy, project)).unwrap();
+        let mut running = self.start_kiln(args);
+        assert_eq!(running.finish().0, succeeded, "{said}{}", running.stderr());
+        let found = self.contents();
+        let paths = found.keys().chain(expected.keys());
+        let differ = Vec::from_iter(paths.filter(|it| found.get(*it) != expected.get(*it)));
+        assert!(differ.is_empty(), "{differ:?} differ: {}", running.stderr());
+        assert!(!running.stderr().contains("warning"), "{}", running.stderr());
+        succeeded
+    }
+
+    fn contents(&self) -> BTreeMap<PathBuf, (u32, Vec<u8>)> {
+        let mut files = self.files(|path, metadata| {
+            let target = fs::read_link(path).map(|it| it.into_os_string().into_encoded_bytes());
+            (metadata.mode(), target.or_else(|_| fs::read(path)).unwrap_or_default())
+        });
+        files.retain(|path, _| !path.to_str().unwrap().contains("/.ninja_"));
+        files
+    }
+
+    fn files<T>(&self, describe: impl Fn(&Path, &fs::Metadata) -> T) -> BTreeMap<PathBuf, T> {
+        let (mut files, mut unvisited) = (BTreeMap::new(), vec![PathBuf::from(self.path(""))]);
+        while let Some(path) = unvisited.pop() {
+            let metadata = path.symlink_metadata().unwrap();
+            if metadata.is_dir() {
+                unvisited.extend(path.read_dir().unwrap().map(|it| it.unwrap().path()));
+            }
+            files.insert(path.clone(), describe(&path, &metadata));
+        }
+        files
+    }
+}
+
+/// Where `cargo xtask` installs the generators. Without that, this machine's own are used.
+fn tools() -> String {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap();
+    format!("{}/target/tools/generators", root.display())
+}
+
+fn counts(report: &Value) -> (u64, u64) {
+    let [ran, reused, steps] = ["ran", "reused", "steps"].map(|it| report[it].as_u64().unwrap());
+    assert_eq!(ran + reused, steps);
+    (ran, steps)
+}

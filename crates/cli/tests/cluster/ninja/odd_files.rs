@@ -1,0 +1,76 @@
+//! Build files that no generator would write.
+
+use std::fs;
+
+use super::Site;
+
+#[test]
+fn all_that_steps_do_comes_back() {
+    let site = Site::start();
+    for name in ["src/a b", "src/notes", "src/old/deep/file", "build/litter"] {
+        site.write(name, "text\n");
+    }
+    site.describe(
+        "build deep/copy | twin: do ../src/a$ b\n  line = cp '../src/a b' deep/copy; ln -s deep/copy twin\n\
+         build tool: do deep/copy\n  line = echo : >tool; chmod +x tool; mkdir empty; echo >extra\n\
+         build tidy: do tool\n  line = rm -r litter extra ../src/old; echo more >>../src/notes; \
+           echo stripped >>tool; touch tidy\n\
+         build one: do\n  line = echo run >>log; touch one\n\
+         build two: do\n  line = echo run >>log; touch two\n\
+         build ../gen/list: do tidy\n  line = ls deep >../gen/list\n\
+         build deep/late: do ../gen/list\n  line = cat late.rsp >deep/late\n\
+         \x20 rspfile = late.rsp\n  rspfile_content = long words\n\
+         build kept: do\n  line = echo 'kept: ../src/a\\ b' >kept.d; touch kept\n  depfile = kept.d\n\
+         build shown: do kept\n  line = echo hello; touch shown\n  pool = console\n\
+         build last: do shown\n  line = cp shown last",
+    );
+    assert!(site.assert_same_as_ninja(&[]));
+    site.assert_settled();
+}
+
+#[test]
+fn a_failed_step_leaves_its_files_and_runs_again() {
+    let site = Site::start();
+    site.describe(
+        "build bad: do\n  line = echo half >bad; echo oops; exit 3\n\
+         \x20 rspfile = bad.rsp\n  rspfile_content = words\n\
+         build after: do bad\n  line = touch after\n\
+         build good: do\n  line = touch good",
+    );
+    assert!(!site.assert_same_as_ninja(&["-k", "0"]));
+    let said = site.kiln_fails(&[]);
+    assert!(said.contains("FAILED: bad\n") && said.contains("\noops\n"), "{said}");
+
+    site.describe("build a: do ../src/gone\n  line = touch a");
+    assert!(site.kiln_fails(&[]).contains("'../src/gone', needed by 'a', is missing"));
+}
+
+#[test]
+fn a_dyndep_file_adds_inputs_and_outputs() {
+    let site = Site::start();
+    site.write("src/dd", "ninja_dyndep_version = 1\nbuild out | side: dyndep | module\n");
+    site.describe(
+        "build dd: do ../src/dd\n  line = cp ../src/dd dd\n\
+         build module: do\n  line = echo module >module\n\
+         build out: do || dd\n  line = cp module out; cp module side\n  dyndep = dd\n\
+         default out",
+    );
+    assert!(site.assert_same_as_ninja(&[]));
+    site.assert_settled();
+    fs::remove_file(site.path("build/side")).unwrap();
+    assert!(site.assert_same_as_ninja(&[]));
+}
+
+#[test]
+fn a_step_that_ninja_always_runs_is_never_reused() {
+    let site = Site::start();
+    site.describe(
+        "build force: phony\n\
+         build forced: do force\n  line = touch forced\n\
+         build follower: do forced\n  line = touch follower\n\
+         build never: do\n  line = true\n\
+         build version: do force\n  line = [ -f version ] || echo 1 >version\n  restat = 1\n\
+         build user: do version\n  line = cp version user",
+    );
+    assert_eq!([site.kiln(&[]), site.kiln(&[]), site.kiln(&[])], [(5, 5), (4, 5), (4, 5)]);
+}

@@ -1,0 +1,82 @@
+//! Kiln is never stale, whatever the user and Ninja do between its builds, or during them.
+
+use std::{fs, path::Path, time::UNIX_EPOCH};
+
+use rustix::process::Signal;
+
+use super::Site;
+use crate::harness::{Running, wait_until};
+
+#[test]
+fn kiln_sees_the_changes_that_ninja_misses() {
+    let site = Site::start();
+    site.write("src/a", "a");
+    site.write("src/b", "b");
+    site.describe(
+        "build all: do ../src/a\n  line = cat ../src/* >all\n\
+         build copy: do all\n  line = cp all copy",
+    );
+    let built = || (site.kiln(&[]).0, site.read("build/copy"), site.assert_settled());
+    assert!(site.ninja(&[]).0);
+    site.write("src/b", "B");
+    assert_eq!(built(), (2, "aB".into(), ()));
+    site.write("src/c", "c");
+    assert_eq!(built(), (2, "aBc".into(), ()));
+    site.write("src/a", "A");
+    fs::File::open(site.path("src/a")).unwrap().set_modified(UNIX_EPOCH).unwrap();
+    assert_eq!(site.start_kiln(&["-n"]).ok()["ran"], 0);
+    assert_eq!(built(), (2, "ABc".into(), ()));
+    site.write("build/all", "xyz");
+    assert_eq!(built(), (0, "ABc".into(), ()));
+    site.write("src/a", "A");
+    assert_eq!(built(), (0, "ABc".into(), ()));
+    fs::remove_dir_all(site.cluster.path("cache")).unwrap();
+    assert_eq!(built(), (0, "ABc".into(), ()));
+}
+
+/// Starts a build whose second step has this command, and pauses the client after its first.
+fn paused(site: &Site, command: &str) -> Running {
+    site.write("src/a", "old");
+    site.describe(&format!(
+        "build first: do\n  line = touch first\nbuild out: do first ../src/a\n  line = {command}"
+    ));
+    let running = site.start_kiln(&[]);
+    wait_until("the first step has ended", || running.stderr().contains('\n'));
+    assert!(running.stderr().starts_with("[1/2]"), "{}", running.stderr());
+    running.signal(Signal::STOP);
+    running
+}
+
+#[test]
+fn an_edit_during_a_build_is_kept_and_makes_the_step_stale_for_both_tools() {
+    let site = Site::start();
+    let running = paused(&site, "sleep 2; cp ../src/a out");
+    site.write("src/a", "new");
+    running.signal(Signal::CONT);
+    running.ok();
+    assert_eq!(site.read("build/out"), "old");
+    assert!(site.ninja(&["-n"]).1.contains("[1/1]"));
+    assert_eq!((site.kiln(&[]), &*site.read("build/out")), ((1, 2), "new"));
+
+    fs::remove_file(site.path("build/first")).unwrap();
+    let mut running = paused(&site, "sleep 2; echo formatted >>../src/a; touch out");
+    site.write("src/a", "precious");
+    running.signal(Signal::CONT);
+    assert!(!running.finish().0 && running.stderr().contains("src/a was changed during the build"));
+    assert_eq!(site.read("src/a"), "precious");
+}
+
+#[test]
+fn ctrl_c_cancels_the_job_and_keeps_the_steps_that_ended() {
+    let site = Site::start();
+    let mut running = paused(&site, "[ `cat ../src/a` = new ] || sleep 999; cp ../src/a out");
+    running.signal(Signal::INT);
+    running.signal(Signal::CONT);
+    assert!(!running.finish().0 && running.stderr().contains("interrupted"));
+    wait_until("nothing runs", || site.cluster.running() == 0);
+    assert_eq!(Path::new(&site.path("build")).read_dir().unwrap().count(), 3);
+    site.write("src/a", "new");
+    assert!(site.ninja(&["-n"]).1.contains("[1/1]"));
+    assert_eq!(site.kiln(&[]), (1, 2));
+    site.assert_settled();
+}
