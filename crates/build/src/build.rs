@@ -19,7 +19,7 @@ use crate::{
     error::{At, Error, Result},
     logs::Logs,
     memory::{Memory, MemoryFile, PastStep},
-    paths::Mapping,
+    paths::{self, Mapping},
     project::{Project, Step},
     stale::Survey,
 };
@@ -36,6 +36,15 @@ pub enum Fate {
     Reused,
     Ran,
     Failed,
+}
+
+/// Under this name, the `kiln` program is `kiln ninja`. Generators want a single executable.
+pub const PROGRAM_NAME: &str = "kiln-ninja";
+
+/// Whether a command is a build of its own, or a tool such as `ninja -t clean`.
+fn starts_ninja(command: &str) -> bool {
+    let program = paths::words(command).next().map(|it| paths::split(it).1);
+    program == Some("ninja") || command.contains(&format!("/{PROGRAM_NAME} "))
 }
 
 /// One run of `kiln ninja`.
@@ -241,6 +250,7 @@ impl<'a> Build<'a> {
         self.is_all_here
             || step.edge.is_console()
             || step.command.generator
+            || starts_ninja(&step.command.line)
             || self.options.local.iter().any(is_named)
             || self.returned.contains_key(&step.id)
             || self.options.dirs.is_empty() && self.past(step).is_some_and(|it| it.runs_here)

@@ -31,7 +31,7 @@ mod write;
 
 use std::path::PathBuf;
 
-pub use build::Build;
+pub use build::{Build, PROGRAM_NAME};
 pub use error::Error;
 use kiln_types::JobId;
 

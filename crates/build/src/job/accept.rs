@@ -107,10 +107,14 @@ impl Job<'_, '_> {
         let repository = seen.misses.iter().find(|it| it.why == Some(Withheld::Repository));
         let installs =
             !seen.misses.is_empty() && [step.rule(), step.name].concat().contains("install");
+        let uses_scratch = || {
+            seen.misses.is_empty()
+                && paths::words(&step.command.line).any(|it| shown.is_scratch(it))
+        };
         if let Some(repository) = repository {
             let parts = REPOSITORY_PARTS.map(|it| paths::join(&repository.place, it));
             build.returned.insert(id, files.chain(parts).collect());
-        } else if fetched.elsewhere.is_some() || installs {
+        } else if fetched.elsewhere.is_some() || installs || uses_scratch() {
             build.returned.insert(id, files.chain(fetched.elsewhere.clone()).collect());
         } else if !has_failed && !seen.misses.is_empty() {
             for miss in &seen.misses {
@@ -197,12 +201,14 @@ impl Job<'_, '_> {
         for place in step.files().map(|it| self.resolver.place(it)) {
             let is_old = is_endless || modified_ns(&place).is_some_and(|it| it < inputs_ns);
             let state = left.get(&place);
-            let is_rewritten = matches!(state, Some(State::File { .. }))
-                || left.keys().any(|it| paths::parent(it) == place);
+            let is_rewritten = matches!(state, Some(State::File { .. }));
             if modified_ns(&place).is_none() || state.is_none() {
                 left.insert(place.clone(), build.disk.state(&place));
             }
-            if is_rewritten && is_old && !step.command.restat && left[&place] != State::Missing {
+            // The sandbox does not say whether a step touched a folder.
+            let is_touched =
+                left[&place] == State::Folder || is_rewritten && left[&place] != State::Missing;
+            if is_touched && is_old && !step.command.restat {
                 self.writer.touch(&place, time_ns).at(&place)?;
             }
         }

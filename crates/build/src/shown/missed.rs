@@ -60,7 +60,9 @@ impl Shown {
         for word in texts.iter().flat_map(|it| paths::words(it)) {
             // A step's home folder is not the user's.
             let in_home = ["~/", "$HOME/", "${HOME}/"].iter().find_map(|it| word.strip_prefix(it));
-            let is_missed = |place: &str| vague.iter().any(|it| is_within(place, &it.place));
+            let is_missed = |place: &str| {
+                self.is_scratch(place) || vague.iter().any(|it| is_within(place, &it.place))
+            };
             let place = match HOME.as_ref().zip(in_home) {
                 Some((home, rest)) => paths::join(home, rest),
                 None if word.starts_with("../") && !vague.is_empty() => resolver.place(word),
@@ -86,7 +88,7 @@ impl Shown {
         path.iter().map(String::as_str).filter(|it| is_visible(it)).collect()
     }
 
-    fn is_shown(&self, place: &str) -> bool {
+    pub(super) fn is_shown(&self, place: &str) -> bool {
         let leads_to_sent =
             || [&self.choice.folders, &self.choice.loose].map(|it| has_any_within(it, place));
         // Another image is meant to differ from this machine.

@@ -111,11 +111,17 @@ impl Shown {
         }
     }
 
+    /// Whether `path` is in the sandbox's own `/tmp`, where nothing is observed or kept.
+    pub fn is_scratch(&self, path: &str) -> bool {
+        let top = paths::ancestors(path).find(|it| paths::parent(it) == "/tmp");
+        top.is_some_and(|it| !self.is_shown(it))
+    }
+
     /// Whether what a step does at `place` would be lost, and missed.
     pub fn is_elsewhere(&self, place: &str) -> bool {
         let is_cache = place.contains("/__pycache__") || paths::is_within(place, "/var/cache");
-        let is_scratch = paths::parent(place) == "/tmp" || place.starts_with("/tmp/.cache");
+
         let leads_to_sent = || has_any_within(&self.choice.folders, place);
-        !(self.choice.has(place) || is_cache || is_scratch || leads_to_sent())
+        !(self.choice.has(place) || is_cache || self.is_scratch(place) || leads_to_sent())
     }
 }

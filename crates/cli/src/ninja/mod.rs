@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
-use kiln_build::{Build, Counts, Options};
+use kiln_build::{Build, Counts, Options, PROGRAM_NAME};
 use progress::Progress;
 use serde_json::json;
 use tokio::sync::OnceCell;
@@ -26,8 +26,6 @@ use crate::{
     signals::{self, Signals},
 };
 
-/// Under this name, the program is `kiln ninja`. Generators want a single executable.
-const OWN_NAME: &str = "kiln-ninja";
 /// The release of Ninja whose build files this reads. Generators choose features by it.
 const NINJA_VERSION: &str = "1.13.0";
 
@@ -94,10 +92,10 @@ pub struct NinjaArgs {
     targets: Vec<String>,
 }
 
-/// This process's arguments, with `ninja` put in if it was started under [`OWN_NAME`].
+/// This process's arguments, with `ninja` put in if it was started under [`PROGRAM_NAME`].
 pub fn arguments() -> Vec<OsString> {
     let mut args = Vec::from_iter(std::env::args_os());
-    if args.first().is_some_and(|it| Path::new(it).ends_with(OWN_NAME)) {
+    if args.first().is_some_and(|it| Path::new(it).ends_with(PROGRAM_NAME)) {
         args.splice(..1, ["kiln".into(), "ninja".into()]);
     }
     args
@@ -209,12 +207,12 @@ fn run_tool(options: &Options, tool: &str, words: &[String]) -> Result<()> {
     bail!("only Ninja has `-t {tool}` in this form, and it cannot be started: {error}")
 }
 
-/// Makes a symlink to this program that has [`OWN_NAME`].
+/// Makes a symlink to this program that has [`PROGRAM_NAME`].
 fn make_program() -> Result<PathBuf> {
     let folder = state_dir().context("there is no home folder")?.join("bin");
     fs::create_dir_all(&folder)?;
     let program = std::env::current_exe()?;
     let link = tempfile::Builder::new().make_in(&folder, |path| symlink(&program, path))?;
-    link.persist(folder.join(OWN_NAME))?;
-    Ok(folder.join(OWN_NAME))
+    link.persist(folder.join(PROGRAM_NAME))?;
+    Ok(folder.join(PROGRAM_NAME))
 }

@@ -103,6 +103,8 @@ fn kiln_can_be_the_make_program_of_cmake() {
     let said = site.run(&cmake, &["--build", "build", "-j9", "--target", "install"]).1;
     assert!(said.contains("6 ran, 0 reused"), "{said}");
     assert_eq!(site.run(&site.cluster.path("prefix/bin/game"), &[]).1, "7");
+    assert!(site.run(&cmake, &["--build", "build", "--target", "clean"]).0);
+    assert!(!Path::new(&site.path("build/game")).exists());
 }
 
 #[test]

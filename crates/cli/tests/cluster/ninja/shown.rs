@@ -47,6 +47,14 @@ fn steps_that_need_a_repository_or_write_elsewhere_run_here() {
 }
 
 #[test]
+fn what_a_step_leaves_in_tmp_is_there_afterwards() {
+    let (site, place) = (Site::start(), tempfile::tempdir_in("/tmp").unwrap());
+    fs::remove_dir(&place).unwrap();
+    site.describe(&format!("build out: do\n  line = mkdir {}; touch out", place.path().display()));
+    assert_eq!((site.kiln(&[]), place.path().exists()), ((1, 1), true));
+}
+
+#[test]
 fn a_source_is_found_through_symlinks_and_without_its_private_neighbours() {
     let site = Site::start();
     let home = site.cluster.path("home");

@@ -34,6 +34,17 @@ fn kiln_sees_the_changes_that_ninja_misses() {
     assert_eq!(built(), (0, "ABc".into(), ()));
 }
 
+#[test]
+fn an_output_that_is_a_folder_leaves_ninja_no_work() {
+    let site = Site::start();
+    site.describe("build docs: do ../src/a\n  line = mkdir -p docs; touch docs");
+    for text in ["old", "new"] {
+        site.write("src/a", text);
+        site.kiln(&[]);
+        site.assert_settled();
+    }
+}
+
 /// Starts a build whose second step has this command, and pauses the client after its first.
 fn paused(site: &Site, command: &str) -> Running {
     site.write("src/a", "old");
