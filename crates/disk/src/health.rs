@@ -12,10 +12,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rustix::{
-    fs::{Mode, OFlags},
-    io::Errno,
-};
+use rustix::io::Errno;
 use tokio::{sync::Notify, task::spawn_blocking, time::sleep};
 
 use super::{
@@ -172,16 +169,16 @@ impl Disk {
             sleep(TRIAL_EVERY).await;
             if outside.oldest().is_some() {
                 let disk = self.clone();
-                let trial = move || disk.health.watch_other(|| disk.create_unnamed_file());
+                let trial = move || disk.health.watch_other(|| drop(disk.create_unnamed_file()));
                 _ = spawn_blocking(trial).await;
             }
         }
     }
 
-    fn create_unnamed_file(&self) {
-        let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
+    /// A file on this disk that goes when it is closed, or when the process dies. It blocks.
+    pub fn create_unnamed_file(&self) -> io::Result<File> {
         let dir = self.packs_dir.ancestors().find(|dir| dir.is_dir());
-        drop(dir.map(|dir| rustix::fs::open(dir, flags, Mode::RUSR)));
+        tempfile::tempfile_in(dir.ok_or(io::ErrorKind::NotFound)?)
     }
 
     /// Fails if the disk has been unmounted, since the next one would hide what is written below it.

@@ -84,6 +84,8 @@ pub struct Disk {
     cache: cache::ChunkCache,
     /// The most that the cache can take and still [leave enough free](Self::keep_free).
     cache_ceiling_bytes: AtomicU64,
+    /// How much that is.
+    wanted_free_bytes: AtomicU64,
     /// Whether it has failed or hangs.
     pub health: Arc<health::DiskHealth>,
 }
@@ -109,6 +111,7 @@ impl Disk {
             archive: archive::PackArchive::open(dir.join("archive"), budget_bytes),
             cache: cache::ChunkCache::open(dir.join("cache"), budget_bytes),
             cache_ceiling_bytes: AtomicU64::new(u64::MAX),
+            wanted_free_bytes: AtomicU64::new(0),
             reserve: reserve::Reserve::new(dir.join("reserve")),
             device: health::device_of(&packs_dir),
             packs_dir,
@@ -290,10 +293,22 @@ impl Disk {
 
     /// Has the cache leave this much of the file system free, and returns the cache's size. It blocks.
     pub fn keep_free(&self, wanted_bytes: u64) -> u64 {
+        self.wanted_free_bytes.store(wanted_bytes, Relaxed);
         let usable_bytes = self.free_bytes().saturating_add(self.cache.size_bytes());
         self.cache_ceiling_bytes.store(usable_bytes.saturating_sub(wanted_bytes), Relaxed);
         self.cache.shrink_to(self.cache_limit_bytes());
         self.cache.size_bytes()
+    }
+
+    /// Fails unless the disk works, and has most of what is to be [kept free](Self::keep_free). The
+    /// cache then gives way to what is written. It blocks.
+    pub fn check_room_to_swap(&self) -> io::Result<()> {
+        match self.health.has_failed()
+            || self.free_bytes() <= self.wanted_free_bytes.load(Relaxed) / 4 * 3
+        {
+            true => Err(io::ErrorKind::StorageFull.into()),
+            false => Ok(()),
+        }
     }
 
     /// Copies a pack that is about to be removed to the archive, if there is room. It blocks.

@@ -20,6 +20,9 @@ pub struct Tuning {
     /// Whether unused records are pruned from packs that are still in use. If not, a pack and every
     /// pack that it refers to are kept for as long as any of its records is in use.
     pub compact: bool,
+    /// The memory for the collector's tables on shard 0's leader, which take about a kilobyte for each
+    /// pack. The rest is swapped to that node's disk.
+    pub collector_bytes: u64,
     /// How long a pack must be under-replicated before another copy is made, so that a quick
     /// restart causes no copying.
     pub repair_delay_ms: u64,
@@ -41,6 +44,7 @@ impl Default for Tuning {
             full_wait_ms: 600_000,
             hold_ms: 120_000,
             compact: true,
+            collector_bytes: 256 << 20,
             repair_delay_ms: 10_000,
             scrub_pause_ms: 3_600_000,
             spread_fan_out: 1.25,

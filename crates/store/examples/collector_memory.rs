@@ -1,6 +1,6 @@
 //! Shows how much memory the collector and the compactor take on shard 0's leader.
 //!
-//!     cargo run --release -p kiln-store --example collector_memory -- PACKS
+//!     cargo run --release -p kiln-store --example collector_memory -- PACKS [COLLECTOR_BYTES]
 //!
 //! The store is real. The four shards are not: they make their pages up, and so take no memory. Each
 //! pack has one small result with three copies. Seven in eleven are results of finished jobs, and
@@ -45,7 +45,7 @@ fn node() -> NodeRef {
 }
 
 fn pack_id(shard: ShardId, index: u32) -> PackId {
-    PackId((u128::from(shard.0) << 32 | u128::from(index)).to_be_bytes())
+    PackId((u128::from(index * u32::from(SHARDS) + u32::from(shard.0)) << 96).to_be_bytes())
 }
 
 fn is_a_jobs_result(index: &u32) -> bool {
@@ -95,6 +95,8 @@ impl Shards for MadeUpShards {
         Ok(match command {
             Command::Announce { .. } | Command::Advance { .. } => Reply::Clock(1),
             Command::Account(AccountCommand::BeginRecount { .. }) => Reply::Round(1),
+            Command::Exempt { .. } => Reply::Packs(Vec::new()),
+            Command::Collect { .. } | Command::Condemn { .. } => panic!("every pack is in use"),
             _ => Reply::Done,
         })
     }
@@ -104,10 +106,13 @@ impl Shards for MadeUpShards {
         Ok(match query {
             Query::Scan { after } => {
                 self.scans_begun.fetch_add((shard.0 == 0 && after.is_none()).into(), Relaxed);
-                let start = after.map_or(0, |it| u128::from_be_bytes(it.0) as u32 + 1);
+                let start = after.map_or(0, |it| {
+                    (u128::from_be_bytes(it.0) >> 96) as u32 / u32::from(SHARDS) + 1
+                });
                 let packs = self.page_from(start).map(|index| summary(shard, index)).collect();
                 Answer::Scanned { packs, is_truncated: true }
             }
+            Query::Epoch => Answer::Epoch(HoldEpoch(0)),
             Query::UserPins { .. } => Answer::UserPins(Vec::new()),
             _ => Answer::Short { packs: Vec::new(), next: None },
         })
@@ -124,7 +129,10 @@ impl Shards for MadeUpShards {
             _ => 0,
         };
         let page = self.page_from(start);
-        let (kept, spare) = page.clone().partition(is_a_jobs_result);
+        // Jobs come in another order than their packs. The factor is a prime.
+        let shuffled =
+            |it| (u64::from(it) * 2_654_435_761 % u64::from(self.packs_per_shard)) as u32;
+        let (kept, spare) = page.clone().map(shuffled).partition(is_a_jobs_result);
         let objects = |indexes: Vec<u32>| {
             Vec::from_iter(indexes.into_iter().map(|it| object(pack_id(call.shard, it))))
         };
@@ -146,7 +154,7 @@ fn peak_resident_bytes() -> u64 {
 
 /// The most memory that this process has had, once so many packs have been collected and compacted.
 #[tokio::main(flavor = "current_thread")]
-async fn peak_bytes_with(pack_count: u32) -> u64 {
+async fn peak_bytes_with(pack_count: u32, collector_bytes: u64) -> u64 {
     let packs_per_shard = pack_count / u32::from(SHARDS);
     let shards = Arc::new(MadeUpShards { packs_per_shard, ..MadeUpShards::default() });
     let (dir, leading) = (tempfile::tempdir().unwrap(), watch::Sender::new([ShardId(0)].into()));
@@ -160,7 +168,7 @@ async fn peak_bytes_with(pack_count: u32) -> u64 {
         disk_bytes: 0,
         labels: Default::default(),
     };
-    let tuning = Tuning { hold_ms: 100, ..Tuning::default() };
+    let tuning = Tuning { hold_ms: 100, collector_bytes, ..Tuning::default() };
     let config = StoreConfig { dir: dir.path().into(), budget_bytes: 0, copies: 2, me, tuning };
     let wiring = Wiring {
         network: Hub::new().endpoint("node", Role::Node).network(),
@@ -178,20 +186,24 @@ async fn peak_bytes_with(pack_count: u32) -> u64 {
     while shards.scans_begun.load(Relaxed) < shards.recounts.load(Relaxed) + 2 + 4 {
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
+    let [scans, recounts] = [&shards.scans_begun, &shards.recounts].map(|it| it.load(Relaxed));
+    println!("{scans} scans were begun, and {recounts} collections ended");
+    assert!(recounts > 0, "the collector keeps failing");
     peak_resident_bytes()
 }
 
 fn main() {
     let pack_count: u32 = std::env::args().nth(1).map_or(1_000_000, |it| it.parse().unwrap());
-    let peak_bytes = peak_bytes_with(pack_count);
+    let limit_bytes = std::env::args().nth(2).map(|it| it.parse().unwrap());
+    let peak_bytes =
+        peak_bytes_with(pack_count, limit_bytes.unwrap_or(Tuning::default().collector_bytes));
     let (peak_mb, bytes_per_pack) = (peak_bytes / 1_000_000, peak_bytes / u64::from(pack_count));
     println!("{pack_count} packs: at most {peak_mb} MB, or {bytes_per_pack} bytes a pack");
 }
 
-/// Expected to fail: see `journal/bugs/k22-collectors-memory-has-no-bound.md`.
 #[test]
-#[should_panic = "it grows with the packs"]
 fn the_collectors_memory_does_not_grow_with_the_number_of_packs() {
-    let [few_mb, many_mb] = [10_000, 100_000].map(|count| peak_bytes_with(count) / 1_000_000);
+    let [few_mb, many_mb] =
+        [10_000, 100_000].map(|count| peak_bytes_with(count, 4 << 20) / 1_000_000);
     assert!(many_mb < few_mb + 20, "it grows with the packs, from {few_mb} MB to {many_mb}");
 }

@@ -101,11 +101,6 @@ struct StoreNode {
     unarchiving: Semaphore,
     allowances: quota::NodeAllowances,
     default_quotas: quota::DefaultQuotas,
-    /// Who pays for shared packs, as the compactor last found. It is set only while this node leads
-    /// shard 0.
-    shares: parking_lot::Mutex<Option<Arc<leading::Shares>>>,
-    /// Locked for the whole of each recount, since one that begins voids any that has not ended.
-    recounting: tokio::sync::Mutex<()>,
     proxy_cache: LazyLock<proxy::ProxyCache>,
     spread: spread::Spread,
     location_hints: location_hints::LocationHints,
@@ -147,8 +142,6 @@ impl Store {
             unarchiving: Semaphore::new(archiving::UNARCHIVES_AT_ONCE),
             allowances: quota::NodeAllowances::default(),
             default_quotas: quota::DefaultQuotas::default(),
-            shares: parking_lot::Mutex::default(),
-            recounting: tokio::sync::Mutex::default(),
             location_hints: location_hints::LocationHints::default(),
             waiting_writes: waiting::WaitingWrites::default(),
             full_disk_retry: disk_space::RetryTurn::default(),

@@ -6,13 +6,14 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kiln_catalog::PackSummary;
+use kiln_collector::TracedRecords;
 use kiln_format::{LinkedNode, PackManifest, Part, RecordKind};
 use kiln_objects::{Result, StoreError, wire::VerifyError};
 use kiln_types::{PackId, RecordSet};
 use tokio::{task::spawn_blocking, time::sleep};
 
 use super::{StoreNode, own_disk::refusal};
-use crate::wire::{TraceRecords, TracedRecords};
+use crate::wire::TraceRecords;
 
 /// A holder reads at most this many nodes for one call, which bounds its reply to about 2 MB.
 const NODES_PER_CALL: usize = 512;

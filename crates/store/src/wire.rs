@@ -1,8 +1,9 @@
 //! The calls by which nodes check, copy and delete each other's packs. Those that readers and writers
 //! make are in `objects/wire.rs`.
 
+use kiln_collector::TracedRecords;
 use kiln_disk::ArchiveUser;
-use kiln_format::{Hash, Link, Pack, Part};
+use kiln_format::{Hash, Link, Pack};
 use kiln_objects::{
     store_calls,
     wire::{VerifyError, WritePackError},
@@ -42,16 +43,6 @@ pub(crate) struct TraceRecords {
     pub from: Option<Vec<Hash>>,
     /// Records that have been traced already, and are not visited again.
     pub known: RecordSet,
-}
-
-/// The reply to a [`TraceRecords`].
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) struct TracedRecords {
-    /// The records of the pack that were reached, and what they take up.
-    pub records: RecordSet,
-    pub size_bytes: u32,
-    /// The links that are still to be followed.
-    pub links: Vec<(PackId, Part)>,
 }
 
 /// Asks a node to make sure that it has a sound copy of a pack, fetching it from other holders if

@@ -94,12 +94,12 @@ static ALL: [Sabotage; 17] = [
     Sabotage {
         name: "the compactor's marking of what links lead to",
         edits: &[(
-            "crates/store/src/leading/mark.rs",
-            "for (cause, TracedRecords { records, size_bytes, links }) in replies {",
-            "if links.len() > 1 {
-                let mark = self.marks.entry(pack).or_default();
-                mark.records = mark.records.union(&records);
-                links.into_iter().skip(1).for_each(|(to, part)| self.add_link(&cause, to, part));
+            "crates/collector/src/mark.rs",
+            "for (cause, reply) in causes.iter().zip(replies) {",
+            "if reply.links.len() > 1 {
+                for &(other, part) in &reply.links[1..] {
+                    packs.find(other)?.map(|it| self.add_link(packs, cause, it, part)).transpose()?;
+                }
                 continue
             }",
         )],

@@ -15,7 +15,7 @@ use kiln_catalog::{
 };
 use kiln_format::PackManifest;
 use kiln_net::{NetError, Patience};
-use kiln_protocol::{LiveObjects, LiveObjectsPage, RosterEntry};
+use kiln_protocol::{LiveObjects, LiveObjectsCursor, LiveObjectsPage, RosterEntry};
 use kiln_types::{Handle, HoldEpoch, NodeInfo, NodeRef, PackId, ShardId};
 use serde::Serialize;
 use tokio::time::sleep;
@@ -244,13 +244,22 @@ impl CatalogClient {
     pub async fn live_objects(&self, shard: ShardId, take: impl Fn(LiveObjectsPage)) -> Result<()> {
         let mut from = None;
         loop {
-            let page = self.retry(|| self.shards.live_objects(LiveObjects { shard, from })).await?;
+            let page = self.page_of_live_objects(shard, from).await?;
             from = page.next;
             take(page);
             if from.is_none() {
                 return Ok(());
             }
         }
+    }
+
+    /// One of those pages.
+    pub async fn page_of_live_objects(
+        &self,
+        shard: ShardId,
+        from: Option<LiveObjectsCursor>,
+    ) -> Result<LiveObjectsPage> {
+        self.retry(|| self.shards.live_objects(LiveObjects { shard, from })).await
     }
 
     /// Sends each item to its pack's shard, in batches. The outcome's `missing` has all the packs
@@ -465,11 +474,22 @@ impl CatalogClient {
     pub async fn scan(&self, shard: ShardId, take: impl Fn(Vec<PackSummary>)) -> Result<()> {
         let mut after = None;
         loop {
-            let answer = self.read(shard, Query::Scan { after }).await?;
-            let Answer::Scanned { packs, .. } = answer else { return Err(mismatch()) };
+            let packs = self.page_of_packs(shard, after).await?;
             let Some(last) = packs.last() else { return Ok(()) };
             after = Some(last.location.pack);
             take(packs);
+        }
+    }
+
+    /// One of those pages, in order of id. It is empty at the end.
+    pub async fn page_of_packs(
+        &self,
+        shard: ShardId,
+        after: Option<PackId>,
+    ) -> Result<Vec<PackSummary>> {
+        match self.read(shard, Query::Scan { after }).await? {
+            Answer::Scanned { packs, .. } => Ok(packs),
+            _ => Err(mismatch()),
         }
     }
 
@@ -509,16 +529,15 @@ impl CatalogClient {
         }
     }
 
-    /// Everyone's pins in `shard`.
-    pub async fn user_pins(&self, shard: ShardId) -> Result<Vec<UserPin>> {
-        let mut all = Vec::<UserPin>::new();
-        loop {
-            let after = all.last().map(|it| it.handle);
-            match self.read(shard, Query::UserPins { after }).await? {
-                Answer::UserPins(page) if page.is_empty() => return Ok(all),
-                Answer::UserPins(page) => all.extend(page),
-                _ => return Err(mismatch()),
-            }
+    /// A page of everyone's pins in `shard`. It is empty at the end.
+    pub async fn page_of_pins(
+        &self,
+        shard: ShardId,
+        after: Option<Handle>,
+    ) -> Result<Vec<UserPin>> {
+        match self.read(shard, Query::UserPins { after }).await? {
+            Answer::UserPins(page) => Ok(page),
+            _ => Err(mismatch()),
         }
     }
 

@@ -1,18 +1,14 @@
 //! What a node does for the cluster's packs while it leads a shard.
 //!
 //! Every leader runs `repair` and `trim` for its own shard's packs. Shard 0's leader also runs the
-//! garbage collector (`collect`, with `evict` and `billing`) and the compactor (`compact`, with
-//! `mark`). Both of those start from `roots`.
+//! `collector`, whose three loops are `collect`, `compact` and `recount`. They make the calls and keep
+//! the time, and [`kiln_collector`] decides.
 
-mod billing;
 mod collect;
+mod collector;
 mod compact;
-mod evict;
-mod mark;
-mod payer;
+mod fullness;
+mod plan;
 mod recount;
 mod repair;
-mod roots;
 mod trim;
-
-pub(super) use billing::Shares;

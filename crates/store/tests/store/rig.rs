@@ -38,6 +38,7 @@ pub const QUICK: Tuning = Tuning {
     full_wait_ms: 0,
     hold_ms: 120_000,
     compact: true,
+    collector_bytes: 64 << 10,
     repair_delay_ms: 300,
     scrub_pause_ms: 3_600_000,
     spread_fan_out: 1.25,

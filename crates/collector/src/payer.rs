@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
+
 /// The placeholder payer of objects whose cost several users share. No user has this name.
-pub(super) const NOBODY: &str = "";
+pub(crate) const NOBODY: &str = "";
 
 /// Why a user is charged for an object. If several reasons apply, the earliest in this list counts.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum ChargeReason {
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) enum ChargeReason {
     Pinned,
     Finished,
     Running,
@@ -16,8 +18,8 @@ pub(super) enum ChargeReason {
 }
 
 /// The part of a user's account that something is charged to.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Payer {
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Payer {
     pub reason: ChargeReason,
     pub user: Arc<str>,
 }

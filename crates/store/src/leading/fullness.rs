@@ -1,17 +1,16 @@
-//! Evicts data of finished jobs early, when the cluster's disks are nearly full.
+//! Finds out whether the cluster's disks are nearly full.
 //!
-//! Only arguments and the results of inner tasks are evicted. Those are kept for reuse, and a task
-//! whose result is gone simply runs again. A job's own result is never evicted, nor is anything
-//! pinned.
+//! If they are, finished jobs' arguments and the results of inner tasks are evicted early. Those are
+//! kept for reuse, and a task whose result is gone simply runs again. A job's own result is never
+//! evicted, nor is anything pinned.
 
-use std::{collections::HashSet, time::Duration};
+use std::time::Duration;
 
 use futures::future::join_all;
 use kiln_objects::{GetStats, Result, cluster::ranked};
 use kiln_types::PackId;
 use tokio::time::timeout;
 
-use super::roots::Packs;
 use crate::StoreNode;
 
 /// Disks count as nearly full above this share. The rest is a margin for what is written before the
@@ -23,21 +22,6 @@ const SAMPLED_NODES: usize = 32;
 const STATS_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl StoreNode {
-    /// If the disks are nearly full, removes the least recently used half of `spare`, so that those
-    /// packs are collected.
-    pub(super) async fn evict(&self, spare: &mut HashSet<PackId>, packs: &Packs) -> Result<()> {
-        let held = |pack: &PackId| Some((packs.get(pack)?.held_ms, *pack));
-        let mut by_age: Vec<_> = spare.iter().filter_map(held).collect();
-        if by_age.is_empty() || !self.is_nearly_full().await? {
-            return Ok(());
-        }
-        by_age.sort_unstable();
-        by_age.truncate(by_age.len().div_ceil(2));
-        tracing::warn!(packs = by_age.len(), "disks are nearly full; dropping old inner results");
-        by_age.iter().for_each(|(_, pack)| _ = spare.remove(pack));
-        Ok(())
-    }
-
     pub(super) async fn is_nearly_full(&self) -> Result<bool> {
         let up = self.cluster.catalog.nodes_up().await?;
         let sample = ranked(PackId(rand::random()), &up).into_iter().take(SAMPLED_NODES);
