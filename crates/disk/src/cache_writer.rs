@@ -1,15 +1,16 @@
 //! One thread writes the cache. Even a write to the page cache blocks on a disk that hangs, and on a
 //! runtime's thread it would stop all else there.
 
-use std::sync::{Arc, Weak, mpsc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use kiln_format::Hash;
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use super::Disk;
 
-pub(super) type CacheQueue = mpsc::Sender<(Vec<(Hash, Bytes)>, oneshot::Sender<()>)>;
+type CacheWrite = (Vec<(Hash, Bytes)>, oneshot::Sender<()>);
+pub(super) type CacheQueue = mpsc::UnboundedSender<CacheWrite>;
 
 impl Disk {
     /// Like [`Self::cache`], but it does not block, and gives up if the disk fails or hangs.
@@ -20,7 +21,7 @@ impl Disk {
         let (done, written) = oneshot::channel();
         {
             let mut queue = self.cache_writer.lock();
-            *queue = queue.take().or_else(|| start(Arc::downgrade(self)));
+            *queue = queue.take().or_else(|| start(self));
             *queue = queue.take().filter(move |queue| queue.send((values, done)).is_ok());
         }
         tokio::select! {
@@ -30,14 +31,9 @@ impl Disk {
     }
 }
 
-fn start(disk: Weak<Disk>) -> Option<CacheQueue> {
-    let (writes, waiting): (CacheQueue, _) = mpsc::channel();
-    let run = move || {
-        while let (Ok((values, done)), Some(disk)) = (waiting.recv(), disk.upgrade()) {
-            disk.health.watch_other(|| disk.cache(&values));
-            _ = done.send(());
-        }
-    };
-    std::thread::Builder::new().name("kiln-cache".into()).spawn(run).ok()?;
-    Some(writes)
+fn start(disk: &Arc<Disk>) -> Option<CacheQueue> {
+    disk.start_writer("kiln-cache", |disk, (values, done): CacheWrite, _| {
+        disk.health.watch_other(|| disk.cache(&values));
+        _ = done.send(());
+    })
 }

@@ -2,13 +2,13 @@
 
 use std::{
     io::{self, ErrorKind},
-    sync::{Arc, Weak, mpsc},
+    sync::Arc,
 };
 
 use kiln_format::{Pack, PackManifest};
 use kiln_types::PackId;
 use rustix::io::Errno;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 
 use super::{Condition, Disk, DiskEvent, PackCopy, segment::Appender};
 
@@ -28,7 +28,7 @@ pub enum WriteError {
 }
 
 pub(super) struct CommitQueue {
-    writes: mpsc::Sender<PackWrite>,
+    writes: mpsc::UnboundedSender<PackWrite>,
     room: Arc<Semaphore>,
 }
 
@@ -68,7 +68,7 @@ impl Disk {
             return Err(WriteError::Failed("its disk has failed, or hangs".into()));
         }
         let stopped = || WriteError::Failed("its writer has stopped".into());
-        let queue = self.committer.get_or_init(|| start(Arc::downgrade(self)));
+        let queue = self.committer.get_or_init(|| start(self));
         let queue = queue.as_ref().ok_or_else(stopped)?;
         let room = queue.room.clone().try_acquire_many_owned(size_bytes(&pack) as u32);
         let (done, outcome) = oneshot::channel();
@@ -217,22 +217,18 @@ impl Disk {
     }
 }
 
-fn start(disk: Weak<Disk>) -> Option<CommitQueue> {
-    let (writes, waiting) = mpsc::channel::<PackWrite>();
-    let run = move || {
-        let mut appender = None;
-        while let (Ok(first), Some(disk)) = (waiting.recv(), disk.upgrade()) {
-            let (mut batch_bytes, mut batch) = (size_bytes(&first.pack), vec![first]);
-            while batch_bytes < BATCH_BYTES
-                && let Ok(write) = waiting.try_recv()
-            {
-                batch_bytes += size_bytes(&write.pack);
-                batch.push(write);
-            }
-            disk.commit(&mut appender, batch);
+fn start(disk: &Arc<Disk>) -> Option<CommitQueue> {
+    let mut appender = None;
+    let writes = disk.start_writer("kiln-commit", move |disk, first: PackWrite, waiting| {
+        let (mut batch_bytes, mut batch) = (size_bytes(&first.pack), vec![first]);
+        while batch_bytes < BATCH_BYTES
+            && let Ok(write) = waiting.try_recv()
+        {
+            batch_bytes += size_bytes(&write.pack);
+            batch.push(write);
         }
-    };
-    std::thread::Builder::new().name("kiln-commit".into()).spawn(run).ok()?;
+        disk.commit(&mut appender, batch);
+    })?;
     Some(CommitQueue { writes, room: Arc::new(Semaphore::new(QUEUE_BYTES)) })
 }
 

@@ -10,6 +10,7 @@ mod reserve;
 mod segment;
 #[cfg(test)]
 mod tests;
+mod writers;
 
 use std::{
     collections::HashMap,
@@ -32,6 +33,7 @@ use kiln_types::PackId;
 use parking_lot::Mutex;
 pub use segment::{Condition, PackCopy};
 use tokio::{runtime::Handle, sync::mpsc, task::spawn_blocking};
+pub use writers::Writers;
 
 /// The folder's name carries the version of the format.
 const PACKS_DIR: &str = "packs-v1";
@@ -75,6 +77,7 @@ pub struct Disk {
     copies: Mutex<HashMap<PackId, Arc<PackCopy>>>,
     unscanned: Mutex<recover::UnscannedSegments>,
     durable_bytes: AtomicU64,
+    writers: Writers,
     /// The queue of the commit thread, which the first write starts.
     committer: OnceLock<Option<commit::CommitQueue>>,
     /// The queue of the thread that writes the cache, which the first such write starts.
@@ -122,6 +125,7 @@ impl Disk {
             copies: Mutex::default(),
             unscanned: Mutex::default(),
             durable_bytes: AtomicU64::new(0),
+            writers: Writers::default(),
             committer: OnceLock::new(),
             cache_writer: Mutex::default(),
             health: Arc::default(),

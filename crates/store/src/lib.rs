@@ -52,7 +52,7 @@ pub use config::{StoreConfig, Wiring};
 pub use earlier::EarlierPacks;
 pub use epochs::HoldDate;
 pub use kiln_catalog::TaskTag;
-use kiln_disk::{Disk, Usage};
+use kiln_disk::{Disk, Usage, Writers};
 use kiln_net::Router;
 pub use kiln_objects::{
     FlushReports, GetStats, IsSettled, Item, MAX_WAITING_HINTS, Piece, Pin, PinNote, Progress,
@@ -113,10 +113,17 @@ impl Store {
     /// Finds the packs in the store's folder, and starts checking them in the background.
     /// The caller's runtime watches for a disk that hangs, so nothing should block there.
     pub fn open(config: StoreConfig, wiring: Wiring) -> io::Result<Self> {
+        Self::open_with(config, wiring, Writers::Threads)
+    }
+
+    /// Like [`Self::open`], with a choice of what writes to the disk.
+    pub fn open_with(config: StoreConfig, wiring: Wiring, writers: Writers) -> io::Result<Self> {
         let StoreConfig { dir, budget_bytes, copies, me, tuning } = config;
         let Wiring { network, shards, runtime, partners, proxy, down, leading, kv } = wiring;
         let (events, disk_events) = mpsc::unbounded_channel();
-        let disk = Arc::new(Disk::open(&dir, budget_bytes, runtime.clone(), events)?);
+        let disk = Arc::new(
+            Disk::open(&dir, budget_bytes, runtime.clone(), events)?.with_writers(writers),
+        );
         let cluster =
             Cluster::new(network, shards, runtime.clone(), tuning, Some(me.node), proxy, down);
         let scratches = Arc::new(scratch::Scratches::default());

@@ -15,7 +15,6 @@ mod cluster;
 mod commits;
 mod faults;
 mod history;
-mod machine;
 mod node;
 mod operator;
 mod seeds;
@@ -24,6 +23,7 @@ mod workload;
 
 use std::time::Duration;
 
+use kiln_machine as machine;
 use kiln_types::Outcome;
 use rand::{Rng as _, SeedableRng};
 

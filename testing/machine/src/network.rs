@@ -26,18 +26,18 @@ use super::process::now;
 use crate::Rng;
 
 /// An index. The machine's address is `10.0.0.index`.
-pub(crate) type Machine = usize;
+pub type Machine = usize;
 /// The two ends of a connection differ in the lowest bit.
 pub(super) type EndId = u64;
 
 /// A path whose MTU is wrong loses each packet that is larger than this.
 const SMALL_PACKET_BYTES: usize = 1_200;
 
-pub(crate) fn address(machine: Machine, port: u16) -> SocketAddr {
+pub fn address(machine: Machine, port: u16) -> SocketAddr {
     ([10, 0, 0, machine as u8], port).into()
 }
 
-pub(crate) fn machine_at(address: SocketAddr) -> Machine {
+pub fn machine_at(address: SocketAddr) -> Machine {
     match address {
         SocketAddr::V4(address) => address.ip().octets()[3].into(),
         SocketAddr::V6(_) => Machine::MAX,
@@ -45,7 +45,7 @@ pub(crate) fn machine_at(address: SocketAddr) -> Machine {
 }
 
 #[derive(Clone)]
-pub(crate) struct SimNetwork(Arc<Mutex<NetworkState>>);
+pub struct SimNetwork(Arc<Mutex<NetworkState>>);
 
 pub(super) struct NetworkState {
     rng: Rng,
@@ -273,7 +273,7 @@ impl SimNetwork {
 }
 
 /// One end of a simulated connection.
-pub(crate) struct Socket {
+pub struct Socket {
     network: SimNetwork,
     id: EndId,
 }

@@ -12,7 +12,7 @@ const CONNECT_TRIES: usize = 6;
 const CONNECT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Connections from `machine`, in the name of `peer`.
-pub(crate) fn dialer(network: &SimNetwork, machine: Machine, peer: Peer) -> kiln_net::Network {
+pub fn dialer(network: &SimNetwork, machine: Machine, peer: Peer) -> kiln_net::Network {
     kiln_net::Network::new(Arc::new(Dialer { network: network.clone(), machine, peer }))
 }
 

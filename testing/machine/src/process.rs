@@ -26,11 +26,11 @@ pub fn now() -> Duration {
 }
 
 /// Sets the time as it is seen from outside any process.
-pub(crate) fn set_now(now: Duration) {
+pub fn set_now(now: Duration) {
     BETWEEN.set(now);
 }
 
-pub(crate) struct SimProcess {
+pub struct SimProcess {
     runtime: Runtime,
     epoch: Epoch,
     span: tracing::Span,
@@ -38,7 +38,14 @@ pub(crate) struct SimProcess {
 
 impl SimProcess {
     pub fn new(name: &str, seed: u64) -> Self {
-        let runtime = Builder::new_current_thread()
+        Self::with(name, seed, |_| {})
+    }
+
+    /// Like [`Self::new`], with further settings for its runtime.
+    pub fn with(name: &str, seed: u64, configure: impl FnOnce(&mut Builder)) -> Self {
+        let mut builder = Builder::new_current_thread();
+        configure(&mut builder);
+        let runtime = builder
             .enable_time()
             .start_paused(true)
             .rng_seed(RngSeed::from_bytes(&seed.to_le_bytes()))
