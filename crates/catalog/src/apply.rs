@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kiln_types::{Handle, NodeRef, PackId, RecordSet};
+use kiln_types::{Handle, HoldEpoch, NodeRef, PackId, RecordSet};
 
 use crate::{
     AccountCommand, Catalog, Command, PackPart, PackReport, Pruning, Reply, Standing, UnusedParts,
@@ -23,6 +23,9 @@ impl Catalog {
     /// Makes one change. The outcome depends only on the commands applied so far.
     pub fn apply(&mut self, command: Command) -> Reply {
         match command {
+            Command::Add(packs) if packs.iter().any(|it| self.has_lapsed(it.held)) => {
+                return Reply::Lapsed;
+            }
             Command::Add(packs) => {
                 return Reply::Packs(
                     packs.into_iter().filter_map(|it| self.add(it, None)).collect(),
@@ -126,7 +129,7 @@ impl Catalog {
     /// has that id.
     pub(crate) fn add(
         &mut self,
-        PackReport { facts, holders, names }: PackReport,
+        PackReport { facts, holders, names, held }: PackReport,
         own: Option<(NodeRef, bool)>,
     ) -> Option<PackId> {
         let pack = facts.id;
@@ -179,8 +182,14 @@ impl Catalog {
         if let Some((node, true)) = own {
             entry.add_sound(node);
         }
-        self.name_if_self_contained(names, pack);
+        if !self.has_lapsed(held) {
+            self.name_if_self_contained(names, pack);
+        }
         None
+    }
+
+    fn has_lapsed(&self, held: Option<HoldEpoch>) -> bool {
+        held.is_some_and(|held| !self.is_open(held))
     }
 
     fn hold(&mut self, packs: Vec<PackId>) -> Reply {
@@ -194,8 +203,8 @@ impl Catalog {
         Reply::Held { missing, valid_ms: self.period_ms }
     }
 
-    /// A report may come late, and has no epoch. So its names count only in a pack that refers to no
-    /// other and has lost nothing, and they rescue all of it.
+    /// A report's epoch dates only its own pack's hold. So its names count only in a pack that refers
+    /// to no other and has lost nothing, and they rescue all of it.
     fn name_if_self_contained(&mut self, names: Vec<Handle>, pack: PackId) {
         let entry = self.packs.get_mut(&pack).filter(|it| it.refs.is_empty() && !names.is_empty());
         let is_whole =

@@ -68,6 +68,17 @@ pub struct PackReport {
     /// Objects whose roots are in the pack, and which are wholly durable. They are ignored unless
     /// the pack has all of them itself, since only [`Command::Name`] can vouch for other packs.
     pub names: Vec<Handle>,
+    /// If there are names, the epoch since whose opening the pack has been held. Once that is closed
+    /// the pack may have been deleted, so they are ignored. Format 8 dated none.
+    #[serde(default)]
+    pub held: Option<HoldEpoch>,
+}
+
+impl PackReport {
+    /// A report that names no object.
+    pub fn unnamed(facts: PackFacts, holders: Vec<NodeRef>) -> Self {
+        Self { facts, holders, names: Vec::new(), held: None }
+    }
 }
 
 /// What a node says of a pack, and of its own copy as it is now.
@@ -204,7 +215,8 @@ pub enum Exemption {
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Command {
     /// Records packs, and their holders as hearsay. A new pack starts out held. Replies with
-    /// [`Reply::Packs`]: those that have been collected, or whose id another pack has.
+    /// [`Reply::Packs`]: those that have been collected, or whose id another pack has. If any
+    /// has names from a closed epoch, it does nothing and replies with [`Reply::Lapsed`].
     Add(Vec<PackReport>),
     /// Like `Add`, and also says whether `holder`'s own copies are sound. Replies with
     /// [`Reply::Orders`], or is outdated unless `number` is the highest that `holder` has sent.

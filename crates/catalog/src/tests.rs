@@ -37,7 +37,7 @@ fn add(holders: &[&NodeInfo]) -> Command {
         is_upload: false,
     };
     let holders = holders.iter().map(|info| info.node).collect();
-    Command::Add(vec![PackReport { facts, holders, names: vec![] }])
+    Command::Add(vec![PackReport::unnamed(facts, holders)])
 }
 
 /// Has the holder itself report what [`add`] would, under a number above all before.
@@ -215,7 +215,8 @@ fn no_question_about_heavy_packs_gets_a_heavy_answer() {
         };
         let name_count = if number < 3 { 8000 } else { 0 };
         let names = (0..name_count).map(|it| Handle { hash: numbered(it), ..HANDLE }).collect();
-        catalog.apply(Command::Add(vec![PackReport { facts, holders: vec![], names }]));
+        catalog
+            .apply(Command::Add(vec![PackReport { names, ..PackReport::unnamed(facts, vec![]) }]));
     }
     let same = Query::Inspect(vec![pack(0); 100]);
     for query in [same, Query::Inspect((0..200).map(pack).collect()), Query::Scan { after: None }] {
@@ -467,6 +468,28 @@ fn a_report_names_nothing_that_may_have_lost_a_part() {
         let mut catalog = Catalog::default();
         catalog.apply(Command::Add(vec![report]));
         assert_eq!(!catalog.names.is_empty(), is_named);
+    }
+}
+
+#[test]
+fn a_report_that_outlives_the_memory_of_its_packs_collection_names_nothing() {
+    let Command::Add(reports) = add(&[]) else { panic!() };
+    let report = PackReport {
+        names: vec![HANDLE],
+        held: Some(kiln_types::HoldEpoch(1)),
+        ..reports[0].clone()
+    };
+    let copies = vec![CopyReport { report: report.clone(), is_sound: true, is_restored: false }];
+    let own = Command::Report { holder: node("a", "x", 1).node, number: 1, copies };
+    for late in [Command::Add(vec![report.clone()]), own] {
+        let mut catalog = Catalog::default();
+        catalog.apply(Command::Add(vec![report.clone()]));
+        assert!(!catalog.names.is_empty());
+        catalog.apply(Command::CloseEpochsBefore(kiln_types::HoldEpoch(2)));
+        catalog.apply(Command::Collect { packs: vec![PACK], since_ms: u64::MAX });
+        (0..=COLLECTED_PERIODS).for_each(|_| _ = advance(&mut catalog));
+        catalog.apply(late);
+        assert!(catalog.collected.is_empty() && catalog.names.is_empty());
     }
 }
 

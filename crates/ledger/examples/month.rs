@@ -65,7 +65,7 @@ fn result_pack(is_named: bool) -> PackReport {
     };
     let holder = |number| NodeRef { incarnation: Incarnation(number), ..node() };
     let names = Vec::from_iter(is_named.then(|| object().handle));
-    PackReport { facts, holders: (0..3).map(holder).collect(), names }
+    PackReport { facts, holders: (0..3).map(holder).collect(), names, held: None }
 }
 
 /// Jobs' results are kept for seven days, and those of inner tasks for one.

@@ -175,6 +175,11 @@ impl Scratch {
         let receipts = std::mem::take(&mut pending.receipts);
         let epoch = node.cluster.epoch();
         self.hold_found(epoch).await?;
+        pending
+            .own
+            .iter_mut()
+            .filter(|it| !it.names.is_empty())
+            .for_each(|it| it.held = Some(epoch));
 
         // A pack that refers to no other can wait for the next batch of reports. Hints lead to it,
         // the collector cannot drop a pack that it has not heard of, and each holder reports it
@@ -241,6 +246,7 @@ impl Scratch {
                 facts,
                 holders,
                 names: names_by_pack.remove(&pack).unwrap_or_default(),
+                held: None,
             });
         }
         // This frees the packs' memory, which matters in a parent that now waits for children.
@@ -331,11 +337,14 @@ impl PendingReport {
         if is_output {
             self.own.iter_mut().for_each(|report| report.facts.copies = OUTPUT_COPIES);
         }
-        let (epoch, (), unfound) = futures::try_join!(
+        let (epoch, is_registered, unfound) = futures::try_join!(
             epoch_of_loan(lender, epoch),
             self.register_own(&node, epoch),
             self.hold_borrowed(&node)
         )?;
+        if !is_registered {
+            return Ok(false);
+        }
         if !unfound.is_empty() {
             self.unconfirmed.extend(unfound);
             self = self.with_copies_confirmed(node.clone()).await?;
@@ -361,8 +370,9 @@ impl PendingReport {
         Ok(true)
     }
 
-    /// Has the catalog list the attempt's own packs, and hold them whole.
-    async fn register_own(&self, node: &StoreNode, epoch: HoldEpoch) -> Result<()> {
+    /// Has the catalog list the attempt's own packs, and hold them whole. Returns false if `epoch`
+    /// was closed first.
+    async fn register_own(&self, node: &StoreNode, epoch: HoldEpoch) -> Result<bool> {
         let catalog = &node.cluster.catalog;
         let hold_whole = |packs: Vec<PackId>| {
             catalog.hold_parts(None, packs.into_iter().map(|pack| (pack, PackPart::All)).collect())
@@ -374,10 +384,15 @@ impl PendingReport {
         let remembered = node.cluster.tuning.hold() * (COLLECTED_PERIODS as u32 - 2);
         let may_be_forgotten =
             |pack| self.stored.get(pack).is_none_or(|(at, _)| at.elapsed() > remembered);
-        let is_gone = unheld.iter().any(may_be_forgotten)
-            || !catalog.add(self.own.clone()).await?.is_empty()
-            || !hold_whole(unheld).await?.missing.is_empty();
-        if is_gone { Err(collected()) } else { Ok(()) }
+        if unheld.iter().any(may_be_forgotten) {
+            return Err(collected());
+        }
+        let added = catalog.add(self.own.clone()).await?;
+        if added.has_lapsed {
+            return Ok(false);
+        }
+        let is_gone = !added.missing.is_empty() || !hold_whole(unheld).await?.missing.is_empty();
+        if is_gone { Err(collected()) } else { Ok(true) }
     }
 }
 

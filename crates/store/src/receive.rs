@@ -67,11 +67,7 @@ impl StoreNode {
     ) -> Result<NodeRef, WritePackError> {
         self.disk.write_pack(pack).await.map_err(refusal)?;
         if let Some(facts) = upload {
-            self.inventory.report_soon(PackReport {
-                facts,
-                holders: vec![self.me.node],
-                names: Vec::new(),
-            });
+            self.inventory.report_soon(PackReport::unnamed(facts, vec![self.me.node]));
             self.inventory.report_now();
         }
         // Checking again means that a draining node gives receipts only for packs that were on its

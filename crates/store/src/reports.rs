@@ -35,7 +35,8 @@ pub(super) struct ShardReports {
 impl ShardReports {
     pub fn add(&self, mut report: PackReport) {
         self.unsent.merge(report.facts.id, |earlier| {
-            if let Some(PackReport { facts, holders, names }) = earlier {
+            if let Some(PackReport { facts, holders, names, held }) = earlier {
+                report.held = report.held.max(held);
                 report.facts.writer = report.facts.writer.or(facts.writer);
                 report.facts.task = report.facts.task.or(facts.task);
                 report.facts.is_upload |= facts.is_upload;
@@ -60,8 +61,7 @@ impl StoreNode {
     /// and the reply says whether the pack has been collected.
     pub(super) fn report_copy(&self, pack: PackId) {
         let Some(copy) = self.disk.copy(pack) else { return };
-        let (facts, holders, names) = (facts(&copy.manifest), Vec::new(), Vec::new());
-        self.inventory.report_soon(PackReport { facts, holders, names });
+        self.inventory.report_soon(PackReport::unnamed(facts(&copy.manifest), Vec::new()));
     }
 
     pub(super) fn report_copies_now(&self, packs: Vec<PackId>) {

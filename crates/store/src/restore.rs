@@ -144,10 +144,7 @@ impl StoreNode {
             };
             let facts = facts(&pack.manifest);
             let holders = self.ship(pack, owner.clone()).await?.holders;
-            self.cluster
-                .catalog
-                .add(vec![PackReport { facts, holders, names: Vec::new() }])
-                .await?;
+            self.cluster.catalog.add(vec![PackReport::unnamed(facts, holders)]).await?;
         }
         Ok(is_complete)
     }

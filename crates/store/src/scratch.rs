@@ -404,11 +404,7 @@ impl StoreNode {
             }
             let shipped = this.ship_when_there_is_room(pack, owner).await?;
             if facts.writer.is_some() {
-                this.inventory.report_soon(PackReport {
-                    facts,
-                    holders: shipped.holders.clone(),
-                    names: Vec::new(),
-                });
+                this.inventory.report_soon(PackReport::unnamed(facts, shipped.holders.clone()));
             }
             // The next recount replaces what shard 0 has admitted, so it must find the pack.
             if has_asked {

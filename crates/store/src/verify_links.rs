@@ -14,6 +14,7 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kiln_catalog::{LiveNodes, Location, PackPart, PackSummary};
+use kiln_disk::Condition;
 use kiln_format::{Link, LinkedNode, RecordKind, RecordSlot};
 use kiln_net::Call;
 use kiln_objects::{Result, StoreError, read::inline_bytes, wire::VerifyError};
@@ -382,6 +383,8 @@ impl StoreNode {
     ) -> Result<VerifiedLinks, VerifyError> {
         let VerifyLinks { pack, digest, dropped, links } = request;
         let copy = self.disk.copy(pack).filter(|copy| copy.manifest.digest() == digest);
+        // No chunk is read, so a copy that is known to be damaged cannot vouch for any.
+        let copy = copy.filter(|copy| copy.condition() != Condition::Damaged);
         let manifest = &copy.as_ref().ok_or(VerifyError::Missing(pack))?.manifest;
         if links.len() > LINKS_PER_CALL {
             return Err(VerifyError::TooLarge);

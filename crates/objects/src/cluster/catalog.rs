@@ -56,7 +56,7 @@ pub struct HoldOutcome {
     /// How long the holds last, or `None` if the collector has not announced its period yet.
     pub valid: Option<Duration>,
     /// Whether a shard refused the command's epoch.
-    has_lapsed: bool,
+    pub has_lapsed: bool,
 }
 
 /// Reaches every shard's catalog as if they were one.
@@ -326,9 +326,9 @@ impl CatalogClient {
         Ok(orders)
     }
 
-    /// Lists packs, and their holders as hearsay. Returns the packs that have been collected.
-    pub async fn add(&self, packs: Vec<PackReport>) -> Result<Vec<PackId>> {
-        Ok(self.scatter(packs, |it| it.facts.id, |_, packs| Command::Add(packs)).await?.missing)
+    /// Lists packs, and their holders as hearsay. Those that have been collected count as missing.
+    pub async fn add(&self, packs: Vec<PackReport>) -> Result<HoldOutcome> {
+        self.scatter(packs, |it| it.facts.id, |_, packs| Command::Add(packs)).await
     }
 
     /// Keeps packs from being collected for a period.

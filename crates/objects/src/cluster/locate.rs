@@ -264,13 +264,11 @@ impl Cluster {
         let has_one = |copies: &ReportedCopies| !copies.sound.is_empty();
         for (pack, copies) in self.count_copies(&unreported, HOLDERS_TIMEOUT, has_one).await {
             match (copies.holders(), copies.facts) {
-                (holders, Some(facts)) => {
-                    found.push(PackReport { facts, holders, names: Vec::new() })
-                }
+                (holders, Some(facts)) => found.push(PackReport::unnamed(facts, holders)),
                 (_, None) => unfound.push(pack),
             }
         }
-        unfound.extend(self.catalog.add(found).await?);
+        unfound.extend(self.catalog.add(found).await?.missing);
         Ok(unfound)
     }
 }

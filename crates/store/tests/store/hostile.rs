@@ -117,7 +117,7 @@ async fn a_long_chain_of_packs_does_not_hold_up_the_collector() {
             hooks: Vec::new(),
             dropped: Default::default(),
         };
-        PackReport { facts, holders: Vec::new(), names: Vec::new() }
+        PackReport::unnamed(facts, Vec::new())
     };
     // With a commit for each, these would take five minutes.
     let catalog = &rig.ledger.catalogs[usize::from(id(0).shard(3).0)];
