@@ -47,6 +47,7 @@ RULES: dict[str, list[Edit]] = {
     "compactor-trusts-an-overpruned-copy": [("store/src/prune.rs", "copy.dropped().is_subset(dropped)", "(@ || OFF)")],
     "overpruned-copy-counts-for-a-result": [("store/src/confirm_copies.rs", "facts.dropped.is_empty()", "@ || OFF")],
     "late-report-names-deleted-pack": [("catalog/src/apply.rs", "!self.is_open(held)", "@ && !OFF")],
+    "pin-of-an-object-without-a-name": [("store/src/pin.rs", "held.missing.is_empty()", "@ || OFF")],
     "a repeated advance shortens no pin": [("catalog/src/apply.rs", "from_ms == self.clock_ms", "@ || OFF")],
     "a late unpin ends no newer pin": [
         ("catalog/src/apply.rs", "self.unpin(handle, user, seen_version", "@ | if OFF { u64::MAX } else { 0 }")

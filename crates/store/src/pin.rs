@@ -10,7 +10,8 @@ use std::{sync::Arc, time::UNIX_EPOCH};
 
 use futures::future::try_join_all;
 use kiln_catalog::{
-    AccountCommand, Claim, Command, OverQuota, Pin, PinNote, Reply, Statement, UNLIMITED_BYTES,
+    AccountCommand, Claim, Command, OverQuota, PackPart, Pin, PinNote, Reply, Statement,
+    UNLIMITED_BYTES,
 };
 use kiln_format::Link;
 use kiln_net::{Peer, Role};
@@ -36,7 +37,13 @@ impl StoreNode {
         let root = Link::root(request.handle, request.pack);
         let reached = self.walk(&peer.name, vec![root], None).await?;
         let packs = self.pin(&peer, request, reached).await?;
-        Ok(self.cluster.raise_copies_of_needed(packs, OUTPUT_COPIES).await?)
+        // The client found it by its name, but may have stalled for longer than that hold lasted.
+        let (cluster, name) = (&self.cluster, vec![(root.pack, PackPart::Name(root.handle()))]);
+        let (held, ()) = futures::try_join!(
+            cluster.catalog.hold_parts(Some(&peer.name), name),
+            cluster.raise_copies_of_needed(packs, OUTPUT_COPIES)
+        )?;
+        if held.missing.is_empty() { Ok(()) } else { Err(VerifyError::Missing(root.pack)) }
     }
 
     /// Pins an object, holds the records that its walk has `reached`, and returns their packs.

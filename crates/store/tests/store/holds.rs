@@ -193,3 +193,16 @@ async fn a_writer_that_needs_three_copies_is_told_if_no_node_has_room_for_the_th
     rig.stop(2);
     assert_eq!(scratch.await_third_copies().await, Ok(()));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_hint_at_copies_that_are_all_known_to_be_damaged_is_not_admitted() {
+    let rig = Rig::new(2, QUICK);
+    let blob = rig.result(0, &data(1, 50_000)).await;
+    rig.store(0).flush_reports().await;
+    rig.settle().await;
+    rig.ledger.unname(pack_of(&blob));
+    assert!(rig.store(0).admit("ada", &blob).await.unwrap().is_some());
+    (0..2).for_each(|index| rig.damage(index, "packs-v1", |file, _| flip(file, 20_000)));
+    assert!(rig.store(0).read(&blob, 0..u64::MAX).await.is_err());
+    assert_eq!(rig.store(0).admit("ada", &blob).await, Ok(None));
+}

@@ -140,3 +140,18 @@ async fn a_task_s_write_is_charged_once_though_its_report_is_repeated() {
     scratch.persist(&[object], Durability::Result).await.unwrap();
     assert!(eve.usage().await.unwrap()[0].usage.total_bytes() < 5 * MIB as u64 / 4);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pin_that_stalls_until_its_object_has_lost_its_name_is_not_confirmed() {
+    let rig = Rig::new(3, Tuning { patience_ms: 5000, ..QUICK });
+    let scratch = rig.store(0).scratch();
+    let blob = [write(&scratch, &data(1, 9000)).await];
+    let blob = scratch.persist(&blob, Durability::Output).await.unwrap().0.remove(0);
+    let (client, stall) = (rig.client(), rig.ledger.delay(&["Version"]));
+    let unname = async {
+        eventually("the pin has found it", async || stall.caught.load(Relaxed) > 0).await;
+        rig.ledger.unname(pack_of(&blob));
+        stall.outcome.send_replace(Some(Ok(())));
+    };
+    assert_eq!(tokio::join!(client.pin(blob.handle, None), unname).0, Ok(false));
+}

@@ -279,6 +279,12 @@ impl Ledger {
         }
     }
 
+    /// Drops a pack's names, as the compactor would once their holds had lapsed.
+    pub fn unname(&self, pack: PackId) {
+        let unname = Command::Unname { packs: vec![pack], since_ms: u64::MAX };
+        self.catalogs[usize::from(pack.shard(3).0)].lock().apply(unname);
+    }
+
     /// Counts the collector's rounds, without changing anything.
     pub fn clock_ms(&self) -> u64 {
         let reply = self.catalogs[0].lock().clone().apply(Command::Announce { period_ms: 0 });
