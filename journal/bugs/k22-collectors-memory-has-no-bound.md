@@ -6,5 +6,7 @@
 
 **Cause.** The collector and the compactor each keep a summary of every shard's packs.
 
-**Still open.** A bound needs marking on disk, or by shard, which was not tried. `the_collectors_memory_does_not_grow_with_the_number_of_packs` in
-`crates/store/examples/collector_memory.rs` shows it, and is expected to fail.
+**Fix.** Their tables share a fixed amount of memory, and [swap the rest to the node's disk](../collector.md#the-collectors-memory). A million packs take 297 MB.
+
+**Test.** `the_collectors_memory_does_not_grow_with_the_number_of_packs` in `crates/store/examples/collector_memory.rs`, which was expected to fail. It has the same sizes and margin,
+and sets `store.collector_bytes` to 4 MiB, since 100,000 packs do not fill the default.
