@@ -2,7 +2,7 @@
 """Lays out what a studio would have checked out: a compiler, sources and assets.
 
     FOLDER/clang/     llvm.wasm, and the headers and libraries in usr/
-    FOLDER/programs/  scummvm/, glslang/ and gltfpack/, each with a compile_commands.json
+    FOLDER/programs/  scummvm/, glslang/ and gltfpack/, each with a compile_commands.json and a native_commands.json
     FOLDER/assets/    textures/, shaders/, meshes/, and the game's own data/
 """
 
@@ -27,14 +27,21 @@ OPTIONAL = """zlib png jpeg gif freetype2 fribidi libcurl sdlnet cloud readline 
 
 
 def describe(folder, flags, files):
-    """Writes a program's compile_commands.json, for a build that sees `folder` at /src."""
+    """Writes the commands that compile a program for WASI and for Linux, in a build that sees `folder` at /src."""
     shutil.copytree(HERE / "wasi", folder / "wasi")
+    write_commands(folder / "compile_commands.json", "/", ["clang++", *FLAGS, *flags], files)
+    # With relative paths, a build in any other folder gives the same bytes.
+    relative = [flag.replace("-I/src", "-I.") for flag in flags]
+    write_commands(folder / "native_commands.json", "/src", ["g++", "-O2", "-w", *relative], files)
+
+
+def write_commands(path: Path, directory: str, compiler: list[str], files: list[str]) -> None:
     commands = []
     for file in sorted(files):
-        source, output = f"/src/{file}", f"/obj/{Path(file).with_suffix('.o')}"
-        arguments = ["clang++", *FLAGS, *flags, "-c", source, "-o", output]
-        commands.append(json.dumps({"directory": "/", "file": source, "output": output, "arguments": arguments}))
-    (folder / "compile_commands.json").write_text("[\n" + ",\n".join(commands) + "\n]\n")
+        source, output = f"/src/{file}".removeprefix(f"{directory}/"), f"/obj/{Path(file).with_suffix('.o')}"
+        arguments = [*compiler, "-c", source, "-o", output]
+        commands.append(json.dumps({"directory": directory, "file": source, "output": output, "arguments": arguments}))
+    path.write_text("[\n" + ",\n".join(commands) + "\n]\n")
 
 
 def matching(folder, *patterns):
@@ -61,10 +68,11 @@ def scummvm(package, out):
     commands = run("make", "--dry-run", "LD=true", "scummvm", cwd=package)
     files = re.findall(r" -c (\S+\.cpp)", commands)
     engines = sorted(set(re.findall(r"-DENABLE_\S+", commands)))
+    native = re.sub(r"#define (USE_LINUXCD|USE_DETECTLANG|USE_TEXT_CONSOLE_FOR_DEBUGGER)\n", "", (package / "config.h").read_text())
     # `configure` measured this machine. WebAssembly's `long` and pointers have 32 bits.
-    config = (package / "config.h").read_text().replace("signed long ", "signed long long ")
-    config = re.sub(r"typedef u?int64 (u?)intptr;", r"typedef \1int32 \1intptr;", config)
-    config = re.sub(r"#define (HAVE_AMD64|USE_LINUXCD|USE_DETECTLANG|USE_TEXT_CONSOLE_FOR_DEBUGGER)\n", "", config)
+    wasm = native.replace("signed long ", "signed long long ").replace("#define HAVE_AMD64\n", "")
+    wasm = re.sub(r"typedef u?int64 (u?)intptr;", r"typedef \1int32 \1intptr;", wasm)
+    config = f"#ifdef __wasm__\n{wasm}#else\n{native}#endif\n"
     # One file calls this although zlib is turned off.
     config += "#pragma once\nnamespace Common { inline bool inflateZlibHeaderless(...) { return false; } }\n"
     (package / "config.h").write_text(config)

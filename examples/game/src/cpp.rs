@@ -11,10 +11,26 @@ const LINK_FLAGS: &str = "-L/usr/lib/wasm32-wasip1 /usr/lib/wasm32-wasip1/crt1-c
 
 /// One entry of `compile_commands.json`, as CMake, Meson and Bear write it.
 #[derive(Deserialize)]
-struct CompileCommand {
+pub struct CompileCommand {
     file: String,
     output: String,
-    arguments: Vec<String>,
+    pub arguments: Vec<String>,
+}
+
+impl CompileCommand {
+    pub async fn read(sources: Tree, name: &str) -> Result<Vec<Self>> {
+        Ok(serde_json::from_slice(&sources.file(name).await?.bytes().await?)?)
+    }
+
+    /// Runs a compiler that has its arguments, and gives the object file's path and its bytes.
+    pub async fn run(&self, compiler: &mut Command, sources: Tree) -> Result<(&str, Blob)> {
+        let (folder, _) = self.output.rsplit_once('/').context("an output needs a folder")?;
+        let empty = Tree::from_paths(Vec::<(&str, Blob)>::new())?;
+        let output = compiler.mount("/src", sources).mount(folder, empty).output().await?;
+        let files = output.exit_ok().await.context(&self.file)?.files;
+        let path = self.output.trim_start_matches('/');
+        Ok((path, files.file(path).await?))
+    }
 }
 
 /// Every compile is shown all the sources. Kiln notes which of them it reads, and runs it again
@@ -24,18 +40,12 @@ pub async fn program(clang: Tree, sources: Tree) -> Result<Blob> {
     let mut llvm = Command::new(clang.file("llvm.wasm").await?);
     llvm.mount("/usr", clang.folder("usr").await?);
 
-    let commands = sources.file("compile_commands.json").await?.bytes().await?;
-    let commands: Vec<CompileCommand> = serde_json::from_slice(&commands)?;
-    let empty = Tree::from_paths(Vec::<(&str, Blob)>::new())?;
-    let objects = try_join_all(commands.iter().map(async |command| -> Result<_> {
-        let (folder, _) = command.output.rsplit_once('/').context("an output needs a folder")?;
-        let mut compile = llvm.clone();
-        compile.args(&command.arguments).mount("/src", sources).mount(folder, empty);
-        let files = compile.output().await?.exit_ok().await.context(&command.file)?.files;
-        let path = command.output.trim_start_matches('/');
-        Ok((path, files.file(path).await?))
-    }))
-    .await?;
+    let commands = CompileCommand::read(sources, "compile_commands.json").await?;
+    let objects =
+        try_join_all(commands.iter().map(async |command| {
+            command.run(llvm.clone().args(&command.arguments), sources).await
+        }))
+        .await?;
 
     let list: String = objects.iter().map(|(path, _)| format!("/build/{path}\n")).collect();
     llvm.args(["wasm-ld", "@/objects", "-o", "/program.wasm"]).args(LINK_FLAGS.split(' '));

@@ -2,6 +2,7 @@
 
 mod assets;
 mod cpp;
+mod native;
 
 use futures::try_join;
 use kiln::{Blob, Result, Tree, spawn};
