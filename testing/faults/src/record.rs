@@ -203,6 +203,10 @@ pub enum Question {
     Command,
     /// The same, when the answer was an earlier run's.
     ReusedCommand,
+    /// What does a native command print and write?
+    NativeCommand,
+    /// The same, when the answer was an earlier run's.
+    ReusedNativeCommand,
     /// Which job does an archived job's key name?
     ArchivedKey,
     /// How does a join fail, once its job has been archived and deleted?

@@ -103,7 +103,9 @@ pub struct Extras {
 impl Extras {
     /// What the nodes' configuration must say.
     pub fn settings(self) -> Vec<String> {
-        Vec::from_iter(self.users.large_guests.then(|| "memory_bytes=8GiB".into()))
+        let all =
+            [(self.users.large_guests, "memory_bytes=8GiB"), (self.users.native, "native=true")];
+        all.into_iter().filter(|it| it.0).map(|it| it.1.into()).collect()
     }
 
     fn kinds(self) -> Vec<Kind> {
@@ -137,6 +139,8 @@ impl Extras {
             (users.rebuilds, "old reuse stores", 1),
             (users.commands, "commands that ran", 10),
             (users.commands, "commands that were reused", 1),
+            (users.native, "native commands that ran", 10),
+            (users.native, "native commands that were reused", 1),
             (users.large_guests, "guests near 4 GiB that finished", 1),
             (users.quotas, "writes held to a quota", 1),
             (users.quotas, "writes refused by a quota", 1),

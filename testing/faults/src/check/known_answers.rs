@@ -12,6 +12,10 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         let (promise, what) = match question {
             Question::Command => (Promise::TrueCommands, "commands that ran"),
             Question::ReusedCommand => (Promise::TrueReuse, "commands that were reused"),
+            Question::NativeCommand => (Promise::TrueCommands, "native commands that ran"),
+            Question::ReusedNativeCommand => {
+                (Promise::TrueReuse, "native commands that were reused")
+            }
             Question::ArchivedKey => (Promise::DurableJoin, "keys of archived jobs"),
             Question::DeletedJob => (Promise::DurableJoin, "joins of deleted jobs"),
             Question::CacheSurvives => (Promise::WarmRestart, "caches after a restart"),

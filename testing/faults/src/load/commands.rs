@@ -1,7 +1,7 @@
-//! A user who runs a WASI command over a tree that they edit, and works out for themselves what it
+//! A user who runs a command over a tree that they edit, and works out for themselves what it
 //! must print and write. So a result that is wrongly reused is caught as surely as a wrong read.
 //!
-//! The command is `testing/guests/files`, whose arguments are the steps of a script.
+//! The command is `testing/guests/files`, whose arguments are the steps of a script, or a native shell.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,6 +21,7 @@ use crate::{
 };
 
 const TOOL: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/tool.wasm"));
+const NATIVE_PROGRAMS: [&str; 7] = ["sh", "cat", "head", "mv", "rm", "sleep", "stat"];
 const INPUT: &str = "standard input\n";
 const NAMES: [&str; 8] = ["a", "b", "c", "d", "e", "f", "g", "h"];
 /// One that rides in its folder, one that is a chunk, and one of several chunks.
@@ -76,6 +77,8 @@ struct Output {
 pub struct Commands {
     caller: Caller,
     tool: Blob,
+    /// If there is one, its shell takes the tool's place.
+    image: Option<Tree>,
     input: Blob,
 }
 
@@ -83,7 +86,14 @@ impl Commands {
     pub async fn new(caller: Caller) -> Result<Self, Error> {
         let (tool, input) = (caller.client.put_bytes(TOOL), caller.client.put_bytes(INPUT));
         let (tool, input) = tokio::try_join!(tool, input)?;
-        Ok(Self { caller, tool, input })
+        Ok(Self { caller, tool, image: None, input })
+    }
+
+    pub async fn native(caller: Caller) -> anyhow::Result<Self> {
+        let dir = tempfile::tempdir()?;
+        kiln_test_modules::write_image(dir.path(), &NATIVE_PROGRAMS)?;
+        let image = Some(caller.client.put_path(dir.path()).await?.try_into()?);
+        Ok(Self { image, ..Self::new(caller).await? })
     }
 
     pub async fn live(self, seed: u64, stopping: watch::Receiver<bool>) {
@@ -126,7 +136,12 @@ impl Commands {
         };
         let answer: Answer<Effects> = answer.await;
         let event = Event::Asked {
-            question: if is_reused { Question::ReusedCommand } else { Question::Command },
+            question: match (&self.image, is_reused) {
+                (None, false) => Question::Command,
+                (None, true) => Question::ReusedCommand,
+                (Some(_), false) => Question::NativeCommand,
+                (Some(_), true) => Question::ReusedNativeCommand,
+            },
             about: id.to_string(),
             expected: Effects::expected(script, sources.clone()).summary(),
             answer: answer.map(|effects| effects.summary()),
@@ -137,12 +152,22 @@ impl Commands {
 
     fn job(&self, script: &[Step], tree: &Tree, route: Route) -> JobRequest {
         let steps = Vec::from_iter(script.iter().map(Step::argument));
-        if route == Route::ThroughParent {
-            return self.caller.job("run_command", &(&self.tool, steps, &self.input, tree));
-        }
-        let args = (steps, [""; 0].to_vec(), &self.input, vec![("/src", tree)]);
-        let mut job =
-            JobRequest::new(self.tool.handle(), "tool", &args).expect("they are plain data");
+        let (input, mut mounts) = (&self.input, vec![("/src", tree)]);
+        let (module, words) = match (&self.image, route) {
+            (None, Route::ThroughParent) => {
+                return self.caller.job("run_command", &(&self.tool, steps, input, tree));
+            }
+            (Some(image), Route::ThroughParent) => {
+                return self.caller.job("run_shell", &(image, shell_script(script), input, tree));
+            }
+            (None, _) => (self.tool.handle(), steps),
+            (Some(image), _) => {
+                mounts.push(("/", image));
+                (image.handle(), vec!["sh".into(), "-c".into(), shell_script(script)])
+            }
+        };
+        let args = (words, [""; 0].to_vec(), input, mounts);
+        let mut job = JobRequest::new(module, "tool", &args).expect("they are plain data");
         job.overrides.cache = Some(route == Route::Cached);
         job
     }
@@ -182,6 +207,29 @@ impl Step {
             Self::Exit { code } => format!("exit {code}"),
         }
     }
+}
+
+/// A shell's script that leaves what the tool would.
+fn shell_script(script: &[Step]) -> String {
+    let if_found =
+        |name, action: String| format!("if [ -e {name} ]; then {action}; else echo NotFound; fi");
+    let line = |step: &Step| match *step {
+        Step::Cat(name) => if_found(name, format!("cat {name}; echo")),
+        Step::Head(name) => if_found(name, format!("head -c 2 {name}; echo")),
+        Step::Length(name) => if_found(name, format!("stat -c %s {name}")),
+        Step::List => {
+            r#"l=; for n in *; do [ -e "$n" ] && l="$l, \"$n\""; done; echo "[${l#, }]""#.into()
+        }
+        Step::Write(name) => format!("printf written > {name}"),
+        Step::Append(name) => if_found(name, format!("printf appended >> {name}")),
+        Step::Move(from, to) => if_found(from, format!("mv {from} {to}")),
+        Step::Remove(name) => if_found(name, format!("rm {name}")),
+        Step::CopyInput => "cat".into(),
+        Step::Warn => "echo warning >&2".into(),
+        Step::Sleep { ms } => format!("sleep {ms}e-3"),
+        Step::Exit { code } => format!("exit {code}"),
+    };
+    script.iter().fold("cd /src\n".into(), |text, step| text + &line(step) + "\n")
 }
 
 impl Effects {

@@ -72,6 +72,9 @@ pub struct Users {
     /// Also has users who run a WASI command over trees that they edit, and check all that it leaves.
     #[arg(long)]
     pub commands: bool,
+    /// The same as --commands, with a native shell. The nodes must be able to run native commands.
+    #[arg(long)]
+    pub native: bool,
     /// Also has a user whose guests fill nearly 4 GiB, one at a time. Nodes need 6 GiB for guests.
     #[arg(long)]
     pub large_guests: bool,
@@ -177,6 +180,10 @@ impl Load {
         }
         for index in (0..2).filter(|_| users.commands) {
             let commands = Commands::new(self.caller.afresh().await?).await?;
+            self.users.spawn(commands.live(mix(seed, !index), self.stopping.subscribe()));
+        }
+        for index in (2..6).filter(|_| users.native) {
+            let commands = Commands::native(self.caller.afresh().await?).await?;
             self.users.spawn(commands.live(mix(seed, !index), self.stopping.subscribe()));
         }
         if users.large_guests {

@@ -97,6 +97,16 @@ fn a_command_outlives_a_lease_that_is_renewed_but_not_that_of_a_paused_node() {
 }
 
 #[test]
+fn a_command_ends_with_its_lease_on_a_node_that_can_reach_no_other() {
+    let farm = Farm::start("--nodes 3 --slots 0 --set n0:slots=1");
+    let spinners = Spinners::start(&farm);
+    let signal_others = |signal| ["n1", "n2"].into_iter().for_each(|it| farm.signal(it, signal));
+    spinners.are_gone_within(RUN_LEASE + CANCEL_TIME, || signal_others(Signal::STOP));
+    signal_others(Signal::CONT);
+    wait_until("it runs again", || spinners.processes().len() == 3);
+}
+
+#[test]
 fn a_preempted_command_is_frozen_and_then_goes_on() {
     let farm = Farm::start("--nodes 1 --slots 1 --set users.ada.priority=1");
     let spinners = Spinners::start(&farm);
