@@ -12,11 +12,13 @@ Memory used to bound how many zeros a guest could leave to be stored. The limit 
 
 **Signals.** Only SIGINT and SIGTERM cancelled the job, so closing a terminal left it running. Now any signal that is sent to end a process does, unless it was ignored at the start.
 
+**Output at a limit.** A command that exceeded a limit lost its output, since a failure cannot hold objects. The streams now become the attempt's log, which is already stored, kept and charged, and `kiln exec` prints them from there.
+Reporting such a command as a success with a flag was rejected: it would not have been retried, and every list of tasks would have shown it as fine.
+
 **Tests.** `crates/wasi/tests/files/devices.rs`; `a_hole_takes_no_memory_on_the_node_and_no_disk_here` and `each_signal_that_ends_a_client_cancels_its_command` in `crates/cli/tests/cluster/tools.rs`.
 `every_way_of_hoarding_reaches_the_limit` now writes single bytes far apart, where it made one hole. The test of Ctrl-C now stops a long write and the storing of a hole, where it stopped the filling of one.
 
-**Still open.** The first two have tests in that file, which are expected to fail.
+**Still open.** The first has a test in that file, which is expected to fail.
 
 - Two hard links in a mount are two files. A tree would need a new kind of entry, which every reader of trees and the observation records would have to learn.
-- A command that exceeds a limit loses its output, but for the end of standard error. A failure cannot hold objects.
 - SIGKILL leaves the job running. That needs a lease between a client and its job.
