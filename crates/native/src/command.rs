@@ -22,6 +22,8 @@ pub struct Command {
     pub mounts: Vec<Mount>,
     /// A blob. The command depends on all of it, whether or not it reads it.
     pub stdin: Option<ObjectId>,
+    /// Whether it ends with [`Ending::WantedStdin`] if it has no standard input, and reads that.
+    pub withholds_stdin: bool,
     /// Whether to give [`Output::observed`].
     pub lists_observed: bool,
     /// What it may use.
@@ -85,6 +87,8 @@ pub enum Ending {
     Exited(u8),
     /// Its first process was killed by this signal.
     Signalled(i32),
+    /// It read a standard input that was withheld.
+    WantedStdin,
     /// One of its processes met a limit, whatever the others then did.
     Exceeded(Limit),
     /// It was given or it made something that Kiln cannot represent, as this sentence says.

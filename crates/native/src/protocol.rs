@@ -90,6 +90,7 @@ pub(crate) struct Setup {
     pub(crate) env: Vec<(String, String)>,
     pub(crate) cwd: String,
     pub(crate) has_stdin: bool,
+    pub(crate) withholds_stdin: bool,
     pub(crate) processor: String,
     pub(crate) cores: u32,
     pub(crate) memory_bytes: u64,
@@ -101,6 +102,7 @@ pub(crate) struct Setup {
 pub(crate) enum Report {
     Exited(u8),
     Signalled(i32),
+    WantedStdin,
     Misuse(String),
     Failed(String),
 }

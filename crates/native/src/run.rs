@@ -322,6 +322,7 @@ fn ending_of_report(
     match (report, upper) {
         (Report::Failed(why), _) => Err(io::Error::other(why)),
         (Report::Misuse(why), _) => Ok((Ending::Misuse(why), None)),
+        (Report::WantedStdin, _) => Ok((Ending::WantedStdin, None)),
         (_, None) => Err(io::Error::other("no descriptor is free")),
         (Report::Exited(code), upper) => Ok((Ending::Exited(code), upper)),
         (Report::Signalled(signal), upper) => Ok((Ending::Signalled(signal), upper)),
@@ -341,6 +342,7 @@ fn setup_file(
         env: command.env.clone(),
         cwd: command.cwd.clone(),
         has_stdin: command.stdin.is_some(),
+        withholds_stdin: command.withholds_stdin && command.stdin.is_none(),
         processor: processor.into(),
         cores: command.limits.cores,
         memory_bytes: command.limits.memory_bytes,

@@ -109,6 +109,7 @@ impl Runner {
             cwd: "/".into(),
             mounts,
             stdin: None,
+            withholds_stdin: false,
             lists_observed: false,
             limits,
         };

@@ -97,6 +97,12 @@ pub(crate) fn child_signals() -> io::Result<OwnedFd> {
     }
 }
 
+/// Gives a pipe only one buffer, so that it polls as writable only while it is empty.
+pub(crate) fn shrink_pipe(pipe: BorrowedFd) -> io::Result<()> {
+    // SAFETY: This takes no pointer.
+    check(unsafe { libc::fcntl(pipe.as_raw_fd(), libc::F_SETPIPE_SZ, 1) }).map(drop)
+}
+
 /// Kills every other process of this PID namespace. It does nothing except in process 1.
 pub(crate) fn kill_all_others() {
     if rustix::process::getpid().is_init() {

@@ -16,7 +16,7 @@ use std::{
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     fs::{AtFlags, Mode, statat},
-    io::{Errno, retry_on_intr},
+    io::{Errno, ioctl_fionread, retry_on_intr},
     process::{
         DumpableBehavior, Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, WaitOptions,
         WaitStatus, chdir, getrlimit, set_dumpable_behavior, set_parent_process_death_signal,
@@ -78,8 +78,10 @@ fn supervise(
     sys::unshare(others | UnshareFlags::NEWNS | UnshareFlags::NEWCGROUP).doing("namespaces")?;
     umask(Mode::from(0o022));
     let outside = mounts::enter_command(&setup)?;
+    let withheld = setup.withholds_stdin.then(withheld_stdin).transpose()?;
+    let stdin = withheld.as_ref().map_or(Ok(outside.stdin), |(reader, _)| reader.try_clone())?;
     let listener = confine()?;
-    let started = start(&setup, outside.stdin, writers)?;
+    let started = start(&setup, stdin, writers)?;
     started.map_or(Ok(()), |first| finish_start(first, outside.proc))?;
     for view in &setup.retired_views {
         // The kernel drops all of a view's names when it finds that the view is gone.
@@ -87,12 +89,21 @@ fn supervise(
     }
     drop(outside.views);
     let report = match started {
-        Ok(first) => serve(&setup, &listener, first, readers)?,
+        Ok(first) => serve(&setup, &listener, first, readers, withheld.as_ref().map(|it| &it.1))?,
         Err(code) => Report::Exited(code),
     };
     sys::kill_all_others();
     while !matches!(wait(WaitOptions::empty()), Err(Errno::CHILD)) {}
     Ok((report, outside.upper))
+}
+
+/// The two ends of a pipe with one byte in it, which shows whether the command has read it. A file
+/// would not do, since programs such as `wc` go by a file's size without reading it.
+fn withheld_stdin() -> io::Result<(File, io::PipeWriter)> {
+    let (reader, mut writer) = io::pipe()?;
+    sys::shrink_pipe(writer.as_fd())?;
+    writer.write_all(b"\n")?;
+    Ok((OwnedFd::from(reader).into(), writer))
 }
 
 /// Gives up all that the command must not inherit.
@@ -162,6 +173,7 @@ fn serve(
     listener: &Listener,
     first: Pid,
     readers: &[OwnedFd; 2],
+    withheld: Option<&io::PipeWriter>,
 ) -> io::Result<Report> {
     let mut signals = File::from(sys::child_signals()?);
     let mut open_streams = Vec::from_iter(readers);
@@ -171,13 +183,16 @@ fn serve(
         while let Ok(Some((pid, status))) = wait(WaitOptions::NOHANG) {
             ending = ending.or((pid == first).then(|| report_of(status)).flatten());
         }
-        if let Some(report) = ending.take_if(|_| open_streams.is_empty()) {
+        if withheld.map(ioctl_fionread).transpose()? == Some(0) {
+            return Ok(Report::WantedStdin);
+        } else if let Some(report) = ending.take_if(|_| open_streams.is_empty()) {
             return Ok(report);
         }
         let mut fds =
             vec![PollFd::new(listener, PollFlags::IN), PollFd::new(&signals, PollFlags::IN)];
         // With no event asked for, `poll` reports only that all writers have closed.
         fds.extend(open_streams.iter().map(|&it| PollFd::new(it, PollFlags::empty())));
+        fds.extend(withheld.map(|it| PollFd::new(it, PollFlags::OUT)));
         retry_on_intr(|| poll(&mut fds, None))?;
         let mut still_open = fds[2..].iter().map(|it| it.revents().is_empty());
         open_streams.retain(|_| still_open.next() == Some(true));

@@ -46,6 +46,7 @@ impl Job {
             cwd: "/".into(),
             mounts,
             stdin: None,
+            withholds_stdin: false,
             lists_observed: false,
             limits,
         };

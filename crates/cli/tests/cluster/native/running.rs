@@ -46,10 +46,17 @@ fn standard_input_is_waited_for_only_if_the_program_reads_it() {
     let mut ignores = start("echo done");
     wait_until("it ends with its input still open", || ignores.try_wait().unwrap().is_some());
     assert_eq!(ignores.wait_with_output().unwrap().stdout, b"done\n");
-    for input in ["one", "two"] {
-        let mut reads = start("cat || echo failed");
+    // The last goes by the size of a file, as `wc` does.
+    let by_size = "if [ -f /dev/stdin ]; then set -- $(ls -Ll /dev/stdin); printf $5; else cat; fi";
+    for (input, script, stdout) in [
+        ("one", "cat || echo failed", "one"),
+        ("two", "cat || echo failed", "two"),
+        ("three", "head -c 1", "t"),
+        ("four", by_size, "4"),
+    ] {
+        let mut reads = start(script);
         reads.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
-        assert_eq!(reads.wait_with_output().unwrap().stdout, input.as_bytes());
+        assert_eq!(reads.wait_with_output().unwrap().stdout, stdout.as_bytes());
     }
 }
 

@@ -18,7 +18,7 @@ use kiln_types::{Failure, FailureKind, Outcome, Payload, Spec, Stopped};
 use kiln_worker::Attempt;
 use tokio::time::sleep;
 
-use self::source::{StoreSource, WantsStdin};
+use self::source::StoreSource;
 use super::{host::AttemptHost, store_errors::classify};
 
 /// How often the worker is told of a command's memory.
@@ -89,10 +89,7 @@ async fn result(
     let mut recorder = Recorder::new(&spec.args.objects, host.is_recording());
     host.attempt.reserve_memory().await?;
     let command = setup::command(host, spec, &mut recorder).await?;
-    let Some(output) = run(runner, host, &command, recorder).await? else {
-        host.taint();
-        return outputs::wanting_stdin(host).await;
-    };
+    let output = run(runner, host, &command, recorder).await?;
     let fits = outputs::check_size(&output, spec.options.limits.write_bytes);
     let code = fits.and_then(|()| exit_code(&output, &command.limits)).map_err(|failure| {
         let streams = KeptStreams { stdout: &output.stdout, stderr: &output.stderr };
@@ -100,7 +97,7 @@ async fn result(
         streams.quoted_in(failure)
     })?;
     // It may have failed by the clock or by chance, and would then never pass again.
-    if code != 0 {
+    if code != Some(0) {
         host.taint();
     }
     // Hashing is the task's own work, so it is done in its slot and on the guests' threads.
@@ -108,13 +105,12 @@ async fn result(
     node.modules.sandbox.spawn(node.bulk.clone(), outputs::store(host.clone(), code, output)).await
 }
 
-/// Gives `None` if the command read a standard input that was withheld.
 async fn run(
     runner: &Runner,
     host: &Arc<AttemptHost>,
     command: &Command,
     recorder: Recorder,
-) -> Result<Option<Output>, NoResult> {
+) -> Result<Output, NoResult> {
     host.start().await?;
     let attempt = &*host.attempt;
     attempt.set_cores(command.limits.cores);
@@ -126,9 +122,8 @@ async fn run(
         never = report_memory(attempt, &control) => match never {},
     };
     let error = match ended {
-        Ok(output) => return Ok(Some(output)),
+        Ok(output) => return Ok(output),
         Err(Error::Invalid(why)) => return Err(Failure::new(FailureKind::Misuse, why).into()),
-        Err(Error::Source(error)) if error.is::<WantsStdin>() => return Ok(None),
         Err(Error::Source(error)) => error.downcast::<StoreError>().map_err(|_| Stopped)?,
         Err(error) => {
             tracing::warn!(attempt = %attempt.id(), %error, "a native command was given up");
@@ -166,10 +161,11 @@ async fn report_memory(attempt: &Attempt, control: &Control) -> Infallible {
     }
 }
 
-fn exit_code(output: &Output, limits: &Limits) -> Result<u32, Failure> {
+fn exit_code(output: &Output, limits: &Limits) -> Result<Option<u32>, Failure> {
     match &output.ending {
-        Ending::Exited(code) => Ok((*code).into()),
-        Ending::Signalled(signal) => Ok(SIGNALLED_CODE + signal.unsigned_abs()),
+        Ending::Exited(code) => Ok(Some((*code).into())),
+        Ending::WantedStdin => Ok(None),
+        Ending::Signalled(signal) => Ok(Some(SIGNALLED_CODE + signal.unsigned_abs())),
         Ending::Exceeded(limit) => Err(exceeded(*limit, limits)),
         Ending::Misuse(why) => Err(Failure::new(FailureKind::Misuse, why)),
     }

@@ -15,7 +15,7 @@ const STEP_BYTES: usize = 1 << 20;
 
 pub(super) async fn store(
     host: Arc<AttemptHost>,
-    code: u32,
+    code: Option<u32>,
     output: Output,
 ) -> Result<Payload, NoResult> {
     let host = &*host;
@@ -23,7 +23,7 @@ pub(super) async fn store(
     let removed = output.changes.list().iter().filter(|it| it.kind == ChangeKind::Removed);
     let removed = String::from_iter(removed.flat_map(|it| [&it.path, "\0"]));
     let mut result = CommandResult {
-        code: Some(code),
+        code,
         stdout: store_bytes(host, output.stdout).await?,
         stderr: store_bytes(host, output.stderr).await?,
         files: store_tree(host, &output.changes).await?,
@@ -41,29 +41,8 @@ pub(super) async fn store(
     if host.is_recording() {
         host.observed(output.recorder);
     }
-    Ok(payload(result))
-}
-
-/// The result of a command that must be run again with its standard input.
-pub(super) async fn wanting_stdin(host: &AttemptHost) -> Result<Payload, NoResult> {
-    let stdout = store_bytes(host, Bytes::new()).await?;
-    let (stderr, files) = (stdout.clone(), host.make_tree(Vec::new()).await?);
-    let (code, moves, compares_times, removed, observed) = Default::default();
-    Ok(payload(CommandResult {
-        code,
-        stdout,
-        stderr,
-        files,
-        moves,
-        compares_times,
-        removed,
-        observed,
-    }))
-}
-
-fn payload(result: CommandResult<Object>) -> Payload {
     let (value, objects) = result.encode();
-    Payload { value: value.into(), objects, tasks: Vec::new() }
+    Ok(Payload { value: value.into(), objects, tasks: Vec::new() })
 }
 
 /// Holes take no memory, so nothing else has bounded the files' lengths.

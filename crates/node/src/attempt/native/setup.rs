@@ -13,7 +13,7 @@ use kiln_observation::{ObjectId, Recorder};
 use kiln_sandbox::Host;
 use kiln_types::{Failure, FailureKind, Item, ObjectKind, Spec};
 
-use super::{AttemptHost, NoResult, source::WITHHELD_STDIN};
+use super::{AttemptHost, NoResult};
 
 const DEFAULT_PATH: &str = "PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 const MAX_PROCESSES: u32 = 4096;
@@ -28,7 +28,6 @@ pub(super) async fn command(
 ) -> Result<Command, NoResult> {
     let Invocation { mut args, env, stdin, mut mounts, withholds_stdin, times, settings } =
         Invocation::decode(&spec.args)?;
-    let stdin = stdin.or_else(|| withholds_stdin.then(|| recorder.hold(WITHHELD_STDIN.into())));
     let mut inputs = Inputs { host, recorder };
     let image = mounts.iter().find(|(path, _)| path == "/").map(|&(_, image)| image);
     let about = inputs.find(image, image::FOLDER, ObjectKind::Tree).await?;
@@ -53,6 +52,7 @@ pub(super) async fn command(
         mounts: mounts.into_iter().map(mount).collect(),
         cwd: settings.cwd,
         stdin,
+        withholds_stdin,
         lists_observed: settings.observes,
         limits: Limits {
             memory_bytes: limits.memory_bytes,

@@ -8,17 +8,9 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use kiln_native::{Source, SourceError};
-use kiln_types::{Handle, Item, Object, ObjectKind, Stopped, TreeEntry};
+use kiln_types::{Item, Object, Stopped, TreeEntry};
 
 use super::AttemptHost;
-
-/// Stands for a standard input that is withheld. It has a byte, so that a read of it arrives here.
-pub(super) const WITHHELD_STDIN: Handle =
-    Handle { kind: ObjectKind::Blob, len_bytes: 1, hash: [0; 32] };
-
-#[derive(Debug, thiserror::Error)]
-#[error("standard input was withheld")]
-pub(super) struct WantsStdin;
 
 /// A command keeps its slot while it waits for the store, since its other threads may be computing.
 ///
@@ -56,9 +48,6 @@ impl Source for StoreSource {
     }
 
     async fn read(&self, blob: &Object, range: Range<u64>) -> Result<Bytes, SourceError> {
-        if blob.handle == WITHHELD_STDIN {
-            return Err(WantsStdin.into());
-        }
         Ok(self.host()?.fetch_range(blob, range).await?)
     }
 }
