@@ -1,6 +1,6 @@
 # Native tools
 
-`crates/native` runs one Linux command over stored trees. No node uses it yet: the last section says what remains.
+`crates/native` runs one Linux command over stored trees. [native-commands.md](native-commands.md) says how nodes use it.
 
 ## The problem
 
@@ -97,7 +97,7 @@ Cancels did not disturb commands that shared a file by `mmap`, direct reads or c
 | `/` had the time of the run | An overlay's root is its upper folder | That is given the mount's time. |
 
 **Real tools**, from a [captured image](images.md), against the same script run plainly: `make -j8` with LTO, a precompiled header and `gcc-ar`; CMake 4.5 with Ninja; `cp -a`; `tar`; `git`; Python with `venv`; bash and Perl.
-The programs, the archives and the commit had the same hashes. `javac` and gdb work too. Three things differ, since `/proc` has only processes and inputs have no attributes:
+The programs, the archives and the commit had the same hashes. `javac` and gdb work too. Three things differed, since `/proc` then had only processes and inputs have no attributes:
 CMake prints "Problem opening /proc/cpuinfo", Node's `os.cpus()` is empty, and `tar --xattrs` warns of each input.
 
 **`EINTR` was not fixed.** The kernel's wait is interruptible until process 1 takes the call, and process 1 never learns of a call that was interrupted. Forcing `SA_RESTART` on handlers would
@@ -117,23 +117,8 @@ The paused owner's test failed when its launcher exited, since the kernel hangs 
   Both have tests in `tests/native/open.rs`. ptrace would not have the second fault, but would break LeakSanitizer and debuggers.
 - Not observed: the clock, randomness, scheduling, device numbers, and new files' times, inode numbers and order. The limit on memory is seen, and gcc sizes its heap by it.
 - Trees have no hard links or holes, so inputs have none. `Changes` reports both.
-- A mount's path may not lead through a symlink, so `/lib/x` is refused on Debian. There are no IP sockets, even for loopback, and no inotify, terminals or 32-bit programs.
+- A mount's path may not lead through a symlink of another mount than the image. There are no IP sockets, even for loopback, and no inotify, terminals or 32-bit programs.
 - While its owner is paused, a killed process whose request that owner has taken stays in the kernel, with its memory. It never runs again. That has a test there too.
   The watchdog could abort the connection, but not without privilege on every supported kernel; `FUSE_NOTIFY_RESEND` might do, and was not tried.
 - Commands are the owner's user outside, without capabilities. A flaw in the kernel would give them the node's key. They share that user's count of pending signals.
 - Pages are shared between users' commands by handle, so one can time whether another has read a file.
-
-## To wire it in
-
-1. **Binary.** Add `kiln-native` and `kiln-image` to the workspace's dependencies. Call `helper_main` for a hidden subcommand, first thing in `main`, before any thread. Add the crates to ARCHITECTURE.md's other tables.
-2. **Node.** Behind an operator's setting, call `Runner::start` from a thread with guests' priority, and print `Unsupported` if it fails. `cluster up --native` does the same. Offer `Runner::platform` as a label.
-   A command takes about ten descriptors in its owner. The service file needs `Delegate=yes` and `/dev/fuse`, and must not restrict namespaces or hide parts of `/proc`.
-3. **Spec.** Add a kind, a capability, the cores and the platform. The last two belong in both keys. Decode the arguments with the code of `sandbox/guest/command.rs`. The image is the mount at `/`.
-4. **Source.** Implement it on the store, beside `AttemptHost`. Its calls are concurrent, so they cannot use `without_slot` as they are. Try `lookup_in_memory` first, and tell `ReadAhead` of each call.
-5. **Run.** In `compute`, take the slots, and call `Runner::run` with `Recorder::new` of the spec's objects. Make `Control::new` with the end of `RUN_LEASE`, and have the worker push `renew`,
-   `set_frozen` and `cancel`. Give `Control::usage` to `set_memory`; the kernel may let a command have 128 MiB more than its limit.
-6. **Result.** Store the streams, and build the tree and a list of deletions from `Changes`, bounding a sparse file's length first. Drop `Changes` off the runtime. Give `Output::recorder` to `observed` only for `Exited(0)`.
-   `Exceeded`, `Misuse` and `Error::Invalid` are failures. `Error::Source` goes to `classify`, and the other errors give the attempt up.
-7. **Recovery.** A second run may give other bytes, so a lost native result must restart its nearest live ancestor, and not be recomputed in place.
-8. **Images.** See [images.md](images.md). Each needs its table of times.
-9. **Then** the fault harness's load, docs/tools.md, docs/security.md, docs/bounds.md, and the cold figure through the real store.
