@@ -12,6 +12,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{
     Error, Form, Receiver, Result,
     de::{Decoder, Doubts, Reading},
+    floats,
     read_back::{Slot, summarize},
     ser::Plan,
     summary::{Digest, Summary},
@@ -93,15 +94,28 @@ impl Arguments<'_> {
             trial = self.read(&reading);
         }
         let trial = trial?;
-        let Some(large) = trial.given.too_large.filter(|_| trial.held.infinite_f32s > 0) else {
-            return Ok(trial);
+        if trial.given.fragile.is_empty() { Ok(trial) } else { self.narrow(reading, &trial.held) }
+    }
+
+    /// Reads the value with no cast of a fragile number. `held` is what it had with the casts.
+    fn narrow(&mut self, mut reading: Reading, held: &Summary) -> Result<Trial> {
+        let may_be_cast = |number| match floats::overflows(number) {
+            true => held.infinite_f32s > 0,
+            false => held.has_f32s,
         };
-        let shrunk = self.read(&Reading { shrinks: true, ..reading.clone() });
-        if !shrunk.is_ok_and(|it| it.held.infinite_f32s >= trial.held.infinite_f32s) {
-            return Err(Error::new(format_args!(
-                "a number such as {large:e} is too large for an f32"
-            )));
+        let found = floats::bound_for_f32(&reading, &may_be_cast, &mut |reading| {
+            let mut decoder = Decoder::new(self.bytes, self.receiver, reading);
+            drop(self.slot.read(&mut decoder));
+            decoder.doubts
+        });
+        reading.narrowed = found.iter().map(|(it, _)| it.position).collect();
+        let trial = self.read(&reading)?;
+        if trial.held.f64s == held.f64s {
+            return Ok(trial);
         }
+        // A variant that asked for an `f32` was not the one that took the value.
+        let certain = found.iter().filter(|(_, wanted)| !wanted.as_other);
+        reading.narrowed = certain.map(|(it, _)| it.position).collect();
         self.read(&reading)
     }
 

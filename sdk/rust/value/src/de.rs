@@ -11,6 +11,7 @@ use serde::{
 
 use crate::{
     Error, Handle, INT, Kind, MAP, Result, SOME,
+    floats::{self, Fragile, Probe, narrow},
     handle::{TYPED_HANDLE, Wrapped},
     inside,
     summary::{Digest, NonFinite},
@@ -45,12 +46,23 @@ pub trait Receiver {
     fn max_depth(&self) -> u32;
 }
 
-/// Decodes a result, unless its sender has warned that it would change.
+/// Decodes a result, unless its sender has warned that it would change, or a number would become infinite.
 pub fn decode<'de, T: Deserialize<'de>>(bytes: &'de [u8], receiver: &dyn Receiver) -> Result<T> {
     let reading = Reading::default();
     let mut decoder = Decoder::new(bytes, receiver, &reading);
     let value = T::deserialize(&mut decoder)?;
-    if decoder.is_at_text() { Err(Error::new(decoder.text()?)) } else { Ok(value) }
+    if decoder.is_at_text() {
+        return Err(Error::new(decoder.text()?));
+    }
+    if decoder.doubts.fragile.iter().any(|it| floats::overflows(it.number)) {
+        let too_large = floats::bound_for_f32(&reading, &floats::overflows, &mut |reading| {
+            let mut decoder = Decoder::new(bytes, receiver, reading);
+            drop(T::deserialize(&mut decoder));
+            decoder.doubts
+        });
+        too_large.iter().try_for_each(|(it, _)| Err(floats::too_large(it.number)))?;
+    }
+    Ok(value)
 }
 
 /// Decodes the value that `bytes` begin with, for a type that shows the encoding as it is.
@@ -68,8 +80,10 @@ pub(crate) struct Reading {
     pub(crate) handles: Form,
     /// The places where `"inf"` and the like are text, and not floats. With `None`, all are.
     pub(crate) texts: Option<BTreeSet<Digest>>,
-    /// Whether a number that is too large for an `f32` is given as the largest `f32`.
-    pub(crate) shrinks: bool,
+    /// The position of the number in whose place a [`Probe`] is given.
+    pub(crate) probe: Option<usize>,
+    /// The positions of the numbers that are given as `f32`s.
+    pub(crate) narrowed: BTreeSet<usize>,
     /// Whether the text that a map begins with, which may be a tag, is part of the paths into it.
     pub(crate) heeds_tags: bool,
 }
@@ -79,7 +93,7 @@ pub(crate) struct Reading {
 pub(crate) struct Doubts {
     /// The paths to `"inf"` and the like. The items of one collection share a path.
     pub(crate) places: BTreeSet<Digest>,
-    pub(crate) too_large: Option<f64>,
+    pub(crate) fragile: Vec<Fragile>,
     pub(crate) has_text_handles: bool,
     pub(crate) handles: usize,
     pub(crate) non_finite: NonFinite,
@@ -87,7 +101,7 @@ pub(crate) struct Doubts {
 
 impl Doubts {
     pub(crate) fn is_any(&self) -> bool {
-        !self.places.is_empty() || self.too_large.is_some() || self.has_text_handles
+        !self.places.is_empty() || !self.fragile.is_empty() || self.has_text_handles
     }
 }
 
@@ -114,6 +128,7 @@ enum Token<'de> {
     WideInteger(&'de str),
     F32(f32),
     F64(f64),
+    Probe,
     Text(&'de str),
     Bytes(&'de [u8]),
     Some,
@@ -236,12 +251,13 @@ impl<'de, 'a> Decoder<'de, 'a> {
                 }
                 doubts.non_finite.texts += 1;
             }
-            Token::F64(number)
-                if !is_typed && number.is_finite() && (number as f32).is_infinite() =>
-            {
-                doubts.too_large = Some(number);
-                if reading.shrinks {
-                    return Ok(Token::F64(f64::from(f32::MAX).copysign(number)));
+            Token::F64(number) if !is_typed && floats::is_fragile(number) => {
+                let position = self.rest.len();
+                doubts.fragile.push(Fragile { number, position, place: self.place });
+                if reading.probe == Some(position) {
+                    return Ok(Token::Probe);
+                } else if reading.narrowed.contains(&position) {
+                    return narrow(number).map(Token::F32);
                 }
             }
             Token::Handle(_, may_be_text) if !is_typed => {
@@ -270,6 +286,7 @@ impl<'de, 'a> Decoder<'de, 'a> {
             Token::WideInteger(digits) => visitor.visit_u128(parse(digits)?),
             Token::F32(number) => visitor.visit_f32(number),
             Token::F64(number) => visitor.visit_f64(number),
+            Token::Probe => Probe::WHOLE.deserialize_any(visitor),
             Token::Text(text) => visitor.visit_borrowed_str(text),
             Token::Bytes(bytes) => visitor.visit_borrowed_bytes(bytes),
             Token::Some => self.nested(|decoder| visitor.visit_some(decoder)),
@@ -334,15 +351,6 @@ impl<'de, 'a> Decoder<'de, 'a> {
 
 fn not_a_handle(wanted: &dyn de::Expected) -> Error {
     de::Error::invalid_type(Unexpected::Other("a handle"), wanted)
-}
-
-/// Takes the `f32` that the number's shortest text names, since rounding it twice can give another.
-fn narrow(wide: f64) -> Result<f32> {
-    let narrow: f32 = parse(&format!("{wide:e}"))?;
-    match narrow.is_finite() == wide.is_finite() {
-        true => Ok(narrow),
-        false => Err(Error::new(format_args!("{wide:e} is too large for an f32"))),
-    }
 }
 
 /// Each reads its type from text where JSON would have it as text.

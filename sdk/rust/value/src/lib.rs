@@ -20,6 +20,7 @@
 
 mod arguments;
 mod de;
+mod floats;
 mod handle;
 mod order;
 mod read_back;
@@ -67,6 +68,11 @@ impl serde::ser::Error for Error {
 impl serde::de::Error for Error {
     fn custom<T: fmt::Display>(message: T) -> Self {
         Self::new(message)
+    }
+
+    fn invalid_type(given: serde::de::Unexpected, expected: &dyn serde::de::Expected) -> Self {
+        floats::note_refusal(given, expected);
+        Self::new(format_args!("invalid type: {given}, expected {expected}"))
     }
 }
 

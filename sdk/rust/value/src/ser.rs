@@ -380,12 +380,14 @@ impl<'e, 'a> ser::Serializer for &'e mut Encoder<'a> {
     }
 
     fn serialize_f32(self, value: f32) -> Result<Digest> {
+        self.summary.has_f32s = true;
         self.summary.infinite_f32s += usize::from(value.is_infinite());
         written(encode::write_f32(&mut self.out, value))?;
         Ok(self.float(32, value.into()))
     }
 
     fn serialize_f64(self, value: f64) -> Result<Digest> {
+        self.summary.f64s = self.summary.f64s.with(Digest::default().number(value.to_bits()));
         written(encode::write_f64(&mut self.out, value))?;
         Ok(self.float(64, value))
     }

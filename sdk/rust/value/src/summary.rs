@@ -68,7 +68,10 @@ pub(crate) struct Summary {
     pub(crate) fields: BTreeMap<Digest, Field>,
     /// How many handles it holds as handles, and not in an untyped value.
     pub(crate) typed_handles: usize,
+    pub(crate) has_f32s: bool,
     pub(crate) infinite_f32s: usize,
+    /// Of the bits of all its `f64`s.
+    pub(crate) f64s: Digest,
     /// How many fields `skip_serializing_if` has left out.
     pub(crate) skipped: usize,
     /// Whether it has a map of unknown length, as a struct with a flattened field is.

@@ -431,21 +431,49 @@ fn a_flattened_field_that_is_never_read_may_be_skipped_once_it_is_empty() {
     assert_eq!(passed(Flat { inner: Report { note: Some(1) } }).unwrap().inner.note, None);
 }
 
-/// An open bug: see "What is left" in `journal/values.md`.
 #[test]
-#[should_panic = "it became infinity"]
 fn a_result_that_is_joined_as_a_buffered_f32_does_not_become_infinity() {
-    let joined = received::<Flat<Field<f32>>>(encode_result(&Field { file: 1e39 }).unwrap());
-    assert!(!joined.is_ok_and(|it| it.inner.file.is_infinite()), "it became infinity");
+    #[derive(Deserialize, Debug, PartialEq)]
+    struct Metres(f32);
+    #[derive(Deserialize, Debug, PartialEq)]
+    #[serde(untagged)]
+    enum Length {
+        Named(String),
+        Exact(Option<Metres>),
+    }
+    fn joined<T: DeserializeOwned>(file: (f64, f64)) -> Result<T> {
+        received(encode_result(&Field { file }).unwrap()).map(|it: Flat<Field<T>>| it.inner.file)
+    }
+    let refusals =
+        [joined::<(f64, f32)>((1e40, 1e39)).err(), joined::<(f64, Length)>((1e40, 1e39)).err()];
+    for refusal in refusals {
+        let refusal = refusal.expect("it became infinity").to_string();
+        assert!(refusal.contains("1e39 is too large for an f32"), "{refusal}");
+    }
+    assert_eq!(joined::<(f64, f32)>((1e39, f64::INFINITY)).unwrap(), (1e39, f32::INFINITY));
+    assert_eq!(joined::<serde_json::Value>((1e39, 0.5)).unwrap(), serde_json::json!([1e39, 0.5]));
 }
 
-/// An open bug: see "What is left" in `journal/values.md`.
 #[test]
-#[should_panic = "it was rounded twice"]
-fn a_buffered_f32_from_json_is_rounded_once() {
-    let given = delivered(encode(&Field { file: 7.038531e-26f64 }).unwrap());
-    let flat: Flat<Field<f32>> = decode_arguments(&given).unwrap();
-    assert!(flat.inner.file == 7.038531e-26, "it was rounded twice");
+fn one_f32_is_found_among_thousands_of_large_f64s() {
+    let sent = || encode_result(&Field { file: (vec![f64::MAX; 2000], 1e39) }).unwrap();
+    assert!(received::<Flat<Field<(Vec<f64>, f64)>>>(sent()).is_ok());
+    assert!(received::<Flat<Field<(Vec<f64>, f32)>>>(sent()).is_err());
+}
+
+#[test]
+fn a_buffered_f32_from_json_is_rounded_once_and_an_f64_not_at_all() {
+    #[derive(Serialize, Deserialize, Debug, PartialEq)]
+    #[serde(untagged)]
+    enum Pair {
+        Named(f32, String),
+        Mixed(f64, f32),
+    }
+    let given = delivered(encode(&Field { file: [7.038531e-26f64; 2] }).unwrap());
+    let flat: Flat<Field<(f32, f64)>> = decode_arguments(&given).unwrap();
+    assert_eq!(flat.inner.file, (7.038531e-26, 7.038531e-26));
+    let given = delivered(encode(&[7.038531e-26, 0.5]).unwrap());
+    assert_eq!(decode_arguments::<Pair>(&given).unwrap(), Pair::Mixed(7.038531e-26, 0.5));
 }
 
 #[test]
