@@ -5,11 +5,14 @@
 //! 1. The time that a *table of times* has for the path, if it was given one. A table is an
 //!    ordinary tree of [`row`]s, so what is looked up in it is observed like anything else.
 //! 2. Otherwise, for a file, [`PathKey::time_of`] its path and its bytes. That changes with each
-//!    edit and is the same in every checkout, as a precompiled header needs. Its order means nothing.
+//!    edit and is the same in every checkout, as a precompiled header needs. Its order means nothing,
+//!    so a table may ask for a [`Variant`] of it, which shows whether a result depends on that order.
 //! 3. Otherwise [`UNDATED_NS`].
 //!
 //! What the program writes is newer than all of those. `journal/file-times.md` says why no rule can
 //! do without the table.
+
+use std::collections::HashMap;
 
 use kiln_types::{Handle, Item, TreeEntry};
 
@@ -50,6 +53,74 @@ impl PathKey {
     fn hash_with(self, bytes: &[u8]) -> u64 {
         let hash = blake3::Hasher::new().update(&self.0.to_le_bytes()).update(bytes).finalize();
         u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
+    }
+}
+
+/// How the times that derive from files' bytes are shown.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Variant {
+    /// As they are.
+    #[default]
+    Plain,
+    /// In the opposite order.
+    Reversed,
+    /// Earlier, and in the same order.
+    Shifted,
+}
+
+impl Variant {
+    /// The name of the row by which a table asks for one.
+    pub const ROW: &str = "variant";
+
+    /// That row.
+    pub fn row(self) -> TreeEntry {
+        TreeEntry { name: Self::ROW.into(), item: Item::Symlink((self as u8).to_string()) }
+    }
+
+    /// The variant in that row, given its target.
+    pub fn in_row(target: &str) -> Option<Self> {
+        [Self::Plain, Self::Reversed, Self::Shifted].get(target.parse::<usize>().ok()?).copied()
+    }
+
+    /// What is shown for a result of [`PathKey::time_of`].
+    pub fn of(self, time_ns: u64) -> u64 {
+        match self {
+            Self::Plain => time_ns,
+            Self::Reversed => (EARLIEST_S - 1) * SECOND_NS + UNDATED_NS - time_ns,
+            // ZIP and FAT count in twos.
+            Self::Shifted => time_ns - 2 * SECOND_NS,
+        }
+    }
+}
+
+/// How a program has used the files whose times derive from their bytes.
+///
+/// A compiler asks for a time in passing, as it reads the file. A program that takes an output for
+/// fresh leaves its source unread.
+#[derive(Default)]
+pub struct TimeUsage(HashMap<PathKey, FileUsage>);
+
+#[derive(Default)]
+struct FileUsage {
+    is_asked: bool,
+    is_read: bool,
+}
+
+impl TimeUsage {
+    /// Notes that it has been shown the file's time.
+    pub fn note_asked(&mut self, file: PathKey) {
+        self.0.entry(file).or_default().is_asked = true;
+    }
+
+    /// Notes that it has read some of the file.
+    pub fn note_read(&mut self, file: PathKey) {
+        self.0.entry(file).or_default().is_read = true;
+    }
+
+    /// Whether its result may depend on the order of those times.
+    pub fn may_have_compared(&self) -> bool {
+        let mut asked = self.0.values().filter(|it| it.is_asked);
+        asked.clone().count() > 1 && asked.any(|it| !it.is_read)
     }
 }
 

@@ -78,16 +78,17 @@ impl Ledger {
     pub fn recently_succeeded(&self, span: Duration) -> impl Iterator<Item = TaskId> {
         let since_unix = Duration::from_micros(self.stamp_unix_us).saturating_sub(span);
         let jobs = self.jobs.values();
-        jobs.filter(|job| job.activity.submitted_unix_us >= self.upgraded_unix_us).flat_map(
-            move |job| {
-                let submitted_unix = Duration::from_micros(job.activity.submitted_unix_us);
-                let is_late = move |task: &Task| {
-                    task.history.status == TaskStatus::Succeeded
-                        && submitted_unix + Duration::from(task.history.ended) >= since_unix
-                };
-                job.tasks.iter().filter(move |(_, task)| is_late(task)).map(|(&id, _)| id)
-            },
-        )
+        jobs.filter(|job| {
+            job.rules == self.rules && job.activity.submitted_unix_us >= self.upgraded_unix_us
+        })
+        .flat_map(move |job| {
+            let submitted_unix = Duration::from_micros(job.activity.submitted_unix_us);
+            let is_late = move |task: &Task| {
+                task.history.status == TaskStatus::Succeeded
+                    && submitted_unix + Duration::from(task.history.ended) >= since_unix
+            };
+            job.tasks.iter().filter(move |(_, task)| is_late(task)).map(|(&id, _)| id)
+        })
     }
 
     /// The time stamp of the latest log entry.

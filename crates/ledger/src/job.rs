@@ -28,6 +28,9 @@ pub struct Job {
     pub user: Arc<str>,
     /// Whether its tasks may reuse earlier results.
     pub reuse: bool,
+    /// The rules under which it began, which its guests keep.
+    #[serde(default = "kiln_types::Rules::unstated")]
+    pub rules: kiln_types::Rules,
     /// Its user's default storage quota when it was accepted. Its writes are held to no less.
     pub default_quota_bytes: u64,
     /// In the order that they were spawned, so the root is first.

@@ -31,6 +31,7 @@ impl Ledger {
         let mut job = Job {
             user,
             reuse,
+            rules: self.rules,
             default_quota_bytes,
             size_bytes: 0,
             tasks: IndexMap::with_capacity(1),

@@ -236,6 +236,8 @@ pub struct Start {
     pub recomputes: Option<Arc<RecomputeTarget>>,
     /// Whether its job's tasks may reuse earlier results, and leave theirs for later ones.
     pub job_reuses: bool,
+    /// The rules under which its job began, which decide its random bytes.
+    pub job_rules: kiln_types::Rules,
     /// How its writes count against its owner's quota.
     pub quota: QuotaTerms,
     /// Children that earlier attempts cancelled, which this one must start afresh.

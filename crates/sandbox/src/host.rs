@@ -64,6 +64,11 @@ pub trait Host: Send + Sync + 'static {
     /// Whether the job reuses and records results at all.
     fn job_reuses(&self) -> bool;
 
+    /// The rules under which its job began.
+    fn job_rules(&self) -> kiln_types::Rules {
+        kiln_types::Rules::default()
+    }
+
     /// Whether the attempt must make a lost result again that was first made in format 7.
     fn repeats_format_7(&self) -> bool {
         false

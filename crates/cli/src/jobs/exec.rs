@@ -16,6 +16,7 @@ use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use kiln_client::{Blob, Client, Error, JobRequest, Joined, Tree};
 use kiln_command::{KeptStreams, Settings, without_quote};
 use kiln_files::{LocalFiles, Original, Originals};
+use kiln_format::times::Variant;
 use kiln_protocol::SubmitError;
 use kiln_types::{Failure, Handle, MAX_ENTRYPOINT_BYTES, Object, ObjectKind, Outcome, TaskId};
 use rustix::fs::{FileType, fstat, makedev};
@@ -25,6 +26,7 @@ use serde_json::json;
 use super::{
     run::until_interrupted,
     submit::{JobArgs, submit_job},
+    times::{Shown, Times, TimesChoice, Verdict},
 };
 use crate::{
     Context, cluster,
@@ -71,16 +73,6 @@ pub struct ExecArgs {
     command: Vec<String>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-enum Times {
-    /// As `content`, but a program that seems to compare them runs again as `real`.
-    Auto,
-    /// Their real times. A result is reused only while those that it asked for are the same.
-    Real,
-    /// Times that derive from their paths and bytes, and whose order means nothing.
-    Content,
-}
-
 #[derive(Serialize)]
 #[serde(untagged)]
 enum Mount {
@@ -89,6 +81,13 @@ enum Mount {
 }
 
 type CommandResult = kiln_command::CommandResult<Blob, Tree>;
+
+impl CommandResult {
+    fn handles(&self) -> Vec<Handle> {
+        let always = [self.stdout.handle(), self.stderr.handle(), self.files.handle()];
+        always.into_iter().chain(self.moves.iter().map(Blob::handle)).collect()
+    }
+}
 
 pub async fn exec(context: &Context, args: ExecArgs) -> Result<ExitCode> {
     let command = run_and_deliver(context, args);
@@ -108,15 +107,15 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
     // Standard input may never end, or be meant for the next command, and real times would keep
     // other checkouts from reusing the result. So the program gets each only once it has shown
     // that it needs it.
-    let (mut stdin, mut times) = (None, None);
+    let (mut stdin, mut first) = (None, None);
     // A key must find the same jobs whatever kind of file the input is.
     if is_stdin_null() && !args.options.has_key() {
         stdin = Some(Blob::try_from(upload_stdin(&client).await?.object)?);
     }
-    if args.times == Times::Real {
-        times = Some(real_times(&client, &args).await?);
-    }
-    let may_add_times = args.times == Times::Auto && !args.originals().is_empty();
+    let is_moot = args.times == Times::Auto && args.originals().is_empty();
+    let mut choice =
+        TimesChoice::new(if is_moot { Times::Content } else { args.times }, &name, words);
+    let mut times = table_of_times(&client, &args, choice.shown).await?;
     let mut key_suffix = String::new();
     let (task, joined, code, output) = loop {
         let withholds = stdin.is_none();
@@ -139,11 +138,17 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
                 stdin = Some(Blob::try_from(upload_stdin(&client).await?.object)?);
                 key_suffix += "-with-input";
             }
-            Some(_) if output.compares_times && may_add_times && times.is_none() => {
-                times = Some(real_times(&client, &args).await?);
-                key_suffix += "-with-times";
+            Some(code) => {
+                let verdict = choice.judge(code, output.handles(), output.compares_times);
+                let run = (task, joined, code, output);
+                match verdict {
+                    Verdict::Latest => break run,
+                    Verdict::First => break first.unwrap_or(run),
+                    Verdict::Undecided => first = first.or(Some(run)),
+                }
+                times = table_of_times(&client, &args, choice.shown).await?;
+                key_suffix += choice.shown.key_suffix();
             }
-            Some(code) => break (task, joined, code, output),
         }
     };
     deliver(context, &client, &output, &args).await?;
@@ -375,16 +380,21 @@ fn is_key_in_use(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Error::Submit(SubmitError::KeyInUse)))
 }
 
-/// Stores the times of all that is mounted from this machine.
-async fn real_times(client: &Client, args: &ExecArgs) -> Result<Tree> {
+/// Stores the table that has a program see the times that are to be `shown`.
+async fn table_of_times(client: &Client, args: &ExecArgs, shown: Shown) -> Result<Option<Tree>> {
     let mount = |(source, guest_path): (&str, &str)| {
         let local = source.parse::<Handle>().is_err().then(|| client.local_path(source.as_ref()));
         Some((from_root(guest_path)?, local))
     };
     let mounts = args.dirs.iter().map(|dir| source_and_guest_path(dir)).filter_map(mount);
     let store = client.store().labelled("files' times");
-    let table = LocalFiles::new(&store).put_times(mounts.collect()).await;
-    Ok(table.map_err(Error::from).context("cannot store the files' times")?.object.try_into()?)
+    let table = match shown {
+        Shown::Derived(Variant::Plain) => return Ok(None),
+        Shown::Derived(variant) => store.put_tree(vec![variant.row()]).await,
+        Shown::Real => LocalFiles::new(&store).put_times(mounts.collect()).await,
+    };
+    let table = table.map_err(Error::from).context("cannot store the files' times")?;
+    Ok(Some(table.object.try_into()?))
 }
 
 async fn run(context: &Context, client: &Client, job: &JobRequest) -> Result<(TaskId, Joined)> {

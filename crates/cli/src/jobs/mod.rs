@@ -8,5 +8,6 @@ mod outputs;
 pub mod rerun;
 pub mod run;
 pub mod submit;
+mod times;
 
 pub use arguments::parse_with_numbers;

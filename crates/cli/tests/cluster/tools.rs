@@ -148,22 +148,38 @@ fn a_time_follows_a_files_bytes_unless_the_program_compares_it_or_real_times_are
     let run = |flags: &[&str], steps: &[&str]| reused_and_printed(&cluster, flags, steps);
     write("a", "3", 100);
     write("b", "3", 200);
-    let compile = ["cat /src/a", "time /src/b"];
+    let compile = ["cat /src/a", "cat /src/b", "time /src/b"];
     let (_, first) = run(&[], &compile);
     assert_eq!(run(&[], &["newer /src/a /src/b"]).1, "false\n");
     write("a", "3", 300);
     assert_eq!(run(&[], &["newer /src/a /src/b"]).1, "true\n");
     assert_eq!(run(&[], &compile), (true, first.clone()));
     write("b", "5", 200);
-    assert_ne!(run(&[], &compile).1, first);
+    assert_ne!(run(&[], &compile).1.lines().last(), first.lines().last());
     let steps = ["time /src/b", "write /src/c x", "newer /src/c /src/a"];
     let (_, real) = run(&["--times", "real"], &steps);
     assert!(real.contains("200") && real.ends_with("true\n"), "{real}");
 }
 
-/// This is an open bug: see journal/file-times.md.
 #[test]
-#[should_panic(expected = "the order was arbitrary")]
+fn a_program_that_checks_a_record_of_a_time_or_ignores_it_is_reused_in_another_checkout() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let files = ["header", "other"].map(|it| cluster.write(&format!("src/{it}"), it));
+    let run = |steps: &[&str]| reused_and_printed(&cluster, &[], steps);
+    let (_, made) = run(&["cat /src/header", "time /src/header"]);
+    cluster.write("src/record", made.lines().last().unwrap());
+    let checks = ["check-time /src/header /src/record", "print fresh"];
+    let ignores = ["newer /src/header /src/header", "newer /src/other /src/other"];
+    for is_reused in [false, true] {
+        assert_eq!(run(&checks), (is_reused, "fresh".into()));
+        assert_eq!(run(&ignores).0, is_reused);
+        files.iter().for_each(|it| fs::File::open(it).unwrap().set_modified(UNIX_EPOCH).unwrap());
+    }
+    cluster.write("src/header", "edited");
+    assert_eq!(run(&checks).1, "");
+}
+
+#[test]
 fn a_program_that_reads_its_rules_first_is_told_which_file_is_newer() {
     let cluster = Cluster::start_with("--nodes 1");
     let [_, source, _] = ["rules", "a", "b"].map(|it| cluster.write(&format!("src/{it}"), it));
@@ -174,9 +190,7 @@ fn a_program_that_reads_its_rules_first_is_told_which_file_is_newer() {
     assert_eq!(answers, ["rules\nfalse\n", "rules\ntrue\n"], "the order was arbitrary");
 }
 
-/// This is an open bug: see journal/randomness.md.
 #[test]
-#[should_panic(expected = "they share an id")]
 fn a_command_draws_its_own_id_for_an_input_that_it_does_not_read() {
     let cluster = Cluster::start_with("--nodes 1");
     let runtime = tokio::runtime::Runtime::new().unwrap();

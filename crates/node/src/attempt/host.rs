@@ -260,6 +260,10 @@ impl kiln_sandbox::Host for AttemptHost {
         self.attempt.job_reuses()
     }
 
+    fn job_rules(&self) -> kiln_types::Rules {
+        self.attempt.job_rules()
+    }
+
     fn repeats_format_7(&self) -> bool {
         self.attempt.recomputes().is_some_and(|it| it.ran_in_format_7)
     }

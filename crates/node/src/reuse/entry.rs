@@ -8,12 +8,12 @@ use crate::kv_values::encode;
 
 /// Follows each result. It is raised when a guest that does the same could be shown something else.
 /// Format 7 wrote nothing there.
-const RULES: u8 = 1;
+const RULES: u8 = 2;
 
 /// A result as it was found.
 pub(super) struct Entry {
     pub(super) result: Arc<Payload>,
-    pub(super) has_current_rules: bool,
+    rules: u8,
 }
 
 impl Entry {
@@ -23,27 +23,35 @@ impl Entry {
 
     pub(super) fn decode(value: &[u8]) -> Option<Self> {
         let (result, rest) = postcard::take_from_bytes(value).ok()?;
-        Some(Self { result, has_current_rules: rest == [RULES] })
+        Some(Self { result, rules: rest.first().copied().unwrap_or(0) })
+    }
+
+    pub(super) fn has_current_rules(&self) -> bool {
+        self.rules == RULES
+    }
+
+    /// Whether a result of earlier rules is what the task would give now. Its record does not say whether
+    /// it asked for a file's time or drew random bytes, so this asks whether it or a child could have.
+    pub(super) fn outlives_its_rules(&self, spec: &Spec, manifest: &Manifest) -> bool {
+        let imports_any = |names: &[&str]| names.iter().any(|name| manifest.imports(name));
+        let may_differ = imports_any(&["fd_filestat_get", "path_filestat_get", "random_get"]);
+        let is_outdated = match self.rules {
+            // A command may also have failed by the clock, or for want of a device.
+            0 => {
+                may_differ || manifest.is_command() && imports_any(&["clock_time_get", "path_open"])
+            }
+            _ => may_differ && manifest.is_command(),
+        };
+        !is_outdated && !spec.caps.allows(Cap::Spawn)
     }
 }
 
-/// Whether a result of format 7 is what the task would give now. Its record does not say whether it
-/// asked for a file's time or drew random bytes, so this asks whether it or a child could have.
-pub(super) fn outlives_its_rules(spec: &Spec, manifest: &Manifest) -> bool {
-    let imports_any = |names: &[&str]| names.iter().any(|name| manifest.imports(name));
-    // A command may also have failed by the clock, or for want of a device.
-    let may_have_failed = manifest.is_command() && imports_any(&["clock_time_get", "path_open"]);
-    !(spec.caps.allows(Cap::Spawn)
-        || imports_any(&["fd_filestat_get", "path_filestat_get", "random_get"])
-        || may_have_failed)
-}
-
 #[test]
-fn a_result_of_format_7_is_kept_only_if_its_task_could_see_nothing_that_has_changed() {
+fn a_result_of_an_earlier_format_is_kept_only_if_its_task_could_see_nothing_that_has_changed() {
     use kiln_types::{Caps, Handle, ObjectKind};
 
     let result = Payload { value: vec![7].into(), ..Payload::default() };
-    let is_current = |value: Vec<u8>| Entry::decode(&value).unwrap().has_current_rules;
+    let is_current = |value: Vec<u8>| Entry::decode(&value).unwrap().has_current_rules();
     assert_eq!([encode(&result), Entry::encode(&result)].map(is_current), [false, true]);
 
     let command = Manifest::of_command();
@@ -51,11 +59,19 @@ fn a_result_of_format_7_is_kept_only_if_its_task_could_see_nothing_that_has_chan
     let leaf = command.spec("tool", module, Payload::default(), Caps::all()).unwrap();
     let is_kept = |spec: &Spec, manifest: &Manifest, import: &str| {
         let wasi_imports = [import.into()].into();
-        outlives_its_rules(spec, &Manifest { wasi_imports, ..manifest.clone() })
+        let entry = Entry::decode(&encode(&result)).unwrap();
+        entry.outlives_its_rules(spec, &Manifest { wasi_imports, ..manifest.clone() })
     };
     let task = Manifest::default();
     assert!(is_kept(&leaf, &command, "fd_write") && is_kept(&leaf, &task, "clock_time_get"));
     assert!(!is_kept(&leaf, &command, "clock_time_get"));
     assert!(!is_kept(&leaf, &task, "random_get") && !is_kept(&leaf, &task, "path_filestat_get"));
+    let of_format_8 = Entry::decode(&encode(&(&result, 1_u8))).unwrap();
+    let drawing =
+        |it: &Manifest| Manifest { wasi_imports: ["random_get".into()].into(), ..it.clone() };
+    assert_eq!(
+        [&task, &command].map(|it| of_format_8.outlives_its_rules(&leaf, &drawing(it))),
+        [true, false]
+    );
     assert!(!is_kept(&Spec { caps: Caps::all(), ..leaf }, &task, "fd_write"));
 }

@@ -17,7 +17,7 @@ use kiln_types::{
 };
 use tokio::{runtime, time::timeout};
 
-use self::entry::{Entry, outlives_its_rules};
+use self::entry::Entry;
 pub(crate) use self::{directory::ReplicaDirectory, why::Explainer};
 use crate::{attempt::NodeContext, modules::ModuleLoader, observation::Observations};
 
@@ -134,10 +134,12 @@ impl ReusableResults {
             Lookup::Missing => None,
             Lookup::Deferred => return StoredResult::Deferred,
         };
-        let Some(Entry { result, has_current_rules }) = entry else { return StoredResult::Miss };
+        let Some(entry) = entry else { return StoredResult::Miss };
         let manifest = || self.modules.manifest(UserKey(user_id(user)), &spec.module);
-        if has_current_rules || manifest().await.is_ok_and(|it| outlives_its_rules(spec, &it)) {
-            StoredResult::Hit(result)
+        if entry.has_current_rules()
+            || manifest().await.is_ok_and(|it| entry.outlives_its_rules(spec, &it))
+        {
+            StoredResult::Hit(entry.result)
         } else {
             StoredResult::Miss
         }

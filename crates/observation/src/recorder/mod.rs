@@ -52,6 +52,7 @@ pub struct Recorder {
     others: HashMap<Handle, ObjectId>,
     runs: OpenRuns,
     first_read: Option<FirstRead>,
+    has_read: bool,
     passed: HashMap<TaskId, PassedObjects>,
     folded_count: usize,
     size_bytes: usize,
@@ -108,6 +109,7 @@ impl Recorder {
             others: HashMap::new(),
             runs: OpenRuns::default(),
             first_read: None,
+            has_read: false,
             passed: HashMap::new(),
             folded_count: 0,
             size_bytes: 0,
@@ -215,11 +217,17 @@ impl Recorder {
 
     /// Records that the guest has read these bytes from `range` of a blob.
     pub fn observe_range(&mut self, blob: ObjectId, range: Range<u64>, pieces: &[Bytes]) {
+        self.has_read |= self.row(blob).is_recorded && !range.is_empty();
         if self.row(blob).needs_detail() {
             self.note_range(blob, range, pieces);
         } else if self.row(blob).is_recorded && self.row(blob).parent.is_some() {
             self.note_whole_read(blob);
         }
+    }
+
+    /// Whether the guest has read any byte of its arguments.
+    pub fn has_read(&self) -> bool {
+        self.has_read
     }
 
     /// Records that the guest has listed one page of a folder, and grants it the entries. Returns

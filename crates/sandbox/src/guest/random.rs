@@ -4,7 +4,7 @@
 //! children. Tasks with other arguments draw other bytes, so that the ids which they make differ.
 
 use blake3::OutputReader;
-use kiln_types::{Cap, Spec};
+use kiln_types::{Cap, Rules, Spec};
 use serde::Serialize;
 use wasmtime::Result;
 
@@ -18,7 +18,7 @@ pub(super) struct Randomness {
 }
 
 /// Runtimes draw bytes for their hash tables whether or not the program wants any. Only a guest
-/// that points that draw out can have its others count as depending on all its arguments.
+/// that points that draw out can have every other count as depending on all its arguments.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum HashSeeding {
     #[default]
@@ -50,17 +50,32 @@ impl Guest {
     fn begin_stream(&mut self) -> OutputReader {
         let is_announced = self.randomness.hash_seeding == HashSeeding::Done;
         let is_repeat = self.host.repeats_format_7();
-        if !is_announced && let Some(stream) = stream_of_format_7(&self.spec, is_repeat) {
+        if !is_announced
+            && self.host.job_rules() == Rules::Format8
+            && let Some(stream) = stream_of_format_7(&self.spec, is_repeat)
+        {
             return stream;
         }
         if !self.may_share_result() {
             return stream(&self.host.task());
         }
-        if is_announced {
+        stream(&self.spec.reuse_key())
+    }
+
+    /// Records what a result depends on through the bytes that were drawn for it.
+    ///
+    /// Nearly every tool draws, for a table or a temporary file's name. If it has read some input, that
+    /// is taken to be what any id is for. If not, the id can only be for what it was given.
+    pub(super) fn settle_draws(&mut self) {
+        let is_announced = self.randomness.hash_seeding == HashSeeding::Done;
+        if self.randomness.stream.is_some() && (is_announced || !self.handles.objects.has_read()) {
             let arguments = 0..self.spec.args.objects.len() as u32;
             arguments.for_each(|id| self.handles.objects.observe_whole(id));
         }
-        stream(&self.spec.reuse_key())
+        // It or a descendant may have drawn by `stream_of_format_7`.
+        if self.host.job_rules() == Rules::Format8 && self.spec.caps.allows(Cap::Spawn) {
+            self.host.taint();
+        }
     }
 
     fn may_share_result(&self) -> bool {
@@ -69,7 +84,7 @@ impl Guest {
 }
 
 /// A cached parent that does not point out its draw for hash tables may be in a job that format 7
-/// began. It must draw what it drew then, to find its children. So must any cached task that
+/// or 8 began. It must draw what it drew then, to find its children. So must any cached task that
 /// repeats a run of format 7, to give the same result.
 fn stream_of_format_7(spec: &Spec, is_repeat: bool) -> Option<OutputReader> {
     let must_agree = is_repeat || spec.caps.allows(Cap::Spawn);

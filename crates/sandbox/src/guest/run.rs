@@ -158,6 +158,7 @@ impl Guest {
     /// Ends the attempt with this result, and hands what it observed to the host.
     pub(super) fn succeed(mut self, sent: wit::Sent) -> Result<Outcome, Failure> {
         let result = result(&mut self.handles, sent)?;
+        self.settle_draws();
         if self.host.is_recording() {
             self.host.observed(self.handles.objects);
         }

@@ -164,9 +164,8 @@ async fn each_draw_gives_other_bytes() {
 }
 
 /// A module in C, or of format 7's SDK, does not point out its draw for hash tables, and neither
-/// does this one. This is an open bug: see journal/randomness.md.
+/// does this one.
 #[tokio::test]
-#[should_panic(expected = "they share a seed")]
 async fn a_cached_parent_that_is_silent_about_its_tables_draws_other_bytes_for_another_input() {
     let farm = Farm::new();
     let draw = async |text| {

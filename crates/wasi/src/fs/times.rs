@@ -1,9 +1,9 @@
 //! Gives nodes their times by the rule in `kiln_format::times`, and notices when a guest may have
 //! compared times whose order means nothing.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 
-use kiln_format::times::{PathKey, UNDATED_NS, time_in_row};
+use kiln_format::times::{PathKey, TimeUsage, UNDATED_NS, Variant, time_in_row};
 
 use super::{FileData, FileSystem, FsNodeId, NodeData};
 use crate::{ClockKind, Halt, HostItem, ObjectId, WasiHost};
@@ -16,26 +16,14 @@ pub(crate) struct Times {
     /// The latest time that the guest has been shown, or that a node has been given.
     pub(crate) latest_ns: u64,
     pub(crate) usage: TimeUsage,
-}
-
-/// How a guest has used the files whose times derive from their bytes.
-///
-/// A compiler asks for a time in passing, as it reads a file, or to check it against a record in
-/// a file that it has read. A program that picks the newer file asks first, and leaves one unread.
-#[derive(Default)]
-pub(crate) struct TimeUsage {
-    first_asked: Option<PathKey>,
-    has_asked_of_two: bool,
-    has_opened: bool,
-    has_read: bool,
-    /// The lengths of those that it asked about before it had opened any, and has not read since.
-    unread: HashMap<PathKey, u64>,
+    known_empty: HashSet<PathKey>,
 }
 
 impl Times {
     pub(crate) fn new(table: Option<ObjectId>, has_real_clocks: bool) -> Self {
         let is_real = table.is_some() && has_real_clocks;
-        Self { table, is_real, latest_ns: UNDATED_NS, usage: TimeUsage::default() }
+        let (usage, known_empty) = Default::default();
+        Self { table, is_real, latest_ns: UNDATED_NS, usage, known_empty }
     }
 
     /// The time of a change that is made now.
@@ -44,18 +32,13 @@ impl Times {
         self.latest_ns = self.latest_ns.saturating_add(1).max(real_ns);
         self.latest_ns
     }
-}
 
-impl TimeUsage {
-    pub(crate) fn may_have_compared(&self) -> bool {
-        self.has_asked_of_two && !(self.has_read && self.unread.is_empty())
-    }
-
-    fn note_asked(&mut self, file: PathKey, len_bytes: u64) {
-        self.has_asked_of_two |= *self.first_asked.get_or_insert(file) != file;
-        if !self.has_opened {
-            self.unread.insert(file, len_bytes);
-        }
+    async fn row(&self, host: &mut impl WasiHost, name: &str) -> Result<Option<String>, Halt> {
+        let Some(table) = self.table else { return Ok(None) };
+        Ok(match host.lookup(table, name).await? {
+            Some(HostItem::Symlink(target)) => Some(target),
+            _ => None,
+        })
     }
 }
 
@@ -81,17 +64,21 @@ impl FileSystem {
         id: FsNodeId,
     ) -> Result<u64, Halt> {
         let path = self[id].inode;
-        if let Some(table) = self.times.table
-            && let Some(HostItem::Symlink(row)) = host.lookup(table, &path.name()).await?
+        if self.times.table.is_some()
+            && let Some(row) = self.times.row(host, &path.name()).await?
             && let Some(time_ns) = time_in_row(&row)
         {
             self.times.latest_ns = self.times.latest_ns.max(time_ns);
             return Ok(time_ns);
         }
         let Some(blob) = self.stored_blob(id) else { return Ok(UNDATED_NS) };
+        let variant = self.times.row(host, Variant::ROW).await?.and_then(|it| Variant::in_row(&it));
         let content = host.handle(blob)?;
-        self.times.usage.note_asked(path, content.len_bytes);
-        Ok(path.time_of(content))
+        self.times.usage.note_asked(path);
+        if content.len_bytes == 0 {
+            self.times.known_empty.insert(path);
+        }
+        Ok(variant.unwrap_or_default().of(path.time_of(content)))
     }
 
     /// Dates a change to a node.
@@ -101,14 +88,10 @@ impl FileSystem {
         self[id].modified_ns = Some(now_ns);
     }
 
+    /// A compiler that knows a source to be empty opens it, and has no need to read it.
     pub(crate) fn note_opened(&mut self, id: FsNodeId) {
-        if self.stored_blob(id).is_some() {
-            let (path, usage) = (self[id].inode, &mut self.times.usage);
-            usage.has_opened = true;
-            // A compiler that knows a source to be empty opens it, and has no need to read it.
-            if usage.unread.get(&path) == Some(&0) {
-                usage.unread.remove(&path);
-            }
+        if self.times.known_empty.contains(&self[id].inode) {
+            self.note_read(id);
         }
     }
 
@@ -116,8 +99,7 @@ impl FileSystem {
     pub(crate) fn note_read(&mut self, id: FsNodeId) {
         if self.stored_blob(id).is_some() && self[id].origin.is_some() {
             let path = self[id].inode;
-            self.times.usage.has_read = true;
-            self.times.usage.unread.remove(&path);
+            self.times.usage.note_read(path);
         }
     }
 

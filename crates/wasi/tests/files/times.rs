@@ -65,8 +65,9 @@ fn a_program_that_picks_the_newer_file_is_told_from_a_compiler() {
         ("+a +b ?a ?b", true),
         ("?a ?a", false),
         ("?a ?b <a <b", false),
-        ("?a <a ?b ?c", false),
-        ("?empty +empty <a ?b", false),
+        ("<a <b ?a ?b", false),
+        ("?a <a ?b ?c", true),
+        ("?empty +empty <a ?a", false),
         ("?empty ?a <a", true),
     ] {
         let mut guest = Guest::new(&folder("a=1 b=2 c=3 empty="));

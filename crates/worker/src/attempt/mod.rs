@@ -62,6 +62,7 @@ pub struct Attempt {
     job_attempts: u32,
     user: u64,
     job_reuses: bool,
+    job_rules: kiln_types::Rules,
     child_count: AtomicUsize,
     /// A cached copy of [`Slots::held_time`]. Only this attempt's own calls change that.
     held_time: Mutex<(Duration, Option<Instant>)>,
@@ -99,6 +100,7 @@ impl Attempt {
             job_attempts: start.share_rank.job_load,
             user: start.share_rank.user,
             job_reuses: start.job_reuses,
+            job_rules: start.job_rules,
             earlier_misses: start.misses,
             first_miss: std::sync::OnceLock::new(),
             quota: start.quota,
@@ -179,6 +181,11 @@ impl Attempt {
     /// Whether its job's tasks may reuse earlier results, and leave theirs for later ones.
     pub fn job_reuses(&self) -> bool {
         self.job_reuses
+    }
+
+    /// The rules under which its job began.
+    pub fn job_rules(&self) -> kiln_types::Rules {
+        self.job_rules
     }
 
     /// Returns when the attempt is stopped. A runner races this against all its own work.

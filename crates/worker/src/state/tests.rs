@@ -47,6 +47,7 @@ fn start_of(user: u8) -> Start {
         spec: spec.into(),
         recomputes: None,
         job_reuses: false,
+        job_rules: kiln_types::Rules::default(),
         quota: Default::default(),
         disowned: Disowned::default(),
         misses: 0,

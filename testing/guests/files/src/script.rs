@@ -29,6 +29,9 @@ fn try_run(words: &[&str]) -> io::Result<()> {
         ["open", path] => drop(fs::File::open(path)?),
         ["len", path] => println!("{}", fs::metadata(path)?.len()),
         ["time", path] => println!("{:?}", fs::metadata(path)?.modified()?),
+        ["check-time", path, note] => {
+            assert_eq!(fs::read_to_string(note)?, format!("{:?}", fs::metadata(path)?.modified()?));
+        }
         ["newer", one, other] => {
             println!("{}", fs::metadata(one)?.modified()? > fs::metadata(other)?.modified()?);
         }
