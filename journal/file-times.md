@@ -50,7 +50,9 @@ The price is that asking for a file's size now depends on all its bytes, since W
 **A false alarm is not harmless** when the program checks a record of derived times, as an independent check found. Clang opens an empty source and never reads it, so it ran again with real times and refused its precompiled header.
 Opening an empty file now counts as reading it. An input that clang ignores, such as an object file beside `-c`, would still do that, and needs `--times content`.
 
-## Still open: programs like `make`
+## Programs like `make`
+
+That rule missed a program that reads its rules first: it was told a stale file was fresh half of the time. `make` and `cp -ru` do so.
 
 Checked independently, by tracing clang 22 for files that it asks about and never opens.
 
@@ -61,9 +63,36 @@ Checked independently, by tracing clang 22 for files that it asks about and neve
 | Makes one of a map's three modules, in a cache or by name | 2 | No |
 | Uses that module | 2 | Yes |
 
-So "it never opened two files that it asked about, and read only text" would catch `make`, and spare plain compiles and precompiled headers. But it would also catch the maker of a module and not its user, who would then refuse the module.
-It would catch any tool that checks that two files exist, too, and end its reuse between checkouts. A run with shifted times would clear the maker, but not those tools. Neither was built.
-`a_program_that_reads_its_rules_first_is_told_which_file_is_newer` in `crates/cli/tests/cluster/tools.rs` is expected to fail, and `docs/tools.md` lists all that is missed.
+So no pattern of calls tells `make` from the user of a precompiled header. Other runs can. Only the last option was built.
+
+| Option | Fails when |
+|---|---|
+| Real times if a file is left unread and only text was read | The maker of a module gets them and its user does not, so the module is refused. |
+| Real times for all but known compilers | No script or cooker is reused between checkouts, or after `touch`. |
+| Real times if a file is left unread, unless that run fails | `make` with a broken source fails, and its stale success is delivered. |
+| Keep derived times if shifting them changes the result | `make` that runs `zip` or `gzip` is taken for a compiler. |
+| Look for clang's magic number in what was read | `make` that runs clang is. |
+| **If a file is left unread, run again with the order reversed** | Below. |
+
+A pair of files that is fresh in one order is stale in the other. So if both runs succeed alike, no skipped step shows in the result, and it stands. Otherwise the program gets real times. The exception
+is one that fails when the times are reversed, and fails too when they only move by two seconds, which keeps their order: it checks a record of them, and its first result stands.
+Both variants derive from the bytes, so a colleague reuses those runs too. A table asks for a variant by one more row, so no argument or format changed (`crates/cli/src/jobs/times.rs`).
+
+| Program | Runs when nothing is reused |
+|---|---|
+| gcc or clang, by name; `make`, `ninja`, `cmake`, `meson` or `rsync`, named anywhere in the command | 1 |
+| Any that reads each file that it asks about | 1 |
+| One that only checks that files exist | 2 |
+| A script that compares times, or that uses a precompiled header | 3, or 4 if a comparer fails in the reversed order |
+
+Apart from the compilers', the names only save runs. Naming the compilers also ended clang's refusal of a header when it was given an input that it ignores.
+
+**What is impossible.** Take one program that reads `a` and `b`, asks for their times, and prints the newer; and a compiler, which makes the same calls and here prints the same. One run cannot tell them apart.
+So either every compile runs twice, or none is shared between checkouts, or the first program is told an arbitrary order. Kiln takes the last, and states it as an assumption. No fixed set of
+variants covers a comparison with a date, either, since a program can choose one outside them all. A task's `Command` has no real times to fall back on.
+
+The test of a compile's reuse used to print the time of a file that it never read. Such a program now gets the real time, as `stat` should. The test now reads that file, as the maker of a header does,
+and `a_program_that_checks_a_record_of_a_time_*` stands for its user.
 
 ## Results of format 7
 
@@ -73,6 +102,8 @@ would have thrown away all pure tasks' results too.
 
 That was not enough. In a real upgrade every stale result came back, because a new leader records its predecessor's last ten seconds again, with today's number. It now skips jobs that began in format 7,
 and a live job's earlier results are tainted, so that no parent passes them on.
+
+Format 9 raised the number again. A command's stored result may say wrongly that it compared nothing, so those of format 8 go if they could ask for a time or draw, and so do parents'. Other tasks' stay.
 
 Old observation records stay. A command's result has a new field, so no old record matches a new result's digest.
 A Rust task's could, if it asks for a time and gives the same result under both rules.

@@ -24,16 +24,30 @@ Any other comes from all the arguments, and counts them as read. So reuse stays 
 **A command cannot say,** so it is seeded from all its inputs, and nothing is counted. Two runs that differ in anything that they read get different ids. Two that read the same share
 one result, which a run with other luck could have given. If such a result is lost and computed again for other inputs, it may differ, as one that read the clock may.
 
-**A cached parent that does not say keeps the old seed.** It may be in a job that the last release began, and other bytes could give its children other ids. Building it again cures it.
+**A task that does not say is treated as a command.** In format 8 a cached parent kept the old seed, since it might be in a live job, and other bytes could give its children other ids.
+That made all its ids collide. Now the job carries the rules that it began under, only older jobs keep that seed, and their parents' results are not recorded.
+
+**One that draws and reads nothing counts all its arguments as read.** Its id can only be for what it was given. No compile is like that, so it costs builds nothing.
 
 Without reuse, as under `--no-cache` or `kiln rerun`, every task is seeded from its id.
 
+## What is impossible
+
+Take a tool that reads its settings, draws 16 bytes, and prints an id that it derives from them. Take a compiler that reads a source, draws 16 bytes for a table, and prints an object file.
+Their calls are the same, and the id may be any function of the draw, so one run cannot tell them apart. After an edit to an unread file, either both run again or both are reused.
+
+| Not built | Cost |
+|---|---|
+| Run everything that draws a second time, with other luck | Twice the work of each cold compile, and of each Rust or Go tool |
+| Do that at the first chance of reuse | The first edit rebuilds everything. |
+| Search the output for the drawn bytes, raw and in hex | It finds `uuid`'s, and misses any that passed through a generator or a hash. |
+
+A native command draws from the kernel, unseen. So it is an assumption: two runs with the same arguments that read the same bytes are one run, ids included.
+
 ## Still open
 
-Each has a test that is expected to fail.
+This has a test that is expected to fail.
 
-- A cached parent in C, or with format 7's SDK, draws the same for all inputs: `a_cached_parent_that_is_silent_about_its_tables_draws_other_bytes_for_another_input`.
-- Commands that read the same things share their ids: `a_command_draws_its_own_id_for_an_input_that_it_does_not_read`.
 - A task that uses `ahash` runs again after any edit to its trees, which it did not under format 7: `a_map_that_seeds_itself_costs_a_task_no_reuse`.
   The SDK could seed `ahash` as it does the standard library, but that dependency added 11 packages to a lock file. Taking any draw of 64 bytes for `ahash`'s would make tokens of that length collide.
 

@@ -66,13 +66,24 @@ The first version of that let a flattened `None` arrive as `Some`, since nothing
 Leaving all text and integers out of the digest would have been simpler, and would let normalising work under `tag` too. It was not built, since `Text("HTTP://A")` would then arrive
 in silence as an earlier variant `Url("http://a/")`.
 
+## An `f64` that is buffered for an `f32`
+
+Serde casts it, so `1e39` became infinity in a join, and `7.038531e-26` from JSON was rounded twice. Writing the value again would show the first, but a joined type need not be `Serialize`.
+
+| Option | Outcome |
+|---|---|
+| Require `Serialize` of joined types | Not built. Programs would stop compiling. |
+| Refuse every buffered number that is beyond an `f32` | Not built. `f64::MAX` under a `tag` is ordinary. |
+| **Read again with something in the number's place that no type takes** | The type then makes one of the decoder's own errors, which says that it expected an `f32` (`floats.rs`). |
+
+Only a number that overflows, or that lies just halfway between two `f32`s, costs a reading, and past 512 of them only one for each path does. An untagged enum's variants all see the probe. Arguments
+are then written again, to see which took the number. A join cannot, so it refuses a large number that any variant would take as an `f32`.
+
 ## What is left
 
 - A type that normalises text or integers is still refused if any part of the value is buffered or untyped. So is a flattened `skip_deserializing` field whose name another flattened field has.
 - Two variants of an untagged enum that write exactly the same, such as `A(u32)` and `B(u32)`, are one value to Serde. No serializer can tell them apart.
 - `Call::named`, the client library and a join with another type do not know both types, so there the reader's type decides, as it does for JSON.
-  A joined `f64` that is read as a buffered `f32` can still become infinity. To see that, the joined type would have to be `Serialize`, which programs need not give it.
-- A buffered `f32` from JSON is rounded twice, which changes the last bit of `7.038531e-26`. This and the last have tests that are expected to fail.
 - Many identical small hash maps under `flatten` or `tag` in one value come back in every order, so none is sorted. That costs only reuse.
 - [Text that is the handle of nothing stored](bugs/valid-arguments-refused.md) is still refused. Only the task knows whether a `String` wants it. To let the task decide, every
   missing blob in a struct would turn from `unknown_object` at the submit into an `error` of a job, and the client would have to know which modules understand that.
