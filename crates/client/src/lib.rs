@@ -35,6 +35,7 @@ pub use cluster_file::{
 };
 pub use error::Error;
 pub use job::{JobRequest, Joined};
+pub use kiln_format::times;
 pub use kiln_protocol::{
     Counts, DrainStep, NodeStats, Overrides, ShardCounters,
     audit::{AuditAction, AuditRecord},

@@ -13,10 +13,9 @@ use std::{
 
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use kiln_client::{Blob, Client, Error, JobRequest, Joined, Tree};
+use kiln_client::{Blob, Client, Error, JobRequest, Joined, Tree, times::Variant};
 use kiln_command::{KeptStreams, Settings, without_quote};
 use kiln_files::{LocalFiles, Original, Originals};
-use kiln_format::times::Variant;
 use kiln_protocol::SubmitError;
 use kiln_types::{Failure, Handle, MAX_ENTRYPOINT_BYTES, Object, ObjectKind, Outcome, TaskId};
 use rustix::fs::{FileType, fstat, makedev};
@@ -82,11 +81,10 @@ enum Mount {
 
 type CommandResult = kiln_command::CommandResult<Blob, Tree>;
 
-impl CommandResult {
-    fn handles(&self) -> Vec<Handle> {
-        let always = [self.stdout.handle(), self.stderr.handle(), self.files.handle()];
-        always.into_iter().chain(self.moves.iter().map(Blob::handle)).collect()
-    }
+fn handles_of(output: &CommandResult) -> [Option<Handle>; 5] {
+    let CommandResult { stdout, stderr, files, moves, removed, .. } = output;
+    let [moves, removed] = [moves, removed].map(|it| it.as_ref().map(Blob::handle));
+    [Some(stdout.handle()), Some(stderr.handle()), Some(files.handle()), moves, removed]
 }
 
 pub async fn exec(context: &Context, args: ExecArgs) -> Result<ExitCode> {
@@ -112,14 +110,15 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
     if is_stdin_null() && !args.options.has_key() {
         stdin = Some(Blob::try_from(upload_stdin(&client).await?.object)?);
     }
+    let words = &args.command[1..];
     let is_moot = args.times == Times::Auto && args.originals().is_empty();
     let mut choice =
-        TimesChoice::new(if is_moot { Times::Content } else { args.times }, &name, words);
+        TimesChoice::new(if is_moot { Times::Content } else { args.times }, &command.name, words);
     let mut times = table_of_times(&client, &args, choice.shown).await?;
     let mut key_suffix = String::new();
     let (task, joined, code, output) = loop {
         let withholds = stdin.is_none();
-        let job = command.job(&stdin, &times, may_add_times);
+        let job = command.job(&stdin, &times, choice.is_open);
         let mut job = args.options.clone().apply(job?);
         job.overrides.cache = Some(job.reuse);
         job.key += &key_suffix;
@@ -139,7 +138,7 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
                 key_suffix += "-with-input";
             }
             Some(code) => {
-                let verdict = choice.judge(code, output.handles(), output.compares_times);
+                let verdict = choice.judge(code, handles_of(&output), output.compares_times);
                 let run = (task, joined, code, output);
                 match verdict {
                     Verdict::Latest => break run,

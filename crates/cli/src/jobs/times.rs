@@ -3,7 +3,7 @@
 //! Real times are always right, but keep other checkouts from reusing a result. So a result under
 //! derived times stands if their order cannot have mattered. `journal/file-times.md` has the alternatives.
 
-use kiln_format::times::Variant;
+use kiln_client::times::Variant;
 
 /// Programs that always go by files' order. Naming them only saves the runs that would show it.
 const COMPARERS: [&str; 6] = ["make", "gmake", "ninja", "cmake", "meson", "rsync"];

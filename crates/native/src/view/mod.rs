@@ -26,7 +26,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use kiln_format::times::{PathKey, time_in_row};
+use kiln_format::times::{PathKey, Variant, time_in_row};
 use kiln_observation::{ObjectId, PAGE_LEN, Recorder};
 use kiln_types::{Item, Object};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -183,12 +183,26 @@ impl View {
             }
         };
         if let (Some(table), Body::File(_)) = (terms.times, &node.body) {
-            let row = self.observe(table, &path.name()).await?;
-            if let Some(Item::Symlink(row)) = self.found()?.recorder.item(row) {
-                node.attributes.time_ns = time_in_row(row).unwrap_or(node.attributes.time_ns);
-            }
+            node.attributes.time_ns = self.time_in(table, path, node.attributes.time_ns).await?;
         }
         self.found()?.add(parent, name, node).map(Some)
+    }
+
+    /// The time of a file whose mount has a table of times.
+    async fn time_in(&self, table: ObjectId, path: PathKey, derived_ns: u64) -> Result<u64, Halt> {
+        if let Some(row) = self.row(table, &path.name()).await? {
+            return Ok(time_in_row(&row).unwrap_or(derived_ns));
+        }
+        let variant = self.row(table, Variant::ROW).await?.and_then(|it| Variant::in_row(&it));
+        Ok(variant.unwrap_or_default().of(derived_ns))
+    }
+
+    async fn row(&self, table: ObjectId, name: &str) -> Result<Option<String>, Halt> {
+        let row = self.observe(table, name).await?;
+        Ok(match self.found()?.recorder.item(row) {
+            Some(Item::Symlink(target)) => Some(target.clone()),
+            _ => None,
+        })
     }
 
     /// Looks up a name in a tree, records that, and gives its row in the recorder.
