@@ -320,9 +320,7 @@ fn two_hard_links_are_one_file() {
     assert_eq!(printed, "12\n", "they are two files");
 }
 
-/// This is an open bug: see journal/bugs/commands-differ-from-local-runs.md.
 #[test]
-#[should_panic(expected = "its output was dropped")]
 fn a_command_that_exceeds_a_limit_keeps_what_it_printed() {
     let cluster = Cluster::start_with("--nodes 1");
     cluster.write("src/a", "text");

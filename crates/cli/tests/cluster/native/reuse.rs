@@ -81,3 +81,16 @@ fn a_program_that_compares_times_is_given_the_real_ones() {
         assert_eq!(farm.reused_and_printed(&[], "cat a b").0, newer == "b");
     }
 }
+
+#[test]
+fn a_script_that_reads_its_rules_first_sees_the_real_order_even_of_empty_files() {
+    let farm = Farm::start("--nodes 1");
+    farm.cluster.write("src/rules", "if [ a -nt b ]; then echo stale; else echo fresh; fi");
+    let [source, _] = ["a", "b"].map(|it| farm.cluster.write(&format!("src/{it}"), ""));
+    let answers = [0, 1 << 32].map(|time_s| {
+        let time = std::time::UNIX_EPOCH + std::time::Duration::from_secs(time_s);
+        std::fs::File::open(&source).unwrap().set_modified(time).unwrap();
+        farm.printed(&[], ". ./rules")
+    });
+    assert_eq!(answers, ["fresh\n", "stale\n"]);
+}
