@@ -7,7 +7,10 @@ fails with `unknown_task`. So does a cancel of that id, which therefore does not
 
 **Cause.** Nothing of a forgotten task is kept. At b2310fb it was kept, and enough restarts failed the job.
 
-**Still open.** It takes 8 MiB of orphans in one job, and no result is affected. Keeping each id would again let restarts fill the room, if twenty times more slowly. Answering `cancelled`
-for any unknown id of such a job would be wrong for one that was mistyped.
+**Fix.** The job keeps 32 bytes of each forgotten task: its key, which answers a join, and that of its first id, which leads a cancel to the task in its place. They go into the archive with the job.
+They are charged to the room, so restarts can again fill it, but at least twelve times more slowly than at 384 bytes and a spec each: the smallest limit holds 1.5 million of them. Answering `cancelled`
+for any unknown id of such a job, or by a Bloom filter, would take no room, and be wrong for an id that was mistyped.
 
-**Test.** `a_cancelled_task_that_was_replaced_can_still_be_joined` in `crates/ledger/src/tests/orphans.rs` is expected to fail.
+**Left.** `kiln tasks` and `kiln logs` do not show such a task. One that format 8 forgot stays unknown.
+
+**Tests.** `a_cancelled_task_that_was_replaced_can_still_be_joined` and `a_cancel_of_a_forgotten_task_reaches_the_one_in_its_place` in `crates/ledger/src/tests/orphans.rs`.

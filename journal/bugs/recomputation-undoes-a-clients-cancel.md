@@ -7,7 +7,7 @@ Nothing that is published below a recomputation is shown, and its result is used
 
 **Cause.** First ids below a recomputation are counted from its own id, not from that of the task it repeats.
 
-**Still open.** Counting them from the original needs each spawn's occurrence. A child that a recomputation only shares keeps no mark of that spawn, so a repeated event would count twice, and the cancel could
-then fall on an equal sibling. The node would have to send the occurrence.
+**Fix.** They are counted from the original. That needs each spawn's occurrence, and a child that a recomputation only shares kept no mark of that spawn, so a repeated event would count twice, and the cancel
+could fall on an equal sibling. The first guess was that the node must send the occurrence. It is enough for the ledger to list what the recomputation's attempt has spawned.
 
-**Test.** `a_clients_cancel_binds_a_recomputation_that_starts_the_tasks_parent_afresh` in `crates/ledger/src/tests/recompute.rs` is expected to fail.
+**Test.** `a_clients_cancel_binds_a_recomputation_that_starts_the_tasks_parent_afresh` in `crates/ledger/src/tests/recompute.rs`, which also has equal siblings and a repeated event.

@@ -54,7 +54,7 @@ pub struct Job {
     pub(crate) writers: BTreeMap<WriterId, Writer>,
     /// Maps an unfinished child of a recomputation to the other recomputations that have spawned it.
     pub(crate) sharers: BTreeMap<TaskId, BTreeSet<TaskId>>,
-    /// Which of its tasks take the place of others. It is emptied when the job ends.
+    /// Which of its tasks take the place of others.
     #[serde(default)]
     pub(crate) renewals: Renewals,
     /// The total size of the job's specs, results, logs and staged names.

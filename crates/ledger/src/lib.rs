@@ -160,7 +160,11 @@ impl Ledger {
 
     /// Returns a task's outcome, if the task has ended and its job is live or recent.
     pub fn outcome(&self, id: TaskId) -> Option<&Outcome> {
-        self.task(id)?.outcome()
+        let job = self.job(id.job)?;
+        match job.tasks.get(&id) {
+            Some(task) => task.outcome(),
+            None => job.has_forgotten(id).then_some(&Outcome::Cancelled),
+        }
     }
 
     /// Whether the attempt has been assigned and has not ended or been fenced. The ledger accepts

@@ -1,17 +1,20 @@
-//! Gives back the room of the tasks that restarts leave behind, so that no number of restarts fills it.
+//! Gives back the room of the tasks that restarts leave behind.
 //!
 //! Only a task that was cancelled is forgotten, and only once its id can never be spawned again. One that
-//! has a result of its own stays, since a client may have joined it (promise 1).
+//! has a result of its own stays, since a client may have joined it (promise 1). For the same reason a
+//! forgotten task's id is kept.
 
 use std::collections::HashSet;
 
 use kiln_protocol::watch::TaskStatus;
-use kiln_types::{JobId, Outcome, TaskId};
+use kiln_types::{JobId, Outcome, Rules, TaskId};
 
 use crate::{Job, Ledger, Task, room::TASK_BYTES, tree::MAX_CANCELLED_CHILDREN};
 
 /// Forgetting takes a pass over the whole job, so it waits until its orphans have grown by this much.
 const LEAST_GROWTH_BYTES: u64 = 8 << 20;
+/// What a forgotten task still takes of the room.
+const REMEMBERED_BYTES: u64 = 32;
 
 impl Job {
     /// The index by which the task at `position` in [`Self::tasks`] is shown and paged. Unlike its
@@ -56,13 +59,17 @@ impl Job {
         dead
     }
 
-    /// Removes these tasks, and returns the room that they took.
-    fn forget(&mut self, dead: &HashSet<TaskId>) -> u64 {
+    /// Removes these tasks, and returns the room that this frees.
+    fn forget(&mut self, dead: &HashSet<TaskId>, rules: Rules) -> u64 {
         let (mut count, mut freed_bytes) = (0, 0);
         self.tasks.retain(|id, task| {
             if dead.contains(id) {
                 count += 1;
                 freed_bytes += task.room_bytes();
+                if rules >= Rules::Format9 {
+                    self.renewals.remember(*id);
+                    freed_bytes -= REMEMBERED_BYTES;
+                }
                 self.size_bytes -= task.weight.size_bytes;
                 return false;
             }
@@ -115,8 +122,9 @@ impl Ledger {
         if job.orphan_bytes() < job.kept_orphan_bytes + growth_bytes {
             return None;
         }
+        let rules = self.rules;
         let job = self.job_mut(id)?;
-        let freed_bytes = job.forget(&job.forgettable());
+        let freed_bytes = job.forget(&job.forgettable(), rules);
         job.kept_orphan_bytes = job.orphan_bytes();
         let user = job.user.clone();
         self.room.shrink(&user, id, freed_bytes);

@@ -11,7 +11,7 @@ use std::{
 };
 
 use kiln_protocol::events::Spawn;
-use kiln_types::{AttemptId, Outcome, Spec, SpecHash, TaskId};
+use kiln_types::{AttemptId, Outcome, Rules, Spec, SpecHash, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Job, Ledger, tree::MAX_CANCELLED_CHILDREN};
@@ -27,11 +27,28 @@ pub(crate) struct Renewals {
     occurrences: BTreeMap<TaskId, BTreeMap<SpecHash, u32>>,
     /// The first ids of the tasks that clients have cancelled.
     cancelled: BTreeSet<TaskId>,
+    /// What each recomputation's latest attempt has spawned. A child that it only shares has no mark of that.
+    #[serde(default)]
+    respawned: BTreeMap<TaskId, BTreeSet<TaskId>>,
+    /// The key of each task that has been forgotten, with that of its first id. Only this outlasts the job's end.
+    #[serde(default)]
+    forgotten: BTreeMap<[u8; 16], [u8; 16]>,
 }
 
 impl Renewals {
     fn first_id(&self, id: TaskId) -> TaskId {
-        *self.first_ids.get(&id).unwrap_or(&id)
+        let if_forgotten = || self.forgotten.get(&id.key()).map(|&key| id.with_key(key));
+        self.first_ids.get(&id).copied().or_else(if_forgotten).unwrap_or(id)
+    }
+
+    /// Keeps what a join or a cancel needs of a task that is about to be forgotten.
+    pub(crate) fn remember(&mut self, id: TaskId) {
+        self.forgotten.insert(id.key(), self.first_id(id).key());
+    }
+
+    /// Call this when the job has ended.
+    pub(crate) fn close(&mut self) {
+        *self = Self { forgotten: mem::take(&mut self.forgotten), ..Self::default() };
     }
 
     /// The hash that `spec` would have if none of the tasks that it names had been renewed.
@@ -76,6 +93,11 @@ impl Renewals {
 }
 
 impl Job {
+    /// Whether it has had this task, of which all that is left is that it was cancelled.
+    pub fn has_forgotten(&self, id: TaskId) -> bool {
+        self.renewals.forgotten.contains_key(&id.key())
+    }
+
     /// Call this before each attempt of the task begins.
     pub(crate) fn supersede_attempts(&mut self, id: TaskId) {
         let cancelled = mem::take(&mut self.tasks[&id].cancelled);
@@ -91,6 +113,7 @@ impl Job {
         task.disowned.extend(&renewed, MAX_CANCELLED_CHILDREN);
         task.spawn_count = 0;
         self.renewals.occurrences.remove(&id);
+        self.renewals.respawned.remove(&id);
     }
 
     /// Adds the children of `parent` that have learnt of those cancels, or still could.
@@ -128,19 +151,29 @@ impl Job {
 impl Ledger {
     /// Works out the first id of a child that a live attempt spawns. Without renewals, that costs no hash.
     pub(crate) fn trace_spawn(&mut self, attempt: AttemptId, spawn: &Spawn) -> Option<()> {
+        let rules = self.rules;
         let Job { tasks, renewals, .. } = self.job_mut(attempt.task.job)?;
-        let mut named = spawn.spec.args.tasks.iter().chain([&attempt.task]);
-        let may_be_renewed = !tasks.get(&attempt.task)?.disowned.is_empty()
-            || named.any(|it| renewals.first_ids.contains_key(it));
-        let is_new_to_attempt = |child: &crate::Task| {
-            child.parent == Some(attempt.task) && child.is_unclaimed_by(attempt.number)
+        let (parent, child) = (tasks.get(&attempt.task)?, tasks.get(&spawn.child));
+        // A recomputation's children are named after the task that it repeats.
+        let original = parent.recomputes.as_ref().filter(|_| rules >= Rules::Format9);
+        let is_own = child.is_none_or(|it| it.parent == Some(attempt.task));
+        let is_counted = if original.is_some() {
+            renewals.respawned.entry(attempt.task).or_default().insert(spawn.child)
+        } else {
+            let mut named = spawn.spec.args.tasks.iter().chain([&attempt.task]);
+            let may_be_renewed =
+                !parent.disowned.is_empty() || named.any(|it| renewals.first_ids.contains_key(it));
+            may_be_renewed && is_own && child.is_none_or(|it| it.is_unclaimed_by(attempt.number))
         };
-        if may_be_renewed && tasks.get(&spawn.child).is_none_or(is_new_to_attempt) {
+        if is_counted {
             let hash = renewals.first_hash(&spawn.spec);
             let count =
                 renewals.occurrences.entry(attempt.task).or_default().entry(hash).or_default();
             let occurrence = mem::replace(count, *count + 1);
-            renewals.add(spawn.child, attempt.task, hash, occurrence);
+            if is_own {
+                let named_after = original.map_or(attempt.task, |it| it.task);
+                renewals.add(spawn.child, named_after, hash, occurrence);
+            }
         }
         Some(())
     }
@@ -148,7 +181,8 @@ impl Ledger {
     /// Promise 4, across restarts: a client's cancel ends the task under each id that it has had, and
     /// under any that it gets later.
     pub(crate) fn cancel(&mut self, id: TaskId) -> Option<()> {
-        self.task(id).filter(|_| self.outcome(id.job.root()).is_none())?;
+        let is_known = |job: &&Job| job.tasks.contains_key(&id) || job.has_forgotten(id);
+        self.job(id.job).filter(is_known).filter(|job| job.outcome().is_none())?;
         let renewals = &mut self.job_mut(id.job)?.renewals;
         renewals.cancelled.insert(renewals.first_id(id));
         renewals.ids_of(id).into_iter().for_each(|it| self.end(it, Outcome::Cancelled));

@@ -262,7 +262,7 @@ impl Ledger {
             debug_assert_eq!(job.counts.ended, job.counts.tasks, "a root must be the last to end");
             job.reveal_publications();
             job.writers.clear();
-            job.renewals = Default::default();
+            job.renewals.close();
             self.quotas.close(job);
             self.room.close(&job.user, id.job);
             self.retention.recent.add(id.job, job);

@@ -99,6 +99,16 @@ impl TaskId {
         }
     }
 
+    /// What tells it from the other tasks of its job.
+    pub fn key(self) -> [u8; 16] {
+        self.key
+    }
+
+    /// The task of the same job that has this key.
+    pub fn with_key(self, key: [u8; 16]) -> Self {
+        Self { key, ..self }
+    }
+
     /// Whether this is the top of its job's tree.
     pub fn is_root(self) -> bool {
         self == self.job.root()

@@ -2,14 +2,19 @@
 
 use super::{restarts::Parent, *};
 
-/// Has `parent` spawn a large child and cancel it, in each of two attempts. Returns the first of those.
-fn abandon_heavy_child(rig: &mut Rig, parent: TaskId) -> TaskId {
+fn restart_with_heavy_child(rig: &mut Rig, parent: TaskId) -> (AttemptId, TaskId) {
     let args = Payload { value: vec![0; 9 << 20].into(), ..Payload::default() };
     let spec = Arc::new(Spec { args, ..spec("heavy") });
+    let attempt = Parent::start(rig, parent).attempt;
+    let child = rig.child_ids(parent).next_for(&spec);
+    rig.send_event(attempt, Action::Spawn(Spawn::of(child, spec)));
+    (attempt, child)
+}
+
+/// Has `parent` spawn a large child and cancel it, in each of two attempts. Returns the first of those.
+fn abandon_heavy_child(rig: &mut Rig, parent: TaskId) -> TaskId {
     [(); 2].map(|()| {
-        let attempt = Parent::start(rig, parent).attempt;
-        let child = rig.child_ids(parent).next_for(&spec);
-        rig.send_event(attempt, Action::Spawn(Spawn::of(child, spec.clone())));
+        let (attempt, child) = restart_with_heavy_child(rig, parent);
         rig.send_event(attempt, Action::Cancel(child));
         assert_eq!(rig.ledger.outcome(child), Some(&Outcome::Cancelled));
         child
@@ -39,11 +44,33 @@ fn a_root_starts_again_after_a_child_that_its_return_cancelled_has_been_forgotte
     Parent::start(&mut rig, JOB.root()).succeed(&mut rig, Vec::new());
 }
 
-/// Expected to fail: see `journal/bugs/forgotten-task-changes-its-answer.md`.
 #[test]
-#[should_panic = "its join has changed"]
 fn a_cancelled_task_that_was_replaced_can_still_be_joined() {
     let mut rig = Rig::new();
     let child = abandon_heavy_child(&mut rig, JOB.root());
+    assert!(rig.ledger.task(child).is_none());
     assert_eq!(rig.ledger.outcome(child), Some(&Outcome::Cancelled), "its join has changed");
+    Parent::start(&mut rig, JOB.root()).succeed(&mut rig, Vec::new());
+    assert_eq!(rig.ledger.outcome(child), Some(&Outcome::Cancelled));
+    assert_eq!(rig.ledger.outcome(child.child(SpecHash([0; 32]), 0)), None);
+}
+
+#[test]
+fn a_cancel_of_a_forgotten_task_reaches_the_one_in_its_place() {
+    let mut rig = Rig::new();
+    abandon_heavy_child(&mut rig, JOB.root());
+    let renewed = abandon_heavy_child(&mut rig, JOB.root());
+    assert!(rig.ledger.task(renewed).is_none());
+    let (_, latest) = restart_with_heavy_child(&mut rig, JOB.root());
+    assert_eq!(rig.state(latest), &TaskState::Waiting);
+    rig.apply(LedgerCommand::Cancel { task: renewed });
+    assert_eq!(rig.ledger.outcome(latest), Some(&Outcome::Cancelled));
+}
+
+#[test]
+fn an_entry_of_format_8_keeps_nothing_of_a_forgotten_task() {
+    let mut rig = Rig::new();
+    rig.ledger.enter_rules(Rules::Format8);
+    let child = abandon_heavy_child(&mut rig, JOB.root());
+    assert_eq!(rig.ledger.outcome(child), None);
 }

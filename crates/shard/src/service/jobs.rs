@@ -11,7 +11,7 @@ use kiln_protocol::{
     session::too_large_to_log,
     watch::JobLookupError,
 };
-use kiln_types::{Cap, HoldEpoch, JobId, JobKey, Platform, Refusal, Spec, TaskId};
+use kiln_types::{Cap, HoldEpoch, JobId, JobKey, Outcome, Platform, Refusal, Spec, TaskId};
 use tokio::time::timeout;
 
 use super::{
@@ -169,11 +169,12 @@ pub(super) async fn join(
 }
 
 fn join_reply(job: &Job, id: TaskId) -> Option<JoinReply> {
-    let task = job.tasks.get(&id)?;
-    let Some(outcome) = task.outcome().cloned() else {
-        return Some(JoinReply::Pending(job.counts));
+    let (outcome, log) = match job.tasks.get(&id) {
+        Some(task) => (task.outcome().cloned(), task.log.as_deref().cloned()),
+        None => job.has_forgotten(id).then_some((Some(Outcome::Cancelled), None))?,
     };
-    let (published, log) = (job.published.clone(), task.log.as_deref().cloned());
+    let Some(outcome) = outcome else { return Some(JoinReply::Pending(job.counts)) };
+    let published = job.published.clone();
     Some(JoinReply::Ended(Ended { outcome, published, log, counts: job.counts }))
 }
 
@@ -182,7 +183,9 @@ pub(super) async fn cancel(
     peer: Arc<Peer>,
     task: TaskId,
 ) -> Result<CancelReply, NotLeader> {
-    let owner = move |job: &Job, _| job.tasks.contains_key(&task).then(|| job.user.clone());
+    let owner = move |job: &Job, _| {
+        (job.tasks.contains_key(&task) || job.has_forgotten(task)).then(|| job.user.clone())
+    };
     let owner = match find(&inbox, peer.clone(), task.job, JobDetail::for_task(task), owner).await?
     {
         Ok(owner) => owner,
