@@ -32,7 +32,7 @@ Trees, specs and outcomes link to packs by id, and a second run writes packs wit
 The second run is a task of its own (`ledger/recompute.rs`), since an ended task never changes. It takes its children's
 ids from the original, so a parent that is run again finds them as they ended and runs none of them.
 
-It does not help, and the task that needs the data fails as before, after six attempts and with the reason, when:
+It does not help in these cases. Most now lead to [a fresh start](fresh-starts.md):
 - the result's handles differ;
 - the handles are the same but the task wrote in another order, and the data is reached through a tree. An object that is
   read or returned by its own handle is still found, by its name;

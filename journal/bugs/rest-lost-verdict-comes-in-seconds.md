@@ -12,3 +12,5 @@
 **Later.** If the data was a result of the same job, and came out differently when it was computed again, its readers still failed in seconds. They now wait
 as long as for any other. `a_lost_result_that_comes_out_differently_fails_whoever_needs_it_and_says_so` in `crates/cli/tests/cluster/borrowing.rs` now checks that. Seen to fail with the fix switched off. It and
 the test for published names set a shorter patience.
+
+**Later still.** Such a result no longer fails its readers at all: [an ancestor starts afresh](../fresh-starts.md), and that test has been replaced.

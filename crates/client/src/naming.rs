@@ -82,6 +82,7 @@ impl Client {
         handle: Handle,
     ) -> Result<Option<Object>, Error> {
         let (mut call, mut has_unreadable) = (ListJobs { shard, user: None, from: None }, false);
+        let mut if_in_none = Ok(None);
         loop {
             let page = self.leaders().call(&call).await?;
             has_unreadable |= page.unreadable_ended_by_unix_us.is_some();
@@ -92,6 +93,7 @@ impl Client {
                 match found {
                     Ok(None) => {}
                     Err(Error::Gone(_)) => has_unreadable = true,
+                    Err(Error::Store(StoreError::Lost { .. })) => if_in_none = found,
                     found => return found,
                 }
             }
@@ -100,7 +102,7 @@ impl Client {
                 None if has_unreadable => {
                     return Err(in_none_that(handle, "can be read; see `kiln status`"));
                 }
-                None => return Ok(None),
+                None => return if_in_none,
             }
         }
     }
@@ -117,6 +119,7 @@ impl Client {
                 Err(JobLookupError::Gone(gone @ JobGone::Unreadable)) => {
                     return Err(Error::Gone(gone));
                 }
+                Ok(Naming::Lost) => return Err(StoreError::Lost { handle }.into()),
                 Ok(Naming::Absent) | Err(_) => return Ok(None),
             }
         }

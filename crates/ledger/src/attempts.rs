@@ -328,7 +328,7 @@ impl Ledger {
     }
 
     /// Like [`Self::requeue`], for an attempt that had its place on a node.
-    fn displace(&mut self, attempt: AttemptId, exit: AttemptExit) {
+    pub(crate) fn displace(&mut self, attempt: AttemptId, exit: AttemptExit) {
         self.note_restart(attempt, |it| it.displacement = it.displacement.max(1));
         self.requeue(attempt, exit);
     }

@@ -56,6 +56,8 @@ pub enum LedgerCommand {
     Introduce { info: NodeInfo, outlived: Option<Incarnation> },
     /// Says how large the ledger may grow before the replicas' disks are too small.
     SetRoom { size_bytes: u64 },
+    /// Restarts an ancestor of `needer` with fresh children, because `writer`'s packs cannot be put back.
+    StartAfresh { needer: AttemptId, writer: WriterId },
 }
 
 /// A new job.

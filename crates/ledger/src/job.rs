@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Activity,
     compiler_deaths::CompilerDeaths,
+    fresh_starts::FreshStarts,
     recompute::Writer,
     renewals::Renewals,
     restarts::{TaskRestarts, Weight},
@@ -57,6 +58,8 @@ pub struct Job {
     /// Which of its tasks take the place of others.
     #[serde(default)]
     pub(crate) renewals: Renewals,
+    #[serde(default)]
+    pub(crate) fresh_starts: FreshStarts,
     /// The total size of the job's specs, results, logs and staged names.
     pub(crate) size_bytes: u64,
     /// What counts against the job's limits: all its tasks but orphans and their descendants.
@@ -303,6 +306,7 @@ impl Job {
             writers: BTreeMap::new(),
             sharers: BTreeMap::new(),
             renewals: Renewals::default(),
+            fresh_starts: FreshStarts::default(),
             ..*self
         }
     }

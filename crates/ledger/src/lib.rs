@@ -9,6 +9,7 @@ mod command;
 mod compiler_deaths;
 mod eligibility;
 mod format7;
+mod fresh_starts;
 mod history;
 mod job;
 mod orphans;
@@ -89,6 +90,7 @@ impl Ledger {
             LedgerCommand::Attempt(event) => self.apply_event(event),
             LedgerCommand::Reuse { task, result } => self.reuse(task, result),
             LedgerCommand::Recompute { task, writer } => _ = self.recompute(task, writer),
+            LedgerCommand::StartAfresh { needer, writer } => _ = self.start_afresh(needer, writer),
             LedgerCommand::Cancel { task } => _ = self.cancel(task),
             LedgerCommand::Sweep(job) => self.sweep(job),
             LedgerCommand::Archive(archival) => self.archive_jobs(*archival),

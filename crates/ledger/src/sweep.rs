@@ -24,7 +24,7 @@ pub(crate) type Sweeps = BTreeMap<JobId, VecDeque<Walk>>;
 /// The stack of a walk down a subtree.
 type Walk = Vec<SweepCursor>;
 
-/// A task that can spawn no more, and whose first `unvisited` children are yet to be cancelled.
+/// A task whose first `unvisited` children are yet to be cancelled.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct SweepCursor {
     parent: TaskId,
@@ -53,12 +53,24 @@ impl Ledger {
     /// the fence of promise 4: once the task has its outcome, no task in the subtree can be assigned,
     /// and no attempt in it is live.
     pub(crate) fn end(&mut self, id: TaskId, outcome: Outcome) {
-        if let Some(cursor) = self.end_one_task(id, outcome) {
-            self.sweeps.entry(id.job).or_default().push_back(vec![cursor]);
+        let cursor = self.end_one_task(id, outcome);
+        self.begin_sweep(id.job, cursor);
+    }
+
+    /// Cancels the children that a task has now. It goes on, and may spawn others meanwhile.
+    pub(crate) fn cancel_children(&mut self, parent: TaskId) -> Option<()> {
+        let unvisited = self.task(parent)?.children.len();
+        self.begin_sweep(parent.job, Some(SweepCursor { parent, unvisited }));
+        Some(())
+    }
+
+    fn begin_sweep(&mut self, job: JobId, cursor: Option<SweepCursor>) {
+        if let Some(cursor) = cursor {
+            self.sweeps.entry(job).or_default().push_back(vec![cursor]);
         }
         let is_small = |job: &Job| job.counts.tasks <= SMALL_JOB_TASKS;
-        if self.is_being_swept(id.job) && self.job(id.job).is_some_and(is_small) {
-            self.sweep_at_most(id.job, usize::MAX);
+        if self.is_being_swept(job) && self.job(job).is_some_and(is_small) {
+            self.sweep_at_most(job, usize::MAX);
         }
     }
 

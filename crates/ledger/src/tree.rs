@@ -45,6 +45,7 @@ impl Ledger {
             writers: BTreeMap::new(),
             sharers: BTreeMap::new(),
             renewals: Default::default(),
+            fresh_starts: Default::default(),
             wanted: Default::default(),
             forgotten_count: 0,
             kept_orphan_bytes: 0,
@@ -95,7 +96,7 @@ impl Ledger {
     pub(crate) fn add_child(
         &mut self,
         attempt: AttemptId,
-        Spawn { child: id, spec, near, hint, equivalent, .. }: Spawn,
+        Spawn { child: id, spec, near, hint, equivalent, writers, .. }: Spawn,
     ) {
         let eligible = self.roster.check_eligible(&spec.options);
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
@@ -132,6 +133,7 @@ impl Ledger {
         };
         let before = job.wanted;
         job.add_task(id, child);
+        job.fresh_starts.note_givers(writers, attempt.task);
         self.quotas.update(job, before);
         match eligible {
             _ if job.renewals.is_cancelled(id) => self.end(id, Outcome::Cancelled),
@@ -263,6 +265,7 @@ impl Ledger {
             job.reveal_publications();
             job.writers.clear();
             job.renewals.close();
+            job.fresh_starts.close();
             self.quotas.close(job);
             self.room.close(&job.user, id.job);
             self.retention.recent.add(id.job, job);

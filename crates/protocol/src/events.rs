@@ -117,6 +117,9 @@ pub struct Spawn {
     pub awake: Option<Span>,
     /// Where the parent's time has gone.
     pub phases: Option<PhaseMarks>,
+    /// The writers of this attempt's packs, which the spec's objects may need.
+    #[serde(default)]
+    pub writers: Vec<WriterId>,
 }
 
 impl Spawn {
@@ -132,6 +135,7 @@ impl Spawn {
             held: None,
             awake: None,
             phases: None,
+            writers: Vec::new(),
         }
     }
 }

@@ -36,6 +36,8 @@ pub struct Recompute {
     pub asker: TaskId,
     /// The answer has a [`Recovery`] for each.
     pub missing: Vec<MissingPacks>,
+    /// The number of the asker's attempt, if that does need them and has given up on their holders.
+    pub stuck_attempt: Option<u32>,
 }
 shard_call!(Recompute, "shard.recompute", Node, Vec<Recovery>, |this, count| this
     .asker
@@ -56,7 +58,7 @@ pub struct MissingPacks {
 pub enum Recovery {
     /// Nothing.
     None,
-    /// Their task is being run again.
+    /// Their task, or one above it, is being run again.
     Pending,
     /// They have just been put back.
     Restored,

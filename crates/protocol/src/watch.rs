@@ -336,6 +336,8 @@ pub enum Naming {
     Absent,
     /// The tasks before this index do not have it.
     Next(u32),
+    /// The job had it, and has gone on without it because every copy was lost.
+    Lost,
 }
 
 /// Starts a job that runs one task of another again, and reuses no result.

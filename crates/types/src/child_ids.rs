@@ -68,6 +68,13 @@ impl Disowned {
         }
     }
 
+    /// Gives every child a new id.
+    pub fn renew_all(&mut self) {
+        self.latest += 1;
+        self.floor = self.latest.wrapping_add(self.offset);
+        self.generations.clear();
+    }
+
     /// Every id that the child whose first id is `id` may have had. Those from before the last time that all
     /// the children were renewed are not known.
     pub fn past_ids(&self, id: TaskId) -> impl Iterator<Item = TaskId> + use<> {

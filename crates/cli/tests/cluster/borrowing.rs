@@ -52,8 +52,8 @@ impl Gated {
     }
 
     /// For a job that makes one pack. A slow write is hedged, and a third copy would spoil the test.
-    fn with_two_holders(call: &str) -> Self {
-        let mut clusters = (0..5).map(|_| Self::start(|_| call.into()));
+    fn with_two_holders(flags: &str, call: &str) -> Self {
+        let mut clusters = (0..5).map(|_| Self::start_with(flags, |_| call.into()));
         clusters.find(|gated| gated.holders.len() <= 2).expect("every write was hedged")
     }
 
@@ -89,6 +89,22 @@ impl Gated {
 
     fn join(&self) -> Value {
         self.cluster.kiln(&["join", &self.job]).ok()
+    }
+
+    /// The job's tasks that have this entrypoint, oldest first.
+    fn tasks(&self, entrypoint: &str) -> Vec<Value> {
+        let tasks = self.cluster.kiln(&["tasks", &self.job]).ok()["tasks"].take();
+        tasks
+            .as_array()
+            .unwrap()
+            .iter()
+            .filter(|it| it["entrypoint"] == entrypoint)
+            .cloned()
+            .collect()
+    }
+
+    fn result_of(&self, task: &Value) -> Value {
+        self.cluster.kiln(&["join", &text(&task["task"])]).ok()["result"].take()
     }
 
     fn part_of(&self, tree: &Value) -> Vec<u8> {
@@ -141,7 +157,7 @@ fn a_result_that_borrows_a_blob_with_one_copy_left_is_accepted_only_once_it_has_
 
 #[test]
 fn a_lost_blob_in_a_returned_tree_is_computed_again_and_its_effects_are_not_repeated() {
-    let gated = Gated::with_two_holders("relay_part true");
+    let gated = Gated::with_two_holders("", "relay_part true");
     gated.lose_a_pack();
     gated.open_gate();
     let joined = gated.join();
@@ -223,14 +239,35 @@ fn a_task_that_gathers_many_small_blobs_is_computed_again() {
 }
 
 #[test]
-fn a_lost_result_that_comes_out_differently_fails_whoever_needs_it_and_says_so() {
-    let gated = Gated::start_with(LITTLE_PATIENCE, |_| "relay_part false".into());
-    let mut began = Instant::now();
-    gated.wipe_stores_and_open_gate_after(|| began = Instant::now());
-    let failed = gated.cluster.kiln(&["join", &gated.job]).fails("error");
-    assert!(began.elapsed() > 6 * PATIENCE, "its holders had no time to find their disks");
-    let message = text(&failed["error"]["message"]);
-    assert!(message.contains("make_part") && message.contains("different"), "{message}");
+fn a_lost_result_that_comes_out_differently_is_made_afresh_and_what_was_joined_reads_as_lost() {
+    let gated = Gated::start_with(LITTLE_PATIENCE, |_| "mix_parts".into());
+    let first = gated.tasks("make_part").remove(0);
+    let lost = gated.result_of(&first);
+    gated.wipe_stores_and_open_gate();
+    let joined = gated.join();
+
+    let fresh = gated.result_of(gated.tasks("make_part").last().unwrap());
+    assert!(fresh != lost && gated.part_of(&joined["result"]) == gated.cluster.get(&fresh));
+    assert_eq!(joined["published"].as_object().unwrap().len(), 1, "{joined}");
+    assert_eq!(gated.result_of(&first), lost);
+    gated
+        .cluster
+        .kiln(&["get", &text(&lost), "-o", &gated.cluster.path("lost")])
+        .fails("object_lost");
+    // The small result is reused, and the large one, which was lost too, is not.
+    let cached = gated.tasks("cached_noise");
+    let attempts = cached.iter().map(|it| it["attempts"].as_array().unwrap().len().min(1));
+    assert_eq!(Vec::from_iter(attempts), [1, 1, 0, 1]);
+}
+
+#[test]
+fn a_fresh_start_waits_until_silent_holders_have_had_time_to_come_back() {
+    let gated = Gated::with_two_holders(LITTLE_PATIENCE, "relay_part false");
+    gated.lose_a_pack();
+    let began = Instant::now();
+    gated.open_gate();
+    assert_eq!(gated.part_of(&gated.join()["result"]).len(), the_part().len());
+    assert!(began.elapsed() > PATIENCE);
 }
 
 #[test]
@@ -248,12 +285,13 @@ fn a_lost_blob_that_a_child_published_is_computed_again_before_the_job_ends() {
 }
 
 #[test]
-fn a_job_fails_if_what_a_child_published_is_lost_and_comes_out_differently() {
-    let gated = Gated::start_with(LITTLE_PATIENCE, |_| "have_part_published false".into());
+fn a_lost_blob_that_a_child_published_is_made_afresh_if_it_comes_out_differently() {
+    let gated = Gated::start(|_| "have_part_published false".into());
     gated.wipe_stores_and_open_gate();
-    let failed = gated.cluster.kiln(&["join", &gated.job]).fails("error");
-    let message = text(&failed["error"]["message"]);
-    assert!(message.contains("make_part") && message.contains("different"), "{message}");
+    let published = gated.join()["published"].take();
+    assert_eq!(published["part"], gated.result_of(gated.tasks("make_part").last().unwrap()));
+    assert_eq!(gated.cluster.get(&published["part"]).len(), the_part().len());
+    assert_eq!(published.as_object().unwrap().len(), 2, "{published}");
 }
 
 #[test]
@@ -261,10 +299,7 @@ fn a_job_keeps_the_copy_that_stands_in_for_what_a_child_published() {
     let gated =
         Gated::start_with("--set store.hold_ms=2000", |_| "have_part_published false".into());
     let cluster = &gated.cluster;
-    let tasks = cluster.kiln(&["tasks", &gated.job]).ok();
-    let mut tasks = tasks["tasks"].as_array().unwrap().iter();
-    let maker = tasks.find(|it| it["entrypoint"] == "make_part").unwrap();
-    let handle = cluster.kiln(&["join", &text(&maker["task"])]).ok()["result"].take();
+    let handle = gated.result_of(&gated.tasks("make_part")[0]);
     let bytes = cluster.get(&handle);
     gated.wipe_stores_and_open_gate_after(|| _ = cluster.put(&cluster.write("copy", &bytes)));
     assert_eq!(gated.join()["published"]["part"], handle);
@@ -282,7 +317,7 @@ fn a_job_keeps_the_copy_that_stands_in_for_what_a_child_published() {
 
 #[test]
 fn holders_that_come_back_are_used_even_after_the_result_came_out_differently() {
-    let gated = Gated::with_two_holders("relay_part false");
+    let gated = Gated::with_two_holders("", "relay_part false");
     gated.lose_a_pack();
     gated.open_gate();
     wait_until("it has been computed again", || {
@@ -356,20 +391,7 @@ fn a_result_that_links_to_an_earlier_attempts_pack_outlives_each_of_its_holders(
     assert_eq!(fs::read(format!("{out}/made/part")).unwrap().len(), 1_600_000);
 }
 
-/// This is an open bug: see journal/quotas-at-the-door.md.
 #[test]
-#[should_panic(expected = "it gave the same result, but")]
 fn a_restarted_parent_that_returns_what_it_gave_to_a_child_is_computed_again() {
-    let gated = Gated::start(|_| "relay_made give_on_retry".into());
-    gated.wipe_stores_and_open_gate();
-    let mut run = Value::Null;
-    wait_until("it has been computed again", || {
-        let tasks = gated.cluster.kiln(&["tasks", &gated.job]).ok()["tasks"].take();
-        let mut runs =
-            tasks.as_array().unwrap().iter().filter(|it| it["entrypoint"] == "give_on_retry");
-        run = runs.nth(1).cloned().unwrap_or_default();
-        !run["ended_ms"].is_null()
-    });
-    assert_eq!(run["state"], "succeeded", "{}", run["error"]);
-    gated.join();
+    assert_is_computed_again("give_on_retry");
 }

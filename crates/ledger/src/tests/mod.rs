@@ -2,6 +2,7 @@
 
 mod bounds;
 mod format7;
+mod fresh_starts;
 mod history;
 mod orphans;
 mod promises;

@@ -139,7 +139,7 @@ async fn report_missing(store: &Store, attempt: &Attempt) -> std::convert::Infal
         sleep(pause).await;
         pause = (pause * 2).min(LONGEST_PAUSE);
         for missing in store.missing_packs().chunks(MAX_MISSING) {
-            attempt.ask_to_recompute(missing.to_vec()).await;
+            attempt.ask_to_recompute(missing.to_vec(), false).await;
         }
     }
 }
@@ -150,16 +150,20 @@ async fn await_restored(
     attempt: &Attempt,
     handle: Handle,
 ) -> Result<(), StoreError> {
-    let writers = store.writers_of_lost(handle).into_iter();
-    let missing = Vec::from_iter(writers.map(|writer| MissingPacks { writer, silent: Vec::new() }));
+    let searched = store.missing_packs();
+    let describe = |writer| {
+        let search = searched.iter().find(|it| it.writer == writer);
+        search.cloned().unwrap_or(MissingPacks { writer, silent: Vec::new() })
+    };
+    let missing = Vec::from_iter(store.writers_of_lost(handle).into_iter().map(describe));
     if missing.is_empty() {
         return Err(StoreError::Lost { handle });
     }
     let verdict = async {
-        let mut answers = attempt.ask_to_recompute(missing.clone()).await;
+        let mut answers = attempt.ask_to_recompute(missing.clone(), true).await;
         while answers.is_empty() || answers.contains(&Recovery::Pending) {
             sleep(FIRST_PAUSE * 2).await;
-            answers = attempt.ask_to_recompute(missing.clone()).await;
+            answers = attempt.ask_to_recompute(missing.clone(), true).await;
         }
         match answers.into_iter().find(|answer| *answer != Recovery::None) {
             Some(Recovery::Restored) => Ok(()),

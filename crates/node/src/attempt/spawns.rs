@@ -17,7 +17,7 @@ use std::{
 use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
 use kiln_protocol::events::Spawn;
 use kiln_store::{Durability, HoldDate, Scratch, StoreError};
-use kiln_types::{ChildIds, HoldEpoch, Receipt, Spec, Stopped, TaskId};
+use kiln_types::{ChildIds, HoldEpoch, Receipt, Spec, Stopped, TaskId, WriterId};
 use kiln_worker::Attempt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -249,6 +249,11 @@ impl Spawns {
         scratch.spill(blobs, Durability::Arguments).await
     }
 
+    fn writers(&self) -> Vec<WriterId> {
+        let scratches = std::iter::once(&self.scratch).chain(self.spilled.get());
+        scratches.filter_map(Scratch::writer_id).collect()
+    }
+
     /// Finds each child's equivalent earlier task, its hint, and the nodes that have its inputs.
     async fn look_up(&self, batch: ChildBatch, receipts: Vec<Receipt>) -> Vec<Spawn> {
         let ordinals = self.sent_count.fetch_add(batch.len() as u64, Relaxed)..;
@@ -263,8 +268,8 @@ impl Spawns {
                 Some(_) => Vec::from_iter(last_node(&spec, &hint)),
                 None => locate(&self.node.store, &spec, &forecast, ordinal).await,
             };
-            let receipts = receipts.clone();
-            Spawn { near, hint, equivalent, receipts, ..Spawn::of(child, spec.into()) }
+            let (receipts, writers) = (receipts.clone(), self.writers());
+            Spawn { near, hint, equivalent, receipts, writers, ..Spawn::of(child, spec.into()) }
         });
         join_all(Vec::from_iter(spawns)).await
     }

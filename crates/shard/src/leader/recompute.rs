@@ -1,10 +1,11 @@
-//! Has lost results computed again, as soon as a task that needs one finds it missing.
+//! Has lost results computed again, as soon as a task that needs one finds it missing. If that cannot
+//! bring them back, it has an ancestor make a fresh start.
 
 use std::time::Duration;
 
-use kiln_ledger::{Ledger, LedgerCommand, Recomputations};
+use kiln_ledger::{Job, Ledger, LedgerCommand, Recomputations};
 use kiln_protocol::{Liveness, MAX_MISSING, MissingPacks, Recompute, Recovery};
-use kiln_types::{NodeId, Outcome, TaskId};
+use kiln_types::{AttemptId, NodeId, Outcome, TaskId, WriterId};
 
 use super::{AfterCommit, Proposals};
 
@@ -19,58 +20,67 @@ pub(super) fn recover_all(
     proposals: &mut Proposals,
     call: &Recompute,
 ) -> Vec<Recovery> {
-    let missing = call.missing.iter().take(MAX_MISSING);
-    missing.map(|missing| recover(ledger, proposals, call.asker, missing)).collect()
-}
-
-fn lineage(ledger: &Ledger, task: TaskId) -> impl Iterator<Item = TaskId> {
-    std::iter::successors(Some(task), |&it| ledger.task(it)?.parent)
+    let recover = |missing: &MissingPacks| {
+        let Some(job) = ledger.job(call.asker.job) else { return Recovery::None };
+        // If a holder of the packs is up, they are not lost. It is only slow, or the asker is at fault.
+        let is_up =
+            |&id: &NodeId| ledger.roster().member(id).is_some_and(|it| it.liveness == Liveness::Up);
+        let (writer, is_lost) = (missing.writer, !missing.silent.iter().any(is_up));
+        let is_due = is_lost || call.stuck_attempt.is_some();
+        match (recompute(job, proposals, call.asker, writer, is_due), call.stuck_attempt) {
+            // This repeats much more work, so it waits until the holders have had time to reboot.
+            (None | Some(Recovery::Failed(_)), Some(number))
+                if is_lost && job.fresh_start_for(call.asker, writer).is_some() =>
+            {
+                let needer = AttemptId { task: call.asker, number };
+                tracing::warn!(%needer, "lost data cannot be put back; making a fresh start");
+                let command = LedgerCommand::StartAfresh { needer, writer };
+                proposals.propose(vec![command], AfterCommit::Nothing);
+                Recovery::Pending
+            }
+            (recovery, _) => recovery.unwrap_or(Recovery::None),
+        }
+    };
+    call.missing.iter().take(MAX_MISSING).map(recover).collect()
 }
 
 /// Whether `asker` has long waited for what the recomputation of `original` may never write, because
 /// that waits for `asker` in turn. Only an ancestor can both give a task data and need its result.
-fn may_be_waited_for(ledger: &Ledger, asker: TaskId, original: TaskId) -> bool {
-    let mut repeated = lineage(ledger, asker).filter_map(|it| ledger.task(it)?.recomputes.as_ref());
-    ledger.task(asker).is_some_and(|it| it.attempts > MAX_WAITS_FOR_ANCESTOR)
-        && repeated.any(|it| lineage(ledger, it.task).any(|it| it == original))
+fn may_be_waited_for(job: &Job, asker: TaskId, original: TaskId) -> bool {
+    let mut repeated = job.lineage(asker).filter_map(|it| job.tasks[&it].recomputes.as_ref());
+    job.tasks.get(&asker).is_some_and(|it| it.attempts > MAX_WAITS_FOR_ANCESTOR)
+        && repeated.any(|it| job.lineage(it.task).any(|it| it == original))
 }
 
-fn recover(
-    ledger: &Ledger,
+/// Starts a recomputation if one `is_due`. Returns `None` if there can be none.
+fn recompute(
+    job: &Job,
     proposals: &mut Proposals,
     asker: TaskId,
-    missing: &MissingPacks,
-) -> Recovery {
-    let MissingPacks { writer, silent } = missing;
-    let (Some(job), Some(Recomputations { original, spec, last, next })) =
-        (ledger.job(asker.job), ledger.recomputations(asker.job, *writer))
-    else {
-        return Recovery::None;
-    };
+    writer: WriterId,
+    is_due: bool,
+) -> Option<Recovery> {
+    let Recomputations { original, spec, last, next } = job.recomputations(writer)?;
     if let Some((id, last)) = last {
         let since_end = job.activity.since_end_of(last, proposals.unix_us());
         match last.outcome() {
             // The asker is the recomputation or is below it, and so would wait for itself.
-            None if lineage(ledger, asker).any(|it| it == id) => return Recovery::None,
-            None if may_be_waited_for(ledger, asker, original) => return Recovery::None,
-            None => return Recovery::Pending,
+            None if job.lineage(asker).any(|it| it == id) => return Some(Recovery::None),
+            None if may_be_waited_for(job, asker, original) => return None,
+            None => return Some(Recovery::Pending),
             Some(Outcome::Failed(failure)) if next.is_none() => {
                 let (name, message) = (&spec.entrypoint, &failure.message);
                 let reason = format!("`{name}` made it, and running that again failed: {message}");
-                return Recovery::Failed(reason.chars().take(500).collect());
+                return Some(Recovery::Failed(reason.chars().take(500).collect()));
             }
             Some(Outcome::Succeeded(_)) if since_end < STALE_REPORTS_LAST => {
-                return Recovery::Restored;
+                return Some(Recovery::Restored);
             }
             Some(_) => {}
         }
     }
-    // If a holder of the packs is up, they are not lost. It is only slow, or the asker is at fault.
-    let is_up =
-        |&id: &NodeId| ledger.roster().member(id).is_some_and(|it| it.liveness == Liveness::Up);
-    let Some(task) = next.filter(|_| !silent.iter().any(is_up)) else { return Recovery::None };
+    let task = next.filter(|_| is_due)?;
     tracing::warn!(%task, entrypoint = spec.entrypoint, "a result is lost; computing it again");
-    proposals
-        .propose(vec![LedgerCommand::Recompute { task, writer: *writer }], AfterCommit::Nothing);
-    Recovery::Pending
+    proposals.propose(vec![LedgerCommand::Recompute { task, writer }], AfterCommit::Nothing);
+    Some(Recovery::Pending)
 }

@@ -353,6 +353,6 @@ async fn a_recomputation_gets_a_node_whose_room_is_taken_by_its_readers() {
     let asker = worker.next_start().await.task;
 
     let (began, missing) = (Instant::now(), vec![MissingPacks { writer, silent: Vec::new() }]);
-    rig.peer.call(&Recompute { asker, missing }).await.unwrap();
+    rig.peer.call(&Recompute { asker, missing, stuck_attempt: None }).await.unwrap();
     assert_eq!(worker.stay_up(2 * SECOND).await.len(), 1, "after {:?}", began.elapsed());
 }

@@ -126,7 +126,7 @@ async fn a_recomputation_hears_of_the_end_of_a_child_that_another_task_has_under
     worker.next_start().await;
 
     let missing = vec![MissingPacks { writer, silent: Vec::new() }];
-    rig.peer.call(&Recompute { asker, missing }).await.unwrap();
+    rig.peer.call(&Recompute { asker, missing, stuck_attempt: None }).await.unwrap();
     let again = worker.next_start().await;
     worker.send_event(again, Action::Spawn(Spawn::of(shared.task, spec("shared").into())));
     sleep(SECOND).await;

@@ -132,8 +132,13 @@ impl Attempt {
 
     /// Reports missing packs to the job's leader. Returns the state of each one's recovery, or an
     /// empty list if the leader cannot be reached.
-    pub async fn ask_to_recompute(&self, missing: Vec<MissingPacks>) -> Vec<Recovery> {
-        let call = Recompute { asker: self.id.task, missing };
+    pub async fn ask_to_recompute(
+        &self,
+        missing: Vec<MissingPacks>,
+        is_stuck: bool,
+    ) -> Vec<Recovery> {
+        let stuck_attempt = is_stuck.then_some(self.id.number);
+        let call = Recompute { asker: self.id.task, missing, stuck_attempt };
         self.shared.leaders.call(&call).await.unwrap_or_default()
     }
 

@@ -294,3 +294,19 @@ async fn deal_noise(count: u64, is_repeatable: bool) -> Result<usize> {
 async fn say_much() {
     (0..2000).for_each(|number| kiln::log!("{number:01000}"));
 }
+
+#[kiln::task(caps(write), cache)]
+async fn cached_noise(len_bytes: usize) -> Result<Blob> {
+    noise(1, len_bytes)
+}
+
+/// Has two cached blobs made, of which the small one needs no store, and a part that differs on each
+/// run. It passes the gate and reads the part.
+#[kiln::task(caps(spawn, read, write), grants(clock, log, publish))]
+async fn mix_parts() -> Result<Tree> {
+    let (small, large) = (cached_noise(8).await?, cached_noise(1_000_000).await?);
+    let part = make_part(false).await?;
+    pass_gate().await?;
+    part.bytes().await?;
+    Tree::from_paths([("small", small), ("large", large), ("part", part)])
+}

@@ -1,0 +1,117 @@
+//! Restarting a task with fresh children, for data that cannot be put back.
+
+use super::{restarts::Parent, *};
+
+const WRITER: WriterId = WriterId([7; 12]);
+const OTHER_WRITER: WriterId = WriterId([8; 12]);
+
+/// Runs a task, which writes its result and publishes `name`.
+fn make(rig: &mut Rig, task: TaskId, writer: WriterId, name: &str) {
+    let published = vec![Publication { name: name.into(), object: object(1) }];
+    let report = AttemptReport { published, writer: Some(writer), ..value(writer.0[0]).into() };
+    let attempt = rig.assign(task, 1);
+    rig.send_event(attempt, Action::Finish(report));
+}
+
+fn lose(rig: &mut Rig, needer: AttemptId, writer: WriterId) -> Vec<Effect> {
+    rig.apply(LedgerCommand::StartAfresh { needer, writer })
+}
+
+#[test]
+fn the_nearest_live_ancestor_starts_afresh_and_only_its_new_children_have_names() {
+    let mut rig = Rig::new();
+    let mut root = Parent::start(&mut rig, JOB.root());
+    let [branch, bystander] = ["branch", "bystander"].map(|it| root.spawn(&mut rig, it));
+    let mut first = Parent::start(&mut rig, branch);
+    let [maker, reader] = ["maker", "reader"].map(|it| first.spawn(&mut rig, it));
+    make(&mut rig, maker, WRITER, "old");
+    let needer = rig.assign(reader, 2);
+    lose(&mut rig, needer, WRITER);
+    assert!(rig.ledger.is_live(root.attempt) && !rig.ledger.is_live(first.attempt));
+    assert_eq!(rig.state(bystander), &TaskState::Waiting);
+    assert_eq!(rig.ledger.outcome(reader), Some(&Outcome::Cancelled));
+
+    let mut second = Parent::start(&mut rig, branch);
+    let fresh = ["maker", "reader"].map(|it| second.spawn(&mut rig, it));
+    assert_eq!(fresh.map(|it| rig.state(it)), [&TaskState::Waiting; 2]);
+    make(&mut rig, fresh[0], OTHER_WRITER, "new");
+    second.succeed(&mut rig, Vec::new());
+    root.succeed(&mut rig, Vec::new());
+    assert_eq!(rig.ledger.outcome(maker), Some(&value(7)));
+    assert_eq!(Vec::from_iter(rig.ledger.job(JOB).unwrap().published.keys()), ["new"]);
+}
+
+#[test]
+fn a_clients_cancel_binds_the_fresh_tasks_whether_it_comes_before_or_after() {
+    let mut rig = Rig::new();
+    let start = |rig: &mut Rig| {
+        let mut root = Parent::start(rig, JOB.root());
+        let [maker, helper] = ["maker", "helper"].map(|it| root.spawn(rig, it));
+        let mut helper = Parent::start(rig, helper);
+        (root.attempt, maker, [(); 3].map(|()| helper.spawn(rig, "step")))
+    };
+    let (root, maker, steps) = start(&mut rig);
+    make(&mut rig, maker, WRITER, "old");
+    rig.apply(LedgerCommand::Cancel { task: steps[0] });
+    lose(&mut rig, root, WRITER);
+    let (.., fresh) = start(&mut rig);
+    rig.apply(LedgerCommand::Cancel { task: steps[2] });
+    assert_eq!(fresh.map(|it| rig.ledger.outcome(it).is_some()), [true, false, true]);
+}
+
+#[test]
+fn one_fault_costs_one_fresh_start_and_a_slow_sweep_spares_the_new_children() {
+    let mut rig = Rig::new();
+    let mut root = Parent::start(&mut rig, JOB.root());
+    let old = Vec::from_iter((0..40).map(|it| root.spawn(&mut rig, it)));
+    make(&mut rig, old[0], WRITER, "one");
+    make(&mut rig, old[1], OTHER_WRITER, "other");
+    let reader = rig.assign(old[2], 1);
+
+    // No step of the sweep comes between these.
+    let apply = |rig: &mut Rig, command| rig.ledger.apply(command, &mut Vec::new());
+    apply(&mut rig, LedgerCommand::StartAfresh { needer: root.attempt, writer: WRITER });
+    apply(&mut rig, LedgerCommand::Assign { task: JOB.root(), node: node(0).node });
+    for needer in [root.attempt, reader] {
+        apply(&mut rig, LedgerCommand::StartAfresh { needer, writer: OTHER_WRITER });
+    }
+    assert!(rig.ledger.is_live(reader));
+    let (again, fresh) =
+        (AttemptId { number: 2, ..root.attempt }, rig.child_ids(JOB.root()).next_for(&spec("0")));
+    rig.send_event(again, Action::Spawn(Spawn::of(fresh, spec("0").into())));
+
+    assert!(old[2..].iter().all(|&it| rig.ledger.outcome(it) == Some(&Outcome::Cancelled)));
+    assert_eq!(rig.state(fresh), &TaskState::Waiting);
+    assert_eq!(lose(&mut rig, again, WRITER), [], "the same loss would restart it for ever");
+}
+
+#[test]
+fn a_parent_whose_earlier_attempt_wrote_a_lost_argument_starts_afresh_even_if_it_is_parked() {
+    let mut rig = Rig::new();
+    let first = rig.assign(JOB.root(), 0);
+    let child = JOB.root().child(spec("child").hash(), 0);
+    let spawn = Spawn { writers: vec![WRITER], ..Spawn::of(child, spec("child").into()) };
+    rig.send_event(first, Action::Spawn(spawn));
+    let mut second = Parent::start(&mut rig, JOB.root());
+    second.spawn(&mut rig, "child");
+    let park = Action::Park { open_children: 1, others: Vec::new(), is_crowded_out: false };
+    rig.send_event(second.attempt, park);
+    let needer = rig.assign(child, 1);
+
+    assert_eq!(lose(&mut rig, needer, OTHER_WRITER), [], "no restart brings back an upload");
+    assert_eq!(rig.state(JOB.root()), &TaskState::Parked);
+    lose(&mut rig, needer, WRITER);
+    assert_ne!(Parent::start(&mut rig, JOB.root()).spawn(&mut rig, "child"), child);
+}
+
+#[test]
+fn a_branch_that_has_reused_anothers_lost_result_starts_afresh_with_it() {
+    let mut rig = Rig::new();
+    let mut root = Parent::start(&mut rig, JOB.root());
+    let [one, other] = ["one", "other"].map(|it| root.spawn(&mut rig, it));
+    let maker = Parent::start(&mut rig, one).spawn(&mut rig, "maker");
+    make(&mut rig, maker, WRITER, "old");
+    let needer = rig.assign(other, 2);
+    lose(&mut rig, needer, WRITER);
+    assert_eq!(rig.state(JOB.root()), &TaskState::Waiting);
+}
