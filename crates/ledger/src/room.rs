@@ -3,7 +3,8 @@
 //!
 //! A job fails if its own user has reached their *limit*. If it is others who have the room, the job is
 //! *short*: the attempt whose spawn or result did not fit is taken away, and the job's tasks are *held*
-//! until there is room. It never fails for others' work, which may only be slow or held up by a fault.
+//! until there is room. It does not fail for others' live work, which may only be slow or held up by a
+//! fault. If that stands still for [`MAX_STANDSTILL`], it is the largest user who gives way.
 //!
 //! Jobs free room only by ending, so they must not all wait for each other. As in the banker's algorithm,
 //! all users but the largest therefore keep within a *pool*, which is the room less one user's limit. The
@@ -17,7 +18,7 @@ use std::{
 };
 
 use kiln_protocol::events::Action;
-use kiln_types::{Failure, JobId, Object, Refusal, TaskId};
+use kiln_types::{Failure, JobId, Object, Refusal, Rules, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Effect, Ledger, Task, TaskState, history::MAX_RECORDS};
@@ -38,6 +39,9 @@ const HEADROOM_BYTES: u64 = 256 << 10;
 const RELEASE_STEP: usize = if cfg!(test) { 64 } else { 4_096 };
 /// How long a job that is [`Verdict::Stuck`] waits while nothing moves, as a write to a full store does.
 const MAX_IDLE_WAIT: Duration = Duration::from_secs(600);
+/// The same for one that [`Verdict::WaitsForOthers`]. Theirs may be in one long step, or its node may be
+/// away overnight, so this is much longer.
+const MAX_STANDSTILL: Duration = Duration::from_secs(20 * 3600);
 /// A user's limit is not held below this for the pool's sake, if the pool still has [`LEAST_POOL_BYTES`].
 const FULL_LIMIT_BYTES: u64 = 2 << 30;
 const LEAST_POOL_BYTES: u64 = 256 << 20;
@@ -86,6 +90,9 @@ struct Shortage {
     /// The retention clock when the largest user was first seen to have this much.
     #[serde(default)]
     idle_since: Option<(Duration, u64)>,
+    /// The same, while it is other users that it waits for.
+    #[serde(default)]
+    waiting_since: Option<(Duration, u64)>,
 }
 
 /// Whether a job may grow.
@@ -336,6 +343,7 @@ impl Ledger {
             // A job that is past its limit fails when it tries again.
             if matches!(verdict, Verdict::Fits | Verdict::PastLimit) {
                 (shortage.needed_bytes, shortage.idle_since) = (None, None);
+                shortage.waiting_since = None;
                 let count = RELEASE_STEP - released.len();
                 released.extend(std::iter::from_fn(|| shortage.held.pop_first()).take(count));
                 match shortage.held.is_empty() {
@@ -360,32 +368,63 @@ impl Ledger {
         self.room.shortages.iter().filter_map(judge).collect()
     }
 
-    /// Call this whenever the retention clock moves. A user's finished jobs may never be stored, and
-    /// other data may keep the disks. The largest of the jobs that have been stuck like that for too
-    /// long then fails, which may make room for the rest.
+    /// Call this whenever the retention clock moves. Finished jobs may never be stored, live ones may
+    /// never end, and other data may keep the disks. One job then fails, which may make room for the rest.
     pub(crate) fn end_idle_wait(&mut self) {
         self.room.is_review_due = true;
+        let Some((waiter, verdict)) = self.largest_overdue_job() else { return };
+        let are_records_in_the_way = self.room.ended_bytes > self.room.largest_bytes;
+        let (id, limit) = match self.largest_users_largest_job() {
+            _ if verdict == Verdict::Stuck => (
+                waiter,
+                "live work for now: for ten minutes, your finished jobs or other data have had \
+                 the rest of the room on the disks of the shard's replicas",
+            ),
+            Some(largest) if !are_records_in_the_way => (
+                largest,
+                "live work that stands still: for 20 hours, yours has had the most room on the \
+                 disks of the shard's replicas, while a job has waited for that",
+            ),
+            _ => (
+                waiter,
+                "live work for now: for 20 hours, finished jobs that could not be stored have had \
+                 the rest of the room on the disks of the shard's replicas",
+            ),
+        };
+        if verdict != Verdict::Stuck {
+            // That job's room is free only once it has been stored, and no other must fail meanwhile.
+            self.room.shortages.values_mut().for_each(|it| it.waiting_since = None);
+        }
+        self.end(id.root(), Failure::from(Refusal::TooMuchLiveWork { limit: limit.into() }).into());
+    }
+
+    /// Times each short job's wait, which begins again whenever the largest user's live work changes.
+    fn largest_overdue_job(&mut self) -> Option<(JobId, Verdict)> {
         let (now, largest_bytes) = (self.retention_clock(), self.room.largest_bytes);
+        let time = |since: &mut Option<(Duration, u64)>, is_waiting: bool| {
+            since.take_if(|&mut (_, seen_bytes)| !is_waiting || seen_bytes != largest_bytes);
+            is_waiting.then(|| now - since.get_or_insert((now, largest_bytes)).0)
+        };
         let mut overdue = Vec::new();
         for (id, verdict) in self.judge_shortages() {
             let Some(shortage) = self.room.shortages.get_mut(&id) else { continue };
-            if verdict != Verdict::Stuck {
-                shortage.idle_since = None;
-                continue;
-            }
-            shortage.idle_since.take_if(|&mut (_, seen_bytes)| seen_bytes != largest_bytes);
-            if now - shortage.idle_since.get_or_insert((now, largest_bytes)).0 >= MAX_IDLE_WAIT {
-                overdue.push((self.room.by_job.get(&id).map(|it| it.size_bytes), id));
+            let is_waiting = verdict == Verdict::WaitsForOthers && self.rules >= Rules::Format9;
+            let stuck_for = time(&mut shortage.idle_since, verdict == Verdict::Stuck);
+            let waiting_for = time(&mut shortage.waiting_since, is_waiting);
+            if stuck_for >= Some(MAX_IDLE_WAIT) || waiting_for >= Some(MAX_STANDSTILL) {
+                overdue.push((id, verdict));
             }
         }
-        if let Some((_, id)) = overdue.into_iter().max() {
-            let limit = "live work for now: for ten minutes, your finished jobs or other data have had \
-                         the rest of the room on the disks of the shard's replicas";
-            self.end(
-                id.root(),
-                Failure::from(Refusal::TooMuchLiveWork { limit: limit.into() }).into(),
-            );
-        }
+        let size_of = |id| self.room.by_job.get(&id).map(|it| it.size_bytes);
+        overdue.into_iter().max_by_key(|&(id, _)| (size_of(id), id))
+    }
+
+    fn largest_users_largest_job(&self) -> Option<JobId> {
+        let sizes = self.room.by_job.iter().filter_map(|(&id, own)| {
+            let job = self.job(id).filter(|job| job.outcome().is_none())?;
+            Some((self.room.of(&job.user).live_bytes(), own.size_bytes, id))
+        });
+        sizes.max().map(|(.., id)| id)
     }
 
     pub(crate) fn resize_room(&mut self, size_bytes: u64) {
@@ -400,11 +439,7 @@ impl Ledger {
         if room.total_bytes - room.ended_bytes <= 2 * room.size_bytes() {
             return;
         }
-        let sizes = room.by_job.iter().filter_map(|(&id, own)| {
-            let job = self.job(id).filter(|job| job.outcome().is_none())?;
-            Some((room.of(&job.user).live_bytes(), own.size_bytes, id))
-        });
-        if let Some((.., id)) = sizes.max() {
+        if let Some(id) = self.largest_users_largest_job() {
             self.fail_for_room(id, room.limit_bytes());
         }
     }

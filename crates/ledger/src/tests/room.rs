@@ -319,33 +319,36 @@ fn only_the_largest_users_job_fails_when_something_else_fills_the_disks() {
 }
 
 /// Has a job of Bob's wait for the room that Eve's has, while a day's periods pass.
-fn check_ends_beside(eves: impl FnOnce(&mut Rig)) {
+fn outcome_beside(rules: Rules, eves: impl FnOnce(&mut Rig)) -> Option<Outcome> {
     let mut rig = with_room(120);
+    rig.ledger.enter_rules(rules);
     eves(&mut rig);
     let build = Build::submit(&mut rig, "bob", 9, 30);
     for _ in 0..24 * 60 {
         build.run(&mut rig);
         pass_a_minute(&mut rig);
+        if let Some(Outcome::Failed(_)) = rig.ledger.outcome(JobId([2; 16]).root()) {
+            remove(&mut rig, JobId([2; 16]));
+        }
     }
-    assert!(build.outcome(&rig).is_some(), "it still waits for another user's job");
+    build.outcome(&rig)
 }
 
-/// Expected to fail: see `journal/bugs/unarchived-job-holds-anothers-for-ever.md`.
 #[test]
-#[should_panic = "it still waits"]
 fn a_job_does_not_wait_without_end_for_anothers_idle_job() {
-    check_ends_beside(|rig| _ = hoard(rig, "eve", JobId([2; 16]), 80, MIB));
+    let idle = |rig: &mut Rig| _ = hoard(rig, "eve", JobId([2; 16]), 80, MIB);
+    assert_eq!(outcome_beside(Rules::Format9, idle), Some(value(1)));
+    assert_eq!(outcome_beside(Rules::Format8, idle), None);
 }
 
-/// Expected to fail: see `journal/bugs/unarchived-job-holds-anothers-for-ever.md`.
 #[test]
-#[should_panic = "it still waits"]
 fn a_job_does_not_wait_without_end_for_anothers_record_that_cannot_be_stored() {
-    check_ends_beside(|rig| {
+    let outcome = outcome_beside(Rules::Format9, |rig| {
         let eves = Build::submit(rig, "eve", 2, 40);
         eves.run(rig);
         assert_eq!(eves.outcome(rig), Some(value(1)));
     });
+    assert!(matches!(outcome, Some(Outcome::Failed(it)) if it.message.contains("not be stored")));
 }
 
 #[test]
