@@ -32,6 +32,8 @@ Reuse needed no change: a hit already counts only if every pack that it needs ha
 ## Left
 
 - An old result that the same fault took, and that nobody needed before the fresh start, gives `unknown_object`.
+- The old children's results still count against the quota, beside the new ones.
+- No test loses the result of a real native command. The tests' tasks differ by reading the clock.
 - Running children are cancelled, even those that need nothing lost. A client that waits for one of them is told `cancelled`.
 - A job that was live through the upgrade has no record of who wrote its earlier arguments.
 - Nothing brings back an upload, or a part of a reused result that another job's other task wrote.

@@ -31,6 +31,14 @@ failed after ten minutes of that. So it did while a finished job waited to be st
 A longer limit only moves that line. So a wait for other users again has no limit, and the ten minutes apply only where they did at b2310fb: to a user's own unstored jobs, and to disks that have lost their room.
 The test is `a_job_does_not_fail_while_a_larger_one_takes_an_hour_over_one_step_or_to_be_stored`. The two that ask for such a wait to end are expected to fail again.
 
+## A standstill
+
+A wait without end breaks the promise that every accepted job ends, and one of the three outcomes above must be chosen. So there is a line again, with two changes. It is at 20 hours, which outlasts a long step
+or a node that is away overnight, and comes before the next nightly build. And the job that fails is the largest user's, not the one that waits, since otherwise anybody could fail others' jobs by sleeping on the room.
+Records that cannot be stored are the exception: failing a live job frees nothing then, so the waiting job fails and says why. Every wait is timed afresh after one failure, so that no second job fails while the first is being stored.
+
+This is a stated limit, and no cure: the job that fails may be correct. A user who adds a few bytes each day also escapes it. The cure would be to move an idle job's tasks to the store, which was not tried. Only the ledger's own tests have run it.
+
 ## Orphans
 
 | Option | Why not, or why |

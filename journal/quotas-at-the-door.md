@@ -91,6 +91,9 @@ held 55 MiB and a `put` added 46. The disks were 84% full, and the 15 MB job of 
 | A parent that writes other bytes on each run fails after one restart. With 20 MiB of arguments under a quota of 30, the first design succeeded. `a_restarted_parent_that_gives_its_children_other_bytes_still_fits_in_its_quota` | Orphans' objects should count as loose. But a child is not known to be an orphan until the parent spawns another, whose arguments have met the door by then, and a refusal rests on a recount from before the restart. |
 | A restarted parent's result is not restored if the earlier attempt's packs that it links to are lost. `a_restarted_parent_that_returns_what_it_gave_to_a_child_is_computed_again` | The ledger has no writer or cuts for an attempt that did not finish. From the code, the same goes for a restarted parent that finished in format 7, since its recomputation links where it did not. |
 
+The second now leads to [a fresh start](fresh-starts.md). For the first, counting orphans as loose would not do: by arithmetic, the test's margin is 8 MB, and their 20 MB are never collected.
+A design that has not been built has the recount say how much only unclaimed children keep, and excuses that up to the quota and half of the room beyond it. A restarted parent would then be refused only after a recount that began since.
+
 Smaller things, with no test:
 - The first design held all users' temporary writes to a quarter of the room. Now each further user takes an eighth of what is left, even with a quota of zero.
 - An upgrade forgets what was stored since the last recount, until the next. A `put` past the quota was still refused, by its pin.
