@@ -13,7 +13,7 @@ type CacheWrite = (Vec<(Hash, Bytes)>, oneshot::Sender<()>);
 pub(super) type CacheQueue = mpsc::UnboundedSender<CacheWrite>;
 
 impl Disk {
-    /// Like [`Self::cache`], but it does not block, and gives up if the disk fails or hangs.
+    /// Caches verified values if there is room. It does not block, and gives up if the disk fails or hangs.
     pub async fn write_to_cache(self: &Arc<Self>, values: Vec<(Hash, Bytes)>) {
         if values.is_empty() || self.health.has_failed() {
             return;

@@ -119,7 +119,7 @@ impl Records {
     }
 
     /// Returns the records that `links` lead to, in the same order. The functions from here to
-    /// [`Self::fetch`] are the steps of that, in order.
+    /// `fetch` are the steps of that, in order.
     pub async fn get(self: &Arc<Self>, links: &[Link]) -> Result<Vec<Bytes>, FetchFailure> {
         let (mut records, mut missing) = (Vec::with_capacity(links.len()), Vec::new());
         for (index, link) in links.iter().enumerate() {
