@@ -9,11 +9,11 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use kiln_net::{Credential, NetError, Network, Patience, Runtimes, Tls};
+use kiln_objects::StoreClient;
 use kiln_protocol::{
     Cancel, CancelReply, Delete, DeleteReply, GetNodeStats, Join, JoinReply, Leaders, NodeStats,
     SubmitError,
 };
-use kiln_store::StoreClient;
 use kiln_types::{JobId, JobKey, MAX_PAYLOAD_BYTES, Refusal, ShardId, TaskId};
 use serde::de::DeserializeOwned;
 use tokio::{

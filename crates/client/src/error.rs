@@ -3,8 +3,8 @@
 use std::{path::PathBuf, sync::Arc};
 
 use kiln_net::{CredentialError, NetError};
+use kiln_objects::StoreError;
 use kiln_protocol::{JobGone, NoLeader, SubmitError, trust::TrustError};
-use kiln_store::StoreError;
 use kiln_types::{Failure, Handle, JobId, Refusal, TaskId};
 
 /// Why a call failed. Each message says what to change, and each error has a stable

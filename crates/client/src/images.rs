@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc};
 
 use kiln_files::{Filter, ImageAdditions, LocalFiles, LocalPath};
 use kiln_image::capture;
-use kiln_store::{Progress, Stored};
+use kiln_objects::{Progress, Stored};
 
 use crate::{Client, Error, path_label};
 

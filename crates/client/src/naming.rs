@@ -3,12 +3,12 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, stream};
+use kiln_objects::StoreError;
 use kiln_protocol::{
     JobGone,
     outcomes::JobObjects,
     watch::{JobLookupError, ListJobs, NameInJob, Naming},
 };
-use kiln_store::StoreError;
 use kiln_types::{Handle, JobId, Object, ObjectKind, ShardId};
 use tokio::time::{Instant, timeout_at};
 

@@ -24,7 +24,7 @@ pub fn path_label(path: &Path) -> String {
 
 impl Client {
     /// The store's own client, which offers streams, ranges, tree entries, progress and pins.
-    pub fn store(&self) -> &kiln_store::StoreClient {
+    pub fn store(&self) -> &kiln_objects::StoreClient {
         &self.store
     }
 
