@@ -29,7 +29,7 @@ use super::{
 };
 use crate::{
     Context, cluster,
-    objects::{fetch, fetch_progress, upload, upload_stdin},
+    objects::{fetch, fetch_progress, upload, upload_progress, upload_stdin},
     output::{self, Blocking, note},
     watch::live,
 };
@@ -347,7 +347,11 @@ async fn stored(client: &Client, source: &str) -> Result<Object> {
 }
 
 async fn stored_image(client: &Client, source: &str) -> Result<Object> {
-    let image = stored(client, source).await?;
+    let Ok(handle) = source.parse::<Handle>() else {
+        let stored = client.put_image(source.as_ref(), upload_progress()).await;
+        return Ok(stored.with_context(|| format!("cannot store {source}"))?.object);
+    };
+    let image = Object::from(handle);
     ensure!(
         image.handle.kind == ObjectKind::Tree,
         "an image is a folder or a tree's handle; `kiln image import` makes one of an archive"
