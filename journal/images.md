@@ -1,6 +1,6 @@
 # Images
 
-A native command needs a root file system. `crates/image` has the two ways to get one, as a library. No command uses it yet.
+A native command needs a root file system. `crates/image` has the two ways to get one, which `kiln image` uses.
 
 ## Importing a container image
 
@@ -36,7 +36,44 @@ No path led out of an image. Each of these failed a test, and is fixed:
 
 By reading, and not tried: a sparse file in the PAX format is imported as its raw entry, under `GNUSparseFile.0`.
 
-## What remains
+## One handle is the whole image
 
-`kiln image import` calls `import`, and stores `Imported::root` with its table of times. `kiln image capture` gives `capture::includes` to the client's scan as a filter, and adds `capture::MADE_UP_FILES`.
-Neither may honour a `.kilnignore`. An image's table of times and its variables need a place beside it.
+An image needs variables, and a table of times for Python's `.pyc` files.
+
+| Option | Why not, or why |
+|---|---|
+| A second handle, or a record beside the pin | Users and tasks would have to carry two things, and keep both alive. |
+| A wrapper tree, with the root inside it | A plain tree would be a second kind of image. |
+| **A folder `.kiln-image` at the root, which commands do not see** | Any tree is an image, `kiln get` and `kiln put` keep one whole, and its rows are observed like other lookups. |
+
+That folder and the made-up files of `/etc` are added to the scan as entries that are on no disk (`files/put_image.rs`). So there is one upload and one pin, and the index covers them.
+A second upload on top of the first would have had a node walk the whole tree twice.
+
+Every row that a command finds is part of its result's reuse. So only the kinds of file whose times a tool checks get a row, and two machines whose `ld.so.cache` differs only in age share results.
+
+## Stamps for files that are not the user's
+
+The index trusts a file only with [proof](bugs/k6-index-trusted-without-proof.md). That needs a lease, which only a file's owner gets, a known disk, which a container's overlay is not, and times finer than seconds,
+which a disk made from an archive lacks. Most users would have read all of `/usr` at every capture. So an image's files are trusted on their inode and times, unless a lease shows a writer.
+What that misses is a write through a mapping that stays open, and packages are not installed so. After a reboot all is read once more.
+
+## Speed
+
+A development build captured 6.3 GB, of which 5.1 GB were distinct, into clusters on a tmpfs of the same machine, whose load was 18 to 45 on 32 cores.
+
+| | Seconds | The client's processor time |
+|---|---|---|
+| One thread only reads the files, from memory | 7.0 | 4.1 |
+| The first capture, to one node | 10.2 | 17.3 |
+| The same to three nodes, which then hold 15 GB | 30.9, and 15.4 the second time | 28.7, 21.7 |
+| `find /usr -size +100G` | 0.6 | 0.5 |
+| A capture with nothing changed, five times | 2.5, 5.2, 9.3, 2.5, 2.6 | 1.3 |
+
+One thread reads and cuts, and that should bound the first capture: cutting is its largest cost, at 15%, and hashing the next. Neither a release build nor a cold disk has been measured.
+With nothing changed, no byte is read or sent. But the nodes spend 3.8 s of processor time, 40% of it switching threads, as they check every link of the tree.
+Skipping that for an image that was pinned lately was weighed and not built: capturing again is how a user repairs an image that has lost a part.
+
+## Still open
+
+- That check, which every put of a large tree pays.
+- A cluster needs room for three copies. One with 2 GiB says in a second that its disks are full.

@@ -48,12 +48,15 @@ pub struct Settings<B> {
     pub more_args: Option<B>,
     /// Further variables, likewise.
     pub more_env: Option<B>,
+    /// The mounted files that have several names, for [`hard_links_in`](crate::hard_links_in).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hard_links: Option<B>,
 }
 
 impl<B> Default for Settings<B> {
     fn default() -> Self {
-        let (observes, checks_times, more_args, more_env) = Default::default();
-        Self { cwd: "/".into(), cores: 1, observes, checks_times, more_args, more_env }
+        let (observes, checks_times, more_args, more_env, hard_links) = Default::default();
+        Self { cwd: "/".into(), cores: 1, observes, checks_times, more_args, more_env, hard_links }
     }
 }
 
@@ -93,8 +96,10 @@ impl Invocation {
             index => Ok(index),
         };
         let mounts = mounts.into_iter().map(|(path, it)| Ok((path, resolve(payload, it)?.0)));
-        let Settings { cwd, cores, observes, checks_times, more_args, more_env } = settings;
+        let Settings { cwd, cores, observes, checks_times, more_args, more_env, hard_links } =
+            settings;
         let (more_args, more_env) = (list(more_args)?, list(more_env)?);
+        let hard_links = list(hard_links)?;
         Ok(Self {
             args,
             env,
@@ -102,7 +107,15 @@ impl Invocation {
             mounts: mounts.collect::<Result<_, Failure>>()?,
             withholds_stdin,
             times: of_kind(times, ObjectKind::Tree, "the table of times is a blob")?,
-            settings: Settings { cwd, cores, observes, checks_times, more_args, more_env },
+            settings: Settings {
+                cwd,
+                cores,
+                observes,
+                checks_times,
+                more_args,
+                more_env,
+                hard_links,
+            },
         })
     }
 }

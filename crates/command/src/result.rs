@@ -27,13 +27,17 @@ pub struct CommandResult<B, T = B> {
     /// What a native command looked at, if that was asked for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub observed: Option<B>,
+    /// Those of its files that have several names, for [`hard_links_in`](crate::hard_links_in).
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hard_links: Option<B>,
 }
 
 impl<O> CommandResult<O> {
     /// Gives a payload's value and its objects.
     pub fn encode(self) -> (Vec<u8>, Vec<O>) {
         let mut objects = vec![self.stdout, self.stderr, self.files];
-        let [moves, removed, observed] = [self.moves, self.removed, self.observed].map(|blob| {
+        let lists = [self.moves, self.removed, self.observed, self.hard_links];
+        let [moves, removed, observed, hard_links] = lists.map(|blob| {
             objects.push(blob?);
             Some(HandleIndex::Blob(objects.len() as u32 - 1))
         });
@@ -46,6 +50,7 @@ impl<O> CommandResult<O> {
             compares_times: self.compares_times,
             removed,
             observed,
+            hard_links,
         };
         (rmp_serde::to_vec_named(&indexed).expect("plain data always encodes"), objects)
     }

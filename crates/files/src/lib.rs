@@ -21,7 +21,9 @@ use std::{fmt::Display, path::Path};
 pub use folder::Folder;
 use kiln_objects::{StoreClient, StoreError};
 pub use linux::boot_id;
-pub use local::{Filter, IGNORE_FILE, LocalPath, Mount, Stamp, Verdict, handle_of, is_ignored};
+pub use local::{
+    Filter, IGNORE_FILE, LinkedName, LocalPath, Mount, Stamp, Verdict, handle_of, is_ignored,
+};
 pub use put_image::ImageAdditions;
 pub use write::{
     Original, Originals, Staged, Wanted, check_output_folder, close, write_with_holes,

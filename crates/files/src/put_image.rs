@@ -73,7 +73,7 @@ impl LocalFiles {
             }
             Ok(())
         };
-        self.put_amended(root, amend, progress).await
+        Ok(self.put_amended(root, amend, progress).await?.0)
     }
 }
 

@@ -28,8 +28,8 @@ use crate::{
     LocalFiles, Result,
     folder::{Folder, in_path},
     local::{
-        CheckedFile, EntryKind, KnownObject, LocalPath, Scanned, ScannedEntry, Stamp, Verdict,
-        inode_of,
+        CheckedFile, EntryKind, KnownObject, LinkedName, LocalPath, Scanned, ScannedEntry, Stamp,
+        Verdict, inode_of,
     },
     write::leads_through_switch,
 };
@@ -62,7 +62,16 @@ impl LocalFiles {
         local: impl Into<LocalPath>,
         progress: impl Fn(Progress),
     ) -> Result<Stored> {
-        self.put_amended(local.into(), |_, _| Ok(()), progress).await
+        Ok(self.put_path_noting_links(local.into(), progress).await?.0)
+    }
+
+    /// Also says which of the files have several names, since a tree holds those as copies.
+    pub async fn put_path_noting_links(
+        &self,
+        local: LocalPath,
+        progress: impl Fn(Progress),
+    ) -> Result<(Stored, Vec<LinkedName>)> {
+        self.put_amended(local, |_, _| Ok(()), progress).await
     }
 
     /// `amend` may add to each scan. It is also given what the index had.
@@ -74,17 +83,19 @@ impl LocalFiles {
         + Sync
         + 'static,
         progress: impl Fn(Progress),
-    ) -> Result<Stored> {
+    ) -> Result<(Stored, Vec<LinkedName>)> {
         let (local, amend, mut tries) = (Arc::new(local), Arc::new(amend), 0);
         loop {
             tries += 1;
             let (scanning, amend, is_last) = (local.clone(), amend.clone(), tries == MAX_TRIES);
             let scanned = spawn_blocking(move || {
-                let Scanned { mut root, previous, folder, has_missed } = scanning.scan()?;
-                amend(&mut root, previous.as_ref()).map(|()| (root, folder, has_missed))
+                let Scanned { mut root, previous, folder, has_missed, linked_names } =
+                    scanning.scan()?;
+                amend(&mut root, previous.as_ref())
+                    .map(|()| (root, folder, has_missed, linked_names))
             })
             .await?;
-            let (root, folder, has_missed) =
+            let (root, folder, has_missed, linked_names) =
                 scanned.map_err(|error| StoreError::Local(error.to_string()))?;
             if has_missed && !is_last {
                 continue;
@@ -94,7 +105,7 @@ impl LocalFiles {
             let reading = Arc::new(Reading { local, folder, is_last, has_changed, unproved });
             match self.put_root(&reading, Arc::new(root), &progress).await {
                 Err(StoreError::Local(_)) if reading.has_changed.load(Relaxed) && !is_last => {}
-                outcome => return outcome,
+                outcome => return Ok((outcome?, linked_names)),
             }
         }
     }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use kiln_observation::{ObjectId, Recorder};
 use kiln_types::{Item, Object, TreeEntry};
 
-use crate::Changes;
+use crate::{Changes, LinkedFile};
 
 /// A program to run. Its objects are ids in the [`Recorder`] that it is run with.
 #[derive(Clone, Debug)]
@@ -20,6 +20,8 @@ pub struct Command {
     pub cwd: String,
     /// Its files. The one at `/` is its image, whose own `/dev`, `/proc` and `/tmp` are hidden.
     pub mounts: Vec<Mount>,
+    /// Those of its files that have several names.
+    pub hard_links: Vec<LinkedFile>,
     /// A blob. The command depends on all of it, whether or not it reads it.
     pub stdin: Option<ObjectId>,
     /// Whether it ends with [`Ending::WantedStdin`] if it has no standard input, and reads that.

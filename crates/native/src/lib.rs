@@ -25,6 +25,7 @@ mod changes;
 mod command;
 mod control;
 mod error;
+mod hard_links;
 mod helper;
 mod platform;
 mod protocol;
@@ -37,6 +38,7 @@ pub use changes::{Change, ChangeKind, Changes};
 pub use command::{Command, Ending, Limit, Limits, Mount, Output, Source, SourceError, Usage};
 pub use control::Control;
 pub use error::{Error, Missing, Unsupported};
+pub use hard_links::LinkedFile;
 pub use helper::helper_main;
 pub use runner::{HelperCommand, Runner};
 

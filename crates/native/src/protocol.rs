@@ -91,6 +91,8 @@ pub(crate) struct Setup {
     pub(crate) cwd: String,
     pub(crate) has_stdin: bool,
     pub(crate) withholds_stdin: bool,
+    /// The paths of each file that is to be copied up.
+    pub(crate) hard_links: Vec<Vec<String>>,
     pub(crate) processor: String,
     pub(crate) cores: u32,
     pub(crate) memory_bytes: u64,

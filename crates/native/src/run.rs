@@ -335,12 +335,14 @@ fn setup_file(
     view: u64,
     retired_views: Vec<u64>,
 ) -> io::Result<OwnedFd> {
+    let copied_up = command.hard_links.iter().filter(|it| it.is_copied_up);
     let setup = Setup {
         view,
         retired_views,
         args: command.args.clone(),
         env: command.env.clone(),
         cwd: command.cwd.clone(),
+        hard_links: copied_up.map(|it| it.paths.clone()).collect(),
         has_stdin: command.stdin.is_some(),
         withholds_stdin: command.withholds_stdin && command.stdin.is_none(),
         processor: processor.into(),

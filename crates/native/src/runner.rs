@@ -1,6 +1,8 @@
 //! Starts the helper process, and starts it again if it dies.
 
-use std::{ffi::OsString, io, path::PathBuf, process::Stdio, sync::Arc, time::Duration};
+use std::{
+    borrow::Cow, ffi::OsString, io, path::PathBuf, process::Stdio, sync::Arc, time::Duration,
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -13,6 +15,7 @@ use crate::{
     Command, Control, Ending, Error, Limits, Missing, Output, Source, SourceError, Unsupported,
     cgroup::{ParentPaths, Parents},
     error::Doing,
+    hard_links::rerun_after,
     platform,
     protocol::{Readiness, Socket},
     run,
@@ -77,8 +80,20 @@ impl Runner {
         source: Arc<dyn Source>,
         control: &Control,
     ) -> Result<Output, Error> {
-        run::run(self.live_helper().await?, &self.processor, command, recorder, source, control)
-            .await
+        let (mut command, mut recorder) = (Cow::Borrowed(command), recorder);
+        loop {
+            let output = run::run(
+                self.live_helper().await?,
+                &self.processor,
+                &command,
+                recorder,
+                source.clone(),
+                control,
+            )
+            .await?;
+            let Some(next) = rerun_after(&command, &output) else { return Ok(output) };
+            (command, recorder) = (Cow::Owned(next), output.recorder);
+        }
     }
 
     async fn live_helper(&self) -> io::Result<Arc<Helper>> {
@@ -110,6 +125,7 @@ impl Runner {
             mounts,
             stdin: None,
             withholds_stdin: false,
+            hard_links: Vec::new(),
             lists_observed: false,
             limits,
         };

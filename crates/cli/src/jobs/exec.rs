@@ -14,8 +14,8 @@ use std::{
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use kiln_client::{Blob, Client, Error, JobRequest, Joined, Tree, times::Variant};
-use kiln_command::{KeptStreams, Settings, without_quote};
-use kiln_files::{LocalFiles, Original, Originals};
+use kiln_command::{KeptStreams, Settings, hard_links_in, without_quote};
+use kiln_files::{LinkedName, LocalFiles, Original, Originals};
 use kiln_protocol::SubmitError;
 use kiln_types::{Failure, Handle, MAX_ENTRYPOINT_BYTES, Object, ObjectKind, Outcome, TaskId};
 use rustix::fs::{FileType, fstat, makedev};
@@ -23,13 +23,14 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::{
+    hard_links,
     run::until_interrupted,
     submit::{JobArgs, submit_job},
     times::{Shown, Times, TimesChoice, Verdict},
 };
 use crate::{
     Context, cluster,
-    objects::{fetch, fetch_progress, upload, upload_progress, upload_stdin},
+    objects::{fetch, fetch_progress, upload, upload_noting_links, upload_progress, upload_stdin},
     output::{self, Blocking, note},
     watch::live,
 };
@@ -188,7 +189,12 @@ impl StoredCommand {
             stored_image(client, image).await
         };
         let mounts = try_join_all(args.dirs.iter().map(|dir| mount(client, dir)));
-        let (module, mut mounts) = tokio::try_join!(module, mounts)?;
+        let (module, mounts) = tokio::try_join!(module, mounts)?;
+        let (mut mounts, linked): (Vec<_>, Vec<_>) = mounts.into_iter().unzip();
+        let hard_links = match hard_links::list(&linked) {
+            list if list.is_empty() => None,
+            list => Some(client.put_bytes(list).await?),
+        };
         let mut words = args.command.clone();
         match args.image {
             Some(_) => mounts.insert(0, ("/".into(), Mount::Folder(module.clone().try_into()?))),
@@ -199,6 +205,7 @@ impl StoredCommand {
             cores: args.cores.unwrap_or(1),
             more_args: store_if_long(client, &mut words).await?,
             more_env: store_if_long(client, &mut env).await?,
+            hard_links,
             ..Settings::default()
         };
         Ok(Self { module: module.handle, name, words, env, mounts, settings })
@@ -214,7 +221,8 @@ impl StoredCommand {
         let Self { module, name, words, env, mounts, settings } = self;
         let withholds = stdin.is_none();
         let is_native = module.kind == ObjectKind::Tree;
-        if is_native || settings.more_args.is_some() || settings.more_env.is_some() {
+        let lists = [&settings.more_args, &settings.more_env, &settings.hard_links];
+        if is_native || lists.iter().any(|it| it.is_some()) {
             let checks_times = may_add_times && times.is_none();
             let settings = Settings { checks_times, ..settings.clone() };
             JobRequest::new(*module, name, &(words, env, stdin, mounts, withholds, times, settings))
@@ -328,14 +336,21 @@ fn from_root(guest_path: &str) -> Option<PathBuf> {
     Some(path)
 }
 
-async fn mount(client: &Client, dir: &str) -> Result<(String, Mount)> {
+/// Also gives the mount's place, and its files that have several names.
+async fn mount(
+    client: &Client,
+    dir: &str,
+) -> Result<((String, Mount), (PathBuf, Vec<LinkedName>))> {
     let (source, guest_path) = source_and_guest_path(dir);
-    let object = stored(client, source).await?;
+    let (object, linked) = match source.parse::<Handle>() {
+        Ok(handle) => (Object::from(handle), Vec::new()),
+        Err(_) => upload_noting_links(client, source.as_ref()).await?,
+    };
     let mount = match object.handle.kind {
         ObjectKind::Blob => Mount::File(object.try_into()?),
         ObjectKind::Tree => Mount::Folder(object.try_into()?),
     };
-    Ok((guest_path.into(), mount))
+    Ok(((guest_path.into(), mount), (from_root(guest_path).unwrap_or_default(), linked)))
 }
 
 /// Returns the object that `source` names: either a handle, or a path, which is uploaded.
@@ -453,7 +468,13 @@ async fn deliver(
     }
     let mut paths = moves.split(|&byte| byte == 0).map(|it| OsStr::from_bytes(it).into());
     let moves = std::iter::from_fn(|| paths.next().zip(paths.next())).collect();
-    let (files, originals) = (output.files.object(), Originals { mounts: args.originals(), moves });
+    let mut list = Vec::new();
+    if let Some(blob) = &output.hard_links {
+        copy(client, blob, &mut list).await?;
+    }
+    let list = Vec::from_iter(String::from_utf8_lossy(&list).split('\0').map(String::from));
+    let (files, hard_links) = (output.files.object(), hard_links_in(&list));
+    let originals = Originals { mounts: args.originals(), moves, hard_links };
     let local = client.files();
     let stage = local.stage_merge(files, folder, originals, fetch_progress());
     fetch(stage).await.map(drop).with_context(unwritable)

@@ -3,6 +3,7 @@
 mod arguments;
 pub mod delete;
 pub mod exec;
+mod hard_links;
 pub mod join;
 mod outputs;
 pub mod rerun;

@@ -8,9 +8,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use kiln_client::{Client, Error, path_label};
-use kiln_files::{LocalFiles, LocalPath, Staged};
+use kiln_files::{LinkedName, LocalFiles, LocalPath, Staged};
 use kiln_store::{Progress, StoreError, Stored};
-use kiln_types::Handle;
+use kiln_types::{Handle, Object};
 use serde_json::json;
 
 use crate::{Context, output, signals::Signals, watch::TaskSelector};
@@ -48,7 +48,7 @@ pub async fn put(context: &Context, args: PutArgs) -> Result<()> {
     local.honours_ignore_files = !args.no_ignore;
     local.trusts_index = !args.reread;
     let local = (args.path != Path::new("-")).then_some(local);
-    print_stored(context, upload_local(&client, local, args.label).await?)
+    print_stored(context, upload_local(&client, local, args.label).await?.0)
 }
 
 fn print_stored(context: &Context, stored: Stored) -> Result<()> {
@@ -59,11 +59,19 @@ fn print_stored(context: &Context, stored: Stored) -> Result<()> {
 }
 
 pub async fn upload(client: &Client, path: &Path) -> Result<Stored> {
-    upload_local(client, Some(client.local_path(path)), None).await
+    Ok(upload_local(client, Some(client.local_path(path)), None).await?.0)
+}
+
+pub async fn upload_noting_links(
+    client: &Client,
+    path: &Path,
+) -> Result<(Object, Vec<LinkedName>)> {
+    let (stored, linked) = upload_local(client, Some(client.local_path(path)), None).await?;
+    Ok((stored.object, linked))
 }
 
 pub async fn upload_stdin(client: &Client) -> Result<Stored> {
-    upload_local(client, None, None).await
+    Ok(upload_local(client, None, None).await?.0)
 }
 
 /// With no path, it stores standard input.
@@ -71,14 +79,17 @@ async fn upload_local(
     client: &Client,
     local: Option<LocalPath>,
     label: Option<String>,
-) -> Result<Stored> {
+) -> Result<(Stored, Vec<LinkedName>)> {
     let path = local.as_ref().map(|it| it.path.clone());
     let default_label = || path.as_deref().map_or("standard input".into(), path_label);
     let store = client.store().labelled(&label.unwrap_or_else(default_label));
     let progress = upload_progress();
     let stored = match local {
-        Some(local) => LocalFiles::new(&store).put_path(local, progress).await,
-        None => store.put_stream(output::Blocking(std::io::stdin()), progress).await,
+        Some(local) => LocalFiles::new(&store).put_path_noting_links(local, progress).await,
+        None => store
+            .put_stream(output::Blocking(std::io::stdin()), progress)
+            .await
+            .map(|it| (it, Vec::new())),
     };
     let path = path.unwrap_or("standard input".into());
     stored.map_err(Error::from).with_context(|| format!("cannot store {}", path.display()))

@@ -310,14 +310,23 @@ fn a_hole_takes_no_memory_on_the_node_and_no_disk_here() {
     assert!(!too_large.finish().0 && too_large.stderr().contains("wrote over"));
 }
 
-/// This is an open bug: see journal/bugs/commands-differ-from-local-runs.md.
 #[test]
-#[should_panic(expected = "they are two files")]
 fn two_hard_links_are_one_file() {
     let cluster = Cluster::start_with("--nodes 1");
     fs::hard_link(cluster.write("src/a", "1"), cluster.path("src/b")).unwrap();
     let (_, printed) = reused_and_printed(&cluster, &[], &["append /src/a 2", "cat /src/b"]);
     assert_eq!(printed, "12\n", "they are two files");
+
+    let steps = ["append /src/a 2", "cat /src/b"];
+    assert!(exec(&cluster, &["-o", &cluster.path("out")], &steps).finish().0);
+    cluster.write("out/src/a", "3");
+    assert_eq!(fs::read_to_string(cluster.path("out/src/b")).unwrap(), "3");
+
+    let over_b = format!("--dir={}::/src/b", cluster.write("other", "4"));
+    assert_eq!(reused_and_printed(&cluster, &[&over_b], &steps).1, "4\n");
+    fs::remove_file(cluster.path("src/b")).unwrap();
+    cluster.write("src/b", "1");
+    assert_eq!(reused_and_printed(&cluster, &[], &steps), (false, "1\n".into()));
 }
 
 #[test]

@@ -77,6 +77,16 @@ pub(super) struct Scanned {
     pub folder: Option<Folder>,
     /// Whether something was left out because it went during the scan.
     pub has_missed: bool,
+    pub linked_names: Vec<LinkedName>,
+}
+
+/// One name of a file that has several.
+#[derive(Clone, Debug)]
+pub struct LinkedName {
+    /// The file's device and inode.
+    pub file: (u64, u64),
+    /// It is relative to what was scanned.
+    pub path: PathBuf,
 }
 
 /// One name in a folder, or the root, whose name is empty.

@@ -9,6 +9,7 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
+use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustix::{
     fs::{FileType, Mode, OFlags, Stat, fstat, openat, readlinkat},
@@ -16,7 +17,7 @@ use rustix::{
 };
 
 use super::{
-    EntryKind, KnownObject, LocalPath, Scanned, ScannedEntry,
+    EntryKind, KnownObject, LinkedName, LocalPath, Scanned, ScannedEntry,
     ignore::{IGNORE_FILE, IgnoreFile, ignored_by, is_below_strangers_file},
     stamp::{Mount, Stamp},
 };
@@ -42,6 +43,7 @@ struct Scan<'a> {
     hides_marks: bool,
     /// Whether something went, or became something else, after it was listed.
     has_missed: AtomicBool,
+    linked_names: Mutex<Vec<LinkedName>>,
 }
 
 /// A folder that is being scanned.
@@ -60,15 +62,28 @@ pub fn scan(local: &LocalPath) -> io::Result<Scanned> {
         // A pipe that is named on its own is read like a file.
         let (kind, previous) = (file(&stat, local.mount_of(&opened)), local.previous());
         let root = carry_over(OsString::new(), kind, previous.as_ref());
-        return Ok(Scanned { root, previous, folder: None, has_missed: false });
+        let linked_names = Vec::from_iter(linked_name(&stat, "".as_ref()));
+        return Ok(Scanned { root, previous, folder: None, has_missed: false, linked_names });
     }
     let root = local.path.canonicalize().map_err(failed)?;
     let (folder, previous) = (Folder::open(&local.path).map_err(failed)?, local.previous());
-    let scan = Scan { local, root: &root, hides_marks: true, has_missed: false.into() };
+    let scan = Scan {
+        local,
+        root: &root,
+        hides_marks: true,
+        has_missed: false.into(),
+        linked_names: Mutex::default(),
+    };
     let above = scan.rules_above()?;
     let walk = || scan.folder(&folder, &root, &Vec::from_iter(&above), previous.as_ref());
     let root = carry_over(OsString::new(), on_threads(walk)?, previous.as_ref());
-    Ok(Scanned { root, previous, folder: Some(folder), has_missed: scan.has_missed.into_inner() })
+    Ok(Scanned {
+        root,
+        previous,
+        folder: Some(folder),
+        has_missed: scan.has_missed.into_inner(),
+        linked_names: scan.linked_names.into_inner(),
+    })
 }
 
 /// Scans those of `names` that are in `folder`, which is at `local`. Each has an index of its own.
@@ -80,8 +95,13 @@ pub fn scan_entries(
     let parent = Parent { folder, mount: local.mount_of(folder), rules: &[] };
     let entries = names.into_par_iter().map(|name| {
         let local = local.join(&name);
-        let scan =
-            Scan { local: &local, root: &local.path, hides_marks: false, has_missed: false.into() };
+        let scan = Scan {
+            local: &local,
+            root: &local.path,
+            hides_marks: false,
+            has_missed: false.into(),
+            linked_names: Mutex::default(),
+        };
         scan.entry(&parent, name, &local.path, local.previous().as_ref())
     });
     on_threads(|| entries.filter_map(Result::transpose).collect())
@@ -168,7 +188,14 @@ impl Scan<'_> {
                 Ok(to) => Ok(Some(EntryKind::Symlink(OsString::from_vec(to.into_bytes())))),
                 Err(error) => unless_changed(error.into()),
             },
-            FileType::RegularFile => Ok(Some(file(stat, parent.mount))),
+            FileType::RegularFile => {
+                if stat.st_nlink > 1
+                    && let Ok(inside) = path.strip_prefix(self.root)
+                {
+                    self.linked_names.lock().extend(linked_name(stat, inside));
+                }
+                Ok(Some(file(stat, parent.mount)))
+            }
             _ => Ok(Some(EntryKind::Special)),
         }
     }
@@ -213,6 +240,10 @@ pub fn is_ignored(path: &Path) -> io::Result<bool> {
     let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else { return Ok(false) };
     let whole = Path::new(".").join(parent).canonicalize()?.join(name);
     Ok(read_rules_above(&whole, false)?.1.is_some())
+}
+
+fn linked_name(stat: &Stat, path: &Path) -> Option<LinkedName> {
+    (stat.st_nlink > 1).then(|| LinkedName { file: (stat.st_dev, stat.st_ino), path: path.into() })
 }
 
 fn file(stat: &Stat, mount: Option<Mount>) -> EntryKind {

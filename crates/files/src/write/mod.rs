@@ -10,6 +10,7 @@
 
 mod download;
 mod get;
+mod hard_links;
 mod lock;
 pub(super) mod mark;
 mod merge;

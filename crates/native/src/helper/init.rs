@@ -81,6 +81,7 @@ fn supervise(
     let withheld = setup.withholds_stdin.then(withheld_stdin).transpose()?;
     let stdin = withheld.as_ref().map_or(Ok(outside.stdin), |(reader, _)| reader.try_clone())?;
     let listener = confine()?;
+    setup.hard_links.iter().for_each(|paths| crate::hard_links::copy_up(paths));
     let started = start(&setup, stdin, writers)?;
     started.map_or(Ok(()), |first| finish_start(first, outside.proc))?;
     for view in &setup.retired_views {

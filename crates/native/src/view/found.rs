@@ -65,13 +65,16 @@ impl Node {
 
     pub(super) fn symlink(path: PathKey, target: String) -> Self {
         let (mode, size_bytes) = (libc::S_IFLNK | 0o777, target.len() as u64);
-        Self::new(Attributes { path, mode, size_bytes, time_ns: UNDATED_NS }, Body::Symlink(target))
+        Self::new(
+            Attributes { path, mode, size_bytes, time_ns: UNDATED_NS, links: 1 },
+            Body::Symlink(target),
+        )
     }
 
     pub(super) fn file(path: PathKey, object: Object, is_executable: bool) -> Self {
         let mode = libc::S_IFREG | if is_executable { 0o755 } else { 0o644 };
         let (size_bytes, time_ns) = (object.handle.len_bytes, path.time_of(object.handle));
-        Self::new(Attributes { path, mode, size_bytes, time_ns }, Body::File(object))
+        Self::new(Attributes { path, mode, size_bytes, time_ns, links: 1 }, Body::File(object))
     }
 
     fn new(attributes: Attributes, body: Body) -> Self {

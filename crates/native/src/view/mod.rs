@@ -37,13 +37,13 @@ use tokio_util::sync::CancellationToken;
 use self::{
     found::{Body, Folder, Node},
     layout::{Content, Layout, Terms},
-    wire::Listed,
+    wire::{Attributes, Listed},
 };
 pub(crate) use self::{
     found::{Found, Index},
     server::{OpenView, Server},
 };
-use crate::{Command, Error, Source, SourceError};
+use crate::{Command, Error, LinkedFile, Source, SourceError};
 
 /// The names in a view's top folder.
 pub(crate) const ROOT: &str = "root";
@@ -72,6 +72,8 @@ pub(crate) struct View {
     runtime: Handle,
     limit_bytes: u64,
     pub(crate) lists_observed: bool,
+    /// For each name of a file that has several: its first path, and how many it has.
+    hard_links: BTreeMap<PathKey, (PathKey, u32)>,
     /// This is `None` once the command has ended.
     found: Mutex<Option<Found>>,
     halt: Mutex<Option<Halt>>,
@@ -100,6 +102,7 @@ impl View {
             runtime: Handle::current(),
             limit_bytes: command.limits.memory_bytes,
             lists_observed: command.lists_observed,
+            hard_links: command.hard_links.iter().flat_map(names_of).collect(),
             found: Mutex::new(Some(Found::new(recorder, top))),
             halt: Mutex::default(),
             halted: CancellationToken::new(),
@@ -173,7 +176,9 @@ impl View {
             (Some(id), Some(Item::File { object, executable, .. })) => {
                 self.found()?.recorder.observe_whole(id);
                 let was_read = terms.notes_reads.then_some(false);
-                Node { was_read, ..Node::file(path, object, executable || is_mount) }
+                let (path, links) = self.identity(path);
+                let file = Node::file(path, object, executable || is_mount);
+                Node { was_read, attributes: Attributes { links, ..file.attributes }, ..file }
             }
             _ => {
                 if self.lists_observed {
@@ -203,6 +208,11 @@ impl View {
             Some(Item::Symlink(target)) => Some(target.clone()),
             _ => None,
         })
+    }
+
+    /// The path from which a file's inode and time derive, and how many names it has.
+    fn identity(&self, path: PathKey) -> (PathKey, u32) {
+        self.hard_links.get(&path).copied().unwrap_or((path, 1))
     }
 
     /// Looks up a name in a tree, records that, and gives its row in the recorder.
@@ -253,7 +263,7 @@ impl View {
             kind: FileType::Directory,
         });
         let entries = kinds.into_iter().map(|(name, kind)| Listed {
-            path: own_path.child(&name),
+            path: self.identity(own_path.child(&name)).0,
             name,
             kind,
         });
@@ -303,6 +313,12 @@ impl View {
             false => Err(Halt::Source("a read gave the wrong number of bytes".into())),
         }
     }
+}
+
+fn names_of(file: &LinkedFile) -> Vec<(PathKey, (PathKey, u32))> {
+    let key = |path: &String| path.split('/').fold(PathKey::root(), PathKey::child);
+    let keys = Vec::from_iter(file.paths.iter().map(key));
+    keys.iter().map(|&it| (it, (keys[0], keys.len() as u32))).collect()
 }
 
 fn kind_of(item: &Item) -> FileType {

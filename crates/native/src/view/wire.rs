@@ -93,11 +93,12 @@ pub(super) struct Attributes {
     pub(super) mode: u32,
     pub(super) size_bytes: u64,
     pub(super) time_ns: u64,
+    pub(super) links: u32,
 }
 
 impl Attributes {
     pub(super) fn of_folder(path: PathKey) -> Self {
-        Self { path, mode: libc::S_IFDIR | 0o755, size_bytes: 0, time_ns: UNDATED_NS }
+        Self { path, mode: libc::S_IFDIR | 0o755, size_bytes: 0, time_ns: UNDATED_NS, links: 1 }
     }
 
     fn put(&self, out: &mut Vec<u8>) {
@@ -105,7 +106,7 @@ impl Attributes {
         let blocks = self.size_bytes.div_ceil(512);
         put_u64s(out, &[inode(self.path), self.size_bytes, blocks, seconds, seconds, seconds]);
         // One link to a folder tells `find` that it cannot count the folders inside from that.
-        put_u32s(out, &[ns, ns, ns, self.mode, 1, GUEST_ID, GUEST_ID, 0, PAGE_BYTES, 0]);
+        put_u32s(out, &[ns, ns, ns, self.mode, self.links, GUEST_ID, GUEST_ID, 0, PAGE_BYTES, 0]);
     }
 }
 

@@ -47,6 +47,7 @@ impl Job {
             mounts,
             stdin: None,
             withholds_stdin: false,
+            hard_links: Vec::new(),
             lists_observed: false,
             limits,
         };

@@ -321,7 +321,11 @@ async fn a_private_folder_that_was_moved_onto_a_public_one_stays_private() {
     }
     let (tree, work) = (disk.tree(&files(&[("public/key", "secret")])).await, disk.path("work"));
     let mounts = vec![Original { inside: "".into(), path: work.clone() }];
-    let originals = Originals { mounts, moves: [("public".into(), "private".into())].into() };
+    let originals = Originals {
+        mounts,
+        moves: [("public".into(), "private".into())].into(),
+        hard_links: Vec::new(),
+    };
     disk.files.stage_merge(&tree, &work, originals, |_| {}).await.unwrap().commit().await.unwrap();
     assert_eq!(fs::read_to_string(work.join("public/key")).unwrap(), "secret");
     assert_eq!(work.join("public").metadata().unwrap().mode() & 0o777, 0o700);

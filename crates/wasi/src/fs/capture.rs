@@ -1,7 +1,10 @@
 //! Turns files and folders into stored objects. This is the only way in which a guest's writes
 //! leave its file system.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
 
 use kiln_types::{Failure, FailureKind};
 
@@ -17,6 +20,15 @@ pub(crate) enum Capture {
     Changes,
     /// All that the guest would see there.
     Whole,
+}
+
+/// What a tree cannot say of the files that are stored in it.
+#[derive(Default)]
+pub(crate) struct CaptureNotes {
+    /// The stored entries that have another name by now.
+    pub(crate) moves: Pages,
+    /// The paths of each file that has several names, by its node.
+    pub(crate) hard_links: BTreeMap<usize, Vec<String>>,
 }
 
 /// One frame of the explicit stack of folders that are being stored. Recursion would not do, since
@@ -45,13 +57,13 @@ impl FileSystem {
         }
     }
 
-    /// Also lists in `moves`, if that is given, the stored entries that have another name by now.
+    /// Also fills in `notes`, if they are given.
     pub(crate) async fn capture_folder(
         &mut self,
         host: &mut impl WasiHost,
         id: FsNodeId,
         capture: Capture,
-        mut moves: Option<&mut Pages>,
+        mut notes: Option<&mut CaptureNotes>,
     ) -> Result<ObjectId> {
         if let Some(tree) = self.untouched_tree(id).filter(|_| capture == Capture::Whole) {
             return Ok(tree);
@@ -74,11 +86,9 @@ impl FileSystem {
                 continue;
             };
             let Some((id, capture)) = self.wanted(known, visit.capture) else { continue };
-            if let (NameBinding::Written(_) | NameBinding::Added(_), Some(moves)) =
-                (known, &mut moves)
-            {
+            if let (Capture::Whole, Some(notes)) = (capture, &mut notes) {
                 let folders = ancestors.iter().chain([&visit]).skip(1).map(|it| &*it.name);
-                self.note_move(host, id, folders.chain([&*name]), moves)?;
+                self.note(host, (id, known), folders.chain([&*name]), notes)?;
             }
             let item = match (&self[id].body, self.untouched_tree(id)) {
                 (NodeData::Folder(_), None) => {
@@ -101,6 +111,24 @@ impl FileSystem {
             };
             visit.entries.push(HostEntry { name: name.to_string(), item });
         }
+    }
+
+    fn note<'a>(
+        &mut self,
+        host: &mut impl WasiHost,
+        (id, name): (FsNodeId, NameBinding),
+        path: impl Iterator<Item = &'a str> + Clone,
+        notes: &mut CaptureNotes,
+    ) -> Result<(), Halt> {
+        if matches!(name, NameBinding::Written(_) | NameBinding::Added(_)) {
+            self.note_move(host, id, path.clone(), &mut notes.moves)?;
+        }
+        if self[id].links > 1 && matches!(self[id].body, NodeData::File { .. }) {
+            let path = Vec::from_iter(path).join("/");
+            self.account.charge(host, 3 * path.len() as u64)?;
+            notes.hard_links.entry(id.0).or_default().push(path);
+        }
+        Ok(())
     }
 
     /// The node that a name leads to, and how much of it to store.

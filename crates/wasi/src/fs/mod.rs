@@ -9,6 +9,7 @@ mod account;
 mod capture;
 mod files;
 mod folders;
+mod hard_links;
 mod names;
 mod node;
 mod origins;
@@ -19,7 +20,7 @@ mod times;
 use std::ops::{Index, IndexMut};
 
 pub(crate) use account::MemoryAccount;
-pub(crate) use capture::Capture;
+pub(crate) use capture::{Capture, CaptureNotes};
 pub(crate) use folders::DirEntry;
 use kiln_format::times::PathKey;
 pub(crate) use names::DEVICE_FOLDER;

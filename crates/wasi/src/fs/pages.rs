@@ -71,7 +71,7 @@ impl Pages {
         spans(offset, len).map(growth).sum()
     }
 
-    pub(super) fn write(&mut self, offset: u64, bytes: &[u8]) {
+    pub(crate) fn write(&mut self, offset: u64, bytes: &[u8]) {
         for (index, at, range) in spans(offset, bytes.len()) {
             let (page, end) = (self.by_index.entry(index).or_default(), at + range.len());
             if end > page.len() {

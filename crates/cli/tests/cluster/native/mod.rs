@@ -1,5 +1,6 @@
 //! Native commands on real nodes, from a shell and from a task. These tests need root.
 
+mod hard_links;
 mod promises;
 mod reuse;
 mod running;

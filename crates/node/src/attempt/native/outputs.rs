@@ -1,9 +1,14 @@
 //! Stores what a native command has left, as its result.
 
-use std::{collections::HashMap, io, os::unix::fs::FileExt, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    io,
+    os::unix::fs::FileExt,
+    sync::Arc,
+};
 
 use bytes::Bytes;
-use kiln_command::CommandResult;
+use kiln_command::{CommandResult, LinkedPaths, encode_hard_links};
 use kiln_native::{Change, ChangeKind, Changes, Output};
 use kiln_sandbox::Host;
 use kiln_types::{Failure, FailureKind, Item, Object, Payload, TreeEntry};
@@ -31,9 +36,14 @@ pub(super) async fn store(
         compares_times: output.compares_times,
         removed: None,
         observed: None,
+        hard_links: None,
     };
     if !removed.is_empty() {
         result.removed = Some(store_bytes(host, removed.into()).await?);
+    }
+    let hard_links = encode_hard_links(&linked_files(&output.changes));
+    if !hard_links.is_empty() {
+        result.hard_links = Some(store_bytes(host, hard_links.into()).await?);
     }
     if let Some(observed) = output.observed {
         result.observed = Some(store_bytes(host, observed).await?);
@@ -43,6 +53,16 @@ pub(super) async fn store(
     }
     let (value, objects) = result.encode();
     Ok(Payload { value: value.into(), objects, tasks: Vec::new() })
+}
+
+fn linked_files(changes: &Changes) -> Vec<LinkedPaths> {
+    let mut files = BTreeMap::new();
+    for Change { path, kind } in changes.list() {
+        if let ChangeKind::HardLink(first) = kind {
+            files.entry(first).or_insert_with(|| vec![first.clone()]).push(path.clone());
+        }
+    }
+    files.into_values().collect()
 }
 
 /// Holes take no memory, so nothing else has bounded the files' lengths.

@@ -6,9 +6,9 @@ use std::{
 };
 
 use indexmap::IndexMap;
-use kiln_command::{Invocation, MAX_LIST_BYTES, strings_in};
+use kiln_command::{Invocation, MAX_LIST_BYTES, hard_links_in, strings_in};
 use kiln_format::image;
-use kiln_native::{Command, Limits, Mount};
+use kiln_native::{Command, Limits, LinkedFile, Mount};
 use kiln_observation::{ObjectId, Recorder};
 use kiln_sandbox::Host;
 use kiln_types::{Failure, FailureKind, Item, ObjectKind, Spec};
@@ -45,11 +45,13 @@ pub(super) async fn command(
         "/" => Mount { path, object, times: image_times, notes_reads: false },
         _ => Mount { path, object, times, notes_reads: settings.checks_times },
     };
+    let linked = hard_links_in(&inputs.strings(settings.hard_links).await?).into_iter();
     let limits = spec.options.limits;
     Ok(Command {
         args,
         env: variables(env)?,
         mounts: mounts.into_iter().map(mount).collect(),
+        hard_links: linked.map(|paths| LinkedFile { paths, is_copied_up: false }).collect(),
         cwd: settings.cwd,
         stdin,
         withholds_stdin,
