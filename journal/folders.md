@@ -69,3 +69,16 @@ unless the index knows it; all else that differs is fetched into a staging folde
 everything has arrived. Nothing about the last run is believed, so a file that someone edited or deleted is put right.
 
 **Left.** A file that differs is fetched whole, even if it is a package of which one texture changed.
+
+## Millions of files
+
+The aim is a put after one edit in twice the time of `find`, with bounded memory. Neither holds, and nothing has been tried yet. These are three puts each of tiny files in folders of 50, on ext4 in memory,
+to three local nodes, by a development build at a load of about 30 on 32 cores.
+
+| Files | `find -size`, seconds | The put, seconds | The client's processor time | Its peak memory | The index |
+|---|---|---|---|---|---|
+| 50,000 | 0.11 to 0.13 | 0.57 to 0.80 | 0.3 s | 64 MB | 5.2 MB |
+| 500,000 | 1.06 to 1.15 | 3.1 to 4.8 | 2.5 s | 261 MB | 52 MB |
+
+So 5 million would take 30 to 45 s where `find` takes 11, and 2.2 GB. The client holds the old scan and the new whole, and writes the whole index again. An index in pieces, one for each large folder, would bound that.
+The client's work is spread over 16 threads, so most of the wait should be the nodes' check of every link, [as for an image](images.md#speed).
