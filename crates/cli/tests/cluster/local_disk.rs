@@ -607,3 +607,14 @@ fn a_command_exits_without_running_destructors_beside_its_threads() {
     let mut jobs = cluster.command(&["jobs", "--json"]);
     Running::start(jobs.env("LD_PRELOAD", library(&cluster, aborts))).ok();
 }
+
+/// This is an open bug: see journal/hard-links.md.
+#[test]
+#[should_panic(expected = "they are two files")]
+fn a_handle_keeps_hard_links() {
+    let cluster = one_node();
+    fs::hard_link(cluster.write("in/a", "1"), cluster.path("in/b")).unwrap();
+    assert!(succeeds(&cluster, &["get", &cluster.put(&cluster.path("in")), "-o", "out"]));
+    cluster.write("out/a", "2");
+    assert_eq!(read(&cluster, "out/b"), "2", "they are two files");
+}
