@@ -20,5 +20,5 @@ Reporting such a command as a success with a flag was rejected: it would not hav
 
 **Still open.** The first has a test in that file, which is expected to fail.
 
-- Two hard links in a mount are two files. A tree would need a new kind of entry, which every reader of trees and the observation records would have to learn.
+- Hard links are kept [only in mounts from the user's disk](../hard-links.md).
 - SIGKILL leaves the job running. That needs a lease between a client and its job.
