@@ -21,6 +21,7 @@ use crate::{
     memory::{Memory, MemoryFile, PastStep},
     paths::{self, Mapping},
     project::{Project, Step},
+    shown::capture::{self, Moment},
     stale::Survey,
 };
 
@@ -59,6 +60,10 @@ pub struct Build<'a> {
     pub(crate) memory: Memory,
     pub(crate) disk: Arc<Disk>,
     pub(crate) image: Option<Object>,
+    /// When the image was captured, if that was in an earlier build.
+    pub(crate) old_capture: Option<Moment>,
+    /// Whether no guess at what steps will read has yet been wrong.
+    pub(crate) may_guess: bool,
     /// Whether every step runs on this machine, and is judged only as Ninja would judge it.
     pub(crate) is_all_here: bool,
     pub(crate) fates: AHashMap<EdgeId, Fate>,
@@ -103,6 +108,8 @@ impl<'a> Build<'a> {
             memory,
             disk: disk.into(),
             image: None,
+            old_capture: None,
+            may_guess: true,
             is_all_here: true,
             fates: AHashMap::new(),
             returned: AHashMap::new(),
@@ -279,9 +286,13 @@ impl<'a> Build<'a> {
         if let Some(image) = &self.image {
             return Ok(image.clone());
         }
+        let began = Moment::now();
         let progress = |read_bytes| (self.tell)(Event::Sending { read_bytes });
         let image =
             crate::shown::store_image(client, self.options.image.as_deref(), progress).await?;
+        if self.options.image.is_none() {
+            capture::remember(client, image.handle, began);
+        }
         Ok(self.image.insert(image).clone())
     }
 

@@ -158,7 +158,8 @@ impl Build<'_> {
     /// Makes both tools take a step for stale.
     pub(crate) fn forget(&mut self, id: EdgeId, logs: &mut Logs) -> Result<()> {
         let Some(step) = self.project.step(id) else { return Ok(()) };
-        self.memory.steps.remove(step.name);
+        // What it read is still the best guess at what it will read.
+        self.memory.steps.get_mut(step.name).into_iter().for_each(|it| it.key = [0; 32]);
         logs.disown(step)
     }
 }

@@ -40,6 +40,12 @@ impl Job<'_, '_> {
             fetched.messages = self.build.mapping.inward(text).into();
         }
         let mut seen = self.read_observed(&fetched.observed);
+        // Without an exit code, there is no telling what it looked for.
+        self.is_outdated |= finished.outcome.is_err() && self.fetcher.shown.is_guessed();
+        self.is_misguessed |= self.is_outdated;
+        if self.is_misguessed {
+            return Ok(());
+        }
         self.order.add(finished.step, &finished.also_after);
         // Unless it followed the step that replaced a file, it read the old one.
         let replacers = seen.facts.iter().filter_map(|it| self.replacers.get(it).copied());

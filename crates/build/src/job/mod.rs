@@ -1,6 +1,7 @@
 //! Sends the stale steps to the cluster as one job, and takes in their results as they end.
 
 mod accept;
+mod guess;
 mod observed;
 mod order;
 mod plan;
@@ -26,7 +27,7 @@ use crate::{
     memory::FactId,
     paths::Resolver,
     record::InputTimes,
-    shown::Choice,
+    shown::{Choice, capture},
     stale::Survey,
     write::Writer,
 };
@@ -53,6 +54,10 @@ struct Job<'a, 'b> {
     dyndep_users: BTreeMap<PathId, Vec<EdgeId>>,
     /// Whether a dyndep file has asked for a step that is not in the plan.
     is_outgrown: bool,
+    /// Whether a step has looked at something that a guess left out, or left old.
+    is_misguessed: bool,
+    /// Whether the image may be the cause of that.
+    is_outdated: bool,
 }
 
 impl Build<'_> {
@@ -74,6 +79,9 @@ impl Build<'_> {
         if !staying.is_empty() {
             self.returned.extend(staying);
             return Ok(());
+        }
+        if self.may_guess && self.image.is_none() && self.options.image.is_none() {
+            (self.image, self.old_capture) = capture::recall(client).await.unzip();
         }
         let shown = Arc::new(self.show(choice, survey, &edges));
         let plan = self.plan(survey, &edges, &shown, logs);
@@ -109,9 +117,18 @@ impl Build<'_> {
             input_times: InputTimes::default(),
             resolver,
             is_outgrown: false,
+            is_misguessed: false,
+            is_outdated: false,
         };
         let has_ended = job.follow(Follower::new(client.clone(), id, &plan)).await;
+        let (is_misguessed, is_outdated) = (job.is_misguessed, job.is_outdated);
         drop(job);
+        self.may_guess &= !is_misguessed;
+        // The cluster may have lost a part of an old capture.
+        if (is_outdated || has_ended.is_err()) && self.old_capture.take().is_some() {
+            capture::forget(client);
+            self.image = None;
+        }
         if !matches!(has_ended, Ok(true)) {
             let cancelled = client.cancel(id.root()).await;
             has_ended?;
@@ -126,7 +143,7 @@ impl Job<'_, '_> {
     async fn follow(&mut self, mut follower: Follower) -> Result<bool> {
         let (mut fetches, mut has_ended) = (FuturesOrdered::new(), false);
         let (interrupt, mut has_any) = (self.build.interrupt.clone(), false);
-        while !(has_ended && fetches.is_empty() || self.is_outgrown) {
+        while !(has_ended && fetches.is_empty() || self.is_outgrown || self.is_misguessed) {
             tokio::select! {
                 biased;
                 () = interrupt.cancelled() => return Ok(has_ended),

@@ -63,6 +63,8 @@ impl Job<'_, '_> {
         if !shown.has_own_image && is_in_other_image && !shown.choice.has(&place) {
             return (None, None);
         }
+        self.is_outdated |= shown.is_outdated_at(&place);
+        self.is_misguessed |= self.is_outdated || shown.is_unexpected(&place);
         let (state, miss) = match kind {
             MISSING if is_search => (build.disk.state(&place), shown.miss_at(&place)),
             MISSING => (State::Missing, shown.miss_at(&place)),
@@ -70,6 +72,8 @@ impl Job<'_, '_> {
             LISTED => match build.disk.listing(&place) {
                 State::Listing(mut names) => {
                     names.retain(|it| !self.writer.is_new(&paths::join(&place, it)));
+                    self.is_misguessed |=
+                        names.iter().any(|it| shown.is_unexpected(&paths::join(&place, it)));
                     let miss = shown.miss_in(&place, &names);
                     (State::Listing(names), miss)
                 }

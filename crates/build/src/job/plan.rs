@@ -47,6 +47,8 @@ impl Build<'_> {
             made: BTreeSet::from_iter(made.map(String::from)),
             own: own.filter_map(|it| Some(it.canonicalize().ok()?.to_str()?.into())).collect(),
             has_own_image: self.options.image.is_none(),
+            old_capture: self.old_capture,
+            expected: self.guess(survey, edges),
             withheld: Default::default(),
             opened: Default::default(),
             choice,

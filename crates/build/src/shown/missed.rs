@@ -126,7 +126,7 @@ impl fmt::Display for Miss {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let place = &*self.place;
         let why = match self.why {
-            None => "",
+            None | Some(Withheld::Unexpected) => "",
             Some(Withheld::Ignored) => ", because a .kilnignore names it",
             Some(Withheld::Private | Withheld::Repository) => ", because it may be private",
             Some(Withheld::OtherBuild) => ", because it is another build folder",

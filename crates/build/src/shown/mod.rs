@@ -1,5 +1,6 @@
 //! What steps are shown of this machine, and what is kept from them.
 
+pub mod capture;
 mod choose;
 mod missed;
 mod send;
@@ -44,6 +45,8 @@ pub enum Withheld {
     Repository,
     OtherBuild,
     Unreadable,
+    /// No step was expected to look at it.
+    Unexpected,
 }
 
 pub struct Shown {
@@ -57,6 +60,10 @@ pub struct Shown {
     pub own: Vec<String>,
     /// Whether the image is a capture of this machine.
     pub has_own_image: bool,
+    /// When that capture began, if it is from an earlier build.
+    pub old_capture: Option<capture::Moment>,
+    /// The only places that are sent of the folders, if the steps are expected to need no others.
+    pub expected: Option<AHashSet<String>>,
     /// Filled in as the folders are scanned.
     pub withheld: RwLock<BTreeMap<String, Withheld>>,
     /// Folders that would be withheld, but for something in them.
@@ -76,6 +83,10 @@ impl Shown {
         }
         if name == PYTHON_CACHE {
             return has_any_within(&self.made, place);
+        }
+        if self.expected.as_ref().is_some_and(|it| !it.contains(place)) {
+            self.withheld.write().insert(place.into(), Withheld::Unexpected);
+            return false;
         }
         let inherited = || self.opened.read().get(folder).copied();
         let why = self.why_withheld(place, stat).or_else(inherited);
@@ -109,6 +120,19 @@ impl Shown {
         } else {
             None
         }
+    }
+
+    /// Whether less, or something older, may have been sent than a step should see.
+    pub fn is_guessed(&self) -> bool {
+        self.expected.is_some() || self.old_capture.is_some()
+    }
+
+    pub fn is_outdated_at(&self, place: &str) -> bool {
+        self.old_capture.is_some_and(|it| it.is_outdated_at(place) && !self.choice.has(place))
+    }
+
+    pub fn is_unexpected(&self, place: &str) -> bool {
+        self.withheld.read().get(place) == Some(&Withheld::Unexpected)
     }
 
     /// Whether `path` is in the sandbox's own `/tmp`, where nothing is observed or kept.

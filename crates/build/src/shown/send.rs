@@ -8,7 +8,7 @@ use kiln_files::{IGNORE_FILE, LocalFiles, LocalPath};
 use kiln_objects::Progress;
 use kiln_types::{Handle, Item, Object, ObjectKind, TreeEntry};
 
-use super::Shown;
+use super::{Shown, Withheld};
 use crate::{
     environment::SEARCH_MARKER,
     error::{At, Error, Result, from_cluster},
@@ -18,6 +18,8 @@ use crate::{
 const UPLOADS_AT_ONCE: usize = 16;
 /// This is shown as an empty folder, so that a step's failed lookup says what it wanted there.
 const ADD_ONS: &str = "/opt";
+/// No result that counts has seen this name, since listing its folder disproves the guess.
+const UNSENT: &str = ".kiln-unsent";
 
 /// `image` is a handle or a folder. Without one, this machine is captured.
 pub async fn store_image(
@@ -53,6 +55,18 @@ impl Shown {
             .try_collect::<Vec<_>>();
         let (image, mut folders, loose, nothing) =
             tokio::try_join!(image, send_folders, send_loose, put_tree(client, BTreeMap::new()))?;
+        // Which of a step's trees are equal is part of its key, so a guess must not make any so.
+        for (place, tree) in folders.iter_mut().filter(|it| it.1.handle == nothing.handle) {
+            if self
+                .withheld
+                .read()
+                .iter()
+                .any(|it| *it.1 == Withheld::Unexpected && paths::parent(it.0) == place)
+            {
+                *tree = put_tree(client, [(UNSENT.into(), Item::Symlink(place.clone()))].into())
+                    .await?;
+            }
+        }
         for place in empty.filter(|it| !self.choice.has(it)) {
             folders.insert(place.into(), nothing.clone());
         }
@@ -76,6 +90,10 @@ impl Shown {
         // The rules of a source folder are not meant for a build folder inside it.
         local.honours_ignore_files =
             place != self.build_folder || local.path.join(IGNORE_FILE).exists();
+        // A scan replaces its index, so that of the whole folder is kept apart.
+        if self.expected.is_some() {
+            local.index_prefix.iter_mut().for_each(|it| it.as_mut_os_string().push("part-"));
+        }
         local.filter = Some(Arc::new(move |path: &Path, stat: &_, is_ignored| {
             path.to_str().is_some_and(|it| shown.takes(it, stat, is_ignored))
         }));

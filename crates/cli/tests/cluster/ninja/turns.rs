@@ -45,6 +45,30 @@ fn an_output_that_is_a_folder_leaves_ninja_no_work() {
     }
 }
 
+#[test]
+fn a_step_that_reads_more_than_it_did_before_sees_that_too() {
+    let site = Site::start();
+    site.write("src/more/.new", "new");
+    site.describe("build out: do ../src/script\n  line = (cd ../src; . ./script) >out");
+    let cases = [
+        ("echo", "\n"),
+        ("cat more/.new || :", "new"),
+        ("echo", "\n"),
+        ("ls", "more\nscript\n"),
+        ("ls -A more", ".new\n"),
+    ];
+    for (script, printed) in cases {
+        site.write("src/script", script);
+        let mut running = site.start_kiln(&[]);
+        assert!(
+            running.finish().0 && !running.stderr().contains("warning"),
+            "{}",
+            running.stderr()
+        );
+        assert_eq!(site.read("build/out"), printed);
+    }
+}
+
 /// Starts a build whose second step has this command, and pauses the client after its first.
 fn paused(site: &Site, command: &str) -> Running {
     site.write("src/a", "old");
