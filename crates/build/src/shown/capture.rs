@@ -76,3 +76,10 @@ pub fn remember(client: &Client, image: Handle, began: Moment) -> Option<()> {
 pub fn forget(client: &Client) {
     _ = path(client).map(fs::remove_file);
 }
+
+#[test]
+fn only_a_change_to_what_is_captured_outdates_a_capture() {
+    let (now, long_ago) = (Moment::now(), Moment { time_ns: 0, boot_ns: 0 });
+    assert!(long_ago.is_outdated_at("/usr") && !now.is_outdated_at("/usr"));
+    assert!(!long_ago.is_outdated_at("/proc") && !long_ago.is_outdated_at("/tmp"));
+}
