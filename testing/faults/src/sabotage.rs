@@ -290,13 +290,13 @@ pub fn build() -> Result<PathBuf> {
     Ok(target.join("debug").join(BINARY))
 }
 
-/// The files under `root` that are in [`COPIED`] and not in [`LINKED`].
+/// The files under `root` that are in [`COPIED`] and not in [`LINKED`], less what has been built.
 fn copied_files(root: &Path) -> Vec<PathBuf> {
     let (mut unread, mut files) = (Vec::from(COPIED.map(|it| root.join(it))), Vec::new());
     while let Some(path) = unread.pop() {
         if path.is_file() {
             files.push(path);
-        } else if !LINKED.iter().any(|it| root.join(it) == path) {
+        } else if !path.ends_with("target") && !LINKED.iter().any(|it| root.join(it) == path) {
             unread.extend(fs::read_dir(path).into_iter().flatten().flatten().map(|it| it.path()));
         }
     }
