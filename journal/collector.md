@@ -100,7 +100,7 @@ an old order. The proposal was to keep archived packs in the catalog as an evict
 - After a forced recovery, or with a shard's log from an old disk, holders' reports are how the catalog learns of live packs again. A rule that deletes what the catalog does not know would turn that into a loss.
 - An archived pack would take 765 bytes on each replica. A studio's week of inner results is 50 million packs, or 38 GB, which is why they left the catalog.
 
-What it would buy can now be had by testing: [the simulation](simulating-the-store.md) brings packs back beside pruned copies. It has to be said against this that all three faults which it found
+Testing gives part of what it would buy: [the simulation](simulating-the-store.md) brings packs back beside pruned copies, though it found only one of three such bugs again. And all three new faults that it found
 involved a pack that came back. If it goes on finding such, the first step is the epoch in new manifests.
 
 The other half of the proposal, to stop recomputing lost packs byte for byte, is the ledger's choice and is not weighed here.
