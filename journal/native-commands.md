@@ -36,7 +36,9 @@ The program finds its game, and has the same bytes as a local build. At first 29
 
 ## Still open
 
-- Speed through the real store has not been measured, warm or cold. Reading ahead goes only by what this attempt has read, and placement does not use the last record.
+- Speed through the real store has been measured only once, at a load of 78 on 32 cores, which settles no target. These are medians of wall time, plainly and through all of `kiln exec --no-cache`, in a release build:
+  `g++ -O2` 1,062 and 862 ms, or 1,416 on a cold node with an image of 268 MB; `g++ -E` 93 and 301; `true` 5 and 263. The last is unexplained. The threads that serve files have the bulk runtime's low priority, which may be why.
+- Reading ahead goes only by what this attempt has read, and placement does not use the last record.
 - The scheduler and users' shares count a command of several cores as one task.
 - A node whose sandbox breaks after it has started only logs that, and hands each command back.
 - `kiln exec -o` deletes nothing.
