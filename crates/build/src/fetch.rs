@@ -33,6 +33,8 @@ pub enum Change {
     Removed,
     Folder,
     Symlink(String),
+    /// The permissions of something that an earlier change has made.
+    Mode(u32),
     /// It is not downloaded if the file here seems to be the same.
     File {
         object: Object,
@@ -78,12 +80,20 @@ impl Fetcher {
     }
 
     async fn changes(&self, output: &Output) -> Result<(Vec<(String, Change)>, Option<String>)> {
-        let (removed, written) =
-            tokio::try_join!(self.read(output.removed.as_ref()), self.flatten(&output.files))?;
+        let (modes, removed, written) = tokio::try_join!(
+            self.read(output.modes.as_ref()),
+            self.read(output.removed.as_ref()),
+            self.flatten(&output.files)
+        )?;
         let removed = String::from_utf8_lossy(&removed);
         let removed = removed.split_terminator('\0').map(|it| (format!("/{it}"), Change::Removed));
+        let modes = String::from_utf8_lossy(&modes);
+        let modes = Vec::from_iter(modes.split_terminator('\0').filter_map(|row| {
+            let (mode, path) = row.split_at_checked(3)?;
+            Some((format!("/{path}"), Change::Mode(u32::from_str_radix(mode, 8).ok()?)))
+        }));
         let (mut changes, mut elsewhere) = (Vec::new(), None);
-        for (path, change) in removed.chain(written) {
+        for (path, change) in removed.chain(written).chain(modes) {
             if path[1..].split('/').any(|it| matches!(it, "" | "." | "..")) {
                 return Err(Error::Refused(format!("a node sent the bad path {path:?}")));
             }

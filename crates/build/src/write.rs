@@ -156,6 +156,15 @@ impl Writer {
         fs::remove_file(staged).map(|()| prepared)
     }
 
+    /// A file stays readable, and a folder writable, or no later step's changes could be made.
+    pub fn set_mode(&mut self, place: &str, mode: u32) -> io::Result<()> {
+        let (above, name) = paths::split(place);
+        let file = self.make_folder(above)?.open_file(name.as_ref())?;
+        let least = if file.metadata()?.is_dir() { 0o700 } else { 0o400 };
+        file.set_permissions(Permissions::from_mode(mode | least))?;
+        self.claim(place)
+    }
+
     /// Sets the time of a file or a folder.
     pub fn touch(&mut self, place: &str, time_ns: i64) -> io::Result<()> {
         let is_edited = self.is_edited(place);

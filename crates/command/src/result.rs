@@ -30,14 +30,18 @@ pub struct CommandResult<B, T = B> {
     /// Those of its files that have several names, for [`hard_links_in`](crate::hard_links_in).
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hard_links: Option<B>,
+    /// Those of a native command's files and folders whose permissions are neither 644 nor 755: for
+    /// each, three octal digits, its path and a NUL.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub modes: Option<B>,
 }
 
 impl<O> CommandResult<O> {
     /// Gives a payload's value and its objects.
     pub fn encode(self) -> (Vec<u8>, Vec<O>) {
         let mut objects = vec![self.stdout, self.stderr, self.files];
-        let lists = [self.moves, self.removed, self.observed, self.hard_links];
-        let [moves, removed, observed, hard_links] = lists.map(|blob| {
+        let lists = [self.moves, self.removed, self.observed, self.hard_links, self.modes];
+        let [moves, removed, observed, hard_links, modes] = lists.map(|blob| {
             objects.push(blob?);
             Some(HandleIndex::Blob(objects.len() as u32 - 1))
         });
@@ -51,6 +55,7 @@ impl<O> CommandResult<O> {
             removed,
             observed,
             hard_links,
+            modes,
         };
         (rmp_serde::to_vec_named(&indexed).expect("plain data always encodes"), objects)
     }

@@ -66,6 +66,8 @@ pub struct Output {
     pub files: Object,
     pub removed: Option<Object>,
     pub observed: Option<Object>,
+    /// As `CommandResult` in `command/result.rs` describes it.
+    pub modes: Option<Object>,
 }
 
 /// Gives a job's steps as they end, in the order in which their results are to be applied.

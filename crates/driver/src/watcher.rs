@@ -70,6 +70,7 @@ struct Details {
     files: Tree,
     removed: Option<Blob>,
     observed: Option<Blob>,
+    modes: Option<Blob>,
 }
 
 impl Watcher {
@@ -232,6 +233,7 @@ async fn join(client: &Client, task: TaskView) -> Result<((String, u64), Exited)
         files: details.files.object().clone(),
         removed: details.removed.map(object),
         observed: details.observed.map(object),
+        modes: details.modes.map(object),
     };
     let blobs =
         [&output.stdout, &output.stderr].into_iter().chain(&output.removed).chain(&output.observed);

@@ -34,6 +34,7 @@ const CHANGE_BYTES: u64 = 128;
 pub struct Changes {
     upper: Option<OwnedFd>,
     list: Vec<Change>,
+    modes: Vec<(usize, u32)>,
 }
 
 /// One change. A folder's names are in order, each followed by what is under it.
@@ -72,6 +73,11 @@ impl Changes {
         &self.list
     }
 
+    /// The permissions of the files and folders in the list that have other than the usual ones.
+    pub fn modes(&self) -> impl Iterator<Item = (&str, u32)> {
+        self.modes.iter().map(|&(index, mode)| (self.list[index].path.as_str(), mode))
+    }
+
     /// Opens a file that is in the list.
     pub fn open(&self, path: &str) -> io::Result<File> {
         let upper = self.upper.as_ref().ok_or(io::ErrorKind::NotFound)?;
@@ -90,8 +96,9 @@ impl Changes {
     /// Walks the upper layer. The list may take `room_bytes` of memory.
     pub(crate) fn read(upper: OwnedFd, inputs: &Found, room_bytes: u64) -> Result<Self, Halt> {
         fchmod(&upper, Mode::RWXU)?;
-        let (list, stack, first_names) = Default::default();
-        let mut walk = Walk { upper: upper.as_fd(), inputs, room_bytes, list, stack, first_names };
+        let (list, modes, stack, first_names) = Default::default();
+        let mut walk =
+            Walk { upper: upper.as_fd(), inputs, room_bytes, list, modes, stack, first_names };
         walk.enter(open(upper.as_fd(), ".", OFlags::DIRECTORY)?, String::new(), inputs.root())?;
         while let Some(frame) = walk.stack.last_mut() {
             match frame.names.pop() {
@@ -99,8 +106,8 @@ impl Changes {
                 None => drop(walk.stack.pop()),
             }
         }
-        let list = walk.list;
-        Ok(Self { upper: Some(upper), list })
+        let Walk { list, modes, .. } = walk;
+        Ok(Self { upper: Some(upper), list, modes })
     }
 }
 
@@ -111,6 +118,8 @@ struct Walk<'a> {
     inputs: &'a Found,
     room_bytes: u64,
     list: Vec<Change>,
+    /// Each with the index of its change.
+    modes: Vec<(usize, u32)>,
     stack: Vec<Frame>,
     /// The first path of each inode that has several.
     first_names: HashMap<u64, String>,
@@ -169,7 +178,7 @@ impl Walk<'_> {
         let kind = match kind {
             FileType::Directory => {
                 let inner = open(folder.as_fd(), name.unwrap_or_default(), OFlags::DIRECTORY)?;
-                return self.visit_folder(inner, path, input);
+                return self.visit_folder(inner, path, input, &stat);
             }
             FileType::RegularFile => Some(self.file(&path, &stat)),
             FileType::Symlink => {
@@ -183,7 +192,7 @@ impl Walk<'_> {
         if input.is_some_and(|it| kind.is_none() || self.inputs.is_folder(it)) {
             self.push(&path, ChangeKind::Removed)?;
         }
-        kind.map_or(Ok(()), |kind| self.push(&path, kind))
+        kind.map_or(Ok(()), |kind| self.push(&path, kind).map(|()| self.note_mode(&stat)))
     }
 
     fn visit_folder(
@@ -191,6 +200,7 @@ impl Walk<'_> {
         it: OwnedFd,
         path: String,
         input: Option<Index>,
+        stat: &Stat,
     ) -> Result<(), Halt> {
         let mut flag = [0];
         let is_opaque = match fgetxattr(&it, "user.overlay.opaque", &mut flag) {
@@ -201,6 +211,7 @@ impl Walk<'_> {
         if merged.is_none() {
             input.map_or(Ok(()), |_| self.push(&path, ChangeKind::Removed))?;
             self.push(&path, ChangeKind::Folder)?;
+            self.note_mode(stat);
         }
         self.enter(it, path + "/", merged)
     }
@@ -212,6 +223,14 @@ impl Walk<'_> {
             self.first_names.insert(stat.st_ino, path.into());
         }
         ChangeKind::File { len_bytes: stat.st_size as u64, executable: stat.st_mode & 0o100 != 0 }
+    }
+
+    /// `stat` is that of the last change.
+    fn note_mode(&mut self, stat: &Stat) {
+        let mode = stat.st_mode & 0o777;
+        if !matches!(mode, 0o644 | 0o755) && !FileType::from_raw_mode(stat.st_mode).is_symlink() {
+            self.modes.push((self.list.len() - 1, mode));
+        }
     }
 
     fn push(&mut self, path: &str, kind: ChangeKind) -> Result<(), Halt> {

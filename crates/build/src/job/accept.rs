@@ -161,6 +161,9 @@ impl Job<'_, '_> {
                     writer.remove(&place, &self.fetcher.shown).map(|()| build.disk.state(&place))
                 }
                 Change::Folder => writer.make_folder(&place).map(|_| State::Folder),
+                Change::Mode(mode) => {
+                    writer.set_mode(&place, mode).map(|()| build.disk.state(&place))
+                }
                 Change::Symlink(target) => {
                     let target = build.mapping.inward(&target);
                     let is_there = build.disk.state(&place) == State::Symlink(target.clone());

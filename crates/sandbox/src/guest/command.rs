@@ -183,6 +183,7 @@ impl Guest {
             compares_times: made.compares_times,
             removed: None,
             observed: None,
+            modes: None,
             hard_links: made.hard_links.map(|it| it.0),
         };
         let (value, objects) = result.encode();

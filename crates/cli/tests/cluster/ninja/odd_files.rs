@@ -12,7 +12,8 @@ fn all_that_steps_do_comes_back() {
     }
     site.describe(
         "build deep/copy | twin: do ../src/a$ b\n  line = cp '../src/a b' deep/copy; ln -s deep/copy twin\n\
-         build tool: do deep/copy\n  line = echo : >tool; chmod +x tool; mkdir empty; echo >extra\n\
+         build tool: do deep/copy\n  line = echo : >tool; chmod +x tool; mkdir -m 750 empty; touch key; chmod 400 key; \
+            echo >extra\n\
          build tidy: do tool\n  line = rm -r litter extra ../src/old; echo more >>../src/notes; \
            echo stripped >>tool; touch tidy\n\
          build one: do\n  line = echo run >>log; touch one\n\

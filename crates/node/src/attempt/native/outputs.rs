@@ -37,6 +37,7 @@ pub(super) async fn store(
         removed: None,
         observed: None,
         hard_links: None,
+        modes: None,
     };
     if !removed.is_empty() {
         result.removed = Some(store_bytes(host, removed.into()).await?);
@@ -44,6 +45,11 @@ pub(super) async fn store(
     let hard_links = encode_hard_links(&linked_files(&output.changes));
     if !hard_links.is_empty() {
         result.hard_links = Some(store_bytes(host, hard_links.into()).await?);
+    }
+    let modes =
+        String::from_iter(output.changes.modes().map(|(path, mode)| format!("{mode:03o}{path}\0")));
+    if !modes.is_empty() {
+        result.modes = Some(store_bytes(host, modes.into()).await?);
     }
     if let Some(observed) = output.observed {
         result.observed = Some(store_bytes(host, observed).await?);
