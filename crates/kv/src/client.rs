@@ -241,17 +241,18 @@ impl Kv {
         let mut quorum = read_quorum(hosts.len());
         let turn = self.0.turn.load(Relaxed);
         let Some(first) = turn.checked_rem(hosts.len()) else { return all_replies };
-        let is_hopeless = keys.len() <= FEW_KEYS && self.0.expects_misses.load(Relaxed);
-        let count = if is_hopeless { quorum } else { 1 };
-        hosts.rotate_left(first);
-        if is_hopeless && 0 == { static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("KILN_TRY_QUORUM").map_or(0, |it| it.parse().unwrap())); *K } {} else
-        if self.ask(&hosts[..count], count, HEDGE_AFTER, keys, max_bytes, &mut all_replies).await {
-            hosts.drain(..count);
-            quorum -= count;
-        } else {
-            self.0.turn.store(turn + 1, Relaxed);
+        if keys.len() > FEW_KEYS || !self.0.expects_misses.load(Relaxed) {
+            if self
+                .ask(&hosts[first..=first], 1, HEDGE_AFTER, keys, max_bytes, &mut all_replies)
+                .await
+            {
+                hosts.remove(first);
+                quorum -= 1;
+            } else {
+                self.0.turn.store(turn + 1, Relaxed);
+            }
         }
-        let (is_silent, quorum) = (self.0.silent.lock().contains(&shard), quorum.max(usize::from(count == 1)));
+        let (is_silent, quorum) = (self.0.silent.lock().contains(&shard), quorum.max(1));
         let limit = if is_silent { HEDGE_AFTER } else { ANSWER_WITHIN };
         let is_answered = self.ask(&hosts, quorum, limit, keys, max_bytes, &mut all_replies).await;
         if !is_answered && hosts.len() >= quorum && self.0.silent.lock().insert(shard) {

@@ -310,7 +310,7 @@ impl ReuseLookups {
     pub(crate) fn start_searches(&mut self, out: &mut Vec<Decision>) {
         self.queues.retain(|user, queue| {
             while queue.searches_under_way < SEARCHES_PER_USER && !queue.unsent.is_empty() {
-                let batch = queue.unsent.drain(..queue.unsent.len().min({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("KILN_TRY_SEARCH").map_or(SEARCH_BATCH, |it| it.parse().unwrap())); *K }));
+                let batch = queue.unsent.drain(..queue.unsent.len().min(SEARCH_BATCH));
                 let batch = batch.filter(|it| self.lookups.contains_key(&it.claim.task));
                 out.push(Decision::Search { user: user.clone(), queries: batch.collect() });
                 queue.searches_under_way += 1;

@@ -35,7 +35,6 @@ struct Actor {
     replicated: Replicated,
     leader: Option<Leader>,
     effects: Vec<Effect>,
-    ended_jobs: usize,
 }
 
 pub(crate) fn spawn(
@@ -54,7 +53,6 @@ pub(crate) fn spawn(
         replicated: Replicated::default(),
         leader: None,
         effects: Vec::new(),
-        ended_jobs: 0,
     };
     tokio::spawn(actor.run(replica.events, envelopes));
     inbox
@@ -69,7 +67,6 @@ impl Actor {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let mut happened = Vec::new();
-        let mut streak = (Instant::now(), 0_usize, false);
         loop {
             let outcome = tokio::select! {
                 biased;
@@ -99,14 +96,6 @@ impl Actor {
             self.deliver_queued(&mut envelopes);
             if let Some(leader) = &mut self.leader {
                 leader.flush(&self.replicated.state);
-            }
-            streak.1 += 1;
-            if streak.0.elapsed() > TICK {
-                streak = (Instant::now(), 0, self.leader.is_some() && mem::take(&mut self.ended_jobs) >= 3);
-            }
-            let pace = { static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("KILN_TRY_PACE").map_or(0, |it| it.parse().unwrap())); *K };
-            if streak.2 && pace > 0 {
-                tokio::time::sleep(Duration::from_micros(pace as u64)).await;
             }
             // Lets what was just proposed or sent leave, before the next round begins.
             tokio::task::yield_now().await;
@@ -236,7 +225,6 @@ impl Actor {
         if !released.is_empty() {
             self.services.run_in_background(Box::new(move || drop(released)));
         }
-        self.ended_jobs += self.effects.iter().filter(|it| matches!(it, Effect::Ended(task) if task.is_root())).count();
         let (count, effects) = (self.effects.len(), self.effects.drain(..));
         if let Some(leader) = &mut self.leader {
             leader.on_commit(&self.replicated.state, effects, reply);

@@ -179,7 +179,6 @@ impl Spawns {
         while let Some((spawns, date)) = batches.try_next().await? {
             let held = self.renew_holds(&spawns, date).await?;
             for spawn in spawns {
-                if 1 == { static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("KILN_TRY_GATE").map_or(0, |it| it.parse().unwrap())); *K } { self.attempt.await_credit().await; }
                 let child = spawn.child;
                 if self.attempt.spawn(Spawn { held, ..spawn }).is_ok() {
                     self.node.trace.spawned(&self.attempt, child);

@@ -73,7 +73,7 @@ pub fn run(config: NodeConfig, compiler: Compiler) -> Result<()> {
     let control = Builder::new_current_thread().thread_name("ledger-disk").enable_all().build()?;
     let bulk_priority = getpriority_process(None).unwrap_or(0) + BULK_NICENESS;
     let bulk = Builder::new_multi_thread()
-        .worker_threads((config.slots as usize).div_ceil(4).clamp({ static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("KILN_TRY_BULK").map_or(2, |it| it.parse().unwrap())); *K }, 8))
+        .worker_threads((config.slots as usize).div_ceil(4).clamp(2, 8))
         .thread_name("bulk")
         .on_thread_start(move || _ = setpriority_process(Some(gettid()), bulk_priority))
         .max_blocking_threads(8)

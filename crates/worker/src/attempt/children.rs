@@ -51,12 +51,6 @@ impl Attempt {
         self.check_live()
     }
 
-    /// Waits until a child that has been prepared may enter the outbox. Many parents can pass
-    /// [`Self::await_room_to_spawn`] while their children are still being looked up.
-    pub async fn await_credit(&self) {
-        self.room_in_outbox(self.child_count.load(Relaxed)).await;
-    }
-
     /// Queues a child for the ledger, which starts it or reattaches the parent to it.
     /// `OpenSession::send` in `worker/session/mod.rs` takes it from the outbox.
     pub fn spawn(&self, spawn: Spawn) -> Result<(), Stopped> {

@@ -117,7 +117,7 @@ impl ShardOutbox {
         let bulk_bytes = self.bulk_bytes_by_user.get(&user).copied().unwrap_or(0);
         user_bytes < WINDOW_BYTES / self.bytes_by_user.len().max(LEAST_SHARES)
             && bulk_bytes < self.bulk_window.size_bytes()
-            && job_bytes < 1024 * { static K: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("KILN_TRY_WINDOW").map_or(JOB_WINDOW_BYTES >> 10, |it| it.parse().unwrap())); *K } + MAX_EARNED_BYTES.min(EARNED_BYTES * child_count)
+            && job_bytes < JOB_WINDOW_BYTES + MAX_EARNED_BYTES.min(EARNED_BYTES * child_count)
     }
 
     /// The attempts that have events which are not applied yet.

@@ -1,0 +1,31 @@
+# What a small task costs
+
+**Problem.** A small task takes about 2.5 ms of processor time, and everyday jobs on `box` wait about 300 ms while a release spawns.
+**Nothing here is in the product.** The commit "Try six ways to make small tasks cheaper, each behind a switch" has the code, and `bench/try.sh` to run it. The next one removes it.
+
+## A job's window does not bound its spawns
+
+This was read, and not traced. A parent checks the window before it queues a child, but the child counts only once it has been looked up and enters the outbox.
+So 200 parents of 100 children can all pass an empty window. `GATE` checks it again as each child enters.
+
+## On a busy machine
+
+The load was 50 to 95 on 32 cores. Each row is one run of `bench/soak.py --seconds 4 --tasks-per-s 2000 --nodes 24 --shards 4`. Every answer was right.
+
+| Switch | What it does | µs a task | Control threads' turns | Disk threads' turns | Median, ms |
+|---|---|---|---|---|---|
+| None, first and last | | 2,744; 2,820 | 33,093; 39,296 | 54,005; 62,520 | 155; 124 |
+| `QUORUM=1` | A lookup that expects a miss asks a quorum of hosts, and not all | 2,601 | 31,753 | 51,360 | 184 |
+| `PACE=1` | A leader of many small jobs has one round a millisecond | 2,410 | 25,774 | 38,099 | 207 |
+| `PACE=1500` | Or one every two or three | 2,032 | 19,070 | 24,558 | 342 |
+| `BULK=1` | A small node has one bulk thread | 2,432 | 26,620 | 41,256 | 317 |
+
+Each cheaper row is also slower, and a cluster that is merely starved batches more too. So these show no gain. With `BULK=1`, a step of `chain` took 6.7 turns of the bulk threads in place of 11.3.
+
+`GATE`, a window of 16 KiB (`WINDOW=16`) and searches of 64 tasks (`SEARCH=64`) were run on a release's first three seconds, with small objects. Noise hid any effect:
+the everyday p99 was 1,044 to 2,579 ms with none of them, and 462 to 2,912 with one or two. Six of seven runs with the real objects gave no result and one took four minutes; a run by hand then found the disk full.
+
+## The slower `chain` of c72b342
+
+It was not reproduced: 2.23 and 2.34 ms a step, against 2.90 and 6.82 at b2310fb, at a load of 40. Two counts did differ, and are leads.
+The disk threads take 23.7 turns a step where they took 19.8. And in `tiny` the guests' threads ran for 2.3 and 2.4 s, where they ran for 1.3 and 1.4.
