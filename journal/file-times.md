@@ -88,7 +88,7 @@ Both variants derive from the bytes, so a colleague reuses those runs too. A tab
 Apart from the compilers', the names only save runs. Naming the compilers also ended clang's refusal of a header when it was given an input that it ignores.
 
 By hand, as native commands: GNU make, by name and inside a script, and `cp -u` after a read, each followed the real order both ways. Clang took its precompiled header, by name and through `sh -c`;
-both were reused in a copy of the checkout; and through `sh -c` it refused the header after an edit of the same size. Clang's modules and the WASI clang were not run.
+both were reused in a copy of the checkout; and through `sh -c` it refused the header after an edit of the same size. The script `stale-precompiled-header`, which also tries modules, still holds.
 
 **What is impossible.** Take one program that reads `a` and `b`, asks for their times, and prints the newer; and a compiler, which makes the same calls and here prints the same. One run cannot tell them apart.
 So either every compile runs twice, or none is shared between checkouts, or the first program is told an arbitrary order. Kiln takes the last, and states it as an assumption. No fixed set of
