@@ -43,8 +43,8 @@ Linking the build folder's tree to the steps' own packs would avoid that upload 
 
 ## Checks
 
-A script made 54 random graphs with undeclared inputs and outputs, globs, depfiles and `restat`. On each it did twelve rounds of edits, back-dated edits, tampering, Ninja's own builds,
-partial builds, Ctrl-C, `kill -9` and edits during a build. After each round the folder equalled a clean Ninja's, and neither tool had work. In 18 of them a node was killed or paused every ten seconds.
+A script made 84 random graphs with undeclared inputs and outputs, globs, depfiles and `restat`. On each it did twelve rounds of edits, back-dated edits, tampering, Ninja's own builds,
+partial builds, Ctrl-C, `kill -9` and edits during a build. After each round the folder equalled a clean Ninja's, and neither tool had work. In 48 of them a node was killed or paused every ten seconds. The last 30 had the guesses above.
 
 ## Still open
 
