@@ -16,12 +16,12 @@ The list is an argument that is read whole, so reuse is exact, and any change to
 **WASI** binds all of a file's names to one node before the program starts.
 
 **A native command's view** shows them as one inode, with one time. But an overlay copies a file up under only the name that was opened, unless it has an index, which needs privilege.
-Copying every linked file up at the start would read all of a Cargo `target` folder, and make the result depend on it. So the command runs first with none copied up. If it wrote at such a name,
+Copying every linked file up at the start would read all of a Cargo `target` folder, and make the result depend on it. So the command runs first with none copied up. If it wrote at, moved or removed such a name,
 it runs again with that file copied up and linked. If that leads it to write another, a third run has them all. Each run has the whole limit on time.
 
 ## Still open
 
-- A native command's output has every name of a file that was copied up, even one whose bytes have not changed.
+- A native command's output has every name of a file that was copied up, even one whose bytes have not changed. Removing a folder of linked files copies them up, which takes memory.
 - `kiln put` and `kiln get`, mounts that are handles, images, `Command` in a task and `kiln ninja` still have copies.
 - The list holds 2 MiB, or about 25,000 names. Further files are copies, and a terminal is told so.
 - A mount whose path leads through one of the image's symlinks has copies.

@@ -6,7 +6,7 @@
 
 use std::{collections::HashSet, fs, path::Path};
 
-use crate::{ChangeKind, Command, Ending, Output};
+use crate::{Command, Ending, Output};
 
 /// A mounted file that has several names.
 #[derive(Clone, Debug)]
@@ -24,10 +24,10 @@ pub(crate) fn rerun_after(command: &Command, output: &Output) -> Option<Command>
     if command.hard_links.is_empty() || !has_ended {
         return None;
     }
-    let written = output.changes.list().iter().filter(|it| it.kind != ChangeKind::Removed);
-    let written: HashSet<_> = written.map(|it| &it.path).collect();
-    let is_parted =
-        |file: &LinkedFile| !file.is_copied_up && file.paths.iter().any(|it| written.contains(it));
+    // A name that is gone may have been written first, or moved, by itself or with a folder above it.
+    let changed: HashSet<_> = output.changes.list().iter().map(|it| Path::new(&it.path)).collect();
+    let is_changed = |path: &String| Path::new(path).ancestors().any(|it| changed.contains(it));
+    let is_parted = |file: &LinkedFile| !file.is_copied_up && file.paths.iter().any(is_changed);
     let mut command = command.hard_links.iter().any(is_parted).then(|| command.clone())?;
     let is_third = command.hard_links.iter().any(|it| it.is_copied_up);
     command.hard_links.iter_mut().for_each(|it| it.is_copied_up |= is_third || is_parted(it));

@@ -29,3 +29,16 @@ fn hard_links_are_one_file_to_a_native_command_and_in_what_it_leaves() {
     farm.cluster.write("src/b", "1");
     assert_eq!(farm.printed(&[], compare), "two\n");
 }
+
+#[test]
+fn hard_links_stay_one_file_when_a_name_is_removed_or_moved() {
+    let farm = Farm::start("--nodes 1");
+    fs::hard_link(farm.cluster.write("src/sub/a", "1"), farm.cluster.path("src/b")).unwrap();
+    for script in [
+        "printf 2 >> sub/a; rm sub/a; cat b",
+        "printf 2 >> sub/a; rm -r sub; cat b",
+        "ln sub/a c; rm sub/a; printf 2 >> c; cat b",
+    ] {
+        assert_eq!(farm.printed(&[], script), "12", "{script}");
+    }
+}
