@@ -25,6 +25,7 @@ pub struct Command {
     /// A blob. The command depends on all of it, whether or not it reads it.
     pub stdin: Option<ObjectId>,
     /// Whether it ends with [`Ending::WantedStdin`] if it has no standard input, and reads that.
+    /// If so, its standard input is a pipe, even when it has some.
     pub withholds_stdin: bool,
     /// Whether to give [`Output::observed`].
     pub lists_observed: bool,

@@ -344,7 +344,7 @@ fn setup_file(
         cwd: command.cwd.clone(),
         hard_links: copied_up.map(|it| it.paths.clone()).collect(),
         has_stdin: command.stdin.is_some(),
-        withholds_stdin: command.withholds_stdin && command.stdin.is_none(),
+        withholds_stdin: command.withholds_stdin,
         processor: processor.into(),
         cores: command.limits.cores,
         memory_bytes: command.limits.memory_bytes,

@@ -219,8 +219,10 @@ impl StoredCommand {
         may_add_times: bool,
     ) -> Result<JobRequest, Error> {
         let Self { module, name, words, env, mounts, settings } = self;
-        let withholds = stdin.is_none();
         let is_native = module.kind == ObjectKind::Tree;
+        // A native program can tell a pipe, a file and /dev/null apart. Input that may be withheld is a pipe.
+        let withholds = stdin.is_none() || (is_native && !is_stdin_finite());
+        let stdin = stdin.as_ref().filter(|_| !(is_native && is_stdin_null()));
         let lists = [&settings.more_args, &settings.more_env, &settings.hard_links];
         if is_native || lists.iter().any(|it| it.is_some()) {
             let checks_times = may_add_times && times.is_none();

@@ -16,7 +16,7 @@ use std::{
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     fs::{AtFlags, Mode, statat},
-    io::{Errno, ioctl_fionread, retry_on_intr},
+    io::{Errno, retry_on_intr},
     process::{
         DumpableBehavior, Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, WaitOptions,
         WaitStatus, chdir, getrlimit, set_dumpable_behavior, set_parent_process_death_signal,
@@ -26,7 +26,7 @@ use rustix::{
     thread::{CapabilitySet, CapabilitySets, UnshareFlags, set_capabilities, set_no_new_privs},
 };
 
-use super::{calls, filter, mounts, proc};
+use super::{calls, filter, mounts, proc, stdin::StdinPipe};
 use crate::{
     error::Doing,
     protocol::{InitFds, Report, Setup, send},
@@ -78,8 +78,12 @@ fn supervise(
     sys::unshare(others | UnshareFlags::NEWNS | UnshareFlags::NEWCGROUP).doing("namespaces")?;
     umask(Mode::from(0o022));
     let outside = mounts::enter_command(&setup)?;
-    let withheld = setup.withholds_stdin.then(withheld_stdin).transpose()?;
-    let stdin = withheld.as_ref().map_or(Ok(outside.stdin), |(reader, _)| reader.try_clone())?;
+    let (stdin, pipe) = if setup.withholds_stdin {
+        let pipe = StdinPipe::new(setup.has_stdin.then_some(outside.stdin))?;
+        (pipe.commands_end()?, Some(pipe))
+    } else {
+        (outside.stdin, None)
+    };
     let listener = confine()?;
     setup.hard_links.iter().for_each(|paths| crate::hard_links::copy_up(paths));
     let started = start(&setup, stdin, writers)?;
@@ -90,21 +94,12 @@ fn supervise(
     }
     drop(outside.views);
     let report = match started {
-        Ok(first) => serve(&setup, &listener, first, readers, withheld.as_ref().map(|it| &it.1))?,
+        Ok(first) => serve(&setup, &listener, first, readers, pipe)?,
         Err(code) => Report::Exited(code),
     };
     sys::kill_all_others();
     while !matches!(wait(WaitOptions::empty()), Err(Errno::CHILD)) {}
     Ok((report, outside.upper))
-}
-
-/// The two ends of a pipe with one byte in it, which shows whether the command has read it. A file
-/// would not do, since programs such as `wc` go by a file's size without reading it.
-fn withheld_stdin() -> io::Result<(File, io::PipeWriter)> {
-    let (reader, mut writer) = io::pipe()?;
-    sys::shrink_pipe(writer.as_fd())?;
-    writer.write_all(b"\n")?;
-    Ok((OwnedFd::from(reader).into(), writer))
 }
 
 /// Gives up all that the command must not inherit.
@@ -174,7 +169,7 @@ fn serve(
     listener: &Listener,
     first: Pid,
     readers: &[OwnedFd; 2],
-    withheld: Option<&io::PipeWriter>,
+    mut stdin: Option<StdinPipe>,
 ) -> io::Result<Report> {
     let mut signals = File::from(sys::child_signals()?);
     let mut open_streams = Vec::from_iter(readers);
@@ -184,7 +179,7 @@ fn serve(
         while let Ok(Some((pid, status))) = wait(WaitOptions::NOHANG) {
             ending = ending.or((pid == first).then(|| report_of(status)).flatten());
         }
-        if withheld.map(ioctl_fionread).transpose()? == Some(0) {
+        if stdin.as_ref().map_or(Ok(false), StdinPipe::is_wanted)? {
             return Ok(Report::WantedStdin);
         } else if let Some(report) = ending.take_if(|_| open_streams.is_empty()) {
             return Ok(report);
@@ -193,8 +188,11 @@ fn serve(
             vec![PollFd::new(listener, PollFlags::IN), PollFd::new(&signals, PollFlags::IN)];
         // With no event asked for, `poll` reports only that all writers have closed.
         fds.extend(open_streams.iter().map(|&it| PollFd::new(it, PollFlags::empty())));
-        fds.extend(withheld.map(|it| PollFd::new(it, PollFlags::OUT)));
+        fds.extend(
+            stdin.iter().flat_map(|it| &it.writer).map(|it| PollFd::new(it, PollFlags::OUT)),
+        );
         retry_on_intr(|| poll(&mut fds, None))?;
+        let has_room = fds.get(2 + open_streams.len()).is_some_and(|it| !it.revents().is_empty());
         let mut still_open = fds[2..].iter().map(|it| it.revents().is_empty());
         open_streams.retain(|_| still_open.next() == Some(true));
         if !fds[0].revents().is_empty()
@@ -202,6 +200,7 @@ fn serve(
         {
             return Ok(report);
         }
+        stdin.as_mut().filter(|_| has_room).map_or(Ok(()), StdinPipe::feed)?;
     }
 }
 

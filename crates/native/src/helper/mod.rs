@@ -12,6 +12,7 @@ mod init;
 mod mounts;
 mod proc;
 mod rename;
+mod stdin;
 mod watchdog;
 
 use std::{

@@ -52,12 +52,32 @@ fn standard_input_is_waited_for_only_if_the_program_reads_it() {
         ("one", "cat || echo failed", "one"),
         ("two", "cat || echo failed", "two"),
         ("three", "head -c 1", "t"),
-        ("four", by_size, "4"),
+        ("four", by_size, "four"),
+        (&"five".repeat(50_000), "[ -p /dev/stdin ] && cat", &"five".repeat(50_000)),
+        ("six\nseven", "read first; cat /dev/stdin", "seven"),
     ] {
         let mut reads = start(script);
         reads.stdin.take().unwrap().write_all(input.as_bytes()).unwrap();
         assert_eq!(reads.wait_with_output().unwrap().stdout, stdout.as_bytes());
     }
+    assert_eq!(printed_from(&farm, &farm.cluster.write("input", "four"), by_size), b"4");
+    assert_eq!(printed_from(&farm, "/dev/null", "[ -c /dev/stdin ] && printf none"), b"none");
+}
+
+fn printed_from(farm: &Farm, input: &str, script: &str) -> Vec<u8> {
+    farm.shell(&[], script).stdin(fs::File::open(input).unwrap()).output().unwrap().stdout
+}
+
+/// This is an open bug: see journal/bugs/native-commands-differ-from-local-runs.md.
+#[test]
+#[should_panic(expected = "it took the file for a pipe")]
+fn a_program_sees_that_its_input_is_a_file_before_it_reads_it() {
+    let farm = Farm::start("--nodes 1");
+    let input = farm.cluster.write("input", "text");
+    let stdout =
+        printed_from(&farm, &input, "if [ -s /dev/stdin ]; then cat; else printf none; fi");
+    assert_ne!(stdout, b"none", "it took the file for a pipe");
+    assert_eq!(stdout, b"text");
 }
 
 #[test]
