@@ -29,6 +29,15 @@ Reuse needed no change: a hit already counts only if every pack that it needs ha
 
 `kiln get` of the old result first said that the cluster did not hold it, and advised a `put`. The job now remembers whose packs it gave up, and the answer is `object_lost`.
 
+## Checked independently
+
+On ten local nodes, native commands wrote random bytes, and every store was then emptied under their live parents. The cases were 3 and 40 makers that publish, a parent's and a client's cancels,
+two branches that shared a result by reuse, inner parents, a leader that was killed meanwhile, and three losses in a row. Each job succeeded with bytes and names from one start only.
+No earlier join changed, the lost outputs gave `object_lost`, and a client's cancel held under the new id.
+
+A job that loses a reused result with two writers, which once hung, now makes both recomputations and then a fresh start, and succeeds.
+`under_load.py` passed from formats 7 and 8. By reading, each changed transition of the ledger is behind `Rules`, or needs a command or a field that format 8 never wrote.
+
 ## Left
 
 - An old result that the same fault took, and that nobody needed before the fresh start, gives `unknown_object`.

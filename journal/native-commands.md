@@ -34,6 +34,14 @@ These were reasoned, and only the chosen one was built.
 `examples/game` built ScummVM with one engine, 477 compiles and a link, by g++ 12 on five local nodes. One node was killed and another paused for 15 s meanwhile.
 The program finds its game, and has the same bytes as a local build. At first 29 bytes differed, which were `__TIME__` and the build's id, so both builds now set `SOURCE_DATE_EPOCH`. gltfpack is equal too. All engines were not tried.
 
+## Checked independently
+
+46 scripts ran both locally and through `kiln exec`, again after each edit of a miss, a listing, a link, an interpreter or a mode. No result was reused after a change to what it had been shown.
+But hard links, standard input and files' times [gave wrong answers on the first run](bugs/native-commands-differ-from-local-runs.md).
+
+On five nodes beside four busy clients, a tree of 21 detached processes was gone within 0.1 s of a cancel, 0.3 s of its node's death, and 7.8 s of its node's pause. Each was tried twice.
+The limits on memory, written files, threads and time held. A command reached neither a planted host file nor a server on loopback, and was refused without the capability or a native node.
+
 ## Still open
 
 - Speed through the real store has been measured only once, at a load of 78 on 32 cores, which settles no target. These are medians of wall time, plainly and through all of `kiln exec --no-cache`, in a release build:
