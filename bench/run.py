@@ -180,6 +180,7 @@ def figures(report, verdict):
         return [job[key] for job in report["jobs"] if job.get(key) is not None]
 
     largest = verdict.get("largest_job", {})
+    last_large = verdict.get("last_large_job_ends", {})
     tasks = sum(known("tasks")) or None
     return {
         "check": f"WRONG({len(verdict['wrong'])})" if verdict["wrong"] else "ok",
@@ -188,6 +189,7 @@ def figures(report, verdict):
         "free_farm_ms": largest.get("free_farm_ms"),
         "ratio": over(largest.get("latency_ms"), largest.get("free_farm_ms"), 3),
         "to_bound": over(largest.get("latency_ms"), largest.get("bound_ms"), 3),
+        "last_large_ratio": over(last_large.get("at_ms"), last_large.get("free_farm_ms"), 3),
         "rework_ms": verdict.get("rework", {}).get("free_farm_ms"),
         "rework_tasks": verdict.get("rework", {}).get("tasks"),
         "everyday_p99_ms": verdict.get("other_jobs_over_bound_ms", {}).get("p99"),
