@@ -24,6 +24,7 @@ mod restarts;
 mod reuse;
 mod rig;
 mod room;
+mod rush;
 mod sessions;
 mod sharing;
 mod suspects;

@@ -6,7 +6,7 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -181,12 +181,17 @@ impl Transport for Node {
 #[derive(Default)]
 pub struct Wire {
     is_slow: AtomicBool,
+    packet_count: AtomicUsize,
     turn: tokio::sync::Mutex<()>,
 }
 
 impl Wire {
     pub fn slow_down(&self) {
         self.is_slow.store(true, Relaxed);
+    }
+
+    pub fn packet_count(&self) -> usize {
+        self.packet_count.load(Relaxed)
     }
 
     async fn carry(
@@ -196,6 +201,7 @@ impl Wire {
     ) -> std::io::Result<()> {
         let mut packet = vec![0; PACKET_BYTES];
         while let len_bytes @ 1.. = from.read(&mut packet).await? {
+            self.packet_count.fetch_add(1, Relaxed);
             if self.is_slow.load(Relaxed) {
                 let _turn = self.turn.lock().await;
                 sleep(TIME_PER_BYTE * len_bytes as u32).await;
