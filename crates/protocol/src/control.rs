@@ -69,6 +69,12 @@ pub enum ControlOrder {
     Confirm(u64),
     /// Updates a job's fair-share rank.
     ShareRank(JobId, FairShareRank),
+    /// The rank that the shard's next task would have, or `None` if it has no backlog any more. While it
+    /// has one, it must hear of room at once. It comes to `Offers::set_bid` in `worker/state/offers.rs`.
+    Bid(Option<FairShareRank>),
+    /// The shard has no use for the rest of the room that it was offered, nor for more until it bids
+    /// again. `starts_promised` counts this session's starts, with those that have yet to commit.
+    Decline { starts_promised: u64 },
 }
 
 /// Repeats the stops that a node is late to confirm, outside any session. Its answer confirms nothing,

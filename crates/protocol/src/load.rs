@@ -32,6 +32,13 @@ impl FairShareRank {
         (std::cmp::Reverse(self.priority), user_load, job_load)
     }
 
+    /// Whether the two are of one user, or of users whose loads are within a factor of two.
+    fn resembles(&self, other: &Self) -> bool {
+        let (least, most) =
+            (self.user_load.min(other.user_load), self.user_load.max(other.user_load));
+        self.user == other.user || self.priority == other.priority && most / 2 < least
+    }
+
     /// Whether a task of this job may suspend one of `other`.
     pub fn preempts(&self, other: &Self) -> bool {
         let is_lighter = match self.user == other.user {
@@ -42,18 +49,21 @@ impl FairShareRank {
     }
 }
 
-/// How much more work a node wants, from all shards together.
+/// How much more work a node wants.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeLoad {
     /// How many of this leader's starts the node had received when it computed the figures below.
     pub starts_seen: u64,
-    /// Its slots, less the attempts that hold or want one. Negative when some are queued.
+    /// Its slots, less the attempts that hold or want one, and less the room that it has offered to
+    /// other shards. Negative when some are queued.
     pub free: i32,
     /// How many attempts it will queue beyond its slots, to hide the round trip and to prefetch
     /// their inputs.
     pub ahead: u32,
     /// The job that it would preempt first, and how many slots that job could give up.
     pub heaviest: Option<(FairShareRank, u32)>,
+    /// Whether some of the room is kept for this shard alone, which must use it or decline it.
+    pub is_offer: bool,
 }
 
 impl NodeLoad {
@@ -62,13 +72,19 @@ impl NodeLoad {
     /// placements as `now` would, the report can wait for the next renewal.
     pub fn is_outdated_by(&self, now: &Self) -> bool {
         let unreported = now.starts_seen - self.starts_seen;
-        let victim = |load: &Self, unreported| {
-            load.heaviest
-                .filter(|&(_, slots)| u64::from(slots) > unreported)
-                .map(|(job, _)| job.user)
+        let room = |load: &Self, unreported| {
+            let free = i64::from(load.free) - unreported as i64;
+            (free.max(0), (free + i64::from(load.ahead)).max(0))
         };
-        i64::from(self.free) - unreported as i64 != i64::from(now.free)
-            || self.ahead != now.ahead
-            || now.free <= 0 && victim(self, unreported) != victim(now, 0)
+        let victim = |load: &Self, unreported| {
+            load.heaviest.filter(|&(_, slots)| u64::from(slots) > unreported).map(|(job, _)| job)
+        };
+        let has_other_victim = match (victim(self, unreported), victim(now, 0)) {
+            (Some(before), Some(after)) => !before.resembles(&after),
+            (before, after) => before != after,
+        };
+        room(self, unreported) != room(now, 0)
+            || now.is_offer && !self.is_offer
+            || now.free <= 0 && has_other_victim
     }
 }

@@ -200,8 +200,6 @@ pub enum Order {
     Accepted(AttemptId),
     /// This attempt's cancel of its child is acknowledged.
     Cancelled { parent: AttemptId, child: TaskId },
-    /// Whether the shard has tasks with nowhere to go, and so must hear of a free slot at once.
-    Backlog(bool),
     /// Live nodes to keep second copies on. Only shard 0 sends these.
     Partners(Vec<NodeInfo>),
     /// The node to send the small reads of large blobs through. Only shard 0 sends these.

@@ -6,7 +6,7 @@ use kiln_ledger::{Effect, RosterMember, Submission};
 use kiln_protocol::{
     Gossip, KeyClaim,
     events::Spawn,
-    session::{HealthCheck, NodeLoad, Start},
+    session::{FairShareRank, HealthCheck, NodeLoad, Start},
 };
 use kiln_types::{AttemptId, NodeId, NodeRef, Payload, TaskId};
 
@@ -60,6 +60,8 @@ pub enum SchedulerEvent<'a> {
     Computing { node: NodeId, parents: Vec<AttemptId> },
     /// A node has listed all the health checks that it now fails.
     FailedChecks { node: NodeId, failed: Vec<HealthCheck> },
+    /// These nodes are about to be sent grants.
+    Granted(Vec<NodeId>),
     /// Another shard's leader has reported its users' demand and its slow nodes.
     Gossip(Gossip),
 }
@@ -80,9 +82,10 @@ pub enum Decision {
     ForgetRestarts(NodeRef),
     /// Tell the node to run an attempt whose assignment has committed.
     Start { node: NodeId, start: Start },
-    /// Tell every node whether tasks are waiting for room. While they are, a node reports each free
-    /// slot at once.
-    Backlog(bool),
+    /// Tell the node the rank of the next task that waits for room, or that none waits any more.
+    Bid { node: NodeId, rank: Option<FairShareRank> },
+    /// Tell the node that the room which it has offered is of no use, beyond this many starts.
+    Decline { node: NodeId, starts_promised: u64 },
     /// Look for earlier results and equal tasks, then send [`SchedulerEvent::SearchFinished`].
     /// That is `search` in `shard/leader/search.rs`.
     Search { user: Arc<str>, queries: Vec<SearchQuery> },

@@ -22,6 +22,8 @@ pub(crate) struct Farm {
     by_credit: BTreeSet<RoomKey>,
     /// Nodes that have gained a free slot, or have gone, since [`Self::take_freed`].
     freed: BTreeSet<NodeId>,
+    /// Nodes that have offered room to this shard alone, since [`Self::take_unused_offers`].
+    offering: BTreeSet<NodeId>,
     slow: BTreeSet<NodeId>,
     restricted: BTreeMap<NodeId, Restriction>,
     slots: u64,
@@ -77,6 +79,7 @@ impl Farm {
             by_free: BTreeSet::new(),
             by_credit: BTreeSet::new(),
             freed: BTreeSet::new(),
+            offering: BTreeSet::new(),
             slow: BTreeSet::new(),
             restricted: BTreeMap::new(),
             slots: 0,
@@ -105,6 +108,29 @@ impl Farm {
     /// Records a node's latest load report.
     pub(crate) fn report(&mut self, id: NodeId, load: NodeLoad) {
         self.update(id, |node| node.load = load);
+        match load.is_offer {
+            true => self.offering.insert(id),
+            false => self.offering.remove(&id),
+        };
+    }
+
+    /// Returns each node that has offered room since the last call and still has some, with how many
+    /// starts it has been sent or is about to be.
+    pub(crate) fn take_unused_offers(&mut self) -> impl Iterator<Item = (NodeId, u64)> {
+        let nodes =
+            std::mem::take(&mut self.offering).into_iter().filter_map(|id| self.nodes.get(&id));
+        nodes.filter(|it| it.credit() > 0).map(|it| (it.info.node.id, it.starts_sent + it.reserved))
+    }
+
+    pub(crate) fn suits(&self, id: NodeId, needs: &Needs) -> bool {
+        self.nodes.get(&id).is_some_and(|node| node.suits(needs))
+    }
+
+    /// The nodes that could run a task with these needs. Each shard lists them from another place on.
+    pub(crate) fn suitable(&self, needs: &Needs) -> impl Iterator<Item = NodeId> {
+        let first = NodeId(self.salt.to_be_bytes());
+        let round = self.nodes.range(first..).chain(self.nodes.range(..first));
+        round.filter(|(_, node)| node.suits(needs)).map(|(&id, _)| id)
     }
 
     /// Releases one reservation, once its assignment has committed or been refused.

@@ -16,6 +16,7 @@
 //! `tests/scenarios.rs` shows which decisions follow from which events.
 
 mod adoption;
+mod bids;
 mod early_assignment;
 mod early_queueing;
 mod event;
@@ -51,6 +52,7 @@ use kiln_types::{JobId, NodeId, ShardId, TaskId};
 
 use crate::{
     adoption::Adoption,
+    bids::Bids,
     early_assignment::EarlyAssignment,
     farm::{Farm, Restriction},
     gossip::GossipExchange,
@@ -82,8 +84,7 @@ pub struct Scheduler {
     placement: Placement,
     /// The tasks whose assignment has been decided, and has not yet committed.
     assigning: HashSet<TaskId>,
-    /// When tasks were last left waiting for room, as long as nodes believe that there is a backlog.
-    backlog_seen: Option<Instant>,
+    bids: Bids,
     overdue: Overdue,
     parents: Parents,
     stragglers: Stragglers,
@@ -111,7 +112,7 @@ impl Scheduler {
             uncommitted_submits: HashMap::new(),
             placement,
             assigning: HashSet::new(),
-            backlog_seen: None,
+            bids: Bids::default(),
             overdue: Overdue::default(),
             parents: Parents::default(),
             stragglers: Stragglers::default(),
@@ -178,6 +179,7 @@ impl Scheduler {
 
             SchedulerEvent::NodeConnected { member, uptime } => {
                 let node = member.info.node.id;
+                self.bids.forget(node);
                 match member.draining {
                     true => farm.remove(node),
                     false => farm.add(member.info.clone()),
@@ -198,6 +200,7 @@ impl Scheduler {
                 self.quarantine.on_failed_checks(node, failed, now);
                 self.quarantine.review(ledger, farm, node, now, out);
             }
+            SchedulerEvent::Granted(nodes) => self.bids.renew(&self.placement, nodes, now, out),
             SchedulerEvent::Gossip(gossip) => self.gossip.receive(shares, gossip, now),
         }
     }
@@ -214,9 +217,9 @@ impl Scheduler {
         self.reuse.is_pending(task)
     }
 
-    /// What the latest [`Decision::Backlog`] said.
-    pub fn has_backlog(&self) -> bool {
-        self.backlog_seen.is_some()
+    /// Whether the node has been told that tasks wait for room.
+    pub fn has_backlog_for(&self, node: NodeId) -> bool {
+        self.bids.is_told(node)
     }
 
     /// How many tasks wait for a node.

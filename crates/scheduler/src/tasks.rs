@@ -15,9 +15,6 @@ use crate::{Decision, Scheduler, WaitingTask, waiting::tier};
 
 /// The most assignments in one entry of the log.
 const ASSIGN_BATCH: usize = 2_000;
-/// A backlog is said to last this much longer than it does. That bounds how often every node has to
-/// be told that one has begun or ended.
-const BACKLOG_LINGERS: Duration = Duration::from_secs(2);
 
 pub(crate) fn find(ledger: &Ledger, id: TaskId) -> Option<(&Job, &Task)> {
     let job = ledger.job(id.job)?;
@@ -109,7 +106,7 @@ impl Scheduler {
         loop {
             let placed = self.placement.place(ASSIGN_BATCH, now);
             if placed.is_empty() {
-                return self.review_backlog(now, out);
+                return self.bids.review(&mut self.placement, now, out);
             }
             self.begin_assigning(placed, out);
         }
@@ -233,17 +230,6 @@ impl Scheduler {
     pub(crate) fn place_overdue(&mut self, ledger: &Ledger, now: Instant, out: &mut Vec<Decision>) {
         for placed in self.overdue.place(ledger, &mut self.placement, now) {
             self.begin_assigning(vec![placed], out);
-        }
-    }
-
-    fn review_backlog(&mut self, now: Instant, out: &mut Vec<Decision>) {
-        let had_backlog = self.has_backlog();
-        self.backlog_seen = match self.placement.shares.waiting() {
-            0 => self.backlog_seen.filter(|&seen| now < seen + BACKLOG_LINGERS),
-            _ => Some(now),
-        };
-        if self.has_backlog() != had_backlog {
-            out.push(Decision::Backlog(self.has_backlog()));
         }
     }
 }

@@ -5,7 +5,7 @@ mod overhead;
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet, HashMap, hash_map::Entry},
+    collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, hash_map::Entry},
     ops::Bound::{Excluded, Included, Unbounded},
     sync::Arc,
     time::{Duration, Instant},
@@ -32,6 +32,10 @@ const USERS_REPORTED: usize = 64;
 /// at about this many from the front of their queue, and then at a window that moves through the rest.
 const FRONT_CLASSES: usize = 32;
 const WINDOW_CLASSES: usize = 512;
+
+/// Bids are made for at most this many users, and this many classes of needs.
+const BID_USERS: usize = 32;
+const BID_CLASSES: usize = 8;
 
 /// A task may overtake this many equal ones for each slot, to run near its inputs.
 pub(crate) const MAX_LEAD_PER_SLOT: u64 = 24;
@@ -434,6 +438,27 @@ impl Shares {
             let share_rank = self.share_rank_with(name, id, 1);
             job.heads(now).map(move |waiting| (waiting, share_rank))
         })
+    }
+
+    /// The first few classes of needs among the waiting tasks, in the order of their turns. Each has the
+    /// rank that its first task would have. It is empty only if no task waits.
+    pub(crate) fn next_ranks(&self, now: Instant) -> Vec<(Needs, FairShareRank)> {
+        let mut turns = BinaryHeap::from_iter(self.turns().map(Reverse));
+        let mut next = Vec::<(Needs, _)>::new();
+        for Reverse(Turn { user, .. }) in std::iter::from_fn(|| turns.pop()).take(BID_USERS) {
+            let candidates = self.candidates(&user, now).take(BID_CLASSES);
+            let mut own = Vec::from_iter(candidates.map(|(it, rank)| (it.needs.clone(), rank)));
+            // Delayed tasks are no candidates, but must hear when their nodes have room.
+            if let Some(&(.., job)) = self.users[&user].order.first().filter(|_| own.is_empty()) {
+                own.push((Needs::default(), self.share_rank_with(&user, job, 1)));
+            }
+            for (needs, rank) in own {
+                if next.len() < BID_CLASSES && next.iter().all(|(known, _)| *known != needs) {
+                    next.push((needs, rank));
+                }
+            }
+        }
+        next
     }
 
     /// Which task to give `node`, which has been chosen for the candidate `first`.

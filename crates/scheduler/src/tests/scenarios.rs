@@ -40,11 +40,24 @@ fn a_task_waits_for_a_free_slot_and_nodes_are_told_of_the_backlog() {
     check(&[
         (Connect("a", 0), &[]),
         (Submit("root"), &[]),
-        (Schedule, &["backlog true"]),
+        (Schedule, &["bid on a"]),
         (FreeSlots("a", 1), &[]),
         (Schedule, &["assign root to a"]),
-        (Pass(Duration::from_secs(2)), &[]),
-        (Schedule, &["backlog false"]),
+        (Grant("a"), &["no bid on a"]),
+        (Grant("a"), &[]),
+    ]);
+}
+
+#[test]
+fn room_that_is_offered_and_not_needed_is_declined() {
+    check(&[
+        (Connect("a", 0), &[]),
+        (Submit("root"), &[]),
+        (Schedule, &["bid on a"]),
+        (Grant("a"), &["bid on a"]),
+        (Offer("a", 3), &[]),
+        (Schedule, &["assign root to a", "decline all but 1 on a"]),
+        (Schedule, &[]),
     ]);
 }
 
@@ -183,6 +196,9 @@ enum Step {
     /// A node joins, and reports this many free slots.
     Connect(&'static str, i32),
     FreeSlots(&'static str, i32),
+    /// The node keeps this many free slots for this shard alone.
+    Offer(&'static str, i32),
+    Grant(&'static str),
     /// A node's session ends, and its loss commits.
     Lose(&'static str),
     /// A job with this root commits.
@@ -254,6 +270,11 @@ impl Shard {
                 let load = NodeLoad { free, ..NodeLoad::default() };
                 self.handle(SchedulerEvent::Load { node: NodeId::from_name(name), load });
             }
+            Offer(name, free) => {
+                let load = NodeLoad { free, is_offer: true, ..NodeLoad::default() };
+                self.handle(SchedulerEvent::Load { node: NodeId::from_name(name), load });
+            }
+            Grant(name) => self.handle(SchedulerEvent::Granted(vec![NodeId::from_name(name)])),
             Lose(name) => {
                 let node = node(name).node;
                 self.handle(SchedulerEvent::NodeDisconnected(node.id));
@@ -378,7 +399,11 @@ impl Shard {
                 hits.iter().map(|(id, _)| format!("reuse for {}", task(*id))).collect()
             }
             Decision::Claim(claim) => vec![format!("claim for {}", task(claim.task))],
-            Decision::Backlog(has_backlog) => vec![format!("backlog {has_backlog}")],
+            Decision::Bid { node: on, rank: Some(_) } => vec![format!("bid on {}", node(*on))],
+            Decision::Bid { node: on, rank: None } => vec![format!("no bid on {}", node(*on))],
+            Decision::Decline { node: on, starts_promised } => {
+                vec![format!("decline all but {starts_promised} on {}", node(*on))]
+            }
             _ => vec!["something else".into()],
         }
     }

@@ -89,20 +89,24 @@ impl Leases {
         });
     }
 
+    /// Returns the nodes that are granted.
     pub(super) fn finish_round(
         &mut self,
         is_confirmed: bool,
         sessions: &mut Sessions,
         ledger: &Ledger,
         scheduler: &Scheduler,
-    ) {
+    ) -> Vec<NodeId> {
+        let mut granted = Vec::new();
         for Renewal { node, session, sent, received } in mem::take(&mut self.round) {
             if is_confirmed && sessions.record_grant(node, session, Grant { asked_by: received }) {
                 let roster_size = sessions.node_count() as u32;
                 sessions.order_control(node, ControlOrder::Grant { sent, roster_size });
                 send_share_ranks(node, sessions, ledger, scheduler);
+                granted.push(node);
             }
         }
+        granted
     }
 }
 

@@ -198,7 +198,9 @@ impl Leader {
             Finished::Introduction { node, info, outlived } => self.introduce(node, info, outlived),
             Finished::LeaseRound { is_confirmed } => {
                 let (sessions, ledger) = (&mut self.sessions, &state.ledger);
-                self.leases.finish_round(is_confirmed, sessions, ledger, &self.scheduler);
+                let nodes =
+                    self.leases.finish_round(is_confirmed, sessions, ledger, &self.scheduler);
+                self.tell_scheduler(state, SchedulerEvent::Granted(nodes));
             }
             Finished::Search { user, mut found, held, room } => {
                 if !self.proposals.is_in_time(&state.catalog, held) {

@@ -107,7 +107,6 @@ impl Leader {
         if self.io.shard == REGISTRY_SHARD || !revoked.is_empty() {
             self.sessions.order(node.id, Order::Revoked(revoked.clone()));
         }
-        self.sessions.order(node.id, Order::Backlog(self.scheduler.has_backlog()));
         if self.io.shard == ShardId(0) {
             self.sessions.order(node.id, Order::Draining(member.draining));
             self.sessions.send_down_list(node.id);

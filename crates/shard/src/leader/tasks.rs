@@ -10,6 +10,7 @@ use std::{collections::BTreeSet, mem};
 
 use kiln_ledger::{Effect, LedgerCommand};
 use kiln_protocol::{
+    control::ControlOrder,
     events::{Action, AttemptEvent},
     session::{Order, SMALL_REPORT_BYTES, SessionId},
 };
@@ -150,7 +151,12 @@ impl Leader {
                     .propose(vec![LedgerCommand::ForgetRestarts(node)], AfterCommit::Nothing);
             }
             Decision::Start { node, start } => self.sessions.order(node, Order::Start(start)),
-            Decision::Backlog(has_backlog) => self.sessions.order_all(&Order::Backlog(has_backlog)),
+            Decision::Bid { node, rank } => {
+                self.sessions.order_control(node, ControlOrder::Bid(rank))
+            }
+            Decision::Decline { node, starts_promised } => {
+                self.sessions.order_control(node, ControlOrder::Decline { starts_promised })
+            }
             Decision::Search { user, queries } => self.io.search(user, queries),
             Decision::Claim(claim) => _ = self.claims.claim(claim),
             Decision::Gossip(gossip) => self.io.notify(gossip),
@@ -166,7 +172,7 @@ impl Leader {
             offers.into_iter().partition(|&attempt| state.ledger.is_accepted(attempt));
         accepted.into_iter().for_each(|it| self.sessions.order(node, Order::Accepted(it)));
         // While there is a backlog, the node sizes its queue by how soon this answer comes.
-        let is_urgent = is_awaited || !refused.is_empty() || self.scheduler.has_backlog();
+        let is_urgent = is_awaited || !refused.is_empty() || self.scheduler.has_backlog_for(node);
         self.sessions.tell_applied(node, session, through, is_urgent);
         for child in children {
             self.tell_scheduler(state, SchedulerEvent::CreationCommitted(child));

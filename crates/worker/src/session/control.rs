@@ -3,11 +3,8 @@
 use std::collections::BTreeMap;
 
 use kiln_net::{NetError, Receiver, Sender};
-use kiln_protocol::{
-    control::{ControlOrder, ControlRequest},
-    session::FairShareRank,
-};
-use kiln_types::{AttemptId, JobId, ShardId};
+use kiln_protocol::control::{ControlOrder, ControlRequest};
+use kiln_types::{AttemptId, ShardId};
 
 use crate::{WorkerShared, state::WorkerState};
 
@@ -20,8 +17,8 @@ pub(super) struct ControlChannel {
     /// Attempts whose stop may have overtaken their start, each with how many starts the leader had
     /// sent before the stop. An entry is dropped once that many starts have arrived.
     early_stops: BTreeMap<AttemptId, u64>,
-    stopped: Vec<AttemptId>,
-    share_ranks: Vec<(JobId, FairShareRank)>,
+    /// The orders that wait for the worker's lock.
+    deferred: Vec<ControlOrder>,
 }
 
 impl Drop for ControlChannel {
@@ -34,8 +31,8 @@ impl ControlChannel {
     pub(super) fn new(
         (requests, orders): (Sender<Vec<ControlRequest>>, Receiver<Vec<ControlOrder>>),
     ) -> Self {
-        let (unsent, early_stops, stopped, share_ranks) = Default::default();
-        Self { requests, orders, unsent, roster_size: 0, early_stops, stopped, share_ranks }
+        let (unsent, early_stops, deferred) = Default::default();
+        Self { requests, orders, unsent, roster_size: 0, early_stops, deferred }
     }
 
     /// This never waits for the worker's lock. Call [`Self::update`] once that has been taken.
@@ -58,22 +55,35 @@ impl ControlChannel {
                         self.early_stops.insert(attempt, starts_sent);
                     }
                     shared.signals.stop(attempt);
-                    self.stopped.push(attempt);
+                    self.deferred.push(order);
                 }
                 ControlOrder::Confirm(number) => {
                     self.unsent.push(ControlRequest::Confirmed(number))
                 }
-                ControlOrder::ShareRank(job, share_rank) => {
-                    self.share_ranks.push((job, share_rank))
-                }
+                ControlOrder::ShareRank(..)
+                | ControlOrder::Bid(_)
+                | ControlOrder::Decline { .. } => self.deferred.push(order),
             }
         }
     }
 
     /// Does the rest of what the orders so far have asked for.
-    pub(super) fn update(&mut self, state: &mut WorkerState) {
-        self.stopped.drain(..).for_each(|attempt| state.stop(attempt));
-        self.share_ranks.drain(..).for_each(|(job, rank)| state.slots.set_share_rank(job, rank));
+    pub(super) fn update(&mut self, state: &mut WorkerState, shard: ShardId, starts_seen: u64) {
+        for order in self.deferred.drain(..) {
+            match order {
+                ControlOrder::Grant { .. } | ControlOrder::Confirm(_) => {}
+                ControlOrder::Stop { attempt, .. } => state.stop(attempt),
+                ControlOrder::ShareRank(job, rank) => state.slots.set_share_rank(job, rank),
+                ControlOrder::Bid(bid) => {
+                    state.offers.set_bid(shard, bid);
+                    state.load_changed();
+                }
+                ControlOrder::Decline { starts_promised } => {
+                    state.offers.decline(shard, starts_promised.saturating_sub(starts_seen));
+                    state.load_changed();
+                }
+            }
+        }
     }
 
     /// Promise 4: whether a start that has just come was overtaken by its stop, and must be ignored.

@@ -51,14 +51,23 @@ pub(crate) async fn maintain(shared: Arc<WorkerShared>, shard: ShardId, runner: 
         if let Some(leader) = leader {
             let session =
                 async { OpenSession::new(&shared, shard, leader).await?.run(&runner).await };
-            tokio::select! {
+            let error = tokio::select! {
                 biased;
-                _ = known.changed() => continue,
-                Err::<(), _>(error) = session => tracing::debug!(%shard, %error, "session ended"),
-            }
+                _ = known.changed() => None,
+                Err::<(), _>(error) = session => Some(error),
+            };
+            withdraw_offers(&shared, shard).await;
+            let Some(error) = error else { continue };
+            tracing::debug!(%shard, %error, "session ended");
         }
         shared.leaders.wait_before_retry(&mut known).await;
     }
+}
+
+async fn withdraw_offers(shared: &WorkerShared, shard: ShardId) {
+    let mut state = shared.state.lock_patiently().await;
+    state.offers.set_bid(shard, None);
+    state.load_changed();
 }
 
 /// A session that the leader has accepted.
@@ -220,7 +229,7 @@ impl<'a> OpenSession<'a> {
         let shared = self.shared;
         loop {
             if let Some(mut state) = shared.state.try_lock() {
-                self.control.update(&mut state);
+                self.control.update(&mut state, self.shard, self.starts_seen);
                 return Ok(state);
             }
             if self.may_send {
@@ -284,18 +293,23 @@ impl<'a> OpenSession<'a> {
             self.had_computing = has_computing;
             self.unsent.push(NodeRequest::Computing(computing));
         }
-        let has_backlog = state.outbox(self.shard).has_backlog;
-        let reports_every_change = has_backlog || self.starts_seen > self.starts_at_renewal;
+        let is_sending_work = self.starts_seen > self.starts_at_renewal;
         self.starts_at_renewal = self.starts_seen;
-        state.outbox(self.shard).reports_every_change = reports_every_change;
-        let load = state.slots.load(self.starts_seen);
+        state.outbox(self.shard).is_sending_work = is_sending_work;
+        if state.offers.has_backlog(self.shard) {
+            state.offers.withdraw_unanswered();
+            state.load_changed();
+        }
+        let load = state.load_for(self.shard, self.starts_seen);
         // The first load report makes the leader send work. So it must follow the failed checks on
         // the main connection, and is not sent on this one.
         if self.reported.is_some() {
             let report = self.next_report(load, state.outbox(self.shard));
             self.control.unsent.extend(report.map(ControlRequest::Load));
         }
-        let is_in_use = reports_every_change || state.has_attempts_in(self.shard);
+        let is_in_use = is_sending_work
+            || state.offers.has_backlog(self.shard)
+            || state.has_attempts_in(self.shard);
         if !is_in_use || self.control.roster_size > LARGE_ROSTER {
             self.renewal.as_mut().reset(self.shared.next_tick(RENEW_EVERY * 2));
         }
@@ -306,7 +320,6 @@ impl<'a> OpenSession<'a> {
         if self.reported.is_some_and(|last| last.load == load) {
             return None;
         }
-        outbox.was_offered_slot = load.free > 0;
         outbox.believed_free = load.free;
         let number = self.reported.map_or(0, |last| last.number + 1);
         Some(*self.reported.insert(LoadReport { number, load }))
@@ -356,10 +369,6 @@ impl<'a> OpenSession<'a> {
                     _ = state.outbox(shard).offered.remove(&attempt).map(|it| it.send(()));
                 }
                 Order::Cancelled { parent, child } => state.on_cancelled(parent, child),
-                Order::Backlog(has_backlog) => {
-                    state.outbox(shard).has_backlog = has_backlog;
-                    state.outbox(shard).reports_every_change |= has_backlog;
-                }
                 Order::Revoked(revoked) => {
                     shared.revoked.send_modify(|all| all.add(shard, revoked))
                 }
@@ -391,7 +400,8 @@ impl<'a> OpenSession<'a> {
     ) -> Option<(Option<Suspicion>, Attempt)> {
         let (shared, shard) = (self.shared.clone(), self.shard);
         self.starts_seen += 1;
-        state.outbox(shard).reports_every_change = true;
+        state.offers.on_start(shard, start.share_rank);
+        state.outbox(shard).is_sending_work = true;
         state.outbox(shard).believed_free -= 1;
         if self.control.was_stopped(start.attempt) {
             return None;
@@ -419,7 +429,7 @@ impl<'a> OpenSession<'a> {
     }
 
     fn take_requests(&mut self, mut state: StateGuard) {
-        let load = state.slots.load(self.starts_seen);
+        let load = state.load_for(self.shard, self.starts_seen);
         let wants_load = state.wants_load(self.shard);
         let outbox = state.outbox(self.shard);
         if self.requests.backlog_bytes() < MAX_BACKLOG_BYTES {

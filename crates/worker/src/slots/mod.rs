@@ -39,6 +39,8 @@ pub(crate) struct Slots {
     demand: i32,
     /// The holders' extra cores.
     extra_cores: usize,
+    /// The job of the attempt that last lowered the demand.
+    pub(crate) last_to_leave: Option<JobId>,
     request_count: u64,
     peak: u32,
     turns: Turns,
@@ -67,6 +69,7 @@ impl Slots {
             queued_jobs: BTreeSet::new(),
             demand: 0,
             extra_cores: 0,
+            last_to_leave: None,
             request_count: 0,
             peak: 0,
             turns: Turns::default(),
@@ -241,6 +244,12 @@ impl Slots {
         if self.is_closed { 0 } else { self.count as i32 - self.demand }
     }
 
+    /// How many more attempts it would take, to run or to queue.
+    pub(crate) fn room(&self) -> u32 {
+        let ahead = if self.is_closed { 0 } else { self.queue_depth.target(Instant::now()) };
+        ahead.saturating_add_signed(self.free())
+    }
+
     /// Whether `count` is more than half of the slots.
     pub(crate) fn are_most(&self, count: i32) -> bool {
         count > self.count as i32 / 2
@@ -251,7 +260,8 @@ impl Slots {
             return NodeLoad { starts_seen, ..NodeLoad::default() };
         }
         let (free, heaviest) = (self.free(), self.heaviest());
-        NodeLoad { starts_seen, free, ahead: self.queue_depth.target(Instant::now()), heaviest }
+        let ahead = self.queue_depth.target(Instant::now());
+        NodeLoad { starts_seen, free, ahead, heaviest, is_offer: false }
     }
 
     /// Whether a queued attempt may soon be overdue, or the target queue depth has yet to decay to
@@ -312,6 +322,9 @@ impl Slots {
         let now = Instant::now();
         let change = i32::from(to.is_demand()) - i32::from(entry.status.is_demand());
         self.demand += change * (1 + entry.extra_cores as i32);
+        if change < 0 {
+            self.last_to_leave = Some(id.task.job);
+        }
         let lasted = now - std::mem::replace(&mut entry.since, now);
         entry.spent[entry.status.phase()] += lasted;
         if !matches!(to, SlotStatus::Queued(_)) {

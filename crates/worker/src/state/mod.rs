@@ -6,6 +6,7 @@ mod lock;
 mod mailbox;
 mod memory;
 mod memory_turn;
+mod offers;
 mod outbox;
 #[cfg(test)]
 mod tests;
@@ -19,7 +20,7 @@ use std::{
 
 use kiln_protocol::{
     events::Action,
-    session::{RUN_LEASE, Start},
+    session::{NodeLoad, RUN_LEASE, Start},
 };
 use kiln_types::{AttemptId, Outcome, ShardId, TaskId};
 use tokio::{sync::oneshot, time::Instant};
@@ -30,6 +31,7 @@ use self::{
     mailbox::Mailbox,
     memory::MemoryUsage,
     memory_turn::MemoryTurns,
+    offers::Offers,
     turn_gate::{Pass, TurnGate},
 };
 pub(crate) use self::{
@@ -53,6 +55,7 @@ pub(crate) struct WorkerState {
     /// The live attempts. An attempt is removed as soon as it is stopped.
     pub(crate) attempts: BTreeMap<AttemptId, AttemptState>,
     pub(crate) slots: Slots,
+    pub(crate) offers: Offers,
     pub(crate) waiting_parents: WaitingParents,
     pub(crate) memory: MemoryUsage,
     memory_turns: MemoryTurns,
@@ -109,6 +112,7 @@ impl WorkerState {
         Self {
             attempts: BTreeMap::new(),
             slots: Slots::new(config.info.slots),
+            offers: Offers::new(shard_count, u64::from_le_bytes(config.info.node.id.0)),
             waiting_parents: WaitingParents::new(config.max_waiting_guests),
             memory: MemoryUsage::new(config.info.memory_bytes),
             memory_turns: MemoryTurns::default(),
@@ -141,15 +145,30 @@ impl WorkerState {
         (!self.attempts.is_empty()).then_some(CHECK_LEASES_EVERY)
     }
 
-    /// Wakes the sessions whose leaders want to hear of the new load.
+    /// Offers any new room, and wakes the sessions whose leaders want to hear of the new load.
     pub(crate) fn load_changed(&mut self) {
-        for outbox in &mut self.outboxes {
-            outbox.needs_wake |= outbox.wants_load(&self.slots);
+        let shard_count = self.outboxes.len() as u16;
+        let freed_by = self.slots.last_to_leave.map(|job| job.shard(shard_count));
+        self.offers.settle(|| self.slots.room(), freed_by);
+        for shard in ShardId::all(shard_count) {
+            self.outbox(shard).needs_wake |= self.wants_load(shard);
         }
     }
 
+    /// Whether to report a change of load at once, and not with the next renewal. That is so for a leader
+    /// with a backlog, and for one that is sending work unless it knows that most slots are free. One that
+    /// believes in a slot that has gone must hear too, or it would queue a task here while others are idle.
     pub(crate) fn wants_load(&self, shard: ShardId) -> bool {
-        self.outboxes[usize::from(shard.0)].wants_load(&self.slots)
+        let ShardOutbox { is_sending_work, believed_free, .. } =
+            self.outboxes[usize::from(shard.0)];
+        let free = self.slots.free() - self.offers.kept_from(shard);
+        self.offers.has_backlog(shard)
+            || is_sending_work && !self.slots.are_most(free.min(believed_free))
+            || believed_free > 0 && free <= 0
+    }
+
+    pub(crate) fn load_for(&self, shard: ShardId, starts_seen: u64) -> NodeLoad {
+        self.offers.as_seen_by(shard, self.slots.load(starts_seen))
     }
 
     /// Registers an attempt that a leader has assigned to this node.

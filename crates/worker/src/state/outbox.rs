@@ -18,7 +18,6 @@ use tokio::{
 };
 
 use super::bulk_window::{BulkWindow, ORDINARY_BYTES};
-use crate::slots::Slots;
 
 /// The window of bytes in flight to the ledger, which is divided equally among users. A spawn or a
 /// large result waits while its own user's part is full, and never because of other users.
@@ -44,16 +43,10 @@ pub(crate) struct ShardOutbox {
     pub(super) needs_wake: bool,
     /// Notified when events have been applied, which makes room in the windows.
     pub(crate) drained: Arc<Notify>,
-    /// Whether every change of load is reported at once. A leader that is neither sending work nor
-    /// waiting for a free slot needs only the report that goes with each renewal.
-    pub(crate) reports_every_change: bool,
-    /// Whether the leader has tasks with nowhere to go.
-    pub(crate) has_backlog: bool,
+    /// Whether the leader has lately sent work, and so may be about to send more.
+    pub(crate) is_sending_work: bool,
     /// The free slots in the last report, less the attempts that the leader has sent since.
     pub(crate) believed_free: i32,
-    /// Whether the last report offered a free slot. If so, the leader is told at once when none is
-    /// left, or it would queue a task here while other nodes are idle.
-    pub(crate) was_offered_slot: bool,
     /// The events after number `applied`, of which this session has sent the first `sent`.
     unapplied: VecDeque<QueuedEvent>,
     bytes_by_user: BTreeMap<u64, usize>,
@@ -100,14 +93,6 @@ impl ShardOutbox {
         self.needs_wake = true;
         self.watches += 1;
         self.watches
-    }
-
-    /// Whether to report a change of load at once. While most slots are free, and the leader knows
-    /// that, the exact number is not worth a frame of its own.
-    pub(crate) fn wants_load(&self, slots: &Slots) -> bool {
-        let is_mostly_free = slots.are_most(slots.free().min(self.believed_free));
-        self.reports_every_change && (self.has_backlog || !is_mostly_free)
-            || self.was_offered_slot && slots.free() <= 0
     }
 
     /// Whether a parent in `job` that has spawned `child_count` children may spawn another.
