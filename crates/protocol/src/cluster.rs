@@ -256,6 +256,8 @@ pub struct UserDemand {
     pub slots: u64,
     /// Its tasks that want one.
     pub waiting: u64,
+    /// Its jobs that have such tasks.
+    pub jobs: u64,
 }
 
 #[test]

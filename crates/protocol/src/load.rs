@@ -32,11 +32,13 @@ impl FairShareRank {
         (std::cmp::Reverse(self.priority), user_load, job_load)
     }
 
-    /// Whether the two are of one user, or of users whose loads are within a factor of two.
+    /// Whether the two have one priority, and loads that are within a factor of two.
     fn resembles(&self, other: &Self) -> bool {
-        let (least, most) =
-            (self.user_load.min(other.user_load), self.user_load.max(other.user_load));
-        self.user == other.user || self.priority == other.priority && most / 2 < least
+        let (one, another) = match self.user == other.user {
+            true => (self.job_load.into(), other.job_load.into()),
+            false => (self.user_load, other.user_load),
+        };
+        self.priority == other.priority && one.abs_diff(another) < one.min(another).max(1)
     }
 
     /// Whether a task of this job may suspend one of `other`.

@@ -13,6 +13,10 @@ use crate::{Needs, WaitingTask};
 /// How many nodes are compared to find the best one to preempt on.
 const PREEMPT_CHOICES: usize = 32;
 
+/// A victim must be heavier by this part. Ranks on nodes are up to half a second old, so a node would
+/// often disagree about a finer difference, and hand the task back. Offers even those out.
+const PREEMPT_MARGIN_PART: u32 = 4;
+
 /// The nodes that have a session.
 pub(crate) struct Farm {
     nodes: BTreeMap<NodeId, FarmNode>,
@@ -85,7 +89,7 @@ impl Farm {
             slots: 0,
             free_slots: 0,
             salt,
-            last_preempted: NodeId([0; 8]),
+            last_preempted: NodeId(salt.to_be_bytes()),
         }
     }
 
@@ -331,6 +335,7 @@ impl Farm {
         if !share_rank.entitled {
             return None;
         }
+        let share_rank = with_margin(share_rank);
         let from_last = self.nodes.range(self.last_preempted..).skip(1);
         let round = from_last.chain(&self.nodes).take(self.nodes.len());
         let victims = round.filter_map(|(&id, node)| {
@@ -362,5 +367,13 @@ impl Farm {
         if node.credit() > 0 {
             self.by_credit.insert((node.credit(), tie, id));
         }
+    }
+}
+
+fn with_margin(rank: &FairShareRank) -> FairShareRank {
+    FairShareRank {
+        user_load: rank.user_load + rank.user_load / u64::from(PREEMPT_MARGIN_PART),
+        job_load: rank.job_load + rank.job_load / PREEMPT_MARGIN_PART,
+        ..*rank
     }
 }

@@ -346,6 +346,7 @@ impl Shares {
             user: name.clone(),
             slots: user.slots(),
             waiting: user.waiting,
+            jobs: user.jobs.len() as u64,
         };
         largest(self.users.iter().map(usage).collect())
     }
@@ -355,16 +356,21 @@ impl Shares {
         &self,
         shards: impl Iterator<Item = ShardId>,
     ) -> Vec<(ShardId, Vec<UserDemand>)> {
-        let (here, mut totals) = (self.usage(), BTreeMap::<_, (u64, u64)>::new());
+        let (here, mut totals) = (self.usage(), BTreeMap::<_, (u64, u64, u64)>::new());
         for usage in self.other_shards.values().flat_map(BTreeMap::values).chain(&here) {
             let total = totals.entry(&usage.user).or_default();
-            *total = (total.0 + usage.slots, total.1 + usage.waiting);
+            *total = (total.0 + usage.slots, total.1 + usage.waiting, total.2 + usage.jobs);
         }
         let besides = |shard| {
-            let rest = totals.iter().map(|(&user, &(slots, waiting))| {
+            let rest = totals.iter().map(|(&user, &(slots, waiting, jobs))| {
                 let own = self.other_shards.get(&shard).and_then(|users| users.get(user));
-                let own = own.map_or((0, 0), |own| (own.slots, own.waiting));
-                UserDemand { user: user.clone(), slots: slots - own.0, waiting: waiting - own.1 }
+                let own = own.map_or((0, 0, 0), |own| (own.slots, own.waiting, own.jobs));
+                UserDemand {
+                    user: user.clone(),
+                    slots: slots - own.0,
+                    waiting: waiting - own.1,
+                    jobs: jobs - own.2,
+                }
             });
             (shard, largest(rest.filter(|it| it.slots + it.waiting > 0).collect()))
         };
@@ -497,7 +503,8 @@ impl Shares {
         let job_load =
             user.and_then(|user| user.jobs.get(&job)).map_or(0, |job| job.running) + more;
         let fair_slots = self.level.slots_for(share);
-        let jobs = user.map_or(1, |user| user.jobs.len().max(1)) as u64;
+        let jobs_elsewhere: u64 = self.in_other_shards(name).map(|usage| usage.jobs).sum();
+        let jobs = user.map_or(1, |user| user.jobs.len().max(1)) as u64 + jobs_elsewhere;
         FairShareRank {
             priority: share.priority,
             user_load: share.load(user_slots),
@@ -519,9 +526,12 @@ impl Shares {
 
     /// How many slots the user's tasks are using, in all shards together.
     fn slots_of(&self, user: &str) -> u64 {
-        let other_shards = self.other_shards.values().filter_map(|shard| shard.get(user));
         let here = self.users.get(user).map_or(0, UserQueues::slots);
-        here + other_shards.map(|usage| usage.slots).sum::<u64>()
+        here + self.in_other_shards(user).map(|usage| usage.slots).sum::<u64>()
+    }
+
+    fn in_other_shards(&self, user: &str) -> impl Iterator<Item = &UserDemand> {
+        self.other_shards.values().filter_map(move |shard| shard.get(user))
     }
 
     /// Changes a job, adds to its user's counts, and keeps the indexes true.

@@ -103,7 +103,7 @@ fn a_user_gains_nothing_by_splitting_work_into_jobs() {
 #[test]
 fn slots_in_other_shards_count_towards_a_share() {
     let mut rig = Rig::new(&[6], Policy::new());
-    let usage = UserDemand { user: "ada".into(), slots: 4, waiting: 0 };
+    let usage = UserDemand { user: "ada".into(), slots: 4, waiting: 0, jobs: 1 };
     rig.placement.shares.set_remote_demand(ShardId(1), vec![usage]);
     rig.enqueue("ada", 1, 100, |_| ());
     rig.enqueue("bob", 2, 100, |_| ());
@@ -284,7 +284,7 @@ fn a_quarantined_node_gets_only_what_no_other_could_run_and_most_of_a_farm_is_ne
 fn each_shard_is_told_the_sum_of_all_the_others() {
     let mut rig = Rig::new(&[], Policy::new());
     rig.enqueue("ada", 1, 1, |_| ());
-    let ada = |slots, waiting| vec![UserDemand { user: "ada".into(), slots, waiting }];
+    let ada = |slots, waiting| vec![UserDemand { user: "ada".into(), slots, waiting, jobs: 1 }];
     rig.placement.shares.set_remote_demand(ShardId(1), ada(10, 0));
     rig.placement.shares.set_remote_demand(ShardId(2), ada(100, 0));
     let told = rig.placement.shares.usage_besides((1..4).map(ShardId));
@@ -314,15 +314,19 @@ fn a_job_whose_every_task_has_its_own_limit_on_memory_has_few_queues() {
 
 #[test]
 fn a_load_is_reported_at_once_only_if_the_leader_could_not_have_worked_it_out() {
-    let job = |user, slots| Some((FairShareRank { user, ..FairShareRank::default() }, slots));
-    let told = NodeLoad { starts_seen: 7, free: 1, ahead: 0, heaviest: job(1, 5) };
+    let rank = |user| FairShareRank { user, user_load: 1_000 * user, ..FairShareRank::default() };
+    let job = |user, slots| Some((rank(user), slots));
+    let told = NodeLoad { starts_seen: 7, free: 1, ahead: 0, heaviest: job(1, 5), is_offer: false };
     let full = NodeLoad { starts_seen: 8, free: 0, heaviest: job(1, 6), ..told };
     assert!(!told.is_outdated_by(&full));
-    // A slot was freed, another shard took one, or there is someone else to preempt.
+    // A slot was freed, another shard took one, or there is someone much heavier to preempt.
     assert!(told.is_outdated_by(&NodeLoad { free: 1, ..full }));
     assert!(told.is_outdated_by(&NodeLoad { starts_seen: 7, ..full }));
     assert!(told.is_outdated_by(&NodeLoad { heaviest: job(2, 1), ..full }));
     assert!(NodeLoad { heaviest: None, ..told }.is_outdated_by(&full));
+    // Neither a longer queue nor a victim much like the last changes any placement.
+    let full = NodeLoad { heaviest: job(8, 1), ..full };
+    assert!(!full.is_outdated_by(&NodeLoad { free: -1, heaviest: job(9, 1), ..full }));
 }
 
 #[test]

@@ -13,7 +13,7 @@ use std::{
 
 use futures::future::BoxFuture;
 use kiln_net::{NetError, Network, Pipe, Router, Transport, testing::Endpoint};
-use kiln_protocol::{GetRoster, Leaders, events::Spawn};
+use kiln_protocol::{GetRoster, Leaders, WhoLeads, events::Spawn};
 use kiln_types::{AttemptId, ChildIds, NodeInfo, Outcome, Payload, Spec, Stopped, TaskId};
 use kiln_worker::{Attempt, LeaseClock, Runner, Worker, WorkerConfig};
 use parking_lot::Mutex;
@@ -104,6 +104,13 @@ impl Node {
 
     pub fn cut(&self) {
         self.endpoint.cut();
+    }
+
+    /// From now on it answers pings, and no other call. Nodes whose peers do not are soon quarantined.
+    pub fn answer_pings(&self) {
+        let mut router = Router::new();
+        router.on_call(|_, WhoLeads| std::future::ready(Vec::new()));
+        self.endpoint.serve(router);
     }
 
     /// Its connections stay open, and carry nothing.
