@@ -34,3 +34,39 @@ So a bid or an offer that is lost, late or stale costs an idle slot or an attemp
 | Nothing lost | A task must not wait for ever beside a slot. An offer ends with its session, or when it has gone unanswered for a second. Bids are repeated with every grant. A shard whose next task ranks no worse than a rival's always has some chance of that rival's slots. |
 
 The simulation's `rush` scenario has three to five shards with backlogs at once, under all its faults. It checks the promises, and that slots do not stand idle while tasks wait.
+
+## What it measured
+
+`bench/run.py rush --profile thousand --tasks 2500 --nodes 250 --shards 4 --seed 70813`, three times each in turn, on a quiet 32-core machine. Every answer was right.
+Jobs fall on other shards in each run. The second column also has the other changes of format 9 until then, and the margin between users that was later dropped.
+
+| | c72b342 | With offers |
+|---|---|---|
+| Attempts for each task | 1.60, 1.29, 1.24 | 1.003, 1.004, 1.004 |
+| Nodes' processor time for each task, ms | 21.6, 24.6, 17.7 | 15.5, 16.2, 16.4 |
+| Fetched and never read, MB | 763, 376, 217 | 131, 114, 108 |
+| The slowest release against the median | 1.12, 1.11, 1.12 | 1.12, 1.11, 1.11 |
+| The last release's end against the free farm | 1.12, 1.13, 1.12 | **1.12, 1.11, 1.12** |
+| Everyday p99 over the bound, ms | 232, 662, 299 | **384, 383, 288** |
+
+The host was contended in c72b342's second run. **The waste has gone, but neither the releases nor the everyday jobs are faster here.** What they wait for was not traced.
+
+By itself, in debug builds of one commit with and without it, on 80 nodes of a busy machine: 1.28 attempts for each task became 1.007, and the sessions' threads went from 24 s and 155,000 turns to 17 s and 102,000.
+
+The shard's `rush` tests have 240 slots, four shards and ten jobs, on paused time. These are attempts for each task.
+
+| | Ten users | On nodes of one slot | Tasks of 40 ms | One user |
+|---|---|---|---|---|
+| Offers alone | 1.007 | 1.066 | 1.011 | 1.387 |
+| A victim of preemption must be a quarter heavier | 1.006 | 1.068 | 1.014 | 1.099 |
+| And gossip counts a user's jobs, and each shard looks for victims from another node on | 1.004 | 1.052 | 1.013 | 1.008 |
+
+In the last row nodes sent 7.8, 17.0, 2.1 and 6.2 packets for each task, renewals included.
+
+## What went wrong
+
+- **The first figure was 1.15, and preemption was blamed.** No margin changed it. The test's nodes answered no pings, so all were quarantined after 8.5 s and gave their attempts up.
+- **A margin between users** gained nothing, and left a user of three times the weight with 71.6% of the slots. It now applies only between one user's jobs.
+- **One user's ten jobs took from 10.6 to 20.9 s,** as they had before offers. A job's part of its user's share was reckoned from the jobs in its own shard alone. With the count in the gossip they took 18.0 to 21.0 s.
+
+Bids also replace the order that told every node of each backlog, and the two seconds for which a backlog was said to linger. [Sessions are still nodes times shards](homes.md).

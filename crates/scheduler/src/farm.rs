@@ -13,8 +13,8 @@ use crate::{Needs, WaitingTask};
 /// How many nodes are compared to find the best one to preempt on.
 const PREEMPT_CHOICES: usize = 32;
 
-/// A victim must be heavier by this part. Ranks on nodes are up to half a second old, so a node would
-/// often disagree about a finer difference, and hand the task back. Offers even those out.
+/// A task is sent to preempt a job of its own user only if that is heavier by this part. Ranks on nodes
+/// are up to half a second old, so a node would often disagree about a finer difference.
 const PREEMPT_MARGIN_PART: u32 = 4;
 
 /// The nodes that have a session.
@@ -371,9 +371,5 @@ impl Farm {
 }
 
 fn with_margin(rank: &FairShareRank) -> FairShareRank {
-    FairShareRank {
-        user_load: rank.user_load + rank.user_load / u64::from(PREEMPT_MARGIN_PART),
-        job_load: rank.job_load + rank.job_load / PREEMPT_MARGIN_PART,
-        ..*rank
-    }
+    FairShareRank { job_load: rank.job_load + rank.job_load / PREEMPT_MARGIN_PART, ..*rank }
 }

@@ -284,7 +284,9 @@ fn a_quarantined_node_gets_only_what_no_other_could_run_and_most_of_a_farm_is_ne
 fn each_shard_is_told_the_sum_of_all_the_others() {
     let mut rig = Rig::new(&[], Policy::new());
     rig.enqueue("ada", 1, 1, |_| ());
-    let ada = |slots, waiting| vec![UserDemand { user: "ada".into(), slots, waiting, jobs: 1 }];
+    let ada = |slots, waiting| {
+        vec![UserDemand { user: "ada".into(), slots, waiting, jobs: slots + waiting }]
+    };
     rig.placement.shares.set_remote_demand(ShardId(1), ada(10, 0));
     rig.placement.shares.set_remote_demand(ShardId(2), ada(100, 0));
     let told = rig.placement.shares.usage_besides((1..4).map(ShardId));

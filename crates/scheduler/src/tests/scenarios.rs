@@ -219,7 +219,6 @@ enum Step {
     /// The search that is under way finds a result.
     Hit,
     Miss,
-    Pass(Duration),
     NewLeader,
 }
 
@@ -309,7 +308,6 @@ impl Shard {
             Commit => mem::take(&mut self.uncommitted).into_iter().for_each(|it| self.commit(it)),
             Hit => self.end_search(|| SearchResult::Result(Arc::default())),
             Miss => self.end_search(|| SearchResult::Nothing),
-            Pass(time) => self.now += time,
             NewLeader => {
                 self.scheduler = scheduler(&self.ledger, self.now);
                 self.handle(SchedulerEvent::Adopt);
