@@ -86,6 +86,8 @@ struct UserQueues {
     running: u64,
     /// How many of those have only just been placed.
     young: u64,
+    /// When a task of its was last placed, by [`Shares::arrivals`].
+    last_served: u64,
     overhead: Overhead,
     waiting: u64,
     jobs: BTreeMap<JobId, JobQueues>,
@@ -157,7 +159,9 @@ struct QueueClass {
 pub(crate) struct Turn {
     priority: Reverse<i32>,
     load: u64,
-    first_job: u64,
+    /// When its first job arrived or it was last served, whichever is later. Otherwise older jobs would
+    /// keep all the slots for as long as those are fewer than the users who want them.
+    waiting_since: u64,
     pub(crate) user: Arc<str>,
 }
 
@@ -305,6 +309,8 @@ impl Shares {
             });
             if let (Some(at), Some(user)) = (placed_at, self.users.get_mut(&user)) {
                 user.young += u64::from(self.young.insert((at, task, node)));
+                self.arrivals += 1;
+                user.last_served = self.arrivals;
             }
         }
     }
@@ -421,10 +427,12 @@ impl Shares {
     }
 
     pub(crate) fn turn(&self, name: &Arc<str>) -> Option<Turn> {
-        let &(_, first_job, _) = self.users.get(name)?.order.first()?;
+        let user = self.users.get(name)?;
+        let &(_, first_job, _) = user.order.first()?;
+        let waiting_since = first_job.max(user.last_served);
         let share = self.share(name);
         let load = share.load(self.slots_of(name));
-        Some(Turn { priority: Reverse(share.priority), load, first_job, user: name.clone() })
+        Some(Turn { priority: Reverse(share.priority), load, waiting_since, user: name.clone() })
     }
 
     /// The user's tasks that could be placed next, in priority order, each with the fair-share rank

@@ -101,6 +101,21 @@ fn a_user_gains_nothing_by_splitting_work_into_jobs() {
 }
 
 #[test]
+fn users_take_turns_at_a_slot_that_is_too_little_to_share() {
+    let mut rig = Rig::new(&[1], Policy::new());
+    for (job, user) in (1..).zip(["ada", "bob", "cy"]) {
+        rig.enqueue(user, job, 100, |_| ());
+    }
+    let run_one = |_| {
+        let (task, node) = rig.placement.place(1, Instant::now())[0];
+        rig.placement.farm.release_reservation(node.id);
+        rig.placement.shares.release(task, node.id);
+        task.job.0[0]
+    };
+    assert_eq!(Vec::from_iter((0..6).map(run_one)), [1, 2, 3, 1, 2, 3]);
+}
+
+#[test]
 fn slots_in_other_shards_count_towards_a_share() {
     let mut rig = Rig::new(&[6], Policy::new());
     let usage = UserDemand { user: "ada".into(), slots: 4, waiting: 0, jobs: 1 };
