@@ -100,10 +100,10 @@ fn a_user_gains_nothing_by_splitting_work_into_jobs() {
     assert_eq!(rig.place(), [(1, 2), (2, 2), (3, 2), (9, 6)].into());
 }
 
-#[test]
-fn users_take_turns_at_a_slot_that_is_too_little_to_share() {
+/// Which of these users' three jobs get the only slot, the first six times that it is free.
+fn turns_at_one_slot(users: [&str; 3]) -> Vec<u8> {
     let mut rig = Rig::new(&[1], Policy::new());
-    for (job, user) in (1..).zip(["ada", "bob", "cy"]) {
+    for (job, user) in (1..).zip(users) {
         rig.enqueue(user, job, 100, |_| ());
     }
     let run_one = |_| {
@@ -112,7 +112,19 @@ fn users_take_turns_at_a_slot_that_is_too_little_to_share() {
         rig.placement.shares.release(task, node.id);
         task.job.0[0]
     };
-    assert_eq!(Vec::from_iter((0..6).map(run_one)), [1, 2, 3, 1, 2, 3]);
+    (0..6).map(run_one).collect()
+}
+
+#[test]
+fn users_take_turns_at_slots_that_are_too_few_to_share() {
+    assert_eq!(turns_at_one_slot(["ada", "bob", "cy"]), [1, 2, 3, 1, 2, 3]);
+}
+
+/// Expected to fail: see `journal/bugs/oldest-jobs-keep-scarce-slots.md`.
+#[test]
+#[should_panic = "the newest job got no turn"]
+fn one_users_jobs_take_turns_at_slots_that_are_too_few_to_share() {
+    assert!(turns_at_one_slot(["ada"; 3]).contains(&3), "the newest job got no turn");
 }
 
 #[test]
