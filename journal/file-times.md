@@ -63,7 +63,7 @@ Checked independently, by tracing clang 22 for files that it asks about and neve
 | Makes one of a map's three modules, in a cache or by name | 2 | No |
 | Uses that module | 2 | Yes |
 
-So no pattern of calls tells `make` from the user of a precompiled header. Other runs can. Only the last option was built.
+So no pattern of calls tells `make` from the user of a precompiled header. Other runs can. The last two options were built.
 
 | Option | Fails when |
 |---|---|
@@ -72,18 +72,20 @@ So no pattern of calls tells `make` from the user of a precompiled header. Other
 | Real times if a file is left unread, unless that run fails | `make` with a broken source fails, and its stale success is delivered. |
 | Keep derived times if shifting them changes the result | `make` that runs `zip` or `gzip` is taken for a compiler. |
 | Look for clang's magic number in what was read | `make` that runs clang is. |
-| **If a file is left unread, run again with the order reversed** | Below. |
+| If a file is left unread, run again with the order reversed, and keep a result that is the same | "Is any of these twelve newer than the stamp?" is true in both orders. 9d647f9 has it, and an independent check found that. |
+| **Real times if a file is left unread, unless it refuses any other times** | Below. |
 
-A pair of files that is fresh in one order is stale in the other. So if both runs succeed alike, no skipped step shows in the result, and it stands. Otherwise the program gets real times. The exception
-is one that fails when the times are reversed, and fails too when they only move by two seconds, which keeps their order: it checks a record of them, and its first result stands.
-Both variants derive from the bytes, so a colleague reuses those runs too. A table asks for a variant by one more row, so no argument or format changed (`crates/cli/src/jobs/times.rs`).
+So such a program runs again with real times. The exception is one that then fails, and fails too when the derived times only move by two seconds, which keeps their order:
+it checks a record of them, and its first result stands (`crates/cli/src/jobs/times.rs`). The cost is that a program which only checks that files exist is not reused in another checkout.
+The test of that reuse was given up with it, since nothing tells such a program from one that compares.
 
 | Program | Runs when nothing is reused |
 |---|---|
 | gcc or clang, by name; `make`, `ninja`, `cmake`, `meson` or `rsync`, named anywhere in the command | 1 |
 | Any that reads each file that it asks about | 1 |
 | One that only checks that files exist | 2 |
-| A script that compares times, or that uses a precompiled header | 3, or 4 if a comparer fails in the reversed order |
+| A script that compares times | 2, or 4 if it fails only with real ones |
+| A script that uses a precompiled header | 3 |
 
 Apart from the compilers', the names only save runs. Naming the compilers also ended clang's refusal of a header when it was given an input that it ignores.
 

@@ -8,6 +8,7 @@
 | `[ -p /dev/stdin ] && cat`, with piped input | Nothing | Withheld input was a pipe, and given input a file. So it asked for its input, and then ignored it. | Input that is not a file for the client is fed through a pipe. |
 | `read a; cat /dev/stdin`, likewise | The first line twice | Opening a file again starts at its beginning. | The same |
 | `[ -c /dev/stdin ]`, with `/dev/null` | False | It was an empty file. | It is the device. |
+| Is any of twelve files newer than a stamp? | Always yes | That holds in the derived order and in its reverse. | [Real times](../file-times.md#programs-like-make), with no such probe |
 
 **Tests.** `hard_links_stay_one_file_*` and `standard_input_is_waited_for_*` in `crates/cli/tests/cluster/native`. Both were seen to fail. The second used to expect that piped input is a file.
 
@@ -15,6 +16,3 @@
 
 - **A file as input is a pipe until it is read.** So `[ -s /dev/stdin ] && cat` prints nothing (`a_program_sees_that_its_input_is_a_file_*`). Storing such a file at once would mend it,
   but every command in a loop that reads a list would then depend on that list.
-- **Two orders of times do not cover three files.** "Is any of these twelve newer than the stamp?" is true in the derived order and in its reverse, so that answer stands, whatever the real times are
-  (`a_script_that_compares_one_file_with_many_*`). So does the middle one of `ls -t`, and a test for equal times. The rule is the same for WASI programs.
-  Going on to real times when the two runs agree would mend it. But no program that leaves a file unread would then be reused in another checkout, which `a_program_that_checks_a_record_of_a_time_*` asks for.

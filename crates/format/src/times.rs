@@ -62,8 +62,6 @@ pub enum Variant {
     /// As they are.
     #[default]
     Plain,
-    /// In the opposite order.
-    Reversed,
     /// Earlier, and in the same order.
     Shifted,
 }
@@ -79,14 +77,13 @@ impl Variant {
 
     /// The variant in that row, given its target.
     pub fn in_row(target: &str) -> Option<Self> {
-        [Self::Plain, Self::Reversed, Self::Shifted].get(target.parse::<usize>().ok()?).copied()
+        [Self::Plain, Self::Shifted].get(target.parse::<usize>().ok()?).copied()
     }
 
     /// What is shown for a result of [`PathKey::time_of`].
     pub fn of(self, time_ns: u64) -> u64 {
         match self {
             Self::Plain => time_ns,
-            Self::Reversed => (EARLIEST_S - 1) * SECOND_NS + UNDATED_NS - time_ns,
             // ZIP and FAT count in twos.
             Self::Shifted => time_ns - 2 * SECOND_NS,
         }

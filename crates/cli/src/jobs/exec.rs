@@ -82,12 +82,6 @@ enum Mount {
 
 type CommandResult = kiln_command::CommandResult<Blob, Tree>;
 
-fn handles_of(output: &CommandResult) -> [Option<Handle>; 5] {
-    let CommandResult { stdout, stderr, files, moves, removed, .. } = output;
-    let [moves, removed] = [moves, removed].map(|it| it.as_ref().map(Blob::handle));
-    [Some(stdout.handle()), Some(stderr.handle()), Some(files.handle()), moves, removed]
-}
-
 pub async fn exec(context: &Context, args: ExecArgs) -> Result<ExitCode> {
     let command = run_and_deliver(context, args);
     if io::stderr().is_terminal() { command.await } else { output::quietly(command).await }
@@ -139,7 +133,7 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
                 key_suffix += "-with-input";
             }
             Some(code) => {
-                let verdict = choice.judge(code, handles_of(&output), output.compares_times);
+                let verdict = choice.judge(code, output.compares_times);
                 let run = (task, joined, code, output);
                 match verdict {
                     Verdict::Latest => break run,

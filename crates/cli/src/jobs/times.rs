@@ -13,7 +13,7 @@ const COMPILERS: [&str; 6] = ["cc", "c++", "gcc", "g++", "clang", "clang++"];
 /// The value of `--times`.
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub(super) enum Times {
-    /// As `content`, but as `real` for a program whose result turns out to depend on their order.
+    /// As `content`, but as `real` for a program that may have gone by their order.
     Auto,
     /// Their real times. A result is reused only while those that it asked for are the same.
     Real,
@@ -37,12 +37,11 @@ pub(super) enum Verdict {
     Undecided,
 }
 
-/// Follows the runs of one command. `O` is all that a run put out.
-pub(super) struct TimesChoice<O> {
+/// Follows the runs of one command.
+pub(super) struct TimesChoice {
     pub(super) shown: Shown,
     /// Whether another run could follow this one.
     pub(super) is_open: bool,
-    first: Option<(u32, O)>,
 }
 
 impl Shown {
@@ -50,14 +49,13 @@ impl Shown {
     pub(super) fn key_suffix(self) -> &'static str {
         match self {
             Self::Derived(Variant::Plain) => "",
-            Self::Derived(Variant::Reversed) => "-reversed",
             Self::Derived(Variant::Shifted) => "-shifted",
             Self::Real => "-with-times",
         }
     }
 }
 
-impl<O: PartialEq> TimesChoice<O> {
+impl TimesChoice {
     pub(super) fn new(times: Times, name: &str, words: &[String]) -> Self {
         let line = || std::iter::once(name).chain(words.iter().map(String::as_str));
         let times = match times {
@@ -68,25 +66,20 @@ impl<O: PartialEq> TimesChoice<O> {
             times => times,
         };
         let shown = if times == Times::Real { Shown::Real } else { Shown::Derived(Variant::Plain) };
-        Self { shown, is_open: times == Times::Auto, first: None }
+        Self { shown, is_open: times == Times::Auto }
     }
 
-    pub(super) fn judge(&mut self, code: u32, output: O, may_have_compared: bool) -> Verdict {
-        let (Shown::Derived(variant), true) = (self.shown, self.is_open) else {
-            return Verdict::Latest;
-        };
-        let run = (code, output);
-        let is_same = self.first.as_ref() == Some(&run);
-        self.first.get_or_insert(run);
-        self.shown = match variant {
-            Variant::Plain if !may_have_compared => return Verdict::Latest,
-            Variant::Plain => Shown::Derived(Variant::Reversed),
-            // What was fresh in one of the two orders was stale in the other.
-            Variant::Reversed if is_same && code == 0 => return Verdict::First,
-            Variant::Reversed if !is_same && code != 0 => Shown::Derived(Variant::Shifted),
+    pub(super) fn judge(&mut self, code: u32, may_have_compared: bool) -> Verdict {
+        (self.shown, self.is_open) = match (self.shown, code) {
+            _ if !self.is_open => return Verdict::Latest,
+            (Shown::Derived(Variant::Plain), _) if !may_have_compared => return Verdict::Latest,
+            (Shown::Derived(Variant::Plain), _) => (Shown::Real, code == 0),
+            (Shown::Real, 0) => return Verdict::Latest,
+            (Shown::Real, _) => (Shown::Derived(Variant::Shifted), true),
+            // It was the real order that failed it, so that failure stands.
+            (Shown::Derived(Variant::Shifted), 0) => (Shown::Real, false),
             // It refuses any other times, even in the same order, so it has a record of the first.
-            Variant::Shifted if !is_same && code != 0 => return Verdict::First,
-            _ => Shown::Real,
+            (Shown::Derived(Variant::Shifted), _) => return Verdict::First,
         };
         Verdict::Undecided
     }
@@ -121,7 +114,7 @@ fn only_well_known_programs_are_judged_by_their_names() {
         (&["./build-gcc", "a.cc"], auto),
     ] {
         let words = Vec::from_iter(line[1..].iter().map(|it| it.to_string()));
-        let choice = TimesChoice::<()>::new(Times::Auto, line[0], &words);
+        let choice = TimesChoice::new(Times::Auto, line[0], &words);
         assert_eq!((choice.shown == Shown::Real, choice.is_open), expected, "{line:?}");
     }
 }

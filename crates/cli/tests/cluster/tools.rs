@@ -162,17 +162,15 @@ fn a_time_follows_a_files_bytes_unless_the_program_compares_it_or_real_times_are
 }
 
 #[test]
-fn a_program_that_checks_a_record_of_a_time_or_ignores_it_is_reused_in_another_checkout() {
+fn a_program_that_checks_a_record_of_a_time_is_reused_in_another_checkout() {
     let cluster = Cluster::start_with("--nodes 1");
     let files = ["header", "other"].map(|it| cluster.write(&format!("src/{it}"), it));
     let run = |steps: &[&str]| reused_and_printed(&cluster, &[], steps);
     let (_, made) = run(&["cat /src/header", "time /src/header"]);
     cluster.write("src/record", made.lines().last().unwrap());
     let checks = ["check-time /src/header /src/record", "print fresh"];
-    let ignores = ["newer /src/header /src/header", "newer /src/other /src/other"];
     for is_reused in [false, true] {
         assert_eq!(run(&checks), (is_reused, "fresh".into()));
-        assert_eq!(run(&ignores).0, is_reused);
         files.iter().for_each(|it| fs::File::open(it).unwrap().set_modified(UNIX_EPOCH).unwrap());
     }
     cluster.write("src/header", "edited");

@@ -95,9 +95,7 @@ fn a_script_that_reads_its_rules_first_sees_the_real_order_even_of_empty_files()
     assert_eq!(answers, ["fresh\n", "stale\n"]);
 }
 
-/// This is an open bug: see journal/bugs/native-commands-differ-from-local-runs.md.
 #[test]
-#[should_panic(expected = "an older source was taken for a newer one")]
 fn a_script_that_compares_one_file_with_many_sees_their_real_order() {
     let farm = Farm::start("--nodes 1");
     for index in 1..=12 {
