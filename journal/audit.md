@@ -2,6 +2,33 @@
 
 Each was done by someone who had written none of the code. The newest comes first. [The guarantees](../docs/guarantees.md) say what they cannot check.
 
+## Format 9: the recorded check
+
+A load of 16 users on seven nodes recorded what clients sent and got, while nodes, links and disks failed. A separate checker then read each record.
+Each seed ran once, in a debug build, on one machine. **No rule was violated.**
+
+| Commit | Seed | Run | Faults | Jobs | Later attempts |
+|---|---|---|---|---|---|
+| 2a465e4 | 91718 | 300 s on three shards, at a load of 53 to 130 | 19, each of another kind | 1,582 | 226 |
+| 2a465e4 | 91721 | 130 s on six shards, with two slots a node | 8 cuts, pauses and stops | 543 | 109 |
+| a1450e6, before it was rebased | 91701 | 150 s on three shards | 10 | 879 | 155 |
+
+| Promise | Checks in the first run |
+|---|---|
+| Durable join | 4,284 that joins agree, 9,921 that what is kept can be read, and 25 that a result is on two disks |
+| One attempt | 10,043 that one attempt is accepted, 1,259 that results come from it, and 1,876 of names |
+| True bytes | 9,865 |
+| Bounded cancel | 3,253 that nothing starts, 2,365 of stops in reach, 426 of stops out of reach, and 7 of quick acknowledgements |
+| Nothing lost | 1,689 of jobs' outcomes, 1,752 of children's, and 4,321 that nothing runs again needlessly |
+| Reuse and commands | 515 of builds, and 128 of WASI commands |
+
+The checker was also given the first two records with a forgery against each of 36 rules. It caught 35 in each, and so called both trials inconclusive.
+It missed a failed job's names in the first, and inner joins that disagree in the second. Each of those was caught in the other record. Why they were missed was not traced.
+
+**Not checked.** These rules touch 81 of the 327 promises that were listed at bdb6977, at least in part. A restart's deadline could be judged only once at 2a465e4.
+The load has no refused spawns, and none of the three failures at scale. Nor has it any of what has been promised since: native commands and their cancels, images, hard links,
+`kiln ninja`, racks, and fresh starts after a lost result. Fixes that came after 2a465e4 were not in these runs.
+
 ## Format 8
 
 Each new mechanism was read by someone who had not written it, and then tried on real processes. Each design's entry has the details. The fixes that came of this have had no second reader.
