@@ -1,0 +1,49 @@
+# What each step of a build sees
+
+## The problem
+
+A Ninja file's steps were written to share one disk. They leave files that they never declared, delete and edit others, and read generated files without saying so.
+On the farm each has a sandbox of its own. The build must still leave what some serial order of the steps would, and a step's inputs must not depend on timing,
+or neither reuse nor a restarted root would find its result again.
+
+The options below were weighed on paper. Only the chosen ones were built.
+
+## Views
+
+| A step sees the sent folders, and | Verdict |
+|---|---|
+| Its dependencies' declared outputs | It would miss undeclared outputs and edits in place. |
+| All that has been done so far | That depends on timing, so a restarted root would spawn other children. Every step would need a new tree. |
+| All that its ancestors did | Chosen. |
+
+Each change carries its step's place in the order of acceptance, and the later wins. So merging is a union that skips what two views share (`steps/changes.rs`).
+Views are remembered by their sets of dependencies, and stored folders by their nodes. In a test with 50,502 steps in 500 libraries, all the views together
+take fewer than two tree entries a step.
+
+Making every output's folder at the start would let more steps share a view. But `mkdir d`, `cp -r a d` and `ln -s a d` act differently if `d` exists, so each step gets only its own.
+
+## Steps that affect each other with no edge
+
+A result is checked before it is accepted (`steps/run/end.rs`). If the check fails, the step gets the missing edge and runs again.
+
+- **It looked in vain for another step's declared output.** Checking only failures would be cheaper, but `cat gen.h | sed ...` succeeds without its input.
+- **It changed a path that an unordered step has changed too.** Equal content is no excuse, since two steps may append the same line. The first retry is side by side,
+  which settles caches such as Python's. Then they take turns. A hundred steps that append to one file need fewer than 400 runs.
+- **It left a declared output missing.** Ninja always runs such a step. A guest cannot tell whether a result was reused, so it runs the step once more with reuse off,
+  unless the plan said so already.
+
+A test runs 1,000 random graphs of writes, appends and removals, ending in random orders, and compares each with running its steps one at a time.
+
+## Telling the client
+
+Published names appear only when a job succeeds. A child that carries a batch of results would cost commits, and wait for a slot behind compilers.
+So the root logs one line for each step, with a digest of the result that counts. The client reads that log from the root's node, and joins the matching child.
+
+## Still open
+
+- The root's cost for each step on a cluster has not been measured. It reads every step's list of observations.
+- A changed folder is stored again whole, since no host call edits a tree. Many steps with different views of one wide folder cost the product of the two.
+- A step that needs an unordered step's *undeclared* output fails if that step has not been accepted by then. One that succeeds without an output whose folder is also missing does not run again.
+  Ninja's result depends on timing in both cases.
+- At the limit on failures, if over 64 steps are under way, they get 2 s and are then cancelled. A guest cannot tell which have started.
+- A step that takes turns at a file leaves its own pool meanwhile.
