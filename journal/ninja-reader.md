@@ -27,12 +27,12 @@ These are the processor times of the two, as means of five runs on a busy machin
 | LLVM's, 13 MB | 166 ms | 94 ms |
 | A made-up one in Meson's style, 93 MB, with one default target | 405 ms | 177 ms |
 
-Of 10,000 random sets of files, a fifth of the files damaged, both gave the same commands for 5,278 and both refused 4,683. They differed on 39, of which 13 were read:
+Of 10,000 random sets of files, a fifth of the files damaged, both gave the same commands for 5,278 and both refused 4,683. They differed on 39:
 
-- Three had a cycle, of edges or in a description, which `-t commands` does not look for.
+- Sixteen had a cycle, which `-t commands` does not look for. `ninja -n` fails on them too.
 - Nine had `/` as a whole path, which Ninja 1.11 turns into nothing. Kiln keeps it.
-- One differed in a variable's expansion. That is not explained.
+- One was a fault in the reader, now fixed: a rule that sets no `rspfile` still hides its file's.
 
 ## Still open
 
-That one difference, and the 26 that were not read. The fuzz target has run only its 2,001 seeds, and has no corpus. Depfiles and dyndep files were not part of the comparison.
+The other 13 differences were not read. The fuzz target has run only its 2,001 seeds, and has no corpus. Depfiles and dyndep files were not part of the comparison.

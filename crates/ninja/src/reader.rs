@@ -222,6 +222,10 @@ impl Reader<'_> {
         if has(Name::RSPFILE) != has(Name::RSPFILE_CONTENT) {
             return Err(self.error("the rule needs both rspfile and rspfile_content, or neither"));
         }
+        // In Ninja every rule sets these two, if only to nothing, which hides a file's own.
+        for name in [Name::RSPFILE, Name::RSPFILE_CONTENT] {
+            rule.values.entry(name).or_default();
+        }
         self.manifest.rules.push(rule);
         Ok(())
     }

@@ -53,6 +53,7 @@ fn a_file_s_variable_hides_a_rule_s_only_from_an_edge_that_sets_nothing() {
     let rule = "description = F\nrule s\n command = $description\n description = R\n";
     let edges = "build a: s\nbuild b: s\n z = 1\nsubninja 1\n---\nbuild c: s\n";
     check(&[rule, edges].concat(), &["F", "R", "R"]);
+    check(&["rspfile = F\nrule s\n command = $rspfile\n", edges].concat(), &["F", "", ""]);
 }
 
 #[test]
