@@ -93,7 +93,7 @@ impl RecoveryPlan {
                     && (it.is_recovered || vouched.contains(&reply.from.node))
             })
         };
-        let later = latest_beyond(from, seed, replies);
+        let later = latest_beyond(from, seed, replies, |_| true);
         let lists = [&seed.members].into_iter().chain(later.iter().map(|it| &it.members));
         let abandoned = lists.flat_map(|it| voters_of(it, |id| !is_kept(id))).collect();
 
@@ -103,9 +103,9 @@ impl RecoveryPlan {
                 && it.opens_generation_within(seed.last)
                 && !may_lose_commits(it.members.get_joint_config(), is_trusted)
         };
-        let begun = later.iter().filter(|it| !never_began(it));
+        let begun = latest_beyond(from, seed, replies, |it| !never_began(it));
         let mut at_risk =
-            BTreeSet::from_iter(begun.flat_map(|it| voters_of(&it.members, |_| true)));
+            BTreeSet::from_iter(begun.iter().flat_map(|it| voters_of(&it.members, |_| true)));
         if may_lose_commits(seed.members.get_joint_config(), is_trusted) {
             at_risk.extend(voters_of(&seed.members, |id| !is_trusted(id)));
         }
@@ -214,10 +214,12 @@ fn latest_beyond(
     lineage: &Lineage,
     seed: &ReplicaProgress,
     replies: &[ProbeReply],
+    is_wanted: impl Fn(&MembersNote) -> bool,
 ) -> Option<MembersNote> {
     let is_beyond = |it: &MembersNote| it.lineage == *lineage && it.committed > seed.last;
     let later = |it: &ProbeReply| it.descendant_of(lineage).or(it.note.clone().filter(is_beyond));
-    replies.iter().filter_map(later).max_by_key(|it| (it.lineage.generation(), it.committed))
+    let notes = replies.iter().filter_map(later).filter(is_wanted);
+    notes.max_by_key(|it| (it.lineage.generation(), it.committed))
 }
 
 fn voters_of(members: &Membership, is_wanted: impl Fn(u64) -> bool) -> BTreeSet<ReplicaPlace> {

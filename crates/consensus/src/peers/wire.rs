@@ -243,10 +243,11 @@ impl ReplicaProgress {
         self.vote.map_or(0, |vote| vote.leader_id.term)
     }
 
-    /// Whether its generation went on after `lineage` had left it behind.
+    /// Whether its generation went on after `lineage` had left it behind. Every forcing since counts,
+    /// as a later one may have given up what an earlier one kept.
     pub fn has_gone_on_after(&self, lineage: &Lineage) -> bool {
-        let forcing = lineage.forcings.get(self.lineage.generation());
-        lineage.continues(&self.lineage) && forcing.is_some_and(|it| self.last > it.kept)
+        let mut since = lineage.forcings.iter().skip(self.lineage.generation());
+        lineage.continues(&self.lineage) && since.any(|it| self.last > it.kept)
     }
 
     /// Whether it is of `lineage`, or would be if an interrupted forcing had reached it.

@@ -399,3 +399,70 @@ async fn a_forcing_that_is_overtaken_after_it_has_stopped_some_replicas_loses_no
         assert_eq!(cluster.list(cluster.leader().await.0), ["a", "b", "c"]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_log_that_one_forcing_kept_and_the_next_gave_up_replaces_no_later_commit() {
+    let mut cluster = Cluster::new(3, 3).await;
+    cluster.commit("a").await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+    // Node 2 misses so many terms that its own generation will not reach the others'.
+    cluster.kill(2).await;
+    for term in 0..4 {
+        let (leader, _) = cluster.leader().await;
+        cluster.nodes[leader].replicas.as_ref().unwrap().transfer_leaderships().await;
+        sleep(A_WHILE).await;
+        cluster.commit(&format!("given up {term}")).await;
+    }
+    for node in 0..2 {
+        cluster.kill(node).await;
+        cluster.start_elsewhere(node).await;
+    }
+    cluster.start(2).await;
+    sleep(A_WHILE).await;
+    interrupt_a_forcing(&cluster, &[0, 1, 2]).await;
+
+    force_alone_and_commit(&cluster, 2, "b").await;
+    cluster.kill(2).await;
+    cluster.start_elsewhere(2).await;
+    (0..2).for_each(|node| cluster.nodes[node].endpoint.heal());
+    sleep(A_WHILE).await;
+    let plan = cluster.plan(&[0, 1, 2]).await.unwrap();
+    plan.carry_out(&cluster.operator()).await.unwrap();
+    cluster.commit("c").await;
+    assert_eq!(cluster.list(cluster.leader().await.0), ["a", "b", "c"], "{:?}", plan.at_risk);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forcing_that_never_began_hides_no_other_that_did() {
+    let mut cluster = Cluster::new(4, 4).await;
+    cluster.commit("a").await;
+    cluster.settle(&[0, 1, 2, 3], &["a"]).await;
+    cluster.kill(2).await;
+    cluster.commit("longer").await;
+    cluster.kill(3).await;
+    cluster.until("nobody leads", |it| it.leadership().is_none()).await;
+    interrupt_a_forcing(&cluster, &[0, 1]).await;
+
+    cluster.start(2).await;
+    sleep(A_WHILE).await;
+    force_alone_and_commit(&cluster, 2, "b").await;
+    cluster.start(3).await;
+    sleep(A_WHILE).await;
+    cluster.kill(2).await;
+    (0..2).for_each(|node| cluster.nodes[node].endpoint.heal());
+    assert_eq!(cluster.at_risk(&[0, 1]).await, [2], "node 3 has heard of node 2's generation");
+}
+
+/// It gets as far as the later of nodes 0 and 1, and leaves both cut off.
+async fn interrupt_a_forcing(cluster: &Cluster, nodes: &[usize]) {
+    let plan = cluster.plan(nodes).await.unwrap();
+    let later = usize::from(plan.kept[0].address == cluster.nodes[0].endpoint.address());
+    cluster.nodes[later].endpoint.cut();
+    assert!(plan.carry_out(&cluster.operator()).await.is_err());
+    cluster.nodes[1 - later].endpoint.cut();
+}
+
+async fn force_alone_and_commit(cluster: &Cluster, node: usize, command: &str) {
+    cluster.plan(&[node]).await.unwrap().carry_out(&cluster.operator()).await.unwrap();
+    cluster.commit(command).await;
+}
