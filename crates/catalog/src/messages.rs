@@ -532,11 +532,12 @@ impl LiveNodes {
             let next = numbers.len() as u32;
             *numbers.entry(name).or_insert(next)
         };
-        let nodes = BTreeMap::from_iter(up.into_iter().map(|info| {
+        let up = Vec::from_iter(up);
+        let nodes = BTreeMap::from_iter(up.iter().map(|info| {
             let site = (number(info.site().rack), number(&info.machine));
             (info.node.id, (info.node.incarnation, site))
         }));
-        Self { spread: Spread::of_keys(nodes.values().map(|it| it.1)), nodes }
+        Self { spread: Spread::possible_on(up.iter().copied()), nodes }
     }
 
     /// Whether a copy counts toward durability: it is sound, and the incarnation that reported it

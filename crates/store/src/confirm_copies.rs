@@ -15,7 +15,7 @@ use futures::{StreamExt, stream};
 use kiln_catalog::PackFacts;
 use kiln_format::Link;
 use kiln_objects::{Result, StoreError, cluster::ReportedCopies};
-use kiln_types::{NodeInfo, NodeRef, PackId, Receipt, Spread, WriterId};
+use kiln_types::{NodeRef, PackId, Receipt, Spread, WriterId};
 use tokio::time::{Instant, sleep};
 
 use super::{StoreNode, ship::Shipped, waiting::WriteOwner};
@@ -224,7 +224,7 @@ impl StoreNode {
 
     fn is_durable(&self, copies: &ReportedCopies) -> bool {
         let (least, partners) = (usize::from(self.copies), self.partners.borrow());
-        let possible = Spread::of(partners.iter().chain([&self.me]).map(NodeInfo::site));
+        let possible = Spread::possible_on(partners.iter().chain([&self.me]));
         copies.sound.len() >= least && copies.spread().covers(possible.needed_for(least))
     }
 

@@ -2,6 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use crate::NodeInfo;
+
 /// Where a node is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Site<'a> {
@@ -41,6 +43,20 @@ impl Spread {
     pub fn of_keys<K: Ord>(sites: impl IntoIterator<Item = (K, K)>) -> Self {
         let (racks, machines): (BTreeSet<K>, BTreeSet<K>) = sites.into_iter().unzip();
         Self { racks: racks.len(), machines: machines.len() }
+    }
+
+    /// How far apart copies on `nodes` can be. A rack counts only if it has disk space, or none has.
+    pub fn possible_on<'a>(nodes: impl Iterator<Item = &'a NodeInfo> + Clone) -> Self {
+        let all = Self::of(nodes.clone().map(NodeInfo::site));
+        match Self::of(nodes.filter(|it| it.disk_bytes > 0).map(NodeInfo::site)).racks {
+            0 => all,
+            racks => Self { racks, ..all },
+        }
+    }
+
+    /// Whether it has more than one rack.
+    pub fn spans_racks(self) -> bool {
+        self.racks > 1
     }
 
     /// What `copies` need in a farm of this spread: a machine each, and two racks. A third rack would

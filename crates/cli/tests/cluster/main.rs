@@ -40,6 +40,7 @@ mod order;
 mod quorum;
 mod quota_faults;
 mod quotas;
+mod racks;
 mod read_ahead;
 mod refusals;
 mod replay;

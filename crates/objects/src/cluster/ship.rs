@@ -149,7 +149,7 @@ impl<'a> Shipment<'a> {
         let (cluster, health, CopyGoal { least, wanted, waits_for_slow_nodes }) =
             (*cluster, &cluster.health, *goal);
         let all = untried.iter().copied().chain(receipts.iter().map(|it| &it.1));
-        let needed = Spread::of(all.map(NodeInfo::site)).needed_for(least);
+        let needed = Spread::possible_on(all).needed_for(least);
         let is_durable = |receipts: &[(NodeRef, NodeInfo)]| {
             receipts.len() >= least
                 && Spread::of(receipts.iter().map(|it| it.1.site())).covers(needed)

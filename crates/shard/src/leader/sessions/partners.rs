@@ -1,8 +1,10 @@
 //! Gives each node a few others to keep second copies on, and a proxy for its small reads, so that
 //! none needs the whole roster.
 
+use std::collections::BTreeSet;
+
 use kiln_protocol::session::Order;
-use kiln_types::NodeInfo;
+use kiln_types::{NodeInfo, Spread};
 
 use super::Sessions;
 
@@ -18,13 +20,17 @@ impl Sessions {
     pub(in crate::leader) fn send_partners(&mut self, up: &[&NodeInfo]) {
         self.send_proxies(up);
         let one_machine = up.windows(2).all(|pair| pair[0].machine == pair[1].machine);
-        let one_rack = up.windows(2).all(|pair| pair[0].site().rack == pair[1].site().rack);
+        let one_rack = !Spread::possible_on(up.iter().copied()).spans_racks();
         for (index, node) in up.iter().enumerate() {
             let Some(session) = self.session_mut(node.node.id) else { continue };
             let following = up[index + 1..].iter().chain(&up[..index]);
-            let partners = following.filter(|other| one_machine || other.machine != node.machine);
-            let partners = partners.filter(|it| one_rack || it.site().rack != node.site().rack);
-            let partners: Vec<_> = partners.take(PARTNERS).collect();
+            let others = following.filter(|other| one_machine || other.machine != node.machine);
+            let partners =
+                others.clone().filter(|it| one_rack || it.site().rack != node.site().rack);
+            let mut partners: Vec<_> = partners.take(PARTNERS).collect();
+            if !one_rack {
+                extend_to_two_racks(&mut partners, others);
+            }
             if !partners.iter().map(|partner| &partner.node).eq(&session.partners) {
                 session.partners = partners.iter().map(|partner| partner.node).collect();
                 let partners = partners.into_iter().map(|&partner| partner.clone()).collect();
@@ -49,4 +55,16 @@ impl Sessions {
             }
         }
     }
+}
+
+/// A node that is draining keeps no copy itself, so its partners alone must have disks in two racks.
+fn extend_to_two_racks<'a, 'n>(
+    partners: &mut Vec<&'a &'n NodeInfo>,
+    others: impl Iterator<Item = &'a &'n NodeInfo>,
+) {
+    let storing = partners.iter().filter(|it| it.disk_bytes > 0);
+    let mut racks = BTreeSet::from_iter(storing.map(|&it| it.site().rack));
+    let missing = 2_usize.saturating_sub(racks.len());
+    let further = others.filter(|&it| it.disk_bytes > 0 && racks.insert(it.site().rack));
+    partners.extend(further.take(missing));
 }
