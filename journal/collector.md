@@ -104,3 +104,12 @@ Testing gives part of what it would buy: [the simulation](simulating-the-store.m
 involved a pack that came back. If it goes on finding such, the first step is the epoch in new manifests.
 
 The other half of the proposal, to stop recomputing lost packs byte for byte, is the ledger's choice and is not weighed here.
+
+## Checked independently
+
+Nothing was lost. Two clusters of five real nodes were written by the releases of formats 7 and 8, killed, and started on this code with `store.collector_bytes = 1` and a `store.hold_ms` of 2 s and 1 s.
+Three clients put overlapping trees, ran jobs that shared and reused results, and dropped most of both, while shard 0's leader was killed six times and paused twice. All 1,513 reads of what a pin or a job still kept had the right bytes.
+No cluster had more than a few hundred packs.
+
+Format 8's reports have no epoch, so the new rule for lapsed names cannot apply to them. The test of memory keeps its sizes and its margin of 20 MB, and now also fails if no collection ends.
+It sets a limit of 4 MiB, so it shows that the limit holds, and says nothing of the default one.

@@ -53,3 +53,11 @@ A mount inside an output that changes now makes all the changes go one by one, w
 - `a_run_that_is_killed_at_any_step_leaves_the_old_outputs_or_the_new_in_the_same_folders` kills a real client before each of its renames, links, symlinks and removals in turn.
   It replaces `no_outputs_are_written_to_a_folder_that_is_out_of_sight`: it checks that no folder ever goes out of sight.
 - A power loss has not been tried. The order of the syncs is by reasoning.
+
+## Checked independently
+
+A real client was killed before each of its 114 changes in turn, with a user's own files beside the outputs, and a private file, symlinks and a hard link to the user's files among them.
+The folder always read as old or new, the next run made it right, and no file of the user's changed. The same held when the release with stand-ins was killed at each of its 59 steps, and this one ran next.
+
+The deleted tests of stand-ins covered others' removals and new folders too, where the new one covers saves. No code touches such paths any more. Nothing now refuses
+`-o .` in a hidden folder in which that release left a shell, or removes a hidden folder that it left *beside* the output folder.

@@ -34,3 +34,12 @@ The first 256 MiB are still scattered because [a small hot snapshot](spreading.m
 **Costs.** Fewer nodes hold a large snapshot, so fewer tasks start beside their data, and the first reads come from 97 links: 0.3 s for 40 GB at 10 Gbit/s, and 3 s at 1.
 That has not been measured on separate machines. Stripes move on once they have a sixteenth of an average disk, so small disks get more groups: 1 TB on disks of 100 GiB has seven times as many.
 Repair gives packs that share two holders the same third, so it adds one group for each that it mends. Results have two copies, and can be computed again.
+
+## Checked independently
+
+Racks were lost under load on real nodes: five of seven nodes with three racks, the stores of four of five with two, and three of six just after racks had been named by a rolling restart. No call failed, and all 710 reads were right. Two other cases failed, and are fixed:
+
+- **A joined result was lost with one rack.** Its node was draining, so it kept no copy, and all its partners were in the other rack. Partners now have disks in two racks by themselves.
+- **A rack with no disk space stopped every write,** if only one other rack was up. Such a rack no longer counts.
+
+A second rack whose disks are small and *full* still stops writes, while `kiln status` says that all is well. And with two racks, it does not name the shards that would stop without one.

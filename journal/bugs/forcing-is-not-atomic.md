@@ -26,3 +26,9 @@ So a generation that has a log has every commit that its voters helped to make. 
 **What is left** is a needless warning, and no loss: if one forcing is overtaken *and* the next is interrupted, a stopped log is longer than the first one kept. It cannot be told from an old disk
 that went on, whose entries may have the same terms and indexes as the new generation's. The model has the one-step forcing, of which this is a special case, but not the two rules above.
 They are held by `crates/consensus/tests/group/forcing.rs`, which cuts the power at each write.
+
+**Checked independently,** on simulated time. Each of the two rules could lose a commit with nobody named at risk. Both are fixed, each with a test in the same file.
+
+- One forcing was interrupted, and the next kept only a shorter log, with `--accept-loss`. The longer log then counted as merely missed, since only the first forcing was compared with it.
+  If its term was higher, a third forcing started from it, and dropped all that the second generation had committed. A log must now be within what *every* later forcing kept.
+- Only the latest note was weighed. If that generation had never begun, it hid the note of a sibling that had. The risk now comes from the latest note that may have begun.
