@@ -15,8 +15,8 @@ fn a_rack_without_disk_space_stops_no_write() {
 #[test]
 fn what_a_draining_node_writes_outlives_the_other_rack() {
     let cluster = Cluster::start_with(concat!(
-        r#"--nodes 7 --slots 1 --shards 1 --replicas 1 --set store.repair_delay_ms=600000 "#,
-        r#"--set rack="a" --set n5:rack="b" --set n6:rack="b" "#,
+        r#"--nodes 6 --slots 1 --set store.repair_delay_ms=600000 "#,
+        r#"--set rack="a" --set n5:rack="b" --set n4:rack="b" "#,
         r#"--set n3:labels=["x"]"#,
     ));
     let job = cluster.submit("write_after_gate 100000 --label x");
@@ -25,6 +25,10 @@ fn what_a_draining_node_writes_outlives_the_other_rack() {
     wait_until("n3 is draining", || cluster.status().nodes[3].draining);
     cluster.kiln(&["cancel", &format!("{job}/1")]).ok();
     let blob = cluster.kiln(&["join", &job]).ok()["result"].take();
-    ["n5", "n6"].into_iter().for_each(|name| cluster.kill(name));
+    for name in ["n4", "n5"] {
+        cluster.kill(name);
+        std::fs::remove_dir_all(cluster.node(name).dir.unwrap().join("store")).unwrap();
+    }
+    cluster.up();
     assert_eq!(cluster.get(&blob).len(), 100_000);
 }
