@@ -64,7 +64,11 @@ impl Job<'_, '_> {
             seen.facts.retain(|&it| !is_gone(self.build.memory.fact(it).0));
         }
         let mut left = Left::new();
-        match changes.iter().find(|(place, _)| self.writer.is_edited(place)) {
+        let is_kept =
+            |place| !self.fetcher.shown.hidden.contains(place) && modified_ns(place).is_some();
+        let is_users =
+            |place| self.writer.is_edited(place) || is_kept(place) && self.is_swapped(place);
+        match changes.iter().find(|(place, _)| is_users(place)) {
             Some((place, _)) => failure.push(format!(
                 "{place} was changed during the build, and so was not overwritten; build again"
             )),
@@ -94,11 +98,13 @@ impl Job<'_, '_> {
         fetched: &Fetched,
         has_failed: bool,
     ) -> bool {
+        let in_scripts = self.paths_in_scripts(&seen.facts);
         let (build, shown) = (&mut *self.build, &self.fetcher.shown);
         let Some(step) = build.project.step(id) else { return true };
         let messages = String::from_utf8_lossy(if has_failed { &fetched.messages } else { &[] });
-        seen.misses =
-            shown.sharpen(std::mem::take(&mut seen.misses), &[&step.command.line, &messages]);
+        let words = [&*step.command.line, &messages].into_iter().flat_map(paths::words);
+        let words = words.chain(in_scripts.iter().map(String::as_str));
+        seen.misses = shown.sharpen(std::mem::take(&mut seen.misses), words);
         let mut warn = |place: &str, text: String| {
             if build.warned.insert(place.into()) {
                 (build.tell)(Event::Warning(format!("{} {text}", step.name)));
@@ -156,6 +162,9 @@ impl Job<'_, '_> {
             fs::write(build.project.absolute(path), step.response()).at(path)?;
         }
         for (place, change) in changes {
+            if !matches!(change, Change::Folder | Change::Mode(_)) {
+                self.fetcher.shown.scanned.forget(&place);
+            }
             let state = match change {
                 Change::Removed => {
                     writer.remove(&place, &self.fetcher.shown).map(|()| build.disk.state(&place))
@@ -189,6 +198,7 @@ impl Job<'_, '_> {
         for folder in writer.made_folders.drain(..) {
             left.insert(folder.clone(), build.disk.state(&folder));
         }
+        self.changed.extend(left.keys().cloned());
         Ok(left)
     }
 

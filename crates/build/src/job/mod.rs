@@ -48,6 +48,10 @@ struct Job<'a, 'b> {
     fetcher: Arc<Fetcher>,
     writer: Writer,
     sightings: Sightings,
+    /// The places that its steps have changed.
+    changed: AHashSet<String>,
+    /// The paths that each file spells out, if it is one of the project's scripts.
+    script_paths: AHashMap<FactId, Vec<String>>,
     input_times: InputTimes,
     resolver: Resolver,
     /// The steps that each dyndep file amends.
@@ -114,6 +118,8 @@ impl Build<'_> {
             fetcher: fetcher.into(),
             writer,
             sightings: Sightings::default(),
+            changed: AHashSet::new(),
+            script_paths: AHashMap::new(),
             input_times: InputTimes::default(),
             resolver,
             is_outgrown: false,

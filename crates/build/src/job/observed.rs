@@ -8,7 +8,7 @@ use crate::{
     environment::SEARCH_MARKER,
     memory::FactId,
     paths,
-    shown::{Miss, Misses, is_system},
+    shown::{Miss, Misses, is_system, paths_in_script},
 };
 
 /// The letters with which the sandbox says what a step found.
@@ -55,8 +55,43 @@ impl Job<'_, '_> {
         seen
     }
 
+    /// The paths that are spelled out in the project's scripts among these facts.
+    pub(super) fn paths_in_scripts(&mut self, facts: &[FactId]) -> Vec<String> {
+        let mut all = Vec::new();
+        for &fact in facts {
+            let read = || match self.build.memory.fact(fact) {
+                (place, State::File { executable, .. }) if self.fetcher.shown.choice.has(place) => {
+                    paths_in_script(place, *executable)
+                }
+                _ => Vec::new(),
+            };
+            all.extend_from_slice(self.script_paths.entry(fact).or_insert_with(read));
+        }
+        all
+    }
+
+    /// Whether something other than the build has replaced the folder at `place`, or one above it.
+    pub(super) fn is_swapped(&self, place: &str) -> bool {
+        let scanned = &self.fetcher.shown.scanned;
+        paths::ancestors(place).find_map(|it| scanned.is_replaced(it)) == Some(true)
+    }
+
+    /// Undoes in a folder's listing what others have done to it since it was sent.
+    fn as_sent(&self, folder: &str, mut names: Vec<String>) -> Vec<String> {
+        let is_changed = |name: &String| self.changed.contains(&paths::join(folder, name));
+        if let Some(sent) = self.fetcher.shown.scanned.names(folder) {
+            names.retain(is_changed);
+            names.extend(sent.into_iter().filter(|it| !is_changed(it)));
+            names.sort_unstable();
+            names.dedup();
+        } else {
+            names.retain(|it| !self.writer.is_new(&paths::join(folder, it)));
+        }
+        names
+    }
+
     fn sight(&mut self, kind: u8, path: &str) -> (Option<FactId>, Option<Miss>) {
-        let (build, shown) = (&mut *self.build, &self.fetcher.shown);
+        let (build, shown) = (&*self.build, &self.fetcher.shown);
         let place = build.mapping.inward(&format!("/{path}"));
         let is_search = paths::parent(&place) == SEARCH_MARKER;
         let is_in_other_image = kind != MISSING || is_system(&place) || is_search;
@@ -70,8 +105,8 @@ impl Job<'_, '_> {
             MISSING => (State::Missing, shown.miss_at(&place)),
             FOLDER if shown.choice.has(&place) => (State::Folder, None),
             LISTED => match build.disk.listing(&place) {
-                State::Listing(mut names) => {
-                    names.retain(|it| !self.writer.is_new(&paths::join(&place, it)));
+                State::Listing(names) => {
+                    let names = self.as_sent(&place, names);
                     self.is_misguessed |=
                         names.iter().any(|it| shown.is_unexpected(&paths::join(&place, it)));
                     let miss = shown.miss_in(&place, &names);
@@ -82,13 +117,15 @@ impl Job<'_, '_> {
             // The file is read first, so that an edit just before that is noticed.
             _ => match build.disk.state(&place) {
                 State::Missing if shown.choice.has(&place) => (State::Lost, None),
-                _ if self.writer.is_edited(&place) => (State::Lost, None),
+                _ if self.writer.is_edited(&place) || self.is_swapped(&place) => {
+                    (State::Lost, None)
+                }
                 state => (state, None),
             },
         };
         // What was not sent would seem to have appeared, in every build.
         let is_fact = kind != MISSING || miss.is_none() && !place.ends_with(PYTHON_CACHE);
         let miss = miss.or_else(|| shown.missed_library(&place));
-        (is_fact.then(|| build.memory.add_fact(&place, state)), miss)
+        (is_fact.then(|| self.build.memory.add_fact(&place, state)), miss)
     }
 }

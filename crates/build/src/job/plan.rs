@@ -19,6 +19,10 @@ use crate::{
 
 /// A guess at how much source a compiler gets through, for a step that has never run.
 const SOURCE_BYTES_PER_MS: u64 = 8;
+/// Clang refuses a precompiled header whose sources' times differ from those it records. A step sees
+/// other times than this machine has, so Ninja could not use one that recorded them.
+const WITHOUT_HEADER_TIMES: &str =
+    r#"export CCC_OVERRIDE_OPTIONS="${CCC_OVERRIDE_OPTIONS:-#} +-Xclang +-fno-pch-timestamp"; "#;
 
 impl Build<'_> {
     pub(super) fn stale_steps<'a>(
@@ -51,6 +55,7 @@ impl Build<'_> {
             expected: self.guess(survey, edges),
             withheld: Default::default(),
             opened: Default::default(),
+            scanned: Default::default(),
             choice,
             build_folder,
         }
@@ -129,9 +134,15 @@ impl Build<'_> {
         let is_unmade =
             |it: &_| manifest.producer(*it).is_some_and(|it| !survey.status(it).is_settled());
         let response = command.response_file.iter();
+        let prelude = if step.name.ends_with(".pch") || step.name.ends_with(".gch") {
+            WITHOUT_HEADER_TIMES
+        } else {
+            ""
+        };
+        let line = [prelude, &outward(&command.line)].concat();
         Action {
             name: outward(step.name),
-            args: vec!["/bin/sh".into(), "-c".into(), with_one_stream(&outward(&command.line))],
+            args: vec!["/bin/sh".into(), "-c".into(), with_one_stream(&line)],
             side_outputs: command.depfile.as_deref().map(outward).into_iter().collect(),
             given_files: response.map(|(path, text)| (outward(path), outward(text))).collect(),
             pool: step.edge.pool().map(|it| it as u32),

@@ -2,18 +2,26 @@
 //!
 //! The sandbox reports only the first name of a path that is missing. Tools look in passing for the
 //! system's settings, and in folders such as `/home`. So a miss there counts only if the step's
-//! command or its error message spells out a path below it that exists.
+//! command, a script that it read or its error message spells out a path below it that exists.
 
-use std::{collections::BTreeSet, fmt, fs, path::Path};
+use std::{collections::BTreeSet, fmt, fs, os::unix::fs::MetadataExt, path::Path};
+
+use rustix::fs::{Access, access};
 
 use super::{
     REPOSITORIES, Shown, Withheld,
     choose::{HOME, is_broad, is_system},
 };
 use crate::{
+    disk::PYTHON_CACHE,
     environment::{SEARCH_MARKER, find_program, local_libraries},
     paths::{self, Resolver, has_any_within, is_within},
 };
+
+const SCRIPT_ENDINGS: [&str; 11] =
+    ["awk", "bash", "cmake", "js", "lua", "mk", "pl", "pm", "py", "rb", "sh"];
+/// A larger file is taken for a compiled program.
+const MAX_SCRIPT_BYTES: u64 = 4 << 20;
 
 /// Something that a step would have found on this machine.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,7 +45,9 @@ impl Shown {
         if why.is_none() && (self.is_shown(place) || fs::symlink_metadata(place).is_err()) {
             return None;
         }
-        let is_vague = why.is_none() && (is_system(place) || is_broad(place) && is_folder(place));
+        let is_vague = why.is_none()
+            && !is_private_installation(place)
+            && (is_system(place) || is_broad(place) && is_folder(place));
         let why = why.or(REPOSITORIES.contains(&name).then_some(Withheld::Repository));
         Some(Miss { place: place.into(), why, is_vague })
     }
@@ -53,11 +63,11 @@ impl Shown {
         misses.find(|it| matches!(it.why, None | Some(Withheld::Ignored)))
     }
 
-    /// Replaces each vague miss with the paths below it that `texts` name.
-    pub fn sharpen(&self, misses: Misses, texts: &[&str]) -> Misses {
+    /// Replaces each vague miss with the paths below it that are among `words`.
+    pub fn sharpen<'a>(&self, misses: Misses, words: impl Iterator<Item = &'a str>) -> Misses {
         let (vague, mut sharp): (Misses, Misses) = misses.into_iter().partition(|it| it.is_vague);
         let mut resolver = Resolver::new(&self.build_folder);
-        for word in texts.iter().flat_map(|it| paths::words(it)) {
+        for word in words {
             // A step's home folder is not the user's.
             let in_home = ["~/", "$HOME/", "${HOME}/"].iter().find_map(|it| word.strip_prefix(it));
             let is_missed = |place: &str| {
@@ -115,6 +125,28 @@ impl Shown {
         let place = find_program(name).filter(|it| !is_system(it) && !self.choice.has(it))?;
         self.has_own_image.then_some(Miss { place, why: None, is_vague: false })
     }
+}
+
+/// The words of a script that could lead out of the project. Other files have none.
+pub fn paths_in_script(place: &str, is_executable: bool) -> Vec<String> {
+    let ending = paths::split(place).1.rsplit_once('.').map(|it| it.1);
+    let is_script = (is_executable || ending.is_none_or(|it| SCRIPT_ENDINGS.contains(&it)))
+        && fs::metadata(place).is_ok_and(|it| it.is_file() && it.len() <= MAX_SCRIPT_BYTES);
+    let text = is_script.then(|| fs::read_to_string(place).ok()).flatten().unwrap_or_default();
+    let code = text.lines().filter(|it| !it.trim_start().starts_with('#'));
+    let words = code.flat_map(paths::words).map(|it| it.trim_end_matches('/'));
+    words
+        .filter(|it| it.starts_with(['/', '~', '$', '.']) && it.contains('/'))
+        .map(String::from)
+        .collect()
+}
+
+/// Whether a capture leaves this out of `/usr` because not everyone may read it.
+fn is_private_installation(place: &str) -> bool {
+    is_within(place, "/usr")
+        && !place.contains(PYTHON_CACHE)
+        && fs::symlink_metadata(place).is_ok_and(|it| it.mode() & 0o004 == 0)
+        && access(place, Access::READ_OK).is_ok()
 }
 
 fn is_folder(place: &str) -> bool {

@@ -3,6 +3,7 @@
 pub mod capture;
 mod choose;
 mod missed;
+mod scanned;
 mod send;
 
 use std::{
@@ -12,7 +13,7 @@ use std::{
 
 use ahash::AHashSet;
 pub use choose::{Choice, is_system};
-pub use missed::{Miss, Misses};
+pub use missed::{Miss, Misses, paths_in_script};
 use parking_lot::RwLock;
 use rustix::fs::{Access, FileType, Stat, access};
 pub use send::store_image;
@@ -68,6 +69,7 @@ pub struct Shown {
     pub withheld: RwLock<BTreeMap<String, Withheld>>,
     /// Folders that would be withheld, but for something in them.
     pub opened: RwLock<BTreeMap<String, Withheld>>,
+    pub scanned: scanned::Scanned,
 }
 
 impl Shown {
@@ -75,6 +77,10 @@ impl Shown {
     fn takes(&self, place: &str, stat: &Stat, is_ignored: bool) -> bool {
         let (folder, name) = paths::split(place);
         let is_folder = FileType::from_raw_mode(stat.st_mode).is_dir();
+        self.scanned.add_entry(place);
+        if is_folder {
+            self.scanned.add_folder(place, *stat);
+        }
         if place == self.build_folder
             || is_bookkeeping(name)
             || !is_folder && self.hidden.contains(place)

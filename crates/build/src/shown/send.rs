@@ -83,9 +83,10 @@ impl Shown {
     }
 
     async fn send_folder(self: &Arc<Self>, client: &Client, place: &str) -> Result<Object> {
-        if !Path::new(place).exists() {
+        let Ok(stat) = rustix::fs::stat(place) else {
             return put_tree(client, BTreeMap::new()).await;
-        }
+        };
+        self.scanned.add_folder(place, stat);
         let (mut local, shown) = (client.local_path(place.as_ref()), self.clone());
         // The rules of a source folder are not meant for a build folder inside it.
         local.honours_ignore_files =

@@ -86,3 +86,38 @@ fn a_checkout_elsewhere_shares_results_only_if_asked_to() {
     assert_eq!(build("bob", true), (0, "/game/src/a\n".into()));
     assert_eq!(build("bob", false), (1, site.path("bob/src/a\n")));
 }
+
+/// Builds with a script that prints `~/settings`, if it finds that at `path`.
+fn assert_script_finds_settings(path: &str) {
+    let site = Site::start();
+    let settings = site.cluster.write("home/settings", "mine");
+    site.describe("build out: do ../src/make.sh\n  line = sh ../src/make.sh >out");
+    site.write("src/make.sh", &format!("top=~; [ -f {path} ] && cat {path} || echo default"));
+    let mut running = site.start_kiln(&[]);
+    assert!(running.finish().0, "{}", running.stderr());
+    assert_eq!(site.read("build/out"), "mine", "the step saw less than it would here");
+    assert!(running.stderr().contains(&format!("`--dir {settings}`")), "{}", running.stderr());
+}
+
+#[test]
+fn a_missed_path_that_only_a_script_spells_out_is_named() {
+    assert_script_finds_settings("~/settings");
+}
+
+/// See `journal/bugs/ninja-computed-path-missed-silently.md`.
+#[test]
+#[should_panic(expected = "the step saw less than it would here")]
+fn a_missed_path_that_a_script_puts_together_is_named() {
+    assert_script_finds_settings("$top/settings");
+}
+
+#[test]
+fn clang_is_told_to_leave_times_out_of_precompiled_headers_only() {
+    let site = Site::start();
+    let edge =
+        |name| format!("build {name}: do\n  line = echo \"$$CCC_OVERRIDE_OPTIONS\" >{name}\n");
+    site.describe(&["a.pch", "a.o"].map(edge).concat());
+    site.kiln(&[]);
+    assert_eq!(site.read("build/a.pch"), "# +-Xclang +-fno-pch-timestamp\n");
+    assert_eq!(site.read("build/a.o"), "\n");
+}

@@ -115,3 +115,21 @@ fn ctrl_c_cancels_the_job_and_keeps_the_steps_that_ended() {
     assert_eq!(site.kiln(&[]), (1, 2));
     site.assert_settled();
 }
+
+#[test]
+fn a_folder_that_is_swapped_for_an_older_one_during_a_build_makes_its_readers_stale() {
+    let site = Site::start();
+    for (line, expected) in [("cat ../src/a", "older"), ("ls ../src", "a\nb\n")] {
+        site.write("older/a", "older");
+        site.write("older/b", "");
+        let running = paused(&site, &format!("sleep 2; {line} >out"));
+        fs::rename(site.path("src"), site.path("newer")).unwrap();
+        fs::rename(site.path("older"), site.path("src")).unwrap();
+        running.signal(Signal::CONT);
+        running.ok();
+        site.kiln(&[]);
+        assert_eq!(site.read("build/out"), expected);
+        site.assert_settled();
+        fs::remove_dir_all(site.path("")).unwrap();
+    }
+}
