@@ -24,10 +24,11 @@ use crate::{
 };
 
 pub const REPOSITORIES: [&str; 4] = [".git", ".hg", ".jj", ".svn"];
-const PRIVATE: [&str; 11] = [
+const PRIVATE: [&str; 17] = [
     ".aws",
     ".docker",
     ".env",
+    ".envrc",
     ".git-credentials",
     ".gnupg",
     ".kube",
@@ -36,6 +37,11 @@ const PRIVATE: [&str; 11] = [
     ".pgpass",
     ".pypirc",
     ".ssh",
+    ".vault-token",
+    "id_dsa",
+    "id_ecdsa",
+    "id_ed25519",
+    "id_rsa",
 ];
 
 /// Why something in a folder that was sent was left out.
@@ -119,7 +125,10 @@ impl Shown {
             Some(Withheld::Unreadable)
         } else if REPOSITORIES.contains(&name) {
             Some(Withheld::Repository)
-        } else if PRIVATE.contains(&name) || self.own.iter().any(|it| it == place) {
+        } else if PRIVATE.contains(&name)
+            || name.starts_with(".env.")
+            || self.own.iter().any(|it| it == place)
+        {
             Some(Withheld::Private)
         } else if !paths::is_within(place, &self.build_folder) && has(".ninja_log") && !is_named() {
             Some(Withheld::OtherBuild)

@@ -121,3 +121,14 @@ fn clang_is_told_to_leave_times_out_of_precompiled_headers_only() {
     assert_eq!(site.read("build/a.pch"), "# +-Xclang +-fno-pch-timestamp\n");
     assert_eq!(site.read("build/a.o"), "\n");
 }
+
+#[test]
+fn settings_and_keys_beside_a_source_are_not_sent() {
+    let site = Site::start();
+    for name in ["a", ".env.local", ".envrc", "id_rsa"] {
+        site.write(&format!("src/{name}"), "text");
+    }
+    site.describe("build out: do ../src/a\n  line = ls -A ../src >out");
+    site.kiln(&[]);
+    assert_eq!(site.read("build/out"), "a\n");
+}
