@@ -26,8 +26,19 @@ With those, 1,797 steps of LLVM and small CMake and Meson projects with Python, 
 
 A step's old outputs are hidden from it. Otherwise `ar` and the linker look at them, and no result is shared between an old folder and an empty one.
 
+## Checked independently
+
+With a capture of a real machine, small CMake and Meson projects gave Ninja's bytes under gcc and clang, but for the precompiled headers. A CMake build in its source folder, and two with `--map-path`, also ran. These went wrong:
+
+| What happened | Fix |
+|---|---|
+| A script that tested for a file in `/etc` or `/home` took its default, with no warning. | The project's scripts that a step read are searched for paths, as its command is. Counting every miss in `/etc` was not tried: one file that a compiler reads in passing would make a whole build local. |
+| A header of mode 0600, or a tool of mode 0700, in `/usr/local` was silently absent. | A miss in `/usr` counts if its mode kept it out of the capture. Checked by hand only. |
+| Ninja failed on a header that clang had precompiled under Kiln: "mtime changed". | Such a step gets `-fno-pch-timestamp`. |
+| `.env.local`, `.envrc` and `id_rsa` beside a source were uploaded. | They are withheld. `*.pem` and `credentials.json` still go, since projects build such files into programs and tests. |
+
 ## Still open
 
-- A path under `/etc`, `/sys`, `/home` or the sandbox's own `/tmp` that only a script names is not reported, and what a script leaves in that `/tmp` is lost.
+- A path under `/etc`, `/sys`, `/home` or the sandbox's own `/tmp` that a script [puts together](bugs/ninja-computed-path-missed-silently.md) is not reported, and what a script leaves in that `/tmp` is lost.
 - A step that fails to write into an existing folder that was not sent looks like one that failed to read. It runs here only if its rule or output says `install`; otherwise the build names the `--dir`.
 - Steps see only the executable bit of their inputs' modes.

@@ -46,9 +46,16 @@ Linking the build folder's tree to the steps' own packs would avoid that upload 
 A script made 84 random graphs with undeclared inputs and outputs, globs, depfiles and `restat`. On each it did twelve rounds of edits, back-dated edits, tampering, Ninja's own builds,
 partial builds, Ctrl-C, `kill -9` and edits during a build. After each round the folder equalled a clean Ninja's, and neither tool had work. In 48 of them a node was killed or paused every ten seconds. The last 30 had the guesses above.
 
+## Checked independently
+
+A header and a tool in `/usr/local` were added, edited, back-dated, swapped and removed between builds with a remembered capture. Each build was right.
+
+A source folder that was swapped for an older one during a build left a stale output, which the next build kept. Now the scan notes each folder's inode and names. A file below a replaced folder counts as edited,
+and a listing is remembered as it was sent. A folder's status change time would not do, since each output that is written there changes it.
+
 ## Still open
 
 - The empty build folder costs the client 9 s of processor time for 1,797 reused steps. That has not been profiled.
-- The sandbox does not say which bytes a step read. An edit during a build is known by the file's status change time, so swapping a whole folder for an older one during a build is missed.
+- The sandbox does not say which bytes a step read. An edit during a build is known by the file's status change time, and a swap by its folder's inode. Only folders that are sent whole have that noted, so a swap during a build above a file that goes alone, or in a new capture, is missed.
 - Outside ext4, XFS, Btrfs and F2FS there are no stamps, and each build reads the project's used files again.
 - No test changes a file of the captured image between two builds. That was checked by hand.
