@@ -131,13 +131,18 @@ impl Run<'_> {
 
     /// The steps that make what a command looked for in vain, and that it could come after.
     ///
-    /// A success counts only their declared outputs, which does not depend on timing. A failure has
-    /// nothing to lose, so it also counts their folders, and whatever else has been made by now.
+    /// A success counts only their declared outputs and the folders of those, which does not depend
+    /// on timing. A failure has nothing to lose, so it also counts whatever else has been made by now.
     fn makers_of_missed(&self, step: usize, exit: &Exit) -> Result<BTreeSet<usize>> {
         let mut makers = BTreeSet::new();
         for path in &exit.missed {
             let producer = self.producers.get(path).copied();
-            if producer == Some(step) || (exit.is_success && producer.is_none()) {
+            // In the order of bytes, `0` follows `/`.
+            let inside = self.producers.range(format!("{path}/")..format!("{path}0"));
+            let is_wanted = |it: &usize| self.graph.state(*it) != State::Unwanted;
+            let mut inside = inside.map(|(_, &producer)| producer).filter(is_wanted).peekable();
+            let is_declared = producer.is_some() || inside.peek().is_some();
+            if producer == Some(step) || (exit.is_success && !is_declared) {
                 continue;
             }
             let Some(names) = self.folders.names(path)? else { continue };
@@ -152,10 +157,7 @@ impl Run<'_> {
             {
                 makers.insert(self.step_of(made.cleared.max(made.entered)));
             }
-            // In the order of bytes, `0` follows `/`.
-            let inside = self.producers.range(format!("{path}/")..format!("{path}0"));
-            let inside = inside.map(|(_, &producer)| producer).take_while(|_| !exit.is_success);
-            makers.extend(inside.filter(|&it| self.graph.state(it) != State::Unwanted));
+            makers.extend(inside);
             makers.extend(producer.filter(|&it| self.graph.state(it) == State::Open));
         }
         if !makers.is_empty() {

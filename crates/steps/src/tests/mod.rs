@@ -62,7 +62,8 @@ fn a_folder_that_is_made_anew_loses_what_earlier_steps_put_in_it() {
 
 #[test]
 fn a_step_gets_an_output_on_which_it_declared_no_dependency() {
-    for (header, script) in [("h", "<h >o"), ("h", "?h >o"), ("gen/h", "<gen/h >o")] {
+    let cases = [("h", "<h >o"), ("h", "?h >o"), ("gen/h", "<gen/h >o"), ("gen/h", "?gen/h >o")];
+    for (header, script) in cases {
         let steps = [("o", vec![], script), (header, vec![], &format!("=1 >{header}"))];
         for built in builds(&plan(steps), "") {
             assert_eq!(built.disk, disk(&format!("o=1 {header}=1")));
