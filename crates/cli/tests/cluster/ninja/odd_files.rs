@@ -75,3 +75,31 @@ fn a_step_that_ninja_always_runs_is_never_reused() {
     );
     assert_eq!([site.kiln(&[]), site.kiln(&[]), site.kiln(&[])], [(5, 5), (4, 5), (4, 5)]);
 }
+
+#[test]
+fn a_step_ends_with_the_newest_undeclared_output_of_an_unordered_step() {
+    let site = Site::start();
+    site.describe(
+        "build out: do ../src/a\n  line = cp side out\n\
+         build stamp: do ../src/a\n  line = sleep 0.5; cp ../src/a side; touch stamp\n\
+         build last: do out\n  line = cp out last",
+    );
+    for text in ["one", "two"] {
+        site.write("src/a", text);
+        site.kiln(&[]);
+        assert_eq!(site.read("build/last"), text);
+    }
+}
+
+#[test]
+fn what_follows_an_unchanged_restat_output_has_no_effect() {
+    let site = Site::start();
+    site.describe(
+        "build same: do ../src/a\n  line = cat ../src/a; test -e same || touch same\n  restat = 1\n\
+         build out: do same\n  line = cp same out; echo run >>log",
+    );
+    for (text, ran) in [("one", 2), ("two", 1)] {
+        site.write("src/a", text);
+        assert_eq!((site.kiln(&[]), &*site.read("build/log")), ((ran, 2), "run\n"));
+    }
+}
