@@ -48,6 +48,18 @@ fn starts_ninja(command: &str) -> bool {
     program == Some("ninja") || command.contains(&format!("/{PROGRAM_NAME} "))
 }
 
+/// Whether a command starts a build tool that goes by files' times, whose order on the cluster means
+/// nothing.
+fn compares_times(command: &str) -> bool {
+    command.split(['&', ';', '|', '(']).any(|part| {
+        let mut words = paths::words(part).map(|it| paths::split(it).1);
+        matches!(
+            (words.next(), words.next()),
+            (Some("gmake" | "make" | "ninja"), _) | (Some("cmake"), Some("--build"))
+        )
+    })
+}
+
 /// One run of `kiln ninja`.
 pub struct Build<'a> {
     pub(crate) options: &'a Options,
@@ -261,6 +273,8 @@ impl<'a> Build<'a> {
             || step.edge.is_console()
             || step.command.generator
             || starts_ninja(&step.command.line)
+            // Under another image, this machine's tools would be the wrong ones.
+            || self.options.image.is_none() && compares_times(&step.command.line)
             || self.options.local.iter().any(is_named)
             || self.returned.contains_key(&step.id)
             || self.options.dirs.is_empty() && self.past(step).is_some_and(|it| it.runs_here)
@@ -332,5 +346,16 @@ impl<'a> Build<'a> {
                 "cannot remember this build, so the next one will send every step again: {error}"
             )));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::compares_times;
+
+    #[test]
+    fn a_nested_build_is_known_by_its_program() {
+        assert!(["cd sub && /usr/bin/make -j4", "cmake --build ."].into_iter().all(compares_times));
+        assert!(!["cc -I ../make -o make a.c", "cmake -E touch a"].into_iter().any(compares_times));
     }
 }

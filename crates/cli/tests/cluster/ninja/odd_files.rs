@@ -103,3 +103,17 @@ fn what_follows_an_unchanged_restat_output_has_no_effect() {
         assert_eq!((site.kiln(&[]), &*site.read("build/log")), ((ran, 2), "run\n"));
     }
 }
+
+#[test]
+#[should_panic = "the copy is stale"]
+fn a_step_that_compares_times_sees_which_file_is_newer() {
+    let site = Site::start();
+    site.describe(
+        "build stamp: do ../src/a\n  line = test side -nt ../src/a || cp ../src/a side; touch stamp",
+    );
+    for text in ["one", "two", "one"] {
+        site.write("src/a", text);
+        site.kiln(&[]);
+        assert_eq!(site.read("build/side"), text, "the copy is stale");
+    }
+}
