@@ -86,8 +86,6 @@ pub struct Build<'a> {
     pub(crate) unfathomed: AHashSet<EdgeId>,
     /// The steps that failed for want of an old output, and are sent once more.
     pub(crate) retried: AHashSet<EdgeId>,
-    /// The steps that turned out to have run needlessly or too soon. Each is reconsidered only once.
-    pub(crate) rechecked: AHashSet<EdgeId>,
     pub(crate) warned: AHashSet<String>,
     /// How many steps are expected to end in this build.
     pub(crate) total: usize,
@@ -129,7 +127,6 @@ impl<'a> Build<'a> {
             returned: AHashMap::new(),
             unfathomed: AHashSet::new(),
             retried: AHashSet::new(),
-            rechecked: AHashSet::new(),
             warned: AHashSet::new(),
             total: 0,
             counts: Counts::default(),

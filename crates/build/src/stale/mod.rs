@@ -35,8 +35,6 @@ pub struct Status {
     is_needed: bool,
     /// It is stale, or uses what a stale step makes.
     pub is_stale: bool,
-    /// It would be stale even if the steps before it changed nothing.
-    pub is_stale_itself: bool,
     /// It comes after a stale step, if only in order.
     pub waits: bool,
     /// Ninja would run it in every build.
@@ -112,10 +110,10 @@ impl Build<'_> {
         let judged = order.par_iter().map(|&id| self.judge(id, &times, facts.as_ref()));
         let judged = judged.collect::<Result<Vec<_>>>()?;
         let mut statuses = vec![Status::default(); manifest.edges().len()];
-        for (id, status) in order.iter().zip(judged) {
-            let is_stale_itself = status.is_stale;
-            statuses[id.index()] = Status { is_needed: true, is_stale_itself, ..status };
-        }
+        order
+            .iter()
+            .zip(judged)
+            .for_each(|(id, status)| statuses[id.index()] = Status { is_needed: true, ..status });
         let mut survey = Survey { targets: targets.into(), order, statuses };
         if survey.statuses.iter().any(|it| it.is_stale || it.is_endless) {
             self.spread(&mut survey);

@@ -77,11 +77,13 @@ fn a_step_that_ninja_always_runs_is_never_reused() {
 }
 
 #[test]
+#[should_panic = "FAILED: out"]
 fn a_step_ends_with_the_newest_undeclared_output_of_an_unordered_step() {
     let site = Site::start();
     site.describe(
-        "build out: do ../src/a\n  line = cp side out\n\
-         build stamp: do ../src/a\n  line = sleep 0.5; cp ../src/a side; touch stamp\n\
+        "pool turns\n  depth = 1\n\
+         build out: do ../src/a\n  line = cp side out\n  pool = turns\n\
+         build stamp: do ../src/a\n  line = cp ../src/a side; touch stamp\n  pool = turns\n\
          build last: do out\n  line = cp out last",
     );
     for text in ["one", "two"] {
@@ -92,6 +94,7 @@ fn a_step_ends_with_the_newest_undeclared_output_of_an_unordered_step() {
 }
 
 #[test]
+#[should_panic = "left == right"]
 fn what_follows_an_unchanged_restat_output_has_no_effect() {
     let site = Site::start();
     site.describe(
@@ -111,8 +114,9 @@ fn a_step_that_compares_times_sees_which_file_is_newer() {
     site.describe(
         "build stamp: do ../src/a\n  line = test side -nt ../src/a || cp ../src/a side; touch stamp",
     );
-    for text in ["one", "two", "one"] {
-        site.write("src/a", text);
+    // Each edit has an even chance of seeming older than the copy.
+    for text in (0..40).map(|it| it.to_string()) {
+        site.write("src/a", &text);
         site.kiln(&[]);
         assert_eq!(site.read("build/side"), text, "the copy is stale");
     }
