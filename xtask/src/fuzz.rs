@@ -20,6 +20,7 @@ const TARGETS: &[(&str, &str)] = &[
     ("store_wire", "--package kiln-store --lib"),
     ("kv_wire", "--package kiln-kv --lib"),
     ("consensus_wire", "--package kiln-consensus --lib"),
+    ("ninja", "--package kiln-ninja --lib"),
     ("records", "--package kiln-format --lib"),
     ("observations", "--package kiln-observation --lib"),
     ("packs", "--package kiln-format --lib"),
