@@ -18,6 +18,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [modelling-changes](modelling-changes.md) | A model of those rules, and the seven losses that it found in their draft |
 | [simulating-changes](simulating-changes.md) | Aimed faults at changes of members, and which old losses they find again |
 | [renewals](renewals.md) | Keeping a client's cancel, and finished siblings, through a parent's restart |
+| [fresh-starts](fresh-starts.md) | Restarting an ancestor when lost data cannot be made again |
 | [ledger-room](ledger-room.md) | What a job does when the ledger's disk is short, and the simpler rules that lost |
 | [blame](blame.md) | When a task is said to kill nodes |
 | [failover](failover.md) | Telling a machine that is cut off from a process that stalls |
@@ -33,8 +34,12 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 |---|---|
 | [object-format](object-format.md) | Chunks, Merkle nodes and packs |
 | [spreading](spreading.md) | Where packs go, and how a hot chunk reaches many nodes |
+| [racks](racks.md) | Racks, and few groups of copies |
+| [collector](collector.md) | A pure planner of collection, in bounded memory |
+| [simulating-the-store](simulating-the-store.md) | The store and the catalog on simulated time, and which old losses that finds |
 | [locality](locality.md) | Running tasks near their inputs, waiting for the right node, and a cache that outlives a restart |
 | [folders](folders.md) | Putting and fetching folders that change a little |
+| [output-switch](output-switch.md) | Changing outputs at once without moving their folder |
 | [stand-ins](stand-ins.md) | Outputs that change all at once |
 | [formats](formats.md) | Opening what earlier releases stored |
 | [carrying](carrying.md) | Clusters in formats 2 and 4 |
@@ -49,10 +54,16 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 |---|---|
 | [sandbox](sandbox.md) | Starting, preempting and compiling guests |
 | [wasi](wasi.md) | One file system for existing programs and for Rust tasks, and the compilers for it |
+| [native-commands](native-commands.md) | Wiring native commands into nodes, with one result for both kinds |
+| [hard-links](hard-links.md) | Hard links, although trees have none |
+| [ninja-reader](ninja-reader.md) | Reading Ninja files, and how that was compared with Ninja |
+| [step-views](step-views.md) | What each step of a build sees |
+| [ninja-folders](ninja-folders.md) | Which folders a build sends |
+| [ninja-staleness](ninja-staleness.md) | Deciding here what is stale |
 | [file-times](file-times.md) | One rule for files' times |
 | [randomness](randomness.md) | Seeding a cached task from its inputs |
 | [values](values.md) | One rule for arguments and results |
-| [native-tools](native-tools.md) | A kernel sandbox for native Linux tools, and what remains to wire it in |
+| [native-tools](native-tools.md) | A kernel sandbox for native Linux tools |
 | [images](images.md) | Capturing and importing root file systems |
 | [compiling](compiling.md) | Parsing untrusted modules apart, and compiling a tool once for a farm |
 | [backtraces](backtraces.md) | Files and lines from untrusted debug information |
@@ -79,6 +90,9 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [earlier-figures](earlier-figures.md) | Runs that later ones have replaced, and a slowdown that was not real |
 | [box](box.md) | 8 nodes on one machine |
 | [thousand](thousand.md) | 1,000 nodes, and 10,000 on paper |
+| [offers](offers.md) | Offering each free slot to one shard at a time |
+| [homes](homes.md) | Ways to make idle sessions cheaper, none yet built |
+| [small-tasks](small-tasks.md) | Six trials at making small tasks cheaper |
 | [six-thousand](six-thousand.md) | Starting 6,000 nodes, and bringing them to a new leader |
 | [cost](cost.md) | What a task and a gigabyte cost in processor time, and whether crowding stays |
 | [overload](overload.md) | Too many submits, healthy nodes taken for lost, stalls at snapshots, and memory in a long run |
@@ -122,6 +136,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [busy-farm-never-notices-a-stuck-session](bugs/busy-farm-never-notices-a-stuck-session.md) | On a farm in use, a node that lost large packets still kept its tasks |
 | [call-into-a-module-runs-a-namesake](bugs/call-into-a-module-runs-a-namesake.md) | `texture::cook(png).module(&blob)` ran another crate's `cook` |
 | [cancel-acknowledged-to-another-attempt](bugs/cancel-acknowledged-to-another-attempt.md) | An attempt could take the acknowledgement of its predecessor's cancel for its own |
+| [cancel-waits-a-lease-for-many-silent-nodes](bugs/cancel-waits-a-lease-for-many-silent-nodes.md) | A cancel took 8 s once 129 nodes were silent |
 | [cargo-test-leaves-mounts-in-tmp](bugs/cargo-test-leaves-mounts-in-tmp.md) | `cargo test` left copies of mounted trees in the temporary folder |
 | [client-build-hangs-on-folder-lock](bugs/client-build-hangs-on-folder-lock.md) | `flock PROJECT kiln build PROJECT` waited for ever, and said nothing |
 | [client-connection-limit-deadlock](bugs/client-connection-limit-deadlock.md) | Past a user's limit on connections, commands blocked each other and reported no quorum |
@@ -173,7 +188,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [commands-differ-from-local-runs](bugs/commands-differ-from-local-runs.md) | A command had no devices, paid for holes, and outlived most signals (*partly*) |
 | [commands-fail-on-non-blocking-pipes](bugs/commands-fail-on-non-blocking-pipes.md) | `kiln exec` and `kiln put -` failed on a pipe that was non-blocking |
 | [compactor-trusts-an-overpruned-copy](bugs/compactor-trusts-an-overpruned-copy.md) | Compaction deleted a pinned upload from every node, on the word of a copy that lacked it |
-| [copied-local-cluster-takes-over](bugs/copied-local-cluster-takes-over.md) | A copy of a local cluster, given other ports, takes the original's place (*open*) |
+| [copied-local-cluster-takes-over](bugs/copied-local-cluster-takes-over.md) | A copy of a local cluster, given other ports, takes the original's place |
 | [copied-node-votes-twice-and-loses-jobs](bugs/copied-node-votes-twice-and-loses-jobs.md) | A node's folder was copied to a new machine, the old one booted again, and accepted jobs were lost |
 | [copy-loses-executable-only-on-cluster](bugs/copy-loses-executable-only-on-cluster.md) | `cargo test` kept a copied script executable, and let a task catch a panic |
 | [core-client-aborts-at-exit](bugs/core-client-aborts-at-exit.md) | A client that had done its work sometimes died of SIGABRT as it exited |
@@ -184,6 +199,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [critical-path-hides-a-joiners-queueing](bugs/critical-path-hides-a-joiners-queueing.md) | A task that joined one which had ended long ago had its queueing shown as `other` |
 | [critical-path-understates-a-parent](bugs/critical-path-understates-a-parent.md) | A critical path understated the computing of a parent that had waited for a slot |
 | [cut-link-stops-submits-once-contacts-are-replaced](bugs/cut-link-stops-submits-once-contacts-are-replaced.md) | One cut link stopped submits, once the contacts that the nodes began with had been retired |
+| [damaged-copy-admits-an-argument](bugs/damaged-copy-admits-an-argument.md) | A job was accepted with an argument whose only copy was damaged |
 | [damaged-reuse-store-aborts-every-start](bugs/damaged-reuse-store-aborts-every-start.md) | One flipped bit in the reuse store aborted its node at every start |
 | [dotdot-mount-overwrites-ignored-file](bugs/dotdot-mount-overwrites-ignored-file.md) | `kiln exec --dir tools/../game` overwrote a file that `.kilnignore` hid, and made a private file readable by all |
 | [drain-hangs-while-a-shard-of-two-grows](bugs/drain-hangs-while-a-shard-of-two-grows.md) | In a farm of two, a drain that begins while the new node's replica catches up never ends |
@@ -215,8 +231,8 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [force-recover-waits-behind-invite](bugs/force-recover-waits-behind-invite.md) | `force-recover` hung behind commands that were waiting for the quorum |
 | [forced-half-of-unfinished-growth-drops-jobs](bugs/forced-half-of-unfinished-growth-drops-jobs.md) | `status` called it safe to force two replicas after a growth that never committed, and that dropped joined jobs |
 | [forced-stale-half-drops-jobs](bugs/forced-stale-half-drops-jobs.md) | Forcing two replicas of four, which `status` called safe, dropped accepted jobs |
-| [forcing-is-not-atomic](bugs/forcing-is-not-atomic.md) | A forcing that is overtaken loses commits, and one that is interrupted warns of a loss that there is not (*open*) |
-| [forgotten-task-changes-its-answer](bugs/forgotten-task-changes-its-answer.md) | A task that was joined as cancelled is later unknown (*partly*) |
+| [forcing-is-not-atomic](bugs/forcing-is-not-atomic.md) | A forcing that is overtaken loses commits, and one that is interrupted warns of a loss that there is not |
+| [forgotten-task-changes-its-answer](bugs/forgotten-task-changes-its-answer.md) | A task that was joined as cancelled is later unknown |
 | [forgotten-task-stops-the-ledger](bugs/forgotten-task-stops-the-ledger.md) | A root's restart panicked the ledger, after a child that it had cancelled was forgotten |
 | [forward-speaks-in-another-nodes-name](bugs/forward-speaks-in-another-nodes-name.md) | A node could send a Raft message in another's name, by having that one forward it |
 | [fourth-replica-makes-two-deaths-fatal](bugs/fourth-replica-makes-two-deaths-fatal.md) | A farm that had grown from three machines was lost if one of those and the newest died together |
@@ -267,7 +283,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [k2-dropped-log](bugs/k2-dropped-log.md) | An accepted attempt's log was dropped if it could not be stored at once |
 | [k20-large-task-starves](bugs/k20-large-task-starves.md) | A task that needed most of a node's memory never ran while another user kept submitting small ones |
 | [k21-submits-wait-behind-joins](bugs/k21-submits-wait-behind-joins.md) | Past 16,384 live jobs, a client's submits and cancels waited behind its joins |
-| [k22-collectors-memory-has-no-bound](bugs/k22-collectors-memory-has-no-bound.md) | The collector's memory has no bound (*open*) |
+| [k22-collectors-memory-has-no-bound](bugs/k22-collectors-memory-has-no-bound.md) | The collector's memory has no bound |
 | [k22-native-stacks-pass-node-memory](bugs/k22-native-stacks-pass-node-memory.md) | Guests that recursed deeply and then waited took a node far past its memory |
 | [k23-leader-runs-out-of-descriptors](bugs/k23-leader-runs-out-of-descriptors.md) | A leader of 6,000 nodes held 19,000 of its 20,000 descriptors |
 | [k24-revoked-credentials-served](bugs/k24-revoked-credentials-served.md) | A shard that was away during a revocation served the revoked user or operator while shard 0 was down (*partly*) |
@@ -305,6 +321,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [late-child-fills-its-parents-memory](bugs/late-child-fills-its-parents-memory.md) | One late child made a parent that joins its children in order fail with `memory_limit` |
 | [late-drain-undoes-undrain](bugs/late-drain-undoes-undrain.md) | A late copy of a drain or an undrain could undo a later one |
 | [late-keyed-submit-starts-a-second-job](bugs/late-keyed-submit-starts-a-second-job.md) | A late copy of a submit with a key started a second job, once the first had been deleted |
+| [late-report-names-deleted-pack](bugs/late-report-names-deleted-pack.md) | A late report gave a name to a pack that had been deleted |
 | [leader-that-loses-large-packets-stops-its-shard](bugs/leader-that-loses-large-packets-stops-its-shard.md) | A leader whose link loses only full-sized packets, as with a wrong MTU, is never replaced (*open*) |
 | [leader-that-takes-no-new-connections-locks-users-out](bugs/leader-that-takes-no-new-connections-locks-users-out.md) | A leader whose port takes no new connections goes on leading, and users' commands fail (*open*) |
 | [ledger-equal-siblings-shift](bugs/ledger-equal-siblings-shift.md) | A restarted parent was reattached to the wrong ones of several equal children |
@@ -346,6 +363,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [missing-blob-becomes-text](bugs/missing-blob-becomes-text.md) | A handle that the cluster lacked reached a task as text, and the job succeeded |
 | [mount-at-refuses-empty-folder](bugs/mount-at-refuses-empty-folder.md) | `mount_at` refused an empty folder of a mounted tree |
 | [nan-text-becomes-null](bugs/nan-text-becomes-null.md) | The text `"NaN"` in one argument became null, if another had `"inf"` in a tagged enum |
+| [native-commands-differ-from-local-runs](bugs/native-commands-differ-from-local-runs.md) | Native commands gave other answers than they do locally (*partly*) |
 | [nested-mount-overwrites-ignored-file](bugs/nested-mount-overwrites-ignored-file.md) | With one mount inside another, `kiln exec -o .` overwrote a file that `.kilnignore` hid |
 | [nested-recomputations-stall-for-minutes](bugs/nested-recomputations-stall-for-minutes.md) | Nested recomputations that read each other's packs stood still for a minute at a time |
 | [new-replica-votes-with-the-old-twin](bugs/new-replica-votes-with-the-old-twin.md) | A new replica knew no claims, led with an old twin of a moved node, and joined jobs were lost |
@@ -362,6 +380,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [old-job-restored-for-ever](bugs/old-job-restored-for-ever.md) | In a job over five days old, a second loss of one result would restart its reader without end |
 | [old-twin-stops-a-degraded-shard](bugs/old-twin-stops-a-degraded-shard.md) | An old machine that boots while another replica is away stops the shard |
 | [older-file-during-build-stays-stale](bugs/older-file-during-build-stays-stale.md) | If an older file replaced a source during a build, every later build gave the code that was gone |
+| [oldest-jobs-keep-scarce-slots](bugs/oldest-jobs-keep-scarce-slots.md) | The oldest jobs kept slots that were too few to share (*partly*) |
 | [one-file-is-charged-as-its-folder](bugs/one-file-is-charged-as-its-folder.md) | A job that returned one large file of a folder was charged for the whole folder |
 | [one-full-disk-stops-expiry](bugs/one-full-disk-stops-expiry.md) | On three machines, one full disk kept every finished job in the ledger |
 | [one-shared-name-makes-a-set-depend-on-all-its-trees](bugs/one-shared-name-makes-a-set-depend-on-all-its-trees.md) | If two keys of a set differ only in their trees, a cached task that passes it on depends on every key's tree |
@@ -395,6 +414,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [panic-in-debug-information-refuses-a-module](bugs/panic-in-debug-information-refuses-a-module.md) | A panic while reading debug information would have refused a sound module |
 | [parents-turns-evict-a-child-for-ever](bugs/parents-turns-evict-a-child-for-ever.md) | A parent's turns at memory evicted its child for ever (*partly*) |
 | [parked-parent-that-cancels-blamed](bugs/parked-parent-that-cancels-blamed.md) | A parent that cancelled one child in each attempt failed after ten parkings, although its other children were ending |
+| [pin-of-an-object-without-a-name](bugs/pin-of-an-object-without-a-name.md) | A pin was confirmed on an object that could not be fetched |
 | [plan-overwrites-the-authority](bugs/plan-overwrites-the-authority.md) | `cluster plan` replaced the authority's key in a folder that lacked only `cluster.json` |
 | [polled-stream-of-tasks-never-ends](bugs/polled-stream-of-tasks-never-ends.md) | A parent that polls a `FuturesUnordered` in a loop with no `.await` never sees its children end (*open*) |
 | [printed-handle-in-a-tree-not-gettable](bugs/printed-handle-in-a-tree-not-gettable.md) | `kiln get` does not find the handle that a task printed for a file inside a tree |
@@ -405,7 +425,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [recomputation-pays-twice](bugs/recomputation-pays-twice.md) | A recomputation was charged on top of the result that it restored |
 | [recomputation-reruns-sibling-of-dropped-child](bugs/recomputation-reruns-sibling-of-dropped-child.md) | A task could not be computed again if it had given one child the handle of another, which it left unfinished |
 | [recomputation-sees-own-cancel](bugs/recomputation-sees-own-cancel.md) | A lost result could not be computed again if its task had cancelled or dropped a child |
-| [recomputation-undoes-a-clients-cancel](bugs/recomputation-undoes-a-clients-cancel.md) | A recomputation runs a task that a client has cancelled (*partly*) |
+| [recomputation-undoes-a-clients-cancel](bugs/recomputation-undoes-a-clients-cancel.md) | A recomputation runs a task that a client has cancelled |
 | [recomputation-waits-at-every-spawn](bugs/recomputation-waits-at-every-spawn.md) | A recomputation waited 2 s at every spawn while the lost result's holders were silent |
 | [recomputations-wait-for-each-other](bugs/recomputations-wait-for-each-other.md) | A job never ended if a lost result linked to a blob that its task's parent had written |
 | [record-late-unpin-removes-new-pin](bugs/record-late-unpin-removes-new-pin.md) | A finished `kiln unpin` struck again, and removed the pin of a later put |
@@ -519,7 +539,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [two-add-users-share-one-folder](bugs/two-add-users-share-one-folder.md) | Two `add-user` at once with one output folder both succeeded, so one user was handed the other's credential |
 | [two-moved-nodes-stop-a-shard](bugs/two-moved-nodes-stop-a-shard.md) | A shard had no leader after two nodes restarted at new addresses |
 | [two-slow-nodes-hold-up-a-put](bugs/two-slow-nodes-hold-up-a-put.md) | Two nodes behind a slow link held up a put from a client whose own link was fast |
-| [unarchived-job-holds-anothers-for-ever](bugs/unarchived-job-holds-anothers-for-ever.md) | One user's finished job could not be archived, and another's then waited for ever with the ledger half empty (*partly*) |
+| [unarchived-job-holds-anothers-for-ever](bugs/unarchived-job-holds-anothers-for-ever.md) | One user's finished job could not be archived, and another's then waited for ever with the ledger half empty |
 | [unarchived-jobs-fill-the-ledgers-disk](bugs/unarchived-jobs-fill-the-ledgers-disk.md) | While finished jobs could not be archived, ten users' jobs filled the ledger's disks, and the shard stopped for good |
 | [undone-change-and-old-disk-lose-jobs](bugs/undone-change-and-old-disk-lose-jobs.md) | After a new leader had undone a drain's change of voters, one old disk lost accepted jobs |
 | [unmounted-disk-is-called-healthy](bugs/unmounted-disk-is-called-healthy.md) | A node whose failed disk was unmounted left quarantine, and wrote copies below the mount point |
