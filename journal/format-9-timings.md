@@ -81,3 +81,25 @@ Each commit ran its own `bench/run.py`, in turn, the older first, on a new clust
 | Host wait, in seconds | 120, 8, 128 | 27, 65, 36 |
 
 The ranges overlap, so this shows neither a gain nor a loss. The p99 follows the host's wait more than the commit, and the quickest release was b2310fb's one quiet run.
+
+On `box`, with `--seed 90432`: `bench/run.py release`, then `tiny chain`, then `hot`. The free farm takes 28.4 s for `release`, and 6.44 for `hot`.
+
+| | b2310fb | df70c06 |
+|---|---|---|
+| `release`, cold, in seconds | 32.1, 32.2, 31.0 | 31.9, 32.3, 31.6 |
+| Its everyday p99 over the bound, in ms | 344, 142, 186 | 233, 126, 275 |
+| Its attempts for each task | 1.001 in each | 1.001 in each |
+| Its nodes' processor time, in seconds | 839, 835, 827 | 848, 851, 847 |
+| `tiny`, in seconds | 1.00, 1.12, 0.90 | 1.01, 1.00, 0.97 |
+| Its processor time for a task, in µs | 324, 335, 311 | 363, 345, 342 |
+| `chain`, in seconds | 3.14, 2.82, 2.90 | 3.07, 2.97, 2.75 |
+| `hot`, in seconds | 7.67, 7.66, 7.61 | 7.71, 7.66, 7.60 |
+| Its MB moved; by the busiest sender | 334, 332, 333; 66, 61, 58 | 333, 329, 330; 65, 60, 60 |
+| Host wait for all four, in seconds | 24, 32, 3 | 12, 9, 2 |
+
+No latency has changed by more than its range. Processor time has: `release` takes 1.5% more, and `tiny` 6% more, with no overlap. The cause was not traced.
+`chain`, which was [a fifth slower in format 8](audit.md), is level with b2310fb again.
+
+## Not measured
+
+The baseline f233a9c, `rush`, Ray, distcc and Icecream, and anything on more than one machine. Native commands and `kiln ninja` have changed since 3ab8cd1, which also lacks offers, and were not timed again.
