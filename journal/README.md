@@ -90,6 +90,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [earlier-figures](earlier-figures.md) | Runs that later ones have replaced, and a slowdown that was not real |
 | [box](box.md) | 8 nodes on one machine |
 | [thousand](thousand.md) | 1,000 nodes, and 10,000 on paper |
+| [format-9-timings](format-9-timings.md) | `kiln ninja`, native commands and the main job, timed in turn |
 | [offers](offers.md) | Offering each free slot to one shard at a time |
 | [homes](homes.md) | Ways to make idle sessions cheaper, none yet built |
 | [small-tasks](small-tasks.md) | Six trials at making small tasks cheaper |
