@@ -8,14 +8,19 @@ use serde::{Deserialize, Serialize};
 #[allow(missing_docs, reason = "each is named after its format")]
 pub enum Rules {
     Format8,
-    #[default]
     Format9,
+    #[default]
+    Format10,
 }
 
 impl Rules {
     /// The rules of a format's entries. Format 7 has a state machine of its own.
     pub fn of_format(format: u32) -> Self {
-        if format <= 8 { Self::Format8 } else { Self::Format9 }
+        match format {
+            ..=8 => Self::Format8,
+            9 => Self::Format9,
+            10.. => Self::Format10,
+        }
     }
 
     /// Those of a state that was stored before it said which.

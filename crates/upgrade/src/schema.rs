@@ -7,8 +7,11 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use crate::{FORMAT_VERSION, OLDEST_FORMAT, Stored, trace};
 
 /// The schema of each earlier format, oldest first.
-const EARLIER: [&str; (FORMAT_VERSION - OLDEST_FORMAT) as usize] =
-    [include_str!("../schemas/7.json"), include_str!("../schemas/8.json")];
+const EARLIER: [&str; (FORMAT_VERSION - OLDEST_FORMAT) as usize] = [
+    include_str!("../schemas/7.json"),
+    include_str!("../schemas/8.json"),
+    include_str!("../schemas/9.json"),
+];
 
 /// The shapes of one format's stored types.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
