@@ -22,7 +22,7 @@ use crate::{
     paths::{self, Mapping},
     project::{Project, Step},
     shown::capture::{self, Moment},
-    stale::Survey,
+    stale::{Status, Survey},
 };
 
 /// Ninja gives up after as many.
@@ -86,6 +86,8 @@ pub struct Build<'a> {
     pub(crate) unfathomed: AHashSet<EdgeId>,
     /// The steps that failed for want of an old output, and are sent once more.
     pub(crate) retried: AHashSet<EdgeId>,
+    /// The steps that have ended twice.
+    pub(crate) repeated: AHashSet<EdgeId>,
     pub(crate) warned: AHashSet<String>,
     /// How many steps are expected to end in this build.
     pub(crate) total: usize,
@@ -127,6 +129,7 @@ impl<'a> Build<'a> {
             returned: AHashMap::new(),
             unfathomed: AHashSet::new(),
             retried: AHashSet::new(),
+            repeated: AHashSet::new(),
             warned: AHashSet::new(),
             total: 0,
             counts: Counts::default(),
@@ -194,6 +197,9 @@ impl<'a> Build<'a> {
     ) -> Result<(), E> {
         let mut lock = self.lock().await?;
         let mut logs = Logs::load(&self.project.log_folder())?;
+        if !self.is_all_here && self.review_trust(&logs) && !self.options.is_dry_run {
+            self.save_memory();
+        }
         loop {
             let survey = self.survey(targets, &logs)?;
             self.take_stock(&survey, &mut logs)?;
@@ -245,11 +251,23 @@ impl<'a> Build<'a> {
     /// The steps that can run on this machine now, and the edges that wait for no such step. Edges
     /// that only carry an order are among the latter, unless there is nothing else.
     pub(crate) fn runnable(&self, survey: &Survey) -> (Vec<EdgeId>, Vec<EdgeId>) {
+        // A step that reads the output of one that follows it would stay in doubt for ever.
+        let sure = Some(self.runnable_if(survey, |it| !it.is_in_doubt()));
+        sure.filter(|it| *it != Default::default())
+            .unwrap_or_else(|| self.runnable_if(survey, |_| true))
+    }
+
+    fn runnable_if(
+        &self,
+        survey: &Survey,
+        may_run: fn(&Status) -> bool,
+    ) -> (Vec<EdgeId>, Vec<EdgeId>) {
         let (mut here, mut for_cluster, mut blocked) = (Vec::new(), Vec::new(), AHashSet::new());
         let mut has_work = false;
         for id in survey.unsettled() {
             let step = self.project.step(id).filter(|_| survey.status(id).is_stale);
             if self.fates.get(&id) == Some(&Fate::Failed)
+                || step.is_some() && !may_run(survey.status(id))
                 || self.project.before(id).any(|it| blocked.contains(&it))
             {
                 blocked.insert(id);
@@ -264,7 +282,7 @@ impl<'a> Build<'a> {
         (here, if has_work { for_cluster } else { Vec::new() })
     }
 
-    fn runs_here(&self, step: Step) -> bool {
+    pub(crate) fn runs_here(&self, step: Step) -> bool {
         let is_named = |name: &String| step.rule() == name || step.outputs().any(|it| it == name);
         self.is_all_here
             || step.edge.is_console()
@@ -310,7 +328,7 @@ impl<'a> Build<'a> {
         Ok(self.image.insert(image).clone())
     }
 
-    fn count(&self, fate: Fate) -> usize {
+    pub(crate) fn count(&self, fate: Fate) -> usize {
         self.fates.values().filter(|it| **it == fate).count()
     }
 

@@ -134,6 +134,17 @@ pub fn modified_ns(path: impl AsRef<Path>) -> Option<i64> {
     Some(if time_ns == 0 { 1 } else { time_ns })
 }
 
+/// When a file's bytes, name or permissions last changed.
+pub fn changed_ns(metadata: &fs::Metadata) -> i64 {
+    nanoseconds(metadata.ctime(), metadata.ctime_nsec())
+}
+
+/// How far apart two changes can be, and yet get the same time.
+pub fn tick_ns() -> i64 {
+    let tick = rustix::time::clock_getres(rustix::time::ClockId::RealtimeCoarse);
+    nanoseconds(tick.tv_sec, tick.tv_nsec)
+}
+
 pub fn nanoseconds(seconds: i64, nanoseconds: i64) -> i64 {
     seconds.saturating_mul(1_000_000_000).saturating_add(nanoseconds)
 }

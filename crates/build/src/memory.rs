@@ -15,10 +15,13 @@ use ahash::RandomState;
 use indexmap::IndexSet;
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{Disk, Hashes, State};
+use crate::{
+    disk::{Disk, Hashes, State},
+    stale::Trust,
+};
 
 /// The checksum depends on this, so raising the version makes older files count as damaged.
-const CHECKSUM_CONTEXT: &str = "kiln build memory, version 1";
+const CHECKSUM_CONTEXT: &str = "kiln build memory, version 2";
 const KEEP_UNUSED: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// Indexes [`Memory::facts`].
@@ -33,6 +36,7 @@ pub struct Memory {
     pub steps: HashMap<String, PastStep, RandomState>,
     /// How much memory a step turned out to need, if that was more than steps get at first.
     pub memory_bytes: HashMap<String, u64, RandomState>,
+    pub trust: Trust,
     /// How many facts there were when the unused ones were last dropped.
     used_fact_count: usize,
 }

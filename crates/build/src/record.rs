@@ -81,6 +81,7 @@ impl Logs {
 impl Build<'_> {
     pub(crate) fn report(&mut self, id: EdgeId, fate: Fate, messages: &[u8], failure: &[String]) {
         let Some(step) = self.project.step(id) else { return };
+        self.repeated.extend(self.fates.contains_key(&id).then_some(id));
         let known = self.fates.entry(id).or_insert(fate);
         if fate != Fate::Reused {
             *known = fate;
@@ -152,6 +153,7 @@ impl Build<'_> {
                 .chain(kept_depfile)
                 .any(|it| self.project.modified_ns(it).is_none()),
         };
+        self.memory.trust.steps.remove(step.name);
         self.memory.steps.insert(step.name.into(), past);
     }
 

@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant, SystemTime, UNIX_EPOCH},
 };
 
-use ahash::AHashMap;
+use ahash::{AHashMap, AHashSet};
 use kiln_files::Folder;
 use kiln_types::Handle;
 use rustix::{
@@ -23,7 +23,7 @@ use rustix::{
 };
 
 use crate::{
-    disk::{Disk, just_now_ns, nanoseconds},
+    disk::{Disk, changed_ns, just_now_ns, nanoseconds},
     error::{At, Result},
     paths,
     shown::Shown,
@@ -34,26 +34,59 @@ pub const STAGING: &str = ".kiln-get-0000000000000000";
 /// A file server's clock may run this much faster than ours during a build.
 const DRIFT: Duration = Duration::from_secs(2);
 
+/// What was at a place before a step changed it.
+pub enum Old {
+    Nothing,
+    /// An output of an earlier build, which no step is shown.
+    Output,
+    Folder,
+    Mode(u32),
+    /// A file or a symlink, which is now in the staging folder.
+    Kept(PathBuf),
+}
+
 pub struct Writer {
     pub staging: PathBuf,
     disk: Arc<Disk>,
+    shown: Arc<Shown>,
     /// When the folders were about to be read, by the file system's clock and by ours.
     began: (i64, Instant),
     /// The status change time of all that this has written.
     own_ns: AHashMap<String, i64>,
     /// The folders that it has made since this was last emptied.
     pub made_folders: Vec<String>,
+    /// Likewise, all that it has changed, in order.
+    pub replaced: Vec<(String, Old)>,
+    kept_count: u64,
+    /// The places that the job's steps have changed, even if that left the same bytes.
+    pub changed: AHashSet<String>,
+    /// The device and inode of each file that is sent alone.
+    loose: AHashMap<String, (u64, u64)>,
 }
 
 impl Writer {
     /// The build folder must be locked. Every change from now on is known for the user's.
-    pub async fn begin(build_folder: &str, disk: Arc<Disk>) -> Result<Self> {
+    pub async fn begin(shown: Arc<Shown>, disk: Arc<Disk>) -> Result<Self> {
+        let build_folder = &shown.build_folder;
         let staging = Path::new(build_folder).join(STAGING);
         _ = fs::remove_dir_all(&staging);
         let made = fs::create_dir(&staging).and_then(|()| staging.metadata()).at(build_folder)?;
-        let (began, (own_ns, made_folders)) =
+        let (began, (own_ns, made_folders, replaced, kept_count, changed)) =
             ((changed_ns(&made), Instant::now()), Default::default());
-        let writer = Self { staging, disk, began, own_ns, made_folders };
+        let loose = shown.choice.loose.iter();
+        let loose = loose.filter_map(|it| Some((it.clone(), inode_at(it)?))).collect();
+        let writer = Self {
+            staging,
+            disk,
+            shown,
+            began,
+            own_ns,
+            made_folders,
+            replaced,
+            kept_count,
+            changed,
+            loose,
+        };
         // Files that are written within one tick of the clock have equal times.
         let now_ns = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
         while just_now_ns() < now_ns as i64 && writer.began.1.elapsed() < DRIFT {
@@ -67,8 +100,11 @@ impl Writer {
         let Ok(metadata) = fs::symlink_metadata(place) else { return false };
         let (time_ns, (began_ns, began)) = (changed_ns(&metadata), self.began);
         let now_ns = began_ns.saturating_add((began.elapsed() + DRIFT).as_nanos() as i64);
+        // Moving a folder changes no time of the files in it.
+        let is_swapped =
+            self.loose.get(place).is_some_and(|&it| it != (metadata.dev(), metadata.ino()));
         !metadata.is_dir()
-            && (began_ns + 1..now_ns).contains(&time_ns)
+            && (is_swapped || (began_ns + 1..now_ns).contains(&time_ns))
             && self.own_ns.get(place) != Some(&time_ns)
     }
 
@@ -88,6 +124,7 @@ impl Writer {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {
                     mkdirat(&folder, name, Mode::from_raw_mode(0o777))?;
                     self.made_folders.push(place[..len].into());
+                    self.replaced.push((place[..len].into(), Old::Nothing));
                     folder.child(name)?
                 }
                 child => child?,
@@ -145,6 +182,7 @@ impl Writer {
     ) -> io::Result<T> {
         let (above, name) = paths::split(place);
         let (folder, prepared) = (self.make_folder(above)?, prepare(staged)?);
+        self.keep(place)?;
         match renameat(CWD, staged, &folder, name) {
             Err(Errno::XDEV) => {}
             renamed => return Ok(renamed.map(|()| prepared)?),
@@ -160,7 +198,9 @@ impl Writer {
     pub fn set_mode(&mut self, place: &str, mode: u32) -> io::Result<()> {
         let (above, name) = paths::split(place);
         let file = self.make_folder(above)?.open_file(name.as_ref())?;
-        let least = if file.metadata()?.is_dir() { 0o700 } else { 0o400 };
+        let metadata = file.metadata()?;
+        self.replaced.push((place.into(), Old::Mode(metadata.mode())));
+        let least = if metadata.is_dir() { 0o700 } else { 0o400 };
         file.set_permissions(Permissions::from_mode(mode | least))?;
         self.claim(place)
     }
@@ -173,7 +213,7 @@ impl Writer {
     }
 
     /// Removes what steps were shown at and below `place`, unless the user has changed it since.
-    pub fn remove(&mut self, place: &str, shown: &Shown) -> io::Result<()> {
+    pub fn remove(&mut self, place: &str) -> io::Result<()> {
         let (above, mut unvisited, mut folders) =
             (paths::parent(place), vec![place.to_owned()], vec![]);
         if Folder::open("/".as_ref())?.descend(above[1..].as_ref()).is_err() {
@@ -181,9 +221,10 @@ impl Writer {
         }
         while let Some(place) = unvisited.pop() {
             let Ok(metadata) = fs::symlink_metadata(&place) else { continue };
-            if self.is_edited(&place) || shown.withheld.read().contains_key(&place) {
+            if self.is_edited(&place) || self.shown.withheld.read().contains_key(&place) {
                 continue;
             } else if !metadata.is_dir() {
+                self.keep(&place)?;
                 fs::remove_file(place)?;
                 continue;
             }
@@ -193,8 +234,47 @@ impl Writer {
         }
         folders.iter().rev().try_for_each(|folder| match fs::remove_dir(folder) {
             Err(error) if error.kind() == io::ErrorKind::DirectoryNotEmpty => Ok(()),
-            removed => removed,
+            removed => removed.map(|()| self.replaced.push((folder.clone(), Old::Folder))),
         })
+    }
+
+    /// Notes what is about to be replaced or removed, in case the job takes that back.
+    fn keep(&mut self, place: &str) -> io::Result<()> {
+        let old = match fs::symlink_metadata(place) {
+            Err(_) => Old::Nothing,
+            Ok(metadata) if metadata.is_dir() => Old::Folder,
+            Ok(_) if self.shown.hidden.contains(place) && !self.changed.contains(place) => {
+                Old::Output
+            }
+            Ok(_) => {
+                self.kept_count += 1;
+                let kept = self.staging.join(format!("old-{}", self.kept_count));
+                fs::hard_link(place, &kept).or_else(|_| copy_item(place.as_ref(), &kept))?;
+                Old::Kept(kept)
+            }
+        };
+        self.replaced.push((place.into(), old));
+        Ok(())
+    }
+
+    /// Takes back one change, unless the user has made another since.
+    pub fn restore(&mut self, place: &str, old: Old) -> io::Result<()> {
+        let restored = match old {
+            _ if self.is_edited(place) => Ok(()),
+            // Other steps may have put files in a folder, and a depfile is gone already.
+            Old::Nothing | Old::Output => {
+                _ = fs::remove_file(place).or_else(|_| fs::remove_dir(place));
+                Ok(())
+            }
+            Old::Folder => self.make_folder(place).map(drop),
+            Old::Mode(mode) => self.set_mode(place, mode),
+            Old::Kept(kept) => {
+                self.put(place, &kept, copy_item, |_| Ok(())).and_then(|()| self.claim(place))
+            }
+        };
+        self.replaced.clear();
+        self.made_folders.clear();
+        restored
     }
 
     fn claim(&mut self, place: &str) -> io::Result<()> {
@@ -211,8 +291,12 @@ impl Drop for Writer {
     }
 }
 
-fn changed_ns(metadata: &Metadata) -> i64 {
-    nanoseconds(metadata.ctime(), metadata.ctime_nsec())
+fn inode_at(place: &str) -> Option<(u64, u64)> {
+    fs::symlink_metadata(place).ok().map(|it| (it.dev(), it.ino()))
+}
+
+fn copy_item(from: &Path, to: &Path) -> io::Result<()> {
+    fs::read_link(from).map_or_else(|_| fs::copy(from, to).map(drop), |it| symlink(it, to))
 }
 
 fn set_time(path: &Path, time_ns: i64) -> io::Result<()> {

@@ -5,7 +5,7 @@ mod watcher;
 use std::time::Duration;
 
 use kiln_client::{Client, Error, JobRequest, Tree};
-use kiln_steps::Plan;
+use kiln_steps::{News, Plan};
 use kiln_types::{JobId, Object};
 use tokio::{sync::mpsc, task::JoinHandle};
 
@@ -41,6 +41,8 @@ pub async fn request(
 pub struct Finished {
     /// Its index in the plan.
     pub step: u32,
+    /// What has become of it.
+    pub news: News,
     /// What its command did, or why that has no exit code.
     pub outcome: Result<Output, String>,
     /// Whether that is an earlier result.
@@ -51,9 +53,6 @@ pub struct Finished {
     pub memory_bytes: Option<u64>,
     /// The steps that it was found to depend on, besides those in the plan.
     pub also_after: Vec<u32>,
-    /// Whether it has been given before. That happens only if the job's root restarts and then takes
-    /// another course. This result is then to be applied on top.
-    pub is_repeat: bool,
 }
 
 /// A native command's result, as the SDK's `Details` describes it.

@@ -37,8 +37,8 @@ pub(crate) struct Watcher {
     /// The results of the commands that have exited, by their tasks' names and their digests.
     results: HashMap<(String, u64), Exited>,
     log: Log,
-    /// The last report of each step that was passed on.
-    sent: Vec<Option<Report>>,
+    /// The reports of each step that were passed on.
+    sent: Vec<Vec<Report>>,
     /// Whether an attempt has contradicted an earlier one. Everything is passed on again from there,
     /// since it may overwrite what that step wrote.
     has_diverged: bool,
@@ -58,7 +58,8 @@ struct Log {
     partial_line: Vec<u8>,
     /// The reports that have yet to be passed on.
     reports: VecDeque<Report>,
-    passed_count: usize,
+    /// How many of each step's have been.
+    passed_counts: HashMap<u32, usize>,
     has_failure: bool,
 }
 
@@ -80,7 +81,7 @@ impl Watcher {
         step_count: usize,
         sender: UnboundedSender<Finished>,
     ) -> Self {
-        let (results, log, sent) = (HashMap::new(), Log::default(), vec![None; step_count]);
+        let (results, log, sent) = (HashMap::new(), Log::default(), vec![vec![]; step_count]);
         Self { client, job, sender, version: 0, results, log, sent, has_diverged: false }
     }
 
@@ -109,7 +110,7 @@ impl Watcher {
             count => count?,
         };
         // A log loses its start if the store has no room for it.
-        match count.saturating_sub(self.log.passed_count) {
+        match count.saturating_sub(self.log.passed_counts.values().sum()) {
             0 => Ok(()),
             lost => Err(Error::BadResult(format!("the job's log lacks {lost} steps; build again"))),
         }
@@ -179,19 +180,25 @@ impl Watcher {
             };
             let unknown = || Error::BadResult(format!("no step matches the report `{report}`"));
             let sent = self.sent.get_mut(report.step as usize).ok_or_else(unknown)?;
-            let earlier = sent.replace(report.clone());
-            self.has_diverged |= earlier.as_ref().is_some_and(|earlier| *earlier != report);
-            self.log.passed_count += 1;
+            let passed_count = self.log.passed_counts.entry(report.step).or_default();
+            let earlier = sent.get(*passed_count);
+            self.has_diverged |= earlier.is_some_and(|earlier| *earlier != report);
+            let is_news = earlier.is_none() || self.has_diverged;
+            if is_news {
+                sent.truncate(*passed_count);
+                sent.push(report.clone());
+            }
+            *passed_count += 1;
             self.log.has_failure |= exited.is_none_or(|it| it.output.code != 0);
-            if earlier.is_none() || self.has_diverged {
+            if is_news {
                 _ = self.sender.send(Finished {
                     step: report.step,
+                    news: report.news,
                     outcome: exited.map(|it| it.output.clone()).ok_or(report.text),
                     reused: exited.is_some_and(|it| it.duration.is_none()),
                     duration: exited.and_then(|it| it.duration).unwrap_or_default(),
                     memory_bytes: report.memory_bytes,
                     also_after: report.also_after,
-                    is_repeat: earlier.is_some(),
                 });
             }
         }

@@ -48,6 +48,39 @@ impl Changes {
         names.iter().try_fold(self, |changes, &name| Some(&**changes.entries.get(name)?))
     }
 
+    /// When anything here or below was last changed.
+    pub(crate) fn latest(&self) -> Stamp {
+        self.cleared.max(self.entered)
+    }
+
+    /// Adds the stamps of all that was made here and below, and is not in `seen`.
+    pub(crate) fn stamps_beyond(&self, seen: Option<&Self>, stamps: &mut Vec<Stamp>) {
+        if seen.is_some_and(|it| std::ptr::eq(it, self)) {
+            return;
+        }
+        let is_there = self.item.is_some() || self.entered >= self.cleared;
+        if is_there && self.latest() > seen.map_or(0, Self::latest) {
+            stamps.push(self.latest());
+        }
+        for (name, inner) in &self.entries {
+            inner.stamps_beyond(seen.and_then(|it| it.at(&[name])), stamps);
+        }
+    }
+
+    /// Gives `visit` each path that has no change below it. `path` is that of this tree.
+    pub(crate) fn for_each_leaf(&self, path: &mut String, visit: &mut impl FnMut(&str)) {
+        let len = path.len();
+        for (name, inner) in &self.entries {
+            path.extend([if len == 0 { "" } else { "/" }, name]);
+            if inner.entries.is_empty() {
+                visit(path)
+            } else {
+                inner.for_each_leaf(path, visit)
+            }
+            path.truncate(len);
+        }
+    }
+
     /// The union of `all`. In each folder, its cost is that of all but the widest of them.
     pub(crate) fn merge(mut all: Vec<&Rc<Self>>) -> Rc<Self> {
         all.retain(|it| it.cleared > 0 || it.entered > 0);

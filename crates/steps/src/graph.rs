@@ -2,8 +2,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BinaryHeap, HashMap},
-    mem,
+    collections::{BTreeSet, BinaryHeap, HashMap},
 };
 
 use crate::{Plan, Result};
@@ -14,8 +13,21 @@ pub(crate) enum State {
     Unwanted,
     /// It waits, is ready or runs.
     Open,
+    /// It has failed, but may yet run again.
+    Held,
     Succeeded,
     Failed,
+}
+
+/// Why one step comes after another.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Link {
+    /// They change the same path, and either could be first.
+    Turn,
+    /// It listed a folder that the other adds to, and some of the new names matter to it.
+    Listing,
+    /// It uses what the other makes.
+    Need,
 }
 
 #[derive(Clone, Default)]
@@ -42,12 +54,22 @@ pub(crate) struct Graph {
     vertices: Vec<Vertex>,
     pools: Vec<Pool>,
     ready: Queue,
+    /// The links that the plan lacks, by the earlier step and the later.
+    added: HashMap<(usize, usize), Link>,
+    /// Every [`Link::Listing`] that there has been. None is made twice, so every run ends.
+    listings: BTreeSet<(usize, usize)>,
 }
 
 impl Graph {
     pub(crate) fn new(plan: &Plan) -> Result<Self> {
         let vertices = vec![Vertex::default(); plan.steps.len()];
-        let mut graph = Self { vertices, pools: Vec::new(), ready: Queue::new() };
+        let mut graph = Self {
+            vertices,
+            pools: Vec::new(),
+            ready: Queue::new(),
+            added: HashMap::new(),
+            listings: BTreeSet::new(),
+        };
         for &depth in &plan.pools {
             graph.add_pool(if depth == 0 { u32::MAX } else { depth });
         }
@@ -97,25 +119,82 @@ impl Graph {
         self.pools.len() - 1
     }
 
+    fn has_ended(&self, step: usize) -> bool {
+        matches!(self.state(step), State::Succeeded | State::Failed)
+    }
+
     fn link(&mut self, earlier: usize, later: usize) {
         self.vertices[later].after.push(earlier);
-        if matches!(self.state(earlier), State::Unwanted | State::Open) {
-            self.vertices[earlier].before.push(later);
-            self.vertices[later].waits_for += 1;
+        self.vertices[earlier].before.push(later);
+        self.vertices[later].waits_for += usize::from(!self.has_ended(earlier));
+    }
+
+    fn link_between(&self, earlier: usize, later: usize) -> Link {
+        self.added.get(&(earlier, later)).copied().unwrap_or(Link::Need)
+    }
+
+    /// Makes a step that is not queued come after one that is not among its [`Self::descendants`] by
+    /// such links. Returns whether that is new.
+    pub(crate) fn order(&mut self, earlier: usize, later: usize, link: Link) -> bool {
+        if link == Link::Listing && !self.listings.insert((earlier, later)) {
+            return false;
+        } else if link == Link::Need && !self.listings.is_empty() {
+            self.give_way(earlier, later);
+        }
+        if let Some(known) = self.added.get_mut(&(earlier, later)) {
+            *known = link.max(*known);
+            return false;
+        }
+        self.added.insert((earlier, later), link);
+        self.link(earlier, later);
+        self.want(earlier);
+        true
+    }
+
+    /// Drops the listings' links that follow `later`, if they would keep it from coming after `earlier`.
+    fn give_way(&mut self, earlier: usize, later: usize) {
+        let followers = BTreeSet::from_iter(self.descendants(later, Link::Listing).into_keys());
+        for &step in followers.iter().filter(|_| followers.contains(&earlier)) {
+            for lister in self.vertices[step].before.clone() {
+                if self.link_between(step, lister) == Link::Listing {
+                    self.unlink(step, lister);
+                }
+            }
         }
     }
 
-    /// Makes a step that has been taken come after one that is not among its [`Self::descendants`].
-    pub(crate) fn order(&mut self, earlier: usize, taken: usize) {
-        self.link(earlier, taken);
-        self.want(earlier);
+    /// Lets go of the steps that wait only because of their listings. Returns whether any did.
+    pub(crate) fn stop_waiting_for_listings(&mut self) -> bool {
+        let mut links = self.listings.clone();
+        links.retain(|it| self.added.get(it) == Some(&Link::Listing) && !self.has_ended(it.0));
+        links.iter().for_each(|&(earlier, later)| self.unlink(earlier, later));
+        !links.is_empty()
     }
 
-    /// `step` and all that wait for it, each with the step through which it does.
-    pub(crate) fn descendants(&self, step: usize) -> HashMap<usize, usize> {
-        let (mut found, mut to_visit) = (HashMap::from([(step, step)]), vec![step]);
+    /// What has been seen cannot be unseen, so a link from a step that has ended only becomes weaker.
+    fn unlink(&mut self, earlier: usize, later: usize) {
+        if self.has_ended(earlier) {
+            self.added.insert((earlier, later), Link::Turn);
+            return;
+        }
+        self.added.remove(&(earlier, later));
+        self.vertices[earlier].before.retain(|&it| it != later);
+        self.vertices[later].after.retain(|&it| it != earlier);
+        self.vertices[later].waits_for -= 1;
+        self.queue_if_ready(later);
+    }
+
+    /// `step` and all that follow it by links no weaker than `least`, each with the step through which
+    /// it does.
+    pub(crate) fn descendants(&self, step: usize, least: Link) -> HashMap<usize, usize> {
+        self.descendants_of_all(vec![step], least)
+    }
+
+    fn descendants_of_all(&self, mut to_visit: Vec<usize>, least: Link) -> HashMap<usize, usize> {
+        let mut found = HashMap::from_iter(to_visit.iter().map(|&it| (it, it)));
         while let Some(step) = to_visit.pop() {
-            for &later in &self.vertices[step].before {
+            let all = self.vertices[step].before.iter();
+            for &later in all.filter(|&&it| self.link_between(step, it) >= least) {
                 found.entry(later).or_insert_with(|| {
                     to_visit.push(later);
                     step
@@ -123,6 +202,40 @@ impl Graph {
             }
         }
         found
+    }
+
+    /// Lets `steps` and all that follow them run again, and take their turns afresh. No step may be
+    /// under way. Gives the state that each had.
+    pub(crate) fn reopen(&mut self, steps: Vec<usize>) -> Vec<(usize, State)> {
+        let mut steps = Vec::from_iter(self.descendants_of_all(steps, Link::Turn).into_keys());
+        steps.sort_unstable();
+        let states = Vec::from_iter(steps.iter().map(|&it| (it, self.state(it))));
+        for &(step, _) in states.iter().filter(|it| it.1 != State::Unwanted) {
+            self.vertices[step].state = State::Open;
+        }
+        let is_void =
+            |key: &(_, _), link: &mut _| *link == Link::Turn && steps.binary_search(&key.1).is_ok();
+        let void = HashMap::<_, _>::from_iter(self.added.extract_if(is_void));
+        for (step, vertex) in self.vertices.iter_mut().enumerate() {
+            vertex.after.retain(|&it| !void.contains_key(&(it, step)));
+            vertex.before.retain(|&it| !void.contains_key(&(step, it)));
+        }
+        for &step in &steps {
+            // A failure stops only the steps that were already waiting for it.
+            let is_awaited = |it: &&usize| match self.state(**it) {
+                State::Failed => !self.added.contains_key(&(**it, step)),
+                state => state != State::Succeeded,
+            };
+            self.vertices[step].waits_for = self.after(step).iter().filter(is_awaited).count();
+        }
+        self.ready.clear();
+        self.pools.iter_mut().for_each(|pool| pool.queue.clear());
+        (0..self.vertices.len()).for_each(|step| self.queue_if_ready(step));
+        states
+    }
+
+    pub(crate) fn has_ready(&self) -> bool {
+        !self.ready.is_empty()
     }
 
     fn want(&mut self, step: usize) {
@@ -158,7 +271,7 @@ impl Graph {
     }
 
     fn leave_pool(&mut self, step: usize) {
-        if let Some(pool) = self.vertices[step].pool {
+        if let Some(pool) = self.vertices[step].pool.filter(|_| self.state(step) != State::Held) {
             self.pools[pool].room += 1;
             self.ready.extend(self.pools[pool].queue.pop());
         }
@@ -168,7 +281,14 @@ impl Graph {
     pub(crate) fn put_back(&mut self, step: usize, pool: Option<usize>) {
         self.leave_pool(step);
         self.vertices[step].pool = pool.or(self.vertices[step].pool);
+        self.vertices[step].state = State::Open;
         self.queue_if_ready(step);
+    }
+
+    /// Gives up a step's room in its pool. It must still be ended, or put back.
+    pub(crate) fn hold(&mut self, step: usize) {
+        self.leave_pool(step);
+        self.vertices[step].state = State::Held;
     }
 
     pub(crate) fn fail(&mut self, step: usize) {
@@ -179,7 +299,7 @@ impl Graph {
     pub(crate) fn succeed(&mut self, step: usize) {
         self.leave_pool(step);
         self.vertices[step].state = State::Succeeded;
-        for later in mem::take(&mut self.vertices[step].before) {
+        for later in self.vertices[step].before.clone() {
             self.vertices[later].waits_for -= 1;
             self.queue_if_ready(later);
         }

@@ -4,13 +4,15 @@
 //! is the folders that were sent, with all that was changed by the steps that it comes after, directly
 //! or not. So a view does not depend on timing, and an earlier result can be reused for it. Where steps
 //! turn out to affect each other although the [`Plan`] does not order them, [`Run`] orders them, and
-//! runs the later one again. The results are then those of running the steps one at a time.
+//! runs the later one again. The results are then those of running the steps one at a time, with each
+//! step after those that make what it looks at.
 //!
 //! The crate is pure, and reaches objects only through a [`Store`]. `crates/driver/guest` runs it.
 
 mod changes;
 mod folders;
 mod graph;
+mod lookups;
 mod memory;
 mod plan;
 mod report;
@@ -21,7 +23,7 @@ mod store;
 mod tests;
 
 pub use plan::{Action, Amendment, Plan, Step};
-pub use report::{Report, STEP_FAILED, digest};
+pub use report::{News, Report, STEP_FAILED, digest};
 pub use run::{Ending, Exit, Run, Start};
 pub use store::{BlobId, Item, Store, TreeId};
 

@@ -42,6 +42,8 @@ pub struct Action {
     pub args: Vec<String>,
     /// More paths whose folders are made for it. It need not leave them.
     pub side_outputs: Vec<String>,
+    /// The files that it made last time, besides its outputs. Steps that look at one come after it.
+    pub past_outputs: Vec<String>,
     /// The paths and contents of files that only this step sees.
     pub given_files: Vec<(String, String)>,
     /// An index in [`Plan::pools`].

@@ -8,11 +8,37 @@ use std::{fmt, str::FromStr};
 /// The job's error when its reports say all that went wrong.
 pub const STEP_FAILED: &str = "a step of the build failed";
 
+/// What a report says of its step.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum News {
+    /// It has ended.
+    #[default]
+    Ended,
+    /// It has ended, but a folder that it listed has gained names meanwhile. Whether that matters
+    /// is not known until the job ends.
+    Provisional,
+    /// It has the same effect after the steps in `also_after`. Only that run's observations count.
+    Confirmed,
+    /// It ran too soon. What it did is to be undone, and it will run again.
+    Retracted,
+    /// It failed for want of the file that the text names, which another step may yet make.
+    Held,
+}
+
+const NEWS_WORDS: [(News, &str); 4] = [
+    (News::Provisional, "provisional"),
+    (News::Confirmed, "confirmed"),
+    (News::Retracted, "retracted"),
+    (News::Held, "held"),
+];
+
 /// How a step ended. As text it is one line, such as `7 result=00ff00ff00ff00ff after=3: main.o`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {
     /// Its index in the plan.
     pub step: u32,
+    /// What has become of it.
+    pub news: News,
     /// The [`digest`] of the run that counts, unless that had no exit code.
     pub result: Option<u64>,
     /// The memory that it was given, if that is more than steps begin with.
@@ -35,6 +61,8 @@ pub fn digest(code: i32, handles: impl IntoIterator<Item = String>) -> u64 {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{}", self.step)?;
+        let mut words = NEWS_WORDS.iter().filter(|it| it.0 == self.news);
+        words.try_for_each(|(_, word)| write!(f, " is={word}"))?;
         self.result.iter().try_for_each(|digest| write!(f, " result={digest:016x}"))?;
         self.memory_bytes.iter().try_for_each(|bytes| write!(f, " memory={bytes}"))?;
         self.also_after.iter().try_for_each(|step| write!(f, " after={step}"))?;
@@ -54,6 +82,9 @@ impl FromStr for Report {
             match field.split_once('=').ok_or(())? {
                 ("result", hex) => {
                     report.result = Some(u64::from_str_radix(hex, 16).map_err(drop)?)
+                }
+                ("is", word) => {
+                    report.news = NEWS_WORDS.iter().find(|it| it.1 == word).ok_or(())?.0
                 }
                 ("memory", bytes) => report.memory_bytes = Some(bytes.parse().map_err(drop)?),
                 ("after", step) => report.also_after.push(step.parse().map_err(drop)?),

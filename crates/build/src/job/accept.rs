@@ -6,6 +6,7 @@ use std::fs;
 use ahash::{AHashMap, AHashSet};
 use kiln_driver::Finished;
 use kiln_ninja::EdgeId;
+use kiln_steps::News;
 
 use super::{Job, observed::Seen};
 use crate::{
@@ -18,19 +19,49 @@ use crate::{
     paths::{self, Resolver},
     record::Success,
     shown::Withheld,
+    write::Old,
 };
 
 /// What changes in a Git repository when `git describe` would print something else.
 const REPOSITORY_PARTS: [&str; 5] = ["HEAD", "logs/HEAD", "packed-refs", "refs/heads", "refs/tags"];
 /// An input that is dated further ahead than this does not pull the time of an output after it.
 const MAX_LEAD_NS: i64 = 2_000_000_000;
+/// What `visit` in `native/changes.rs` says of a result that no tree can hold.
+const UNSTORABLE: [&str; 2] = ["the command left a path that", "the command left a symlink that"];
 
 /// The state in which a step left each place that it changed.
 type Left = AHashMap<String, State>;
 
 impl Job<'_, '_> {
-    pub(super) async fn take_in(&mut self, finished: Finished, mut fetched: Fetched) -> Result<()> {
+    pub(super) async fn take_in(&mut self, finished: Finished, fetched: Fetched) -> Result<()> {
         let Some(&id) = self.edges.get(finished.step as usize) else { return Ok(()) };
+        match (finished.news, &finished.outcome) {
+            (News::Retracted, _) => return self.retract(id),
+            (News::Confirmed, _) => self.confirm(id, &finished, &fetched.observed),
+            (News::Held, Err(path)) => self.tell_of_wait(id, path),
+            _ => return self.take_result(id, finished, fetched).await,
+        }
+        Ok(())
+    }
+
+    fn tell_of_wait(&mut self, id: EdgeId, name: &str) {
+        if let Some(step) = self.build.project.step(id)
+            && self.build.warned.insert(name.into())
+        {
+            (self.build.tell)(Event::Warning(format!(
+                "{} found no '{name}', and will fail unless another step makes that",
+                step.name
+            )));
+        }
+    }
+
+    async fn take_result(
+        &mut self,
+        id: EdgeId,
+        finished: Finished,
+        mut fetched: Fetched,
+    ) -> Result<()> {
+        self.provisional.extend((finished.news == News::Provisional).then_some(id));
         let mut failure = match &finished.outcome {
             Ok(output) if output.code == 0 => Vec::new(),
             Ok(output) => vec![format!("it exited with code {}", output.code)],
@@ -47,11 +78,16 @@ impl Job<'_, '_> {
             return Ok(());
         }
         self.order.add(finished.step, &finished.also_after);
-        // Unless it followed the step that replaced a file, it read the old one.
-        let replacers = seen.facts.iter().filter_map(|it| self.replacers.get(it).copied());
-        let is_void = self.order.is_void(finished.step)
-            || !self.order.follows_all(finished.step, replacers.collect());
-        if is_void || self.is_sent_back(id, &mut seen, &fetched, !failure.is_empty()) {
+        let is_void = self.order.is_void(finished.step);
+        let is_unstorable = failure.iter().any(|why| UNSTORABLE.iter().any(|it| why.contains(it)));
+        let is_odd =
+            !is_void && (is_unstorable || self.lacks_odd_name(&seen.facts, !failure.is_empty()));
+        if is_odd {
+            let facts = seen.facts.iter().map(|&it| self.build.memory.fact(it));
+            let read = facts.filter(|it| matches!(it.1, State::File { .. } | State::Listing(_)));
+            self.build.returned.insert(id, read.map(|it| it.0.into()).collect());
+        }
+        if is_void || is_odd || self.is_sent_back(id, &mut seen, &fetched, !failure.is_empty()) {
             self.order.make_void(finished.step);
             return Ok(());
         }
@@ -74,6 +110,12 @@ impl Job<'_, '_> {
             )),
             None => left = self.write(id, changes, !failure.is_empty()).await?,
         }
+        let replaced = std::mem::take(&mut self.writer.replaced);
+        // A step that Ninja ran may have read any of what was there.
+        if replaced.iter().any(|it| !matches!(it.1, Old::Nothing | Old::Mode(_))) {
+            self.build.memory.trust = Default::default();
+        }
+        self.replaced.entry(id).or_default().extend(replaced);
         if failure.is_empty() {
             match self.succeed(id, &finished, (seen.facts, left), &mut messages) {
                 Err(Error::Refused(why)) => failure.push(why),
@@ -166,9 +208,7 @@ impl Job<'_, '_> {
                 self.fetcher.shown.scanned.forget(&place);
             }
             let state = match change {
-                Change::Removed => {
-                    writer.remove(&place, &self.fetcher.shown).map(|()| build.disk.state(&place))
-                }
+                Change::Removed => writer.remove(&place).map(|()| build.disk.state(&place)),
                 Change::Folder => writer.make_folder(&place).map(|_| State::Folder),
                 Change::Mode(mode) => {
                     writer.set_mode(&place, mode).map(|()| build.disk.state(&place))
@@ -198,7 +238,7 @@ impl Job<'_, '_> {
         for folder in writer.made_folders.drain(..) {
             left.insert(folder.clone(), build.disk.state(&folder));
         }
-        self.changed.extend(left.keys().cloned());
+        writer.changed.extend(left.keys().cloned());
         Ok(left)
     }
 
@@ -241,8 +281,6 @@ impl Job<'_, '_> {
         }
         let memory = &mut build.memory;
         let left = Vec::from_iter(left.into_iter().map(|(place, it)| memory.add_fact(&place, it)));
-        let is_replaced = |fact: &&FactId| matches!(memory.fact(**fact), (place, State::File { .. }) if !self.fetcher.shown.hidden.contains(place));
-        self.replacers.extend(left.iter().filter(is_replaced).map(|&it| (it, finished.step)));
         let place_of = |fact: &FactId| memory.facts[*fact as usize].0;
         let changed = AHashSet::from_iter(left.iter().map(place_of));
         saw.retain(|it| !changed.contains(&place_of(it)));

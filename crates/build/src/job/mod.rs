@@ -5,6 +5,7 @@ mod guess;
 mod observed;
 mod order;
 mod plan;
+mod revise;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -29,7 +30,7 @@ use crate::{
     record::InputTimes,
     shown::{Choice, capture},
     stale::Survey,
-    write::Writer,
+    write::{Old, Writer},
 };
 
 /// How many steps' results are downloaded at once.
@@ -43,13 +44,13 @@ struct Job<'a, 'b> {
     edges: Vec<EdgeId>,
     planned: AHashSet<EdgeId>,
     order: Order,
-    /// The steps that have replaced files which other steps can see, by the facts that they left.
-    replacers: AHashMap<FactId, u32>,
+    /// What each step that has ended has changed.
+    replaced: AHashMap<EdgeId, Vec<(String, Old)>>,
+    /// The steps that listed a folder while others added to it.
+    provisional: AHashSet<EdgeId>,
     fetcher: Arc<Fetcher>,
     writer: Writer,
     sightings: Sightings,
-    /// The places that its steps have changed.
-    changed: AHashSet<String>,
     /// The paths that each file spells out, if it is one of the project's scripts.
     script_paths: AHashMap<FactId, Vec<String>>,
     input_times: InputTimes,
@@ -89,7 +90,7 @@ impl Build<'_> {
         }
         let shown = Arc::new(self.show(choice, survey, &edges));
         let plan = self.plan(survey, &edges, &shown, logs);
-        let writer = Writer::begin(&self.project.folder, self.disk.clone()).await?;
+        let writer = Writer::begin(shown.clone(), self.disk.clone()).await?;
         (self.tell)(Event::Sending { read_bytes: 0 });
         let (interrupt, mapping) = (self.interrupt.clone(), self.mapping.clone());
         let request = interrupt.run_until_cancelled(async {
@@ -114,11 +115,11 @@ impl Build<'_> {
             survey,
             edges,
             order: Order::of(&plan),
-            replacers: AHashMap::new(),
+            replaced: AHashMap::new(),
+            provisional: AHashSet::new(),
             fetcher: fetcher.into(),
             writer,
             sightings: Sightings::default(),
-            changed: AHashSet::new(),
             script_paths: AHashMap::new(),
             input_times: InputTimes::default(),
             resolver,
@@ -127,6 +128,7 @@ impl Build<'_> {
             is_outdated: false,
         };
         let has_ended = job.follow(Follower::new(client.clone(), id, &plan)).await;
+        job.conclude(matches!(has_ended, Ok(true)));
         let (is_misguessed, is_outdated) = (job.is_misguessed, job.is_outdated);
         drop(job);
         self.may_guess &= !is_misguessed;

@@ -1,5 +1,7 @@
 //! Turns what a step looked at on the cluster into facts about this machine.
 
+use std::{fs, path::Path};
+
 use ahash::AHashMap;
 
 use super::Job;
@@ -70,6 +72,17 @@ impl Job<'_, '_> {
         all
     }
 
+    /// Whether a step may have lacked a file whose name is not UTF-8, which no tree can hold. The
+    /// sandbox does not say that one was looked for, so any failure beside one counts.
+    pub(super) fn lacks_odd_name(&self, facts: &[FactId], has_failed: bool) -> bool {
+        let is_odd = |entry: fs::DirEntry| entry.file_name().to_str().is_none();
+        facts.iter().map(|&it| self.build.memory.fact(it)).any(|(place, state)| {
+            (matches!(state, State::Listing(_)) || has_failed && *state == State::Folder)
+                && self.fetcher.shown.choice.has(place)
+                && fs::read_dir(place).is_ok_and(|it| it.flatten().any(is_odd))
+        })
+    }
+
     /// Whether something other than the build has replaced the folder at `place`, or one above it.
     pub(super) fn is_swapped(&self, place: &str) -> bool {
         let scanned = &self.fetcher.shown.scanned;
@@ -78,10 +91,14 @@ impl Job<'_, '_> {
 
     /// Undoes in a folder's listing what others have done to it since it was sent.
     fn as_sent(&self, folder: &str, mut names: Vec<String>) -> Vec<String> {
-        let is_changed = |name: &String| self.changed.contains(&paths::join(folder, name));
+        let is_changed = |name: &String| self.writer.changed.contains(&paths::join(folder, name));
         if let Some(sent) = self.fetcher.shown.scanned.names(folder) {
             names.retain(is_changed);
-            names.extend(sent.into_iter().filter(|it| !is_changed(it)));
+            let is_hidden = |name: &String| {
+                let place = paths::join(folder, name);
+                self.fetcher.shown.hidden.contains(&place) && !Path::new(&place).is_dir()
+            };
+            names.extend(sent.into_iter().filter(|it| !is_changed(it) && !is_hidden(it)));
             names.sort_unstable();
             names.dedup();
         } else {

@@ -4,7 +4,6 @@ use ahash::AHashSet;
 use kiln_steps::Plan;
 
 pub struct Order {
-    before: Vec<Vec<u32>>,
     after: Vec<Vec<u32>>,
     /// The steps whose results do not count.
     void: AHashSet<u32>,
@@ -12,8 +11,7 @@ pub struct Order {
 
 impl Order {
     pub fn of(plan: &Plan) -> Self {
-        let lists = vec![Vec::new(); plan.steps.len()];
-        let mut order = Self { before: lists.clone(), after: lists, void: AHashSet::new() };
+        let mut order = Self { after: vec![Vec::new(); plan.steps.len()], void: AHashSet::new() };
         plan.steps.iter().zip(0..).for_each(|(step, index)| order.add(index, &step.after));
         order
     }
@@ -22,7 +20,6 @@ impl Order {
         for &earlier in before {
             let Some(after) = self.after.get_mut(earlier as usize) else { continue };
             after.push(step);
-            self.before[step as usize].push(earlier);
             if self.is_void(earlier) {
                 self.make_void(step);
             }
@@ -43,15 +40,7 @@ impl Order {
         }
     }
 
-    pub fn follows_all(&self, step: u32, mut others: AHashSet<u32>) -> bool {
-        let (mut unvisited, mut seen) = (vec![step], AHashSet::new());
-        others.remove(&step);
-        while let Some(step) = unvisited.pop().filter(|_| !others.is_empty()) {
-            for &earlier in self.before[step as usize].iter().filter(|&&it| seen.insert(it)) {
-                others.remove(&earlier);
-                unvisited.push(earlier);
-            }
-        }
-        others.is_empty()
+    pub fn has_void(&self) -> bool {
+        !self.void.is_empty()
     }
 }

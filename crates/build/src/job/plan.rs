@@ -2,12 +2,13 @@
 
 use std::{collections::BTreeSet, fs};
 
-use ahash::AHashMap;
+use ahash::{AHashMap, AHashSet};
 use kiln_ninja::EdgeId;
 use kiln_steps::{Action, Plan};
 
 use crate::{
     build::Build,
+    disk::State,
     environment,
     here::with_one_stream,
     logs::Logs,
@@ -144,6 +145,7 @@ impl Build<'_> {
             name: outward(step.name),
             args: vec!["/bin/sh".into(), "-c".into(), with_one_stream(&line)],
             side_outputs: command.depfile.as_deref().map(outward).into_iter().collect(),
+            past_outputs: self.past_outputs(step).map(outward).collect(),
             given_files: response.map(|(path, text)| (outward(path), outward(text))).collect(),
             pool: step.edge.pool().map(|it| it as u32),
             never_reuse: self.options.never_reuses || survey.status(step.id).is_endless,
@@ -151,6 +153,15 @@ impl Build<'_> {
             cost: self.expected_ms(step, logs),
             amended_by: step.edge.dyndep().filter(is_unmade).map(|it| outward(manifest.path(it))),
         }
+    }
+
+    /// The files that a step left last time, and does not declare.
+    fn past_outputs(&self, step: Step) -> impl Iterator<Item = &str> {
+        let declared = AHashSet::from_iter(step.files().map(|it| self.project.absolute(it)));
+        let left = self.memory.steps.get(step.name).into_iter().flat_map(|it| it.left.iter());
+        let files =
+            left.map(|it| self.memory.fact(it)).filter(|it| matches!(it.1, State::File { .. }));
+        files.map(|it| it.0).filter(move |it| !declared.contains(*it))
     }
 
     fn expected_ms(&self, step: Step, logs: &Logs) -> u64 {

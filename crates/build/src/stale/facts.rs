@@ -1,6 +1,6 @@
 //! Whether all that a step saw and left is still so. This is what Ninja cannot tell.
 
-use std::sync::OnceLock;
+use std::{fs::File, io::Read, sync::OnceLock};
 
 use ahash::{AHashMap, AHashSet};
 use kiln_ninja::EdgeId;
@@ -12,6 +12,17 @@ use crate::{
     paths,
     project::Project,
 };
+
+/// How what a step saw and left has fared, from the best to the worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Verdict {
+    Holds,
+    /// Other steps have made what it missed, or added to what it listed. That seldom matters.
+    AddedTo,
+    /// Another step has replaced a file that it read.
+    Replaced,
+    Broken,
+}
 
 pub struct Facts<'a> {
     project: &'a Project,
@@ -44,23 +55,54 @@ impl<'a> Facts<'a> {
 
     /// A difference does not count if a clean build would leave it too, because another step makes
     /// it afterwards: by stripping this one's output, say, or adding to the same log.
-    pub fn hold_for(&self, id: EdgeId, past: &PastStep) -> bool {
-        let may_follow = |place: &str| self.was_left_by(place, |other| !self.needs(id, other));
-        let is_excused = |fact| match self.memory.fact(fact) {
-            (_, State::Lost) => false,
-            (place, State::Missing) => may_follow(place),
-            (place, State::Listing(old)) => {
-                let State::Listing(new) = self.disk.listing(place) else { return false };
-                let is_in_both = |it| old.binary_search(it).and(new.binary_search(it)).is_ok();
-                old.iter()
-                    .chain(&new)
-                    .all(|it| is_in_both(it) || may_follow(&paths::join(place, it)))
-            }
-            (place, _) => self.was_left_by(place, |other| self.needs(other, id)),
-        };
+    pub fn judge(&self, id: EdgeId, past: &PastStep) -> Verdict {
         let is_broken = |fact: &FactId| !self.holds[*fact as usize];
-        past.left.iter().filter(is_broken).all(|it| may_follow(self.memory.fact(it).0))
-            && past.saw.iter().filter(is_broken).all(is_excused)
+        let is_excused = |fact| {
+            let (place, state) = self.memory.fact(fact);
+            self.was_left_by(place, |other| !self.needs(id, other))
+                || self.was_left_by(place, |_| true) && begins_as(place, state)
+        };
+        if !past.left.iter().filter(is_broken).all(is_excused) {
+            return Verdict::Broken;
+        }
+        let mut worst = Verdict::Holds;
+        for fact in past.saw.iter().filter(is_broken) {
+            worst = worst.max(self.judge_sight(id, fact));
+            if worst == Verdict::Broken {
+                break;
+            }
+        }
+        worst
+    }
+
+    /// `fact` does not hold.
+    fn judge_sight(&self, id: EdgeId, fact: FactId) -> Verdict {
+        let blame = |place: &str, verdict| {
+            if self.was_left_by(place, |other| other == id || self.needs(other, id)) {
+                Verdict::Holds
+            } else if self.was_left_by(place, |_| true) && self.disk.state(place) != State::Missing
+            {
+                verdict
+            } else {
+                Verdict::Broken
+            }
+        };
+        match self.memory.fact(fact) {
+            (_, State::Lost) => Verdict::Broken,
+            (place, State::Missing) => blame(place, Verdict::AddedTo),
+            (place, State::Listing(old)) => {
+                let State::Listing(new) = self.disk.listing(place) else { return Verdict::Broken };
+                let mut gone = old.iter().filter(|it| new.binary_search(it).is_err());
+                let may_follow = |other| !self.needs(id, other);
+                if !gone.all(|it| self.was_left_by(&paths::join(place, it), may_follow)) {
+                    return Verdict::Broken;
+                }
+                let added = new.iter().filter(|it| old.binary_search(it).is_err());
+                let verdicts = added.map(|it| blame(&paths::join(place, it), Verdict::AddedTo));
+                verdicts.max().unwrap_or(Verdict::Holds)
+            }
+            (place, _) => blame(place, Verdict::Replaced),
+        }
     }
 
     fn was_left_by(&self, place: &str, fits: impl Fn(EdgeId) -> bool) -> bool {
@@ -92,4 +134,11 @@ impl<'a> Facts<'a> {
         }
         seen.contains(&earlier)
     }
+}
+
+/// Whether the file at `place` has only been appended to since it was in `state`.
+fn begins_as(place: &str, state: &State) -> bool {
+    let (State::File { handle, .. }, mut start) = (state, Vec::new()) else { return false };
+    let read = File::open(place).and_then(|it| it.take(handle.len_bytes).read_to_end(&mut start));
+    read.is_ok_and(|len| len > 0) && kiln_format::blob_handle(&start).is_ok_and(|it| it == *handle)
 }

@@ -2,20 +2,22 @@
 
 mod facts;
 mod times;
+mod trust;
 
 use std::collections::BTreeMap;
 
-use facts::Facts;
+use facts::{Facts, Verdict};
 use kiln_ninja::{EdgeId, PathId};
 use rayon::prelude::*;
 use times::{Judgement, Times};
+pub use trust::Trust;
 
 use crate::{
     build::{Build, Fate},
     disk::State,
     error::{Error, Result},
     logs::Logs,
-    memory::{FactId, PastStep},
+    memory::FactId,
     paths::Resolver,
     project::timed_inputs,
 };
@@ -30,11 +32,25 @@ pub struct Survey {
     statuses: Vec<Status>,
 }
 
+/// Whether something is about to change.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Prospect {
+    #[default]
+    No,
+    /// That depends on a step which often leaves its outputs as they were.
+    Perhaps,
+    Yes,
+}
+
 #[derive(Clone, Default)]
 pub struct Status {
     is_needed: bool,
     /// It is stale, or uses what a stale step makes.
     pub is_stale: bool,
+    /// Whether it will turn out to be so.
+    runs: Prospect,
+    /// It is a `restat` step, or is stale only by [`Verdict::AddedTo`].
+    may_change_nothing: bool,
     /// It comes after a stale step, if only in order.
     pub waits: bool,
     /// Ninja would run it in every build.
@@ -48,6 +64,20 @@ impl Status {
     /// Whether its outputs are known to be up to date.
     pub fn is_made(&self) -> bool {
         self.is_needed && self.is_settled()
+    }
+
+    /// Whether it is to be judged again once the steps before it have run.
+    pub fn is_in_doubt(&self) -> bool {
+        self.runs == Prospect::Perhaps
+    }
+
+    fn expect(&mut self, runs: Prospect) {
+        self.runs = self.runs.max(runs);
+        self.is_stale = self.runs != Prospect::No;
+    }
+
+    fn changes_outputs(&self) -> Prospect {
+        self.runs.min(if self.may_change_nothing { Prospect::Perhaps } else { Prospect::Yes })
     }
 
     pub fn is_settled(&self) -> bool {
@@ -110,10 +140,10 @@ impl Build<'_> {
         let judged = order.par_iter().map(|&id| self.judge(id, &times, facts.as_ref()));
         let judged = judged.collect::<Result<Vec<_>>>()?;
         let mut statuses = vec![Status::default(); manifest.edges().len()];
-        order
-            .iter()
-            .zip(judged)
-            .for_each(|(id, status)| statuses[id.index()] = Status { is_needed: true, ..status });
+        for (id, status) in order.iter().zip(judged) {
+            let runs = if status.is_stale { Prospect::Yes } else { Prospect::No };
+            statuses[id.index()] = Status { is_needed: true, runs, ..status };
+        }
         let mut survey = Survey { targets: targets.into(), order, statuses };
         if survey.statuses.iter().any(|it| it.is_stale || it.is_endless) {
             self.spread(&mut survey);
@@ -134,15 +164,39 @@ impl Build<'_> {
         let Judgement { is_stale, generated_inputs } = times.judge(step)?;
         let past = self.past(step);
         // A generator's inputs are not observed, and its first run is not Kiln's.
-        let facts = facts.filter(|_| !step.command.generator);
-        let is_disproved = facts.is_some_and(|it| !past.is_some_and(|past| it.hold_for(id, past)));
-        let is_stale = match self.fates.get(&id) {
+        let is_unobserved = step.command.generator || self.memory.trust.steps.contains(step.name);
+        let verdict = match (facts.filter(|_| !is_unobserved), past) {
+            (None, _) => Verdict::Holds,
+            (_, None) => Verdict::Broken,
+            (Some(facts), Some(past)) => match facts.judge(id, past) {
+                // Nobody knows that it listed the folders that it declares.
+                Verdict::AddedTo if self.runs_here(step) => Verdict::Holds,
+                verdict => verdict,
+            },
+        };
+        let (is_disproved, fate) = (verdict != Verdict::Holds, self.fates.get(&id));
+        let may_change_nothing =
+            step.command.restat || verdict == Verdict::AddedTo && (fate.is_some() || !is_stale);
+        let is_stale = match fate {
             None => is_stale || is_disproved || lacks_source,
-            Some(fate) => *fate == Fate::Failed,
+            Some(Fate::Failed) => true,
+            // A job orders its own steps, but not those of other jobs, or of this machine.
+            Some(_) => {
+                matches!(verdict, Verdict::AddedTo | Verdict::Replaced)
+                    && !self.repeated.contains(&id)
+                    && !self.runs_here(step)
+            }
         };
         let is_endless =
             (is_stale || self.fates.contains_key(&id)) && past.is_some_and(|it| it.is_endless);
-        Ok(Status { is_stale, is_endless, is_disproved, generated_inputs, ..Status::default() })
+        Ok(Status {
+            is_stale,
+            is_endless,
+            is_disproved,
+            may_change_nothing,
+            generated_inputs,
+            ..Status::default()
+        })
     }
 
     /// Marks the steps that use what stale steps make.
@@ -151,13 +205,13 @@ impl Build<'_> {
     /// outputs count only in the first, or a step would be stale because of one that follows it.
     fn spread(&self, survey: &mut Survey) {
         let mut resolver = Resolver::new(&self.project.folder);
-        let mut declared = vec![false; self.memory.places.len()];
+        let mut declared = vec![Prospect::No; self.memory.places.len()];
         let mut undeclared = declared.clone();
         let file_of = |fact: FactId| match &self.memory.facts[fact as usize] {
             (place, State::File { .. } | State::Symlink(_)) => Some(*place as usize),
             _ => None,
         };
-        let mut is_marked = vec![false; survey.statuses.len()];
+        let mut marks = vec![Prospect::No; survey.statuses.len()];
         let mut has_spread = true;
         while std::mem::take(&mut has_spread) {
             for &id in &survey.order {
@@ -165,19 +219,24 @@ impl Build<'_> {
                 let Some(step) = self.project.step(id) else { continue };
                 let (status, past) =
                     (&mut survey.statuses[id.index()], self.memory.steps.get(step.name));
-                let may_change = |it: usize| declared[it] || status.waits && undeclared[it];
-                let saw_change = |it: &PastStep| it.saw.iter().filter_map(file_of).any(may_change);
-                let is_open = !status.is_stale && !self.fates.contains_key(&id);
-                status.is_stale |= is_open && past.is_some_and(saw_change);
-                if status.is_stale && !std::mem::replace(&mut is_marked[id.index()], true) {
+                let changes = |it: usize| {
+                    declared[it].max(if status.waits { undeclared[it] } else { Prospect::No })
+                };
+                if status.runs != Prospect::Yes && !self.fates.contains_key(&id) {
+                    let read = past.into_iter().flat_map(|it| it.saw.iter()).filter_map(file_of);
+                    status.expect(read.map(changes).max().unwrap_or_default());
+                }
+                let changes = status.changes_outputs();
+                if changes > std::mem::replace(&mut marks[id.index()], changes) {
                     let index = |it| self.memory.places.get_index_of(&resolver.place(it));
-                    step.outputs().filter_map(index).for_each(|it| declared[it] = true);
-                    let left = past.into_iter().flat_map(|it| it.left.iter());
-                    left.filter_map(file_of).for_each(|it| undeclared[it] = true);
+                    let outputs = step.outputs().filter_map(index);
+                    outputs.for_each(|it| declared[it] = changes.max(declared[it]));
+                    let left = past.into_iter().flat_map(|it| it.left.iter()).filter_map(file_of);
+                    left.for_each(|it| undeclared[it] = changes.max(undeclared[it]));
                     has_spread = true;
                 }
             }
-            undeclared.fill(false);
+            undeclared.fill(Prospect::No);
         }
     }
 
@@ -188,16 +247,19 @@ impl Build<'_> {
         let has_run = self.fates.contains_key(&id);
         let generated = own.generated_inputs.iter().copied().filter(|_| !has_run);
         let inputs = timed_inputs(project.manifest.edge(id)).chain(generated);
-        let (mut is_stale, mut is_endless) = (own.is_stale, own.is_endless);
+        let (mut runs, mut is_endless) = (own.runs, own.is_endless);
         for maker in inputs.filter_map(|it| project.manifest.producer(it)) {
             let restats = project.step(maker).is_some_and(|it| it.command.restat);
-            is_stale |= statuses[maker.index()].is_stale;
+            runs = runs.max(statuses[maker.index()].changes_outputs());
             is_endless |= statuses[maker.index()].is_endless && !restats;
         }
-        is_stale |= is_endless && project.step(id).is_some() && !has_run;
+        if is_endless && project.step(id).is_some() && !has_run {
+            runs = Prospect::Yes;
+        }
         let waits = project.before(id).any(|it| !statuses[it.index()].is_settled());
         let own = &mut statuses[id.index()];
-        (own.is_stale, own.is_endless, own.waits) = (is_stale, is_endless, waits);
+        (own.is_endless, own.waits) = (is_endless, waits);
+        own.expect(runs);
     }
 
     fn is_missing_source(&self, path: PathId, times: &Times) -> bool {

@@ -7,14 +7,10 @@ mod objects;
 
 use std::{pin::pin, time::Duration};
 
-use futures::{
-    FutureExt, StreamExt,
-    future::{pending, try_join3},
-    stream::FuturesUnordered,
-};
+use futures::{StreamExt, future::try_join4, stream::FuturesUnordered};
 use kiln::{
     Blob, Error, ErrorKind, Result, Task, Tree,
-    process::{Command, Details, Seen},
+    process::{Command, Details},
 };
 use kiln_steps::{Ending, Exit, Plan, Run, STEP_FAILED, Start, digest};
 use objects::Objects;
@@ -25,8 +21,10 @@ const MAX_FINISHING: usize = 64;
 const GRACE: Duration = Duration::from_secs(2);
 /// Build tools set no limit, and an optimising link may take hours.
 const STEP_TIME: Duration = Duration::from_hours(24);
+/// A failed command's last words are searched for the names of files that it missed.
+const COMPLAINT_BYTES: u64 = 16 << 10;
 
-/// Returns how many steps it has reported.
+/// Returns how many reports it has logged.
 #[kiln::task(
     caps(spawn, read, write, log, clock),
     grants(native),
@@ -41,30 +39,33 @@ async fn build(plan: Blob, image: Tree, folders: Vec<(String, Tree)>) -> Result<
         Vec::from_iter(folders.into_iter().map(|(at, tree)| (at, objects.add_tree(tree))));
     let mut run = Run::new(&plan, &objects, &folders).map_err(Error::msg)?;
     let driver = Driver { plan: &plan, image, objects: &objects };
-    let mut under_way = FuturesUnordered::new();
-    while !run.is_stopping() {
+    let (mut under_way, mut report_count) = (FuturesUnordered::new(), 0);
+    loop {
         while let Some(start) = run.start().map_err(Error::msg)? {
             under_way.push(driver.ending(start.step, driver.spawn(&start)));
         }
-        let Some(ended) = under_way.next().await else { break };
-        end(&mut run, ended?)?;
+        if run.is_stopping() && under_way.len() > MAX_FINISHING {
+            break;
+        }
+        match under_way.next().await.transpose()? {
+            Some((step, ending)) => run.end(step, ending).map_err(Error::msg)?,
+            None if run.settle().map_err(Error::msg)? => {}
+            None => break,
+        }
+        report_count += log_reports(&mut run);
     }
-    let deadline = match under_way.len() {
-        ..=MAX_FINISHING => pending().left_future(),
-        _ => kiln::time::timer(GRACE).right_future(),
-    };
-    let mut finishing = pin!(under_way.take_until(deadline));
-    while let Some(ended) = finishing.next().await {
-        end(&mut run, ended?)?;
+    let mut finishing = pin!(under_way.take_until(kiln::time::timer(GRACE)));
+    while let Some((step, ending)) = finishing.next().await.transpose()? {
+        run.end(step, ending).map_err(Error::msg)?;
     }
-    if run.failures() == 0 { Ok(run.results()) } else { Err(Error::msg(STEP_FAILED)) }
+    report_count += log_reports(&mut run);
+    if run.failures() == 0 { Ok(report_count) } else { Err(Error::msg(STEP_FAILED)) }
 }
 
-fn end(run: &mut Run, (step, ending): (usize, Ending)) -> Result<()> {
-    if let Some(report) = run.end(step, ending).map_err(Error::msg)? {
-        kiln::log!("{report}");
-    }
-    Ok(())
+fn log_reports(run: &mut Run) -> usize {
+    let reports = run.take_reports();
+    reports.iter().for_each(|report| kiln::log!("{report}"));
+    reports.len()
 }
 
 struct Driver<'a> {
@@ -102,6 +103,7 @@ impl Driver<'_> {
         let Details { status, stdout, stderr, files, removed, observed } = details;
         let blobs = [Some(stdout), Some(stderr), removed, observed].into_iter().flatten();
         let handles = blobs.map(|blob| blob.to_string()).chain([files.to_string()]);
+        let effect = digest(0, removed.iter().map(Blob::to_string).chain([files.to_string()]));
         let digest = digest(status.code().unwrap_or(-1), handles);
         // Listing blocks the whole task, whereas lookups overlap. This one fetches most of the tree.
         let fetch_tree = async {
@@ -110,10 +112,21 @@ impl Driver<'_> {
             }
             Ok(())
         };
-        let (removed, observations, ()) =
-            try_join3(details.removed_paths(), details.observations(), fetch_tree).await?;
-        let missed = observations.into_iter().filter(|it| it.0 == Seen::Missing);
-        let (files, missed) = (self.objects.add_tree(files), missed.map(|it| it.1).collect());
-        Ok(Exit { is_success: status.success(), digest, files, removed, missed })
+        let observed = async {
+            let Some(observed) = observed else { return Ok(String::new()) };
+            Ok(String::from_utf8(observed.bytes().await?)?)
+        };
+        let complaint = async {
+            let mut text = String::new();
+            for stream in [stdout, stderr].into_iter().filter(|_| !status.success()) {
+                let end = stream.read(stream.len().saturating_sub(COMPLAINT_BYTES)..).await?;
+                text += &String::from_utf8_lossy(&end);
+            }
+            Ok(text)
+        };
+        let (removed, observed, complaint, ()) =
+            try_join4(details.removed_paths(), observed, complaint, fetch_tree).await?;
+        let (is_success, files) = (status.success(), self.objects.add_tree(files));
+        Ok(Exit { is_success, digest, effect, files, removed, observed, complaint })
     }
 }

@@ -3,14 +3,14 @@
 use std::{collections::BTreeSet, iter, mem};
 
 use super::Run;
-use crate::{Item, Result, folders::Found};
+use crate::{Item, Result, folders::Found, graph::Link};
 
 impl Run<'_> {
     /// Applies the files of amendments that `step` has made.
     pub(super) fn read_amendments(&mut self, step: usize) -> Result<()> {
         let plan = self.plan;
         for file in &plan.steps[step].outputs {
-            let Some(amended) = self.amended.remove(&plan.rooted(file)) else { continue };
+            let Some(amended) = self.amended.get(&plan.rooted(file)).cloned() else { continue };
             let view = self.view_at_end(step);
             let (_, found) = self.folders.resolve(&view, plan.names(file))?;
             let Found::Item(Item::File { blob, .. }) = found else {
@@ -43,7 +43,7 @@ impl Run<'_> {
     /// This is put off until a step is otherwise ready, since another file may yet say who makes
     /// those inputs.
     pub(super) fn order_after_new_inputs(&mut self, step: usize) -> Result<()> {
-        let descendants = self.graph.descendants(step);
+        let descendants = self.graph.descendants(step, Link::Need);
         for input in mem::take(&mut self.steps[step].new_inputs) {
             match self.producers.get(&self.plan.rooted(&input)) {
                 Some(&producer) if descendants.contains_key(&producer) => {
@@ -52,7 +52,7 @@ impl Run<'_> {
                     let names = Vec::from_iter(cycle.map(|it| self.name(it)));
                     return Err(format!("dependency cycle: {}", names.join(" -> ")));
                 }
-                Some(&producer) => self.graph.order(producer, step),
+                Some(&producer) => _ = self.graph.order(producer, step, Link::Need),
                 None => {
                     let (_, found) =
                         self.folders.resolve(&self.accepted, self.plan.names(&input))?;

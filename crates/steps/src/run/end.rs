@@ -1,17 +1,18 @@
 //! Decides whether a command's result counts, or its step must run again.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     mem,
     rc::Rc,
 };
 
 use super::Run;
 use crate::{
-    Action, Report, Result, TreeId,
+    Action, News, Report, Result, TreeId,
     changes::{Changes, Stamp},
     folders::Found,
-    graph::State,
+    graph::{Link, State},
+    lookups::{Sight, rows},
 };
 
 /// How a command's task ended.
@@ -32,12 +33,16 @@ pub struct Exit {
     pub is_success: bool,
     /// The [`digest`](crate::digest) of its result.
     pub digest: u64,
+    /// The same, of only what it made, changed and removed.
+    pub effect: u64,
     /// All that it made or changed.
     pub files: TreeId,
     /// The paths that it removed first.
     pub removed: Vec<String>,
-    /// The paths that it looked for in vain, each as far as its first missing name.
-    pub missed: Vec<String>,
+    /// What it looked at, as the sandbox lists that: a letter, a path and a NUL for each.
+    pub observed: String,
+    /// What it printed, if it failed.
+    pub complaint: String,
 }
 
 enum Verdict {
@@ -47,16 +52,20 @@ enum Verdict {
     Failed(String),
     /// The step must run again, perhaps in another pool.
     Again(Option<usize>),
+    /// It failed for want of a file that some other step may yet make.
+    Held,
 }
 
 impl Run<'_> {
-    /// Takes the end of a command that [`Self::start`] gave. Returns its step's report, unless that
-    /// is to run again. Results are to be applied in the order of their reports.
-    pub fn end(&mut self, step: usize, ending: Ending) -> Result<Option<Report>> {
+    /// Takes the end of a command that [`Self::start`] gave.
+    pub fn end(&mut self, step: usize, ending: Ending) -> Result<()> {
         let action = self.plan.steps[step].action.as_ref().ok_or("the step has no command")?;
+        if self.graph.state(step) == State::Succeeded {
+            return self.end_trial(step, ending);
+        }
         let memory = &mut self.steps[step].memory;
         let verdict = match ending {
-            Ending::Exited(exit) => self.judge(step, action, &exit)?,
+            Ending::Exited(exit) => self.judge(step, action, exit)?,
             Ending::Failed(reason) => Verdict::Failed(reason),
             Ending::OutOfMemory if memory.exceeded() => Verdict::Again(None),
             Ending::NoNode(_) if memory.refused() => Verdict::Again(None),
@@ -67,36 +76,64 @@ impl Run<'_> {
                 memory.exceeded_bytes >> 20
             )),
         };
-        let (result, is_success, text) = match verdict {
-            Verdict::Again(pool) => {
-                self.graph.put_back(step, pool);
-                return Ok(None);
+        match verdict {
+            Verdict::Again(pool) => self.graph.put_back(step, pool),
+            Verdict::Held => self.graph.hold(step),
+            Verdict::Failed(text) => {
+                self.steps[step].changes = Rc::default();
+                self.conclude(Report { text, ..self.report(step, News::Ended) }, false)?;
             }
-            Verdict::Failed(reason) => (None, false, reason),
-            Verdict::Accepted { digest, is_success } => {
-                self.stamped.push(step);
-                self.accepted = Changes::merge(vec![&self.accepted, &self.steps[step].changes]);
-                (Some(digest), is_success, action.task_name().into())
-            }
-        };
-        if is_success {
-            self.succeed(step)?;
-        } else {
-            self.failures += 1;
-            self.graph.fail(step);
+            Verdict::Accepted { digest, is_success } => self.accept(step, digest, is_success)?,
         }
-        let progress = &mut self.steps[step];
-        let memory_bytes = result.and(progress.memory.worth_remembering());
-        let also_after = mem::take(&mut progress.also_after);
-        Ok(Some(Report { step: step as u32, result, memory_bytes, also_after, text }))
+        Ok(())
     }
 
-    fn judge(&mut self, step: usize, action: &Action, exit: &Exit) -> Result<Verdict> {
-        self.steps[step].changes = Rc::new(self.changes(step, action, exit)?);
-        let makers = self.makers_of_missed(step, exit)?;
-        if !makers.is_empty() {
-            makers.into_iter().for_each(|maker| self.also_order(maker, step));
+    fn accept(&mut self, step: usize, digest: u64, is_success: bool) -> Result<()> {
+        let is_provisional = is_success && !self.overtakers(step, &[Sight::Listed])?.is_empty();
+        let progress = &self.steps[step];
+        self.stamped.push(step);
+        self.accepted = Changes::merge(vec![&self.accepted, &progress.changes]);
+        progress.changes.for_each_leaf(&mut String::new(), &mut |path| self.paths.mark(path));
+        let report =
+            self.report(step, if is_provisional { News::Provisional } else { News::Ended });
+        let memory_bytes = progress.memory.worth_remembering();
+        self.conclude(Report { result: Some(digest), memory_bytes, ..report }, is_success)
+    }
+
+    fn conclude(&mut self, report: Report, is_success: bool) -> Result<()> {
+        let step = report.step as usize;
+        let also_after = mem::take(&mut self.steps[step].also_after);
+        self.reports.push(Report { also_after, ..report });
+        if is_success {
+            return self.succeed(step);
+        }
+        self.failures += 1;
+        self.graph.fail(step);
+        Ok(())
+    }
+
+    pub(super) fn report(&self, step: usize, news: News) -> Report {
+        let text = self.plan.steps[step].action.as_ref().map_or("", Action::task_name).into();
+        Report { step: step as u32, news, text, ..Report::default() }
+    }
+
+    fn judge(&mut self, step: usize, action: &Action, exit: Exit) -> Result<Verdict> {
+        let changes = Rc::new(self.changes(step, action, &exit)?);
+        let progress = &mut self.steps[step];
+        (progress.changes, progress.effect) = (changes, exit.effect);
+        progress.lookups = self.paths.read(&exit.observed);
+        // A folder may gain names throughout the build, so a listing is mostly judged at the end.
+        let is_first_failure = !exit.is_success && !mem::replace(&mut progress.has_failed, true);
+        if self.order_after_overtakers(step, is_first_failure)? {
             return Ok(Verdict::Again(None));
+        }
+        if !exit.is_success
+            && !self.steps[step].is_hopeless
+            && let Some(text) = self.wanted_name(step, action, &exit)
+        {
+            self.reports.push(Report { text, ..self.report(step, News::Held) });
+            self.held.push((step, exit));
+            return Ok(Verdict::Held);
         }
         if let Some(path) = self.order_after_conflicts(step) {
             // Steps that only fill a cache agree once they have seen it, so they first try again
@@ -129,45 +166,26 @@ impl Run<'_> {
         Ok(changes)
     }
 
-    /// The steps that make what a command looked for in vain, and that it could come after.
-    ///
-    /// A success counts only their declared outputs and the folders of those, which does not depend
-    /// on timing. A failure has nothing to lose, so it also counts whatever else has been made by now.
-    fn makers_of_missed(&self, step: usize, exit: &Exit) -> Result<BTreeSet<usize>> {
-        let mut makers = BTreeSet::new();
-        for path in &exit.missed {
-            let producer = self.producers.get(path).copied();
-            // In the order of bytes, `0` follows `/`.
-            let inside = self.producers.range(format!("{path}/")..format!("{path}0"));
-            let is_wanted = |it: &usize| self.graph.state(*it) != State::Unwanted;
-            let mut inside = inside.map(|(_, &producer)| producer).filter(is_wanted).peekable();
-            let is_declared = producer.is_some() || inside.peek().is_some();
-            if producer == Some(step) || (exit.is_success && !is_declared) {
-                continue;
-            }
-            let Some(names) = self.folders.names(path)? else { continue };
-            let is_missing =
-                |view| self.folders.find(view, path).map(|it| matches!(it, Found::Nothing));
-            // It may have removed the path itself.
-            if !is_missing(&self.steps[step].view)? {
-                continue;
-            }
-            if let Some(made) = self.accepted.at(&names)
-                && !is_missing(&self.accepted)?
-            {
-                makers.insert(self.step_of(made.cleared.max(made.entered)));
-            }
-            makers.extend(inside);
-            makers.extend(producer.filter(|&it| self.graph.state(it) == State::Open));
+    /// A name that a command complained of and found nowhere, and that it looked for where a
+    /// step could make it. A compiler looks in vain for every header, in all folders but one.
+    fn wanted_name(&self, step: usize, action: &Action, exit: &Exit) -> Option<String> {
+        fn name_of(path: &str) -> &str {
+            path.rsplit('/').next().unwrap_or(path)
         }
-        if !makers.is_empty() {
-            let descendants = self.graph.descendants(step);
-            makers.retain(|&it| {
-                !descendants.contains_key(&it) && self.graph.state(it) != State::Failed
-            });
-            self.graph.after(step).iter().for_each(|known| _ = makers.remove(known));
-        }
-        Ok(makers)
+        let line = action.args.last().map_or("", String::as_str);
+        let text = if exit.complaint.trim().is_empty() { line } else { &exit.complaint };
+        let (missed, found): (Vec<_>, Vec<_>) = rows(&exit.observed).partition(|it| it.0 == "m");
+        let found = HashSet::<_>::from_iter(found.iter().map(|it| name_of(it.1)));
+        let own = self.plan.steps[step].outputs.iter().chain(&action.side_outputs);
+        let own = HashSet::<_>::from_iter(own.map(|it| self.plan.rooted(it)));
+        let wanted = missed.into_iter().find(|&(_, path)| {
+            let names = self.folders.names(path).ok().flatten();
+            names.is_some_and(|it| self.steps[step].changes.at(&it).is_none())
+                && !own.contains(path)
+                && !found.contains(name_of(path))
+                && mentions(text, name_of(path))
+        });
+        wanted.map(|it| name_of(it.1).into())
     }
 
     /// Orders a step after those whose changes its latest run would overwrite without having seen
@@ -176,17 +194,19 @@ impl Run<'_> {
         let (progress, mut found) = (&self.steps[step], BTreeMap::new());
         let (own, seen) = (Some(&*progress.changes), Some(&*progress.view));
         Changes::conflicts(own, &self.accepted, seen, &mut Vec::new(), &mut found);
-        found.keys().for_each(|&stamp| self.also_order(self.step_of(stamp), step));
+        found.keys().for_each(|&stamp| _ = self.also_order(self.step_of(stamp), step, Link::Turn));
         found.into_values().min()
     }
 
-    fn step_of(&self, stamp: Stamp) -> usize {
+    pub(super) fn step_of(&self, stamp: Stamp) -> usize {
         self.stamped[stamp as usize - 1]
     }
 
-    fn also_order(&mut self, earlier: usize, step: usize) {
-        self.graph.order(earlier, step);
-        self.steps[step].also_after.push(earlier as u32);
+    /// Returns whether the link is new.
+    pub(super) fn also_order(&mut self, earlier: usize, step: usize, link: Link) -> bool {
+        let is_new = self.graph.order(earlier, step, link);
+        self.steps[step].also_after.extend(is_new.then_some(earlier as u32));
+        is_new
     }
 
     fn lacks_an_output(&self, step: usize) -> Result<bool> {
@@ -198,4 +218,14 @@ impl Run<'_> {
         }
         Ok(false)
     }
+}
+
+/// Whether `text` has `name`, other than as a part of a longer name.
+fn mentions(text: &str, name: &str) -> bool {
+    let is_in_name = |it: char| it.is_alphanumeric() || "_-+".contains(it);
+    text.match_indices(name).any(|(at, _)| {
+        let (before, after) = (&text[..at], &text[at + name.len()..]);
+        !before.ends_with(|it| is_in_name(it) || it == '.')
+            && !after.trim_start_matches('.').starts_with(is_in_name)
+    })
 }

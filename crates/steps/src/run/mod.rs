@@ -2,19 +2,22 @@
 
 mod amend;
 mod end;
+mod overtaken;
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     rc::Rc,
 };
 
 pub use end::{Ending, Exit};
+use overtaken::Trials;
 
 use crate::{
-    Action, Item, Plan, Result, Store, TreeId,
+    Action, Item, Plan, Report, Result, Store, TreeId,
     changes::{Changes, Stamp},
     folders::{Folders, Found},
     graph::Graph,
+    lookups::{Lookups, Paths},
     memory::MemorySearch,
 };
 
@@ -26,6 +29,8 @@ pub struct Run<'a> {
     steps: Vec<Progress>,
     /// The step that is meant to make each path, by that path from the root.
     producers: BTreeMap<String, usize>,
+    /// The first step that made each other path last time, likewise.
+    past_producers: HashMap<String, usize>,
     /// The steps that each file amends, likewise.
     amended: HashMap<String, Vec<usize>>,
     /// The view that follows each set of steps.
@@ -39,6 +44,11 @@ pub struct Run<'a> {
     /// For each path that steps keep changing at the same time, a pool in which they take turns.
     turns: HashMap<String, usize>,
     failures: u32,
+    paths: Paths,
+    /// The steps that failed for want of a file, until nothing is left that could make it.
+    held: Vec<(usize, Exit)>,
+    trials: Trials,
+    reports: Vec<Report>,
 }
 
 /// What is known of one step.
@@ -49,10 +59,19 @@ struct Progress {
     made_folders: Vec<String>,
     /// What its latest run changed.
     changes: Rc<Changes>,
+    /// The [`Exit::effect`] of that run.
+    effect: u64,
+    lookups: Lookups,
+    /// The steps whose changes its trials have seen, and the view of the latest.
+    tried_after: BTreeSet<usize>,
+    trial_view: Option<Rc<Changes>>,
     /// The inputs from an amendment that it has yet to be ordered after.
     new_inputs: Vec<String>,
     also_after: Vec<u32>,
     has_conflicted: bool,
+    has_failed: bool,
+    /// Whether it has been held in vain.
+    is_hopeless: bool,
     may_reuse: bool,
     memory: MemorySearch,
 }
@@ -88,10 +107,18 @@ impl<'a> Run<'a> {
             stamped: Vec::new(),
             turns: HashMap::new(),
             failures: 0,
+            past_producers: HashMap::new(),
+            paths: Paths::default(),
+            held: Vec::new(),
+            trials: Trials::default(),
+            reports: Vec::new(),
         };
         for (index, step) in plan.steps.iter().enumerate() {
             let action = step.action.as_ref();
             run.producers.extend(step.outputs.iter().map(|path| (plan.rooted(path), index)));
+            for path in action.into_iter().flat_map(|it| &it.past_outputs) {
+                run.past_producers.entry(plan.rooted(path)).or_insert(index);
+            }
             if let Some(file) = action.and_then(|it| it.amended_by.as_ref()) {
                 run.amended.entry(plan.rooted(file)).or_default().push(index);
             }
@@ -102,10 +129,17 @@ impl<'a> Run<'a> {
                 new_inputs: Vec::new(),
                 also_after: Vec::new(),
                 has_conflicted: false,
+                has_failed: false,
+                is_hopeless: false,
+                effect: 0,
+                lookups: Lookups::default(),
+                tried_after: BTreeSet::new(),
+                trial_view: None,
                 may_reuse: action.is_some_and(|it| !it.never_reuse),
                 memory: MemorySearch::new(action.and_then(|it| it.memory_bytes)),
             });
         }
+        run.producers.keys().chain(run.past_producers.keys()).for_each(|it| run.paths.mark(it));
         match run.amended.keys().find(|file| !run.producers.contains_key(*file)) {
             Some(file) => Err(format!("/{file} amends a step, but no step makes it")),
             None => Ok(run),
@@ -117,9 +151,9 @@ impl<'a> Run<'a> {
         self.plan.max_failures > 0 && self.failures >= self.plan.max_failures
     }
 
-    /// How many commands' results have been accepted.
-    pub fn results(&self) -> usize {
-        self.stamped.len()
+    /// What has become of steps since the last call, in the order in which that is to be applied.
+    pub fn take_reports(&mut self) -> Vec<Report> {
+        std::mem::take(&mut self.reports)
     }
 
     /// How many steps have failed.
@@ -127,9 +161,17 @@ impl<'a> Run<'a> {
         self.failures
     }
 
-    /// The most urgent command that can start now. If there is none, and none is under way, the
-    /// run is over.
+    /// The most urgent command that can start now. If there is none, and none is under way, it is
+    /// time to [`Self::settle`].
     pub fn start(&mut self) -> Result<Option<Start<'a>>> {
+        if let Some(step) = self.trials.to_start.pop()
+            && let Some(action) = &self.plan.steps[step].action
+        {
+            let after = self.graph.after(step).iter().chain(&self.steps[step].tried_after);
+            let view = self.view(after.copied().collect());
+            self.steps[step].trial_view = Some(view.clone());
+            return self.command(step, action, &view).map(Some);
+        }
         while !self.is_stopping()
             && let Some(step) = self.graph.take()
         {
@@ -140,22 +182,28 @@ impl<'a> Run<'a> {
             }
             // While a step waited to run again, others may have changed its files once more.
             self.order_after_conflicts(step);
-            self.steps[step].view = self.view(step);
+            let view = self.view(self.graph.after(step).to_vec());
+            self.steps[step].view = view.clone();
             match &self.plan.steps[step].action {
                 None => self.succeed(step)?,
-                Some(action) => {
-                    let mounts = self.prepare(step, action)?;
-                    let Progress { memory, may_reuse, .. } = self.steps[step];
-                    let memory_bytes = memory.bytes;
-                    return Ok(Some(Start { step, action, mounts, memory_bytes, may_reuse }));
-                }
+                Some(action) => return self.command(step, action, &view).map(Some),
             }
         }
         Ok(None)
     }
 
-    fn view(&mut self, step: usize) -> Rc<Changes> {
-        let mut after = self.graph.after(step).to_vec();
+    fn command(
+        &mut self,
+        step: usize,
+        action: &'a Action,
+        view: &Rc<Changes>,
+    ) -> Result<Start<'a>> {
+        let mounts = self.prepare(step, action, view)?;
+        let Progress { memory, may_reuse, .. } = self.steps[step];
+        Ok(Start { step, action, mounts, memory_bytes: memory.bytes, may_reuse })
+    }
+
+    fn view(&mut self, mut after: Vec<usize>) -> Rc<Changes> {
         after.sort_unstable();
         after.dedup();
         let view = self.views.entry(after).or_insert_with_key(|after| {
@@ -171,8 +219,13 @@ impl<'a> Run<'a> {
     }
 
     /// Stores a step's view, with the folders of its outputs and the files that it is given.
-    fn prepare(&mut self, step: usize, action: &Action) -> Result<Vec<(String, TreeId)>> {
-        let (plan, folders, view) = (self.plan, &self.folders, &self.steps[step].view);
+    fn prepare(
+        &mut self,
+        step: usize,
+        action: &Action,
+        view: &Rc<Changes>,
+    ) -> Result<Vec<(String, TreeId)>> {
+        let (plan, folders) = (self.plan, &self.folders);
         let (mut additions, mut made_folders) = (Changes::default(), Vec::new());
         let outputs = plan.steps[step].outputs.iter().chain(&action.side_outputs);
         let given = action.given_files.iter().map(|(path, content)| (path, Some(content)));

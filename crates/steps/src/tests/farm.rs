@@ -8,7 +8,8 @@ use std::{
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::{
-    Amendment, BlobId, Ending, Exit, Item, Plan, Report, Result, Run, Start, Store, TreeId,
+    Amendment, BlobId, Ending, Exit, Item, News, Plan, Report, Result, Run, Start, Store, TreeId,
+    digest,
 };
 
 /// Each path under the working folder, with its content, or `None` for a folder.
@@ -107,7 +108,15 @@ impl Farm {
     /// The result of a command that changed `files`, and did nothing else.
     pub(super) fn exit(&self, files: &Disk) -> Exit {
         let files = self.add_tree(vec![("b".into(), Item::Folder(self.put(files, "")))]);
-        Exit { is_success: true, digest: 0, files, removed: Vec::new(), missed: Vec::new() }
+        Exit {
+            is_success: true,
+            digest: 0,
+            files,
+            effect: 0,
+            removed: Vec::new(),
+            observed: String::new(),
+            complaint: String::new(),
+        }
     }
 
     fn execute(&self, start: &Start) -> (Ending, Effects) {
@@ -121,9 +130,14 @@ impl Farm {
         } else if effects.memory_bytes > start.memory_bytes {
             Ending::OutOfMemory
         } else {
-            let (removed, missed) = (rooted(&effects.removed), rooted(&effects.missed));
-            let is_success = !effects.has_failed;
-            Ending::Exited(Exit { is_success, removed, missed, ..self.exit(&effects.files) })
+            Ending::Exited(Exit {
+                is_success: effects.complaint.is_none(),
+                effect: digest(0, [format!("{:?}", (&effects.files, &effects.removed))]),
+                removed: rooted(&effects.removed),
+                observed: effects.observed.clone(),
+                complaint: effects.complaint.clone().unwrap_or_default(),
+                ..self.exit(&effects.files)
+            })
         };
         (ending, effects)
     }
@@ -131,7 +145,8 @@ impl Farm {
     /// Runs `plan`, with its commands ending in an order that `seed` picks.
     pub(super) fn build(&self, plan: &Plan, disk: Disk, seed: u64) -> Result<Built> {
         let mut run = Run::new(plan, self, &[("/b".into(), self.put(&disk, ""))])?;
-        let mut built = Built { disk, ..Built::default() };
+        let (mut built, mut latest) = (Built { disk, ..Built::default() }, BTreeMap::new());
+        let mut applied = Vec::<(u32, Effects)>::new();
         let (mut running, mut random) = (Vec::new(), StdRng::seed_from_u64(seed));
         loop {
             while let Some(start) = run.start()? {
@@ -139,17 +154,32 @@ impl Farm {
                 running.push((start.step, self.execute(&start)));
             }
             built.most_at_once = built.most_at_once.max(running.len());
-            if running.is_empty() {
-                return Ok(Built { failures: run.failures(), ..built });
+            let is_over = running.is_empty() && !run.settle()?;
+            if !running.is_empty() {
+                let (step, (ending, effects)) =
+                    running.remove(random.random_range(0..running.len()));
+                run.end(step, ending)?;
+                latest.insert(step as u32, effects);
             }
-            let (step, (ending, effects)) = running.remove(random.random_range(0..running.len()));
-            if let Some(report) = run.end(step, ending)? {
+            for report in run.take_reports() {
                 assert_eq!(report.to_string().parse(), Ok(report.clone()));
-                effects.removed.iter().for_each(|path| remove(&mut built.disk, path));
-                built.disk.extend(effects.files);
-                built.reports.push(report);
+                if report.news == News::Retracted {
+                    applied.retain(|it| it.0 != report.step);
+                    built.reports.retain(|it| it.step != report.step);
+                } else if matches!(report.news, News::Ended | News::Provisional) {
+                    applied.push((report.step, latest.remove(&report.step).unwrap()));
+                    built.reports.push(report);
+                }
+            }
+            if is_over {
+                break;
             }
         }
+        for (_, effects) in applied {
+            effects.removed.iter().for_each(|path| remove(&mut built.disk, path));
+            built.disk.extend(effects.files);
+        }
+        Ok(Built { failures: run.failures(), ..built })
     }
 }
 
@@ -157,9 +187,9 @@ impl Farm {
 pub(super) struct Effects {
     files: Disk,
     removed: Vec<String>,
-    missed: Vec<String>,
+    observed: String,
     memory_bytes: u64,
-    has_failed: bool,
+    complaint: Option<String>,
 }
 
 fn remove(disk: &mut Disk, path: &str) {
@@ -170,19 +200,31 @@ fn remove(disk: &mut Disk, path: &str) {
 ///
 /// `=TEXT` adds to that, `<PATH` adds a file or fails, and `?PATH` adds it if it exists. `>PATH`
 /// writes the text, and `+PATH` appends it. `-PATH` removes, and `*N` takes N GiB of memory.
+/// `@PREFIX` adds the files of the working folder whose names begin so, and `!` fails.
 pub(super) fn interpret(script: &str, disk: &mut Disk) -> Effects {
     let (mut effects, mut text) = (Effects::default(), String::new());
     for (sign, operand) in script.split_whitespace().map(|word| word.split_at(1)) {
         let content = disk.get(operand).cloned().flatten().unwrap_or_default();
         match sign {
             "=" => text += operand,
-            "<" | "?" if disk.contains_key(operand) => text += &content,
+            "<" | "?" if disk.contains_key(operand) => {
+                text += &content;
+                effects.observed += &format!("fb/{operand}\0");
+            }
+            "!" => return Effects { complaint: Some("error".into()), ..effects },
+            "@" => {
+                effects.observed += "lb\0";
+                for (name, content) in disk.iter().filter(|it| it.0.starts_with(operand)) {
+                    text += content.as_deref().unwrap_or_default();
+                    effects.observed += &format!("fb/{name}\0");
+                }
+            }
             "<" | "?" => {
                 let mut folders = operand.match_indices('/').map(|(at, _)| &operand[..at]);
                 let first = folders.find(|&folder| !disk.contains_key(folder));
-                effects.missed.push(first.unwrap_or(operand).into());
+                effects.observed += &format!("mb/{}\0", first.unwrap_or(operand));
                 if sign == "<" {
-                    return Effects { has_failed: true, ..effects };
+                    return Effects { complaint: Some(format!("no {operand}")), ..effects };
                 }
             }
             ">" | "+" => {

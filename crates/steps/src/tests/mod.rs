@@ -40,12 +40,12 @@ fn check(plan: &Plan, before: &str, after: &str, failures: u32) {
 }
 
 #[test]
-fn a_step_sees_all_that_its_ancestors_did_and_nothing_that_others_did() {
+fn a_step_sees_all_that_its_ancestors_did() {
     let steps = [
         ("a", vec![], "=1 >a >side +edited -gone"),
         ("group", vec![0], ""),
         ("other", vec![], "=2 >other >stray"),
-        ("d/out", vec![1], "<side <edited ?gone/x ?stray <d >d/out"),
+        ("d/out", vec![1], "<side <edited ?gone/x <d >d/out"),
     ];
     check(&plan(steps), "edited=0 gone/x=3", "a=1 side=1 edited=01 other=2 stray=2 d/out=101", 0);
 }
@@ -69,6 +69,59 @@ fn a_step_gets_an_output_on_which_it_declared_no_dependency() {
             assert_eq!(built.disk, disk(&format!("o=1 {header}=1")));
             assert_eq!(built.reports[1].also_after, [1]);
         }
+    }
+}
+
+#[test]
+fn a_step_ends_up_after_those_that_make_what_it_looks_at_and_has_its_effects_once() {
+    for (reads, before) in [("<side", ""), ("?side", ""), ("<side", "side=0"), ("@si", "")] {
+        let steps = [
+            ("out", vec![], &*format!("=x +log {reads} >out")),
+            ("last", vec![0], "=x +log <out >last"),
+            ("first", vec![], ">first"),
+            ("maker", vec![2], "=x +log >maker =1 >side"),
+        ];
+        let plan = Plan { max_failures: 1, ..plan(steps) };
+        check(&plan, before, "first= maker=x side=x1 out=xx1 last=xxx1 log=xxx", 0);
+    }
+}
+
+#[test]
+fn a_step_that_lists_a_folder_in_passing_costs_only_one_more_run_of_itself() {
+    let steps = [("a", vec![], "@none =1 >a"), ("b", vec![0], "<a >b"), ("c", vec![], ">c")];
+    assert!(builds(&plan(steps), "").all(|it| it.runs.len() == 4 && it.runs[3].0 == 0));
+}
+
+#[test]
+fn a_step_s_past_outputs_order_their_readers_before_any_result_counts() {
+    let steps = [("a", vec![], "<side >a"), ("b", vec![0], "<a >b"), ("c", vec![], ">c =1 >side")];
+    let mut plan = plan(steps);
+    action(&mut plan, 2).past_outputs.push("side".into());
+    for built in builds(&plan, "side=0") {
+        assert_eq!((built.disk, built.runs.len()), (disk("a=1 b=1 c= side=1"), 4));
+    }
+}
+
+#[test]
+fn any_build_with_edges_left_out_leaves_what_it_would_with_all_of_them() {
+    for seed in 0..2_000 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let steps = Vec::from_iter((0..9).map(|step| {
+            let mut script = ["", "=x +log"].choose(&mut random).unwrap().to_string();
+            for earlier in 0..step {
+                let read = ["<o", "?o", "<s", "?s", "@s", "@o"].choose(&mut random).unwrap();
+                script.extend(random.random_bool(0.25).then(|| format!(" {read}{earlier}")));
+            }
+            let after = Vec::from_iter((0..step).filter(|_| random.random_bool(0.1)));
+            (format!("o{step}"), after, format!("{script} ={step} >o{step} >s{step}"))
+        }));
+        let before = disk(["", "s0=old s1=old s2=old s3=old"].choose(&mut random).unwrap());
+        let mut expected = before.clone();
+        steps.iter().for_each(|it| _ = interpret(&it.2, &mut expected));
+        let mut plan = Plan { max_failures: 1, pools: vec![1], ..plan(steps) };
+        (0..9).for_each(|it| action(&mut plan, it).pool = random.random_bool(0.3).then_some(0));
+        let built = Farm::default().build(&plan, before, seed).unwrap();
+        assert_eq!((built.disk, built.reports.len()), (expected, 9), "seed {seed}");
     }
 }
 
@@ -113,11 +166,17 @@ fn a_step_that_leaves_its_output_missing_is_never_reused() {
 
 #[test]
 fn failures_stop_their_descendants_and_at_the_limit_all_else() {
-    let steps = [("a", vec![], "=1 >a <no"), ("b", vec![0], ">b"), ("c", vec![], "=2 >c")];
+    let steps = [("a", vec![], "=1 >a ?no !"), ("b", vec![0], ">b"), ("c", vec![], "=2 >c")];
     let mut plan = Plan { pools: vec![1], ..plan(steps) };
     (0..3).for_each(|step| action(&mut plan, step).pool = Some(0));
     check(&plan, "", "a=1 c=2", 1);
     check(&Plan { max_failures: 1, ..plan }, "", "a=1", 1);
+}
+
+#[test]
+fn a_step_that_lacks_a_file_which_nobody_makes_fails_in_the_end() {
+    let steps = [("a", vec![], "=1 >a <no"), ("b", vec![0], ">b"), ("c", vec![], "=2 >c")];
+    check(&Plan { max_failures: 1, ..plan(steps) }, "", "a=1 c=2", 1);
 }
 
 #[test]
@@ -218,7 +277,8 @@ fn a_large_project_s_views_take_a_few_entries_for_each_step() {
     let mut ended = 0;
     while let Some(start) = run.start().unwrap() {
         let exit = farm.exit(&disk(&format!("{}=", start.action.name)));
-        ended += run.end(start.step, Ending::Exited(exit)).unwrap().iter().len();
+        run.end(start.step, Ending::Exited(exit)).unwrap();
+        ended += run.take_reports().len();
     }
     assert_eq!(ended, plan.steps.len());
     assert!(farm.written_entries.get() < 2 * ended, "{}", farm.written_entries.get());

@@ -136,7 +136,7 @@ impl Site {
             let target = fs::read_link(path).map(|it| it.into_os_string().into_encoded_bytes());
             (metadata.mode(), target.or_else(|_| fs::read(path)).unwrap_or_default())
         });
-        files.retain(|path, _| !path.to_str().unwrap().contains("/.ninja_"));
+        files.retain(|path, _| !path.to_string_lossy().contains("/.ninja_"));
         files
     }
 

@@ -77,7 +77,6 @@ fn a_step_that_ninja_always_runs_is_never_reused() {
 }
 
 #[test]
-#[should_panic = "FAILED: out"]
 fn a_step_ends_with_the_newest_undeclared_output_of_an_unordered_step() {
     let site = Site::start();
     site.describe(
@@ -94,16 +93,73 @@ fn a_step_ends_with_the_newest_undeclared_output_of_an_unordered_step() {
 }
 
 #[test]
-#[should_panic = "left == right"]
+fn all_that_a_step_did_too_soon_is_taken_back() {
+    let site = Site::start();
+    site.write("src/notes", "notes\n");
+    site.write("src/old/file", "old\n");
+    site.describe(
+        "pool turns\n  depth = 1\n\
+         build out: do\n  line = echo out >>log; cat *.part >out || \
+           { rm -r ../src/old; echo oops >>../src/notes; mkdir litter; touch litter/x; }\n  pool = turns\n\
+         build last: do out\n  line = echo last >>log; cp out last\n\
+         build maker: do ../src/a\n  line = echo maker >>log; cp ../src/a `cat ../src/a`.part; touch maker\n  pool = turns",
+    );
+    site.write("src/a", "one");
+    assert_eq!((site.kiln(&[]), &*site.read("build/last")), ((3, 3), "one"));
+    assert_eq!(site.read("build/log"), "maker\nout\nlast\n");
+    assert_eq!(site.read("src/notes") + &site.read("src/old/file"), "notes\nold\n");
+    assert!(!fs::exists(site.path("build/litter")).unwrap());
+    site.assert_settled();
+
+    site.write("src/a", "two");
+    assert_eq!((site.kiln(&[]), &*site.read("build/last")), ((3, 3), "onetwo"));
+    assert_eq!(site.read("build/log"), "maker\nout\nlast\n".repeat(2));
+    site.assert_settled();
+}
+
+#[test]
+fn a_step_gets_an_unordered_output_among_the_sources_and_a_listing_in_passing_settles() {
+    let site = Site::start();
+    site.write("src/made", "checked in");
+    site.describe(
+        "build out: do ../src/a\n  line = cp ../src/made out; echo run >>log\n\
+         build ../src/made: do ../src/a\n  line = sleep 0.2; cp ../src/a ../src/made\n\
+         build lister: do\n  line = ls >/dev/null; touch lister",
+    );
+    for (text, runs) in [("one", 1), ("two", 2)] {
+        site.write("src/a", text);
+        site.kiln(&[]);
+        assert_eq!(
+            (&*site.read("build/out"), site.read("build/log")),
+            (text, "run\n".repeat(runs))
+        );
+        site.assert_settled();
+    }
+}
+
+#[test]
+fn a_name_that_is_not_utf_8_comes_back_and_is_found() {
+    let site = Site::start();
+    site.describe(
+        "build a: do\n  line = mkdir d; echo text >d/`printf 'caf\\351'`; touch a\n\
+         build b: do a\n  line = cat d/`printf 'caf\\351'` >b\n\
+         build c: do a\n  line = echo d/* >c",
+    );
+    assert!(site.assert_same_as_ninja(&[]));
+    site.assert_settled();
+}
+
+#[test]
 fn what_follows_an_unchanged_restat_output_has_no_effect() {
     let site = Site::start();
     site.describe(
-        "build same: do ../src/a\n  line = cat ../src/a; test -e same || touch same\n  restat = 1\n\
+        "build same: do ../src/a\n  line = cat ../src/a; echo first >>log; test -e same || touch same\n  restat = 1\n\
          build out: do same\n  line = cp same out; echo run >>log",
     );
-    for (text, ran) in [("one", 2), ("two", 1)] {
+    for (text, ran, log) in [("one", 2, "first\nrun\n"), ("two", 1, "first\nrun\nfirst\n")] {
         site.write("src/a", text);
-        assert_eq!((site.kiln(&[]), &*site.read("build/log")), ((ran, 2), "run\n"));
+        assert_eq!((site.kiln(&[]), &*site.read("build/log")), ((ran, 2), log));
+        site.assert_settled();
     }
 }
 

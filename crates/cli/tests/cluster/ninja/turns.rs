@@ -133,3 +133,46 @@ fn a_folder_that_is_swapped_for_an_older_one_during_a_build_makes_its_readers_st
         fs::remove_dir_all(site.path("")).unwrap();
     }
 }
+
+#[test]
+fn a_folder_that_is_swapped_above_a_file_that_was_sent_alone_makes_its_readers_stale() {
+    let site = Site::start();
+    site.write("../Documents/b", "newer");
+    site.write("../older/b", "older");
+    let running =
+        paused(&site, "sleep 2; cat ../../Documents/b >out\nbuild x: phony ../../Documents/b");
+    fs::rename(site.path("../Documents"), site.path("../newer")).unwrap();
+    fs::rename(site.path("../older"), site.path("../Documents")).unwrap();
+    running.signal(Signal::CONT);
+    running.ok();
+    site.kiln(&[]);
+    assert_eq!(site.read("build/out"), "older");
+}
+
+#[test]
+fn what_ninja_has_built_stands_until_anything_that_it_may_have_read_changes() {
+    let site = Site::start();
+    let has_work = |args: &[&str]| {
+        let mut command =
+            site.cluster.command(&[&["ninja", "-C", &site.path("build")], args].concat());
+        !Running::start(site.surround(&mut command)).finish().1.contains("no work to do")
+    };
+    let changes: [&dyn Fn(); 5] = [
+        &|| site.write("src/b", "new"),
+        &|| site.write("src/c", "new"),
+        &|| site.write("build/out", "tampered"),
+        &|| site.write("build/side", "tampered"),
+        &|| fs::remove_file(site.path("src/b")).unwrap(),
+    ];
+    for (change, is_looked_at) in changes.iter().flat_map(|it| [(it, false), (it, true)]) {
+        site.write("src/a", "a");
+        site.write("src/b", "b");
+        site.describe("build out: do ../src/a\n  line = sleep 0.05; cat ../src/* >out; touch side; sleep 0.05");
+        // Changes within one tick of the clock cannot be put in order.
+        assert!(site.run("sh", &["-c", "sleep 0.05; ninja -C build"]).0);
+        assert!(!is_looked_at || !has_work(&["-n"]) && !has_work(&[]) && !has_work(&["-n"]));
+        change();
+        assert!(has_work(&["-n"]));
+        fs::remove_dir_all(site.path("")).unwrap();
+    }
+}
