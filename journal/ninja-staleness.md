@@ -15,9 +15,9 @@ A step is stale if either its facts or Ninja's rules say so. The second half loo
 a touched source is sent, reused and logged like any other.
 
 Facts alone would never settle. A step that strips another's output, adds to a shared log or fills a listed folder would make the earlier step stale for ever.
-So a difference is excused if a step that may come later left it, as a clean build would. The price is one more run of a step that appends to the same file as a `restat` step before it.
+So a difference is excused if a step that comes later left it, as a clean build would, or if a step only appended to the file.
 
-A step that Ninja ran was not observed, so it is sent once. Trusting Ninja there would inherit its stale outputs.
+A step that Ninja ran was not observed. [It is trusted only while nothing changes](ninja-turns.md).
 
 ## One edit
 
@@ -56,6 +56,6 @@ and a listing is remembered as it was sent. A folder's status change time would 
 ## Still open
 
 - The empty build folder costs the client 9 s of processor time for 1,797 reused steps. That has not been profiled.
-- The sandbox does not say which bytes a step read. An edit during a build is known by the file's status change time, and a swap by its folder's inode. Only folders that are sent whole have that noted, so a swap during a build above a file that goes alone, or in a new capture, is missed.
+- The sandbox does not say which bytes a step read. An edit during a build is known by the file's status change time, and a swap by its folder's inode. A file that goes alone is known by its own inode. A swap in a new capture is missed.
 - Outside ext4, XFS, Btrfs and F2FS there are no stamps, and each build reads the project's used files again.
 - No test changes a file of the captured image between two builds. That was checked by hand.

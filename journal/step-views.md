@@ -34,6 +34,31 @@ A result is checked before it is accepted (`steps/run/end.rs`). If the check fai
 
 A test runs 1,000 random graphs of writes, appends and removals, ending in random orders, and compares each with running its steps one at a time.
 
+## Steps that ran too soon
+
+Those checks cannot help a step that ends before an unordered step makes its input, if nothing declares that file. It read the old one, missed it, or failed.
+
+| Option | Verdict |
+|---|---|
+| The client finds such steps afterwards, and sends them again (a78c80a) | Their side effects happen twice, and what they did for want of the file stays. Never compiled. |
+| Accept no result until all unordered steps have ended | Every compile misses paths, so nothing would come back before the end. |
+| Retract the step and all that followed, whenever it was overtaken | Python lists its working folder in passing. One such generator would cost the whole build twice. |
+| **Once nothing runs, try the step alone with what it lacked, and retract only if its effect differs** | Chosen (`steps/run/overtaken.rs`). A listing in passing costs one more run of that step. The client keeps a hard link to each file that it replaces, so it can undo. |
+
+A failure that names a file which the step found nowhere is held until nothing else can run. So a mistyped `#include` gets a warning at once, and fails the build only when the other steps are done.
+Files that a step left last time are in the plan, so from the second build on their readers wait without a retraction.
+
+A test leaves most edges out of 2,000 random graphs with patterns, optional reads, old files and a shared log, and compares each with a serial run. It found two faults in the design:
+
+- Seed 0: a step that used a pattern was put after everything in its folder, and so could never come before another such step that read its output. Now it follows only the makers of what its trial read. Only if it read none does it follow them all, by a weaker link.
+- Seed 57: a step waited by such a link for one that was held for want of its own follower's output. Those links now give way.
+
+## What follows a `restat` step
+
+It was sent with that step, and ran again unless it could be reused. Dropping its result in the client (a78c80a) would leave its line in a log that a later step appends to.
+Skipping it in the job would mean uploading its old outputs. So it waits for the next job, and is judged again first. A cold build is still one job, but an edit takes one more for each level of `restat` steps that changes something.
+A step is not shown its old output, so writing the same bytes counts as no change, where Ninja would run what follows.
+
 ## Telling the client
 
 Published names appear only when a job succeeds. A child that carries a batch of results would cost commits, and wait for a slot behind compilers.
@@ -43,7 +68,7 @@ So the root logs one line for each step, with a digest of the result that counts
 
 - The root's cost for each step on a cluster has not been measured. It reads every step's list of observations.
 - A changed folder is stored again whole, since no host call edits a tree. Many steps with different views of one wide folder cost the product of the two.
-- A step that needs an unordered step's *undeclared* output fails if that step has not been accepted by then. One that succeeds without an output whose folder is also missing does not run again.
-  Ninja's result depends on timing in both cases.
+- Two steps that only list names in one folder, each with its own pattern, may be put in the wrong order.
+- A step that is overtaken by one of a later job, or of the user's machine, runs again with nothing undone.
 - At the limit on failures, if over 64 steps are under way, they get 2 s and are then cancelled. A guest cannot tell which have started.
 - A step that takes turns at a file leaves its own pool meanwhile.
