@@ -3,9 +3,29 @@
 use std::collections::BTreeSet;
 
 use kiln_types::Platform;
+use rustix::process::{Resource, Rlimit, getrlimit};
 
 /// Raise this whenever the sandbox changes anything that a command can see.
-const SANDBOX_VERSION: u32 = 1;
+const SANDBOX_VERSION: u32 = 2;
+/// The oldest kernel that is supported, and the one whose calls the filter allows.
+pub(crate) const KERNEL_RELEASE: &str = "6.6.0";
+
+/// Limits that programs look at or meet, and so should not be inherited. Each is given as the usual
+/// value and the most that a program may raise it to. A core limit of 1 is how the kernel is told not
+/// to run the host's handler of crashes either.
+const RESOURCE_LIMITS: [(Resource, u64, u64); 11] = [
+    (Resource::Nofile, 1024, 65_536),
+    (Resource::Stack, 8 << 20, u64::MAX),
+    (Resource::Core, 1, 1),
+    (Resource::Memlock, 64 << 10, 64 << 10),
+    (Resource::Nice, 0, 0),
+    (Resource::Rtprio, 0, 0),
+    (Resource::Msgqueue, 0, 0),
+    (Resource::Cpu, u64::MAX, u64::MAX),
+    (Resource::Fsize, u64::MAX, u64::MAX),
+    (Resource::Data, u64::MAX, u64::MAX),
+    (Resource::As, u64::MAX, u64::MAX),
+];
 
 /// The lines of `/proc/cpuinfo` that a program can also learn from the processor itself, on x86-64
 /// and then on Arm. `gcc -march=native` reads the model and the caches as well as the features.
@@ -37,10 +57,19 @@ pub(crate) fn describe_processor(cpuinfo: &str) -> String {
         .collect()
 }
 
+/// Commands' limits. None can be above this process's own hard limit, so they are in the platform.
+pub(crate) fn resource_limits() -> [(Resource, Rlimit); RESOURCE_LIMITS.len()] {
+    RESOURCE_LIMITS.map(|(resource, usual, most)| {
+        let most = most.min(getrlimit(resource).maximum.unwrap_or(u64::MAX));
+        (resource, Rlimit { current: Some(usual.min(most)), maximum: Some(most) })
+    })
+}
+
 /// The kernel's release, the host's name, and the machine's cores and memory are not part of it,
 /// because the sandbox gives its own answers for those.
 pub(crate) fn of(processor: &str, page_bytes: usize) -> Platform {
-    let all = (SANDBOX_VERSION, std::env::consts::ARCH, page_bytes, processor);
+    let limits = resource_limits().map(|(_, limit)| limit.maximum);
+    let all = (SANDBOX_VERSION, std::env::consts::ARCH, page_bytes, processor, limits);
     let hash = blake3::hash(&postcard::to_stdvec(&all).expect("plain data always encodes"));
     Platform(u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index])))
 }

@@ -48,7 +48,7 @@ pub(crate) struct StartFds {
 
 /// What process 1 is given.
 pub(crate) struct InitFds {
-    /// It writes its one [`Report`] to this.
+    /// It writes its [`Report`]s to this.
     pub(crate) report: OwnedFd,
     /// A file that holds the [`Setup`], which may be too large for a message.
     pub(crate) setup: OwnedFd,
@@ -93,7 +93,6 @@ pub(crate) struct Setup {
     pub(crate) withholds_stdin: bool,
     /// The paths of each file that is to be copied up.
     pub(crate) hard_links: Vec<Vec<String>>,
-    pub(crate) processor: String,
     pub(crate) cores: u32,
     pub(crate) memory_bytes: u64,
 }
@@ -102,6 +101,8 @@ pub(crate) struct Setup {
 /// overlay's upper folder.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Report {
+    /// This alone comes earlier, before the command starts, and with the kernel's list of its processes.
+    Processes,
     Exited(u8),
     Signalled(i32),
     WantedStdin,

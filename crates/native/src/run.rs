@@ -3,6 +3,7 @@
 use std::{
     fs::File,
     io::{self, Seek, Write},
+    iter::from_fn,
     os::fd::{AsFd, OwnedFd},
     sync::Arc,
     time::Duration,
@@ -47,8 +48,8 @@ pub(crate) async fn run(
     control: &Control,
 ) -> Result<Output, Error> {
     check(command)?;
-    let view = View::new(command, recorder, source)?;
-    let mut run = Run::launch(helper, processor, command, view, control).await?;
+    let view = View::new(command, processor, recorder, source)?;
+    let mut run = Run::launch(helper, command, view, control).await?;
     let stop = run.watch().await.unwrap_or_else(|error| Stop::Failed(error.into()));
     run.conclude(stop).await
 }
@@ -83,6 +84,9 @@ enum Stop {
 impl Stop {
     fn of(report: Option<(Report, Vec<OwnedFd>)>) -> Self {
         match report {
+            Some((Report::Processes, fds)) if fds.is_empty() => {
+                Self::Failed(io::Error::other("no descriptor is free").into())
+            }
             Some((report, mut fds)) => Self::Reported(report, fds.pop()),
             None => Self::Failed(io::Error::other("its sandbox was killed").into()),
         }
@@ -109,7 +113,6 @@ struct Run<'a> {
 impl<'a> Run<'a> {
     async fn launch(
         helper: Arc<Helper>,
-        processor: &str,
         command: &Command,
         view: View,
         control: &'a Control,
@@ -118,7 +121,7 @@ impl<'a> Run<'a> {
         let cgroup = spawn_blocking(move || Cgroup::create(parents, &limits));
         let cgroup = cgroup.await.map_err(io::Error::from)??;
         let view = helper.server.open(view, cgroup.name());
-        let setup = setup_file(command, processor, view.number, helper.server.take_retired())?;
+        let setup = setup_file(command, view.number, helper.server.take_retired())?;
         let ((report, their_report), (lease, their_lease)) = (Socket::pair()?, Socket::pair()?);
         let ((stdout, out), (stderr, err)) = (Stream::open()?, Stream::open()?);
         let (folder, v1_tasks) = cgroup.entrances()?;
@@ -156,12 +159,18 @@ impl<'a> Run<'a> {
         loop {
             let [stdout, stderr] = &mut self.streams;
             let exceeded = tokio::select! {
-                report = self.report.receive() => return Ok(Stop::of(report?)),
+                report = self.report.receive() => match Stop::of(report?) {
+                    Stop::Reported(Report::Processes, Some(folder)) => {
+                        self.view.view.proc.set_processes(folder);
+                        None
+                    }
+                    stop => return Ok(stop),
+                },
                 // A killed process 1 may be unable to exit until the view is halted. So its report
                 // is not waited for once the lease has ended, or the watchdog has let go or died.
                 ended = self.lease.receive() => return Ok(match ended? {
                     Some((LeaseEnded, _)) => Stop::Failed(Error::LeaseEnded),
-                    None => Stop::of(protocol::receive(&self.report).ok().flatten()),
+                    None => Stop::of(from_fn(|| protocol::receive(&self.report).ok()?).last()),
                 }),
                 () = self.view.view.halted() => return Ok(Stop::Halted),
                 _ = self.wishes.changed() => match self.obey()? {
@@ -321,6 +330,7 @@ fn ending_of_report(
 ) -> io::Result<(Ending, Option<OwnedFd>)> {
     match (report, upper) {
         (Report::Failed(why), _) => Err(io::Error::other(why)),
+        (Report::Processes, _) => Err(io::Error::other("its sandbox was killed")),
         (Report::Misuse(why), _) => Ok((Ending::Misuse(why), None)),
         (Report::WantedStdin, _) => Ok((Ending::WantedStdin, None)),
         (_, None) => Err(io::Error::other("no descriptor is free")),
@@ -329,12 +339,7 @@ fn ending_of_report(
     }
 }
 
-fn setup_file(
-    command: &Command,
-    processor: &str,
-    view: u64,
-    retired_views: Vec<u64>,
-) -> io::Result<OwnedFd> {
+fn setup_file(command: &Command, view: u64, retired_views: Vec<u64>) -> io::Result<OwnedFd> {
     let copied_up = command.hard_links.iter().filter(|it| it.is_copied_up);
     let setup = Setup {
         view,
@@ -345,7 +350,6 @@ fn setup_file(
         hard_links: copied_up.map(|it| it.paths.clone()).collect(),
         has_stdin: command.stdin.is_some(),
         withholds_stdin: command.withholds_stdin,
-        processor: processor.into(),
         cores: command.limits.cores,
         memory_bytes: command.limits.memory_bytes,
     };

@@ -10,13 +10,12 @@ use rustix::io::Errno;
 
 use super::rename;
 use crate::{
+    platform::KERNEL_RELEASE,
     protocol::{Report, Setup},
     sys::{self, Listener},
 };
 
 pub(super) const HOST_NAME: &str = "kiln";
-/// The oldest kernel that is supported, and the one whose calls the filter allows.
-pub(super) const KERNEL_RELEASE: &str = "6.6.0";
 /// `libc` does not name this for Arm.
 pub(super) const SYS_RENAMEAT: libc::c_long = if cfg!(target_arch = "x86_64") { 264 } else { 38 };
 

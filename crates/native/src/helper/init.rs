@@ -18,37 +18,26 @@ use rustix::{
     fs::{AtFlags, Mode, statat},
     io::{Errno, retry_on_intr},
     process::{
-        DumpableBehavior, Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, WaitOptions,
-        WaitStatus, chdir, getrlimit, set_dumpable_behavior, set_parent_process_death_signal,
-        setrlimit, setsid, umask, wait, waitid,
+        DumpableBehavior, Pid, Signal, WaitId, WaitIdOptions, WaitOptions, WaitStatus, chdir,
+        set_dumpable_behavior, set_parent_process_death_signal, setrlimit, setsid, umask, wait,
+        waitid,
     },
     system::{setdomainname, sethostname},
     thread::{CapabilitySet, CapabilitySets, UnshareFlags, set_capabilities, set_no_new_privs},
 };
 
-use super::{calls, filter, mounts, proc, stdin::StdinPipe};
+use super::{calls, filter, mounts, proc::Processes, stdin::StdinPipe};
 use crate::{
     error::Doing,
+    platform,
     protocol::{InitFds, Report, Setup, send},
     sys::{self, Listener},
 };
 
-/// Limits that programs look at, and so should not be inherited. Each is given as the usual value
-/// and the most that a program may raise it to. A core limit of 1 is how the kernel is told not to
-/// run the host's handler of crashes either.
-const RESOURCE_LIMITS: [(Resource, u64, u64); 7] = [
-    (Resource::Nofile, 1024, 65_536),
-    (Resource::Stack, 8 << 20, u64::MAX),
-    (Resource::Core, 1, 1),
-    (Resource::Memlock, 64 << 10, 64 << 10),
-    (Resource::Nice, 0, 0),
-    (Resource::Rtprio, 0, 0),
-    (Resource::Msgqueue, 0, 0),
-];
-
 pub(super) fn run(fds: InitFds, watchdog: OwnedFd) -> ! {
     let InitFds { report, setup, writers, readers, v1_tasks } = fds;
-    let ended = join(watchdog, v1_tasks).and_then(|()| supervise(setup, writers, &readers));
+    let ended =
+        join(watchdog, v1_tasks).and_then(|()| supervise(&report, setup, writers, &readers));
     _ = match ended {
         Ok((ending, upper)) => send(report, &ending, &[upper.as_fd()]),
         Err(error) => send(report, &Report::Failed(error.to_string()), &[]),
@@ -67,6 +56,7 @@ fn join(watchdog: OwnedFd, v1_tasks: Vec<OwnedFd>) -> io::Result<()> {
 }
 
 fn supervise(
+    owner: &OwnedFd,
     setup: OwnedFd,
     writers: [OwnedFd; 2],
     readers: &[OwnedFd; 2],
@@ -78,6 +68,7 @@ fn supervise(
     sys::unshare(others | UnshareFlags::NEWNS | UnshareFlags::NEWCGROUP).doing("namespaces")?;
     umask(Mode::from(0o022));
     let outside = mounts::enter_command(&setup)?;
+    send(owner, &Report::Processes, &[outside.processes.folder.as_fd()])?;
     let (stdin, pipe) = if setup.withholds_stdin {
         let pipe = StdinPipe::new(setup.has_stdin.then_some(outside.stdin))?;
         (pipe.commands_end()?, Some(pipe))
@@ -87,7 +78,7 @@ fn supervise(
     let listener = confine()?;
     setup.hard_links.iter().for_each(|paths| crate::hard_links::copy_up(paths));
     let started = start(&setup, stdin, writers)?;
-    started.map_or(Ok(()), |first| finish_start(first, outside.proc))?;
+    started.map_or(Ok(()), |first| finish_start(first, outside.processes))?;
     for view in &setup.retired_views {
         // The kernel drops all of a view's names when it finds that the view is gone.
         _ = statat(&outside.views, view.to_string(), AtFlags::empty());
@@ -108,9 +99,8 @@ fn confine() -> io::Result<Listener> {
     sethostname(calls::HOST_NAME.as_bytes())?;
     setdomainname(b"(none)")?;
     sys::fix_addresses().doing("turning off address randomization")?;
-    for (resource, usual, most) in RESOURCE_LIMITS {
-        let most = most.min(getrlimit(resource).maximum.unwrap_or(u64::MAX));
-        setrlimit(resource, Rlimit { current: Some(usual.min(most)), maximum: Some(most) })?;
+    for (resource, limit) in platform::resource_limits() {
+        setrlimit(resource, limit)?;
     }
     keep_capabilities(CapabilitySet::SYS_PTRACE | CapabilitySet::SYS_ADMIN)?;
     set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
@@ -126,10 +116,10 @@ fn keep_capabilities(kept: CapabilitySet) -> io::Result<()> {
 /// Mounts /proc once the first program is loaded, and only then lets that run. Until then,
 /// /proc/self would have this process's descriptors and the host's own program, and a command could
 /// name those as its working folder, its program or an interpreter.
-fn finish_start(first: Pid, proc: OwnedFd) -> io::Result<()> {
+fn finish_start(first: Pid, processes: Processes) -> io::Result<()> {
     let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
     let status = retry_on_intr(|| waitid(WaitId::Pid(first), options))?;
-    proc::attach(proc)?;
+    processes.show()?;
     // It needs this one to read and write the arguments of the calls that it answers.
     keep_capabilities(CapabilitySet::SYS_PTRACE)?;
     // A program that could be only partly loaded has been sent another signal.

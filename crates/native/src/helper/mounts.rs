@@ -23,6 +23,7 @@ use rustix::{
     process::{chdir, pivot_root},
 };
 
+use super::proc::Processes;
 use crate::{GUEST_ID, error::Doing, protocol::Setup, sys, view};
 
 /// Any folder that the helper needs nothing from would do to build its root over.
@@ -85,15 +86,14 @@ pub(super) struct Outside {
     pub(super) views: File,
     pub(super) upper: File,
     pub(super) stdin: File,
-    /// The command's /proc, which is not yet mounted anywhere.
-    pub(super) proc: OwnedFd,
+    pub(super) processes: Processes,
 }
 
 /// Makes a command's root, and moves there. Its mount namespace must be a new copy of the helper's.
 pub(super) fn enter_command(setup: &Setup) -> io::Result<Outside> {
     mount("tmpfs", "/scratch", NO_PRIVILEGE, SCRATCH_OPTIONS)?;
     ["/scratch/upper", "/scratch/work"].into_iter().try_for_each(fs::create_dir)?;
-    // The paths are relative, so that the command cannot read its view's number from its mounts.
+    // The paths are relative, so that /proc/mounts is the same for each command.
     chdir(format!("/views/{}", setup.view)).doing("finding the view")?;
     // An overlay's root shows the times of its upper folder.
     File::open("/scratch/upper")?.set_times(times_of(&fs::metadata(view::ROOT)?)?)?;
@@ -103,7 +103,7 @@ pub(super) fn enter_command(setup: &Setup) -> io::Result<Outside> {
         views: File::from(open_path("/views")?),
         upper: File::open("/scratch/upper")?,
         stdin: File::open(if setup.has_stdin { view::STDIN } else { "/dev/null" })?,
-        proc: super::proc::make(setup).doing("making /proc")?,
+        processes: Processes::prepare().doing("making /proc")?,
     };
     chdir("/root")?;
     mount_bind("dev/shm", "/dev/shm").doing("/dev/shm")?;

@@ -7,11 +7,13 @@
 //!
 //! `layout` places the mounts, this file looks things up in them, and `found` keeps the answers.
 //! `server` takes the kernel's requests, in the format of `wire`, and `files` counts shared nodes.
+//! `proc` is the command's `/proc`, which is no input.
 
 mod files;
 mod found;
 mod layout;
 mod observed;
+mod proc;
 mod server;
 mod wire;
 
@@ -37,16 +39,19 @@ use tokio_util::sync::CancellationToken;
 use self::{
     found::{Body, Folder, Node},
     layout::{Content, Layout, Terms},
+    proc::Proc,
     wire::{Attributes, Listed},
 };
 pub(crate) use self::{
     found::{Found, Index},
+    proc::{OWN_LINKS, PROCESSES},
     server::{OpenView, Server},
 };
 use crate::{Command, Error, LinkedFile, Source, SourceError};
 
 /// The names in a view's top folder.
 pub(crate) const ROOT: &str = "root";
+pub(crate) const PROC: &str = "proc";
 pub(crate) const STDIN: &str = "stdin";
 
 /// A node id has this many bits for its index in its view, and the view's number above those.
@@ -71,6 +76,7 @@ pub(crate) struct View {
     source: Arc<dyn Source>,
     runtime: Handle,
     limit_bytes: u64,
+    pub(crate) proc: Proc,
     pub(crate) lists_observed: bool,
     /// For each name of a file that has several: its first path, and how many it has.
     hard_links: BTreeMap<PathKey, (PathKey, u32)>,
@@ -85,6 +91,7 @@ pub(crate) struct View {
 impl View {
     pub(crate) fn new(
         command: &Command,
+        processor: &str,
         recorder: Recorder,
         source: Arc<dyn Source>,
     ) -> Result<Self, Error> {
@@ -101,6 +108,7 @@ impl View {
             source,
             runtime: Handle::current(),
             limit_bytes: command.limits.memory_bytes,
+            proc: Proc::new(processor, command.limits),
             lists_observed: command.lists_observed,
             hard_links: command.hard_links.iter().flat_map(names_of).collect(),
             found: Mutex::new(Some(Found::new(recorder, top))),

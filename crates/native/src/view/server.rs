@@ -18,8 +18,9 @@ use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
 
 use super::{
-    Body, Halt, INDEX_BITS, Index, STDIN, TOP, View,
+    Body, Halt, INDEX_BITS, Index, PROC, STDIN, TOP, View,
     files::{FILE_BIT, SharedFiles},
+    proc::PROC_BIT,
     wire::{self, Attributes, FOREVER_S, Operation, REQUEST_BYTES, ROOT_NODE, Reply, Request},
 };
 use crate::cgroup;
@@ -133,6 +134,9 @@ impl Server {
             Operation::GetAttr if node & FILE_BIT != 0 => {
                 self.files.lock().attributes(node).map(|it| wire::attributes(&it)).ok_or(Errno::IO)
             }
+            operation if node & PROC_BIT != 0 => {
+                return self.handle_in_proc(node - PROC_BIT, operation, reply);
+            }
             Operation::Read { offset, len } => return self.read(node, thread, offset, len, reply),
             operation => return self.handle_in_view(node, operation, reply),
         };
@@ -146,13 +150,43 @@ impl Server {
         is_open.then(|| wire::entry(number << INDEX_BITS, &Attributes::of_folder(TOP), 0))
     }
 
-    fn handle_in_view(self: &Arc<Self>, node: u64, operation: Operation, reply: Reply) {
+    /// The view that a node is in, that view's number, and the node's index.
+    fn locate(&self, node: u64) -> Option<(Arc<View>, u64, Index)> {
         let (number, index) = (node >> INDEX_BITS, node as Index % (1 << INDEX_BITS));
-        let Some(view) = self.views.read().by_number.get(&number).cloned() else {
+        Some((self.views.read().by_number.get(&number)?.clone(), number, index))
+    }
+
+    fn handle_in_proc(&self, node: u64, operation: Operation, reply: Reply) {
+        let Some((view, number, index)) = self.locate(node) else {
+            return reply.send(Err(Errno::IO));
+        };
+        let it = view.clone();
+        match operation {
+            Operation::Lookup(name) => {
+                let name = String::from_utf8_lossy(name).into_owned();
+                answer_soon(view, reply, async move { it.proc.lookup(number, index, &name).await });
+            }
+            Operation::ReadDir { offset, len } => {
+                answer_soon(view, reply, async move { it.proc.list(offset, len).await });
+            }
+            Operation::Read { offset, len } => {
+                let rest = view.proc.text(index).into_bytes().into_iter().skip(offset as usize);
+                reply.send(Ok(&Vec::from_iter(rest.take(len as usize))));
+            }
+            Operation::ReadLink => reply.send(Ok(view.proc.text(index).as_bytes())),
+            _ => reply.send(Ok(&wire::changing_attributes(&view.proc.attributes(index)))),
+        }
+    }
+
+    fn handle_in_view(self: &Arc<Self>, node: u64, operation: Operation, reply: Reply) {
+        let Some((view, number, index)) = self.locate(node) else {
             return reply.send(Err(Errno::IO));
         };
         let (this, it) = (self.clone(), view.clone());
         match operation {
+            Operation::Lookup(name) if (index, name) == (0, PROC.as_bytes()) => {
+                reply.send(Ok(&view.proc.entry(number, 0)));
+            }
             Operation::Lookup(name) => {
                 // No tree has a name that is not UTF-8, or is too long.
                 let name = str::from_utf8(name).ok().filter(|it| it.len() <= 255).map(String::from);
@@ -165,7 +199,7 @@ impl Server {
                 });
             }
             Operation::ReadDir { offset, len } => answer_soon(view, reply, async move {
-                Ok(wire::listing(&it.list(index).await?, offset, len))
+                Ok(wire::listing(it.list(index).await?.iter().zip(1..).skip(offset as usize), len))
             }),
             Operation::ReadLink => answer_soon(view, reply, async move {
                 match &it.found()?.node(index)?.body {

@@ -3,7 +3,7 @@
 //! No library is used, because a view must give a file an inode number other than its node id, and
 //! `fuser` makes them the same.
 
-use std::{io::IoSlice, os::fd::OwnedFd, sync::Arc};
+use std::{borrow::Borrow, io::IoSlice, os::fd::OwnedFd, sync::Arc};
 
 use bytes::{Buf, BufMut};
 use kiln_format::times::{PathKey, UNDATED_NS};
@@ -144,8 +144,17 @@ pub(super) fn init(read_ahead_bytes: u32) -> Vec<u8> {
 
 /// The answer to a lookup, which the kernel may keep for `valid_s`.
 pub(super) fn entry(node: u64, attributes: &Attributes, valid_s: u64) -> Vec<u8> {
+    ending_in(attributes, &[node, 0, valid_s, FOREVER_S, 0])
+}
+
+/// The same, for a node whose attributes it must ask for each time.
+pub(super) fn changing_entry(node: u64, attributes: &Attributes, valid_s: u64) -> Vec<u8> {
+    ending_in(attributes, &[node, 0, valid_s, 0, 0])
+}
+
+fn ending_in(attributes: &Attributes, start: &[u64]) -> Vec<u8> {
     let mut out = Vec::with_capacity(128);
-    put_u64s(&mut out, &[node, 0, valid_s, FOREVER_S, 0]);
+    put_u64s(&mut out, start);
     attributes.put(&mut out);
     out
 }
@@ -156,10 +165,11 @@ pub(super) fn no_entry() -> Vec<u8> {
 }
 
 pub(super) fn attributes(attributes: &Attributes) -> Vec<u8> {
-    let mut out = Vec::with_capacity(104);
-    put_u64s(&mut out, &[FOREVER_S, 0]);
-    attributes.put(&mut out);
-    out
+    ending_in(attributes, &[FOREVER_S, 0])
+}
+
+pub(super) fn changing_attributes(attributes: &Attributes) -> Vec<u8> {
+    ending_in(attributes, &[0, 0])
 }
 
 pub(super) fn statfs() -> Vec<u8> {
@@ -176,10 +186,14 @@ pub(super) struct Listed {
     pub(super) kind: FileType,
 }
 
-/// As much of a listing, from its entry number `offset`, as fits in `len` bytes.
-pub(super) fn listing(entries: &[Listed], offset: u64, len: u32) -> Vec<u8> {
+/// As many entries as fit in `len` bytes. Each comes with the offset from which to go on after it.
+pub(super) fn listing(
+    entries: impl Iterator<Item = (impl Borrow<Listed>, u64)>,
+    len: u32,
+) -> Vec<u8> {
     let mut out = Vec::new();
-    for (entry, next) in entries.iter().zip(1..).skip(offset as usize) {
+    for (entry, next) in entries {
+        let entry = entry.borrow();
         let end = (out.len() + 24 + entry.name.len()).next_multiple_of(8);
         if end > len as usize {
             break;

@@ -16,6 +16,7 @@ tests![
     a_command_cannot_reach_a_listener_outside,
     a_command_sees_no_file_or_process_outside,
     proc_shows_only_the_commands_processes_and_a_made_up_machine,
+    proc_follows_processes_as_they_come_and_go,
     a_command_cannot_reach_the_files_of_another,
     a_command_cannot_lock_the_input_of_another,
     a_command_cannot_start_in_or_from_what_process_1_holds,
@@ -76,14 +77,30 @@ pub async fn a_command_sees_no_file_or_process_outside() {
     assert_eq!(seen, format!("2\n0 1 2 3\n{devices}\n/\n"));
 }
 
+/// The names are the same whatever the host's kernel has, or gains while the command runs.
 async fn proc_shows_only_the_commands_processes_and_a_made_up_machine() {
-    let script = "cd /proc
-        for name in [!0-9]*; do
-          [ -L $name ] || { [ $(stat -fc %T $name) = tmpfs ]; [ ! -w $name ]; find $name ! -empty; }
-        done
-        grep -c ^processor cpuinfo; getconf _NPROCESSORS_ONLN; grep MemTotal meminfo | tr -s ' '";
-    let expected = "cpuinfo\nloadavg\nmeminfo\nstat\nuptime\nversion\n2\n2\nMemTotal: 1048576 kB\n";
+    let script = "cd /proc; echo *; (cd -P self/..; echo [!0-9]*)
+        for name in . [!0-9]*; do [ -L $name ] || [ ! -w $name ]; done
+        grep -c ^processor cpuinfo; getconf _NPROCESSORS_ONLN; grep MemTotal meminfo | tr -s ' '
+        cat version loadavg uptime; tail -n 1 stat";
+    let expected = "2 cpuinfo loadavg meminfo mounts self stat thread-self uptime version\n\
+        self thread-self\n2\n2\nMemTotal: 1048576 kB\n\
+        Linux version 6.6.0\n0.00 0.00 0.00 1/1 1\n1.00 1.00\nbtime 946684800\n";
     assert_eq!(printed(Job::start().await.sh(script)).await, expected);
+}
+
+async fn proc_follows_processes_as_they_come_and_go() {
+    let script = "listed = lambda: {int(it) for it in os.listdir('/proc') if it.isdigit()}
+assert listed() == {2} and os.readlink('/proc/self') == '2'
+for name in '1', '3', '02', '+2': refused('ENOENT', os.lstat, f'/proc/{name}')
+children = {os.posix_spawnp('sleep', ['sleep', '100'], {}) for _ in range(200)}
+assert listed() == children | {2} and os.path.isdir('/proc/3/fd')
+for child in children:
+    os.kill(child, 9), os.waitpid(child, 0)
+    assert child not in listed()
+refused('ENOENT', os.lstat, '/proc/3')
+print(os.readlink('/proc/thread-self'), open('/proc/mounts').read().split()[1])";
+    assert_eq!(printed(python(&Job::start().await, script)).await, "2/task/2 /\n");
 }
 
 async fn a_command_cannot_reach_the_files_of_another() {
@@ -95,10 +112,13 @@ async fn a_command_cannot_reach_the_files_of_another() {
 # Process 1 makes this call, and must not lend its own descriptors to it.
 for fd in range(3, 32):
     for name in 'root', '2', '3': refused('ENOENT ENOTDIR', os.rename, f'/proc/self/fd/{fd}/{name}', '/x')
-print(*sorted({line.split()[4] for line in open('/proc/self/mountinfo') if ' /dev/' not in line and ' /covers/' not in line}))";
+print(*sorted({line.split()[4] for line in open('/proc/self/mountinfo') if ' /dev/' not in line}))";
     let mut looking = python(&job, script);
     looking.command.stdin = Some(looking.hold(job.store.blob("")));
-    assert_eq!(printed(looking).await, "/ /dev /proc\n");
+    assert_eq!(
+        printed(looking).await,
+        "/ /dev /proc /proc/.processes /proc/self /proc/thread-self\n"
+    );
     other.job.control.cancel();
     assert!(other.run.await.unwrap().is_err());
 }
