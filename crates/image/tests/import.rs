@@ -172,6 +172,12 @@ fn whiteouts_hide_only_what_lower_layers_have() {
 }
 
 #[test]
+fn whiteouts_in_a_folder_that_has_just_been_replaced_do_nothing() {
+    check(&["a/old:1", "a:2|a/.wh.old:"], "a:2");
+    check(&["a/x:1|b/x:2", "a->b|a/.wh.x:"], "a->b|b/|b/x:2");
+}
+
+#[test]
 fn files_keep_their_links_times_and_executable_bits() {
     let scratch = tempfile::tempdir().unwrap();
     let layers = [layer("a:#!|b=a|c=./b|plain:|fifo!"), layer("a:new")];

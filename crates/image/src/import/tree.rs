@@ -89,6 +89,9 @@ impl<'a> Tree<'a> {
         let Some(hidden) = split(path)?.and_then(|it| it.1.strip_prefix(WHITEOUT)) else {
             return Ok(false);
         };
+        if self.is_under_new_leaf(path) {
+            return Ok(true);
+        }
         let layer = self.layer;
         let Some((folder, _)) = self.place(path)? else { return Ok(false) };
         if hidden == OPAQUE {
@@ -97,6 +100,18 @@ impl<'a> Tree<'a> {
             folder.names.remove(hidden);
         }
         Ok(true)
+    }
+
+    /// Where a file or a symlink replaces a folder, umoci goes on to white out what was in that.
+    fn is_under_new_leaf(&self, path: &str) -> bool {
+        let mut folder = &self.root;
+        for name in path.split('/').filter(|name| !["", "."].contains(name)) {
+            match folder.names.get(name) {
+                Some((_, Node::Folder(inner))) => folder = inner,
+                entry => return entry.is_some_and(|(made_in, _)| *made_in == self.layer),
+            }
+        }
+        false
     }
 
     /// What a hard link to this path would be. It is `None` if that is not in the tree.
