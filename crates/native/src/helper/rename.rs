@@ -18,7 +18,7 @@ use rustix::{
 };
 
 use super::calls::{Answer, is_shortage};
-use crate::{MAX_PATH_BYTES, protocol::Report, sys};
+use crate::{MAX_PATH_BYTES, protocol::Report, sys, view::PROCESSES};
 
 const FOLDER: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 /// The new folder's name until it is full. It is not random, since looking it up is recorded.
@@ -68,8 +68,8 @@ impl Place {
         let name_start = path[..name_end].iter().rposition(|&it| it == b'/').map_or(0, |it| it + 1);
         let base = match fd {
             _ if path[0] == b'/' => "/".to_owned(),
-            libc::AT_FDCWD => format!("/proc/{pid}/cwd"),
-            _ => format!("/proc/{pid}/fd/{fd}"),
+            libc::AT_FDCWD => format!("/proc/{PROCESSES}/{pid}/cwd"),
+            _ => format!("/proc/{PROCESSES}/{pid}/fd/{fd}"),
         };
         let flags = FOLDER | OFlags::PATH;
         let base = open(base, flags, Mode::empty()).ok()?;
@@ -136,7 +136,7 @@ fn unlock(parent: BorrowedFd, name: &CStr) -> Result<Stat> {
     // It may not be readable yet, and `fchmod` refuses a descriptor that is only a path.
     let folder = open_folder(parent, name, FOLDER | OFlags::PATH)?;
     let before = fstat(&folder)?;
-    chmod(format!("/proc/self/fd/{}", folder.as_raw_fd()), Mode::RWXU)?;
+    chmod(format!("/proc/{PROCESSES}/self/fd/{}", folder.as_raw_fd()), Mode::RWXU)?;
     Ok(before)
 }
 

@@ -99,8 +99,8 @@ for child in children:
     os.kill(child, 9), os.waitpid(child, 0)
     assert child not in listed()
 refused('ENOENT', os.lstat, '/proc/3')
-print(os.readlink('/proc/thread-self'), open('/proc/mounts').read().split()[1])";
-    assert_eq!(printed(python(&Job::start().await, script)).await, "2/task/2 /\n");
+print(os.readlink('/proc/thread-self'), ' / overlay ' in open('/proc/mounts').read())";
+    assert_eq!(printed(python(&Job::start().await, script)).await, "2/task/2 True\n");
 }
 
 async fn a_command_cannot_reach_the_files_of_another() {
@@ -111,7 +111,8 @@ async fn a_command_cannot_reach_the_files_of_another() {
     refused('ENOENT', os.stat, path)
 # Process 1 makes this call, and must not lend its own descriptors to it.
 for fd in range(3, 32):
-    for name in 'root', '2', '3': refused('ENOENT ENOTDIR', os.rename, f'/proc/self/fd/{fd}/{name}', '/x')
+    for own in 'self', '.processes/self':
+        for name in 'root', '2', '3': refused('ENOENT ENOTDIR', os.rename, f'/proc/{own}/fd/{fd}/{name}', '/x')
 print(*sorted({line.split()[4] for line in open('/proc/self/mountinfo') if ' /dev/' not in line}))";
     let mut looking = python(&job, script);
     looking.command.stdin = Some(looking.hold(job.store.blob("")));
@@ -135,9 +136,10 @@ async fn a_command_cannot_lock_the_input_of_another() {
 async fn a_command_cannot_start_in_or_from_what_process_1_holds() {
     let job = Job::start().await.files(&[("script", "#!/proc/1/exe --list")]);
     let mut jobs = vec![job.program(&["/proc/self/exe", "--list"]), job.program(&["./script"])];
-    for fd in 0..24 {
+    jobs.push(job.program(&["/proc/.processes/self/exe", "--list"]));
+    for (own, fd) in (0..24).flat_map(|fd| [("self", fd), (".processes/self", fd)]) {
         let mut job = job.program(&["ls"]);
-        job.command.cwd = format!("/proc/self/fd/{fd}");
+        job.command.cwd = format!("/proc/{own}/fd/{fd}");
         jobs.push(job);
     }
     let mut started = Vec::new();
