@@ -2,13 +2,15 @@
 
 use std::fmt::Display;
 
-use kiln_types::{Failure, FailureKind, ObjectKind, Payload};
+use kiln_types::{Failure, FailureKind, ObjectKind, Payload, Spec};
 use serde::{Deserialize, Serialize};
 
 use crate::HandleIndex;
 
 /// The most that a blob of arguments or of variables may take. Linux allows 2 MiB for both.
 pub const MAX_LIST_BYTES: u64 = 2 << 20;
+/// The most that the mask of `sched_getaffinity` holds in a C library.
+pub const MAX_CORES: u32 = 1024;
 /// Linux also counts a pointer for each string.
 const POINTER_BYTES: usize = 8;
 const MAX_REASON_BYTES: usize = 2048;
@@ -118,6 +120,12 @@ impl Invocation {
             },
         })
     }
+}
+
+/// How many cores a task computes on. Only a native command can have more than one.
+pub fn cores_of(spec: &Spec) -> u32 {
+    let invocation = spec.is_native().then(|| Invocation::decode(&spec.args).ok()).flatten();
+    invocation.map_or(1, |it| it.settings.cores.clamp(1, MAX_CORES))
 }
 
 /// The strings in a blob of arguments or of variables, in which a NUL follows each.

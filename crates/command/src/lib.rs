@@ -9,7 +9,7 @@ mod result;
 mod streams;
 
 pub use hard_links::{LinkedPaths, encode_hard_links, hard_links_in};
-pub use invocation::{Invocation, MAX_LIST_BYTES, Settings, strings_in};
+pub use invocation::{Invocation, MAX_CORES, MAX_LIST_BYTES, Settings, cores_of, strings_in};
 pub use result::CommandResult;
 use serde::{Deserialize, Serialize};
 pub use streams::{KEPT_STREAM_BYTES, KeptStreams, without_quote};

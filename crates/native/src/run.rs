@@ -9,6 +9,7 @@ use std::{
     time::Duration,
 };
 
+use kiln_command::MAX_CORES;
 use kiln_observation::Recorder;
 use rustix::{
     fs::{MemfdFlags, memfd_create},
@@ -36,8 +37,6 @@ const CHECK_PERIOD: Duration = Duration::from_millis(100);
 /// The most that a killed command's streams are waited for.
 const DRAIN_TIME: Duration = Duration::from_secs(1);
 const READ_BYTES: usize = 64 << 10;
-/// The most that the mask of `sched_getaffinity` holds in a C library.
-const MAX_CORES: u32 = 1024;
 
 pub(crate) async fn run(
     helper: Arc<Helper>,

@@ -77,7 +77,9 @@ impl Scheduler {
                 self.restore_claim(id, job, task, now, out);
                 self.enqueue_if_waiting(ledger, id, now);
                 for live in task.live().iter().filter(|_| !task.has_children()) {
-                    self.placement.shares.charge(&job.user, id, live.node.id);
+                    let cores = kiln_command::cores_of(&task.spec);
+                    let slots = self.placement.farm.slots_for(live.node.id, cores);
+                    self.placement.shares.charge(&job.user, id, live.node.id, slots);
                 }
             }
         }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use kiln_protocol::session::{FairShareRank, NodeLoad};
-use kiln_types::{NodeId, NodeInfo, NodeRef};
+use kiln_types::{NodeId, NodeInfo, NodeRef, TaskId};
 
 use crate::{Needs, WaitingTask};
 
@@ -54,12 +54,22 @@ struct FarmNode {
     /// How many tasks have been placed here whose assignment has not committed.
     reserved: u64,
     starts_sent: u64,
+    /// The commands of several cores among the tasks that are on their way.
+    wide: Vec<WideTask>,
+}
+
+struct WideTask {
+    task: TaskId,
+    extra_cores: u32,
+    /// Which of the node's starts it was, counting from 1, once it has been sent.
+    start: Option<u64>,
 }
 
 impl FarmNode {
-    /// Tasks that are on their way, and that its last report did not count.
+    /// The cores of the tasks that are on their way, and that its last report did not count.
     fn unreported(&self) -> i64 {
-        (self.reserved + self.starts_sent.saturating_sub(self.load.starts_seen)) as i64
+        let tasks = self.reserved + self.starts_sent.saturating_sub(self.load.starts_seen);
+        tasks as i64 + self.wide.iter().map(|it| i64::from(it.extra_cores)).sum::<i64>()
     }
 
     fn free(&self) -> i64 {
@@ -97,7 +107,8 @@ impl Farm {
     pub(crate) fn add(&mut self, info: NodeInfo) {
         self.remove(info.node.id);
         self.slots += u64::from(info.slots);
-        let node = FarmNode { info, load: NodeLoad::default(), reserved: 0, starts_sent: 0 };
+        let (load, wide) = Default::default();
+        let node = FarmNode { info, load, reserved: 0, starts_sent: 0, wide };
         self.nodes.insert(node.info.node.id, node);
     }
 
@@ -111,7 +122,10 @@ impl Farm {
 
     /// Records a node's latest load report.
     pub(crate) fn report(&mut self, id: NodeId, load: NodeLoad) {
-        self.update(id, |node| node.load = load);
+        self.update(id, |node| {
+            node.load = load;
+            node.wide.retain(|it| it.start.is_none_or(|start| start > load.starts_seen));
+        });
         match load.is_offer {
             true => self.offering.insert(id),
             false => self.offering.remove(&id),
@@ -143,8 +157,34 @@ impl Farm {
     }
 
     /// An attempt has been sent to the node.
-    pub(crate) fn sent(&mut self, id: NodeId) {
-        self.update(id, |node| node.starts_sent += 1);
+    pub(crate) fn sent(&mut self, id: NodeId, task: TaskId) {
+        self.update(id, |node| {
+            node.starts_sent += 1;
+            for wide in node.wide.iter_mut().filter(|it| it.task == task) {
+                wide.start.get_or_insert(node.starts_sent);
+            }
+        });
+    }
+
+    /// How many of the node's slots a task of this many cores takes. If the node is not known, that
+    /// is all that the task asks for.
+    pub(crate) fn slots_for(&self, id: NodeId, cores: u32) -> u32 {
+        self.nodes.get(&id).map_or(cores, |node| cores.min(node.info.slots).max(1))
+    }
+
+    /// Holds room for the rest of a task's slots, beside its reservation. It does not wait for them to
+    /// be free, or tasks of one core could keep it out for ever.
+    pub(crate) fn hold_extra_cores(&mut self, id: NodeId, task: TaskId, extra_cores: u32) {
+        if extra_cores > 0 {
+            self.update(id, |node| node.wide.push(WideTask { task, extra_cores, start: None }));
+        }
+    }
+
+    /// Frees that room, unless the task has been sent.
+    pub(crate) fn release_extra_cores(&mut self, id: NodeId, task: TaskId) {
+        if self.nodes.get(&id).is_some_and(|node| !node.wide.is_empty()) {
+            self.update(id, |node| node.wide.retain(|it| it.task != task || it.start.is_some()));
+        }
     }
 
     /// Names the nodes whose tasks take far longer than others'. If many do, it is the work that
@@ -317,7 +357,9 @@ impl Farm {
         fits: impl Fn(&FarmNode) -> bool,
     ) -> Option<NodeId> {
         let roomiest = by.iter().rev().map(|(.., id)| id);
+        let has_cores = |node: &FarmNode| node.free() >= task.cores.min(node.info.slots).into();
         let near = task.near.iter().map(|near| &near.node);
+        let near = near.filter(|id| task.cores == 1 || self.nodes.get(id).is_some_and(has_cores));
         near.chain(roomiest).copied().find(|id| self.nodes.get(id).is_some_and(&fits))
     }
 

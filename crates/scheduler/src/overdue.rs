@@ -118,8 +118,9 @@ fn place_anywhere(
         let mut attempts = ledger.roster().member(node).into_iter().flat_map(|it| &it.attempts);
         attempts.any(|it| it.task.job == id.job && shares.is_charged(it.task, node))
     };
-    let node = farm.reserve_busy(&WaitingTask::from_ledger(id, job, task), computes_on)?;
+    let waiting = WaitingTask::from_ledger(id, job, task);
+    let node = farm.reserve_busy(&waiting, computes_on)?;
     shares.withdraw(id);
-    shares.charge(&job.user, id, node.id);
+    shares.charge(&job.user, id, node.id, farm.slots_for(node.id, waiting.cores));
     Some(node)
 }

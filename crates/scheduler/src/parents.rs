@@ -30,7 +30,7 @@ impl Parents {
         }
         for attempt in parents.iter().filter(is_live) {
             if let Some(job) = ledger.job(attempt.task.job) {
-                shares.charge(&job.user, attempt.task, node);
+                shares.charge(&job.user, attempt.task, node, 1);
             }
         }
         *computing = parents;

@@ -61,7 +61,8 @@ impl Placement {
             match self.choose(&turn.user, &mut round, now) {
                 Choice::Start(task, node) => {
                     self.shares.claim_siblings(task, node.id, &self.farm);
-                    self.shares.start(task, node.id, now);
+                    let slots = self.shares.start(task, node.id, &self.farm, now);
+                    self.farm.hold_extra_cores(node.id, task, slots - 1);
                     placed.push((task, node));
                 }
                 Choice::Delay(task) => self.shares.delay(task),

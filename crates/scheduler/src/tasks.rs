@@ -161,7 +161,7 @@ impl Scheduler {
             share_rank: self.share_rank(&job.user, attempt.task.job),
         };
         out.push(Decision::Start { node: node.id, start });
-        self.placement.farm.sent(node.id);
+        self.placement.farm.sent(node.id, attempt.task);
         if task.live().len() == 1 {
             let expected = task.hint.last_run.map(|run| run.computed.into()).unwrap_or_default();
             self.stragglers.began(attempt, node.id, expected, now);
@@ -180,6 +180,7 @@ impl Scheduler {
             let was_assigning = self.assigning.remove(&id);
             debug_assert!(was_assigning, "the scheduler did not decide to assign {id}");
             self.overdue.placed.remove(&id);
+            self.placement.farm.release_extra_cores(node.id, id);
             self.placement.farm.release_reservation(node.id);
             let live = ledger.task(id).map_or(&[][..], |task| task.live());
             if !live.iter().any(|live| live.node == node) {

@@ -31,6 +31,8 @@ pub(crate) struct WaitingTask {
     pub(crate) user: Arc<str>,
     /// What a node must have.
     pub(crate) needs: Needs,
+    /// How many slots it takes, on a node that has so many.
+    pub(crate) cores: u32,
     /// The nodes that hold enough of its inputs to be worth preferring, best first.
     pub(crate) near: Vec<Near>,
     /// Identifies the tree that it is given, if nothing else says where it should run. A node may then
@@ -69,6 +71,7 @@ impl WaitingTask {
             task,
             user: user.clone(),
             needs: Needs::of(spec),
+            cores: kiln_command::cores_of(spec),
             near: near.to_vec(),
             tree: near.is_empty().then(|| largest_tree(spec)).flatten(),
             avoided: Vec::new(),

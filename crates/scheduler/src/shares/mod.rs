@@ -75,6 +75,7 @@ pub(crate) struct Shares {
 
 struct Charge {
     user: Arc<str>,
+    slots: u32,
     /// When the task was placed, unless that was by an earlier leader, or it is a parent.
     placed_at: Option<Instant>,
     /// Its expected end, if that is in its job's slack.
@@ -284,25 +285,31 @@ impl Shares {
         Some((waiting, place))
     }
 
-    /// Takes out a task that has been given a node, and charges it.
-    pub(crate) fn start(&mut self, task: TaskId, node: NodeId, now: Instant) {
-        if let Some((waiting, _)) = self.remove(task) {
-            let end = delay::expected_end(&waiting, now);
-            self.add_charge(task, node, Charge { user: waiting.user, placed_at: Some(now), end });
-        }
+    /// Takes out a task that has been given a node, and charges it. Says for how many slots.
+    pub(crate) fn start(&mut self, task: TaskId, node: NodeId, farm: &Farm, now: Instant) -> u32 {
+        let Some((waiting, _)) = self.remove(task) else { return 1 };
+        let (slots, end) =
+            (farm.slots_for(node, waiting.cores), delay::expected_end(&waiting, now));
+        self.add_charge(
+            task,
+            node,
+            Charge { user: waiting.user, slots, placed_at: Some(now), end },
+        );
+        slots
     }
 
     /// Counts a task on a node towards its user's share, unless it is counted already.
-    pub(crate) fn charge(&mut self, user: &Arc<str>, task: TaskId, node: NodeId) {
-        self.add_charge(task, node, Charge { user: user.clone(), placed_at: None, end: None });
+    pub(crate) fn charge(&mut self, user: &Arc<str>, task: TaskId, node: NodeId, slots: u32) {
+        let charge = Charge { user: user.clone(), slots, placed_at: None, end: None };
+        self.add_charge(task, node, charge);
     }
 
     fn add_charge(&mut self, task: TaskId, node: NodeId, charge: Charge) {
         if let Entry::Vacant(entry) = self.charged.entry((task, node)) {
             let (user, end, placed_at) = (charge.user.clone(), charge.end, charge.placed_at);
-            entry.insert(charge);
-            self.update(&user, task.job, (1, 0), |job| {
-                job.running += 1;
+            let slots = entry.insert(charge).slots;
+            self.update(&user, task.job, (slots.into(), 0), |job| {
+                job.running += slots;
                 if let Some(end) = end {
                     job.slack.ends.insert((end, task));
                 }
@@ -328,12 +335,12 @@ impl Shares {
 
     /// Stops counting a task that has left its node, or that mostly waits there.
     pub(crate) fn release(&mut self, task: TaskId, node: NodeId) {
-        if let Some(Charge { user, end, placed_at }) = self.charged.remove(&(task, node)) {
+        if let Some(Charge { user, slots, end, placed_at }) = self.charged.remove(&(task, node)) {
             if let (Some(at), Some(user)) = (placed_at, self.users.get_mut(&user)) {
                 user.young -= u64::from(self.young.remove(&(at, task, node)));
             }
-            self.update(&user, task.job, (-1, 0), |job| {
-                job.running -= 1;
+            self.update(&user, task.job, (-i64::from(slots), 0), |job| {
+                job.running -= slots;
                 if let Some(end) = end {
                     job.slack.ends.remove(&(end, task));
                 }
@@ -591,7 +598,7 @@ fn slots_after_a_burst(age_ms: u64) -> u64 {
     let (mut shares, user) = (Shares::new(Arc::default()), Arc::<str>::from("ada"));
     let (began, node) = (Instant::now(), NodeId([0; 8]));
     let task = |number| JobId([0; 16]).root().child(kiln_types::SpecHash([0; 32]), number);
-    let charge = |at| Charge { user: user.clone(), placed_at: Some(at), end: None };
+    let charge = |at| Charge { user: user.clone(), slots: 1, placed_at: Some(at), end: None };
     (0..10).for_each(|long| shares.add_charge(task(long), node, charge(began)));
     let [placed, ended] = [age_ms - 500, age_ms].map(|ms| began + Duration::from_millis(ms));
     shares.tick(100, placed);

@@ -53,6 +53,7 @@ impl Rig {
                 task,
                 user,
                 needs: Default::default(),
+                cores: 1,
                 near: Vec::new(),
                 tree: None,
                 avoided: Vec::new(),
@@ -98,6 +99,29 @@ fn a_user_gains_nothing_by_splitting_work_into_jobs() {
     (1..4).for_each(|job| rig.enqueue("ada", job, 100, |_| ()));
     rig.enqueue("bob", 9, 100, |_| ());
     assert_eq!(rig.place(), [(1, 2), (2, 2), (3, 2), (9, 6)].into());
+}
+
+#[test]
+fn a_command_of_several_cores_takes_that_much_of_its_users_share() {
+    let mut rig = Rig::new(&[16], Policy::new());
+    rig.enqueue("ada", 1, 100, |it| it.cores = 4);
+    rig.enqueue("bob", 2, 100, |_| ());
+    assert_eq!(rig.place(), [(1, 2), (2, 8)].into());
+}
+
+#[test]
+fn a_command_of_several_cores_keeps_its_room_until_its_node_has_counted_it() {
+    let mut rig = Rig::new(&[4], Policy::new());
+    rig.enqueue("ada", 1, 2, |it| it.cores = 64);
+    let [(task, node)] = rig.placement.place(9, Instant::now())[..] else { panic!() };
+    rig.placement.farm.sent(node.id, task);
+    rig.placement.farm.release_extra_cores(node.id, task);
+    rig.placement.farm.release_reservation(node.id);
+    let placed = [0, 1].map(|starts_seen| {
+        rig.placement.farm.report(node.id, NodeLoad { free: 4, starts_seen, ..Default::default() });
+        rig.place().len()
+    });
+    assert_eq!(placed, [0, 1]);
 }
 
 /// Which of these users' three jobs get the only slot, the first six times that it is free.
@@ -331,6 +355,7 @@ fn a_job_whose_every_task_has_its_own_limit_on_memory_has_few_queues() {
             task,
             user: "ada".into(),
             needs,
+            cores: 1,
             near: Vec::new(),
             tree: None,
             last_run: None,

@@ -252,11 +252,6 @@ impl Attempt {
         self.check_live()
     }
 
-    /// Says that the attempt computes on this many cores. Call this at most once.
-    pub fn set_cores(&self, cores: u32) {
-        self.with_slots(|slots| slots.set_cores(self.id, cores as usize));
-    }
-
     /// When the attempt must stop, by the lease's clock, unless its lease is renewed.
     pub fn lease_end(&self) -> Duration {
         self.shared.lease(self.shard).end()

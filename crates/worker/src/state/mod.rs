@@ -177,6 +177,7 @@ impl WorkerState {
         self.slots.admit(id, signal.clone(), start.share_rank);
         self.slots.set_expected_path(id, start.hint.path.into());
         self.slots.set_depth(id, start.depth);
+        self.slots.set_cores(id, kiln_command::cores_of(&start.spec) as usize);
         self.slots.set_is_parent(id, start.has_open_children);
         if start.has_open_children || start.is_overdue {
             self.slots.mark_resuming(id);

@@ -113,7 +113,6 @@ async fn run(
 ) -> Result<Output, NoResult> {
     host.start().await?;
     let attempt = &*host.attempt;
-    attempt.set_cores(command.limits.cores);
     let (control, source) = (Control::new(attempt.lease_end()), Arc::new(StoreSource::new(host)));
     let ended = tokio::select! {
         ended = runner.run(command, recorder, source, &control) => ended,
