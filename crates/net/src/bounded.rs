@@ -12,16 +12,15 @@ use serde::de::DeserializeOwned;
 use crate::{NetError, shared_bytes::with_owner};
 
 /// The most bytes outside its strings that a request may have. No client's has half as many.
-const MAX_STRUCTURE_BYTES: usize = 2 << 20;
+pub(crate) const MAX_STRUCTURE_BYTES: usize = 2 << 20;
 /// What a string counts for, however long it is.
 const STRING_BYTES: usize = 32;
 
-/// Decodes `message`, which is a part of `frame`.
-pub(crate) fn decode<T: DeserializeOwned>(frame: &Bytes, message: &[u8]) -> Result<T, NetError> {
+pub(crate) fn decode<T: DeserializeOwned>(message: &Bytes) -> Result<T, NetError> {
     let counted_bytes = Cell::new(0);
     let counting = Counting { slice: Slice::new(message), counted_bytes: &counted_bytes };
     let decode = || T::deserialize(&mut postcard::Deserializer::from_flavor(counting));
-    with_owner(frame, decode).map_err(|error| match counted_bytes.get() {
+    with_owner(message, decode).map_err(|error| match counted_bytes.get() {
         ..=MAX_STRUCTURE_BYTES => error.into(),
         _ => NetError::Excessive { size_bytes: message.len() as u64 },
     })

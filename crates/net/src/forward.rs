@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Access, Call, Lane, NetError, Network, Router,
+    Access, Call, Dialect, Lane, NetError, Network, Router, Skew,
     frame::{EncodedFrame, FrameKind},
     shared_bytes,
 };
@@ -23,6 +23,8 @@ impl Call for Forward {
     const METHOD: &'static str = "net.forward";
     const LANE: Lane = Lane::Control;
     const ACCESS: Access = Access::Node;
+    /// What it carries is passed on as it is.
+    const SKEW: Skew = Skew::Never;
     type Reply = Result<Bytes, NetError>;
 }
 
@@ -37,7 +39,7 @@ impl Network {
     ) -> Result<C::Reply, NetError> {
         let request = postcard::to_stdvec(&(C::METHOD, request))?.into();
         let reply = self.call(via, &Forward { to, request }).await??;
-        Ok(shared_bytes::decode(&reply, &reply)?)
+        Ok(shared_bytes::decode(&reply)?)
     }
 
     /// Lets other nodes call by way of this one, those methods that it `may_forward`. They must be
@@ -51,7 +53,8 @@ impl Network {
                     return Err(NetError::Denied(Forward::METHOD.into()));
                 }
                 let frame = EncodedFrame::of_body(FrameKind::Request, request);
-                this.send(to, Lane::Control, || Ok(frame)).await
+                let encode = |dialect: Dialect| dialect.check_callee(Forward::SKEW).map(|()| frame);
+                Ok(this.send(to, Lane::Control, encode).await?.1)
             }
         });
     }

@@ -223,7 +223,7 @@ mod tests {
         let body = Bytes::from(pieces.concat());
         assert_eq!(body, postcard::to_stdvec(&(7_u8, &shared, &other)).unwrap());
 
-        let decoded: Message = crate::shared_bytes::decode(&body, &body).unwrap();
+        let decoded: Message = crate::shared_bytes::decode(&body).unwrap();
         assert!(body.as_ptr_range().contains(&decoded.1.as_ptr()));
         assert_eq!((decoded.1, decoded.2), (shared, other));
     }

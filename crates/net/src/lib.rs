@@ -9,6 +9,7 @@ mod batcher;
 mod bounded;
 mod caller;
 mod crowd;
+mod dialect;
 mod error;
 mod forward;
 mod frame;
@@ -30,6 +31,7 @@ use std::net::SocketAddr;
 
 pub use allowance::UserLimitsConfig;
 pub use batcher::Batcher;
+pub use dialect::{Dialect, Skew};
 pub use error::NetError;
 pub use forward::Forward;
 pub use frame::MAX_FRAME_BYTES;
@@ -130,6 +132,8 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     const LANE: Lane;
     /// Who may make it.
     const ACCESS: Access;
+    /// Whether it works during an upgrade.
+    const SKEW: Skew = Skew::Either;
     /// What comes back.
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
@@ -142,6 +146,8 @@ pub trait Stream: 'static {
     const METHOD: &'static str;
     /// Who may open it.
     const ACCESS: Access;
+    /// Whether it works during an upgrade.
+    const SKEW: Skew = Skew::CallerBehind;
     /// What the side that opened it sends.
     type Up: Serialize + DeserializeOwned + Send + 'static;
     /// What the side that accepted it sends.
@@ -158,6 +164,11 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Pipe for T {}
 pub trait Transport: Send + Sync + 'static {
     /// Connects to the node at `to`. It is called from a task that [`Self::spawn`] started.
     async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError>;
+
+    /// Connects, and also says what the node speaks.
+    async fn negotiate(&self, to: SocketAddr) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
+        Ok((self.connect(to).await?, Dialect::Current))
+    }
 
     /// Returns once the machine at `to` has accepted or refused a bare TCP connection. Its kernel
     /// answers however busy the node is. A transport that cannot tell returns at once.

@@ -9,6 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::Shared, stream::FuturesUnordered};
+use kiln_upgrade::Message;
 use parking_lot::Mutex;
 use tokio::{
     sync::oneshot,
@@ -16,8 +17,9 @@ use tokio::{
 };
 
 use crate::{
-    Call, Lane, NetError, Pipe, Problems, Receiver, Sender, Stream, Transport,
+    Call, Dialect, Lane, NetError, Pipe, Problems, Receiver, Sender, Stream, Transport,
     caller::Caller,
+    dialect::MAX_PARTS,
     frame::{EncodedFrame, FrameKind},
     hello::{self, Purpose},
     links::Links,
@@ -82,9 +84,13 @@ impl Network {
     /// future drops the peer's handler.
     pub async fn call<C: Call>(&self, to: SocketAddr, request: &C) -> Result<C::Reply, NetError> {
         tracing::trace!(method = C::METHOD, %to, "calling");
-        let encode = || EncodedFrame::new(FrameKind::Request, &(C::METHOD, request));
-        let reply = self.send(to, C::LANE, encode).await?;
-        Ok(shared_bytes::decode(&reply, &reply)?)
+        let encode = |dialect: Dialect| {
+            dialect.check_callee(C::SKEW)?;
+            dialect.frame(FrameKind::Request, C::METHOD, (Message::up::<C>(C::METHOD), request))
+        };
+        let (dialect, reply) = self.send(to, C::LANE, encode).await?;
+        let reply = dialect.read(Message::down::<C::Reply>(C::METHOD), reply, MAX_PARTS)?;
+        Ok(shared_bytes::decode(&reply)?)
     }
 
     /// Sends the request that `encode` gives, once there is a connection for it.
@@ -92,19 +98,19 @@ impl Network {
         &self,
         to: SocketAddr,
         lane: Lane,
-        encode: impl FnOnce() -> Result<EncodedFrame, NetError>,
-    ) -> Result<Bytes, NetError> {
+        encode: impl FnOnce(Dialect) -> Result<EncodedFrame, NetError>,
+    ) -> Result<(Dialect, Bytes), NetError> {
         let caller = match self.pooled(to, lane) {
             Pooled::Open(caller) => caller,
             Pooled::Dialling(dial) => dial.await.map_err(|_| NetError::Closed)??,
         };
-        let reply = caller.call(encode()?).await;
+        let reply = caller.call(encode(caller.dialect())?).await;
         if matches!(reply, Err(NetError::TooManyConnections)) {
             // The user's other processes may be waiting for these, and holding what this one needs.
             self.pool.lock().retain(|_, pooled| !pooled.is_idle());
             self.links.note_crowded_out();
         }
-        reply
+        Ok((caller.dialect(), reply?))
     }
 
     /// Whether a node has just refused a connection, because it has too many.
@@ -158,9 +164,11 @@ impl Network {
         let (answer, opened) = oneshot::channel();
         let transport = self.transport.clone();
         let task = async move {
-            match dial(&*transport, to, Purpose::Stream { method: S::METHOD.into() }).await {
-                Ok(pipe) => {
-                    let (sender, receiver, drive) = stream::new(pipe);
+            let dialled = dial(&*transport, to, Purpose::Stream { method: S::METHOD.into() }).await;
+            match dialled.and_then(|it| it.1.check_callee(S::SKEW).map(|()| it)) {
+                Ok((pipe, dialect)) => {
+                    let (sender, receiver, drive) =
+                        stream::new(pipe, dialect, stream::messages::<S>());
                     let _ = answer.send(Ok((sender, receiver)));
                     drive.await;
                 }
@@ -247,17 +255,17 @@ async fn dial(
     transport: &dyn Transport,
     to: SocketAddr,
     purpose: Purpose,
-) -> Result<Box<dyn Pipe>, NetError> {
+) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
     tracing::trace!(?purpose, %to, "dialling");
     let dial = async {
-        let mut pipe = transport.connect(to).await?;
-        hello::write(&mut pipe, &purpose).await?;
+        let (mut pipe, dialect) = transport.negotiate(to).await?;
+        hello::write(&mut pipe, dialect, &purpose).await?;
         // Calls are sent right after the hello, which saves a round trip, and their `Caller` reads
         // the server's answer.
         if let Purpose::Stream { .. } = purpose {
             hello::verdict(&mut pipe).await?;
         }
-        Ok(pipe)
+        Ok((pipe, dialect))
     };
     let timed_out = |_| NetError::Unreachable("the handshake timed out".into());
     timeout(DIAL_TIMEOUT, dial).await.map_err(timed_out)?

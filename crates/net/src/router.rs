@@ -4,20 +4,23 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
+use kiln_upgrade::Message;
 
 use crate::{
-    Access, Call, Lane, NetError, Peer, Pipe, Receiver, Role, Sender, Stream,
+    Access, Call, Dialect, Lane, NetError, Peer, Pipe, Receiver, Role, Sender, Skew, Stream,
     allowance::Allowance,
     bounded,
     crowd::Seat,
+    dialect::{BEHIND, MAX_PARTS},
     frame::{EncodedFrame, FrameKind},
     hello::{self, Purpose, Verdict},
     responder, shared_bytes, stream,
 };
 
 pub(crate) type ReplyFuture = BoxFuture<'static, Result<EncodedFrame, NetError>>;
-type CallHandler = dyn Fn(Arc<Peer>, &Bytes, &[u8]) -> Result<ReplyFuture, NetError> + Send + Sync;
-type StreamHandler = dyn Fn(Arc<Peer>, Box<dyn Pipe>) -> BoxFuture<'static, ()> + Send + Sync;
+type CallHandler = dyn Fn(Arc<Peer>, Dialect, Bytes) -> Result<ReplyFuture, NetError> + Send + Sync;
+type StreamHandler =
+    dyn Fn(Arc<Peer>, Dialect, Box<dyn Pipe>) -> BoxFuture<'static, ()> + Send + Sync;
 type Gate = dyn Fn(&Peer, &str) -> bool + Send + Sync;
 
 /// Whose connection is being served.
@@ -26,13 +29,15 @@ pub(crate) struct Visitor {
     /// Whether they pass the gate unasked.
     pub is_endorsed: bool,
     pub seat: Option<Seat>,
+    pub dialect: Dialect,
 }
 
 /// The methods that a node serves.
 #[derive(Default)]
 pub struct Router {
     calls: BTreeMap<&'static str, (Lane, Access, Box<CallHandler>)>,
-    streams: BTreeMap<&'static str, (Access, Box<StreamHandler>)>,
+    streams: BTreeMap<&'static str, (Access, Skew, Box<StreamHandler>)>,
+    messages: Vec<Message>,
     gate: Option<Box<Gate>>,
 }
 
@@ -49,13 +54,21 @@ impl Router {
     ) where
         F: Future<Output = C::Reply> + Send + 'static,
     {
-        let handler = move |peer: Arc<Peer>, body: &Bytes, request: &[u8]| {
+        let (up, down) = (Message::up::<C>(C::METHOD), Message::down::<C::Reply>(C::METHOD));
+        self.messages.extend([up, down]);
+        let handler = move |peer: Arc<Peer>, dialect: Dialect, request| {
+            dialect.check_caller(C::SKEW)?;
             let request = match (C::LANE, peer.role) {
-                (Lane::Control, Role::User | Role::Invitee) => bounded::decode(body, request)?,
-                _ => shared_bytes::decode(body, request)?,
+                (Lane::Control, Role::User | Role::Invitee) => {
+                    bounded::decode(&dialect.read(up, request, bounded::MAX_STRUCTURE_BYTES)?)?
+                }
+                _ => shared_bytes::decode(&dialect.read(up, request, MAX_PARTS)?)?,
             };
-            let reply = handler(peer, request);
-            Ok(reply.map(|reply| EncodedFrame::new(FrameKind::Reply, &reply)).boxed())
+            let encode = move |reply| match dialect.frame(FrameKind::Reply, (), (down, &reply)) {
+                Err(NetError::Version { .. }) => Err(BEHIND),
+                frame => frame,
+            };
+            Ok(handler(peer, request).map(encode).boxed())
         };
         let earlier = self.calls.insert(C::METHOD, (C::LANE, C::ACCESS, Box::new(handler)));
         assert!(earlier.is_none(), "`{}` has two handlers", C::METHOD);
@@ -69,11 +82,13 @@ impl Router {
     ) where
         F: Future<Output = ()> + Send + 'static,
     {
-        let handler = move |peer, pipe| {
-            let (sender, receiver, drive) = stream::new(pipe);
+        let [up, down] = stream::messages::<S>();
+        self.messages.extend([up, down]);
+        let handler = move |peer, dialect, pipe| {
+            let (sender, receiver, drive) = stream::new(pipe, dialect, [down, up]);
             futures::future::join(handler(peer, sender, receiver), drive).map(drop).boxed()
         };
-        let earlier = self.streams.insert(S::METHOD, (S::ACCESS, Box::new(handler)));
+        let earlier = self.streams.insert(S::METHOD, (S::ACCESS, S::SKEW, Box::new(handler)));
         assert!(earlier.is_none(), "`{}` has two handlers", S::METHOD);
     }
 
@@ -89,10 +104,15 @@ impl Router {
         calls.chain(self.streams.keys().map(|&method| (method.into(), None))).collect()
     }
 
+    /// What those methods carry.
+    pub fn messages(&self) -> &[Message] {
+        &self.messages
+    }
+
     /// Serves one connection from `peer` until it closes. For transports with a single runtime.
     pub async fn serve(self: Arc<Self>, mut pipe: impl Pipe, peer: Peer) {
-        if let Ok(purpose) = self.exchange_hello(&mut pipe, &peer, Ok(())).await {
-            let visitor = Visitor { peer: peer.into(), is_endorsed: false, seat: None };
+        if let Ok((dialect, purpose)) = self.exchange_hello(&mut pipe, &peer, Ok(())).await {
+            let visitor = Visitor { peer: peer.into(), is_endorsed: false, seat: None, dialect };
             self.serve_after_hello(Box::new(pipe), visitor, purpose, None).await;
         }
     }
@@ -103,16 +123,20 @@ impl Router {
         pipe: &mut impl Pipe,
         peer: &Peer,
         verdict: Verdict,
-    ) -> Result<Purpose, NetError> {
-        let purpose = hello::read(pipe).await.and_then(|purpose| {
+    ) -> Result<(Dialect, Purpose), NetError> {
+        let hello = hello::read(pipe).await;
+        let dialect = hello.as_ref().map_or(Dialect::Current, |it| it.0);
+        let purpose = hello.and_then(|(_, purpose)| {
             verdict?;
             if let Purpose::Stream { method } = &purpose {
-                admit(self.streams.get(&**method).map(|(access, _)| *access), method, peer)?;
+                let (access, skew, _) =
+                    self.streams.get(&**method).ok_or_else(|| unknown(method))?;
+                admit(*access, method, peer).and(dialect.check_caller(*skew))?;
             }
             Ok(purpose)
         });
-        hello::write(pipe, &purpose.as_ref().map(drop)).await?;
-        purpose
+        hello::write(pipe, dialect, &purpose.as_ref().map(drop)).await?;
+        Ok((dialect, purpose?))
     }
 
     pub(crate) async fn serve_after_hello(
@@ -130,8 +154,8 @@ impl Router {
                 responder::serve(self, pipe, visitor, Lane::Bulk, allowance).await
             }
             Purpose::Stream { method } => {
-                if let Some((_, handler)) = self.streams.get(&*method) {
-                    handler(visitor.peer, pipe).await;
+                if let Some((.., handler)) = self.streams.get(&*method) {
+                    handler(visitor.peer, visitor.dialect, pipe).await;
                 }
             }
         }
@@ -140,23 +164,23 @@ impl Router {
     /// Decodes a request, checks the peer's access, and returns the future of its reply.
     pub(crate) fn answer(
         &self,
-        Visitor { peer, is_endorsed, .. }: &Visitor,
+        Visitor { peer, is_endorsed, dialect, .. }: &Visitor,
         lane: Lane,
         body: &Bytes,
     ) -> Result<ReplyFuture, NetError> {
         let (method, request) = postcard::take_from_bytes::<&str>(body)?;
         let route = self.calls.get(method).filter(|route| route.0 == lane);
         let (_, access, handler) = route.ok_or_else(|| unknown(method))?;
-        admit(Some(*access), method, peer)?;
+        admit(*access, method, peer)?;
         if !is_endorsed && self.gate.as_ref().is_some_and(|lets_in| !lets_in(peer, method)) {
             return Err(NetError::Starting);
         }
-        handler(peer.clone(), body, request)
+        handler(peer.clone(), *dialect, body.slice_ref(request))
     }
 }
 
-fn admit(access: Option<Access>, method: &str, peer: &Peer) -> Verdict {
-    match access.ok_or_else(|| unknown(method))?.admits(peer.role) {
+fn admit(access: Access, method: &str, peer: &Peer) -> Verdict {
+    match access.admits(peer.role) {
         true => Ok(()),
         false => Err(NetError::Denied(method.into())),
     }

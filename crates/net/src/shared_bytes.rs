@@ -27,9 +27,8 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bytes, 
     <&[u8]>::deserialize(deserializer).map(share_or_copy)
 }
 
-/// Decodes `message`, which is a part of `frame`.
-pub(crate) fn decode<T: DeserializeOwned>(frame: &Bytes, message: &[u8]) -> postcard::Result<T> {
-    with_owner(frame, || postcard::from_bytes(message))
+pub(crate) fn decode<T: DeserializeOwned>(message: &Bytes) -> postcard::Result<T> {
+    with_owner(message, || postcard::from_bytes(message))
 }
 
 /// Copies `slice` only if it is no part of the present owner.

@@ -3,6 +3,7 @@
 use std::{marker::PhantomData, sync::Arc};
 
 use bytes::Bytes;
+use kiln_upgrade::Message;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
     io::AsyncRead,
@@ -11,8 +12,9 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    MAX_FRAME_BYTES, NetError, Pipe,
-    frame::{EncodedFrame, FrameKind, FrameReader},
+    Dialect, MAX_FRAME_BYTES, NetError, Pipe, Stream,
+    dialect::MAX_PARTS,
+    frame::{FrameKind, FrameReader},
     outbox::Outbox,
 };
 
@@ -32,6 +34,8 @@ pub struct Sender<T> {
 
 struct Sending {
     outbox: Arc<Outbox>,
+    dialect: Dialect,
+    sent: Message,
     broken: CancellationToken,
 }
 
@@ -51,10 +55,10 @@ impl<T: Serialize> Sender<T> {
     /// Queues `message` without waiting. Any error closes the stream, so it never has a gap.
     pub fn send(&self, message: &T) -> Result<(), NetError> {
         tracing::trace!(message_type = std::any::type_name::<T>(), "sending");
-        let Sending { outbox, broken } = &*self.sending;
+        let Sending { outbox, dialect, sent, broken } = &*self.sending;
         let frame = match broken.is_cancelled() || outbox.backlog_bytes() > BACKLOG_BYTES {
             true => Err(NetError::Closed),
-            false => EncodedFrame::new(FrameKind::Message, message),
+            false => dialect.frame(FrameKind::Message, (), (*sent, message)),
         };
         frame.map(|frame| outbox.push(frame)).inspect_err(|_| broken.cancel())
     }
@@ -75,6 +79,8 @@ pub struct Receiver<T> {
     unread: mpsc::UnboundedReceiver<UnreadMessage>,
     broken: CancellationToken,
     malformed: bool,
+    dialect: Dialect,
+    received: Message,
     message: PhantomData<fn() -> T>,
 }
 
@@ -82,17 +88,24 @@ impl<T: DeserializeOwned> Receiver<T> {
     /// The next message, or `None` once the stream has closed. Cancel-safe.
     pub async fn recv(&mut self) -> Option<T> {
         let (body, _) = self.unread.recv().await?;
-        self.decode(&body)
+        self.decode(body)
+    }
+
+    /// Which wire version the stream speaks.
+    pub fn dialect(&self) -> Dialect {
+        self.dialect
     }
 
     /// The next message, if it has already come.
     pub fn try_recv(&mut self) -> Option<T> {
         let (body, _) = self.unread.try_recv().ok()?;
-        self.decode(&body)
+        self.decode(body)
     }
 
-    fn decode(&mut self, body: &[u8]) -> Option<T> {
-        let message = postcard::from_bytes(body).ok().filter(|_| !self.malformed);
+    fn decode(&mut self, body: Bytes) -> Option<T> {
+        let body =
+            self.dialect.read(self.received, body, MAX_PARTS).ok().filter(|_| !self.malformed);
+        let message = body.and_then(|body| postcard::from_bytes(&body).ok());
         if message.is_none() {
             tracing::warn!("closing a stream that carried a malformed message");
             self.malformed = true;
@@ -102,16 +115,30 @@ impl<T: DeserializeOwned> Receiver<T> {
     }
 }
 
+/// What `S` carries up, and down.
+pub(crate) fn messages<S: Stream>() -> [Message; 2] {
+    [Message::up::<S::Up>(S::METHOD), Message::down::<S::Down>(S::METHOD)]
+}
+
 /// Creates the two ends of a stream, and the future that moves its bytes until both directions have
 /// ended.
 pub(crate) fn new<Out, In>(
     pipe: Box<dyn Pipe>,
+    dialect: Dialect,
+    [sent, received]: [Message; 2],
 ) -> (Sender<Out>, Receiver<In>, impl Future<Output = ()>) {
     let (outbox, broken) = (Arc::<Outbox>::default(), CancellationToken::new());
     let (deliver, unread) = mpsc::unbounded_channel();
-    let sending = Arc::new(Sending { outbox: outbox.clone(), broken: broken.clone() });
-    let receiver =
-        Receiver { unread, broken: broken.clone(), malformed: false, message: PhantomData };
+    let sending =
+        Arc::new(Sending { outbox: outbox.clone(), dialect, sent, broken: broken.clone() });
+    let receiver = Receiver {
+        unread,
+        broken: broken.clone(),
+        malformed: false,
+        dialect,
+        received,
+        message: PhantomData,
+    };
     let guard = broken.clone().drop_guard();
     let drive = async move {
         let (reader, writer) = tokio::io::split(pipe);

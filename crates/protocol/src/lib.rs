@@ -14,6 +14,7 @@ macro_rules! shard_call {
             const METHOD: &'static str = $method;
             const LANE: kiln_net::Lane = kiln_net::Lane::Control;
             const ACCESS: kiln_net::Access = kiln_net::Access::$access;
+            const SKEW: kiln_net::Skew = kiln_net::Skew::CallerBehind;
             type Reply = Result<$answer, crate::NotLeader>;
         }
 

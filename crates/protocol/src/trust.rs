@@ -149,6 +149,17 @@ impl Call for ListMethods {
     type Reply = Vec<(String, Option<Lane>)>;
 }
 
+/// Asks one node for the schema of all that it serves, as text.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DescribeMessages;
+
+impl Call for DescribeMessages {
+    const METHOD: &'static str = "trust.messages";
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::OperatorOnly;
+    type Reply = String;
+}
+
 /// Why shard 0 would not change who is in the cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message documents it")]

@@ -66,7 +66,7 @@ impl Schema {
     ///
     /// If a schema cannot describe it. Only tests call this.
     pub fn with<T: DeserializeOwned>(mut self, stored: &Stored<T>) -> Self {
-        let root = trace::shape_of::<T>(&mut self.types);
+        let root = trace::shape_of::<T>(&mut self.types, trace::Naming::Serde);
         self.types.insert(stored.name.into(), root);
         self
     }

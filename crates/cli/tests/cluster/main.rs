@@ -10,6 +10,7 @@ mod crashes;
 mod earlier_runs;
 mod embedded;
 mod folders;
+mod formats;
 mod full_disks;
 mod guests;
 mod handles;

@@ -1,10 +1,10 @@
 //! The messages between replicas. Each Raft message names the replica that it is for, and any other
-//! replica answers `None`.
+//! replica answers `None`. Replicas of two releases would not apply one log alike, so they are deaf to each other.
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
 use bytes::Bytes;
-use kiln_net::{Access, Call, Lane, Stream};
+use kiln_net::{Access, Call, Lane, Skew, Stream};
 use kiln_types::ShardId;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
@@ -23,6 +23,7 @@ macro_rules! calls {
             const METHOD: &'static str = concat!("consensus.", $method);
             const LANE: Lane = Lane::$lane;
             const ACCESS: Access = Access::$access;
+            const SKEW: Skew = if matches!(Self::ACCESS, Access::Anyone) { Skew::Either } else { Skew::Never };
             type Reply = $reply;
         })*
 
@@ -55,6 +56,7 @@ pub(crate) struct Appends;
 impl Stream for Appends {
     const METHOD: &'static str = "consensus.appends";
     const ACCESS: Access = Access::Node;
+    const SKEW: Skew = Skew::Never;
     type Up = Append;
     type Down = Appended;
 }

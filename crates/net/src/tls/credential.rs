@@ -231,6 +231,7 @@ fn client_config(
         .with_root_certificates(roots)
         .with_client_auth_cert(chain, key)?;
     config.resumption = Resumption::disabled();
+    config.alpn_protocols = crate::Dialect::protocols();
     Ok(config)
 }
 
@@ -253,5 +254,6 @@ fn server_config(
         .map_err(damaged)?;
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
+    config.alpn_protocols = crate::Dialect::protocols();
     Ok(config)
 }

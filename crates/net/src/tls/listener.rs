@@ -20,7 +20,7 @@ use super::{
     revocations::RevocationGuard, socket,
 };
 use crate::{
-    NetError, Role, Router, UserLimitsConfig,
+    Dialect, NetError, Role, Router, UserLimitsConfig,
     allowance::{Allowance, UserLimiters},
     crowd::Crowd,
     hello::Purpose,
@@ -134,6 +134,7 @@ struct AcceptedConnection {
     pipe: TlsStream<Buffered>,
     who: Identity,
     purpose: Purpose,
+    dialect: Dialect,
     permits: ConnectionPermits,
 }
 
@@ -205,8 +206,9 @@ impl Acceptor {
         let who = self.credential.peer_certificate(pipe.get_ref().1)?.identity;
         let permits = self.acquire_permits(&who);
         let verdict = permits.as_ref().map(drop).map_err(NetError::clone);
-        let purpose = self.router.exchange_hello(&mut pipe, &who.holder, verdict).await?;
-        Ok(AcceptedConnection { pipe, who, purpose, permits: permits? })
+        let (dialect, purpose) =
+            self.router.exchange_hello(&mut pipe, &who.holder, verdict).await?;
+        Ok(AcceptedConnection { pipe, who, purpose, dialect, permits: permits? })
     }
 
     fn acquire_permits(&self, who: &Identity) -> Result<ConnectionPermits, NetError> {
@@ -224,7 +226,7 @@ impl Acceptor {
 
     async fn serve(
         self: Arc<Self>,
-        AcceptedConnection { mut pipe, who, purpose, permits }: AcceptedConnection,
+        AcceptedConnection { mut pipe, who, purpose, dialect, permits }: AcceptedConnection,
     ) {
         let ConnectionPermits { revocation_guard, allowance, permit: _permit } = permits;
         if !matches!(purpose, Purpose::BulkCalls)
@@ -237,7 +239,7 @@ impl Acceptor {
         let lasts = if who.holder.role == Role::Node { Duration::MAX } else { who.time_left() };
         let pipe = revocation_guard.guard(pipe);
         let (is_endorsed, seat) = (who.is_endorsed, Some(self.crowd.join()));
-        let visitor = Visitor { peer: who.holder.into(), is_endorsed, seat };
+        let visitor = Visitor { peer: who.holder.into(), is_endorsed, seat, dialect };
         _ = timeout(lasts, self.router.serve_after_hello(pipe, visitor, purpose, allowance)).await;
     }
 }

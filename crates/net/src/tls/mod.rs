@@ -24,7 +24,7 @@ use tokio::runtime::Handle;
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use self::buffered::Buffered;
-use crate::{Lane, NetError, Network, Pipe, Transport};
+use crate::{Dialect, Lane, NetError, Network, Pipe, Transport};
 
 /// Where each lane's connections and handlers run.
 #[derive(Clone)]
@@ -81,7 +81,13 @@ impl Tls {
 #[async_trait::async_trait]
 impl Transport for Tls {
     async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
+        Ok(self.negotiate(to).await?.0)
+    }
+
+    async fn negotiate(&self, to: SocketAddr) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
         let pipe = self.handshake(to).await?;
+        let is_current = pipe.get_ref().1.alpn_protocol() == Some(&Dialect::Current.protocol());
+        let dialect = if is_current { Dialect::Current } else { Dialect::Previous };
         let node = self.credential.peer_certificate(pipe.get_ref().1)?.identity;
         // Passed on as it is, the error would seem to be about this side's credential.
         let distrust = |error: NetError| NetError::Untrusted(error.to_string());
@@ -89,7 +95,7 @@ impl Transport for Tls {
             true => self.credential.revocations().admit_even_if_expired(&node),
             false => self.credential.revocations().admit(&node),
         };
-        Ok(admitted.map_err(distrust)?.guard(pipe))
+        Ok((admitted.map_err(distrust)?.guard(pipe), dialect))
     }
 
     async fn probe_machine(&self, to: SocketAddr) {
