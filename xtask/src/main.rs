@@ -1,7 +1,8 @@
-//! `cargo xtask build | test | quick | repeat | lint | faults | fuzz | demo`. Each does all its own set-up.
+//! `cargo xtask build | dist | test | quick | repeat | lint | faults | fuzz | demo`. Each does all its own set-up.
 //!
 //! The guests' compilers are set up by the first build script or test that needs them: see `crates/toolchain`.
 
+mod dist;
 mod fuzz;
 mod harness;
 mod nextest;
@@ -19,6 +20,7 @@ use step::run;
 
 const USAGE: &str = "usage: cargo xtask COMMAND
   build   leaves target/release/kiln ready to use
+  dist    leaves an archive of it, with the service file and completions, in target/dist
   test    runs every lint and every test
   quick   runs each crate's own tests, which start no cluster; further flags go to nextest
   repeat  COUNT [nextest's flags]: runs the chosen tests COUNT times, and counts the failures of each
@@ -40,6 +42,7 @@ fn main() -> ExitCode {
     let args: Vec<_> = env::args().skip(1).collect();
     let result = match args.iter().map(String::as_str).collect::<Vec<_>>()[..] {
         ["build"] => build(),
+        ["dist"] => dist::dist(),
         ["test"] => suite::test(),
         ["quick", ref flags @ ..] => suite::quick(flags),
         ["repeat", count, ref flags @ ..] => nextest::repeat(count, flags),
