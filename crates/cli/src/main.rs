@@ -37,7 +37,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Runs async code across a build farm, with each task in a sandbox near its data.
 #[derive(Parser)]
-#[command(name = "kiln", version)]
+#[command(name = "kiln", version = version())]
 struct Cli {
     #[command(subcommand)]
     command: CliCommand,
@@ -220,6 +220,10 @@ impl ClientCommand {
             Self::Bench(command) => command.run(context).await,
         }
     }
+}
+
+fn version() -> &'static str {
+    format!("{} (wire version {})", env!("CARGO_PKG_VERSION"), kiln_net::WIRE_VERSION).leak()
 }
 
 fn print_completions(shell: clap_complete::Shell) -> Result<()> {

@@ -69,6 +69,8 @@ pub struct NodeStatus {
     pub machine: String,
     /// Its rack, if it names one.
     pub rack: Option<String>,
+    /// Its release's wire version, which `kiln --version` shows, unless no leader has heard from it.
+    pub wire_version: Option<u16>,
     /// Where it is reached.
     pub address: SocketAddr,
     /// Its current problems, such as a retry that keeps failing. Each disappears once it is
@@ -123,6 +125,7 @@ impl ClusterStatus {
                 (node.up, node.ready) = (node.up || seen.connected, *sessions == shard_count);
                 node.leader |= view.leader == id;
                 node.draining |= seen.draining;
+                node.wire_version = node.wire_version.max(seen.wire_version);
                 node.running += seen.running;
                 // A node reports the same problems to every shard, so one shard's list is enough.
                 // Prefer that of a shard that has quarantined it, unless shard 0 cannot dial it.
@@ -196,6 +199,7 @@ impl NodeStatus {
             quarantined: false,
             leader: false,
             running: 0,
+            wire_version: None,
             slots,
             memory_bytes,
             labels,
@@ -230,6 +234,7 @@ fn a_node_that_only_one_shard_has_given_up_is_known_to_be_lost_to_it() {
             draining: false,
             quarantined: false,
             connected,
+            wire_version: None,
             running: 0,
             problems: Vec::new(),
         });

@@ -20,7 +20,9 @@ pub enum NetError {
     Silent,
     #[error("the two sides do not trust each other ({0}); use a credential of this cluster")]
     Untrusted(String),
-    #[error("this side speaks wire version {ours} and the peer {theirs}; run one release on both")]
+    #[error(
+        "this side speaks wire version {ours} and the peer {theirs}; run one release on both, or upgrade the replicas' nodes first"
+    )]
     Version { ours: u16, theirs: u16 },
     #[error("this credential's role may not use `{0}`; ask an operator")]
     Denied(String),

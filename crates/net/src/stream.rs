@@ -91,11 +91,6 @@ impl<T: DeserializeOwned> Receiver<T> {
         self.decode(body)
     }
 
-    /// Which wire version the stream speaks.
-    pub fn dialect(&self) -> Dialect {
-        self.dialect
-    }
-
     /// The next message, if it has already come.
     pub fn try_recv(&mut self) -> Option<T> {
         let (body, _) = self.unread.try_recv().ok()?;

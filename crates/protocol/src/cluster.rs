@@ -77,6 +77,8 @@ pub struct RosterEntry {
     pub quarantined: bool,
     /// Whether the ledger has it as up, and it has a session with this leader.
     pub connected: bool,
+    /// Its release's wire version, if it has had a session with this leader.
+    pub wire_version: Option<u16>,
     /// Its live attempts in this shard.
     pub running: u32,
     /// What it says is wrong with it, if it is connected.

@@ -133,6 +133,8 @@ pub struct Hello {
     pub settings: SharedSettings,
     /// Whether its folder is new, or an operator has just moved it. No other node may change its address.
     pub is_arriving: bool,
+    /// The newest wire version that it speaks. A node of version 9 leaves this zero.
+    pub wire_version: u16,
 }
 
 /// A digest of each setting that must be the same on every node, by its name.

@@ -226,6 +226,13 @@ impl Worker {
         self.0.draining.subscribe()
     }
 
+    /// Accepts no more attempts, and returns once each that it has started has ended, or only waits for others.
+    pub async fn finish_tasks(&self) {
+        while self.0.state.lock().release_unstarted() {
+            sleep(RELEASE_EVERY).await;
+        }
+    }
+
     /// Releases every attempt to its leader and accepts no more. Returns once the shards have
     /// recorded that, so it does not return while one of them has no leader.
     pub async fn stop(&self) {

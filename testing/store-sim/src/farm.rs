@@ -273,6 +273,7 @@ fn roster_entry(machine: Machine, disk_bytes: u64) -> RosterEntry {
         draining: false,
         quarantined: false,
         connected: true,
+        wire_version: None,
         running: 0,
         problems: Vec::new(),
     }

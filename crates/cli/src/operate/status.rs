@@ -141,6 +141,7 @@ fn summary(report: &HealthReport) -> Vec<String> {
         capacity.slots,
         capacity.running
     )];
+    lines.extend(release_line(nodes));
     if demand.is_empty() {
         lines.push("demand    no task waits for a node".into());
     }
@@ -157,6 +158,20 @@ fn summary(report: &HealthReport) -> Vec<String> {
     });
     lines.extend(shards.iter().map(|shard| shard_line(report, shard)));
     lines
+}
+
+/// Names the nodes that an upgrade has yet to reach.
+fn release_line(nodes: &[NodeStatus]) -> Option<String> {
+    let newest = nodes.iter().filter_map(|it| it.wire_version).max()?;
+    let behind = nodes.iter().filter(|it| it.wire_version.is_some_and(|it| it < newest));
+    let behind = Vec::from_iter(behind.map(|it| &it.name[..]));
+    Some(match behind.len() {
+        0 => format!("release   wire version {newest}"),
+        count => format!(
+            "release   wire version {newest}; {count} still to upgrade: {}",
+            behind.join(" ")
+        ),
+    })
 }
 
 fn shard_line(report: &HealthReport, ShardStatus { shard, leader, .. }: &ShardStatus) -> String {

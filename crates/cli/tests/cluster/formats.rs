@@ -95,6 +95,7 @@ async fn a_node_of_the_previous_release_is_answered_by_a_leader_and_not_by_a_rep
     let roster = old.call(to, &OldRoster(GetRoster { shard })).await.unwrap().unwrap();
     let names = BTreeSet::from_iter(roster.nodes.iter().map(|it| &it.info.name[..]));
     assert_eq!(names, ["n0", "n1", "n2"].into());
+    assert!(status.nodes.iter().all(|it| it.wire_version == Some(WIRE_VERSION)));
 
     let (ours, theirs) = (WIRE_VERSION - 1, WIRE_VERSION);
     assert_eq!(old.call(to, &OldRoom(shard)).await, Err(NetError::Version { ours, theirs }));

@@ -226,3 +226,34 @@ fn a_node_that_is_told_to_stop_hands_over_its_shard_and_its_attempts_before_it_g
         true
     });
 }
+
+#[test]
+fn a_stopping_node_lets_tasks_finish_until_its_limit_or_a_second_signal() {
+    let cluster = Cluster::start_with(
+        "--nodes 5 --slots 0 --shards 1 --replicas 3 --set attempt_trace=\"trace\" \
+         --set n3:slots=1 --set n3:labels=[\"n3\"] --set n3:finish_tasks_ms=100000000 \
+         --set n4:slots=1 --set n4:labels=[\"n4\"] --set n4:finish_tasks_ms=300",
+    );
+    let start_on = |name: &str, time_ms: u32| {
+        let trace = cluster.node(name).config.with_file_name("trace");
+        let traced = || fs::read(&trace).unwrap().len();
+        let (before, job) = (traced(), cluster.submit(&format!("timer {time_ms} --label {name}")));
+        wait_until("the guest has started", || traced() > before);
+        job
+    };
+    let job = start_on("n3", 3_000);
+    terminate(&cluster, "n3");
+    // No other node could have run it again.
+    cluster.kiln(&["join", &job, "--timeout", "60s"]).ok();
+
+    start_on("n4", 100_000_000);
+    terminate(&cluster, "n4");
+
+    cluster.up();
+    start_on("n3", 100_000_000);
+    let pid = cluster.node("n3").pid.unwrap();
+    wait_until("repeated signals have stopped it", || {
+        _ = kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::TERM);
+        !is_alive(pid)
+    });
+}

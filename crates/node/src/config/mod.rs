@@ -86,6 +86,10 @@ pub struct NodeConfig {
     /// timeout, and to parents whose restart is known to repeat work.
     #[serde(default = "NodeConfig::default_max_waiting_guests")]
     pub max_waiting_guests: usize,
+    /// How long it lets running tasks finish after a SIGTERM. The rest then start again elsewhere. It is
+    /// zero by default because whatever stops the node must be told to wait as long. See `journal/rolling-upgrades.md`.
+    #[serde(default)]
+    pub finish_tasks_ms: u64,
     /// A file to which it appends a line of JSON whenever a guest starts or stops.
     pub attempt_trace: Option<PathBuf>,
     /// What it writes to standard error.

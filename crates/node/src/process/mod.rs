@@ -156,7 +156,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     let terminate = signal(SignalKind::terminate())?;
     tracing::info!(name = config.name, %address, "started");
     let saved = async { _ = tokio::join!(observations.saved(), profiles.saved()) };
-    shutdown::until_handed_over(terminate, &worker, store, saved, &replicas).await;
+    shutdown::until_handed_over(terminate, &config, &worker, store, saved, &replicas).await;
     // All that was acknowledged is on disk, and guests' threads need not be waited for.
     std::process::exit(0)
 }

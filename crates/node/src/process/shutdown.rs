@@ -1,4 +1,4 @@
-//! Takes a node out of service: gradually when it is drained, and within seconds after a SIGTERM.
+//! Takes a node out of service: gradually when it is drained, and after a SIGTERM.
 
 use std::time::Duration;
 
@@ -8,6 +8,8 @@ use kiln_store::Store;
 use kiln_worker::Worker;
 use tokio::{signal::unix::Signal, time::timeout};
 
+use crate::NodeConfig;
+
 /// Handing over only saves the cluster time, so it is given up if a shard is out of reach.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(5);
 /// A record or a profile that is lost only costs the next build some time.
@@ -15,10 +17,12 @@ const SAVE_RECORDS_WITHIN: Duration = Duration::from_secs(1);
 /// A pack that goes unreported is reported by its other holder, or after the restart.
 const REPORT_PACKS_WITHIN: Duration = Duration::from_secs(1);
 
-/// Waits for `terminate`, and then hands the node's leaderships and attempts to other nodes.
+/// Waits for `terminate`, lets tasks finish for the configured time or until a second signal, and then hands the
+/// node's leaderships and attempts to other nodes.
 /// `saved` must return once the node's pending records and profiles are stored.
 pub(crate) async fn until_handed_over(
     mut terminate: Signal,
+    config: &NodeConfig,
     worker: &Worker,
     store: &Store,
     saved: impl Future<Output = ()>,
@@ -39,6 +43,13 @@ pub(crate) async fn until_handed_over(
     }
     tracing::info!("stopping");
     store.set_closed(true);
+    let grace = Duration::from_millis(config.finish_tasks_ms);
+    if !grace.is_zero() {
+        tokio::select! {
+            _ = timeout(grace, worker.finish_tasks()) => {}
+            _ = terminate.recv() => {}
+        }
+    }
     let saved = timeout(SAVE_RECORDS_WITHIN, saved);
     let reported = timeout(REPORT_PACKS_WITHIN, store.flush_reports());
     let hand_over =

@@ -214,6 +214,7 @@ mod tests {
             draining: false,
             quarantined: false,
             connected: true,
+            wire_version: None,
             running: 0,
             problems: Vec::new(),
         }

@@ -88,8 +88,8 @@ pub(crate) struct Leader {
     leases: Leases,
     /// Whether the roster has changed since consensus and the nodes were last told of it.
     has_roster_changed: bool,
-    /// What each node's last hello said of its configuration.
-    settings: BTreeMap<NodeId, SharedSettings>,
+    /// What each node's last hello said of its wire version and its configuration.
+    settings: BTreeMap<NodeId, (u16, SharedSettings)>,
     /// Where a process that has been replaced last said hello from, and when.
     twins: BTreeMap<NodeId, (SocketAddr, Instant)>,
     /// See [`LocalShards::set_undialable`](crate::LocalShards::set_undialable).

@@ -93,7 +93,7 @@ impl Leader {
     pub(super) fn welcome(
         &mut self,
         state: &ShardState,
-        Hello { info, uptime, attempts, settings, .. }: Hello,
+        Hello { info, uptime, attempts, settings, wire_version, .. }: Hello,
         orders: Orders,
         reply: ReplySender<SessionId>,
     ) {
@@ -101,7 +101,7 @@ impl Leader {
         let Some(member) = state.ledger.roster().current(node) else { return };
         let session = self.sessions.open(&info, orders);
         self.detector.on_connected(&mut self.sessions, node.id);
-        self.settings.insert(node.id, settings);
+        self.settings.insert(node.id, (wire_version.max(kiln_net::WIRE_VERSION - 1), settings));
         // A node that was down or cut off learns of all revocations as soon as it is back.
         let revoked = state.registry.revoked();
         if self.io.shard == REGISTRY_SHARD || !revoked.is_empty() {

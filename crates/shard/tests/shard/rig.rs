@@ -348,6 +348,7 @@ impl Worker {
             retention: Default::default(),
             settings: Default::default(),
             is_arriving: true,
+            wire_version: kiln_net::WIRE_VERSION,
         };
         let control = from.network().open::<ControlStream>(leader).await.unwrap();
         let worker = Self { hello, requests, orders, control, unread: VecDeque::new(), events: 0 };

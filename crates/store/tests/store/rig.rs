@@ -323,6 +323,7 @@ impl Rig {
                 draining: false,
                 quarantined: false,
                 connected: false,
+                wire_version: None,
                 running: 0,
                 problems: Vec::new(),
             });

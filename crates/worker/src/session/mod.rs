@@ -170,8 +170,17 @@ impl<'a> OpenSession<'a> {
         let (info, uptime) = (shared.config.info.clone(), shared.began.elapsed());
         let (retention, settings) = (shared.config.retention, shared.config.settings.clone());
         let is_arriving = shared.is_arriving.load(std::sync::atomic::Ordering::Relaxed);
-        let hello =
-            Hello { shard, shard_count, info, uptime, attempts, retention, settings, is_arriving };
+        let hello = Hello {
+            shard,
+            shard_count,
+            info,
+            uptime,
+            attempts,
+            retention,
+            settings,
+            is_arriving,
+            wire_version: kiln_net::WIRE_VERSION,
+        };
         self.requests.send(&vec![NodeRequest::Hello(Box::new(hello))])?;
         let answer = timeout(SUSPECT_AFTER, self.orders.recv()).await.or(Err(NetError::Silent))?;
         Ok(answer.unwrap_or_default())

@@ -332,6 +332,18 @@ impl WorkerState {
         ids.into_iter().collect()
     }
 
+    /// Closes the slots and releases the attempts that have not started. Returns whether any is still at work.
+    pub(crate) fn release_unstarted(&mut self) -> bool {
+        self.slots.is_closed = true;
+        let unstarted = self.attempts.iter().filter(|it| !it.1.started).map(|it| *it.0);
+        for id in Vec::from_iter(unstarted) {
+            self.end_attempt(id, Action::Release);
+        }
+        self.load_changed();
+        let computes = |id| self.slots.has_computed_for(id, PARENT_COMPUTES_AFTER);
+        self.attempts.iter().any(|(&id, record)| record.open.is_empty() || computes(id))
+    }
+
     /// Closes the slots and releases every attempt. Returns true once they were closed by an
     /// earlier call and the ledgers have applied every event.
     pub(crate) fn release_all(&mut self) -> bool {
