@@ -144,12 +144,12 @@ class Upgrade:
         print(f"{len(self.builds)} uploads and {sum(bool(it.job) for it in self.builds)} jobs are whole")
 
 
-def main() -> None:
+def main(kind: type[Upgrade], usage: Optional[str]) -> None:
     if len(sys.argv) not in (3, 4):
-        sys.exit(__doc__)
+        sys.exit(usage)
     old, new = (Path(it).resolve() for it in sys.argv[1:3])
     with tempfile.TemporaryDirectory() as root:
-        upgrade = Upgrade(old, new, Path(root).resolve(), int(sys.argv[3]) if sys.argv[3:] else 0)
+        upgrade = kind(old, new, Path(root).resolve(), int(sys.argv[3]) if sys.argv[3:] else 0)
         upgrade.old.build_tasks()
         try:
             upgrade.run()
@@ -162,4 +162,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    main(Upgrade, __doc__)

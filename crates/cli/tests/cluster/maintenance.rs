@@ -230,7 +230,7 @@ fn a_node_that_is_told_to_stop_hands_over_its_shard_and_its_attempts_before_it_g
 #[test]
 fn a_stopping_node_lets_tasks_finish_until_its_limit_or_a_second_signal() {
     let cluster = Cluster::start_with(
-        "--nodes 5 --slots 0 --shards 1 --replicas 3 --set attempt_trace=\"trace\" \
+        "--nodes 5 --slots 0 --set attempt_trace=\"trace\" \
          --set n3:slots=1 --set n3:labels=[\"n3\"] --set n3:finish_tasks_ms=100000000 \
          --set n4:slots=1 --set n4:labels=[\"n4\"] --set n4:finish_tasks_ms=300",
     );
@@ -246,6 +246,7 @@ fn a_stopping_node_lets_tasks_finish_until_its_limit_or_a_second_signal() {
     // No other node could have run it again.
     cluster.kiln(&["join", &job, "--timeout", "60s"]).ok();
 
+    cluster.up();
     start_on("n4", 100_000_000);
     terminate(&cluster, "n4");
 
