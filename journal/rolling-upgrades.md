@@ -1,0 +1,41 @@
+# Upgrading a farm while it builds
+
+**Problem.** Each release so far has had a new wire version, and a peer of another version was turned away at the hello. So an upgrade stopped every node and every client at once.
+A restart also threw away all that the node was computing: a task of 40 s began again.
+
+## Messages
+
+| Option | Why not, or why |
+|---|---|
+| Freeze every message, and add only methods and variants | No machinery, but one new field in `Spec` or `NodeInfo` needs a second copy of each message that holds it, and code to choose between them. |
+| Send names, as MessagePack or Protocol Buffers do | Every message of every farm pays, for the sake of an hour's upgrade. Wire version 9 could not be reached either. Not measured. |
+| Keep the last release's types, with conversions written by hand | About 550 types, most of them private. |
+| **Translate by a recorded schema** | Chosen. Stored data is converted so already. Peers of one release pay a comparison for each message. |
+
+The later release does all the work, so that wire version 9, which knows nothing of this, can be the earlier one. It traces today's shape of a message when it is first needed,
+compiles a plan from that and the recorded shape, and rewrites postcard as postcard. A message whose shape is unchanged is not rewritten. A test fails if a plan cannot be made.
+
+Recording today's shapes too would have spared the binary its tracers. But between a change and the next recording, translation would have given nonsense and no error.
+
+**A dialler must know what to speak before its hello,** because calls follow that without waiting for an answer. The first design tried the new version, and dialled again when refused.
+That needs a mark on the address, and a stale mark leaves two new nodes speaking the old version to each other, in which Raft is refused. It was dropped before it was built.
+TLS's protocol negotiation gives the answer with no state and no further round trip: a listener of version 9 picks no protocol.
+
+## Replicas
+
+Replicas of two releases are deaf to each other, so their nodes restart together and the shards pause for one restart.
+
+A new replica could safely follow an old leader, since it applies old entries by the old rules. Replicas could then be restarted singly, with no pause. But it must not ask old ones for votes,
+as it could never send them its entries. An old leader knows nothing of that, and would keep handing over to a replica that cannot win. So this was not built.
+
+Leaders being first gives one simple rule: nobody is ever ahead of a leader. A new worker or client refuses an old leader, so nothing that it asks for can be dropped in silence on the way there.
+
+## Letting tasks finish
+
+After a SIGTERM, a node closes its slots, hands back what it has not started, and waits up to `finish_tasks_ms` for attempts that compute. Parents that only wait are not waited for, since a release's root lasts as long as the release.
+The default is zero: service files in use kill the node 15 s after the signal, and it would then hand nothing over.
+
+## Checks
+
+`crates/upgrade/recorded/rolling.py` takes eight nodes from 91f6ce3 to this release. Old and new clients put, submit, join, get, and run `kiln ninja` and native commands throughout.
+Midway it kills the leader, and an old worker that returns as it was. No command may fail.
