@@ -8,6 +8,7 @@
     run.py release --profile thousand --tasks 100000
     run.py release --kill leader --after-s 5
     run.py tiny chain --system kiln ray   the same files on both
+    run.py rush --profile thousand --cluster PLAN --why    on a farm that is up, with what jobs waited for
 
 A workload is one of generate.py's names, a JSON file, `warm` (the last name again with a new salt)
 `again` (the last file, unchanged), `edit` (`sources` with another 1% of its files changed) or
@@ -22,6 +23,7 @@ import json
 import math
 import random
 import shutil
+import statistics
 import subprocess
 import sys
 import threading
@@ -91,7 +93,24 @@ def write_workloads(args, folder):
     return runs
 
 
+def explained(args, cluster, workload, report):
+    """With --why, has slowest.py print what the report's jobs waited for."""
+    if args.why:
+        command = [sys.executable, BENCH / "slowest.py", workload, "-", "--kiln", args.kiln, "--count=8"]
+        subprocess.run(command, input=json.dumps(report), text=True, env=cluster.env)
+    return report
+
+
+def on_running_cluster(args, workloads):
+    cluster = Cluster(args, args.cluster)
+    for workload in workloads:
+        yield explained(args, cluster, workload, cluster.replay(workload))
+
+
 def on_kiln(args, folder, workloads):
+    if args.cluster:
+        yield from on_running_cluster(args, workloads)
+        return
     with Cluster(args, folder / "cluster") as cluster:
         for number, workload in enumerate(workloads):
             restarts = args.restart or number in args.restarts
@@ -101,7 +120,7 @@ def on_kiln(args, folder, workloads):
                 cluster.up()
             with editing(cluster, folder / "edited") if args.edits else contextlib.nullcontext():
                 report = cluster.replay(workload)
-            yield report
+            yield explained(args, cluster, workload, report)
 
 
 def on_ray(args, _folder, workloads):
@@ -182,6 +201,8 @@ def figures(report, verdict):
     largest = verdict.get("largest_job", {})
     last_large = verdict.get("last_large_job_ends", {})
     tasks = sum(known("tasks")) or None
+    most = max(known("tasks"), default=0)
+    large_ms = [job["latency_ms"] for job in report["jobs"] if last_large and job.get("tasks") == most]
     return {
         "check": f"WRONG({len(verdict['wrong'])})" if verdict["wrong"] else "ok",
         "latency_ms": over(largest.get("latency_ms"), 1, 1),
@@ -190,8 +211,10 @@ def figures(report, verdict):
         "ratio": over(largest.get("latency_ms"), largest.get("free_farm_ms"), 3),
         "to_bound": over(largest.get("latency_ms"), largest.get("bound_ms"), 3),
         "last_large_ratio": over(last_large.get("at_ms"), last_large.get("free_farm_ms"), 3),
+        "slowest_to_median": over(max(large_ms), statistics.median(large_ms), 3) if large_ms else None,
         "rework_ms": verdict.get("rework", {}).get("free_farm_ms"),
         "rework_tasks": verdict.get("rework", {}).get("tasks"),
+        "everyday_p50_ms": verdict.get("other_jobs_over_bound_ms", {}).get("p50"),
         "everyday_p99_ms": verdict.get("other_jobs_over_bound_ms", {}).get("p99"),
         "cancel_ack_ms": over(max(known("cancel_ack_ms"), default=0) or None, 1, 1),
         "moved_mb": over(report.get("bytes_moved"), 1e6, 1),
@@ -202,6 +225,7 @@ def figures(report, verdict):
         "cached_before_mb": over(report.get("cached_bytes_after_ingest"), 1e6, 1),
         "tasks": tasks,
         "attempts": sum(known("attempts")) if known("attempts") else None,
+        "attempts_per_task": over(sum(known("attempts")) or None, tasks, 3),
         "reused": sum(known("tasks_reused")),
         "peak_slots": report.get("peak_slots_held"),
         "ingest_s": over(report.get("ingest_ms"), 1e3, 1),
@@ -266,6 +290,8 @@ def parse_args(words=None):
     add("--nodes", type=int, help="default: the profile's")
     add("--slots", type=int, help="on each node; default: the profile's")
     add("--shards", type=int, help="default: Kiln's own choice")
+    add("--cluster", type=Path, help="the folder of a cluster that is up, to use in place of a fresh one")
+    add("--why", action="store_true", help="also prints what the largest and the slowest jobs waited for")
     add("--cpus", help="confines the nodes to these processors, as in 0-1")
     add("--compute", choices=("burn", "sleep"), help="default: the profile's")
     add("--seed", type=int, default=random.randrange(1_000, 1_000_000), help="default: a new one")
@@ -304,6 +330,13 @@ def parse_args(words=None):
         parser.error("faults can be made only in Kiln's nodes")
     if "kiln" in args.system and not shutil.which(args.kiln):
         parser.error(f"there is no {args.kiln}; run `cargo xtask build`")
+    if args.cluster:
+        if args.kill or args.pause or args.slow or args.churn or args.restart or args.restarts or args.threads:
+            parser.error("with --cluster the nodes are elsewhere; strike.py makes faults there")
+        nodes = [it for it in Cluster(args, args.cluster).status()["nodes"] if it["up"] and it["slots"]]
+        if len({it["slots"] for it in nodes}) != 1:
+            parser.error("the cluster's nodes that have slots must have equally many")
+        args.nodes, args.slots = len(nodes), nodes[0]["slots"]
     return args
 
 
