@@ -55,7 +55,7 @@ def print_row(name, row):
 def print_path(kiln, job):
     for step in (critical_path(kiln, job) or {}).get("steps", []):
         began_ms = min((begin for begin, _ in step["stretches_ms"]), default=0)
-        print_row(round(began_ms), step["split_ms"] | {"over_ms": sum(step["split_ms"].values()), "job": job["job"]})
+        print_row(round(began_ms), step["split_ms"] | {"over_ms": sum(step["split_ms"].values()), "outside": 0})
 
 
 def main():
