@@ -13,9 +13,15 @@ pub fn default_replicas(sites: &[Site]) -> u8 {
     (if racks > 1 { racks } else { machines }).clamp(3, 4) as u8
 }
 
+/// A farm can never have more shards than it begins with, so it begins with enough for 10,000 nodes.
+/// `journal/growth.md` has what they cost while it is small.
+pub const LEAST_FARM_SHARDS: u16 = 8;
+/// A local cluster cannot outgrow its machine.
+pub const LEAST_LOCAL_SHARDS: u16 = 2;
+
 /// Every node keeps a session with every shard, so shards are added sparingly.
-pub fn default_shards(node_count: usize) -> u16 {
-    (node_count / 250).clamp(2, 16) as u16
+pub fn default_shards(node_count: usize, least: u16) -> u16 {
+    (node_count / 250).clamp(least.into(), 16) as u16
 }
 
 /// For each shard, its replicas as indices into `sites`, which has each node's.

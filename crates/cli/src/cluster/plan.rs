@@ -39,8 +39,8 @@ pub struct PlanArgs {
 /// The flags that `plan` and `up` share.
 #[derive(clap::Args, Default)]
 pub struct ClusterShape {
-    /// How many shards jobs are spread over. It cannot be changed later. Default: 2, or one for
-    /// every 250 nodes.
+    /// How many shards jobs are spread over. It cannot be changed later. Default: 8 for `plan` and
+    /// 2 for `up`, or one for every 250 nodes if that is more, up to 16.
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     shards: Option<u16>,
     /// How many replicas each shard has. It cannot be changed later. Default: 4, or 3 for as long as
@@ -68,6 +68,7 @@ pub fn run(context: &Context, folder: &ClusterFolder, args: PlanArgs) -> Result<
         folder,
         args.nodes.iter().map(|node| node.config(&like)).collect(),
         &args.shape,
+        layout::LEAST_FARM_SHARDS,
         |_| None,
     )?;
     let steps = format!(
@@ -79,9 +80,9 @@ pub fn run(context: &Context, folder: &ClusterFolder, args: PlanArgs) -> Result<
 }
 
 impl ClusterShape {
-    /// How many replicas all the shards of a cluster of `node_count` have, with a newcomer each.
+    /// How many replicas all the shards of a local cluster of `node_count` have, with a newcomer each.
     pub(super) fn most_replicas(&self, node_count: usize) -> usize {
-        let shards = self.shards.unwrap_or(layout::default_shards(node_count));
+        let shards = self.shards.unwrap_or(layout::default_shards(node_count, layout::LEAST_LOCAL_SHARDS));
         usize::from(shards.max(1)) * (usize::from(self.replicas.unwrap_or(4)) + 1)
     }
 }
@@ -92,13 +93,14 @@ pub fn write(
     folder: &ClusterFolder,
     nodes: Vec<NodeConfig>,
     shape: &ClusterShape,
+    least_shards: u16,
     local_dir: impl Fn(&str) -> Option<PathBuf>,
 ) -> Result<ClusterFile> {
     check_names(&nodes, &shape.set)?;
     let nodes = nodes.into_iter().map(|node| NodeConfig { native: shape.native, ..node });
     let nodes = nodes.map(|node| apply(&shape.set, &node)).collect::<Result<Vec<_>>>()?;
     check_addresses(&nodes)?;
-    let shards = shape.shards.unwrap_or(layout::default_shards(nodes.len()));
+    let shards = shape.shards.unwrap_or(layout::default_shards(nodes.len(), least_shards));
     let sites = Vec::from_iter(nodes.iter().map(NodeConfig::site));
     let replica_count = shape.replicas.unwrap_or(layout::default_replicas(&sites));
     ensure!(

@@ -248,7 +248,8 @@ fn create(folder: &ClusterFolder, args: &UpArgs) -> Result<ClusterFile> {
         ..like.clone()
     };
     let nodes = ports::pick(count)?.into_iter().enumerate().map(node).collect();
-    plan::write(folder, nodes, &args.shape, |name| Some(folder.path().join("nodes").join(name)))
+    let local_dir = |name: &str| Some(folder.path().join("nodes").join(name));
+    plan::write(folder, nodes, &args.shape, super::layout::LEAST_LOCAL_SHARDS, local_dir)
 }
 
 fn reopen(folder: &ClusterFolder, args: &UpArgs) -> Result<ClusterFile> {

@@ -31,7 +31,7 @@ fn each_mistake_in_a_configuration_is_named_without_starting_the_node() {
         ("\ndisk_bytes = ", "\ndisk_bytes = \"lots\" # ", &["disk_bytes", "such as \"512MiB\""]),
         ("\nadvertise = ", "\n# ", &["`advertise`: give the HOST:PORT"]),
         ("\nadvertise = ", "\nadvertise = \"0.0.0.0:1\" # ", &["`advertise`: give the HOST:PORT"]),
-        ("\nshards = 2\nslots = 1", "\nshards = 0\nslots = 9999", &["`shards`", "`slots`"]),
+        ("\nshards = 8\nslots = 1", "\nshards = 0\nslots = 9999", &["`shards`", "`slots`"]),
         ("\"localhost:2\"", "\"localhost\"", &["`contacts`"]),
         ("name = \"a\"", "name = \"b\"", &["is for `a`, not `b`"]),
         ("\"text\"", "\"xml\"", &["`text` or `json`"]),
