@@ -31,8 +31,9 @@ use tokio::runtime;
 
 const IDLE_BEFORE_EXIT: Timespec = Timespec { tv_sec: 30, tv_nsec: 0 };
 /// The niceness of guest threads. Competing with one spinning guest, the thread that renews leases
-/// gets 97% of a core.
-const NICENESS: i32 = 15;
+/// gets 75% of a core. A guest's thread needs a turn to stop, and a killed node's sockets stay open
+/// until it has had one. With this, it waits for that only three times as long as other programs do.
+const NICENESS: i32 = 5;
 
 thread_local! {
     static IS_ABOUT_TO_BE_FREE: Cell<bool> = const { Cell::new(false) };

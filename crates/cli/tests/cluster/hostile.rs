@@ -77,6 +77,21 @@ fn spinning_on_every_slot_never_costs_a_lease() {
     assert_eq!(starts(&cluster, "spin"), 3, "a guest was started again");
 }
 
+/// A thread needs a turn to stop its guest, and to exit. `testing/known-bugs/fixed` has scripts that
+/// time both beside 100 busy programs.
+#[test]
+fn no_thread_waits_much_longer_for_a_processor_than_other_programs_do() {
+    let cluster = traced("--nodes 1 --slots 1");
+    cluster.submit("spin");
+    wait_until("it has started", || starts(&cluster, "spin") == 1);
+    let pid = cluster.node("n0").pid.unwrap();
+    let niceness = |id| rustix::process::getpriority_process(rustix::process::Pid::from_raw(id));
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten();
+    let ids = threads.map(|it| it.file_name().to_str().unwrap().parse().unwrap());
+    let gap = ids.flat_map(niceness).max().unwrap() - niceness(pid as i32).unwrap();
+    assert!(gap <= 5, "a thread is {gap} steps below the node's own priority");
+}
+
 #[test]
 fn a_failure_is_retried_only_if_the_task_asks() {
     let cluster = Cluster::start();

@@ -58,8 +58,9 @@ use crate::{
     threads::set_scheduling_policy,
 };
 
-/// On a busy machine, moving data yields to leases and consensus, and guests yield to both.
-const BULK_NICENESS: i32 = 10;
+/// On a busy machine, moving data yields to leases and consensus, and guests yield to both. The
+/// steps are small, for the reason that `sandbox/threads.rs` gives.
+const BULK_NICENESS: i32 = 3;
 
 /// Runs a node, and ends the process after a SIGTERM.
 ///

@@ -33,7 +33,7 @@ const LEAST_MEMORY_BYTES: u64 = 128 << 20;
 const PIECE_BYTES: usize = 64 << 20;
 /// The child inherits the niceness of the store's threads. Adding this gives it the niceness of
 /// guests.
-const COMPILER_NICENESS: i32 = 5;
+const COMPILER_NICENESS: i32 = 2;
 
 /// The module's manifest, or the reason for refusing it.
 pub(super) type CompilerReply = Result<Manifest, Refusal>;

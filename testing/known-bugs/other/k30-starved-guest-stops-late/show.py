@@ -60,10 +60,13 @@ def crowd(node):
     """Has the node's guests share one processor with busy programs of the usual priority. Its other threads keep the rest."""
     everywhere = os.sched_getaffinity(0)
     processor = {sorted(everywhere)[os.getpid() % len(everywhere)]}
+    crowded = []
     for thread in map(int, os.listdir(f"/proc/{node.pid}/task")):
-        with contextlib.suppress(ProcessLookupError):
-            if os.getpriority(os.PRIO_PROCESS, thread) >= min(19, os.nice(0) + 15):
+        with contextlib.suppress(OSError), open(f"/proc/{node.pid}/task/{thread}/comm") as name:
+            if name.read() == "kiln-guest\n":
                 os.sched_setaffinity(thread, processor)
+                crowded.append(thread)
+    assert crowded, "no thread runs guests"
     for _ in range(RIVAL_COUNT):
         # Each ends by itself if this script is killed.
         os.sched_setaffinity(start("sh", "-c", f"while kill -0 {os.getpid()}; do :; done").pid, processor)
