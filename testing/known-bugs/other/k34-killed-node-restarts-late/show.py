@@ -15,7 +15,7 @@ import tempfile
 import time
 
 KILN = os.path.abspath(sys.argv[1])
-RIVAL_COUNT = 0 if "--control" in sys.argv[2:] else 100
+RIVAL_COUNT = 0 if "--control" in sys.argv[2:] else 300
 WORK = os.path.realpath(tempfile.mkdtemp(prefix="kiln-show-"))
 ENV = dict(os.environ, KILN_CLUSTER=f"{WORK}/cluster", XDG_STATE_HOME=f"{WORK}/state", KILN_WEB="off")
 ENV.pop("KILN_CREDENTIAL", None)
