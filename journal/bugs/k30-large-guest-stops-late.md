@@ -14,6 +14,7 @@ notice the stop.
 without the fix, though only under load. With it, at a load of 120, the guest had stopped by the time that the cancel returned. The test's 2 s no
 longer cover the freeing, so it now also waits for the node's memory to fall. Several such guests at once were not measured.
 
-**Still open.** On a busy machine the guest's own thread may not get its turn within 2 s.
-[A script](../../testing/known-bugs/other/k30-starved-guest-stops-late) shows it: beside 100 busy programs on one processor, guests stopped after 5 and 11 s.
 The test now allows 10 s for the freeing, where it had come to allow 20.
+
+**The guest's own turn** could still take over 2 s on a busy machine, as [a script](../../testing/known-bugs/fixed/k30-starved-guest-stops-late) showed.
+[Smaller steps of priority](k34-deadlines-on-busy-machines.md) fixed that.

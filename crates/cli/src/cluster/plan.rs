@@ -82,7 +82,8 @@ pub fn run(context: &Context, folder: &ClusterFolder, args: PlanArgs) -> Result<
 impl ClusterShape {
     /// How many replicas all the shards of a local cluster of `node_count` have, with a newcomer each.
     pub(super) fn most_replicas(&self, node_count: usize) -> usize {
-        let shards = self.shards.unwrap_or(layout::default_shards(node_count, layout::LEAST_LOCAL_SHARDS));
+        let shards =
+            self.shards.unwrap_or(layout::default_shards(node_count, layout::LEAST_LOCAL_SHARDS));
         usize::from(shards.max(1)) * (usize::from(self.replicas.unwrap_or(4)) + 1)
     }
 }
