@@ -226,3 +226,6 @@ fn voters_of(members: &Membership, is_wanted: impl Fn(u64) -> bool) -> BTreeSet<
     let voters = members.nodes().filter(|&(&id, _)| is_voter(members, id) && is_wanted(id));
     voters.map(|(_, member)| member.into()).collect()
 }
+
+#[cfg(test)]
+mod model;
