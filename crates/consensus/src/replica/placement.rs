@@ -9,8 +9,8 @@ use crate::{
     recovery::rule::may_begin_change,
 };
 
-/// How many voters a shard may have. It takes the most that it has hosts for, and gives one up only
-/// when that is lost or drained and has nowhere to go.
+/// How many voters a shard may have. It takes the most that it has hosts for, and has fewer only
+/// when one is lost or drained and has nowhere to go.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct SizeRange {
     pub least: usize,
@@ -98,7 +98,7 @@ impl Placement {
             all if all.len() < self.size.most && self.may_grow => {
                 self.grow().or_else(|| self.spread())
             }
-            _ => self.spread(),
+            _ => self.shrink().or_else(|| self.spread()),
         }
     }
 
@@ -163,13 +163,26 @@ impl Placement {
         })
     }
 
+    /// Gives up a voter of a shard that has too many, as when a forcing has kept both a newcomer and
+    /// the voter that it was to replace. The one with the most neighbours in its rack goes.
+    fn shrink(&self) -> Option<VoterChange> {
+        let spare = self.most_crowded().filter(|_| self.voters.len() > self.size.most)?;
+        Some(VoterChange { leaver: Some(spare.id), host: None, is_repair: false })
+    }
+
+    fn neighbours_of(&self, voter: &Voter) -> Option<usize> {
+        self.racks_besides(Some(voter)).get(self.rack_of(&voter.member)).copied()
+    }
+
+    fn most_crowded(&self) -> Option<&Voter> {
+        self.followers().max_by_key(|it| (self.neighbours_of(it), it.id))
+    }
+
     /// Moves one replica out of a rack that has several, if a rack that has fewer is in service.
     /// Replicas double up while too few racks are, and would otherwise stay so.
     fn spread(&self) -> Option<VoterChange> {
-        let neighbours =
-            |it: &Voter| self.racks_besides(Some(it)).get(self.rack_of(&it.member)).copied();
-        let crowded = self.followers().max_by_key(|it| (neighbours(it), it.id))?;
-        let (count, host) = (neighbours(crowded)?, self.host_for(crowded, None)?);
+        let crowded = self.most_crowded()?;
+        let (count, host) = (self.neighbours_of(crowded)?, self.host_for(crowded, None)?);
         let (racks, total) = (self.racks_besides(Some(crowded)), self.voters.len());
         let beside = racks.get(self.rack_of(&host)).copied().unwrap_or(0);
         let offered = self.hosts.iter().map(|it| self.rack_of(it));

@@ -466,3 +466,27 @@ async fn force_alone_and_commit(cluster: &Cluster, node: usize, command: &str) {
     cluster.plan(&[node]).await.unwrap().carry_out(&cluster.operator()).await.unwrap();
     cluster.commit(command).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_forcing_that_keeps_both_a_newcomer_and_its_leaver_is_followed_by_giving_one_up() {
+    let mut cluster = Cluster::new(4, 3).await;
+    cluster.commit("a").await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+    cluster.nodes[3].disk.set_sync_time(std::time::Duration::from_millis(200));
+    let leadership = cluster.leader().await.1;
+    leadership.offer_hosts(vec![cluster.nodes[3].info.clone()]);
+    leadership.evacuate([cluster.nodes[2].info.node.id].into());
+    cluster.until("a learner is added", |it| it.status(1).unwrap().members.len() == 4).await;
+    // Two that move at once leave no quorum, though every log is there.
+    for node in [0, 1] {
+        cluster.kill(node).await;
+        cluster.start_elsewhere(node).await;
+    }
+    cluster.stays_leaderless().await;
+    assert_eq!(cluster.plan(&[0, 1, 2, 3]).await.unwrap().kept.len(), 4);
+    cluster.force(&[0, 1, 2, 3]).await;
+    cluster.commit("b").await;
+    let holders = |it: &Cluster| Vec::from_iter((0..4).filter(|&node| it.role(node).is_some()));
+    cluster.until("three replicas are left", |it| holders(it).len() == 3).await;
+    cluster.settle(&holders(&cluster), &["a", "b"]).await;
+}

@@ -50,6 +50,7 @@ fn growing_and_shrinking_lose_nothing() {
     check_whole(Model { most_voters: 4, ..THREE });
     check_whole(Model { least_voters: 2, voters: 2, wipes: 1, ..THREE });
     check_whole(FOUR);
+    check_whole(Model { voters: 5, least_voters: 4, elections: 0, ..FOUR });
 }
 
 #[test]
