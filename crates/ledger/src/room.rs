@@ -3,8 +3,8 @@
 //!
 //! A job fails if its own user has reached their *limit*. If it is others who have the room, the job is
 //! *short*: the attempt whose spawn or result did not fit is taken away, and the job's tasks are *held*
-//! until there is room. It does not fail for others' live work, which may only be slow or held up by a
-//! fault. If that stands still for [`MAX_STANDSTILL`], it is the largest user who gives way.
+//! until there is room. Whatever has the room may only be slow or held up by a fault, so no job fails for
+//! that, however long it takes. `journal/ledger-room.md` shows that no limit would do.
 //!
 //! Jobs free room only by ending, so they must not all wait for each other. As in the banker's algorithm,
 //! all users but the largest therefore keep within a *pool*, which is the room less one user's limit. The
@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-use kiln_protocol::events::Action;
+use kiln_protocol::{Liveness, events::Action};
 use kiln_types::{Failure, JobId, Object, Refusal, Rules, TaskId};
 use serde::{Deserialize, Serialize};
 
@@ -37,10 +37,9 @@ const MAX_LIMIT_BYTES: u64 = 5 << 30;
 const HEADROOM_BYTES: u64 = 256 << 10;
 /// How many held tasks one command lets go, so that a large job does not stall the leader.
 const RELEASE_STEP: usize = if cfg!(test) { 64 } else { 4_096 };
-/// How long a job that is [`Verdict::Stuck`] waits while nothing moves, as a write to a full store does.
+/// How long a job that [`Verdict::WaitsForOwnRecords`] does so, as a write to a full store does.
 const MAX_IDLE_WAIT: Duration = Duration::from_secs(600);
-/// The same for one that [`Verdict::WaitsForOthers`]. Theirs may be in one long step, or its node may be
-/// away overnight, so this is much longer.
+/// The same for one that [`Verdict::WaitsForOthers`], in format 9 alone.
 const MAX_STANDSTILL: Duration = Duration::from_secs(20 * 3600);
 /// A user's limit is not held below this for the pool's sake, if the pool still has [`LEAST_POOL_BYTES`].
 const FULL_LIMIT_BYTES: u64 = 2 << 30;
@@ -100,9 +99,10 @@ struct Shortage {
 enum Verdict {
     Fits,
     WaitsForOthers,
-    /// It waits for what no other user's end would bring: for its own user's finished jobs to be stored, or
-    /// for the disks to get back so much room that the largest user can go on.
-    Stuck,
+    /// Its own user's finished jobs, which have yet to be stored, take the rest of their limit.
+    WaitsForOwnRecords,
+    /// The disks have lost so much room that not even the largest user can go on.
+    WaitsForDisks,
     PastLimit,
 }
 
@@ -196,14 +196,14 @@ impl Room {
         if own.live_bytes() + size_bytes > limit_bytes {
             Verdict::PastLimit
         } else if own.size_bytes + size_bytes > limit_bytes {
-            Verdict::Stuck
+            Verdict::WaitsForOwnRecords
         } else if self.fits(own, size_bytes + margin_bytes) {
             Verdict::Fits
         } else if own.live_bytes() >= self.largest_bytes
             && self.total_bytes - self.ended_bytes + size_bytes + margin_bytes
                 > self.size_bytes() / 8 * 9
         {
-            Verdict::Stuck
+            Verdict::WaitsForDisks
         } else {
             Verdict::WaitsForOthers
         }
@@ -313,7 +313,7 @@ impl Ledger {
         match self.room.judge(&job.user, id, size_bytes, 0) {
             Verdict::Fits => return true,
             Verdict::PastLimit => self.fail_for_room(id, self.room.limit_of(id)),
-            Verdict::WaitsForOthers | Verdict::Stuck => {
+            Verdict::WaitsForOthers | Verdict::WaitsForOwnRecords | Verdict::WaitsForDisks => {
                 let shortage = self.room.shortages.entry(id).or_default();
                 shortage.needed_bytes = shortage.needed_bytes.max(Some(size_bytes));
             }
@@ -368,14 +368,19 @@ impl Ledger {
         self.room.shortages.iter().filter_map(judge).collect()
     }
 
-    /// Call this whenever the retention clock moves. Finished jobs may never be stored, live ones may
-    /// never end, and other data may keep the disks. One job then fails, which may make room for the rest.
+    /// Call this whenever the retention clock moves. A job fails if its user's finished jobs cannot be stored
+    /// although the nodes that store are up. Earlier formats also ended other waits by failing a job.
     pub(crate) fn end_idle_wait(&mut self) {
         self.room.is_review_due = true;
         let Some((waiter, verdict)) = self.largest_overdue_job() else { return };
         let are_records_in_the_way = self.room.ended_bytes > self.room.largest_bytes;
         let (id, limit) = match self.largest_users_largest_job() {
-            _ if verdict == Verdict::Stuck => (
+            _ if self.rules >= Rules::Format10 => (
+                waiter,
+                "live work for now: for ten minutes, your finished jobs have found no room in your \
+                 storage quota or on the disks; free some with `kiln delete`",
+            ),
+            _ if verdict != Verdict::WaitsForOthers => (
                 waiter,
                 "live work for now: for ten minutes, your finished jobs or other data have had \
                  the rest of the room on the disks of the shard's replicas",
@@ -391,7 +396,7 @@ impl Ledger {
                  the rest of the room on the disks of the shard's replicas",
             ),
         };
-        if verdict != Verdict::Stuck {
+        if verdict == Verdict::WaitsForOthers {
             // That job's room is free only once it has been stored, and no other must fail meanwhile.
             self.room.shortages.values_mut().for_each(|it| it.waiting_since = None);
         }
@@ -405,11 +410,15 @@ impl Ledger {
             since.take_if(|&mut (_, seen_bytes)| !is_waiting || seen_bytes != largest_bytes);
             is_waiting.then(|| now - since.get_or_insert((now, largest_bytes)).0)
         };
-        let mut overdue = Vec::new();
+        let (mut overdue, can_store) = (Vec::new(), self.are_stores_up());
         for (id, verdict) in self.judge_shortages() {
             let Some(shortage) = self.room.shortages.get_mut(&id) else { continue };
-            let is_waiting = verdict == Verdict::WaitsForOthers && self.rules >= Rules::Format9;
-            let stuck_for = time(&mut shortage.idle_since, verdict == Verdict::Stuck);
+            let is_waiting = verdict == Verdict::WaitsForOthers && self.rules == Rules::Format9;
+            let is_stuck = match self.rules >= Rules::Format10 {
+                true => verdict == Verdict::WaitsForOwnRecords && can_store,
+                false => matches!(verdict, Verdict::WaitsForOwnRecords | Verdict::WaitsForDisks),
+            };
+            let stuck_for = time(&mut shortage.idle_since, is_stuck);
             let waiting_for = time(&mut shortage.waiting_since, is_waiting);
             if stuck_for >= Some(MAX_IDLE_WAIT) || waiting_for >= Some(MAX_STANDSTILL) {
                 overdue.push((id, verdict));
@@ -417,6 +426,13 @@ impl Ledger {
         }
         let size_of = |id| self.room.by_job.get(&id).map(|it| it.size_bytes);
         overdue.into_iter().max_by_key(|&(id, _)| (size_of(id), id))
+    }
+
+    /// Whether so few of the nodes that store are down that it cannot be why a record has no place.
+    fn are_stores_up(&self) -> bool {
+        let stores = || self.roster.members().filter(|it| it.info.disk_bytes > 0);
+        let down_count = stores().filter(|it| it.liveness != Liveness::Up).count();
+        down_count * 8 <= stores().count()
     }
 
     fn largest_users_largest_job(&self) -> Option<JobId> {
@@ -429,11 +445,12 @@ impl Ledger {
 
     pub(crate) fn resize_room(&mut self, size_bytes: u64) {
         (self.room.measured_bytes, self.room.is_review_due) = (Some(size_bytes), true);
-        self.save_shard();
+        if self.rules < Rules::Format10 {
+            self.save_shard();
+        }
     }
 
-    /// Once the disks have lost over half of the room that live jobs have taken, no snapshot fits, and the
-    /// log will fill them and stop the shard for good. So the largest user's largest job fails first.
+    /// Before format 10, a job failed once the disks had lost over half of the room that live jobs had taken.
     fn save_shard(&mut self) {
         let room = &self.room;
         if room.total_bytes - room.ended_bytes <= 2 * room.size_bytes() {

@@ -206,16 +206,34 @@ fn a_job_waits_for_its_users_finished_jobs_to_be_stored_but_not_for_ever() {
 }
 
 #[test]
-fn a_job_waits_if_the_disks_lose_room_and_fails_only_to_keep_its_shard_from_stopping() {
+fn a_job_does_not_fail_while_its_users_finished_jobs_wait_for_the_stores_to_come_back() {
+    let mut rig = with_room(64);
+    rig.apply(LedgerCommand::Join(NodeInfo { disk_bytes: 1 << 30, ..node(7) }));
+    rig.apply(LedgerCommand::Lose { node: node(7).node, liveness: Liveness::Silent });
+    let [first, second] = [2, 3].map(|byte| Build::submit(&mut rig, "bob", byte, 15));
+    first.run(&mut rig);
+    second.run(&mut rig);
+    (0..60).for_each(|_| pass_a_minute(&mut rig));
+    remove(&mut rig, first.job);
+    second.run(&mut rig);
+    assert_eq!(second.outcome(&rig), Some(value(1)));
+}
+
+#[test]
+fn a_job_waits_without_growing_for_as_long_as_other_data_fills_the_disks() {
     let mut rig = with_room(400);
     let build = Build::submit(&mut rig, "bob", 2, 100);
-    for size_mib in [64, 150] {
-        rig.apply(LedgerCommand::SetRoom { size_bytes: size_mib << 20 });
-        build.run(&mut rig);
-        assert_eq!(build.outcome(&rig), None);
-    }
+    (0..150).for_each(|_| _ = build.step(&mut rig));
+    let size_bytes = rig.ledger.job(build.job).unwrap().size_bytes;
     rig.apply(LedgerCommand::SetRoom { size_bytes: 64 << 20 });
-    assert!(matches!(build.outcome(&rig), Some(Outcome::Failed(_))));
+    for _ in 0..24 * 60 {
+        build.run(&mut rig);
+        pass_a_minute(&mut rig);
+    }
+    assert_eq!(rig.ledger.job(build.job).unwrap().size_bytes, size_bytes);
+    rig.apply(LedgerCommand::SetRoom { size_bytes: 400 << 20 });
+    build.run(&mut rig);
+    assert_eq!(build.outcome(&rig), Some(value(1)));
 }
 
 #[test]
@@ -290,8 +308,9 @@ fn a_user_may_have_two_gibibytes_where_two_copies_of_that_fit() {
 }
 
 #[test]
-fn a_job_does_not_wait_for_ever_for_room_that_the_disks_have_lost() {
+fn in_format_9_a_job_did_not_wait_for_ever_for_room_that_the_disks_had_lost() {
     let mut rig = with_room(400);
+    rig.ledger.enter_rules(Rules::Format9);
     let builds = [("bob", 2, 60), ("eve", 3, 10)]
         .map(|(user, at, count)| Build::submit(&mut rig, user, at, count));
     rig.apply(LedgerCommand::SetRoom { size_bytes: 64 << 20 });
@@ -307,8 +326,9 @@ fn a_job_does_not_wait_for_ever_for_room_that_the_disks_have_lost() {
 }
 
 #[test]
-fn only_the_largest_users_job_fails_when_something_else_fills_the_disks() {
+fn in_format_9_the_largest_users_job_failed_when_something_else_filled_the_disks() {
     let mut rig = Rig::new();
+    rig.ledger.enter_rules(Rules::Format9);
     rig.apply(LedgerCommand::SetRoom { size_bytes: 400 << 20 });
     let jobs = [("eve", 2, 150), ("bob", 3, 12), ("cy", 4, 6)].map(|(user, id, size_mib)| {
         hoard(&mut rig, user, JobId([id; 16]), size_mib, 1 << 20);
@@ -335,19 +355,22 @@ fn outcome_beside(rules: Rules, eves: impl FnOnce(&mut Rig)) -> Option<Outcome> 
 }
 
 #[test]
-fn a_job_does_not_wait_without_end_for_anothers_idle_job() {
+fn only_in_format_9_does_an_idle_job_fail_for_one_that_waits() {
     let idle = |rig: &mut Rig| _ = hoard(rig, "eve", JobId([2; 16]), 80, MIB);
     assert_eq!(outcome_beside(Rules::Format9, idle), Some(value(1)));
     assert_eq!(outcome_beside(Rules::Format8, idle), None);
+    assert_eq!(outcome_beside(Rules::Format10, idle), None);
 }
 
 #[test]
-fn a_job_does_not_wait_without_end_for_anothers_record_that_cannot_be_stored() {
-    let outcome = outcome_beside(Rules::Format9, |rig| {
+fn only_in_format_9_does_a_job_fail_for_anothers_record_that_cannot_be_stored() {
+    let unstored = |rig: &mut Rig| {
         let eves = Build::submit(rig, "eve", 2, 40);
         eves.run(rig);
         assert_eq!(eves.outcome(rig), Some(value(1)));
-    });
+    };
+    assert_eq!(outcome_beside(Rules::Format10, unstored), None);
+    let outcome = outcome_beside(Rules::Format9, unstored);
     assert!(matches!(outcome, Some(Outcome::Failed(it)) if it.message.contains("not be stored")));
 }
 
@@ -381,7 +404,7 @@ fn a_job_waits_for_as_long_as_a_larger_one_gets_on() {
 }
 
 #[test]
-fn a_job_does_not_fail_while_a_larger_one_takes_an_hour_over_one_step_or_to_be_stored() {
+fn a_job_does_not_fail_while_a_larger_one_takes_two_days_over_one_step_or_to_be_stored() {
     for has_ended in [false, true] {
         let mut rig = with_room(120);
         let eves = Build::submit(&mut rig, "eve", 2, 40);
@@ -390,8 +413,9 @@ fn a_job_does_not_fail_while_a_larger_one_takes_an_hour_over_one_step_or_to_be_s
         let bobs = Build::submit(&mut rig, "bob", 3, 30);
         bobs.run(&mut rig);
         assert!(rig.ledger.is_short_of_room(bobs.job));
-        (0..60).for_each(|_| pass_a_minute(&mut rig));
+        (0..48 * 60).for_each(|_| pass_a_minute(&mut rig));
         eves.run(&mut rig);
+        assert_eq!(eves.outcome(&rig), Some(value(1)));
         remove(&mut rig, eves.job);
         bobs.run(&mut rig);
         assert_eq!(bobs.outcome(&rig), Some(value(1)));
