@@ -395,3 +395,17 @@ fn a_result_that_links_to_an_earlier_attempts_pack_outlives_each_of_its_holders(
 fn a_restarted_parent_that_returns_what_it_gave_to_a_child_is_computed_again() {
     assert_is_computed_again("give_on_retry");
 }
+
+#[test]
+fn two_tasks_that_each_need_one_writers_part_of_a_lost_reused_result_both_get_it() {
+    let gated = Gated::start_with(LITTLE_PATIENCE, |cluster| {
+        wait_until("it is reused", || cluster.run("read_two_parts 0").ok()["tasks_reused"] == 1);
+        "read_two_parts 2".into()
+    });
+    assert_eq!(gated.tasks("two_parts")[0]["state"], "reused");
+    gated.wipe_stores_and_open_gate();
+    assert_eq!(gated.join()["result"], serde_json::json!([400_000, 400_000]));
+    let runs = gated.tasks("two_parts");
+    assert!(runs.len() >= 3, "it was not recomputed for each writer: {runs:?}");
+    assert!(runs[1..3].iter().all(|it| it["state"] == "succeeded"), "{runs:?}");
+}

@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use futures::future::try_join_all;
-use kiln::{Blob, Result, Tree, time};
+use kiln::{Blob, Result, Task, Tree, time};
 
 /// Bytes that neither compress nor repeat.
 #[kiln::task(caps(write))]
@@ -309,4 +309,34 @@ async fn mix_parts() -> Result<Tree> {
     pass_gate().await?;
     part.bytes().await?;
     Tree::from_paths([("small", small), ("large", large), ("part", part)])
+}
+
+/// Takes a second, and gives other bytes on each run.
+#[kiln::task(caps(write, clock))]
+async fn slow_part(_number: u8) -> Result<Blob> {
+    time::sleep(std::time::Duration::from_secs(1));
+    noise(std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0), 400_000)
+}
+
+/// Its result names the blobs of two writers.
+#[kiln::task(caps(spawn, clock), grants(write), cache)]
+async fn two_parts() -> Result<Vec<Blob>> {
+    time::sleep(std::time::Duration::from_secs(1));
+    try_join_all((0..2).map(|number| kiln::spawn(slow_part(number)))).await
+}
+
+#[kiln::task(caps(join, read))]
+async fn read_part(number: usize, parts: Task<Vec<Blob>>) -> Result<usize> {
+    Ok(parts.await?[number].bytes().await?.len())
+}
+
+/// Unless it has no `readers`, it passes the gate and then has each of them read one of two parts.
+#[kiln::task(caps(spawn), grants(read, write, clock))]
+async fn read_two_parts(readers: usize) -> Result<Vec<usize>> {
+    let parts = kiln::spawn(two_parts());
+    parts.clone().await?;
+    if readers > 0 {
+        pass_gate().await?;
+    }
+    try_join_all((0..readers).map(|number| kiln::spawn(read_part(number, parts.clone())))).await
 }
