@@ -31,6 +31,8 @@ const UNASKED_DIVISOR: u64 = 4;
 const RESERVE_DIVISOR: u64 = 8;
 /// With their loose packs, a user may pass their quota by this fraction of what the others leave.
 const MARGIN_DIVISOR: u64 = 8;
+/// Restarted parents' leftovers are excused up to this many quotas, since a guest can have itself restarted.
+const EXCUSED_QUOTAS: u64 = 4;
 /// A request's repeats, and the copies of an uploaded pack, arrive close together.
 const REMEMBERED_REQUESTS: usize = 256;
 /// The most users in [`Allowances`], so that it is no larger than the catalog's other answers.
@@ -67,6 +69,10 @@ pub struct Admission {
     pub size_bytes: u64,
     /// The user's default quota when the job was accepted, or zero.
     pub accepted_quota_bytes: u64,
+    /// Until this many recounts have ended, what live jobs keep only makes it wait. Since the last
+    /// recount a job may have ended, or a restart may have turned its objects into leftovers.
+    #[serde(default)]
+    pub awaited_recounts: u64,
 }
 
 /// What an [`Admission`] is for.
@@ -93,6 +99,9 @@ pub struct Recounted {
     pub usage: StorageUsage,
     /// What their tasks have written and nothing keeps: it is still being written, or is garbage.
     pub loose_bytes: u64,
+    /// The part of `usage.running_bytes` that only tasks which a restarted parent has not spawned again keep.
+    #[serde(default)]
+    pub leftover_bytes: u64,
     /// Their pins need no more than this of other users' data.
     pub most_borrowed_bytes: u64,
     /// The part of that which is in `usage`, since its writers have let it go.
@@ -203,6 +212,8 @@ struct StorageAccount {
     usage: StorageUsage,
     #[serde(default)]
     loose_bytes: u64,
+    #[serde(default)]
+    leftover_bytes: u64,
     /// What has been admitted since the latest recount began.
     #[serde(default)]
     admitted: Admitted,
@@ -310,6 +321,14 @@ impl StorageAccount {
         }
     }
 
+    /// What its live jobs are charged. They would have no leftovers if nothing had restarted, so those
+    /// may take half of the room beyond the quota.
+    fn charged_running_bytes(&self, quota_bytes: u64, left_bytes: u64) -> u64 {
+        let most_bytes = (left_bytes.saturating_sub(quota_bytes) / 2)
+            .min(quota_bytes.saturating_mul(EXCUSED_QUOTAS));
+        self.usage.running_bytes.saturating_sub(self.leftover_bytes.min(most_bytes))
+    }
+
     /// What a request would add.
     fn cost_of(&self, &Admission { id, purpose, size_bytes, .. }: &Admission) -> Admitted {
         let earlier = self.admitted.requests.iter().chain(&self.being_counted.requests);
@@ -333,6 +352,7 @@ impl StorageAccount {
 
     fn end_recount(&mut self, found: &Recounted) {
         (self.usage, self.loose_bytes) = (found.usage, found.loose_bytes);
+        self.leftover_bytes = found.leftover_bytes.min(found.usage.running_bytes);
         self.being_counted = Admitted::default();
         self.borrowed.taken_over_bytes = found.taken_over_bytes;
         self.borrowed.older_bytes = self.borrowed.older_bytes.min(found.most_borrowed_bytes);
@@ -357,6 +377,16 @@ struct Limit {
 }
 
 impl Limit {
+    fn check(&self, request: &Admission, cost: &Admitted) -> Result<u64, OverQuota> {
+        match request.purpose {
+            Purpose::Write { loose_bytes, may_use_margin: true } => {
+                self.room_after_loose(loose_bytes)
+            }
+            Purpose::Write { loose_bytes, .. } => self.statement.settled().room_after(loose_bytes),
+            _ => self.statement.settled().room_after(cost.kept_bytes),
+        }
+    }
+
     /// The room for writes, which may use the margin, of a user who has this much loose.
     fn room_after_loose(&self, loose_bytes: u64) -> Result<u64, OverQuota> {
         let settled = self.statement.settled();
@@ -380,28 +410,31 @@ impl Totals<'_> {
         let recent_bytes = account.usage.recent_bytes.saturating_add(unsettled_bytes);
         let borrowed_bytes =
             account.borrowed.size_bytes().saturating_sub(account.borrowed.taken_over_bytes);
+        let quota_bytes = account.quota_bytes.unwrap_or_else(default_bytes);
+        let running_bytes = account.charged_running_bytes(quota_bytes, left_bytes);
         let statement = Statement {
             user: user.clone(),
-            usage: StorageUsage { recent_bytes, ..account.usage },
+            usage: StorageUsage { recent_bytes, running_bytes, ..account.usage },
             unsettled_bytes,
             // A default quota grows by half of whatever others release.
             reserved_bytes: borrowed_bytes >> u8::from(is_default),
-            quota_bytes: account.quota_bytes.unwrap_or_else(default_bytes),
+            quota_bytes,
             is_default,
         };
         Limit { statement, margin_bytes: left_bytes / MARGIN_DIVISOR }
     }
 
-    /// Fails if the request would not fit beside what its user is known to keep.
+    /// Fails if the request would not fit beside what the last recount found its user to keep.
     fn check(&self, request: &Admission, cost: &Admitted) -> Result<u64, OverQuota> {
-        let limit = self.limit(&request.user, Extent::Settled, request.accepted_quota_bytes);
-        match request.purpose {
-            Purpose::Write { loose_bytes, may_use_margin: true } => {
-                limit.room_after_loose(loose_bytes)
-            }
-            Purpose::Write { loose_bytes, .. } => limit.statement.settled().room_after(loose_bytes),
-            _ => limit.statement.settled().room_after(cost.kept_bytes),
-        }
+        self.limit(&request.user, Extent::Settled, request.accepted_quota_bytes)
+            .check(request, cost)
+    }
+
+    /// Whether the request would pass [`Self::check`] if its user had no live job.
+    fn fits_without_live_jobs(&self, request: &Admission, cost: &Admitted) -> bool {
+        let mut limit = self.limit(&request.user, Extent::Settled, request.accepted_quota_bytes);
+        limit.statement.usage.running_bytes = 0;
+        limit.check(request, cost).is_ok()
     }
 
     /// Fails if the request might not fit, once all that is in doubt has been counted.
@@ -539,12 +572,19 @@ impl StorageAccounts {
         let cost = account.cost_of(request);
         // A repeat, or an upload's second or third copy, was admitted with the first.
         if cost.kept_bytes > 0 || cost.written_bytes > 0 {
-            if let Err(over) = totals.check(request, &cost) {
-                return Reply::OverQuota(over);
-            }
-            if let Err(over) = totals.check_now(request, &cost) {
+            let verdict = match totals.check(request, &cost) {
+                Ok(_) => totals.check_now(request, &cost),
+                Err(over)
+                    if self.recounts < request.awaited_recounts
+                        && totals.fits_without_live_jobs(request, &cost) =>
+                {
+                    Err(over)
+                }
+                Err(over) => return Reply::OverQuota(over),
+            };
+            if let Err(over) = verdict {
                 self.is_recount_wanted = true;
-                return Reply::OverQuotaForNow { over, clock_ms };
+                return Reply::OverQuotaForNow { over, clock_ms, recounts: self.recounts };
             }
         }
         let allowance_bytes = totals.allowance_bytes(&request.user, &cost);

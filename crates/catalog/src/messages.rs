@@ -349,6 +349,8 @@ pub enum Reply {
         over: OverQuota,
         /// The clock's reading, which goes up by a period with each collection.
         clock_ms: u64,
+        /// How many recounts have ended.
+        recounts: u64,
     },
     /// The shard would not log it, because it is too large or only nodes may send it. Or it is a pin,
     /// and its user has too many.

@@ -215,7 +215,9 @@ impl Recount {
         let old = pack.exemption();
         let new = match reason {
             None => Exemption::Exempt,
-            Some(ChargeReason::Running | ChargeReason::Recent) if old != Exemption::None => {
+            Some(ChargeReason::Running | ChargeReason::Leftover | ChargeReason::Recent)
+                if old != Exemption::None =>
+            {
                 Exemption::Ended
             }
             Some(_) => Exemption::None,
@@ -255,11 +257,15 @@ impl Recount {
     }
 
     fn charge(&mut self, Payer { reason, user }: &Payer, size_bytes: u64) {
-        let usage = &mut self.users.entry(user.clone()).or_default().usage;
+        let Recounted { usage, leftover_bytes, .. } = self.users.entry(user.clone()).or_default();
         let charged_bytes = match reason {
             ChargeReason::Pinned => &mut usage.pinned_bytes,
             ChargeReason::Finished => &mut usage.finished_bytes,
             ChargeReason::Running => &mut usage.running_bytes,
+            ChargeReason::Leftover => {
+                *leftover_bytes += size_bytes;
+                &mut usage.running_bytes
+            }
             ChargeReason::Recent => &mut usage.recent_bytes,
         };
         *charged_bytes += size_bytes;

@@ -101,6 +101,9 @@ impl Census {
             let reason = if owner.is_live { ChargeReason::Running } else { ChargeReason::Finished };
             self.add_objects(Some(Payer { reason, user: owner.user }), objects)?;
         }
+        for (user, objects) in page.leftovers {
+            self.add_objects(Some(Payer { reason: ChargeReason::Leftover, user }), objects)?;
+        }
         let nobody = Payer { reason: ChargeReason::Finished, user: NOBODY.into() };
         self.add_objects(Some(nobody), page.shared)?;
         self.add_objects(None, page.spare)?;

@@ -13,6 +13,8 @@ pub(crate) enum ChargeReason {
     Pinned,
     Finished,
     Running,
+    /// A live job needs it only for tasks that a restarted parent has not spawned again.
+    Leftover,
     /// The user has held it recently, or uploaded it and it has not been collected yet.
     Recent,
 }

@@ -9,7 +9,7 @@
 //! A child that is spawned beside orphans may become one itself. So it is *doubtful*, and is no sign
 //! of progress until a later attempt has reattached to it.
 
-use std::{mem, sync::Arc};
+use std::{iter, mem, sync::Arc};
 
 use kiln_types::{AttemptId, Failure, FailureKind, TaskId};
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,8 @@ use crate::{Effect, Job, Ledger, Task, TaskState};
 
 /// A task fails once this many evictions in a row have undone all that its attempts had spawned.
 const MAX_WASTED_RESTARTS: u8 = 10;
+/// A tree may be of any depth, and a leader cannot walk all of that for each task.
+const SEARCHED_ANCESTORS: usize = 32;
 
 /// What a task's earlier attempts have shown. It is all zero for a task that has run only once.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -105,6 +107,18 @@ impl Weight {
 }
 
 impl Job {
+    /// Whether the job has `task` only because something restarted, as far as can be told yet. That is
+    /// known before it is an orphan, since a parent must store a new child's arguments before it spawns that.
+    pub fn is_leftover(&self, task: &Task) -> bool {
+        let line = iter::successors(Some(task), |it| self.tasks.get(&it.parent?));
+        let is_unclaimed = |(child, parent): (&Task, &Task)| {
+            let live = parent.live().first().map(|it| it.number);
+            child.is_unclaimed_by(parent.accepted.or(live).unwrap_or(parent.attempts))
+        };
+        !task.is_wanted()
+            || line.clone().zip(line.skip(1)).take(SEARCHED_ANCESTORS).any(is_unclaimed)
+    }
+
     pub(crate) fn add_task(&mut self, id: TaskId, task: Task) {
         self.counts.tasks += 1;
         self.size_bytes += task.weight.size_bytes;

@@ -76,6 +76,8 @@ pub struct LiveObjects {
     pub shard: ShardId,
     /// The last page's `next`, or `None` to begin.
     pub from: Option<LiveObjectsCursor>,
+    /// Whether the caller reads [`LiveObjectsPage::leftovers`]. If not, they are among the other objects.
+    pub takes_leftovers: bool,
 }
 shard_call!(LiveObjects, "shard.live_objects", Operator, LiveObjectsPage, |this, _| this.shard);
 
@@ -120,6 +122,8 @@ pub struct ObjectOwner {
 pub struct LiveObjectsPage {
     /// The objects that must be kept, grouped by owner. An object may appear on several pages.
     pub objects: Vec<(ObjectOwner, Vec<Object>)>,
+    /// What live jobs need for tasks that a restarted parent has not spawned again, for each user.
+    pub leftovers: Vec<(Arc<str>, Vec<Object>)>,
     /// The arguments and inner results of finished jobs. They may be collected when disks are
     /// nearly full.
     pub spare: Vec<Object>,

@@ -189,6 +189,7 @@ impl StoreNode {
         let (attempt, terms) = (attempt.flatten(), terms.unwrap_or_default());
         let (began, accepted_quota_bytes) = (Instant::now(), terms.accepted_quota_bytes);
         let (mut first_clock_ms, mut waiting, mut refused) = (None, None, None);
+        let mut awaited_recounts = if attempt.is_some() { u64::MAX } else { 0 };
         loop {
             let size_bytes = measure().await?;
             if let Some((_, over)) = refused.take().filter(|it: &(u64, _)| it.0 == size_bytes) {
@@ -200,6 +201,7 @@ impl StoreNode {
                 purpose,
                 size_bytes,
                 accepted_quota_bytes,
+                awaited_recounts,
             };
             if size_bytes == 0 || self.allowances.take(&request) {
                 return Ok(false);
@@ -209,7 +211,9 @@ impl StoreNode {
             match reply {
                 Reply::Admitted { .. } => return Ok(true),
                 Reply::OverQuota(over) => refused = Some((size_bytes, over)),
-                Reply::OverQuotaForNow { over, clock_ms } => {
+                Reply::OverQuotaForNow { over, clock_ms, recounts } => {
+                    awaited_recounts =
+                        awaited_recounts.min(recounts.saturating_add(RECOUNTS_TO_INCLUDE));
                     let waited_ms =
                         clock_ms.saturating_sub(*first_clock_ms.get_or_insert(clock_ms));
                     self.check_patience(

@@ -238,7 +238,7 @@ impl Shards for Link {
     /// Each page has one job, so that much can happen during a scan.
     async fn live_objects(
         &self,
-        LiveObjects { shard, from }: LiveObjects,
+        LiveObjects { shard, from, .. }: LiveObjects,
     ) -> Result<LiveObjectsPage, StoreError> {
         let first =
             if let Some(LiveObjectsCursor::Segment { number, .. }) = from { number } else { 0 };

@@ -35,7 +35,14 @@ fn ask(accounts: &mut StorageAccounts, user: &str, purpose: Purpose, size_bytes:
     let user = user.into();
     ask_for(
         accounts,
-        Admission { id: new_id(), user, purpose, size_bytes, accepted_quota_bytes: 0 },
+        Admission {
+            id: new_id(),
+            user,
+            purpose,
+            size_bytes,
+            accepted_quota_bytes: 0,
+            awaited_recounts: 0,
+        },
     )
 }
 
@@ -122,6 +129,7 @@ fn a_job_keeps_the_default_quota_that_it_was_accepted_under_while_the_disks_have
     recount(&mut accounts, &[("bob", pinned(450))]);
     assert_eq!(keep(&mut accounts, "ada", 400), Refused);
     let of_job = |size_bytes| Admission {
+        awaited_recounts: 0,
         id: new_id(),
         user: "ada".into(),
         purpose: Purpose::Keep,
@@ -246,7 +254,14 @@ fn a_repeated_upload_is_not_a_further_copy() {
     let (mut accounts, ids) = (accounts(), [new_id(), new_id(), new_id()]);
     for id in [0, 1, 2, 2, 0].map(|it| ids[it]) {
         let (user, purpose) = ("ada".into(), Purpose::Upload(PackId([1; 16])));
-        let request = Admission { id, user, purpose, size_bytes: 300, accepted_quota_bytes: 0 };
+        let request = Admission {
+            id,
+            user,
+            purpose,
+            size_bytes: 300,
+            accepted_quota_bytes: 0,
+            awaited_recounts: 0,
+        };
         assert_eq!(ask_for(&mut accounts, request), Admitted);
     }
     assert_eq!(statement(&accounts, "ada").usage.total_bytes(), 300);
@@ -287,4 +302,44 @@ fn what_a_recount_counts_twice_takes_none_of_the_others_room_after_the_next() {
     assert_eq!(keep(&mut accounts, "alice", 250), Waits);
     recount(&mut accounts, &[("mallory", pinned(500))]);
     assert_eq!(keep(&mut accounts, "alice", 250), Admitted);
+}
+
+fn running(running_bytes: u64, leftover_bytes: u64) -> Recounted {
+    let usage = StorageUsage { running_bytes, ..StorageUsage::default() };
+    Recounted { usage, leftover_bytes, ..Recounted::default() }
+}
+
+#[test]
+fn leftovers_are_excused_up_to_four_quotas_and_half_of_the_room_beyond_the_quota() {
+    for (quota_bytes, most_bytes) in [(50, 200), (400, 300)] {
+        for (leftover_bytes, verdict) in [(most_bytes, Admitted), (most_bytes + 1, Refused)] {
+            let mut accounts = accounts();
+            set_quota(&mut accounts, "ada", quota_bytes);
+            recount(&mut accounts, &[("ada", running(leftover_bytes, leftover_bytes))]);
+            assert_eq!(keep(&mut accounts, "ada", quota_bytes), verdict);
+            assert_eq!(statement(&accounts, "bob").quota_bytes, (1000 - leftover_bytes) / 2);
+        }
+    }
+}
+
+#[test]
+fn what_live_jobs_keep_gets_a_task_refused_only_by_a_later_recount() {
+    for (leftover_bytes, verdict) in [(90, Admitted), (0, Refused)] {
+        let mut accounts = accounts();
+        set_quota(&mut accounts, "ada", 100);
+        recount(&mut accounts, &[("ada", running(90, 0))]);
+        let request = |size_bytes| Admission {
+            id: new_id(),
+            user: "ada".into(),
+            purpose: Purpose::Keep,
+            size_bytes,
+            accepted_quota_bytes: 0,
+            awaited_recounts: 2,
+        };
+        assert_eq!(ask_for(&mut accounts, request(101)), Refused);
+        assert_eq!(ask_for(&mut accounts, request(90)), Waits);
+        assert!(accounts.is_recount_wanted());
+        recount(&mut accounts, &[("ada", running(90, leftover_bytes))]);
+        assert_eq!(ask_for(&mut accounts, request(90)), verdict);
+    }
 }

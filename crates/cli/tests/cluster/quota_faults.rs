@@ -213,9 +213,7 @@ fn a_restarted_parent_that_nearly_fills_its_quota_stores_nothing_twice() {
     assert!(restart_dealer(true) < 3 * 21_000_000);
 }
 
-/// This is an open bug: see journal/quotas-at-the-door.md.
 #[test]
-#[should_panic(expected = "would pass their storage quota")]
 fn a_restarted_parent_that_gives_its_children_other_bytes_still_fits_in_its_quota() {
     restart_dealer(false);
 }

@@ -259,7 +259,8 @@ impl CatalogClient {
         shard: ShardId,
         from: Option<LiveObjectsCursor>,
     ) -> Result<LiveObjectsPage> {
-        self.retry(|| self.shards.live_objects(LiveObjects { shard, from })).await
+        self.retry(|| self.shards.live_objects(LiveObjects { shard, from, takes_leftovers: true }))
+            .await
     }
 
     /// Sends each item to its pack's shard, in batches. The outcome's `missing` has all the packs

@@ -40,9 +40,15 @@ const SPARE_TASKS_PER_USER: u64 = 250_000;
 /// A set of objects, keyed by handle and encoded location.
 type ObjectSet = BTreeMap<(Handle, Option<Vec<u8>>), Object>;
 
+fn insert(set: &mut ObjectSet, object: Object) {
+    set.entry((object.handle, postcard::to_stdvec(&object.home).ok())).or_insert(object);
+}
+
 #[derive(Default)]
 struct PageBuilder {
     needed: BTreeMap<ObjectOwner, ObjectSet>,
+    /// `None` if the caller does not tell leftovers from other needed objects.
+    leftovers: Option<BTreeMap<Arc<str>, ObjectSet>>,
     spare: ObjectSet,
     reusable: BTreeMap<Arc<str>, Vec<PackId>>,
     shared: Vec<Object>,
@@ -60,12 +66,14 @@ struct BlockToRead {
 
 pub(crate) async fn page(
     inbox: Inbox,
-    LiveObjects { shard, from }: LiveObjects,
+    LiveObjects { shard, from, takes_leftovers }: LiveObjects,
 ) -> Result<LiveObjectsPage, NotLeader> {
+    let draft =
+        PageBuilder { leftovers: takes_leftovers.then(BTreeMap::new), ..Default::default() };
     let (number, block) = match from {
-        None => return page_of_ledger(&inbox, JobId([0; 16]), 0).await,
+        None => return page_of_ledger(&inbox, draft, JobId([0; 16]), 0).await,
         Some(LiveObjectsCursor::Job { job, tasks_done }) => {
-            return page_of_ledger(&inbox, job, tasks_done as usize).await;
+            return page_of_ledger(&inbox, draft, job, tasks_done as usize).await;
         }
         Some(LiveObjectsCursor::Segment { number, blocks_done }) => (number, blocks_done as usize),
     };
@@ -85,11 +93,11 @@ pub(crate) async fn page(
 
 async fn page_of_ledger(
     inbox: &Inbox,
+    draft: PageBuilder,
     first: JobId,
     tasks_done: usize,
 ) -> Result<LiveObjectsPage, NotLeader> {
-    let draft =
-        inbox.ask_confirmed(move |_, it| PageBuilder::of_ledger(&it.ledger, first, tasks_done));
+    let draft = inbox.ask_confirmed(move |_, it| draft.with_ledger(&it.ledger, first, tasks_done));
     Ok(draft.await?.finish())
 }
 
@@ -167,23 +175,22 @@ fn next_blocks(
 }
 
 impl PageBuilder {
-    fn of_ledger(ledger: &Ledger, first: JobId, tasks_done: usize) -> Self {
-        let (mut draft, mut steps) = (Self::default(), 0);
+    fn with_ledger(mut self, ledger: &Ledger, first: JobId, tasks_done: usize) -> Self {
+        let mut steps = 0;
         for (id, job) in ledger.jobs_from(first) {
             let start = if id == first { job.position_from(tasks_done) } else { 0 };
             for index in start..job.tasks.len() {
                 if steps >= PAGE_STEPS {
                     let tasks_done = job.index_at(index) as u64;
-                    draft.next = Some(LiveObjectsCursor::Job { job: id, tasks_done });
-                    return draft;
+                    self.next = Some(LiveObjectsCursor::Job { job: id, tasks_done });
+                    return self;
                 }
-                steps += draft.add_task(job, index);
+                steps += self.add_task(job, index);
             }
         }
         let oldest = ledger.archive().segments(0..u32::MAX).next();
-        draft.next =
-            oldest.map(|(number, _)| LiveObjectsCursor::Segment { number, blocks_done: 0 });
-        draft
+        self.next = oldest.map(|(number, _)| LiveObjectsCursor::Segment { number, blocks_done: 0 });
+        self
     }
 
     /// Adds what one of a job's tasks refers to, and says how many steps that was.
@@ -192,6 +199,13 @@ impl PageBuilder {
             self.reusable.entry(job.user.clone()).or_default().push(pack);
         }
         let owner = ObjectOwner { user: job.user.clone(), is_live: job.outcome().is_none() };
+        if let Some(leftovers) = &mut self.leftovers
+            && owner.is_live
+            && job.is_leftover(&job.tasks[index])
+        {
+            let group = leftovers.entry(owner.user).or_default();
+            return objects_of(job, index).map(|(it, _)| insert(group, it.clone())).count().max(1);
+        }
         let added = objects_of(job, index).map(|(it, need)| self.add(&owner, it.clone(), need));
         added.count().max(1)
     }
@@ -242,13 +256,19 @@ impl PageBuilder {
             Need::Needed => self.needed.entry(owner.clone()).or_default(),
             Need::Spare => &mut self.spare,
         };
-        group.entry((object.handle, postcard::to_stdvec(&object.home).ok())).or_insert(object);
+        insert(group, object);
     }
 
     fn finish(self) -> LiveObjectsPage {
         let list = |objects: ObjectSet| Vec::from_iter(objects.into_values());
         LiveObjectsPage {
             objects: self.needed.into_iter().map(|(owner, it)| (owner, list(it))).collect(),
+            leftovers: self
+                .leftovers
+                .into_iter()
+                .flatten()
+                .map(|(user, it)| (user, list(it)))
+                .collect(),
             spare: list(self.spare),
             reusable: self.reusable.into_iter().collect(),
             shared: self.shared,

@@ -41,8 +41,10 @@ async fn archive_jobs(rig: &Rig) -> Vec<JobId> {
 
 /// How many distinct objects the collector is told are needed, and how many are spare.
 async fn live_object_counts(rig: &Rig) -> [u64; 2] {
-    let (mut call, mut found) =
-        (LiveObjects { shard: SHARD, from: None }, [(); 2].map(|()| BTreeSet::new()));
+    let (mut call, mut found) = (
+        LiveObjects { shard: SHARD, from: None, takes_leftovers: false },
+        [(); 2].map(|()| BTreeSet::new()),
+    );
     loop {
         let page = rig.peer.call(&call).await.unwrap();
         assert_eq!(page.lost, None);
@@ -88,7 +90,8 @@ async fn each_archived_job_is_listed_once_and_keeps_its_objects_unless_it_was_de
 
 /// The lost jobs' count, and the tags of what they need and of what is spare, from all pages.
 async fn lost_jobs(rig: &Rig) -> (u64, Vec<RootTags>, Vec<RootTags>) {
-    let (mut call, mut all) = (LiveObjects { shard: SHARD, from: None }, Vec::new());
+    let (mut call, mut all) =
+        (LiveObjects { shard: SHARD, from: None, takes_leftovers: false }, Vec::new());
     loop {
         let page = rig.peer.call(&call).await.unwrap();
         all.extend(page.lost);

@@ -45,7 +45,7 @@ async fn jobs_with_many_inline_arguments_do_not_stop_collection() {
         call.args.objects = (0..1_300).map(inline).collect();
         rig.call(&call).await.unwrap();
     }
-    rig.peer.call(&LiveObjects { shard: SHARD, from: None }).await.unwrap();
+    rig.peer.call(&LiveObjects { shard: SHARD, from: None, takes_leftovers: false }).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -62,6 +62,10 @@ async fn a_job_stays_in_the_ledger_if_the_hold_on_its_segment_has_lapsed() {
     close_first_epoch(&rig).await;
     worker.run_next(value("done")).await;
     worker.stay_up(Duration::from_secs(130)).await;
-    let page = rig.peer.call(&LiveObjects { shard: SHARD, from: None }).await.unwrap();
+    let page = rig
+        .peer
+        .call(&LiveObjects { shard: SHARD, from: None, takes_leftovers: false })
+        .await
+        .unwrap();
     assert!(page.next.is_none(), "there is a segment");
 }
