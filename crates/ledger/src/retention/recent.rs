@@ -19,6 +19,8 @@ const FEW_BYTES: u64 = MAX_USER_BYTES / 256;
 /// A user is *busy* if their recent jobs exceed either of these.
 const SHARED_JOBS_PER_USER: usize = if cfg!(test) { 2 } else { 64 };
 const SHARED_BYTES_PER_USER: u64 = 1 << 20;
+/// Recent jobs that weigh more than this make way as soon as their user submits another.
+const HEAVY_BYTES: u64 = 8 << 20;
 /// A batch ends at either of these. The first keeps its command's pause to a few milliseconds.
 const BATCH_JOBS: usize = 1_024;
 const BATCH_BYTES: u64 = 32 << 20;
@@ -136,6 +138,11 @@ impl Ledger {
     pub fn busy_users(&self) -> Vec<Arc<str>> {
         let accounts = self.retention.recent.accounts.iter();
         accounts.filter(|(_, account)| account.is_busy()).map(|(user, _)| user.clone()).collect()
+    }
+
+    /// Whether the user's recent jobs take so much of the replicas' disks that they should not wait.
+    pub fn has_heavy_recent_jobs(&self, user: &str) -> bool {
+        self.retention.recent.weight_bytes(user) > HEAVY_BYTES
     }
 
     /// Chooses the jobs for the next segment: the oldest recent jobs whose sequence numbers are

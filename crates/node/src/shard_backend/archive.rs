@@ -50,6 +50,11 @@ impl BlobStore for SegmentStore {
         explain(task.join_next().await.expect("it has a task"))
     }
 
+    async fn is_half_full(&self) -> bool {
+        let store = self.store.clone();
+        self.on_bulk(async move { store.is_fuller_than(0.5).await }).await.unwrap_or(false)
+    }
+
     async fn is_stranded(&self, blob: &Object) -> bool {
         self.store.is_stranded(blob).await.unwrap_or(false)
     }

@@ -22,6 +22,9 @@ pub trait BlobStore: Send + Sync + 'static {
     /// Part of a blob that was written here or on another node.
     async fn read(&self, blob: &Object, range: Range<u64>) -> Result<Bytes, BlobError>;
 
+    /// Whether the cluster's disks are known to be over half full.
+    async fn is_half_full(&self) -> bool;
+
     /// Whether the blob's holders are all down. A read waits a good while for them to come back.
     async fn is_stranded(&self, blob: &Object) -> bool;
 }
@@ -87,6 +90,10 @@ impl BlobStore for MemoryBlobs {
         let place = blob.handle.hash.first_chunk().map_or(u64::MAX, |it| u64::from_le_bytes(*it));
         let bytes = self.0.lock().get(place as usize).cloned().ok_or(BlobError::Lost)?;
         Ok(bytes.slice(range.start as usize..range.end as usize))
+    }
+
+    async fn is_half_full(&self) -> bool {
+        false
     }
 
     async fn is_stranded(&self, _blob: &Object) -> bool {

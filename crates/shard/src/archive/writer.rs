@@ -2,12 +2,13 @@
 //!
 //! It works in rounds, and each round archives the jobs that had finished when the last one began. So a job
 //! stays in the ledger for at least one round, in which its waiting joins are answered from memory.
+//! Heavy jobs go sooner if their user submits another, or a row of them would pile up on the replicas' disks.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kiln_ledger::{Archival, ArchiveBatch, Ledger, LedgerCommand};
 use kiln_protocol::NotLeader;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, timeout_at};
 
 use super::{BlobError, HistorySettings, StoredBlob, format, off_thread};
 use crate::{
@@ -17,6 +18,8 @@ use crate::{
 
 /// Busy users' jobs are archived in every round, and the others' in one of this many.
 const ROUNDS_PER_PERIOD: u32 = 12;
+/// A segment keeps this much of its jobs' small inner blobs, however full the disks are.
+const FEW_BLOB_BYTES: usize = 1 << 20;
 
 struct ArchiveWriter {
     inbox: Inbox,
@@ -39,7 +42,12 @@ impl ArchiveWriter {
         let mut passed_over = Vec::new();
         for round in (0..ROUNDS_PER_PERIOD).cycle() {
             let due_before = self.ask(Ledger::finish_sequence).await?;
-            sleep(self.settings.archive_every() / ROUNDS_PER_PERIOD).await;
+            let round_end = Instant::now() + self.settings.archive_every() / ROUNDS_PER_PERIOD;
+            while Instant::now() < round_end
+                && timeout_at(round_end, self.inbox.make_way.notified()).await.is_ok()
+            {
+                passed_over.extend(self.make_way(&passed_over).await?);
+            }
             let mut owners =
                 Vec::from_iter(self.ask(Ledger::busy_users).await?.into_iter().map(Some));
             // This comes first in a leadership, so that it is reached even if leaders change often.
@@ -54,6 +62,21 @@ impl ArchiveWriter {
             passed_over.extend(self.archive_in_turn(owners.into(), due_before).await?);
         }
         Ok(())
+    }
+
+    /// Archives the jobs of all users whose recent jobs are heavy. Returns those for whom that failed.
+    async fn make_way(
+        &self,
+        passed_over: &[Option<Arc<str>>],
+    ) -> Result<Vec<Option<Arc<str>>>, NotLeader> {
+        let find = self.ask(|ledger| {
+            let heavy =
+                ledger.busy_users().into_iter().filter(|it| ledger.has_heavy_recent_jobs(it));
+            (VecDeque::from_iter(heavy.map(Some)), ledger.finish_sequence())
+        });
+        let (mut owners, due_before) = find.await?;
+        owners.retain(|owner| !passed_over.contains(owner));
+        self.archive_in_turn(owners, due_before).await
     }
 
     /// Writes one segment for each owner in turn, until none has a job that is due. `None` stands for the
@@ -91,7 +114,16 @@ impl ArchiveWriter {
         ArchiveBatch { owner, jobs }: ArchiveBatch,
     ) -> Result<(Archival, impl Send), BlobError> {
         let ids = jobs.iter().map(|&(id, _)| id).collect();
-        let (bytes, layout) = off_thread(&self.services, move || format::encode(&jobs)).await?;
+        let weigh = move || (jobs.iter().map(|it| it.1.inner_blob_bytes()).sum::<usize>(), jobs);
+        let (blob_bytes, mut jobs) = off_thread(&self.services, weigh).await?;
+        let drops_blobs = blob_bytes > FEW_BLOB_BYTES && self.services.blobs().is_half_full().await;
+        let encode = move || {
+            if drops_blobs {
+                jobs.iter_mut().for_each(|(_, job)| Arc::make_mut(job).drop_inner_blobs());
+            }
+            format::encode(&jobs)
+        };
+        let (bytes, layout) = off_thread(&self.services, encode).await?;
         let StoredBlob { object, receipts, hold } =
             self.services.blobs().write(owner.clone(), bytes).await?;
         let file = layout.in_blob(object);

@@ -1,7 +1,9 @@
 //! How other tasks send messages and questions to a shard's leader, and wait for its answers.
 
+use std::sync::Arc;
+
 use kiln_protocol::{NotLeader, audit};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::{Leader, Message};
 use crate::{archive, call_limiter::TimeBudget, log_budget::LogBudget, state::ShardState};
@@ -19,13 +21,21 @@ pub(crate) struct Inbox {
     envelopes: mpsc::Sender<Envelope>,
     pub(crate) log_budget: LogBudget,
     pub(crate) archive: archive::ArchiveReader,
+    /// Tells the archive's writer that a user who has heavy recent jobs has submitted another.
+    pub(crate) make_way: Arc<Notify>,
     /// Pays for the messages that are sent this way, if they are a user's.
     time_budget: Option<TimeBudget>,
 }
 
 impl Inbox {
     pub(crate) fn new(envelopes: mpsc::Sender<Envelope>, archive: archive::ArchiveReader) -> Self {
-        Self { envelopes, log_budget: LogBudget::default(), archive, time_budget: None }
+        Self {
+            envelopes,
+            log_budget: LogBudget::default(),
+            archive,
+            make_way: Arc::default(),
+            time_budget: None,
+        }
     }
 
     pub(crate) fn charged_to(self, time_budget: Option<TimeBudget>) -> Self {

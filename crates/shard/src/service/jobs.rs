@@ -48,7 +48,11 @@ pub(super) async fn submit(
     let ticket = inbox.call(|reply| LeaderCall::Admit { user: user.clone(), job: id, key, reply });
     let Some(_ticket) = ticket.await? else { return Ok(Err(SubmitError::Overloaded)) };
     let _turn = shards.context().limiter.take(&peer).await;
-    let services = inbox.ask(|leader, _| leader.services()).await?;
+    let owner = user.clone();
+    if inbox.ask(move |_, state| state.ledger.has_heavy_recent_jobs(&owner)).await? {
+        inbox.make_way.notify_one();
+    }
+    let services = inbox.archive.services();
     let held = services.hold_epoch().await;
     let spec = match services.admit(&user, &submit).await {
         Ok(spec) => Arc::new(spec),

@@ -11,7 +11,7 @@ use kiln_objects::{GetStats, Result, cluster::ranked};
 use kiln_types::PackId;
 use tokio::time::timeout;
 
-use crate::StoreNode;
+use crate::{Store, StoreNode};
 
 /// Disks count as nearly full above this share. The rest is a margin for what is written before the
 /// next collection.
@@ -21,8 +21,19 @@ const NEARLY_FULL_SHARE: f64 = 0.8;
 const SAMPLED_NODES: usize = 32;
 const STATS_TIMEOUT: Duration = Duration::from_secs(3);
 
+impl Store {
+    /// Whether packs take more than this share of the cluster's disks.
+    pub async fn is_fuller_than(&self, share: f64) -> Result<bool> {
+        self.node.is_fuller_than(share).await
+    }
+}
+
 impl StoreNode {
     pub(super) async fn is_nearly_full(&self) -> Result<bool> {
+        self.is_fuller_than(NEARLY_FULL_SHARE).await
+    }
+
+    async fn is_fuller_than(&self, share: f64) -> Result<bool> {
         let up = self.cluster.catalog.nodes_up().await?;
         let sample = ranked(PackId(rand::random()), &up).into_iter().take(SAMPLED_NODES);
         let asks =
@@ -32,6 +43,6 @@ impl StoreNode {
             used_bytes += stats.durable_bytes as f64;
             room_bytes += stats.room_bytes as f64;
         }
-        Ok(used_bytes > NEARLY_FULL_SHARE * (used_bytes + room_bytes))
+        Ok(used_bytes > share * (used_bytes + room_bytes))
     }
 }
