@@ -18,7 +18,7 @@ use std::{
 };
 
 use kiln_protocol::{Liveness, events::Action};
-use kiln_types::{Failure, JobId, Object, Refusal, Rules, TaskId};
+use kiln_types::{Failure, Home, JobId, Object, Outcome, Refusal, Rules, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Effect, Ledger, Task, TaskState, history::MAX_RECORDS};
@@ -368,13 +368,17 @@ impl Ledger {
         self.room.shortages.iter().filter_map(judge).collect()
     }
 
-    /// Call this whenever the retention clock moves. A job fails if its user's finished jobs cannot be stored
-    /// although the nodes that store are up. Earlier formats also ended other waits by failing a job.
+    /// Call this whenever the retention clock moves. A job fails if its own results have filled the disks, or
+    /// its user's finished jobs cannot be stored although the stores are up. Earlier formats ended every wait so.
     pub(crate) fn end_idle_wait(&mut self) {
         self.room.is_review_due = true;
         let Some((waiter, verdict)) = self.largest_overdue_job() else { return };
         let are_records_in_the_way = self.room.ended_bytes > self.room.largest_bytes;
         let (id, limit) = match self.largest_users_largest_job() {
+            _ if self.rules >= Rules::Format10 && verdict == Verdict::WaitsForDisks => (
+                waiter,
+                "live work: the job's own results have filled the disks of the shard's replicas",
+            ),
             _ if self.rules >= Rules::Format10 => (
                 waiter,
                 "live work for now: for ten minutes, your finished jobs have found no room in your \
@@ -410,22 +414,43 @@ impl Ledger {
             since.take_if(|&mut (_, seen_bytes)| !is_waiting || seen_bytes != largest_bytes);
             is_waiting.then(|| now - since.get_or_insert((now, largest_bytes)).0)
         };
-        let (mut overdue, can_store) = (Vec::new(), self.are_stores_up());
+        let blames_faults = self.rules < Rules::Format10;
+        let (mut overdue, can_store) = (Vec::new(), blames_faults || self.are_stores_up());
         for (id, verdict) in self.judge_shortages() {
             let Some(shortage) = self.room.shortages.get_mut(&id) else { continue };
             let is_waiting = verdict == Verdict::WaitsForOthers && self.rules == Rules::Format9;
-            let is_stuck = match self.rules >= Rules::Format10 {
-                true => verdict == Verdict::WaitsForOwnRecords && can_store,
-                false => matches!(verdict, Verdict::WaitsForOwnRecords | Verdict::WaitsForDisks),
-            };
+            let is_stuck = verdict == Verdict::WaitsForDisks
+                || verdict == Verdict::WaitsForOwnRecords && can_store;
             let stuck_for = time(&mut shortage.idle_since, is_stuck);
             let waiting_for = time(&mut shortage.waiting_since, is_waiting);
             if stuck_for >= Some(MAX_IDLE_WAIT) || waiting_for >= Some(MAX_STANDSTILL) {
                 overdue.push((id, verdict));
             }
         }
+        overdue.retain(|&(id, verdict)| {
+            let fails =
+                blames_faults || verdict != Verdict::WaitsForDisks || self.has_filled_disks(id);
+            if !fails && let Some(shortage) = self.room.shortages.get_mut(&id) {
+                shortage.idle_since = None;
+            }
+            fails
+        });
         let size_of = |id| self.room.by_job.get(&id).map(|it| it.size_bytes);
         overdue.into_iter().max_by_key(|&(id, _)| (size_of(id), id))
+    }
+
+    /// Whether the job's own results take as much of each disk as the room has lost since it was accepted.
+    /// Only its end would free those.
+    fn has_filled_disks(&self, id: JobId) -> bool {
+        let Some(job) = self.job(id) else { return false };
+        let stored_bytes = |task: &Task| {
+            let objects = task.outcome().map_or(&[][..], Outcome::objects).iter();
+            let packed = objects.filter(|it| !matches!(it.home, Home::Inline(_)));
+            packed.map(|it| it.handle.len_bytes).fold(0, u64::saturating_add)
+        };
+        let own_bytes = job.tasks.values().map(stored_bytes).fold(0, u64::saturating_add);
+        let store_count = self.roster.members().filter(|it| it.info.disk_bytes > 0).count() as u64;
+        own_bytes / store_count.max(2) * 2 > self.room.limit_of(id) - self.room.limit_bytes()
     }
 
     /// Whether so few of the nodes that store are down that it cannot be why a record has no place.

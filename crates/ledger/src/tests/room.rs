@@ -237,6 +237,23 @@ fn a_job_waits_without_growing_for_as_long_as_other_data_fills_the_disks() {
 }
 
 #[test]
+fn a_job_whose_own_results_have_filled_the_disks_does_not_wait_for_ever() {
+    let mut rig = with_room(400);
+    let build = Build::submit(&mut rig, "bob", 2, 60);
+    let root = Build::attempt(&mut rig, build.job.root()).unwrap();
+    let writer = rig.spawn(root, "writer");
+    let objects = vec![Handle { len_bytes: 1 << 30, ..object(1).handle }.into()];
+    let attempt = rig.assign(writer, 1);
+    rig.finish(attempt, Outcome::Succeeded(Arc::new(Payload { objects, ..Payload::default() })));
+    rig.apply(LedgerCommand::SetRoom { size_bytes: 64 << 20 });
+    build.run(&mut rig);
+    (0..11).for_each(|_| pass_a_minute(&mut rig));
+    assert!(
+        matches!(build.outcome(&rig), Some(Outcome::Failed(it)) if it.message.contains("own results"))
+    );
+}
+
+#[test]
 fn a_shard_has_a_bound_on_all_users_work_however_large_its_disks_are() {
     let mut rig = with_room(1 << 30);
     let args = Payload { value: vec![0; 512 * MIB].into(), ..Payload::default() };
