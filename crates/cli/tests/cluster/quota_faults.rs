@@ -228,3 +228,24 @@ fn a_cancel_keeps_a_line_that_was_flushed_without_a_newline() {
     wait_until("its last words are kept", || log().contains("begun"));
     assert_eq!(log().matches("whole").count(), 1);
 }
+
+#[test]
+fn a_heavy_job_makes_way_for_the_next_and_keeps_its_small_blobs_only_while_disks_are_half_empty() {
+    // No round of archiving comes by itself.
+    let cluster =
+        Cluster::start_with("--set disk_bytes=18000000 --set history.archive_every_ms=36000000");
+    for is_kept in [true, false] {
+        let job = text(&cluster.run("count_small 2400").ok()["job"]);
+        let inner = || cluster.kiln(&["join", &format!("{job}/{}", 1 + u8::from(is_kept))]).ok();
+        let (handle, before_bytes) = (text(&inner()["result"]), stored_bytes(&cluster));
+        wait_until("its record is stored", || {
+            cluster.result("add 1 2");
+            stored_bytes(&cluster) > before_bytes + if is_kept { 28_000_000 } else { 300_000 }
+        });
+        wait_until("the record is what answers", || {
+            cluster.kiln(&["get", &handle, "-o", &cluster.path("out")]).finish().0 == is_kept
+        });
+        assert_eq!(text(&inner()["result"]), handle);
+        assert!(is_kept || stored_bytes(&cluster) < before_bytes + 3_000_000);
+    }
+}

@@ -340,3 +340,9 @@ async fn read_two_parts(readers: usize) -> Result<Vec<usize>> {
     }
     try_join_all((0..readers).map(|number| kiln::spawn(read_part(number, parts.clone())))).await
 }
+
+/// Has children make `count` blobs of 4 kB, which the ledger keeps itself.
+#[kiln::task(caps(spawn), grants(write))]
+async fn count_small(count: u64) -> Result<usize> {
+    Ok(try_join_all((0..count).map(|at| kiln::spawn(write_noise(at, 4_000)))).await?.len())
+}
