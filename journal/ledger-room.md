@@ -39,6 +39,28 @@ Records that cannot be stored are the exception: failing a live job frees nothin
 
 This is a stated limit, and no cure: the job that fails may be correct. A user who adds a few bytes each day also escapes it. The cure would be to move an idle job's tasks to the store, which was not tried. Only the ledger's own tests have run it.
 
+## No wait fails a job for a fault
+
+Three rules still failed correct jobs: the 20 hours, ten minutes on disks that other data had filled, and a failure at once when those had lost half of the room.
+
+**No limit can be right.** Take any time T. A job whose node is away for longer than T shows the ledger exactly what a job that will never end does, up to T. So a rule that ends every wait fails a correct job,
+and one that fails none lets some wait last. To move an idle job's tasks to the store only moves the argument there, since that is finite too. A fault may cost time but no answer, so the job waits,
+and [the guarantees](../docs/guarantees.md#what-all-of-them-assume) assume that the room comes back. `kiln why` and `kiln status` show the wait, and an operator can do by hand what the rules did.
+
+The failure at once was meant to keep a log from filling the disk. But held jobs add nothing to the log, and a replica that has stopped tries again every two seconds, so freeing the space is enough.
+
+Two waits still end after ten minutes, since their cause is the user's own data and no time would cure it.
+
+| Cause | How the ledger tells |
+|---|---|
+| Their finished jobs have no room in their quota or the store | The ten minutes run only while seven eighths of the nodes that store are up. |
+| The job's results have filled the replicas' disks | Two copies of them, shared among the nodes that store, are more than the job's limit has lost since it was accepted. |
+
+The first draft lacked the second, and would have brought back [the only job that waited for ever](bugs/only-job-waits-for-other-jobs-for-ever.md).
+To reserve the space with a ballast file was considered. It protects what a job has, but not what it has yet to add, which is what it waits for.
+
+The tests of the three old rules now run under format 9's, which old logs still need. `a_job_waits_if_the_disks_lose_room_and_fails_only_*` became `a_job_waits_without_growing_*`.
+
 ## Orphans
 
 | Option | Why not, or why |

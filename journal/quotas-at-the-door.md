@@ -100,3 +100,18 @@ Smaller things, with no test:
 
 No link led to lost data. Three users each restarted a parent up to three times in each of four rounds, 2 MiB below their quotas, with `store.hold_ms` at 3 s. Each parent cancelled a third of its
 children and returned all their arguments. All twelve results were read whole, three periods later and with another node down. Jobs of 200 tasks at 93% of their quotas also outlived the loss of two of four nodes.
+
+## Leftovers
+
+That design is now built. A *leftover* is a task that its parent's current attempt has not spawned, or one below it. That is known from the moment of a restart, before any task is an orphan.
+The recount says how much only leftovers keep. It is excused up to half of the room beyond the quota, so the disks cannot fill, and up to four quotas, since a guest can have itself retried.
+Other users' default quotas still count it, as it is on the disks.
+
+| Option | Why not, or why |
+|---|---|
+| Let leftovers' objects be collected | A later attempt may reattach to one and return its result, which would then be needed again without a hold. |
+| Excuse one quota, as first planned | A second restart would fail the job. |
+| Wait for a fresh recount only in a restarted parent | Its new children are first attempts, and meet the same old figure. So does the next job after one that has just ended. |
+| **Any task waits for a fresh recount, if it would fit without its user's live jobs** | Chosen. Such a refusal takes two recounts, about four seconds. |
+
+A parent that is restarted without end needs room without end, so some bound must stay. It is now an assumption of the guarantees.

@@ -12,5 +12,5 @@
 
 **Later.** A job still waited without end beside records or a larger idle job, and a user with no job could be refused. [That user's job now queues](../ledger-room.md).
 
-**Last.** [Ending such a wait after ten minutes failed correct jobs](../ledger-room.md#the-one-rule-failed-correct-jobs). It now ends after [a standstill of 20 hours](../ledger-room.md#a-standstill).
-The two `a_job_does_not_wait_without_end_*` tests hold that.
+**Last.** [Ending such a wait after ten minutes failed correct jobs](../ledger-room.md#the-one-rule-failed-correct-jobs). It then ended after [a standstill of 20 hours](../ledger-room.md#a-standstill).
+That could fail a correct job too, so [the job now waits](../ledger-room.md#no-wait-fails-a-job-for-a-fault).
