@@ -191,6 +191,11 @@ impl Farm {
         let half = members.len().div_ceil(2);
         let gone_count = if may_lose { self.rng.random_range(half..members.len()) } else { half };
         for &machine in &members[..gone_count] {
+            // The drain may have ended already, and no forcing can do without any replica.
+            let is_empty = |it: &Machine| self.cluster.nodes[*it].is_running_without_replicas();
+            if self.in_service().iter().all(|it| *it == machine || is_empty(it)) {
+                break;
+            }
             let how = if may_lose { self.total_absence() } else { Absence::PoweredOff };
             self.adversary.lose(&mut self.cluster, machine, how);
         }
