@@ -407,5 +407,5 @@ fn two_tasks_that_each_need_one_writers_part_of_a_lost_reused_result_both_get_it
     assert_eq!(gated.join()["result"], serde_json::json!([400_000, 400_000]));
     let runs = gated.tasks("two_parts");
     assert!(runs.len() >= 3, "it was not recomputed for each writer: {runs:?}");
-    assert!(runs[1..3].iter().all(|it| it["state"] == "succeeded"), "{runs:?}");
+    assert!(runs[1..3].iter().all(|it| it["attempts"][0]["fate"] == "accepted"), "{runs:?}");
 }

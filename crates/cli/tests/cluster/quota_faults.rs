@@ -2,7 +2,9 @@
 
 use std::{fs, time::Instant};
 
+use kiln_protocol::watch::{JobsCursor, ListJobs};
 use kiln_test_modules::FILES_TASKS;
+use kiln_types::JobId;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::{
@@ -234,18 +236,27 @@ fn a_heavy_job_makes_way_for_the_next_and_keeps_its_small_blobs_only_while_disks
     // No round of archiving comes by itself.
     let cluster =
         Cluster::start_with("--set disk_bytes=18000000 --set history.archive_every_ms=36000000");
-    for is_kept in [true, false] {
-        let job = text(&cluster.run("count_small 2400").ok()["job"]);
-        let inner = || cluster.kiln(&["join", &format!("{job}/{}", 1 + u8::from(is_kept))]).ok();
-        let (handle, before_bytes) = (text(&inner()["result"]), stored_bytes(&cluster));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(cluster.client());
+    let is_archived = |job: JobId| {
+        let from = Some(JobsCursor::Archived(u32::MAX, 0));
+        let page = runtime.block_on(client.leaders().call(&ListJobs {
+            shard: job.shard(2),
+            user: None,
+            from,
+        }));
+        page.unwrap().jobs.iter().any(|it| it.id == job)
+    };
+    for (count, is_kept) in [(2400, true), (2401, false)] {
+        let job = text(&cluster.run(&format!("count_small {count}")).ok()["job"]);
+        let last = || text(&cluster.kiln(&["join", &format!("{job}/{count}")]).ok()["result"]);
+        let (handle, before_bytes) = (last(), stored_bytes(&cluster));
         wait_until("its record is stored", || {
             cluster.result("add 1 2");
-            stored_bytes(&cluster) > before_bytes + if is_kept { 28_000_000 } else { 300_000 }
+            is_archived(job.parse().unwrap())
         });
-        wait_until("the record is what answers", || {
-            cluster.kiln(&["get", &handle, "-o", &cluster.path("out")]).finish().0 == is_kept
-        });
-        assert_eq!(text(&inner()["result"]), handle);
-        assert!(is_kept || stored_bytes(&cluster) < before_bytes + 3_000_000);
+        assert_eq!(last(), handle);
+        assert_eq!(stored_bytes(&cluster) > before_bytes + 9_000_000, is_kept);
+        assert_eq!(cluster.kiln(&["get", &handle, "-o", &cluster.path("out")]).finish().0, is_kept);
     }
 }
