@@ -62,7 +62,8 @@ struct Node {
 struct State {
     generations: Vec<Generation>,
     nodes: Vec<Node>,
-    /// Its last entry's generation is the one in charge. The operator has fenced all nodes but its voters.
+    /// The latest generation that most of its voters have entered. All other nodes are fenced.
+    in_charge: usize,
     committed: Vec<Entry>,
     appends: u8,
     has_lost_commit: bool,
@@ -138,7 +139,8 @@ impl State {
     /// Fenced nodes may answer, but the operator vouches only for the others.
     fn plan(&self, heard: Nodes) -> Option<RecoveryPlan> {
         let replies = Vec::from_iter(each(heard).map(|it| self.reply(it)));
-        let vouched = each(heard & self.voters_in(&self.committed)).map(|it| member(it).node);
+        let vouched =
+            each(heard & self.generations[self.in_charge].voters).map(|it| member(it).node);
         RecoveryPlan::new(ShardId(0), &replies, &Vec::from_iter(vouched)).ok()
     }
 
@@ -149,8 +151,8 @@ impl State {
             it.generation == generation && end_of(&it.log) <= end_of(&log) && !self.is_shelved(it)
         };
         // A later forcing lifts the fence of those that it keeps.
-        let is_fenced = generation < self.committed[self.committed.len() - 1].generation
-            && quorum & !self.voters_in(&self.committed) != 0;
+        let is_fenced =
+            generation < self.in_charge && quorum & !self.generations[self.in_charge].voters != 0;
         let is_elected = log[log.len() - 1].generation == generation
             && !is_fenced
             && quorum & !voters == 0
@@ -192,6 +194,9 @@ impl State {
             force.check(self.reply(at).disk_state.log()).ok()?;
             self.nodes[at].noted = generation;
         }
+        if 2 * entered.count_ones() > voters.count_ones() {
+            self.in_charge = generation;
+        }
         for at in each(entered) {
             let node = &mut self.nodes[at];
             (node.generation, node.term) = (generation, term);
@@ -230,6 +235,7 @@ impl Model for Bounds {
         vec![State {
             generations: vec![Generation { parent: 0, kept: (0, 0), term: 0, voters }],
             nodes: vec![Node { generation: 0, term: 0, log: log.clone(), noted: 0 }; self.nodes],
+            in_charge: 0,
             committed: log,
             appends: 0,
             has_lost_commit: false,
