@@ -88,3 +88,10 @@ at bootstrap, and a shard goes back towards that when a voter has nowhere to go.
 
 Checked independently, some of these are weaker than what they replace. Two tests of a drain ask the leaver to lead, and the change has finished before it can, so only the model and
 the simulation reach that case. The test of a missed move no longer has the moved node lead. And the test of abandoned nodes now accepts that an unfenced majority commits doomed jobs.
+
+## A spare voter
+
+A forcing keeps every replica that answers, so in the middle of a replacement it keeps both the newcomer and the leaver. Nothing shrank a shard whose voters were all sound, and seeds 89 and 185 of the `rush` simulation ended with one too many.
+To leave the newcomer out of the forcing would give up a log that may be needed. So a leader now gives up a voter whenever it has more than its size allows, by the ordinary change. Both seeds pass, and the model has the step from five to four.
+
+Seed 5670 of `consensus` was the scenario's fault, as its log shows: a drain had ended, and both remaining replicas were then taken away. The scenario now always leaves one.

@@ -63,7 +63,7 @@ With 600 MiB, and jobs whose small blobs take 18 MB of the ledger each:
 | Three quarters of that | The folder peaked at 414 MiB, but the fifth job was still waiting after 80 s, with the stores 26% full. The likely cause is that old snapshots keep the loan, since only a growing log replaces them. |
 
 A job that waits for ever is worse than an overrun, so that part was removed. A cure must snapshot when the state has shrunk. Even then, the twelve jobs of
-`testing/known-bugs/other/disk-budget-exceeded` leave about 16 MB of record each, in three copies, so they fit only if records share their small blobs.
+`testing/known-bugs/fixed/disk-budget-exceeded` leave about 16 MB of record each, in three copies, so they fit only if records share their small blobs.
 
 ## Tests that were replaced
 
@@ -115,3 +115,17 @@ Other users' default quotas still count it, as it is on the disks.
 | **Any task waits for a fresh recount, if it would fit without its user's live jobs** | Chosen. Such a refusal takes two recounts, about four seconds. |
 
 A parent that is restarted without end needs room without end, so some bound must stay. It is now an assumption of the guarantees.
+
+## Finished jobs were the overrun
+
+The twelve jobs of `disk-budget-exceeded` have 12 MB of different bytes among them. Only one is ever live, so what overran was finished jobs: each stayed in the ledger for five to ten seconds however many followed,
+and then its small blobs stayed in its record for a week, in three copies. Larger inner results are a cache that makes way on full disks, and these were not.
+
+| Option | Why not, or why |
+|---|---|
+| Cap the ledger at its tenth | By arithmetic, a budget of 1 GiB would leave a user 7 MB of live work, and the default on a laptop would refuse a million tasks. |
+| Let it borrow from the store, as [before](#the-disk-budget) | By arithmetic, the fourth job is then past its limit, while the folder has a third of its budget. |
+| Let records share small blobs | Within a job that saves a third. Between jobs, each would have to be a stored object with a name. |
+| **Archive a user's heavy jobs as soon as they submit another, and leave inner blobs out of records once the disks are half full** | Built. The folder peaked at 536 MiB of 600, and every job succeeded. The two were not measured apart. |
+
+It is half, and not the cache's 80%, because a record cannot be evicted later. **Live work is still not held to the budget.** To hold it would fail jobs that succeed today, on a disk that has room.

@@ -13,3 +13,6 @@ sweep has yet to cancel.
 
 **Test.** `a_recomputation_hears_of_the_end_of_a_child_that_another_task_has_under_way` in `crates/shard/tests/shard/restarts.rs`. It was
 seen to fail with the fix switched off. The script now holds, and so does its control.
+
+**Later.** A [fresh start](../fresh-starts.md) now gives the readers their parts, which the script takes for a sign that nothing was lost. Its port is `two_tasks_that_each_need_one_writers_part_*` in
+`crates/cli/tests/cluster/borrowing.rs`. That requires both recomputations to end by themselves, and the job to succeed.
