@@ -10,7 +10,7 @@ use std::{
 use futures::{StreamExt, stream};
 use kiln_catalog::{Holder, LiveNodes, PackSummary};
 use kiln_format::Link;
-use kiln_objects::{Result, StoreError, cluster::ReportedCopies, read::inline_bytes};
+use kiln_objects::{Result, StoreError, cluster::ReportedCopies, read::inline_bytes, wire::VerifyError};
 use kiln_types::{Home, NodeInfo, NodeRef, Object, PackId};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -89,6 +89,35 @@ async fn within<T>(limit: Duration, work: impl Future<Output = Result<T>>) -> Re
 }
 
 impl StoreNode {
+    /// Makes sure that two nodes have vouched for each of `packs` since it was last collected, and
+    /// copies it if need be. One that is down still counts, so that its absence refuses nothing.
+    ///
+    /// A pack can be listed with less: a holder that missed its collection brings it back alone,
+    /// and a power loss can bring back half of an erased copy. No disk is at fault in either case.
+    pub(super) async fn ensure_second_copies(
+        self: &Arc<Self>,
+        packs: &[PackId],
+    ) -> Result<(), VerifyError> {
+        let (catalog, mut thin) = (&self.cluster.catalog, BTreeSet::from_iter(packs.to_vec()));
+        for PackSummary { location, .. } in catalog.inspect(packs).await? {
+            let sound = location.holders.iter().filter(|it| it.is_sound());
+            if BTreeSet::from_iter(sound.map(|it| it.node.id)).len() >= self.copies.into() {
+                thin.remove(&location.pack);
+            }
+        }
+        if thin.is_empty() {
+            return Ok(());
+        }
+        let (thin, up) = (Vec::from_iter(thin), catalog.nodes_up().await?);
+        let durable = self.find_durable(&thin, &up, &LiveNodes::of(&up)).await?;
+        let Some(&pack) = thin.iter().find(|it| !durable.contains_key(it)) else { return Ok(()) };
+        let left = self.cluster.count_copies(&[pack], HOLDERS_WAIT, |_| false).await;
+        match left.values().all(|it| it.sound.is_empty() && it.silent.is_empty()) {
+            true => Err(VerifyError::Missing(pack)),
+            false => Err(VerifyError::Unavailable(format!("pack {pack} is short of copies"))),
+        }
+    }
+
     /// Holds the objects under `roots`, and returns the roots of those that are complete and
     /// durable.
     ///

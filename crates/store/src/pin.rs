@@ -36,6 +36,7 @@ impl StoreNode {
     ) -> Result<(), VerifyError> {
         let root = Link::root(request.handle, request.pack);
         let reached = self.walk(&peer.name, vec![root], None).await?;
+        self.ensure_second_copies(&reached.pack_ids()).await?;
         let packs = self.pin(&peer, request, reached).await?;
         // The client found it by its name, but may have stalled for longer than that hold lasted.
         let (cluster, name) = (&self.cluster, vec![(root.pack, PackPart::Name(root.handle()))]);

@@ -125,6 +125,10 @@ impl Reached {
         self.packs.contains_key(&pack)
     }
 
+    pub fn pack_ids(&self) -> Vec<PackId> {
+        self.packs.keys().copied().collect()
+    }
+
     pub fn size_bytes(&self) -> u64 {
         self.packs.values().map(|it| u64::from(it.size_bytes)).sum()
     }
@@ -142,7 +146,7 @@ type RequiredCopies<'a> = Option<(&'a LiveNodes, u8)>;
 impl Store {
     /// Like `resolve`, for an object from outside the cluster, whose hints may be wrong or hostile.
     /// It also finds objects that the catalog does not list by handle: inline blobs, and files
-    /// inside trees.
+    /// inside trees. What it admits has had two whole copies, as anything with a name has.
     pub async fn admit(&self, user: &str, object: &Object) -> Result<Option<Object>> {
         if inline_bytes(object).is_some() {
             return Ok(Some(object.clone()));
@@ -158,8 +162,9 @@ impl Store {
                 cluster.learn(pack, holders);
                 node.ask_to_vouch(&[(pack, cluster.holders(pack))]).await;
             }
-            match node.verify_links(&user, vec![Link::root(handle, pack)], None).await {
-                Ok(_) => Ok(Some(cluster.hinted(handle, pack))),
+            let verified = node.verify_links(&user, vec![Link::root(handle, pack)], None).await;
+            match async { node.ensure_second_copies(&verified?).await }.await {
+                Ok(()) => Ok(Some(cluster.hinted(handle, pack))),
                 Err(VerifyError::Unavailable(reason)) => Err(StoreError::Unavailable(reason)),
                 Err(_) => Ok(None),
             }
@@ -296,7 +301,7 @@ impl StoreNode {
         user: &str,
         reached: Reached,
     ) -> Result<Vec<PackId>, VerifyError> {
-        let packs = Vec::from_iter(reached.packs.keys().copied());
+        let packs = reached.pack_ids();
         let parts = reached
             .packs
             .into_iter()

@@ -3,9 +3,6 @@
 //! Each record that a job or a pin reaches must be fsynced on two nodes, less those on which a fault
 //! has destroyed a copy of its pack. One that a name reaches must be on one. None may be in a pack
 //! that the catalog has collected, or among what it has pruned.
-//!
-//! A submit counts no copies, so its argument may be garbage that one holder has brought back. That
-//! needs two only once repair has had its time.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -36,8 +33,7 @@ pub struct Findings {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Keeper {
-    ResultOrPin,
-    Argument,
+    JobOrPin,
     Name,
 }
 
@@ -75,10 +71,8 @@ pub fn check(state: &State) -> Result<Findings> {
     for (id, job) in &state.jobs {
         for object in &job.needed {
             let Home::Pack { pack, .. } = object.home else { continue };
-            let keeper =
-                if job.arguments.contains(object) { Keeper::Argument } else { Keeper::ResultOrPin };
             checker
-                .check_kept(object.clone(), pack, keeper)
+                .check_kept(object.clone(), pack, Keeper::JobOrPin)
                 .with_context(|| format!("job {id:?} needs {}", object.handle))?;
             ensure!(
                 !job.is_finished || named.contains(&object.handle),
@@ -93,7 +87,7 @@ pub fn check(state: &State) -> Result<Findings> {
             .and_then(|it| it.pack)
             .with_context(|| format!("{user}'s pin on {handle} has gone"))?;
         checker
-            .check_kept(handle.into(), pack, Keeper::ResultOrPin)
+            .check_kept(handle.into(), pack, Keeper::JobOrPin)
             .with_context(|| format!("{user} has pinned {handle}"))?;
         ensure!(named.contains(&handle), "{user} has pinned {handle}, which has no name");
     }
@@ -144,8 +138,7 @@ impl Checker<'_> {
             found.contains_key(machine) || drive.destroyed.contains(&pack)
         };
         let count = self.drives.iter().enumerate().filter(had_it).count();
-        let is_brought_back = keeper == Keeper::Argument && self.collected.contains(&pack);
-        let least = if is_brought_back || keeper == Keeper::Name { 1 } else { 2 };
+        let least = if keeper == Keeper::Name { 1 } else { 2 };
         ensure!(count >= least, "a record of pack {pack} is only on nodes {:?}", found.keys());
         let Some((number, links)) = found.values().next().map(|&it| it.clone()) else {
             return Ok(false);

@@ -14,7 +14,7 @@ pub struct Job {
     pub is_finished: bool,
     /// Its arguments and its tasks' results or, once it has finished, its own result.
     pub needed: Vec<Object>,
-    /// Those that came as arguments, whose copies nobody has counted.
+    /// Those that came as arguments.
     pub arguments: Vec<Object>,
     /// The others, once it has finished.
     pub spare: Vec<Object>,

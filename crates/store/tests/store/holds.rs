@@ -206,3 +206,51 @@ async fn a_hint_at_copies_that_are_all_known_to_be_damaged_is_not_admitted() {
     assert!(rig.store(0).read(&blob, 0..u64::MAX).await.is_err());
     assert_eq!(rig.store(0).admit("ada", &blob).await, Ok(None));
 }
+
+/// A result that was collected while node 0 was off, and of which only that node has a copy left.
+async fn garbage_on_a_stopped_node(rig: &mut Rig) -> Object {
+    let blob = rig.result(0, &data(1, 50_000)).await;
+    rig.stop(0);
+    (1..3).for_each(|index| rig.wipe(index));
+    rig.ledger.catalogs.iter().for_each(|it| *it.lock() = Default::default());
+    blob
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_argument_that_one_holder_brought_back_outlives_that_disk_once_it_is_admitted() {
+    let mut rig = Rig::new(3, UNREPAIRED);
+    let blob = garbage_on_a_stopped_node(&mut rig).await;
+    rig.start(0);
+    eventually("it is admitted", async || {
+        matches!(rig.store(1).admit("ada", &blob).await, Ok(Some(_)))
+    })
+    .await;
+    rig.wipe(0);
+    assert_eq!(rig.client().read(&blob, 0..u64::MAX).await, Ok(data(1, 50_000)));
+}
+
+/// The only blocking thread is kept busy, so the holder's first scrub has not read the copy.
+#[test]
+fn a_hint_at_a_torn_copy_that_nobody_has_read_yet_is_not_admitted() {
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    runtime.max_blocking_threads(1).enable_all().build().unwrap().block_on(async {
+        let mut rig = Rig::new(3, UNREPAIRED);
+        let blob = garbage_on_a_stopped_node(&mut rig).await;
+        rig.damage(0, "packs-v1", |file, _| flip(file, 20_000));
+        tokio::task::spawn_blocking(|| std::thread::sleep(Duration::from_secs(1)));
+        rig.start(0);
+        assert_eq!(rig.store(1).admit("ada", &blob).await, Ok(None));
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_torn_copy_that_nobody_has_read_yet_is_no_second_copy_of_a_reused_result() {
+    let mut rig = Rig::new(3, UNREPAIRED);
+    let blob = [rig.result(0, &data(1, 50_000)).await];
+    rig.stop(0);
+    rig.damage(0, "packs-v1", |file, _| flip(file, 20_000));
+    rig.start(0);
+    eventually("it is reused", async || rig.store(2).adopt("ada", &blob).await[0].is_some()).await;
+    rig.wipe(1);
+    assert_eq!(rig.client().read(&blob[0], 0..u64::MAX).await, Ok(data(1, 50_000)));
+}
