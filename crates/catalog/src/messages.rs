@@ -553,13 +553,23 @@ impl LiveNodes {
         self.nodes.len() >= usize::from(least) && self.satisfies(holders, least)
     }
 
+    /// Like [`Self::is_durable`], but they may share a rack.
+    pub fn is_durable_in_one_rack(&self, holders: &[Holder], least: u8) -> bool {
+        self.nodes.len() >= usize::from(least)
+            && self.covers(holders, least, self.spread.in_one_rack())
+    }
+
     /// Whether `holders` have `copies` counted copies on as many machines and in two racks, or as many as the
     /// cluster's size allows.
     pub fn satisfies(&self, holders: &[Holder], copies: u8) -> bool {
+        self.covers(holders, copies, self.spread)
+    }
+
+    fn covers(&self, holders: &[Holder], copies: u8, possible: Spread) -> bool {
         let sites = Vec::from_iter(holders.iter().filter_map(|it| self.site_of(it)));
         let copies = usize::from(copies);
         sites.len() >= copies.min(self.nodes.len())
-            && Spread::of_keys(sites).covers(self.spread.needed_for(copies))
+            && Spread::of_keys(sites).covers(possible.needed_for(copies))
     }
 
     /// Those of `holders` that have no copy that counts: they are down, draining or damaged, or have

@@ -281,6 +281,10 @@ pub struct CopyList {
 #[derive(Serialize, Deserialize)]
 pub struct FindRoom;
 
+/// Asks a node for the only rack that has room on two machines, if every other rack is full.
+#[derive(Serialize, Deserialize)]
+pub struct FindLastRack;
+
 /// Has a node read all of a blob in order, as a task that named it would. It warms the cache.
 #[derive(Serialize, Deserialize)]
 pub struct ReadThrough(pub Object);
@@ -359,6 +363,7 @@ store_calls! {
     GetFingerprints => Option<Description<Fingerprints>>, "store.fingerprints", Anyone;
     ListCopies => CopyList, "store.list_copies", Node;
     FindRoom => Option<Vec<NodeId>>, "store.find_room", Anyone;
+    FindLastRack => Option<String>, "store.find_last_rack", Anyone;
     ReadThrough => Result<(), String>, "store.read_through", Operator;
     IsSettled => bool, "store.is_settled", Operator;
     FlushReports => Option<NodeRef>, "store.flush_reports", Operator;

@@ -196,21 +196,25 @@ impl StoreNode {
         up: &[NodeInfo],
         live_nodes: &LiveNodes,
     ) -> Result<Durable> {
-        let is_enough = |holders: &[Holder]| live_nodes.is_durable(holders, self.copies);
-        let mut durable = self.hold_listed(packs, is_enough).await?;
+        let mut durable = self.hold_listed(packs, live_nodes).await?;
         let unconfirmed =
             Vec::from_iter(packs.iter().copied().filter(|it| !durable.contains_key(it)));
         if unconfirmed.is_empty() {
             return Ok(durable);
         }
-        let are_enough =
-            |nodes: &[NodeRef]| is_enough(&Vec::from_iter(nodes.iter().copied().map(Holder::from)));
+        let are_enough = |nodes: &[NodeRef]| {
+            let holders = Vec::from_iter(nodes.iter().copied().map(Holder::from));
+            match self.cluster.known_last_rack() {
+                Some(_) => live_nodes.is_durable_in_one_rack(&holders, self.copies),
+                None => live_nodes.is_durable(&holders, self.copies),
+            }
+        };
         let mut found = self.find_unlisted(&unconfirmed, up, are_enough).await;
         found.retain(|(_, holders)| are_enough(holders));
         // A holder may be about to delete or prune a copy that it has not vouched for.
         self.ask_to_vouch(&found).await;
         let found = Vec::from_iter(found.into_iter().map(|(pack, _)| pack));
-        durable.extend(self.hold_listed(&found, is_enough).await?);
+        durable.extend(self.hold_listed(&found, live_nodes).await?);
         Ok(durable)
     }
 
@@ -218,13 +222,13 @@ impl StoreNode {
     async fn hold_listed(
         &self,
         packs: &[PackId],
-        is_enough: impl Fn(&[Holder]) -> bool,
+        live_nodes: &LiveNodes,
     ) -> Result<Durable> {
         let (catalog, mut durable) = (&self.cluster.catalog, Durable::new());
         let listed = async { catalog.hold(packs.into()).await.and(catalog.inspect(packs).await) };
         for summary in within(CATALOG_WAIT, listed).await? {
             let pack = self.cluster.learn_location(&summary.location);
-            if is_enough(&summary.location.holders) {
+            if self.cluster.is_durable(live_nodes, &summary.location.holders, self.copies).await {
                 durable.insert(pack, summary.into());
             }
         }

@@ -200,6 +200,9 @@ impl StoreNode {
         let (cluster, is_durable) =
             (&self.cluster, |copies: &ReportedCopies| self.is_durable(copies));
         let mut all = cluster.count_copies(packs, FIRST_WAIT, is_durable).await;
+        if all.values().any(|it| it.sound.len() >= self.copies.into() && !is_durable(it)) {
+            cluster.last_rack().await;
+        }
         let is_enough = |copies: &ReportedCopies, is_usable: &dyn Fn(&PackFacts) -> bool| {
             is_durable(copies) && copies.facts.as_ref().is_some_and(is_usable)
         };
@@ -225,6 +228,7 @@ impl StoreNode {
     fn is_durable(&self, copies: &ReportedCopies) -> bool {
         let (least, partners) = (usize::from(self.copies), self.partners.borrow());
         let possible = Spread::possible_on(partners.iter().chain([&self.me]));
+        let possible = self.cluster.known_last_rack().map_or(possible, |_| possible.in_one_rack());
         copies.sound.len() >= least && copies.spread().covers(possible.needed_for(least))
     }
 

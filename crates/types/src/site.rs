@@ -59,6 +59,11 @@ impl Spread {
         self.racks > 1
     }
 
+    /// The same, for a farm in which only one rack has room.
+    pub fn in_one_rack(self) -> Self {
+        Self { racks: self.racks.min(1), ..self }
+    }
+
     /// What `copies` need in a farm of this spread: a machine each, and two racks. A third rack would
     /// guard against little, and a small one would have to hold everything.
     pub fn needed_for(self, copies: usize) -> Self {

@@ -32,3 +32,22 @@ fn what_a_draining_node_writes_outlives_the_other_rack() {
     cluster.up();
     assert_eq!(cluster.get(&blob).len(), 100_000);
 }
+
+#[test]
+fn writes_go_on_in_the_last_rack_that_has_room_and_the_status_says_so() {
+    let cluster = Cluster::start_with(concat!(
+        r#"--nodes 4 --slots 1 --set store.repair_delay_ms=300 "#,
+        r#"--set rack="large" --set n3:rack="small" --set n3:disk_bytes=1000000 "#,
+        r#"--set n0:machine="m0" --set n1:machine="m1" --set n2:machine="m2" "#,
+        r#"--set n3:labels=["x"] --set n0:labels=["y"]"#,
+    ));
+    let upload = cluster.put(&cluster.write("file", noise(6_000_000)));
+    assert!(cluster.get(&upload.into()) == noise(6_000_000));
+    for job in ["write_pattern 3000000 --label x", "write_pattern 3000000 --label y --no-cache"] {
+        assert_eq!(cluster.get(&cluster.result(job)).len(), 3_000_000);
+    }
+    wait_until("the status names the rack", || {
+        let problems = cluster.status().nodes.into_iter().flat_map(|it| it.problems);
+        problems.into_iter().any(|it| it.starts_with("every rack but large is full"))
+    });
+}

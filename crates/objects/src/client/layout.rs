@@ -20,7 +20,7 @@ use kiln_format::Pack;
 use kiln_protocol::RosterEntry;
 use kiln_types::{NodeId, NodeInfo, NodeRef, PackId};
 
-use crate::cluster::{candidates, rank, ranked};
+use crate::cluster::{Cluster, candidates, rank, ranked};
 
 const HALF_STRIPE_BYTES: u64 = 64 << 20;
 const SCATTER_BYTES: u64 = 256 << 20;
@@ -101,9 +101,9 @@ impl UploadLayout {
     }
 
     /// Whether these holders are enough, and on enough machines.
-    pub fn is_durable(&self, holders: &[NodeRef]) -> bool {
+    pub async fn is_durable(&self, cluster: &Cluster, holders: &[NodeRef]) -> bool {
         let holders: Vec<_> = holders.iter().copied().map(Holder::from).collect();
-        self.live_nodes.is_durable(&holders, self.least as u8)
+        cluster.is_durable(&self.live_nodes, &holders, self.least as u8).await
     }
 
     /// Gives a different node for each `turn`, starting with one that the upload has written to.

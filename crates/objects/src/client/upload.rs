@@ -156,9 +156,10 @@ impl Upload {
         let (catalog, packs) = (&self.cluster.catalog, [pack]);
         let describe = self.cluster.fingerprints(pack, known_record, COPIES.into());
         let (described, listed) = futures::join!(describe, self.find_unlinkable(&packs));
-        let Some((fingerprints, _)) = described.filter(|(_, it)| layout.is_durable(it)) else {
+        let Some((fingerprints, holders)) = described else { return Ok(None) };
+        if !layout.is_durable(&self.cluster, &holders).await {
             return Ok(None);
-        };
+        }
         // The hold comes last. Otherwise retries in a full cluster would keep their own half-stored
         // packs from being collected.
         if !catalog.hold(vec![pack]).await?.missing.is_empty() {
@@ -270,9 +271,9 @@ impl Upload {
             let layout = self.layout.lock().clone();
             let listed = BTreeSet::from_iter(found.iter().map(|it| it.location.pack));
             for Location { pack, holders } in found.into_iter().map(|it| it.location) {
-                let sound = holders.iter().filter(|it| it.is_sound()).map(|it| it.node);
+                let sound = Vec::from_iter(holders.iter().filter(|it| it.is_sound()).map(|it| it.node));
                 let is_listed = unconfirmed.get(&pack).is_none_or(|it| holders.len() >= it.len());
-                if layout.is_durable(&Vec::from_iter(sound)) && (is_listed || pause == MAX_POLL) {
+                if layout.is_durable(&self.cluster, &sound).await && (is_listed || pause == MAX_POLL) {
                     unconfirmed.remove(&pack);
                 }
             }

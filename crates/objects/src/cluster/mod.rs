@@ -4,6 +4,7 @@ mod catalog;
 mod choose;
 mod count_copies;
 mod fetch;
+mod last_rack;
 mod link_test;
 mod locate;
 mod missing;
@@ -63,6 +64,7 @@ pub struct Cluster {
     health: peer_health::PeerHealth,
     locations: locate::Locations,
     roster: moves::RecentRoster,
+    last_rack: last_rack::LastRack,
     proxy: proxy::ProxyClient,
 }
 
@@ -92,6 +94,7 @@ impl Cluster {
             health: peer_health::PeerHealth::new(down),
             locations: locate::Locations::default(),
             roster: moves::RecentRoster::default(),
+            last_rack: last_rack::LastRack::default(),
             proxy: proxy::ProxyClient::new(proxy),
         })
     }

@@ -8,7 +8,7 @@ use kiln_protocol::RosterEntry;
 use kiln_types::{NodeId, NodeInfo, NodeRef, PackId, Site, Spread};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Cluster, candidates, link_test::LinkTest};
+use super::{Cluster, candidates, last_rack::STALE_FOR, link_test::LinkTest};
 use crate::{
     OwnDisk, StoreError,
     error::Result,
@@ -62,7 +62,7 @@ impl<'a> Shipment<'a> {
     /// Tries `preferred` in order, and then the whole roster. Returns the holders' receipts.
     ///
     /// Promise 1, durable join, rests on this: it succeeds only with enough fsynced copies, on
-    /// different machines and racks where there are any.
+    /// different machines and racks where there are any with room.
     pub async fn run(self, preferred: Vec<&NodeInfo>) -> Result<Vec<NodeRef>> {
         let (cluster, patience) = (self.cluster, Patience::new(self.cluster.tuning.patience()));
         let first = Vec::from_iter(preferred.iter().take(3).map(|it| it.node.address));
@@ -76,12 +76,22 @@ impl<'a> Shipment<'a> {
         patience: &Patience,
     ) -> Result<Vec<NodeRef>> {
         let pack = self.request.pack.manifest.id;
-        let mut is_durable = self.pass(preferred).await;
+        let mut last_rack = self.cluster.known_last_rack();
+        let mut is_durable = last_rack.is_none() && self.pass(preferred).await;
+        let mut full_since = None;
         while !is_durable {
             self.check_quota()?;
             let roster = self.cluster.catalog.roster().await?;
             let is_any_down = roster.iter().any(|it| !it.is_up());
             let mut nodes = candidates(pack, &roster);
+            if last_rack.is_some() || self.refusals.contains(&WritePackError::Full) {
+                full_since.get_or_insert_with(Instant::now);
+                last_rack = self.cluster.last_rack().await;
+            }
+            // That answer may be from before a rack filled, or from before another got room.
+            let may_be_stale = nodes.iter().any(|info| info.rack.is_some())
+                && full_since.is_none_or(|since: Instant| since.elapsed() < STALE_FOR);
+            nodes.retain(|info| last_rack.as_ref().is_none_or(|it| it == info.site().rack));
             let mut is_room_unknown = nodes.len() > MAX_TRIES;
             if is_room_unknown && self.refusals.contains(&WritePackError::Full) {
                 let roomiest = self.find_room(&roster).await;
@@ -100,7 +110,7 @@ impl<'a> Shipment<'a> {
                     .push(WritePackError::Unreachable("no node says which have room".into()));
             }
             if !is_durable {
-                self.check_worth_retrying(patience.is_spent(), is_any_down)?;
+                self.check_worth_retrying(patience.is_spent(), is_any_down || may_be_stale)?;
                 sleep(RETRY_PAUSE).await;
             }
         }
@@ -122,11 +132,11 @@ impl<'a> Shipment<'a> {
     /// Returns an error if the shipment should give up. [`StoreError::Full`] fails a put, and
     /// eventually a task. So it is never returned while a live node may have room, and nodes that
     /// are down or failing are waited for until it `is_late`.
-    fn check_worth_retrying(&self, is_late: bool, is_any_down: bool) -> Result<()> {
+    fn check_worth_retrying(&self, is_late: bool, is_in_doubt: bool) -> Result<()> {
         let full_count = self.refusals.iter().filter(|&it| *it == WritePackError::Full).count();
         let may_have_room =
             |it: &_| matches!(it, WritePackError::Busy | WritePackError::Unreachable(_));
-        let are_all_full = full_count == self.refusals.len() && !is_any_down;
+        let are_all_full = full_count == self.refusals.len() && !is_in_doubt;
         if full_count > 0 && (are_all_full || is_late && !self.refusals.iter().any(may_have_room)) {
             return Err(StoreError::Full);
         }

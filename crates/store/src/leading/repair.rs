@@ -41,6 +41,8 @@ struct RepairState {
     live_nodes: LiveNodes,
     short_since: BTreeMap<PackId, Instant>,
     idle_rounds: u32,
+    /// The only rack that has room, if the others are full.
+    last_rack: Option<String>,
 }
 
 impl StoreNode {
@@ -65,9 +67,17 @@ impl StoreNode {
     async fn repair_forever(&self, shard: ShardId) {
         let mut state = RepairState::default();
         let mut problem = self.cluster.network.problems().after(Duration::ZERO);
+        let mut full_racks = self.cluster.network.problems().after(Duration::ZERO);
         loop {
             sleep(self.cluster.tuning.repair_delay() / 3).await;
             problem.track("looking for packs to repair", &self.repair(shard, &mut state).await);
+            match state.last_rack.as_ref().filter(|_| shard == ShardId(0)) {
+                Some(rack) => full_racks.report(format_args!(
+                    "every rack but {rack} is full, so new data is kept only there and would be \
+                     lost with it; add disks in another rack, or free space"
+                )),
+                None => full_racks.clear(),
+            }
         }
     }
 
@@ -99,12 +109,14 @@ impl StoreNode {
             short_since.get(&it.location.pack).is_some_and(|&since| now - since >= delay)
         });
         sort_for_repair(&mut short, counted);
-        *state = RepairState { live_nodes: live_nodes.clone(), short_since, idle_rounds: 0 };
+        let last_rack = self.cluster.last_rack().await;
+        *state = RepairState { live_nodes: live_nodes.clone(), short_since, idle_rounds: 0, last_rack };
+        let last_rack = state.last_rack.as_deref();
 
         let is_drain = !short.is_empty() && self.cluster.catalog.sources().await?.len() > up.len();
         let at_once = if is_drain { COPIES_AT_ONCE_IN_A_DRAIN } else { COPIES_AT_ONCE };
         let due = stream::iter(&short).take_until(sleep(MAX_PASS));
-        due.for_each_concurrent(at_once, |it| self.add_copy(it, &live_nodes, &up)).await;
+        due.for_each_concurrent(at_once, |it| self.add_copy(it, &live_nodes, &up, last_rack)).await;
         Ok(())
     }
 
@@ -113,9 +125,11 @@ impl StoreNode {
         short_pack: &MisreplicatedPack,
         live_nodes: &LiveNodes,
         up: &[NodeInfo],
+        last_rack: Option<&str>,
     ) {
-        let pack = short_pack.location.pack;
-        for target in targets(short_pack, live_nodes, up).into_iter().take(TARGETS_TRIED) {
+        let (pack, mut targets) = (short_pack.location.pack, targets(short_pack, live_nodes, up));
+        targets.retain(|info| last_rack.is_none_or(|it| it == info.site().rack));
+        for target in targets.into_iter().take(TARGETS_TRIED) {
             match self.cluster.call(target.node.address, &Replicate(pack)).await {
                 Ok(Ok(())) => return,
                 failure => tracing::debug!(%pack, target = target.name, ?failure, "could not copy"),
