@@ -37,7 +37,7 @@ pub use history::Activity;
 pub use job::{Job, LiveAttempt, Task, TaskState};
 pub use recompute::Recomputations;
 pub use rerun::StandIn;
-pub use retention::{
+pub use retention::{TaskContents,
     Archival, ArchiveBatch, ArchiveSegment, JobArchive, SegmentBlob, SegmentBlock,
 };
 pub use roster::{Restarts, Roster, RosterMember};

@@ -64,9 +64,14 @@ impl Scratch {
         task: TaskTag,
         leave: Option<WriterId>,
     ) -> Result<()> {
-        let (node, epoch) = (&self.0.node, self.0.node.cluster.epoch());
-        let mut packs = node.packs_of_task(roots, task).await?;
+        let mut packs = self.0.node.packs_of_task(roots, task).await?;
         packs.retain(|it| Some(it.location.pack.writer()) != leave);
+        self.link_to_packs(packs).await
+    }
+
+    /// Holds the records of `packs`, and from now on links to them instead of storing them again.
+    pub(super) async fn link_to_packs(&self, packs: Vec<PackSummary>) -> Result<()> {
+        let (node, epoch) = (&self.0.node, self.0.node.cluster.epoch());
         let mut found = node.readable_records(packs).await?;
         let parts = found.iter().map(|(it, records)| (it.pack, PackPart::Records(records.clone())));
         let missing = node.cluster.catalog.hold_parts(None, parts.collect()).await?.missing;

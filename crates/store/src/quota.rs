@@ -124,19 +124,6 @@ impl NodeAllowances {
 }
 
 impl Store {
-    /// Fails if a blob of `len_bytes` would not fit in the user's quota. It passes if shard 0 is slow
-    /// to say, since the blob is checked anyway.
-    pub async fn check_room(&self, user: &str, len_bytes: u64) -> Result<()> {
-        // Merkle nodes and manifests take far less than this.
-        let size_bytes = len_bytes + len_bytes / 32;
-        match timeout(ANSWER_WAIT, self.node.cluster.catalog.statement(user)).await {
-            Ok(Ok(statement)) => {
-                statement.room_after(size_bytes).map(drop).map_err(StoreError::OverQuota)
-            }
-            _ => Ok(()),
-        }
-    }
-
     /// The user's quota if it is the default, and otherwise zero. A job that is accepted now is held
     /// to no less than that, whatever other users go on to store.
     pub async fn default_quota_bytes(&self, user: &Arc<str>) -> u64 {
@@ -157,6 +144,19 @@ impl Store {
 }
 
 impl StoreNode {
+    /// Fails if a blob of `len_bytes` would not fit in the user's quota. It passes if shard 0 is slow
+    /// to say, since the blob is checked anyway.
+    pub(super) async fn check_room(&self, user: &str, len_bytes: u64) -> Result<()> {
+        // Merkle nodes and manifests take far less than this.
+        let size_bytes = len_bytes + len_bytes / 32;
+        match timeout(ANSWER_WAIT, self.cluster.catalog.statement(user)).await {
+            Ok(Ok(statement)) => {
+                statement.room_after(size_bytes).map(drop).map_err(StoreError::OverQuota)
+            }
+            _ => Ok(()),
+        }
+    }
+
     fn read_default_quota(&self, user: Arc<str>, last_bytes: u64) -> QuotaRead {
         let cluster = self.cluster.clone();
         let read = self.cluster.runtime.spawn(async move {

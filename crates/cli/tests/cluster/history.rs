@@ -100,3 +100,28 @@ fn a_user_pays_for_their_archived_jobs_until_they_expire_and_is_then_told_so() {
     });
     wait_until("neither pays", || paid() == [0, 0]);
 }
+
+#[test]
+fn a_run_whose_results_are_all_reused_does_not_store_them_again() {
+    let cluster = Cluster::start_with(&format!("--nodes 3 --slots 2 {QUICK}"));
+    let run = |job_count| {
+        let job = text(&cluster.run("count_noise 600 3000").ok()["job"]);
+        let inner = text(&ask(&cluster, &format!("tasks {job}/8"))["tasks"][0]["task"]);
+        let joined = cluster.get(&ask(&cluster, &format!("join {inner}"))["result"]);
+        wait_until_archived(&cluster, job_count);
+        ask(&cluster, "cluster wait");
+        (job, inner, joined, stored_bytes(&cluster))
+    };
+    let (first, _, _, once_bytes) = run(1);
+    let (_, inner, joined, twice_bytes) = run(2);
+    let each_copy_bytes = twice_bytes.saturating_sub(once_bytes) / 3;
+    assert!(each_copy_bytes < 600 * 3000 / 8, "{each_copy_bytes}");
+
+    // Once this job's result has been collected, so has whatever only the first job kept.
+    let bait = text(&cluster.run("write_noise 2 9000000").ok()["job"]);
+    [first, bait].iter().for_each(|job| _ = ask(&cluster, &format!("delete {job}")));
+    wait_until("its result has gone", || stored_bytes(&cluster) < twice_bytes + 1_000_000);
+    ask(&cluster, "cluster down");
+    cluster.up();
+    assert_eq!(cluster.get(&ask(&cluster, &format!("join {inner}"))["result"]), joined);
+}

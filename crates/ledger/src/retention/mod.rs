@@ -6,6 +6,7 @@
 
 mod archive;
 mod inner_blobs;
+mod contents;
 mod recent;
 mod tombstones;
 
@@ -15,6 +16,7 @@ use kiln_protocol::JobGone;
 use kiln_types::{JobId, JobKey, Receipt, Refusal};
 use serde::{Deserialize, Serialize};
 
+pub use contents::TaskContents;
 pub use self::{
     archive::{ArchiveSegment, JobArchive, SegmentBlob, SegmentBlock},
     recent::ArchiveBatch,

@@ -21,19 +21,13 @@ pub(crate) struct SegmentStore {
 #[async_trait::async_trait]
 impl BlobStore for SegmentStore {
     async fn write(&self, owner: Option<Arc<str>>, bytes: Bytes) -> Result<StoredBlob, BlobError> {
-        let store = self.store.clone();
-        let scratch = owner.clone().map_or_else(|| store.scratch(), |it| store.scratch_for(it));
+        let store = &self.store;
+        let scratch = owner.map_or_else(|| store.scratch(), |it| store.scratch_for(it));
         // This write must not wait for disk space, because other users' segments are queued behind
         // it.
         scratch.stop_waiting_for_room();
         self.on_bulk(async move {
-            // The start of a segment that does not fit would take the rest of the quota at each try.
-            if let Some(owner) = owner {
-                store.check_room(&owner, bytes.len() as u64).await?;
-            }
-            let mut writer = scratch.writer();
-            writer.write(&bytes).await?;
-            let blob = [writer.finish().await?];
+            let blob = [scratch.write_deduplicated(bytes).await?];
             let (mut stored, receipts) = scratch.persist(&blob, Durability::Output).await?;
             // The ledger has three copies or more, and is about to let go of these jobs.
             scratch.await_third_copies().await?;

@@ -1,13 +1,16 @@
 //! How a segment is laid out.
 //!
-//! It is a series of *sections*, each one [`Stored`] value, compressed with LZ4: first the jobs, then
+//! It is a series of *sections*, each one [`Stored`] value, compressed with Zstandard: first the jobs, then
 //! blocks of [`JobReferences`] for the collector, and last an index of the jobs. The ledger knows where the
 //! blocks and the index are, so any question reads only the sections that it needs.
+//!
+//! Before all those come the [`TaskContents`] of each large job. They are in small sections that end
+//! where a task's key says, so like jobs have long runs of equal bytes, which the store keeps once.
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use kiln_ledger::{Job, SegmentBlob, SegmentBlock};
+use kiln_ledger::{Job, SegmentBlob, SegmentBlock, TaskContents};
 use kiln_types::{Home, JobId, Object, PackId, RootTags};
 use kiln_upgrade::{ReadError, Stored};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -18,8 +21,14 @@ use super::references::{Need, objects_of, reusable_roots};
 /// need not decode them all.
 pub(super) const SMALL_JOB_BYTES: u64 = 256 << 10;
 const BLOCK_ITEMS: usize = 2_048;
+/// How many tasks' contents a section has, on average.
+const CONTENTS_PER_SECTION: u8 = 64;
+const COMPRESSION_LEVEL: i32 = 7;
+/// Formats 7 to 9 used LZ4 behind a length, which was never as large as this would make it.
+const ZSTANDARD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
 
 pub(crate) const JOB: Stored<Job> = Stored::new("archived job");
+pub(crate) const CONTENTS: Stored<Vec<TaskContents>> = Stored::new("archived contents");
 pub(crate) const BLOCK: Stored<Vec<JobReferences>> = Stored::new("archive block");
 pub(crate) const INDEX: Stored<Vec<IndexEntry>> = Stored::new("archive index");
 
@@ -30,8 +39,11 @@ pub(crate) struct IndexEntry {
     pub(crate) user: Arc<str>,
     /// The job with at least its root task.
     pub(super) root: Range<u64>,
-    /// The job with all its tasks.
+    /// The job with all its tasks, or its outline.
     pub(super) whole: Range<u64>,
+    /// If that is an outline, its contents: a series of sections, each behind its length.
+    #[serde(default)]
+    pub(super) contents: Option<Range<u64>>,
 }
 
 /// Some of what one job refers to.
@@ -66,9 +78,11 @@ pub(super) fn encode(jobs: &[(JobId, Arc<Job>)]) -> (Bytes, SegmentLayout) {
     let mut index = Vec::new();
     let mut needed = Vec::new();
     let mut spare = Vec::new();
-    for (id, job) in jobs {
-        let entry = append_job(&mut out, *id, job);
-        let stored_bytes = entry.whole.end - entry.root.start;
+    let outlines = Vec::from_iter(jobs.iter().map(|(_, job)| append_contents(&mut out, job)));
+    for ((id, job), outline) in jobs.iter().zip(outlines) {
+        let entry = append_job(&mut out, *id, job, outline);
+        let contents_bytes = entry.contents.as_ref().map_or(0, |it| it.end - it.start);
+        let stored_bytes = entry.whole.end - entry.root.start + contents_bytes;
         needed.extend(references(*id, job, Need::Needed, stored_bytes));
         spare.extend(references(*id, job, Need::Spare, 0));
         index.push(entry);
@@ -86,8 +100,22 @@ pub(super) fn decode<T>(kind: &Stored<T>, section: &[u8]) -> Result<T, ReadError
 where
     T: Serialize + DeserializeOwned,
 {
-    let plain = lz4_flex::decompress_size_prepended(section);
-    kind.read(&plain.or(Err(postcard::Error::DeserializeBadEncoding))?)
+    let plain = match section.starts_with(&ZSTANDARD_MAGIC) {
+        true => zstd::decode_all(section).ok(),
+        false => lz4_flex::decompress_size_prepended(section).ok(),
+    };
+    kind.read(&plain.ok_or(postcard::Error::DeserializeBadEncoding)?)
+}
+
+/// Puts together a job that was stored as an outline and these sections of contents.
+pub(super) fn fill_outline(outline: Job, mut sections: &[u8]) -> Result<Job, ReadError> {
+    let mut contents = Vec::new();
+    while !sections.is_empty() {
+        let section: &[u8];
+        (section, sections) = postcard::take_from_bytes(sections)?;
+        contents.extend(decode(&CONTENTS, section)?);
+    }
+    Ok(outline.with_contents(contents).ok_or(postcard::Error::DeserializeBadEncoding)?)
 }
 
 fn append<T>(out: &mut Vec<u8>, kind: &Stored<T>, value: &T) -> Range<u64>
@@ -96,18 +124,39 @@ where
 {
     let (start, mut plain) = (out.len(), Vec::new());
     kind.write(value, &mut plain).expect("plain data always encodes");
-    out.extend(lz4_flex::compress_prepend_size(&plain));
+    out.extend(zstd::bulk::compress(&plain, COMPRESSION_LEVEL).expect("any bytes compress"));
     start as u64..out.len() as u64
 }
 
-fn append_job(out: &mut Vec<u8>, id: JobId, job: &Job) -> IndexEntry {
+/// A job's outline, and where its contents are.
+type Outline = (Job, Range<u64>);
+
+/// Does nothing with a small job, which is stored whole.
+fn append_contents(out: &mut Vec<u8>, job: &Job) -> Option<Outline> {
     let is_large = job.weight_bytes() > SMALL_JOB_BYTES && job.tasks.len() > 1;
-    let root = is_large.then(|| append(out, &JOB, &job.without_inner_tasks()));
-    let whole = append(out, &JOB, job);
-    IndexEntry { job: id, user: job.user.clone(), root: root.unwrap_or(whole.clone()), whole }
+    let (outline, contents) = is_large.then(|| job.split_contents())?;
+    let (start, mut group, mut contents) = (out.len(), Vec::new(), contents.into_iter().peekable());
+    while let Some(task) = contents.next() {
+        group.push(task);
+        if contents.peek().is_none_or(|next| next.key[15] % CONTENTS_PER_SECTION == 0) {
+            let mut section = Vec::new();
+            append(&mut section, &CONTENTS, &std::mem::take(&mut group));
+            postcard::to_io(&Bytes::from(section), &mut *out).expect("plain data always encodes");
+        }
+    }
+    Some((outline, start as u64..out.len() as u64))
 }
 
-/// The job's objects of one kind, each once, in lists that each fit in a block.
+fn append_job(out: &mut Vec<u8>, id: JobId, job: &Job, outline: Option<Outline>) -> IndexEntry {
+    let (outline, contents) = outline.unzip();
+    let root = outline.is_some().then(|| append(out, &JOB, &job.without_inner_tasks()));
+    let whole = append(out, &JOB, outline.as_ref().unwrap_or(job));
+    let root = root.unwrap_or(whole.clone());
+    IndexEntry { job: id, user: job.user.clone(), root, whole, contents }
+}
+
+/// The job's objects of one kind, each once, in lists that each fit in a block. They are sorted, so
+/// that another run of the same work gives the same bytes.
 fn references(id: JobId, job: &Job, need: Need, stored_bytes: u64) -> Vec<JobReferences> {
     let (user, tasks) = (&job.user, 0..job.tasks.len());
     let list = |stored_bytes, objects, reusable| JobReferences {
@@ -127,14 +176,16 @@ fn references(id: JobId, job: &Job, need: Need, stored_bytes: u64) -> Vec<JobRef
         };
         seen.insert((object.handle, pack)).then_some(Object { handle: object.handle, home })
     });
-    let objects = Vec::from_iter(objects);
+    let mut objects = Vec::from_iter(objects);
+    objects.sort_by_key(|it| it.handle);
     let mut lists =
         Vec::from_iter(objects.chunks(BLOCK_ITEMS).map(|it| list(0, it.into(), vec![])));
     match (need, lists.first_mut()) {
         (Need::Needed, Some(first)) => first.stored_bytes = stored_bytes,
         (Need::Needed, None) => lists.push(list(stored_bytes, Vec::new(), Vec::new())),
         (Need::Spare, _) => {
-            let packs = Vec::from_iter(tasks.flat_map(|index| reusable_roots(job, index)));
+            let mut packs = Vec::from_iter(tasks.flat_map(|index| reusable_roots(job, index)));
+            packs.sort_unstable();
             lists.extend(packs.chunks(BLOCK_ITEMS).map(|it| list(0, Vec::new(), it.into())));
         }
     }

@@ -12,7 +12,7 @@ use std::{
 
 use kiln_ledger::{ArchiveSegment, Job, SegmentBlock};
 use kiln_types::{Handle, JobId};
-use kiln_upgrade::Stored;
+use kiln_upgrade::{ReadError, Stored};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -158,7 +158,11 @@ impl ArchiveReader {
             return Ok(job);
         }
         let _turn = self.large.turn.lock().await;
-        let job = Arc::new(self.section(segment, &format::JOB, entry.whole).await?);
+        let mut job = self.section(segment, &format::JOB, entry.whole).await?;
+        if let Some(contents) = entry.contents {
+            job = self.decoded(segment, contents, |it| format::fill_outline(job, it)).await?;
+        }
+        let job = Arc::new(job);
         self.large.cache.lock().push_back(CachedJob {
             key,
             job: job.clone(),
@@ -202,8 +206,17 @@ impl ArchiveReader {
         kind: &'static Stored<T>,
         range: Range<u64>,
     ) -> Result<T, BlobError> {
+        self.decoded(segment, range, |bytes| format::decode(kind, bytes)).await
+    }
+
+    async fn decoded<T: Send + 'static>(
+        &self,
+        segment: &ArchiveSegment,
+        range: Range<u64>,
+        decode: impl FnOnce(&[u8]) -> Result<T, ReadError> + Send + 'static,
+    ) -> Result<T, BlobError> {
         let bytes = self.services.blobs().read(&segment.file.object, range).await?;
-        let decoded = off_thread(&self.services, move || format::decode(kind, &bytes)).await?;
+        let decoded = off_thread(&self.services, move || decode(&bytes)).await?;
         // Its bytes are whole, so it is not lost, and the collector must not go on without it.
         decoded.map_err(|error| BlobError::Unavailable(format!("an archived job: {error}")))
     }

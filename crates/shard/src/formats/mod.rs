@@ -7,7 +7,7 @@ use std::{env, fs, path::PathBuf};
 use kiln_upgrade::{FORMAT_VERSION, Schema, Stored};
 
 use crate::{
-    archive::format::{BLOCK, INDEX, JOB},
+    archive::format::{BLOCK, CONTENTS, INDEX, JOB},
     entry::ENTRY,
     replicated::STATE,
 };
@@ -15,7 +15,7 @@ use crate::{
 const WHAT_TO_DO: &str = "see \"Changing a format\" in CONTRIBUTING.md";
 
 fn schema() -> Schema {
-    Schema::default().with(&STATE).with(&ENTRY).with(&JOB).with(&BLOCK).with(&INDEX)
+    Schema::default().with(&STATE).with(&ENTRY).with(&JOB).with(&BLOCK).with(&INDEX).with(&CONTENTS)
 }
 
 fn in_repository(path: &str) -> PathBuf {
@@ -59,6 +59,7 @@ fn every_field_and_variant_of_each_earlier_format_is_converted() {
     STATE.check_conversions().unwrap();
     ENTRY.check_conversions().unwrap();
     JOB.check_conversions().unwrap();
+    CONTENTS.check_conversions().unwrap();
     BLOCK.check_conversions().unwrap();
     INDEX.check_conversions().unwrap();
 }

@@ -11,6 +11,18 @@ pub async fn write_noise(seed: u64, len_bytes: usize) -> Result<Blob> {
     noise(seed, len_bytes)
 }
 
+#[kiln::task(caps(write), cache)]
+async fn reusable_noise(seed: u64, len_bytes: usize) -> Result<Blob> {
+    noise(seed, len_bytes)
+}
+
+/// Joins `width` reusable blobs, and keeps none.
+#[kiln::task(caps(spawn), grants(write))]
+async fn count_noise(width: u64, len_bytes: usize) -> Result<usize> {
+    let parts = (0..width).map(|seed| kiln::spawn(reusable_noise(seed, len_bytes)));
+    Ok(futures::future::try_join_all(parts).await?.len())
+}
+
 fn noise(seed: u64, len_bytes: usize) -> Result<Blob> {
     let mut state = seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) | 1;
     let words = std::iter::repeat_with(|| {
