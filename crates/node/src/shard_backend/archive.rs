@@ -1,11 +1,11 @@
 //! Keeps shards' segments of finished jobs in the store, as ordinary blobs whose handles only nodes know.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use kiln_shard::{BlobError, BlobStore, StoredBlob};
 use kiln_store::{Durability, Store, StoreError};
-use kiln_types::Object;
+use kiln_types::{Object, PackId};
 use tokio::{
     runtime,
     task::{JoinError, JoinSet},
@@ -51,6 +51,10 @@ impl BlobStore for SegmentStore {
 
     async fn is_stranded(&self, blob: &Object) -> bool {
         self.store.is_stranded(blob).await.unwrap_or(false)
+    }
+
+    async fn stranded_among(&self, packs: Vec<PackId>) -> BTreeSet<PackId> {
+        self.store.stranded_among(packs).await.unwrap_or_default()
     }
 }
 

@@ -131,6 +131,23 @@ impl Reader {
         .await
     }
 
+    /// Those of `packs` for which the catalog lists no holder that is up.
+    pub async fn stranded_among(&self, packs: Vec<PackId>) -> Result<BTreeSet<PackId>> {
+        self.while_awaited(|cluster| async move {
+            let (up, found) =
+                futures::try_join!(cluster.catalog.sources(), cluster.catalog.inspect(&packs))?;
+            let up = BTreeSet::from_iter(up.iter().map(|it| it.node.id));
+            let mut stranded = BTreeSet::from_iter(packs);
+            for location in found.into_iter().map(|it| it.location) {
+                if location.holders.iter().any(|it| up.contains(&it.node.id)) {
+                    stranded.remove(&location.pack);
+                }
+            }
+            Ok(stranded)
+        })
+        .await
+    }
+
     /// Finds an object by its handle alone, and holds it, so that it is not collected before the
     /// caller has made use of it.
     pub async fn resolve(&self, handle: Handle) -> Result<Option<Object>> {

@@ -2,6 +2,7 @@
 
 use std::{
     any::Any,
+    collections::BTreeSet,
     ops::Range,
     sync::{
         Arc,
@@ -10,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use kiln_types::{Handle, Object, ObjectKind, Receipt};
+use kiln_types::{Handle, Object, ObjectKind, PackId, Receipt};
 use parking_lot::Mutex;
 
 /// Stores blobs as durably as jobs' outputs.
@@ -27,6 +28,11 @@ pub trait BlobStore: Send + Sync + 'static {
 
     /// Whether the blob's holders are all down. A read waits a good while for them to come back.
     async fn is_stranded(&self, blob: &Object) -> bool;
+
+    /// Those of `packs` of which no node that is up is known to have a copy.
+    async fn stranded_among(&self, _packs: Vec<PackId>) -> BTreeSet<PackId> {
+        BTreeSet::new()
+    }
 }
 
 /// A blob that has just been written.

@@ -17,6 +17,7 @@ mod inbox;
 mod introductions;
 mod io;
 mod leases;
+mod lost_results;
 mod message;
 mod on_call;
 mod on_commit;
@@ -57,6 +58,7 @@ use self::{
     leases::Leases,
     message::Finished,
     proposals::{AfterCommit, Proposals},
+    lost_results::LostResults,
     result_writer::ResultWriter,
     sessions::Sessions,
     transfer::Transfer,
@@ -103,6 +105,8 @@ pub(crate) struct Leader {
     waiters: TaskWaiters,
     /// Sends results to the reuse store.
     results: ResultWriter,
+    /// Has results computed again when their holders are lost.
+    lost_results: LostResults,
     /// Which task is computing each reuse key.
     claims: Claims,
     /// Passes the leadership on when another replica would do better.
@@ -130,6 +134,7 @@ impl Leader {
         leaders.learn(shard, me);
         let (shard_count, policy) = (leaders.shard_count(), context.policy.clone());
         let proposals = Proposals::new(leadership.clone(), services.wall_clock());
+        let lost_results = LostResults::start(inbox.clone(), services.clone());
         let io = LeaderIo::new(shard, me, leadership, leaders, services, inbox);
         let mut sessions = Sessions::new(me.term, ledger.roster(), now);
         let mut leader = Self {
@@ -147,6 +152,7 @@ impl Leader {
             cancels: Cancels::new(sessions.contacts().map(|it| (it.node, it.last_grant)), now),
             waiters: TaskWaiters::new(now),
             results: ResultWriter::default(),
+            lost_results,
             claims: Claims::default(),
             transfer: Transfer::new(predecessor.is_some_and(|it| it != me.address), now),
             room_bytes: ledger.room_bytes(),
@@ -234,6 +240,7 @@ impl Leader {
         self.has_roster_changed |= self.undialable.borrow_and_update().has_changed();
         if mem::take(&mut self.has_roster_changed) {
             self.spread_roster(state);
+            self.lost_results.on_roster(ledger.roster());
         }
         if self.io.shard == ShardId(0) {
             self.sessions.broadcast_down_list(now);

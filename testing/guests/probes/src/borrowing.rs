@@ -16,6 +16,14 @@ async fn reusable_noise(seed: u64, len_bytes: usize) -> Result<Blob> {
     noise(seed, len_bytes)
 }
 
+/// Joins a reusable blob, passes the gate, and only then reads it.
+#[kiln::task(caps(spawn, read), grants(write))]
+async fn read_noise_late() -> Result<usize> {
+    let part = reusable_noise(1, 1_600_000).await?;
+    pass_gate().await?;
+    Ok(part.bytes().await?.len())
+}
+
 /// Joins `width` reusable blobs, and keeps none.
 #[kiln::task(caps(spawn), grants(write))]
 async fn count_noise(width: u64, len_bytes: usize) -> Result<usize> {
