@@ -37,8 +37,8 @@ pub use history::Activity;
 pub use job::{Job, LiveAttempt, Task, TaskState};
 pub use recompute::Recomputations;
 pub use rerun::StandIn;
-pub use retention::{TaskContents,
-    Archival, ArchiveBatch, ArchiveSegment, JobArchive, SegmentBlob, SegmentBlock,
+pub use retention::{
+    Archival, ArchiveBatch, ArchiveSegment, JobArchive, SegmentBlob, SegmentBlock, TaskContents,
 };
 pub use roster::{Restarts, Roster, RosterMember};
 

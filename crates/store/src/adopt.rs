@@ -10,7 +10,9 @@ use std::{
 use futures::{StreamExt, stream};
 use kiln_catalog::{Holder, LiveNodes, PackSummary};
 use kiln_format::Link;
-use kiln_objects::{Result, StoreError, cluster::ReportedCopies, read::inline_bytes, wire::VerifyError};
+use kiln_objects::{
+    Result, StoreError, cluster::ReportedCopies, read::inline_bytes, wire::VerifyError,
+};
 use kiln_types::{Home, NodeInfo, NodeRef, Object, PackId};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -219,11 +221,7 @@ impl StoreNode {
     }
 
     /// Holds `packs`, and returns those for which enough holders have vouched.
-    async fn hold_listed(
-        &self,
-        packs: &[PackId],
-        live_nodes: &LiveNodes,
-    ) -> Result<Durable> {
+    async fn hold_listed(&self, packs: &[PackId], live_nodes: &LiveNodes) -> Result<Durable> {
         let (catalog, mut durable) = (&self.cluster.catalog, Durable::new());
         let listed = async { catalog.hold(packs.into()).await.and(catalog.inspect(packs).await) };
         for summary in within(CATALOG_WAIT, listed).await? {

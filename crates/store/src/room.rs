@@ -3,7 +3,12 @@
 //! A writer cannot offer its pack to thousands of nodes, nor may each writer ask them all. So all
 //! writers ask the same node, which surveys the cluster at most every few seconds.
 
-use std::{cmp::Reverse, collections::{BTreeMap, BTreeSet}, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{StreamExt, stream};
 use kiln_format::MAX_PACK_BYTES;
@@ -37,8 +42,12 @@ impl StoreNode {
         let mut last = self.room_survey.roomiest.lock().await;
         if last.as_ref().is_none_or(|(ended, _)| ended.elapsed() > SURVEY_LASTS) {
             let up = self.cluster.catalog.nodes_up().await.ok()?;
-            let asks = stream::iter(up).map(|info| self.room_of(info)).buffer_unordered(ASKS_AT_ONCE);
-            let mut rooms: Vec<_> = asks.map(|(info, room_bytes)| (info.node.id, room_bytes.unwrap_or(0))).collect().await;
+            let asks =
+                stream::iter(up).map(|info| self.room_of(info)).buffer_unordered(ASKS_AT_ONCE);
+            let mut rooms: Vec<_> = asks
+                .map(|(info, room_bytes)| (info.node.id, room_bytes.unwrap_or(0)))
+                .collect()
+                .await;
             rooms.sort_unstable_by_key(|&(_, room_bytes)| Reverse(room_bytes));
             let roomiest = rooms.iter().take(LISTED_NODES).filter(|it| it.1 > 0);
             *last = Some((Instant::now(), roomiest.map(|it| it.0).collect()));

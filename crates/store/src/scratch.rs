@@ -247,7 +247,10 @@ impl Scratch {
     /// Waits if too many packs are being shipped, then adds records and ships any packs that they
     /// fill. Waiting first means that a guest that ignores errors cannot pile up refused packs in
     /// memory.
-    pub(super) async fn pack<T>(&self, add: impl FnOnce(&mut Packer) -> Result<T, FormatError>) -> Result<T> {
+    pub(super) async fn pack<T>(
+        &self,
+        add: impl FnOnce(&mut Packer) -> Result<T, FormatError>,
+    ) -> Result<T> {
         self.link_to_earlier().await?;
         let oldest = {
             let shipping = &self.0.state.lock().shipping;

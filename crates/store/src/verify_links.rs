@@ -325,7 +325,9 @@ impl StoreNode {
         let (packs, mut calls) = (Vec::from_iter(by_pack.keys().copied()), Vec::new());
         for summary in self.cluster.catalog.inspect(&packs).await?.into_iter().map(Arc::new) {
             let (pack, holders) = (summary.location.pack, &summary.location.holders);
-            if let Some((live_nodes, least)) = copies && !self.cluster.is_durable(live_nodes, holders, least).await {
+            if let Some((live_nodes, least)) = copies
+                && !self.cluster.is_durable(live_nodes, holders, least).await
+            {
                 return Err(VerifyError::Unavailable(format!("pack {pack} is short of copies")));
             }
             let links = by_pack.remove(&pack).unwrap_or_default();

@@ -16,13 +16,13 @@ use kiln_protocol::JobGone;
 use kiln_types::{JobId, JobKey, Receipt, Refusal};
 use serde::{Deserialize, Serialize};
 
-pub use contents::TaskContents;
 pub use self::{
     archive::{ArchiveSegment, JobArchive, SegmentBlob, SegmentBlock},
     recent::ArchiveBatch,
 };
 use self::{recent::RecentJobs, tombstones::Tombstones};
 use crate::{Job, Ledger};
+pub use contents::TaskContents;
 
 /// What a task takes in memory besides its spec and outcome.
 const TASK_OVERHEAD_BYTES: u64 = 1 << 10;

@@ -271,9 +271,12 @@ impl Upload {
             let layout = self.layout.lock().clone();
             let listed = BTreeSet::from_iter(found.iter().map(|it| it.location.pack));
             for Location { pack, holders } in found.into_iter().map(|it| it.location) {
-                let sound = Vec::from_iter(holders.iter().filter(|it| it.is_sound()).map(|it| it.node));
+                let sound =
+                    Vec::from_iter(holders.iter().filter(|it| it.is_sound()).map(|it| it.node));
                 let is_listed = unconfirmed.get(&pack).is_none_or(|it| holders.len() >= it.len());
-                if layout.is_durable(&self.cluster, &sound).await && (is_listed || pause == MAX_POLL) {
+                if layout.is_durable(&self.cluster, &sound).await
+                    && (is_listed || pause == MAX_POLL)
+                {
                     unconfirmed.remove(&pack);
                 }
             }

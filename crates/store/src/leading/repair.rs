@@ -110,7 +110,8 @@ impl StoreNode {
         });
         sort_for_repair(&mut short, counted);
         let last_rack = self.cluster.last_rack().await;
-        *state = RepairState { live_nodes: live_nodes.clone(), short_since, idle_rounds: 0, last_rack };
+        *state =
+            RepairState { live_nodes: live_nodes.clone(), short_since, idle_rounds: 0, last_rack };
         let last_rack = state.last_rack.as_deref();
 
         let is_drain = !short.is_empty() && self.cluster.catalog.sources().await?.len() > up.len();
