@@ -42,4 +42,21 @@ Racks were lost under load on real nodes: five of seven nodes with three racks, 
 - **A joined result was lost with one rack.** Its node was draining, so it kept no copy, and all its partners were in the other rack. Partners now have disks in two racks by themselves.
 - **A rack with no disk space stopped every write,** if only one other rack was up. Such a rack no longer counts.
 
-A second rack whose disks are small and *full* still stops writes, while `kiln status` says that all is well. And with two racks, it does not name the shards that would stop without one.
+With two racks, `kiln status` does not name the shards that would stop without one.
+
+## The last rack with room
+
+A second rack whose disks were small and *full* stopped every write, while `kiln status` said that all was well.
+
+| Option | |
+|---|---|
+| Go on failing, and say why | Correct jobs fail beside empty disks. Switching the full rack off would have cured it. |
+| Count only machines when copies are checked, and leave racks to writers and repair | A join could then rest on one rack in a healthy farm. |
+| Have nodes report that they are full, in the roster | A message to every shard whenever a disk hovers at its limit. |
+| **Ask one node, and only when a write meets full disks or copies are found in one rack** | A healthy farm pays for four calls now and then, by repair. |
+
+A full rack now counts like one that is down: new data goes to two machines of the rack that has room, and would be lost with it. `kiln status` says so, and counts those packs as short until repair has moved them apart.
+A node that does not answer is taken to have room, so silence never relaxes the rule.
+
+Reading this code showed a worse fault. Repair tried only four nodes for each pack, those of another rack first. Beside a full rack of four or more, a pack that had lost a copy never got another. It now tries only the last rack.
+

@@ -29,8 +29,8 @@ A seed takes about 4 s of processor time. CI runs 16, and one twice to see that 
 - [A pin was confirmed on an object that had lost its name](bugs/pin-of-an-object-without-a-name.md).
 - [A job was accepted with an argument whose only copy was damaged](bugs/damaged-copy-admits-an-argument.md).
 
-**The check was wrong once.** In 7 of the first 150 seeds a submit's old hint led to garbage that one holder had brought back, and the check wanted two copies at once. No promise says that a submit counts copies, and
-making it do so would refuse jobs whenever one of two holders is down. An argument in a pack that has been collected before now needs one copy, and two by the end.
+**The check was once taken to be wrong, and was right.** In 7 of the first 150 seeds a submit's old hint led to garbage that one holder had brought back, and the check wanted two copies at once. It was eased
+to one for such an argument. [That hid a loss](bugs/damaged-copy-admits-an-argument.md), so the submit now makes the second copy, and the check is as it was.
 
 With the three fixes, 500 seeds passed. The workload was then aimed further, as below, and 200 seeds of that passed.
 

@@ -38,7 +38,8 @@ pub use job::{Job, LiveAttempt, Task, TaskState};
 pub use recompute::Recomputations;
 pub use rerun::StandIn;
 pub use retention::{
-    Archival, ArchiveBatch, ArchiveSegment, JobArchive, SegmentBlob, SegmentBlock, TaskContents,
+    Archival, ArchiveBatch, ArchiveSegment, JobArchive, JobContent, SegmentBlob, SegmentBlock,
+    TaskContent,
 };
 pub use roster::{Restarts, Roster, RosterMember};
 

@@ -412,7 +412,7 @@ fn a_reusable_result_is_computed_again_when_its_holders_die_and_not_when_it_is_r
     let gated = Gated::start(|_| "read_noise_late".into());
     gated.holders.iter().for_each(|name| gated.cluster.kill(name));
     wait_until("it is back while the job is still at the gate", || {
-        gated.tasks("reusable_noise").iter().filter(|it| it["status"] == "succeeded").count() == 2
+        gated.tasks("reusable_noise").iter().filter(|it| it["state"] == "succeeded").count() == 2
     });
     gated.open_gate();
     assert_eq!(gated.join()["result"], 1_600_000);

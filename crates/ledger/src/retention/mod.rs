@@ -22,7 +22,7 @@ pub use self::{
 };
 use self::{recent::RecentJobs, tombstones::Tombstones};
 use crate::{Job, Ledger};
-pub use contents::TaskContents;
+pub use contents::{JobContent, TaskContent};
 
 /// What a task takes in memory besides its spec and outcome.
 const TASK_OVERHEAD_BYTES: u64 = 1 << 10;

@@ -4,13 +4,13 @@
 //! blocks of [`JobReferences`] for the collector, and last an index of the jobs. The ledger knows where the
 //! blocks and the index are, so any question reads only the sections that it needs.
 //!
-//! Before all those come the [`TaskContents`] of each large job. They are in small sections that end
-//! where a task's key says, so like jobs have long runs of equal bytes, which the store keeps once.
+//! Before all those come the [`JobContent`] of each large job. They are in small sections that end
+//! where an item's hash says, so like jobs have long runs of equal bytes, which the store keeps once.
 
 use std::{collections::BTreeSet, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use kiln_ledger::{Job, SegmentBlob, SegmentBlock, TaskContents};
+use kiln_ledger::{Job, JobContent, SegmentBlob, SegmentBlock};
 use kiln_types::{Home, JobId, Object, PackId, RootTags};
 use kiln_upgrade::{ReadError, Stored};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -21,14 +21,14 @@ use super::references::{Need, objects_of, reusable_roots};
 /// need not decode them all.
 pub(super) const SMALL_JOB_BYTES: u64 = 256 << 10;
 const BLOCK_ITEMS: usize = 2_048;
-/// How many tasks' contents a section has, on average.
+/// How many items of contents a section has, on average.
 const CONTENTS_PER_SECTION: u8 = 64;
 const COMPRESSION_LEVEL: i32 = 7;
 /// Formats 7 to 9 used LZ4 behind a length, which was never as large as this would make it.
 const ZSTANDARD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
 
 pub(crate) const JOB: Stored<Job> = Stored::new("archived job");
-pub(crate) const CONTENTS: Stored<Vec<TaskContents>> = Stored::new("archived contents");
+pub(crate) const CONTENTS: Stored<Vec<JobContent>> = Stored::new("archived contents");
 pub(crate) const BLOCK: Stored<Vec<JobReferences>> = Stored::new("archive block");
 pub(crate) const INDEX: Stored<Vec<IndexEntry>> = Stored::new("archive index");
 
@@ -136,9 +136,9 @@ fn append_contents(out: &mut Vec<u8>, job: &Job) -> Option<Outline> {
     let is_large = job.weight_bytes() > SMALL_JOB_BYTES && job.tasks.len() > 1;
     let (outline, contents) = is_large.then(|| job.split_contents())?;
     let (start, mut group, mut contents) = (out.len(), Vec::new(), contents.into_iter().peekable());
-    while let Some(task) = contents.next() {
-        group.push(task);
-        if contents.peek().is_none_or(|next| next.key[15] % CONTENTS_PER_SECTION == 0) {
+    while let Some(item) = contents.next() {
+        group.push(item);
+        if contents.peek().is_none_or(|next| next.tag() % CONTENTS_PER_SECTION == 0) {
             let mut section = Vec::new();
             append(&mut section, &CONTENTS, &std::mem::take(&mut group));
             postcard::to_io(&Bytes::from(section), &mut *out).expect("plain data always encodes");
