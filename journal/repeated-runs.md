@@ -17,7 +17,16 @@ A task's key depends on its spec and its parent's key, and not on its job. So a 
 in sections of about 64 tasks that end where a key says. The *outline* has the rest, and names each task by its place in that order, since its key alone would take 16 of the 25 bytes.
 The writer finds earlier packs by their hooks, as an upload does, and links only to those of the same user that have three copies.
 
-FIGURES
+These are the mean of three such runs after a first, for one copy, on a local cluster. Half of the tasks take another's result as their argument.
+
+| | The first run keeps | Each later one |
+|---|---|---|
+| Format 9 | 19 MB | 19 MB |
+| Contents and outline | 18.9 MB | 209 KB |
+| **Small blobs by themselves, once each and in order of hash. No scheduling hints, and no note that a task was equivalent to itself.** | 12.7 MB | **57 KB** |
+
+The last row's changes were not measured apart. Blobs were taken out for another case: an edit to a tree changes the key of every task that is given it, and few of their results. That case was not measured.
+The outline is 33 KB of the 57, or 8 bytes a task, and the rest is the chunk and the Merkle nodes around it. Zstandard's levels 1 to 12 gave the same size within 4%, and 16 and 19 were larger.
 
 **Costs.** A task that changes costs the chunk of about 32 KB that it lands in, and the one that its old form leaves. So a run in which a tenth of such tasks change shares little.
 If all three copies of one pack are lost, the inner tasks of several runs become unreadable, and not only of one. A job of under a megabyte shares a segment with other users', and is still charged its whole length.

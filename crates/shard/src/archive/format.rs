@@ -23,7 +23,7 @@ pub(super) const SMALL_JOB_BYTES: u64 = 256 << 10;
 const BLOCK_ITEMS: usize = 2_048;
 /// How many items of contents a section has, on average.
 const CONTENTS_PER_SECTION: u8 = 64;
-const COMPRESSION_LEVEL: i32 = 7;
+const COMPRESSION_LEVEL: i32 = 3;
 /// Formats 7 to 9 used LZ4 behind a length, which was never as large as this would make it.
 const ZSTANDARD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
 
