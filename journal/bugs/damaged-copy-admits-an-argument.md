@@ -26,4 +26,4 @@ The other ways in were already within the assumption. A name is given only to wh
 **What is left.** Rot that comes after a check is noticed only by the next read or the hourly scrub. That is the one bad disk.
 
 **Tests,** in `crates/store/tests/store/holds.rs`. `an_argument_that_one_holder_brought_back_*` and `a_hint_at_a_torn_copy_*` were seen to fail without the fix, as was `a_hint_at_copies_that_are_all_known_*` without the first.
-`a_torn_copy_*_of_a_reused_result` passes either way. The simulation's checker again wants two copies of every argument.
+`a_torn_copy_*_of_a_reused_result` passes either way. The simulation's checker again wants two copies of every argument. It then failed 23 of 40 seeds without the fix, and none of 60 with it.
