@@ -408,6 +408,9 @@ fn two_tasks_that_each_need_one_writers_part_of_a_lost_reused_result_both_get_it
     let runs = gated.tasks("two_parts");
     assert!(runs.len() >= 3, "it was not recomputed for each writer: {runs:?}");
     assert!(runs[1..3].iter().all(|it| it["attempts"][0]["fate"] == "accepted"), "{runs:?}");
+}
+
+#[test]
 fn a_reusable_result_is_computed_again_when_its_holders_die_and_not_when_it_is_read() {
     let gated = Gated::start(|_| "read_noise_late".into());
     gated.holders.iter().for_each(|name| gated.cluster.kill(name));

@@ -5,8 +5,8 @@
 //! number. A user who reaches a limit on either kind is refused new jobs.
 
 mod archive;
-mod inner_blobs;
 mod contents;
+mod inner_blobs;
 mod recent;
 mod tombstones;
 
