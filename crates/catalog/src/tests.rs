@@ -16,6 +16,7 @@ fn node(name: &str, machine: &str, incarnation: u64) -> NodeInfo {
         name: name.into(),
         machine: machine.into(),
         rack: None,
+        is_transient: false,
         slots: 1,
         memory_bytes: 0,
         disk_bytes: 0,

@@ -22,6 +22,7 @@ mod job;
 pub mod json;
 mod naming;
 mod objects;
+mod pools;
 mod status;
 mod trust;
 mod value;
@@ -41,6 +42,7 @@ pub use kiln_protocol::{
     audit::{AuditAction, AuditRecord},
 };
 pub use objects::{cache_dir, path_label};
+pub use pools::PoolStatus;
 pub use status::{ClusterStatus, Demand, NodeStatus, ShardStatus};
 pub use trust::JoinToken;
 pub use value::{Blob, Tree, decode, decode_args, encode_args};

@@ -12,7 +12,7 @@ use kiln_types::{NodeInfo, ShardId, Site};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::Error;
+use crate::{Error, PoolStatus};
 
 /// How long to wait for another shard once one has answered. It is longer than an election takes.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -26,6 +26,9 @@ pub struct ClusterStatus {
     pub shards: Vec<ShardStatus>,
     /// The tasks that wait for a node, by the labels that they need.
     pub demand: Vec<Demand>,
+    /// The pools that operators have declared, in order of name.
+    #[serde(default)]
+    pub pools: Vec<PoolStatus>,
 }
 
 /// The tasks that wait for a node with one set of labels.
@@ -71,6 +74,9 @@ pub struct NodeStatus {
     pub rack: Option<String>,
     /// Its release's wire version, which `kiln --version` shows, unless no leader has heard from it.
     pub wire_version: Option<u16>,
+    /// Whether it may vanish at any moment, and so has no replica and no copy that counts.
+    #[serde(default)]
+    pub transient: bool,
     /// Where it is reached.
     pub address: SocketAddr,
     /// Its current problems, such as a retry that keeps failing. Each disappears once it is
@@ -157,7 +163,8 @@ impl ClusterStatus {
         // Shorter names first, so that n2 comes before n10.
         nodes.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
         let demand = Demand::merge(views.values(), &nodes);
-        Self { nodes, shards, demand }
+        let pools = PoolStatus::merge(views.values(), &nodes);
+        Self { nodes, shards, demand, pools }
     }
 }
 
@@ -205,6 +212,7 @@ impl NodeStatus {
             labels,
             machine,
             rack,
+            transient: info.is_transient,
             address: node.address,
             problems: Vec::new(),
         }
@@ -222,6 +230,7 @@ fn a_node_that_only_one_shard_has_given_up_is_known_to_be_lost_to_it() {
         name: "d".into(),
         machine: "d".into(),
         rack: None,
+        is_transient: false,
         slots: 1,
         memory_bytes: 1,
         disk_bytes: 1,
@@ -238,9 +247,9 @@ fn a_node_that_only_one_shard_has_given_up_is_known_to_be_lost_to_it() {
             running: 0,
             problems: Vec::new(),
         });
-        let (nodes, (waiting, waiting_by_labels, counters)) =
+        let (nodes, (waiting, waiting_by_labels, counters, pools)) =
             (entry.into_iter().collect(), Default::default());
-        RosterView { leader: id, nodes, waiting, waiting_by_labels, counters }
+        RosterView { leader: id, nodes, waiting, waiting_by_labels, counters, pools }
     };
     // The second is how a leader that has just been elected sees every node.
     let seen = [

@@ -10,6 +10,7 @@ use kiln_net::{
 };
 use kiln_protocol::{
     GetRoster,
+    pools::JoinPool,
     trust::{
         CopyRevocation, Enrol, Invite, KeepsRevocation, ListPeople, REGISTRY_SHARD, Redeem, Renew,
         Revoke, TrustError,
@@ -26,10 +27,10 @@ const TOKEN_PREFIX: &str = "kiln1-";
 const ASK_NODES_EVERY: Duration = Duration::from_secs(2);
 const NODES_AT_ONCE: usize = 256;
 
-/// Lets one new node join, once, until it expires.
+/// Lets one new node join, or as many nodes of a pool as its limit allows, until it expires.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct JoinToken {
-    /// From [`Client::invite`].
+    /// From [`Client::invite`] or [`Client::invite_pool`].
     pub invitation: Invitation,
     /// The `host:port` of a few nodes, of which one must be up.
     pub contacts: Vec<String>,
@@ -40,23 +41,31 @@ pub struct JoinToken {
 }
 
 impl JoinToken {
+    /// Whether it is a pool's. The node's name is then known only once it has been redeemed.
+    pub fn is_for_pool(&self) -> bool {
+        self.invitation.pass().is_ok_and(|pass| kiln_net::pool_of(&pass.holder().name).is_some())
+    }
+
     /// Generates the node's key locally, and exchanges the token for the node's credential.
     pub async fn redeem(&self, max_wait: Duration) -> Result<Credential, Error> {
+        self.ask_for_credential(max_wait).await.map_err(|error| match error {
+            Error::Net(NetError::Expired(_)) => TrustError::TokenExpired.into(),
+            Error::Net(NetError::Revoked(_)) => TrustError::TokenWithdrawn.into(),
+            error => error,
+        })
+    }
+
+    async fn ask_for_credential(&self, max_wait: Duration) -> Result<Credential, Error> {
         let contacts = self.contacts.iter().flat_map(|contact| addresses_of(contact)).collect();
-        let credential = self.invitation.pass()?;
-        let shards = self.shards;
-        let share = async {
-            let client =
-                Client::connect(Settings { contacts, shards, credential, max_wait }).await?;
-            let redeem = Redeem { id: self.invitation.id, claim: rand::random() };
-            Ok(client.leaders().call(&redeem).await??)
-        };
-        match share.await {
-            Ok(share) => Ok(self.invitation.accept(&share)?),
-            Err(Error::Net(NetError::Expired(_))) => Err(TrustError::TokenExpired.into()),
-            Err(Error::Net(NetError::Revoked(_))) => Err(TrustError::TokenWithdrawn.into()),
-            Err(error) => Err(error),
+        let (credential, shards) = (self.invitation.pass()?, self.shards);
+        let client = Client::connect(Settings { contacts, shards, credential, max_wait }).await?;
+        if self.is_for_pool() {
+            let (application, key_pem) = self.invitation.apply_to_pool()?;
+            let certificates_pem = client.leaders().call(&JoinPool(application)).await??;
+            return Ok(Credential::from_pem(&(certificates_pem + &key_pem))?);
         }
+        let redeem = Redeem { id: self.invitation.id, claim: rand::random() };
+        Ok(self.invitation.accept(&client.leaders().call(&redeem).await??)?)
     }
 }
 

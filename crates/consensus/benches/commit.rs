@@ -72,6 +72,7 @@ async fn node(name: String, listener: Listener, authority: &Authority, dir: &Pat
         node: NodeRef { id, incarnation: Incarnation(1), address },
         machine: name.clone(),
         rack: None,
+        is_transient: false,
         name,
         slots: 0,
         memory_bytes: 0,

@@ -156,6 +156,7 @@ fn main() {
         name: String::new(),
         machine: String::new(),
         rack: None,
+        is_transient: false,
         slots,
         memory_bytes,
         disk_bytes,

@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use kiln_protocol::{Liveness, events::AttemptEvent};
 use kiln_types::{
-    AttemptId, Incarnation, JobId, JobKey, NodeId, NodeInfo, NodeRef, Payload, Spec, TaskId,
-    WriterId,
+    AttemptId, Incarnation, JobId, JobKey, NodeId, NodeInfo, NodeRef, Payload, PoolShape, Spec,
+    TaskId, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -58,6 +58,10 @@ pub enum LedgerCommand {
     SetRoom { size_bytes: u64 },
     /// Restarts an ancestor of `needer` with fresh children, because `writer`'s packs cannot be put back.
     StartAfresh { needer: AttemptId, writer: WriterId },
+    /// Takes a transient node off the roster, if [`Ledger::may_forget`](crate::Ledger::may_forget) it.
+    ForgetTransient(NodeRef),
+    /// Declares a pool or removes it, unless the roster's `pools_version` is no longer `version`.
+    SetPool { name: String, shape: Option<PoolShape>, version: u64 },
 }
 
 /// A new job.

@@ -104,6 +104,8 @@ impl Ledger {
             LedgerCommand::SetRoom { size_bytes } => self.resize_room(size_bytes),
             LedgerCommand::CountRestart(node) => self.roster.count_restart(node),
             LedgerCommand::ForgetRestarts(node) => self.roster.forget_restarts(node),
+            LedgerCommand::ForgetTransient(node) => self.forget_transient(node),
+            LedgerCommand::SetPool { name, shape, version } => self.set_pool(name, shape, version),
             LedgerCommand::Forget(node) => {
                 self.roster.forget(node);
                 self.refuse_unplaceable();

@@ -3,9 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kiln_protocol::Liveness;
-use kiln_types::{
-    AttemptId, Incarnation, NodeId, NodeInfo, NodeRef, Options, Receipt, Refusal, TaskId,
-};
+use kiln_types::{AttemptId, Incarnation, NodeId, NodeInfo, NodeRef, PoolShape, Receipt, TaskId};
 use serde::{Deserialize, Serialize};
 
 /// A process that has been replaced is turned away for this many restarts of its node, even if it is
@@ -19,6 +17,12 @@ pub struct Roster {
     /// `draining` and `drain_version` of the nodes that are not members. An operator may drain a node
     /// that has joined only other shards.
     outsiders: BTreeMap<NodeId, (bool, u64)>,
+    /// The pools that operators have declared, by name.
+    #[serde(default)]
+    pools: BTreeMap<String, PoolShape>,
+    /// How many times those have been changed.
+    #[serde(default)]
+    pools_version: u64,
 }
 
 /// One node.
@@ -65,7 +69,7 @@ impl Restarts {
 }
 
 impl RosterMember {
-    /// Whether it may be given attempts, copies and replicas.
+    /// Whether it may be given attempts and, unless it is transient, copies and replicas.
     pub fn is_in_service(&self) -> bool {
         self.liveness == Liveness::Up && !self.draining
     }
@@ -98,27 +102,32 @@ impl Roster {
         self.current(node).is_some_and(|member| member.liveness == Liveness::Up)
     }
 
-    /// Refuses a task that no member could run. Members that are down count, because they may come
-    /// back and the task can wait for them.
-    pub fn check_eligible(&self, options: &Options) -> Result<(), Refusal> {
-        let (labels, memory_bytes) = (&options.labels, options.limits.memory_bytes);
-        if self.members().any(|member| member.info.suits(labels, memory_bytes)) {
-            return Ok(());
-        }
-        let labelled = self.members().filter(|member| member.info.suits(labels, 0));
-        Err(match labelled.map(|member| member.info.memory_bytes).max() {
-            Some(largest_bytes) => Refusal::NoNodeWithMemory { memory_bytes, largest_bytes },
-            None => Refusal::NoNodeWithLabels { labels: labels.clone() },
-        })
+    /// The pools that operators have declared, by name.
+    pub fn pools(&self) -> &BTreeMap<String, PoolShape> {
+        &self.pools
     }
 
-    /// Promise 1: each receipt must name two nodes that have not restarted or crashed since they
-    /// gave it, on two machines where two are up. Only a cluster of one node gets by with one.
+    /// How many times the pools have been changed.
+    pub fn pools_version(&self) -> u64 {
+        self.pools_version
+    }
+
+    /// Declares a pool or removes it, and returns the shape that this has replaced.
+    pub(crate) fn set_pool(&mut self, name: String, shape: Option<PoolShape>) -> Option<PoolShape> {
+        self.pools_version += 1;
+        match shape {
+            Some(shape) => self.pools.insert(name, shape),
+            None => self.pools.remove(&name),
+        }
+    }
+
+    /// Promise 1: each receipt must name two steady nodes that have not restarted or crashed since
+    /// they gave it, on two machines where two are up. Only a cluster of one node gets by with one.
     pub(crate) fn accepts_receipts(&self, receipts: &[Receipt]) -> bool {
         receipts.iter().all(|receipt| {
             let mut holders = (receipt.holders.iter())
                 .filter_map(|&holder| self.current(holder))
-                .filter(|holder| holder.liveness != Liveness::Crashed)
+                .filter(|holder| holder.liveness != Liveness::Crashed && !holder.info.is_transient)
                 .map(|holder| &holder.info);
             let Some(first) = holders.next() else { return false };
             let mut others = holders.filter(|other| other.node.id != first.node.id).peekable();
@@ -140,7 +149,8 @@ impl Roster {
     }
 
     fn has_machine_besides(&self, machine: &str) -> bool {
-        self.members().any(|member| member.is_in_service() && member.info.machine != machine)
+        let mut steady = self.members().filter(|member| !member.info.is_transient);
+        steady.any(|member| member.is_in_service() && member.info.machine != machine)
     }
 
     /// Whether a later incarnation has replaced `node`.

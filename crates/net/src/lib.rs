@@ -45,7 +45,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use stream::{Receiver, Sender};
 pub use tls::{
     Authority, Certified, Credential, CredentialError, Identity, Invitation, InvitationShare,
-    Listener, Principal, Revocations, Revoked, Runtimes, Server, Tls,
+    Listener, PoolApplication, Principal, Revocations, Revoked, Runtimes, Server, Tls, pool_of,
+    pool_prefix,
 };
 use tokio::io::{AsyncRead, AsyncWrite};
 

@@ -27,6 +27,8 @@ pub struct RosterView {
     pub waiting_by_labels: Vec<(BTreeSet<String>, u64)>,
     /// What has happened in the shard since this leader began.
     pub counters: ShardCounters,
+    /// The pools that operators have declared.
+    pub pools: Vec<crate::pools::PoolView>,
 }
 
 impl RosterView {

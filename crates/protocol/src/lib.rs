@@ -41,6 +41,7 @@ mod load;
 mod misses;
 mod objects;
 pub mod outcomes;
+pub mod pools;
 mod relay;
 mod reuse;
 pub mod session;
@@ -134,6 +135,9 @@ fn fuzz_protocol_wire() {
         call::<control::StopFenced>(),
         call::<trust::KeepsRevocation>(),
         call::<trust::CompareRevoked>(),
+        call::<pools::SetPool>(),
+        call::<pools::InvitePool>(),
+        call::<pools::JoinPool>(),
     ];
     kiln_fuzz::wire("protocol_wire", &methods);
 }

@@ -176,10 +176,16 @@ pub enum TrustError {
     OwnCredential,
     #[error("this token has been used; ask for a new one from `kiln cluster invite`")]
     TokenUsed,
-    #[error("this token was replaced or withdrawn; ask for a new one from `kiln cluster invite`")]
+    #[error(
+        "this token was replaced or withdrawn; ask for a new one from `kiln cluster invite` or `add-pool`"
+    )]
     TokenWithdrawn,
-    #[error("this token has expired; ask for a new one from `kiln cluster invite`")]
+    #[error("this token has expired; ask for a new one from `kiln cluster invite` or `add-pool`")]
     TokenExpired,
+    #[error("this token has reached its limit; ask for a new one from `kiln cluster add-pool`")]
+    TokenUsedUp,
+    #[error("the cluster has as many pools as it can record; remove one first")]
+    TooManyPools,
 }
 
 impl TrustError {
@@ -187,9 +193,9 @@ impl TrustError {
     pub fn code(&self) -> &'static str {
         match self {
             Self::NameInUse | Self::ReservedName => "name_in_use",
-            Self::TooManyNames => "too_many_names",
+            Self::TooManyNames | Self::TooManyPools => "too_many_names",
             Self::OwnCredential => "forbidden",
-            Self::TokenUsed => "token_used",
+            Self::TokenUsed | Self::TokenUsedUp => "token_used",
             Self::TokenWithdrawn => "token_withdrawn",
             Self::TokenExpired => "token_expired",
         }

@@ -232,6 +232,11 @@ impl Scheduler {
         self.placement.shares.waiting_by_labels().into_iter()
     }
 
+    /// How many of the waiting tasks a node of this pool could run.
+    pub fn waiting_for(&self, pool: &kiln_types::PoolShape) -> u64 {
+        self.placement.shares.waiting_if(|needs| pool.suits(&needs.labels, needs.memory_bytes))
+    }
+
     /// The fair-share rank of a job's running tasks. Nodes use it to decide which tasks get slots.
     pub fn share_rank(&self, user: &str, job: JobId) -> FairShareRank {
         self.placement.shares.share_rank(user, job)

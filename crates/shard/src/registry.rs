@@ -1,10 +1,13 @@
 //! Who is enrolled, invited and revoked. It is replicated. Shards other than shard 0 have only the
 //! revocations, which are copied to them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kiln_net::{InvitationShare, Principal, Revoked, Role};
-use kiln_protocol::trust::{Invite, Redeem, TrustError};
+use kiln_protocol::{
+    pools::{InvitePool, MAX_POOL_JOINS, PoolTokenUse},
+    trust::{Invite, Redeem, TrustError},
+};
 use kiln_types::FIRST_OPERATOR;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +22,22 @@ pub(crate) struct Registry {
     revoked: Revoked,
     /// The latest invitation for each node, by the node's name.
     invitations: BTreeMap<String, InvitationRecord>,
+    /// The latest token of each pool, by the pool's prefix.
+    #[serde(default)]
+    pool_tokens: BTreeMap<String, PoolToken>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct PoolToken {
+    terms: InvitePool,
+    /// The serials of the nodes that it has made, so that a retry is not counted again.
+    joined: BTreeSet<u64>,
+}
+
+impl PoolToken {
+    fn joins_left(&self) -> u32 {
+        self.terms.limit.min(MAX_POOL_JOINS).saturating_sub(self.joined.len() as u32)
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -36,6 +55,8 @@ pub(crate) enum RegistryCommand {
     CopyRevocation(Principal, u32),
     Invite(Invite),
     Redeem(String, Redeem),
+    InvitePool(InvitePool),
+    JoinPool { prefix: String, id: [u8; 16], serial: u64 },
 }
 
 impl RegistryCommand {
@@ -51,7 +72,8 @@ impl RegistryCommand {
 impl Default for Registry {
     fn default() -> Self {
         let enrolled = BTreeMap::from([(first_operator(), Role::Operator)]);
-        Self { enrolled, revoked: Revoked::new(), invitations: BTreeMap::new() }
+        let (revoked, invitations, pool_tokens) = Default::default();
+        Self { enrolled, revoked, invitations, pool_tokens }
     }
 }
 
@@ -68,8 +90,14 @@ impl Registry {
             RegistryCommand::Revoke(subject) if self.is_revoked(&subject) => {}
             RegistryCommand::Revoke(subject) => {
                 self.enrolled.remove(&subject);
-                if let Principal::Node(name) = &subject {
-                    self.invitations.remove(name);
+                match &subject {
+                    Principal::Node(name) => {
+                        self.invitations.remove(name);
+                        self.pool_tokens.remove(name);
+                    }
+                    Principal::Person(name) => {
+                        self.pool_tokens.retain(|_, it| it.terms.sponsor != *name)
+                    }
                 }
                 *self.revoked.entry(subject).or_default() += 1;
             }
@@ -86,6 +114,19 @@ impl Registry {
             RegistryCommand::Redeem(name, Redeem { id, claim }) => {
                 if let Some(invitation) = self.invitations.get_mut(&name).filter(|it| it.id == id) {
                     invitation.claim.get_or_insert(claim);
+                }
+            }
+            RegistryCommand::InvitePool(terms) => {
+                let Invite { name, id, .. } = &terms.invite;
+                if self.pool_tokens.get(name).is_none_or(|known| known.terms.invite.id != *id) {
+                    self.pool_tokens
+                        .insert(name.clone(), PoolToken { terms, joined: BTreeSet::new() });
+                }
+            }
+            RegistryCommand::JoinPool { prefix, id, serial } => {
+                let token = self.pool_tokens.get_mut(&prefix).filter(|it| it.terms.invite.id == id);
+                if let Some(token) = token.filter(|it| it.joins_left() > 0) {
+                    token.joined.insert(serial);
                 }
             }
         }
@@ -136,6 +177,29 @@ impl Registry {
         let InvitationRecord { claim, share, .. } = invitation.ok_or(TrustError::TokenWithdrawn)?;
         let is_theirs = claim.is_none_or(|claim| claim == redeem.claim);
         share.clone().filter(|_| is_theirs).ok_or(TrustError::TokenUsed)
+    }
+
+    /// Returns the cluster's share of a pool's token if the node `serial` has been counted against
+    /// it, or `None` if that has yet to be done.
+    pub(crate) fn pool_share_for(
+        &self,
+        prefix: &str,
+        id: [u8; 16],
+        serial: u64,
+    ) -> Result<Option<InvitationShare>, TrustError> {
+        match self.pool_tokens.get(prefix).filter(|it| it.terms.invite.id == id) {
+            None => Err(TrustError::TokenWithdrawn),
+            Some(token) if token.joined.contains(&serial) => {
+                Ok(Some(token.terms.invite.share.clone()))
+            }
+            Some(token) if token.joins_left() == 0 => Err(TrustError::TokenUsedUp),
+            Some(_) => Ok(None),
+        }
+    }
+
+    pub(crate) fn pool_token_use(&self, prefix: &str) -> Option<PoolTokenUse> {
+        let token = self.pool_tokens.get(prefix)?;
+        Some(PoolTokenUse { joins_left: token.joins_left(), expires_unix_s: token.terms.expires_s })
     }
 
     /// The subject's current generation. Credentials of earlier generations are revoked.

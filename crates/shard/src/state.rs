@@ -63,15 +63,12 @@ impl ShardState {
                 if let [LedgerCommand::Join(node), ..] = &commands[..] {
                     self.registry.on_join(&node.name);
                 }
-                let changes_roster = commands.iter().any(|it| {
-                    matches!(
-                        it,
-                        LedgerCommand::Join(_)
-                            | LedgerCommand::Introduce { .. }
-                            | LedgerCommand::Forget(_)
-                    )
+                let forgets = commands.iter().any(|it| {
+                    matches!(it, LedgerCommand::Forget(_) | LedgerCommand::ForgetTransient(_))
                 });
-                let forgets = commands.iter().any(|it| matches!(it, LedgerCommand::Forget(_)));
+                let joins =
+                    |it: &_| matches!(it, LedgerCommand::Join(_) | LedgerCommand::Introduce { .. });
+                let changes_roster = forgets || commands.iter().any(joins);
                 commands.into_iter().for_each(|command| self.ledger.apply(command, effects));
                 if forgets {
                     self.retentions.retain(|&node, _| self.ledger.roster().member(node).is_some());

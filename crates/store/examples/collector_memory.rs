@@ -163,6 +163,7 @@ async fn peak_bytes_with(pack_count: u32, collector_bytes: u64) -> u64 {
         name: "node".into(),
         machine: String::new(),
         rack: None,
+        is_transient: false,
         slots: 1,
         memory_bytes: 0,
         disk_bytes: 0,

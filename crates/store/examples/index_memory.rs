@@ -103,5 +103,15 @@ fn node(name: &str) -> NodeInfo {
     let node =
         NodeRef { id: NodeId::from_name(name), incarnation: Incarnation(rand::random()), address };
     let (name, machine, labels) = (name.into(), name.into(), Default::default());
-    NodeInfo { node, name, machine, rack: None, slots: 1, memory_bytes: 0, disk_bytes: 0, labels }
+    NodeInfo {
+        node,
+        name,
+        machine,
+        rack: None,
+        is_transient: false,
+        slots: 1,
+        memory_bytes: 0,
+        disk_bytes: 0,
+        labels,
+    }
 }

@@ -227,7 +227,8 @@ impl StoreNode {
 
     fn is_durable(&self, copies: &ReportedCopies) -> bool {
         let (least, partners) = (usize::from(self.copies), self.partners.borrow());
-        let possible = Spread::possible_on(partners.iter().chain([&self.me]));
+        let holders = partners.iter().chain([&self.me]).filter(|it| !it.is_transient);
+        let possible = Spread::possible_on(holders);
         let possible = self.cluster.known_last_rack().map_or(possible, |_| possible.in_one_rack());
         copies.sound.len() >= least && copies.spread().covers(possible.needed_for(least))
     }

@@ -30,6 +30,9 @@ impl Store {
 impl StoreNode {
     pub(super) fn check_open(&self) -> Result<(), WritePackError> {
         match self.is_closed.load(SeqCst) {
+            _ if self.me.is_transient => {
+                Err(WritePackError::Failed(format!("{} is transient", self.me.name)))
+            }
             true => {
                 Err(WritePackError::Failed(format!("{} is draining or stopping", self.me.name)))
             }

@@ -28,7 +28,7 @@ pub use ids::{
 pub use manifest::{EmbeddedModule, Entrypoint, MAX_ENTRYPOINT_BYTES, Manifest, Param};
 pub use maps::decode_map;
 pub use nans::Nans;
-pub use node::{NodeInfo, NodeRef};
+pub use node::{NodeInfo, NodeRef, PoolShape};
 pub use object::{
     Handle, HoldEpoch, Home, MAX_INLINE_BYTES, MAX_INLINE_LOG_BYTES, Object, ObjectKind, PackId,
     Receipt, RootTags, WriterId,

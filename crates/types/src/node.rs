@@ -34,10 +34,31 @@ pub struct NodeInfo {
     pub slots: u32,
     /// The memory that it has for guests.
     pub memory_bytes: u64,
-    /// What its store may take up.
+    /// What copies may take up in its store. It is zero for a transient node.
     pub disk_bytes: u64,
     /// What tasks can ask for it by.
     pub labels: BTreeSet<String>,
+    /// Whether it may vanish at any moment. It then has no replica, and no copy that counts.
+    #[serde(default)]
+    pub is_transient: bool,
+}
+
+/// What each node of a pool will offer. Tasks may wait for that while the pool has no nodes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PoolShape {
+    /// How many tasks it computes for at once.
+    pub slots: u32,
+    /// The memory that it has for guests.
+    pub memory_bytes: u64,
+    /// What tasks can ask for it by.
+    pub labels: BTreeSet<String>,
+}
+
+impl PoolShape {
+    /// Whether a task that needs `labels` and `memory_bytes` could run on such a node.
+    pub fn suits(&self, labels: &BTreeSet<String>, memory_bytes: u64) -> bool {
+        self.slots > 0 && self.memory_bytes >= memory_bytes && self.labels.is_superset(labels)
+    }
 }
 
 impl NodeInfo {

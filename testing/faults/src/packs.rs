@@ -25,12 +25,16 @@ pub struct Packs<'a> {
 }
 
 impl<'a> Packs<'a> {
-    /// Counts the copies of the nodes that are up now.
+    /// Counts the copies of the steady nodes that are up now.
     pub async fn now(client: &'a Client) -> Result<Self> {
         let roster = client.leaders().call(&GetRoster { shard: ShardId(0) }).await?.nodes;
         let draining = roster.iter().filter(|it| it.draining).map(|it| it.info.node.id).collect();
         let up = Vec::from_iter(
-            roster.into_iter().filter(|it| it.liveness == Liveness::Up).map(|it| it.info),
+            roster
+                .into_iter()
+                .filter(|it| it.liveness == Liveness::Up)
+                .map(|it| it.info)
+                .filter(|it| !it.is_transient),
         );
         Ok(Self { client, live_nodes: LiveNodes::of(&up), up, draining })
     }

@@ -135,6 +135,7 @@ impl SimNode {
             node: NodeRef { id, incarnation, address: self.address() },
             machine: format!("m{}", self.machine),
             rack: None,
+            is_transient: false,
             name,
             slots: shape.slots,
             memory_bytes: 1 << 30,

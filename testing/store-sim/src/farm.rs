@@ -264,6 +264,7 @@ fn roster_entry(machine: Machine, disk_bytes: u64) -> RosterEntry {
             name,
             machine,
             rack: None,
+            is_transient: false,
             slots: 1,
             memory_bytes: 0,
             disk_bytes,

@@ -62,19 +62,13 @@ pub async fn new_config(
     // What must be the same on every node is changed in the nodes' own files, and not in this folder.
     let shared =
         if file.bootstrapped { leaders_config(context, folder).await? } else { first.clone() };
-    let like = NodeConfig {
-        contacts: file.contacts.clone(),
-        shards: shared.shards,
-        users: shared.users,
-        store: shared.store,
-        history: shared.history,
-        canonical_nans: shared.canonical_nans,
-        adds_fourth_replica: shared.adds_fourth_replica,
+    let own = NodeConfig {
         limits: first.limits,
         log: first.log,
         reuse_bytes: first.reuse_bytes,
         ..template(first.slots, first.memory_bytes, first.disk_bytes)?
     };
+    let like = with_shared_settings(own, &file, shared);
     let mut config = args.node.config(&like);
     if first.machine == LOCAL_MACHINE && args.node.is_on_loopback() {
         config.machine = first.machine;
@@ -82,8 +76,22 @@ pub async fn new_config(
     apply(&args.set, &config)
 }
 
+/// Returns `own` with the cluster's contacts, and with what every node must have the same as `shared`.
+pub fn with_shared_settings(own: NodeConfig, file: &ClusterFile, shared: NodeConfig) -> NodeConfig {
+    NodeConfig {
+        contacts: file.contacts.clone(),
+        shards: shared.shards,
+        users: shared.users,
+        store: shared.store,
+        history: shared.history,
+        canonical_nans: shared.canonical_nans,
+        adds_fourth_replica: shared.adds_fourth_replica,
+        ..own
+    }
+}
+
 /// The configuration that shard 0's leader runs with.
-async fn leaders_config(context: &Context, folder: &ClusterFolder) -> Result<NodeConfig> {
+pub async fn leaders_config(context: &Context, folder: &ClusterFolder) -> Result<NodeConfig> {
     let client = context.connect_to(folder.path()).await?;
     if !client.is_operator() {
         return Err(kiln_client::Error::NotOperator.into());

@@ -9,6 +9,7 @@ mod force_recover;
 mod layout;
 mod members;
 mod plan;
+mod pools;
 mod ports;
 mod retire;
 mod trust;
@@ -57,11 +58,18 @@ pub enum ClusterCommand {
     AddUser(InFolder<members::UserArgs>),
     /// Prints a token with which one new node can join, once, before it expires.
     Invite(InFolder<trust::InviteArgs>),
+    /// Declares a pool of transient nodes, and prints one token with which they all join. Run again, it
+    /// replaces the token, and the nodes that have joined stay.
+    AddPool(InFolder<pools::AddPoolArgs>),
+    /// Lists the pools, and how many nodes each has work for.
+    Pools(InFolder<NoArgs>),
+    /// Revokes a pool's token and nodes. Tasks that only it could run then fail.
+    RemovePool(InFolder<pools::PoolName>),
     /// Run on a new node's machine: makes the node's key, and exchanges a token for its credential.
     Join(trust::JoinArgs),
     /// Lists the users and the operators.
     Users(InFolder<NoArgs>),
-    /// Revokes all of a user's or a node's credentials, and closes their open connections.
+    /// Revokes all of a user's, a node's or a pool's credentials, and closes their open connections.
     Revoke(InFolder<trust::RevokeArgs>),
     /// Extends the validity of credentials. Nodes need no restart.
     Renew(InFolder<trust::RenewArgs>),
@@ -126,6 +134,9 @@ impl ClusterCommand {
                 members::add_user(context, &it.open_to_read(context)?, it.args).await
             }
             Self::Invite(it) => trust::invite(context, &it.open_to_read(context)?, it.args).await,
+            Self::AddPool(it) => pools::add(context, &it.open_to_read(context)?, it.args).await,
+            Self::Pools(it) => pools::list(context, &it.path(context)?).await,
+            Self::RemovePool(it) => pools::remove(context, &it.path(context)?, it.args).await,
             Self::Join(args) => trust::join(context, args).await,
             Self::Users(it) => trust::users(context, &it.path(context)?).await,
             Self::Revoke(it) => trust::revoke(context, &it.path(context)?, it.args).await,

@@ -102,26 +102,31 @@ pub fn write(
     let nodes = nodes.map(|node| apply(&shape.set, &node)).collect::<Result<Vec<_>>>()?;
     check_addresses(&nodes)?;
     let shards = shape.shards.unwrap_or(layout::default_shards(nodes.len(), least_shards));
-    let sites = Vec::from_iter(nodes.iter().map(NodeConfig::site));
+    let steady = Vec::from_iter(nodes.iter().filter(|it| !it.transient));
+    ensure!(
+        steady.len() >= nodes.len().min(2),
+        "transient nodes keep no copies, so two or more others are needed, and better three"
+    );
+    let sites = Vec::from_iter(steady.iter().map(|it| it.site()));
     let replica_count = shape.replicas.unwrap_or(layout::default_replicas(&sites));
     ensure!(
-        usize::from(replica_count) <= nodes.len().max(3),
-        "{replica_count} replicas need as many nodes; name more, or leave --replicas out"
+        usize::from(replica_count) <= steady.len().max(3),
+        "{replica_count} replicas need as many nodes that are not transient; name more, or leave --replicas out"
     );
     let replicas = layout::replicas(&sites, shards, replica_count);
     let (initial_members, others): (Vec<_>, Vec<_>) =
-        (0..nodes.len()).partition(|node| replicas.iter().any(|shard| shard.contains(node)));
+        (0..steady.len()).partition(|node| replicas.iter().any(|shard| shard.contains(node)));
     let contacts = initial_members.iter().chain(others.iter().take(SPARE_CONTACTS));
-    let contacts: Vec<_> = contacts.map(|&node| address(&nodes[node])).collect();
+    let contacts: Vec<_> = contacts.map(|&node| address(steady[node])).collect();
     let alone = nodes.len() == 1;
     let is_short_of_machines = shape.replicas.is_none() && replica_count == 3;
-    warn_if_small(nodes.len());
+    warn_if_small(steady.len());
 
     let authority = folder.new_authority()?;
     in_parallel(&nodes, |node| {
         let contacts = if node.contacts.is_empty() { &contacts } else { &node.contacts }.clone();
         let identity = Identity::new(&node.name, Role::Node)?;
-        let shares_machine = sites.iter().filter(|it| it.machine == node.machine).nth(1).is_some();
+        let shares_machine = nodes.iter().filter(|it| it.machine == node.machine).nth(1).is_some();
         let adds_fourth_replica = node.adds_fourth_replica || is_short_of_machines;
         folder.write_node(
             &authority,

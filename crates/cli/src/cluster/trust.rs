@@ -10,15 +10,17 @@ use std::{
 use anyhow::{Context as _, Result, ensure};
 use futures::{StreamExt, future::join_all, stream};
 use kiln_client::{AuditAction, Client, ClusterFile, JoinToken, Settings};
-use kiln_net::{Authority, Credential, Identity, Principal};
+use kiln_net::{Authority, Credential, Identity, Principal, pool_of, pool_prefix};
 use kiln_node::{NodeConfig, write_private};
 use kiln_types::{FIRST_OPERATOR, ShardId};
 use serde_json::json;
 use tokio::time::timeout;
 
 use super::{
+    config::ConfigOverride,
     folder::{CREDENTIAL_FILE, ClusterFolder},
     members::{self, NewNodeArgs},
+    pools,
 };
 use crate::{Context, operate::replicas::ReplicaSurvey, output::note, units};
 
@@ -36,22 +38,32 @@ pub struct InviteArgs {
 
 #[derive(clap::Args)]
 pub struct JoinArgs {
-    /// The token that `kiln cluster invite` printed. Other users of this machine can read a
-    /// command's arguments, so prefer the environment variable.
+    /// The token that `kiln cluster invite` or `add-pool` printed. Other users of this machine can
+    /// read a command's arguments, so prefer the environment variable.
     #[arg(env = "KILN_JOIN_TOKEN", hide_env_values = true)]
     token: String,
     /// The folder to write the node's configuration and credential to.
     #[arg(short, long, value_name = "DIR")]
     output: PathBuf,
+    /// For a node of a pool: the address at which the others reach it. Default: port 7400 of the
+    /// address from which this machine reaches them.
+    #[arg(long, value_name = "HOST:PORT")]
+    address: Option<String>,
+    /// For a node of a pool: sets a field of its configuration.
+    #[arg(long, value_name = "FIELD=VALUE")]
+    set: Vec<ConfigOverride>,
 }
 
 #[derive(clap::Args)]
 pub struct RevokeArgs {
-    /// The name of the user, operator or node to revoke.
+    /// The name of the user, operator, node or pool to revoke.
     name: String,
     /// Revokes a node instead of a user. Drain the node first, if it can still be trusted.
     #[arg(long)]
     node: bool,
+    /// Revokes a pool's token, and every node that has joined the pool. Tasks may still wait for it.
+    #[arg(long, conflicts_with = "node")]
+    pool: bool,
 }
 
 #[derive(clap::Args)]
@@ -78,14 +90,29 @@ pub async fn invite(context: &Context, folder: &ClusterFolder, args: InviteArgs)
     context.print(json!({ "node": config.name, "token": token.to_string() }), token)
 }
 
-pub async fn join(context: &Context, JoinArgs { token, output }: JoinArgs) -> Result<()> {
-    let token = token.parse::<JoinToken>()?;
+pub async fn join(context: &Context, args: JoinArgs) -> Result<()> {
+    let JoinArgs { token, output, address, set } = args;
+    let mut token = token.parse::<JoinToken>()?;
     let config_path = output.join("node.toml");
-    let config: NodeConfig = toml::from_str(&token.config).context("the token is damaged")?;
-    let credential_path = output.join(config.credential);
+    let mut config: NodeConfig = toml::from_str(&token.config).context("the token is damaged")?;
+    if token.is_for_pool() {
+        config = pools::config_of_member(&config, address, &set)?;
+        token.config = toml::to_string(&config)?;
+    } else {
+        ensure!(
+            address.is_none() && set.is_empty(),
+            "--address and --set are only for a pool's token"
+        );
+    }
+    let credential_path = output.join(&config.credential);
     // An interrupted join leaves this very configuration, and no credential.
     let old_config = config_path.exists().then(|| fs::read_to_string(&config_path).ok());
-    let is_free = old_config.as_ref().is_none_or(|old| old.as_ref() == Some(&token.config));
+    let is_same = |old: &String| {
+        let is_of_pool =
+            |old: NodeConfig| token.is_for_pool() && old.name.starts_with(&config.name);
+        *old == token.config || toml::from_str(old).is_ok_and(is_of_pool)
+    };
+    let is_free = old_config.as_ref().is_none_or(|old| old.as_ref().is_some_and(is_same));
     ensure!(
         is_free && !credential_path.exists() && !output.join(CREDENTIAL_FILE).exists(),
         "{} is in use; choose another folder",
@@ -98,8 +125,14 @@ pub async fn join(context: &Context, JoinArgs { token, output }: JoinArgs) -> Re
         _ = fs::remove_file(&config_path);
     }
     let credential = redeemed?;
-    write_private(&credential_path, credential.pem())?;
     let name = &credential.holder().name;
+    if token.is_for_pool() {
+        write_private(
+            &config_path,
+            &toml::to_string(&NodeConfig { name: name.clone(), ..config })?,
+        )?;
+    }
+    write_private(&credential_path, credential.pem())?;
     let path = config_path.to_string_lossy();
     let next = format!("{name} is admitted. Start it with `kiln node --config {path}`.");
     context.print(json!({ "node": name, "config": path }), next)
@@ -118,8 +151,12 @@ pub async fn users(context: &Context, dir: &Path) -> Result<()> {
 }
 
 pub async fn revoke(context: &Context, dir: &Path, args: RevokeArgs) -> Result<()> {
-    let RevokeArgs { name, node } = args;
-    let subject = if node { Principal::Node } else { Principal::Person }(name.clone());
+    let RevokeArgs { name, node, pool } = args;
+    let subject = match (node, pool) {
+        (_, true) => Principal::Node(pool_prefix(&name)),
+        (true, _) => Principal::Node(name.clone()),
+        _ => Principal::Person(name.clone()),
+    };
     let client = context.connect_to(dir).await?;
     // Shard 0 does not know of a planned node until it joins.
     let was_known = match node && ClusterFile::read(dir)?.nodes.iter().any(|it| it.name == name) {
@@ -135,7 +172,7 @@ pub async fn revoke(context: &Context, dir: &Path, args: RevokeArgs) -> Result<(
     ensure!(
         was_known?,
         "the cluster knows no `{name}`, so nothing was revoked; check the name, add --node if it \
-         is a node's, and revoke a node that has never joined from the folder where it was planned"
+         is a node's or --pool if a pool's, and revoke a node that has never joined from the folder where it was planned"
     );
     context.print(json!({ "revoked": name }), format!("{name} is revoked"))
 }
@@ -198,7 +235,8 @@ async fn renew_nodes(
             Err(error) => Err(format!("{}: {error}", node.name)),
         }
     };
-    let nodes = stream::iter(client.status().await?.nodes);
+    let nodes = client.status().await?.nodes.into_iter();
+    let nodes = stream::iter(nodes.filter(|node| pool_of(&node.name).is_none()));
     let results: Vec<_> = nodes.map(renew).buffered(RENEWED_AT_ONCE).collect().await;
     let failures = Vec::from_iter(results.iter().filter_map(|result| result.clone().err()));
     ensure!(

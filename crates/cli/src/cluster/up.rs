@@ -50,6 +50,10 @@ pub struct UpArgs {
     /// How many nodes to start. Default: 3.
     #[arg(long)]
     nodes: Option<NonZeroUsize>,
+    /// How many of those, counted from the last, are transient: they hold no replica and no copy, so
+    /// they may all be killed at once.
+    #[arg(long, default_value_t, value_name = "NODES")]
+    transient: usize,
     /// How many tasks each node runs at once. Default: its share of the cores.
     #[arg(long)]
     slots: Option<u32>,
@@ -242,6 +246,7 @@ fn create(folder: &ClusterFolder, args: &UpArgs) -> Result<ClusterFile> {
     let node = |(index, listen)| NodeConfig {
         name: format!("n{index}"),
         machine: LOCAL_MACHINE.into(),
+        transient: index >= count.saturating_sub(args.transient),
         dir: format!("../../nodes/n{index}").into(),
         listen,
         module_cache: Some("../../modules".into()),

@@ -204,7 +204,7 @@ impl<'a> DrainOperation<'a> {
     ) -> Result<()> {
         let HealthReport { status, survey, .. } = report;
         let stays = |node: &&NodeStatus| serves(node) && !self.names.contains(&node.name);
-        let left = status.nodes.iter().filter(stays).count();
+        let left = report.steady_nodes().filter(stays).count();
         let needed =
             status.shards.iter().map(|it| survey.least_voter_count(it.shard)).fold(1, usize::max);
         ensure!(

@@ -109,7 +109,7 @@ impl HealthReport {
 
     /// A sentence for each problem, the worst first.
     pub fn problems(&self) -> Vec<String> {
-        let down = self.status.nodes.iter().filter(|node| !node.up && !node.draining);
+        let down = self.steady_nodes().filter(|node| !node.up && !node.draining);
         let down = Vec::from_iter(down.map(|node| &*node.name));
         let full = self
             .stores
@@ -124,7 +124,11 @@ impl HealthReport {
         ];
         let nodes = nodes.iter().filter(|(names, _)| !names.is_empty());
         let nodes = nodes.map(|(names, what)| format!("{}: {what}", name_list(names)));
-        let unschedulable = self.status.demand.iter().filter(|it| it.slots == 0).map(|it| {
+        // It is usual for tasks to wait while an empty pool grows.
+        let has_pool =
+            |it: &Demand| self.status.pools.iter().any(|pool| pool.labels.is_superset(&it.labels));
+        let unschedulable = self.status.demand.iter().filter(|it| it.slots == 0 && !has_pool(it));
+        let unschedulable = unschedulable.map(|it| {
             format!("{} tasks wait for {}, and none is in service", it.waiting, kind_of_node(it))
         });
         self.shard_problems()
@@ -139,10 +143,15 @@ impl HealthReport {
             .collect()
     }
 
+    /// The nodes that are not transient. The cluster's health depends only on these being there.
+    pub fn steady_nodes(&self) -> impl Iterator<Item = &NodeStatus> + Clone {
+        self.status.nodes.iter().filter(|node| !node.transient)
+    }
+
     /// The nodes that are up for some shards, and down for another.
     fn link_problems(&self) -> Vec<String> {
         let line = |ShardStatus { shard, leader, .. }: &ShardStatus| {
-            let nodes = self.status.nodes.iter();
+            let nodes = self.steady_nodes();
             let lost = nodes.filter(|it| it.is_in_service() && it.lost_to.contains(shard));
             let (lost, leader) = (Vec::from_iter(lost.map(|it| &*it.name)), leader.as_ref()?);
             (!lost.is_empty()).then(|| {
@@ -178,8 +187,8 @@ impl HealthReport {
     /// packs do not show this.
     fn too_few_nodes(&self) -> Option<String> {
         let needed = self.survey.shards().map(|shard| self.survey.voter_count(shard)).max()?;
-        let staying = self.status.nodes.iter().filter(|node| !node.draining).count();
-        (staying < needed.min(self.status.nodes.len())).then(|| {
+        let staying = self.steady_nodes().filter(|node| !node.draining).count();
+        (staying < needed.min(self.steady_nodes().count())).then(|| {
             format!("only {staying} nodes are not draining, and {needed} are needed; undrain some")
         })
     }
@@ -191,7 +200,7 @@ impl HealthReport {
 
     /// No shard can outlive each of fewer than three racks.
     fn rack_problems(&self) -> Vec<String> {
-        let nodes = &self.status.nodes;
+        let nodes = Vec::from_iter(self.steady_nodes());
         let racks = BTreeMap::from_iter(
             nodes.iter().map(|it| (NodeId::from_name(&it.name), it.site().rack)),
         );
@@ -203,7 +212,7 @@ impl HealthReport {
     }
 
     fn has_one_machine(&self) -> bool {
-        BTreeSet::from_iter(self.status.nodes.iter().map(|node| &node.machine)).len() <= 1
+        BTreeSet::from_iter(self.steady_nodes().map(|node| &node.machine)).len() <= 1
     }
 
     /// The shards that would not outlive some machine or, if there is only one, some node.

@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, fmt::Write, time::Duration};
 
 use anyhow::Result;
-use kiln_client::{Client, NodeStatus, ShardStatus};
+use kiln_client::{Client, NodeStatus, PoolStatus, ShardStatus};
 use kiln_store::Stats;
 use tokio::time::timeout;
 
@@ -30,6 +30,19 @@ const OF_NODES: &[Metric<NodeStatus>] = &[
     ("node_draining", "Whether an operator is emptying the node.", |it| it.draining.into()),
     ("node_slots", "How many tasks the node runs at once.", |it| it.slots.into()),
     ("node_attempts", "The node's live attempts, waiting ones included.", |it| it.running.into()),
+];
+
+const OF_POOLS: &[Metric<PoolStatus>] = &[
+    ("pool_nodes", "The pool's nodes that are in service.", |it| it.nodes),
+    ("pool_wanted_nodes", "How many nodes the pool has work for.", |it| it.wanted_nodes),
+    ("pool_busy_slots", "The pool's slots that have an attempt.", |it| it.busy_slots),
+    ("pool_tasks_waiting", "Waiting tasks that the pool's nodes could run.", |it| it.waiting),
+    ("pool_token_joins_left", "How many more nodes the pool's token can make.", |it| {
+        it.token.map_or(0, |token| token.joins_left.into())
+    }),
+    ("pool_token_expiry_timestamp_seconds", "When the pool's token expires.", |it| {
+        it.token.map_or(0, |token| token.expires_unix_s)
+    }),
 ];
 
 const OF_STORES: &[Metric<Stats>] = &[
@@ -64,7 +77,8 @@ pub async fn gather(client: &Client) -> String {
     let mut page = MetricsPage::default();
     page.single("up", "Whether any shard's leader answered.", status.is_some().into());
     if let Some(status) = status {
-        let nodes = status.nodes.clone();
+        // Transient nodes have no series of their own, since each new name would add a dozen.
+        let nodes = status.nodes.iter().filter(|it| !it.transient).cloned().collect();
         let (report, stores) = tokio::join!(
             HealthReport::of(client, status, MAX_WAIT),
             storage::ask_nodes(client, nodes, MAX_WAIT),
@@ -72,7 +86,8 @@ pub async fn gather(client: &Client) -> String {
         let report = HealthReport { stores, ..report };
         page.cluster(&report);
         page.shards(&report);
-        page.each(OF_NODES, "node", report.status.nodes.iter().map(|it| (it.name.clone(), it)));
+        page.each(OF_POOLS, "pool", report.status.pools.iter().map(|it| (it.name.clone(), it)));
+        page.each(OF_NODES, "node", report.steady_nodes().map(|it| (it.name.clone(), it)));
         page.each(OF_STORES, "node", report.stores.iter().map(|it| (it.0.name.clone(), &it.1)));
     }
     page.0

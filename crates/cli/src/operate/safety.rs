@@ -94,7 +94,7 @@ impl Departure<'_> {
     /// What the leaders believe is left to copy. This is cheap, and proves nothing.
     pub async fn packs_left(&self) -> Vec<String> {
         let list = async {
-            let believed = RollCall::of(nodes_up(self.client).await?, Vec::new());
+            let believed = RollCall::of(steady_nodes_up(self.client).await?, Vec::new());
             believed.short_packs(self.client, self.max_wait).await
         };
         list.await
@@ -238,7 +238,8 @@ impl RollCall {
             let answer = timeout(CALL_TIMEOUT, network.call(node.address, &FlushReports)).await;
             (entry, matches!(answer, Ok(Ok(Some(who))) if who == node))
         };
-        let calls = stream::iter(nodes_up(client).await?).map(call).buffer_unordered(CALLS_AT_ONCE);
+        let calls =
+            stream::iter(steady_nodes_up(client).await?).map(call).buffer_unordered(CALLS_AT_ONCE);
         let (mut answered, mut silent) = (Vec::new(), Vec::new());
         for (entry, has_answered) in calls.collect::<Vec<_>>().await {
             if has_answered { &mut answered } else { &mut silent }.push(entry);
@@ -269,4 +270,8 @@ impl RollCall {
 async fn nodes_up(client: &Client) -> Result<Vec<RosterEntry>> {
     let roster = client.leaders().call(&GetRoster { shard: ShardId(0) }).await?;
     Ok(roster.nodes.into_iter().filter(RosterEntry::is_up).collect())
+}
+
+async fn steady_nodes_up(client: &Client) -> Result<Vec<RosterEntry>> {
+    Ok(nodes_up(client).await?.into_iter().filter(|it| !it.info.is_transient).collect())
 }

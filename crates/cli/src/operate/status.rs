@@ -69,8 +69,8 @@ pub async fn report(context: &Context, client: &Client) -> Result<Value> {
 }
 
 async fn health_report(client: &Client, status: ClusterStatus) -> HealthReport {
-    let asked =
-        if status.nodes.len() <= MAX_STORES_ASKED { status.nodes.clone() } else { Vec::new() };
+    let steady = Vec::from_iter(status.nodes.iter().filter(|it| !it.transient).cloned());
+    let asked = if steady.len() <= MAX_STORES_ASKED { steady } else { Vec::new() };
     let (silent, report, stores) = tokio::join!(
         silent_among(client, &asked),
         HealthReport::of(client, status, MAX_WAIT),
@@ -113,10 +113,12 @@ fn store_use(report: &HealthReport) -> Option<(u64, u64)> {
 
 fn node_row(node: &NodeStatus) -> [String; 7] {
     let state = match (node.up, node.draining) {
+        (false, _) if node.transient => "gone",
         (true, true) => "draining",
         (false, true) => "draining, DOWN",
         (true, false) if node.quarantined => "QUARANTINED",
         _ if node.leader => "leader",
+        _ if node.transient => "transient",
         (true, false) => "up",
         (false, false) => "DOWN",
     };
@@ -132,7 +134,7 @@ fn node_row(node: &NodeStatus) -> [String; 7] {
 }
 
 fn summary(report: &HealthReport) -> Vec<String> {
-    let ClusterStatus { nodes, shards, demand } = &report.status;
+    let ClusterStatus { nodes, shards, demand, pools } = &report.status;
     let capacity = report.capacity();
     let mut lines = vec![format!(
         "capacity  {} of {} nodes in service, {} slots, {} attempts live",
@@ -147,6 +149,9 @@ fn summary(report: &HealthReport) -> Vec<String> {
     }
     lines.extend(demand.iter().map(|it| {
         format!("demand    {} tasks wait for {} ({} slots)", it.waiting, kind_of_node(it), it.slots)
+    }));
+    lines.extend(pools.iter().map(|it| {
+        format!("pool      {} has {} nodes, and work for {}", it.name, it.nodes, it.wanted_nodes)
     }));
     let room = store_use(report)
         .map_or("`kiln storage` shows the room left".into(), |(used, all)| {

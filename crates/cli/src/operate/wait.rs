@@ -11,7 +11,7 @@ use crate::{Context, output::name_list};
 
 #[derive(clap::Args)]
 pub struct WaitArgs {
-    /// The nodes that must be ready. Default: all that are not draining.
+    /// The nodes that must be ready. Default: all that are neither draining nor transient.
     nodes: Vec<String>,
 }
 
@@ -50,9 +50,11 @@ pub async fn run(context: &Context, WaitArgs { nodes }: WaitArgs) -> Result<()> 
 
 fn absent(report: &HealthReport, named: &[String]) -> Option<String> {
     let nodes = report.status.nodes.iter();
-    let ready: BTreeSet<_> = nodes.clone().filter(|it| it.ready).map(|it| &*it.name).collect();
+    let ready: BTreeSet<_> = nodes.filter(|it| it.ready).map(|it| &*it.name).collect();
     let mut absent = match named {
-        [] => Vec::from_iter(nodes.filter(|node| !node.draining).map(|node| &*node.name)),
+        [] => {
+            Vec::from_iter(report.steady_nodes().filter(|it| !it.draining).map(|node| &*node.name))
+        }
         named => Vec::from_iter(named.iter().map(String::as_str)),
     };
     absent.retain(|name| !ready.contains(name));

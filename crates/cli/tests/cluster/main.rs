@@ -38,6 +38,7 @@ mod objects;
 mod observation;
 mod operating;
 mod order;
+mod pools;
 mod quorum;
 mod quota_faults;
 mod quotas;

@@ -87,6 +87,7 @@ impl Cluster {
                 node: NodeRef { id, incarnation: Incarnation(0), address },
                 machine: name.clone(),
                 rack: None,
+                is_transient: false,
                 name,
                 slots: 0,
                 memory_bytes: 0,

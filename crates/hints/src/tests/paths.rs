@@ -32,6 +32,7 @@ impl Rig {
             name: String::new(),
             machine: String::new(),
             rack: None,
+            is_transient: false,
             slots: 9,
             memory_bytes: 1 << 30,
             disk_bytes: 0,

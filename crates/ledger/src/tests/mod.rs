@@ -5,6 +5,7 @@ mod format7;
 mod fresh_starts;
 mod history;
 mod orphans;
+mod pools;
 mod promises;
 mod random;
 mod recompute;
@@ -35,6 +36,7 @@ fn node(number: u8) -> NodeInfo {
         node: NodeRef { id: NodeId::from_name(&name), incarnation: Incarnation(0), address },
         machine: name.clone(),
         rack: None,
+        is_transient: false,
         name,
         slots: 1,
         memory_bytes: 1 << 30,

@@ -90,6 +90,10 @@ impl Authority {
         if old.identity.holder.role == Role::Invitee {
             return Err(CredentialError::IsToken);
         }
+        // It would no longer end with its pool.
+        if !old.identity.sponsors.is_empty() {
+            return Err(CredentialError::IsInPool);
+        }
         self.sign(&old.identity.clone().lasting(time), old)
     }
 

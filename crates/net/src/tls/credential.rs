@@ -7,12 +7,12 @@ use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
     pki_types::{CertificateDer, PrivateKeyDer, UnixTime, pem::PemObject},
-    server::{NoServerSessionStorage, WebPkiClientVerifier, danger::ClientCertVerifier},
+    server::{NoServerSessionStorage, danger::ClientCertVerifier},
     time_provider::TimeProvider,
     version::TLS13,
 };
 
-use super::{Certified, Identity, Revocations};
+use super::{Certified, Identity, Revocations, verifier::ChainVerifier};
 use crate::{NetError, Peer};
 
 pub(super) const NODE_DNS_NAME: &str = "node.kiln";
@@ -33,6 +33,8 @@ pub enum CredentialError {
     NotSigned,
     #[error("a token cannot be renewed; make a new one with `kiln cluster invite`")]
     IsToken,
+    #[error("a node of a pool cannot be renewed; have its machine join again, in an empty folder")]
+    IsInPool,
 }
 
 pub(super) fn damaged(error: impl ToString) -> CredentialError {
@@ -228,7 +230,8 @@ fn client_config(
 ) -> Result<ClientConfig, rustls::Error> {
     let mut config = ClientConfig::builder_with_details(provider(), Arc::new(FixedTime))
         .with_protocol_versions(&[&TLS13])?
-        .with_root_certificates(roots)
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(ChainVerifier::new(roots, provider())?))
         .with_client_auth_cert(chain, key)?;
     config.resumption = Resumption::disabled();
     config.alpn_protocols = crate::Dialect::protocols();
@@ -238,7 +241,7 @@ fn client_config(
 fn client_verifier(
     roots: Arc<RootCertStore>,
 ) -> Result<Arc<dyn ClientCertVerifier>, CredentialError> {
-    WebPkiClientVerifier::builder_with_provider(roots, provider()).build().map_err(damaged)
+    Ok(Arc::new(ChainVerifier::new(roots, provider()).map_err(damaged)?))
 }
 
 fn server_config(

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use rustls::pki_types::CertificateDer;
 use webpki::EndEntityCert;
 
-use super::CredentialError;
+use super::{CredentialError, Principal, pool::sponsored_identity};
 use crate::{Peer, Role};
 
 const ROLES: [Role; 4] = [Role::User, Role::Operator, Role::Node, Role::Invitee];
@@ -27,6 +27,8 @@ pub struct Identity {
     pub expires_s: u64,
     /// See [`Authority::endorse`](super::Authority::endorse).
     pub is_endorsed: bool,
+    /// For a node of a pool: the pool and the operator who made its token, each with their generation.
+    pub sponsors: Vec<(Principal, u32)>,
 }
 
 impl Identity {
@@ -44,8 +46,12 @@ impl Identity {
         {
             return Err(CredentialError::BadName(name.into()));
         }
-        let holder = Peer { name: name.into(), role };
-        Ok(Self { holder, generation: 0, expires_s: 0, is_endorsed: false }.lasting(None))
+        Ok(Self::of(Peer { name: name.into(), role }))
+    }
+
+    pub(super) fn of(holder: Peer) -> Self {
+        let sponsors = Vec::new();
+        Self { holder, generation: 0, expires_s: 0, is_endorsed: false, sponsors }.lasting(None)
     }
 
     /// The same, but expiring `time` from now, or after the usual time for its role.
@@ -75,7 +81,8 @@ impl Identity {
         };
         let role = ROLES.into_iter().find(|known| known.as_str() == role)?;
         let (generation, expires_s) = (generation.parse().ok()?, expires_s.parse().ok()?);
-        Some(Self { holder: Peer { name: name.into(), role }, generation, expires_s, is_endorsed })
+        let holder = Peer { name: name.into(), role };
+        Some(Self { holder, generation, expires_s, is_endorsed, sponsors: Vec::new() })
     }
 
     /// Reads a chain that TLS has verified against the authority whose subject is `authority`.
@@ -84,12 +91,22 @@ impl Identity {
     /// joined by invitation signed its own certificate, so its identity is read from the
     /// invitation's.
     pub(super) fn of_chain(chain: &[CertificateDer], authority: &[u8]) -> Option<Self> {
-        let own = EndEntityCert::try_from(chain.first()?).ok()?;
-        let signed = match chain {
-            _ if own.issuer() == authority => own,
-            [_, invitation] => EndEntityCert::try_from(invitation).ok()?,
-            _ => return None,
-        };
+        // This comes first, since a sponsor can give a signing key the authority's name.
+        if let Ok(sponsored) = chain.try_into() {
+            return sponsored_identity(sponsored);
+        }
+        let own = chain.first()?;
+        match chain {
+            _ if EndEntityCert::try_from(own).ok()?.issuer() == authority => {
+                Self::of_certificate(own)
+            }
+            [_, invitation] => Self::of_certificate(invitation),
+            _ => None,
+        }
+    }
+
+    pub(super) fn of_certificate(certificate: &CertificateDer) -> Option<Self> {
+        let signed = EndEntityCert::try_from(certificate).ok()?;
         let mut uris = signed.valid_uri_names();
         Self::from_uri(uris.next()?, uris.next() == Some(ENDORSED_URI))
     }

@@ -29,16 +29,16 @@ pub struct Invitation {
     pub id: [u8; 16],
     /// An invitee's credential. It expires with the token, and allows only the calls that are
     /// needed to join.
-    pass_pem: String,
-    secret: [u8; 32],
+    pub(super) pass_pem: String,
+    pub(super) secret: [u8; 32],
 }
 
 /// The half that shard 0 keeps. It is of no use without the other.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InvitationShare {
-    bytes: [u8; 32],
+    pub(super) bytes: [u8; 32],
     /// The authority's certificate, and the signing key's.
-    certificates_pem: [String; 2],
+    pub(super) certificates_pem: [String; 2],
 }
 
 impl Authority {
@@ -82,7 +82,7 @@ impl Invitation {
     }
 }
 
-fn signing_key(secret: [u8; 32], share: [u8; 32]) -> Result<KeyPair, CredentialError> {
+pub(super) fn signing_key(secret: [u8; 32], share: [u8; 32]) -> Result<KeyPair, CredentialError> {
     let seed = secret.iter().zip(share).map(|(secret, share)| secret ^ share);
     let der = PrivatePkcs8KeyDer::from(Vec::from_iter(PKCS8_PREFIX.iter().copied().chain(seed)));
     KeyPair::from_pkcs8_der_and_sign_algo(&der, &PKCS_ED25519).map_err(damaged)

@@ -7,8 +7,10 @@ mod identity;
 mod invitation;
 mod listener;
 mod overflow;
+mod pool;
 mod revocations;
 mod socket;
+mod verifier;
 
 use std::{net::SocketAddr, sync::Arc};
 
@@ -18,6 +20,7 @@ use futures::future::BoxFuture;
 pub use identity::Identity;
 pub use invitation::{Invitation, InvitationShare};
 pub use listener::{Listener, Server};
+pub use pool::{PoolApplication, pool_of, pool_prefix};
 pub use revocations::{Principal, Revocations, Revoked};
 use rustls::pki_types::ServerName;
 use tokio::runtime::Handle;

@@ -49,8 +49,17 @@ pub struct Revocations(Arc<Mutex<RevocationState>>);
 struct RevocationState {
     revoked: Revoked,
     may_be_stale: bool,
-    open: BTreeMap<u64, (Principal, u32, Arc<CloseSignal>)>,
+    open: BTreeMap<u64, (Vouchers, Arc<CloseSignal>)>,
     opened: u64,
+}
+
+/// A credential's holder and sponsors, each with their generation. Revoking any of them ends it.
+type Vouchers = Vec<(Principal, u32)>;
+
+impl RevocationState {
+    fn revokes(&self, vouchers: &Vouchers) -> bool {
+        vouchers.iter().any(|(subject, generation)| self.revoked.get(subject) > Some(generation))
+    }
 }
 
 #[derive(Default)]
@@ -81,8 +90,8 @@ impl Revocations {
             return None;
         }
         state.revoked.extend(update.into_iter().map(|(subject, first)| (subject.clone(), *first)));
-        for (subject, generation, close_signal) in state.open.values() {
-            if state.revoked.get(subject) > Some(generation) {
+        for (vouchers, close_signal) in state.open.values() {
+            if state.revokes(vouchers) {
                 close_signal.is_revoked.store(true, Ordering::Release);
                 close_signal.waker.wake();
             }
@@ -107,8 +116,10 @@ impl Revocations {
         &self,
         who: &Identity,
     ) -> Result<RevocationGuard, NetError> {
-        let (subject, mut state) = (Principal::from(&who.holder), self.0.lock());
-        if state.revoked.get(&subject) > Some(&who.generation) {
+        let mut vouchers = vec![(Principal::from(&who.holder), who.generation)];
+        vouchers.extend_from_slice(&who.sponsors);
+        let mut state = self.0.lock();
+        if state.revokes(&vouchers) {
             return Err(NetError::Revoked(who.holder.name.clone()));
         }
         if state.may_be_stale && who.holder.role == Role::User {
@@ -116,7 +127,7 @@ impl Revocations {
         }
         state.opened += 1;
         let (number, close_signal) = (state.opened, Arc::<CloseSignal>::default());
-        state.open.insert(number, (subject, who.generation, close_signal.clone()));
+        state.open.insert(number, (vouchers, close_signal.clone()));
         Ok(RevocationGuard { revocations: self.clone(), number, close_signal })
     }
 }

@@ -26,6 +26,11 @@ pub struct NodeConfig {
     pub machine: String,
     /// Names the machines that may be lost together with its own. Kiln outlives any one such group.
     pub rack: Option<String>,
+    /// Whether it may vanish at any moment, as a rented machine or a desktop may. It then runs tasks and
+    /// caches, but has no replica and no copy that counts. It is off by default because all that such a
+    /// node writes crosses the network twice, and not once. See `journal/pools.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub transient: bool,
     /// Where it keeps all its state. An emptied folder rejoins as new.
     pub dir: PathBuf,
     /// Its credential: one PEM file, kept outside `dir`.

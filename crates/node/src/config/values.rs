@@ -21,6 +21,11 @@ impl NodeConfig {
             ("machine", !self.machine.is_empty(), "name the machine that the node is on".into()),
             ("rack", self.rack.iter().all(is_word), "give one word, or leave it out".into()),
             (
+                "transient",
+                self.transient || kiln_net::pool_of(&self.name).is_none(),
+                "a node of a pool must have `true`".into(),
+            ),
+            (
                 "listen",
                 listen.port() != 0,
                 "give a port, so that it stays the same after a restart".into(),

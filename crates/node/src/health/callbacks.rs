@@ -199,6 +199,7 @@ mod tests {
             name: name.into(),
             machine: name[..1].into(),
             rack: None,
+            is_transient: false,
             slots: 0,
             memory_bytes: 0,
             disk_bytes: 0,

@@ -24,12 +24,13 @@ use crate::NodeConfig;
 
 const CLUSTER_PREFIX: &str = "cluster-";
 const NODE_PREFIX: &str = "node-";
+const TRANSIENT_MARK: &str = "transient";
 const RETRY_EVERY: Duration = Duration::from_secs(10);
 
 pub(crate) struct Belonging {
     dir: PathBuf,
-    /// The files that name the cluster and the node.
-    owner: [String; 2],
+    /// The files that name the cluster and the node, and say whether that is transient.
+    owner: Vec<String>,
     shards: Vec<(ShardId, ShardIdentity)>,
 }
 
@@ -37,8 +38,9 @@ impl Belonging {
     /// Reads what the folder records, and fails if the configuration or the credential disagrees.
     pub(crate) fn check(config: &NodeConfig, credential: &Credential) -> Result<Self> {
         let (dir, cluster) = (config.dir.display(), format!("{:016x}", credential.cluster_id()));
-        let mut shards = Vec::new();
-        for mark in read_marks(&config.dir)? {
+        let (mut shards, marks) = (Vec::new(), read_marks(&config.dir)?);
+        let was_transient = marks.iter().any(|it| it == TRANSIENT_MARK);
+        for mark in marks {
             if let Some(found) = mark.strip_prefix(CLUSTER_PREFIX) {
                 ensure!(
                     found == cluster,
@@ -59,7 +61,15 @@ impl Belonging {
                 "the cluster of {dir} has {theirs} shards, and this side's `shards` is {ours}"
             );
         }
-        let owner = [format!("{CLUSTER_PREFIX}{cluster}"), format!("{NODE_PREFIX}{}", config.name)];
+        // Its copies would stop counting at once, and its replicas would never be moved.
+        ensure!(
+            shards.is_empty() || was_transient == config.transient,
+            "`transient`: the node in {dir} joined with `{was_transient}`; to change that, drain it \
+             as it was, stop it, empty its folder and undrain it"
+        );
+        let mut owner =
+            vec![format!("{CLUSTER_PREFIX}{cluster}"), format!("{NODE_PREFIX}{}", config.name)];
+        owner.extend(config.transient.then(|| TRANSIENT_MARK.into()));
         Ok(Self { dir: config.dir.clone(), owner, shards })
     }
 
@@ -92,8 +102,8 @@ impl Belonging {
         replicas.belong_to(shard, leader.identity);
         // A node with a full or failing disk can still compute.
         loop {
-            let (dir, [cluster, node]) = (self.dir.clone(), self.owner.clone());
-            let marks = [cluster, node, shard_mark(shard, leader.identity)];
+            let (dir, mut marks) = (self.dir.clone(), self.owner.clone());
+            marks.push(shard_mark(shard, leader.identity));
             match spawn_blocking(move || write_marks(&dir, &marks)).await {
                 Ok(Err(error)) => tracing::debug!(%error, "cannot note the shard's identity"),
                 _ => return,

@@ -50,13 +50,17 @@ pub(crate) fn serve(
 
 async fn report_expiry(mut identity: watch::Receiver<Identity>, problems: Problems) {
     let mut problem = problems.after(Duration::ZERO);
+    let advice = match identity.borrow().sponsors.is_empty() {
+        true => "run `kiln cluster renew`",
+        false => "renew the operator who made its pool's token, and have it join with a new token",
+    };
     loop {
         let left = identity.borrow_and_update().time_left();
         if left.is_zero() {
-            problem.report("its credential has expired, by its clock; run `kiln cluster renew`");
+            problem.report(format_args!("its credential has expired, by its clock; {advice}"));
         } else if left.as_secs() < WARN_OF_EXPIRY_DAYS * 24 * 3600 {
             problem.report(format_args!(
-                "its credential expires within {WARN_OF_EXPIRY_DAYS} days; run `kiln cluster renew`"
+                "its credential expires within {WARN_OF_EXPIRY_DAYS} days; {advice}"
             ));
         } else {
             problem.clear();

@@ -216,7 +216,8 @@ fn describe(config: &NodeConfig, address: SocketAddr, native: Option<&Runner>) -
         rack: config.rack.clone(),
         slots: config.slots,
         memory_bytes: config.memory_bytes,
-        disk_bytes: config.disk_bytes,
+        disk_bytes: if config.transient { 0 } else { config.disk_bytes },
+        is_transient: config.transient,
         labels: config.labels.iter().cloned().chain(own_labels).collect(),
     }
 }

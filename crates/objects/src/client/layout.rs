@@ -202,6 +202,7 @@ mod tests {
             node: NodeRef { id, incarnation: Incarnation(1), address },
             machine: name.clone(),
             rack: Some(format!("r{}", number / 100)),
+            is_transient: false,
             name,
             slots: 1,
             memory_bytes: 1,

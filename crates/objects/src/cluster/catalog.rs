@@ -219,9 +219,12 @@ impl CatalogClient {
         }
     }
 
-    /// Every node, even those that are down or draining.
+    /// Every node that may have copies, even those that are down or draining. The store learns of
+    /// nodes only here and as partners, so it neither chooses nor counts a transient one.
     pub async fn full_roster(&self) -> Result<Vec<RosterEntry>> {
-        self.retry(|| self.shards.roster()).await
+        let mut roster = self.retry(|| self.shards.roster()).await?;
+        roster.retain(|it| !it.info.is_transient);
+        Ok(roster)
     }
 
     /// Every node that is not draining. Only these nodes' copies count.

@@ -57,7 +57,7 @@ pub(crate) struct Shares {
     users_waiting: BTreeSet<Arc<str>>,
     places: HashMap<TaskId, (Arc<str>, QueueClass, QueuePosition)>,
     delayed: delay::Delayed,
-    waiting_by_labels: BTreeMap<BTreeSet<String>, u64>,
+    waiting_by_needs: BTreeMap<Needs, u64>,
     /// The tasks that count towards a share.
     charged: HashMap<(TaskId, NodeId), Charge>,
     /// Those of them that are young, by when they were placed.
@@ -185,7 +185,7 @@ impl Shares {
             users_waiting: BTreeSet::new(),
             places: HashMap::new(),
             delayed: BTreeMap::new(),
-            waiting_by_labels: BTreeMap::new(),
+            waiting_by_needs: BTreeMap::new(),
             charged: HashMap::new(),
             young: BTreeSet::new(),
             other_shards: BTreeMap::new(),
@@ -210,7 +210,16 @@ impl Shares {
 
     /// How many tasks wait for each set of labels.
     pub(crate) fn waiting_by_labels(&self) -> BTreeMap<&BTreeSet<String>, u64> {
-        self.waiting_by_labels.iter().map(|(labels, &count)| (labels, count)).collect()
+        let mut counts = BTreeMap::new();
+        for (needs, count) in &self.waiting_by_needs {
+            *counts.entry(&needs.labels).or_default() += count;
+        }
+        counts
+    }
+
+    /// How many tasks wait whose needs `are_met`.
+    pub(crate) fn waiting_if(&self, are_met: impl Fn(&Needs) -> bool) -> u64 {
+        self.waiting_by_needs.iter().filter(|it| are_met(it.0)).map(|it| it.1).sum()
     }
 
     /// How many tasks wait in the same job as `task`.
@@ -244,7 +253,7 @@ impl Shares {
     }
 
     fn insert(&mut self, class: QueueClass, place: QueuePosition, waiting: WaitingTask) {
-        *self.waiting_by_labels.entry(waiting.needs.labels.clone()).or_default() += 1;
+        *self.waiting_by_needs.entry(waiting.needs.clone()).or_default() += 1;
         if class.is_delayed {
             self.delayed.extend(delay::entries(&waiting, place));
         }
@@ -274,9 +283,9 @@ impl Shares {
 
     fn remove(&mut self, task: TaskId) -> Option<(WaitingTask, QueuePosition)> {
         let (user, class, place) = self.places.remove(&task)?;
-        match self.waiting_by_labels.get_mut(&class.needs.labels) {
+        match self.waiting_by_needs.get_mut(&class.needs) {
             Some(count) if *count > 1 => *count -= 1,
-            _ => _ = self.waiting_by_labels.remove(&class.needs.labels),
+            _ => _ = self.waiting_by_needs.remove(&class.needs),
         }
         let waiting = self.update(&user, task.job, (0, -1), |job| job.remove(&class, place))?;
         if class.is_delayed {

@@ -420,6 +420,7 @@ fn node(name: &str) -> NodeInfo {
         name: name.into(),
         machine: name.into(),
         rack: None,
+        is_transient: false,
         slots: 4,
         memory_bytes: 16 << 30,
         disk_bytes: 0,

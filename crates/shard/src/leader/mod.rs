@@ -12,6 +12,7 @@
 mod admission;
 mod cancels;
 mod claims;
+mod departures;
 mod detector;
 mod inbox;
 mod introductions;
@@ -53,6 +54,7 @@ use self::{
     admission::Admission,
     cancels::{Cancels, Requester},
     claims::Claims,
+    departures::Departures,
     detector::{FailureDetector, ProbeResult},
     io::LeaderIo,
     leases::Leases,
@@ -86,6 +88,8 @@ pub(crate) struct Leader {
     detector: FailureDetector,
     /// The holders that the ledger does not count, and that are being asked who they are.
     asked_after: BTreeSet<NodeRef>,
+    /// The transient nodes that are down, and will be forgotten.
+    departures: Departures,
     /// Renews nodes' permits and leases.
     leases: Leases,
     /// Whether the roster has changed since consensus and the nodes were last told of it.
@@ -143,6 +147,7 @@ impl Leader {
             decisions: Vec::new(),
             detector: FailureDetector::start(&io, &mut sessions, ledger.roster(), predecessor, now),
             asked_after: BTreeSet::new(),
+            departures: Departures::default(),
             leases: Leases::default(),
             has_roster_changed: true,
             settings: BTreeMap::new(),
@@ -237,6 +242,7 @@ impl Leader {
         let stops = |node| self.cancels.unconfirmed_stops(&self.io, &state.ledger, node);
         self.detector.watch(&self.io, &self.cancels.overdue_nodes(now), stops, now);
         self.cancels.review_fences(now, |node| self.detector.is_out_of_reach(&self.sessions, node));
+        self.forget_departed(state, now);
         self.has_roster_changed |= self.undialable.borrow_and_update().has_changed();
         if mem::take(&mut self.has_roster_changed) {
             self.spread_roster(state);
@@ -295,6 +301,8 @@ impl Leader {
         if self.io.shard == ShardId(0) {
             self.sessions.send_partners(&up);
         }
-        self.io.leadership.offer_hosts(up.into_iter().cloned().collect());
+        self.io
+            .leadership
+            .offer_hosts(up.into_iter().filter(|it| !it.is_transient).cloned().collect());
     }
 }

@@ -101,6 +101,7 @@ impl Leader {
         let Some(member) = state.ledger.roster().current(node) else { return };
         let session = self.sessions.open(&info, orders);
         self.detector.on_connected(&mut self.sessions, node.id);
+        self.departures.on_connected(node);
         self.settings.insert(node.id, (wire_version.max(kiln_net::WIRE_VERSION - 1), settings));
         // A node that was down or cut off learns of all revocations as soon as it is back.
         let revoked = state.registry.revoked();

@@ -10,7 +10,8 @@ use std::{
 use kiln_consensus::Leadership;
 use kiln_ledger::RosterMember;
 use kiln_protocol::{
-    GetProgress, Liveness, RosterEntry, RosterView, TaskProgress, session::Retention,
+    GetProgress, Liveness, RosterEntry, RosterView, TaskProgress, pools::PoolView,
+    session::Retention,
 };
 use kiln_scheduler::Scheduler;
 use kiln_scheduler::SchedulerEvent;
@@ -93,7 +94,18 @@ impl Leader {
             waiting: self.scheduler.waiting(),
             waiting_by_labels: self.most_awaited_labels(),
             counters: self.counters,
+            pools: self.pool_views(state),
         }
+    }
+
+    fn pool_views(&self, state: &ShardState) -> Vec<PoolView> {
+        let views = state.ledger.roster().pools().iter().map(|(name, shape)| PoolView {
+            name: name.clone(),
+            shape: shape.clone(),
+            waiting: self.scheduler.waiting_for(shape),
+            token: state.registry.pool_token_use(&kiln_net::pool_prefix(name)),
+        });
+        views.collect()
     }
 
     fn node_status(&self, member: &RosterMember, asks_less: bool) -> RosterEntry {

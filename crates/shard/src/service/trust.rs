@@ -20,7 +20,7 @@ use crate::{
     state::ShardState,
 };
 
-type TrustReply<T> = Result<Result<T, TrustError>, NotLeader>;
+pub(super) type TrustReply<T> = Result<Result<T, TrustError>, NotLeader>;
 
 pub(crate) fn add_routes(shards: &LocalShards, router: &mut Router) {
     shards.route(router, enrol);
@@ -40,7 +40,7 @@ pub(crate) fn add_routes(shards: &LocalShards, router: &mut Router) {
     });
 }
 
-async fn commit(
+pub(super) async fn commit(
     inbox: &Inbox,
     command: RegistryCommand,
     event: AuditEvent,

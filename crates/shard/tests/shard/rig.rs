@@ -99,6 +99,7 @@ pub fn info(name: &str, endpoint: &Endpoint) -> NodeInfo {
         name: name.into(),
         machine: name.into(),
         rack: None,
+        is_transient: false,
         slots: 100,
         memory_bytes: 1 << 30,
         disk_bytes: 0,

@@ -312,6 +312,7 @@ impl Rig {
                 name,
                 machine,
                 rack: None,
+                is_transient: false,
                 slots: 1,
                 memory_bytes: 0,
                 disk_bytes: 0,

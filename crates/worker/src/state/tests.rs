@@ -20,6 +20,7 @@ fn config() -> WorkerConfig {
         name: String::new(),
         machine: String::new(),
         rack: None,
+        is_transient: false,
         slots: 4,
         memory_bytes: 1000 << 20,
         disk_bytes: 0,

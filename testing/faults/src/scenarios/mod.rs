@@ -8,6 +8,7 @@ mod isolation;
 mod lasting;
 mod lateness;
 mod ledger;
+mod pools;
 mod quotas;
 mod racks;
 mod zombies;
@@ -25,6 +26,7 @@ use crate::{
     cluster::{Kiln, Shape, name},
     directed::Test,
     history::History,
+    record::Event,
     traces::Attempt,
     trial::{Trial, cores},
 };
@@ -93,6 +95,7 @@ pub fn all() -> Vec<Scenario> {
         fence::all,
         lasting::all,
         disks::all,
+        pools::all,
         racks::all,
         quotas::all,
         cancel::all,
@@ -165,6 +168,21 @@ impl Trial {
         let is_there = |it: &Attempt| it.node == name(node) && !it.spawns.is_empty();
         let found = |history: &History| running(history, "step").any(is_there).then_some(());
         self.until("a step to run on the victim", found).await
+    }
+
+    /// The checkers excuse a read that fails while several nodes are impaired, and this does not.
+    fn ensure_no_read_failed(&self) -> Result<()> {
+        let is_failure = |event: &Event| {
+            matches!(
+                event,
+                Event::ReadFailed { .. }
+                    | Event::Read { answer: Err(_), .. }
+                    | Event::Log { answer: Err(_), .. }
+            )
+        };
+        let failures = self.history()?.lines.iter().filter(|it| is_failure(&it.event)).count();
+        ensure!(failures == 0, "{failures} reads failed");
+        Ok(())
     }
 
     async fn join_all(&self, tasks: &[TaskId]) -> Result<()> {

@@ -1,12 +1,12 @@
 //! Racks that are lost whole, with their disks.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use kiln_audit_plan::Plan;
 
 use super::Scenario;
 use crate::{
     cluster::{Shape, name},
-    record::{Event, Kind},
+    record::Kind,
     trial::{Trial, cores},
 };
 
@@ -42,17 +42,6 @@ async fn lose_rack(trial: &mut Trial) -> Result<()> {
     let repaired = trial.until_repaired().await;
     trial.cluster.heal(fault).await?;
     repaired?;
-
-    // The checkers excuse a read that fails while several nodes are impaired.
-    let is_failure = |event: &Event| {
-        matches!(
-            event,
-            Event::ReadFailed { .. }
-                | Event::Read { answer: Err(_), .. }
-                | Event::Log { answer: Err(_), .. }
-        )
-    };
-    let failures = trial.history()?.lines.iter().filter(|it| is_failure(&it.event)).count();
-    ensure!(failures == 0, "{failures} reads failed");
+    trial.ensure_no_read_failed()?;
     trial.cluster.until_well().await
 }

@@ -18,7 +18,7 @@ use crate::harness::{PROBES, text};
 
 /// Before you add to these lists, make sure that the handler keeps a user to their own jobs, and that
 /// nothing it does for them could harm another. Then say so in docs/security.md.
-const FOR_INVITEES: &[&str] = &["leaders.who", "trust.redeem"];
+const FOR_INVITEES: &[&str] = &["leaders.who", "pool.join", "trust.redeem"];
 const FOR_USERS: &[&str] = &[
     "catalog.read",
     "catalog.write",

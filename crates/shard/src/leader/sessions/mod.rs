@@ -27,7 +27,7 @@ const MAX_UNACKNOWLEDGED_EVENTS: u64 = 16;
 pub(super) struct Sessions {
     term: u64,
     began: Instant,
-    /// Every node that has been on the roster during this term.
+    /// Every node that has been on the roster during this term, but for transient ones that have left it.
     contacts: BTreeMap<NodeId, Contact>,
     /// The nodes that have orders waiting to be sent.
     unflushed: Vec<NodeId>,
@@ -90,6 +90,10 @@ impl Sessions {
             opened_count: Default::default(),
             down_list: Default::default(),
         }
+    }
+
+    pub(super) fn forget(&mut self, node: NodeId) {
+        self.contacts.remove(&node);
     }
 
     pub(super) fn node_count(&self) -> usize {

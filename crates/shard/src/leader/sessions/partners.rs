@@ -15,16 +15,21 @@ const NODES_PER_PROXY: usize = 32;
 const MIN_PROXIES: usize = 4;
 
 impl Sessions {
-    /// Partners follow a node in order of id, which is a hash. So every node is a partner of as many
-    /// as it has, and one that joins or leaves changes only a few lists.
+    /// Partners are the steady nodes that follow a node in order of id, which is a hash. So each is a
+    /// partner of about as many nodes, and one that joins or leaves changes only a few lists.
     pub(in crate::leader) fn send_partners(&mut self, up: &[&NodeInfo]) {
         self.send_proxies(up);
-        let one_machine = up.windows(2).all(|pair| pair[0].machine == pair[1].machine);
-        let one_rack = !Spread::possible_on(up.iter().copied()).spans_racks();
-        for (index, node) in up.iter().enumerate() {
+        let steady = Vec::from_iter(up.iter().copied().filter(|it| !it.is_transient));
+        let one_machine = steady.windows(2).all(|pair| pair[0].machine == pair[1].machine);
+        let one_rack = !Spread::possible_on(steady.iter().copied()).spans_racks();
+        for node in up {
             let Some(session) = self.session_mut(node.node.id) else { continue };
-            let following = up[index + 1..].iter().chain(&up[..index]);
-            let others = following.filter(|other| one_machine || other.machine != node.machine);
+            let (before, after) =
+                steady.split_at(steady.partition_point(|it| it.node.id < node.node.id));
+            let following = after.iter().chain(before).filter(|it| it.node.id != node.node.id);
+            // A transient node keeps no copy, so its own machine is as good as any.
+            let others = following
+                .filter(|other| one_machine || node.is_transient || other.machine != node.machine);
             let partners =
                 others.clone().filter(|it| one_rack || it.site().rack != node.site().rack);
             let mut partners: Vec<_> = partners.take(PARTNERS).collect();
@@ -39,14 +44,15 @@ impl Sessions {
         }
     }
 
-    /// The nodes whose ids start with the same bits are a group, and the first of them is its proxy.
+    /// The nodes whose ids start with the same bits are a group, and the first steady one is its proxy.
     /// So a node that joins or leaves changes at most its own group's.
     fn send_proxies(&mut self, up: &[&NodeInfo]) {
         let group_count = up.len() / NODES_PER_PROXY;
         let bits = group_count.max(MIN_PROXIES).ilog2();
         let prefix = |info: &NodeInfo| u64::from_be_bytes(info.node.id.0) >> (u64::BITS - bits);
         for group in up.chunk_by(|a, b| prefix(a) == prefix(b)) {
-            let proxy = (group_count >= MIN_PROXIES).then_some(group[0].node.address);
+            let first = group.iter().find(|it| !it.is_transient).unwrap_or(&group[0]);
+            let proxy = (group_count >= MIN_PROXIES).then_some(first.node.address);
             for member in group {
                 let Some(session) = self.session_mut(member.node.id) else { continue };
                 if session.proxy.replace(proxy) != Some(proxy) {
@@ -57,7 +63,7 @@ impl Sessions {
     }
 }
 
-/// A node that is draining keeps no copy itself, so its partners alone must have disks in two racks.
+/// A draining or transient node keeps no copy, so its partners alone must have disks in two racks.
 fn extend_to_two_racks<'a, 'n>(
     partners: &mut Vec<&'a &'n NodeInfo>,
     others: impl Iterator<Item = &'a &'n NodeInfo>,

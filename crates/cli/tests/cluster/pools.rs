@@ -1,0 +1,129 @@
+//! Transient nodes, and pools of them.
+
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, Running, noise, places, text, wait_until, words};
+
+#[test]
+fn all_transient_nodes_may_vanish_at_once_and_are_forgotten() {
+    let cluster = Cluster::start_with(concat!(
+        r#"--nodes 7 --transient 4 --slots 1 --set labels=["x"] --set n3:machine=rented "#,
+        "--set n0:labels=[] --set n1:labels=[] --set n2:labels=[]",
+    ));
+    let upload = cluster.put(&cluster.write("file", noise(3_000_000)));
+    let result = cluster.result("write_pattern 100000 --label x");
+    let stores = cluster.kiln(&["storage"]).ok()["nodes"].take();
+    assert!((3..7).all(|node| stores[node]["packs"] == 0), "{stores}");
+
+    (3..7).for_each(|node| cluster.kill(&format!("n{node}")));
+    assert!(cluster.get(&upload.into()) == noise(3_000_000));
+    assert_eq!(cluster.get(&result).len(), 100_000);
+    cluster.kiln(&words("cluster wait")).ok();
+    wait_until("they are forgotten", || {
+        let status = cluster.kiln(&["status"]).ok();
+        let problems = status["problems"].to_string();
+        assert!((3..7).all(|node| !problems.contains(&format!("n{node}"))), "{problems}");
+        status["nodes"][3].is_null() && status["health"] == "healthy"
+    });
+    cluster.up();
+    assert_eq!(cluster.result("add_on x 1 2"), 3);
+}
+
+#[test]
+fn transient_nodes_take_no_steady_nodes_place() {
+    let cluster = Cluster::start_with("--nodes 4 --transient 1 --slots 1");
+    let refusal = cluster.kiln(&words("cluster drain n0")).fails("other");
+    assert!(refusal.to_string().contains("would leave 2 nodes"), "{refusal}");
+    cluster.kiln(&words("cluster drain n3")).ok();
+
+    let config = cluster.node("n0").config;
+    let edited = format!("transient = true\n{}", std::fs::read_to_string(&config).unwrap());
+    std::fs::write(&config, edited).unwrap();
+    let mut check = cluster.kiln(&["node", "--check", "--config", config.to_str().unwrap()]);
+    let (is_accepted, said) = check.finish();
+    assert!(!is_accepted && (said + &check.stderr()).contains("drain it"));
+}
+
+/// Declares the pool `spot` as an operator who lacks the authority's key, and gives its token.
+fn add_pool(cluster: &Cluster, flags: &str) -> String {
+    let ada = cluster.path("ada");
+    if !std::fs::exists(&ada).unwrap() {
+        cluster.kiln(&["cluster", "add-user", "ada", "--operator", "-o", &ada]).ok();
+    }
+    let command = format!(
+        r#"cluster add-pool spot --dir {ada} --slots 1 --memory 1GiB --disk 100MiB {flags}
+           --set labels=["gpu"] --set module_cache={}/modules"#,
+        env!("CARGO_TARGET_TMPDIR")
+    );
+    text(&cluster.kiln(&words(&command)).ok()["token"])
+}
+
+fn join(cluster: &Cluster, token: &str) -> Running {
+    let [place] = places([""]);
+    let (address, dir) = (&place[1..], cluster.path(&rand::random::<u64>().to_string()));
+    cluster.kiln(&["cluster", "join", token, "-o", &dir, "--address", address])
+}
+
+fn start_member(cluster: &Cluster, token: &str) -> Running {
+    cluster.kiln(&["node", "--config", &text(&join(cluster, token).ok()["config"])])
+}
+
+fn pool(cluster: &Cluster) -> Value {
+    cluster.kiln(&words("cluster pools")).ok()["pools"][0].take()
+}
+
+#[test]
+fn tasks_wait_for_an_empty_pool_which_one_token_fills_up_to_its_limit() {
+    let cluster = Cluster::start();
+    let token = add_pool(&cluster, "--limit 2");
+    let refusal = cluster.run("add 1 2 --label tpu").finish();
+    assert!(!refusal.0 && refusal.1.contains("tpu"), "{refusal:?}");
+    let jobs = [1, 2, 3].map(|it| cluster.submit(&format!("write_pattern {it}00000 --label gpu")));
+    wait_until("the pool is wanted", || pool(&cluster)["wanted_nodes"] == 3);
+    wait_until("it is healthy", || cluster.kiln(&["status"]).ok()["health"] == "healthy");
+
+    // The token and the pool outlive a power cut.
+    ["n0", "n1", "n2"].into_iter().for_each(|name| cluster.kill(name));
+    cluster.up();
+    let _nodes = [(); 2].map(|()| start_member(&cluster, &token));
+    join(&cluster, &token).fails("token_used");
+    for (job, len_bytes) in jobs.iter().zip([100_000, 200_000, 300_000]) {
+        assert_eq!(cluster.get(&cluster.kiln(&["join", job]).ok()["result"]).len(), len_bytes);
+    }
+    wait_until("both have joined", || pool(&cluster)["nodes"] == 2);
+    let pool = pool(&cluster);
+    assert_eq!(json!([pool["wanted_nodes"], pool["token"]["joins_left"]]), json!([0, 0]));
+    cluster.kiln(&words("cluster renew")).ok();
+}
+
+#[test]
+fn a_pools_token_and_nodes_end_with_the_pool_or_with_its_operator() {
+    let cluster = Cluster::start();
+    let replaced = add_pool(&cluster, "");
+    for revoked in ["spot --pool", "ada"] {
+        let token = add_pool(&cluster, "");
+        join(&cluster, &replaced).fails("token_withdrawn");
+        let _node = start_member(&cluster, &token);
+        wait_until("it has joined", || pool(&cluster)["nodes"] == 1);
+        cluster.kiln(&words(&format!("cluster revoke {revoked}"))).ok();
+        wait_until("it is shut out", || pool(&cluster)["nodes"] == 0);
+        join(&cluster, &token).fails("token_withdrawn");
+        assert!(pool(&cluster)["token"].is_null());
+    }
+    let job = cluster.submit("add 1 2 --label gpu");
+    cluster.kiln(&words("cluster remove-pool spot")).ok();
+    let (has_succeeded, report) = cluster.kiln(&["join", &job]).finish();
+    assert!(!has_succeeded && report.contains("gpu"), "{report}");
+}
+
+#[test]
+fn a_pools_token_expires_and_a_user_cannot_make_one() {
+    let cluster = Cluster::start();
+    let token = add_pool(&cluster, "--valid-for 1s");
+    let pass = token.parse::<kiln_client::JoinToken>().unwrap().invitation.pass().unwrap();
+    wait_until("it expires", || pass.identity().time_left().is_zero());
+    join(&cluster, &token).fails("token_expired");
+    let bob = cluster.path("bob");
+    cluster.kiln(&["cluster", "add-user", "bob", "-o", &bob]).ok();
+    cluster.kiln(&words(&format!("cluster add-pool own --slots 1 --dir {bob}"))).fails("forbidden");
+}

@@ -1,0 +1,72 @@
+//! Transient nodes, and pools that have no nodes yet.
+
+use super::*;
+
+fn transient(number: u8) -> NodeInfo {
+    NodeInfo { is_transient: true, labels: ["gpu".into()].into(), ..node(number) }
+}
+
+fn on_gpu() -> Spec {
+    let mut spec = spec("bake");
+    spec.options.labels.insert("gpu".into());
+    spec
+}
+
+#[test]
+fn the_loss_of_transient_nodes_never_makes_a_task_a_suspect() {
+    let mut rig = Rig::new();
+    for number in 10..40 {
+        rig.apply(LedgerCommand::Join(transient(number)));
+        rig.assign(JOB.root(), number);
+        rig.apply(LedgerCommand::Lose { node: node(number).node, liveness: Liveness::Crashed });
+    }
+    let root = rig.ledger.task(JOB.root()).unwrap();
+    assert!(root.outcome().is_none() && !root.is_suspect());
+}
+
+#[test]
+fn a_transient_nodes_copy_does_not_count_and_nor_does_its_machine() {
+    let mut rig = Rig { ledger: Ledger::default() };
+    for info in [node(0), NodeInfo { machine: node(0).machine, ..node(1) }, transient(2)] {
+        rig.apply(LedgerCommand::Join(info));
+    }
+    let accepts = |holders: [u8; 2]| {
+        let holders = holders.map(|number| node(number).node).into();
+        rig.ledger.roster().accepts_receipts(&[Receipt { holders }])
+    };
+    assert!(accepts([0, 1]) && !accepts([0, 2]));
+}
+
+#[test]
+fn the_last_transient_node_of_its_kind_is_forgotten_only_once_no_job_is_live() {
+    let mut rig = Rig::new();
+    let forget_all = |rig: &mut Rig| {
+        (0..5).for_each(|it| drop(rig.apply(LedgerCommand::ForgetTransient(node(it).node))));
+        rig.ledger.roster().members().count()
+    };
+    (3..5).for_each(|number| drop(rig.apply(LedgerCommand::Join(transient(number)))));
+    assert_eq!(forget_all(&mut rig), 5, "they are up");
+    for number in 2..5 {
+        rig.apply(LedgerCommand::Lose { node: node(number).node, liveness: Liveness::Silent });
+    }
+    assert_eq!(forget_all(&mut rig), 4);
+    let root = rig.assign(JOB.root(), 0);
+    let child = rig.spawn_spec(root, on_gpu()).0;
+    assert_eq!(rig.ledger.outcome(child), None);
+    rig.apply(LedgerCommand::Cancel { task: JOB.root() });
+    assert_eq!(forget_all(&mut rig), 3);
+}
+
+#[test]
+fn a_task_waits_for_an_empty_pool_until_that_is_removed() {
+    let mut rig = Rig::new();
+    let shape = PoolShape { slots: 1, memory_bytes: 1 << 30, labels: ["gpu".into()].into() };
+    let set = |shape, version| LedgerCommand::SetPool { name: "spot".into(), shape, version };
+    rig.apply(set(Some(shape), 0));
+    let root = rig.assign(JOB.root(), 0);
+    let child = rig.spawn_spec(root, on_gpu()).0;
+    rig.apply(set(None, 0));
+    assert_eq!(rig.ledger.outcome(child), None, "a late command changes nothing");
+    rig.apply(set(None, 1));
+    assert!(matches!(rig.ledger.outcome(child), Some(Outcome::Failed(_))));
+}
