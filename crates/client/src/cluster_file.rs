@@ -70,7 +70,7 @@ impl ClusterFile {
 
     /// The credential at `named`, or else that of the folder `dir`. The folder's own operator, or
     /// any if it has none, is [endorsed](Authority::endorse) if the authority's key is there too.
-    pub(crate) fn credential(&self, dir: &Path, named: Option<&Path>) -> Result<Credential, Error> {
+    pub fn credential(&self, dir: &Path, named: Option<&Path>) -> Result<Credential, Error> {
         let own = dir.join(&self.credential);
         let credential = Credential::load(named.unwrap_or(&own))?;
         let endorse = || {

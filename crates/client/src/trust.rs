@@ -11,6 +11,7 @@ use kiln_net::{
 use kiln_protocol::{
     GetRoster,
     pools::JoinPool,
+    session::RUN_LEASE,
     trust::{
         CopyRevocation, Enrol, Invite, KeepsRevocation, ListPeople, REGISTRY_SHARD, Redeem, Renew,
         Revoke, TrustError,
@@ -18,13 +19,14 @@ use kiln_protocol::{
 };
 use kiln_types::ShardId;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{Client, Error, Settings, addresses_of};
 
 const TOKEN_PREFIX: &str = "kiln1-";
-/// How long a shard has to record a revocation before the nodes are asked, and how often they are.
-const ASK_NODES_EVERY: Duration = Duration::from_secs(2);
+/// How long a shard has to record a revocation before the nodes' word is taken for its own.
+const SHARD_PATIENCE: Duration = Duration::from_secs(2);
+const ASK_NODES_EVERY: Duration = Duration::from_millis(250);
 const NODES_AT_ONCE: usize = 256;
 
 /// Lets one new node join, or as many nodes of a pool as its limit allows, until it expires.
@@ -108,8 +110,8 @@ impl Client {
     }
 
     /// Revokes all the credentials of a user or node, whether or not the cluster knows of any.
-    /// It succeeds once no shard will serve them. If it fails, some may have recorded it, and it is
-    /// safe to repeat.
+    /// It succeeds once no shard will serve them and, for a person, no node. If it fails, some may
+    /// have recorded it, and it is safe to repeat.
     pub async fn revoke(&self, subject: Principal) -> Result<(), Error> {
         self.revoke_in_every_shard(Revoke { subject, only_if_known: false }).await.map(drop)
     }
@@ -133,26 +135,37 @@ impl Client {
         let keeps = KeepsRevocation { subject: revoke.subject.clone(), generation };
         // A node in doubt keeps people out, but must go on working with any node.
         let is_person = matches!(keeps.subject, Principal::Person(_));
+        let nodes_keep = async {
+            sleep(SHARD_PATIENCE).await;
+            self.until_every_node_keeps(&keeps).await;
+        };
         tokio::select! {
             copied = join_all(Vec::from_iter(others.map(copy))) => {
                 copied.into_iter().collect::<Result<(), _>>()?;
             }
-            () = self.until_every_node_keeps(&keeps), if is_person => {}
+            () = nodes_keep, if is_person => return Ok(true),
+        }
+        // A node that is cut off goes on serving its objects to people until its leases end.
+        if is_person {
+            _ = timeout(RUN_LEASE, self.until_every_node_keeps(&keeps)).await;
         }
         Ok(true)
     }
 
     async fn until_every_node_keeps(&self, keeps: &KeepsRevocation) {
-        loop {
+        while !self.does_every_node_keep(keeps).await {
             sleep(ASK_NODES_EVERY).await;
-            let roster = self.leaders().call(&GetRoster { shard: REGISTRY_SHARD }).await;
-            let nodes = roster.map(|it| it.nodes.into_iter().map(|node| node.info));
-            let Ok(nodes) = nodes else { continue };
-            let asks = Vec::from_iter(nodes.map(|it| self.node_keeps(it.node.address, keeps)));
-            if stream::iter(asks).buffer_unordered(NODES_AT_ONCE).all(std::future::ready).await {
-                return;
-            }
         }
+    }
+
+    async fn does_every_node_keep(&self, keeps: &KeepsRevocation) -> bool {
+        let Ok(roster) = self.leaders().call(&GetRoster { shard: REGISTRY_SHARD }).await else {
+            return false;
+        };
+        let asks = Vec::from_iter(
+            roster.nodes.iter().map(|it| self.node_keeps(it.info.node.address, keeps)),
+        );
+        stream::iter(asks).buffer_unordered(NODES_AT_ONCE).all(std::future::ready).await
     }
 
     /// Whether the node at `address` knows of a revocation, or will ask before it serves anyone. One

@@ -31,9 +31,8 @@ use crate::{
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The calls of [`bootstrap`] and [`status_at`]. They change nothing on a node that knows the shard.
-pub const HARMLESS_METHODS: [&str; 4] =
-    [Probe::METHOD, CreateReplica::METHOD, Initialize::METHOD, GetStatus::METHOD];
+/// The calls of [`is_bootstrapped`] and [`status_at`]. They change nothing.
+pub const HARMLESS_METHODS: [&str; 2] = [Probe::METHOD, GetStatus::METHOD];
 /// The call of [`RecoveryPlan::carry_out`](crate::RecoveryPlan::carry_out).
 pub const FORCE_RECOVER_METHOD: &str = ForceRecover::METHOD;
 

@@ -177,7 +177,8 @@ pub enum TrustError {
     #[error("this token has been used; ask for a new one from `kiln cluster invite`")]
     TokenUsed,
     #[error(
-        "this token was replaced or withdrawn; ask for a new one from `kiln cluster invite` or `add-pool`"
+        "this token was replaced or withdrawn, or the cluster has been stopped since it was made; ask for a \
+         new one from `kiln cluster invite` or `add-pool`"
     )]
     TokenWithdrawn,
     #[error("this token has expired; ask for a new one from `kiln cluster invite` or `add-pool`")]

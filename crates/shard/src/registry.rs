@@ -8,11 +8,13 @@ use kiln_protocol::{
     pools::{InvitePool, MAX_POOL_JOINS, PoolTokenUse},
     trust::{Invite, Redeem, TrustError},
 };
-use kiln_types::FIRST_OPERATOR;
+use kiln_types::{FIRST_OPERATOR, NodeRef};
 use serde::{Deserialize, Serialize};
 
 /// Bounds the list of the revoked, which every node is sent whole when it joins.
 const MAX_NAMES: usize = 50_000;
+/// More than a shard has replicas.
+const MAX_WITNESSES: usize = 8;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Registry {
@@ -46,6 +48,22 @@ struct InvitationRecord {
     claim: Option<[u8; 16]>,
     /// The cluster's share of the secret. It is erased once the node has joined.
     share: Option<InvitationShare>,
+    /// Processes with a replica of this shard. The invitation can be claimed only while one of them
+    /// still runs, as `leader/invitations.rs` explains. One from before format 10 starts with none.
+    #[serde(default)]
+    witnesses: Vec<NodeRef>,
+}
+
+impl InvitationRecord {
+    fn is_open(&self) -> bool {
+        self.claim.is_none() && self.share.is_some()
+    }
+
+    /// Whether one of its witnesses is among `running`, and so can vouch for others who are not yet.
+    fn can_add_witnesses(&self, running: &[NodeRef]) -> bool {
+        let known = running.iter().filter(|it| self.witnesses.contains(it)).count();
+        self.is_open() && known < running.len() && (known > 0 || self.witnesses.is_empty())
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,7 +74,13 @@ pub(crate) enum RegistryCommand {
     Invite(Invite),
     Redeem(String, Redeem),
     InvitePool(InvitePool),
-    JoinPool { prefix: String, id: [u8; 16], serial: u64 },
+    JoinPool {
+        prefix: String,
+        id: [u8; 16],
+        serial: u64,
+    },
+    /// These processes have replicas, and have just been running at the same time.
+    Witness(Vec<NodeRef>),
 }
 
 impl RegistryCommand {
@@ -107,13 +131,28 @@ impl Registry {
             }
             RegistryCommand::Invite(Invite { name, id, share }) => {
                 if self.invitations.get(&name).is_none_or(|known| known.id != id) {
-                    self.invitations
-                        .insert(name, InvitationRecord { id, claim: None, share: Some(share) });
+                    self.invitations.insert(
+                        name,
+                        InvitationRecord {
+                            id,
+                            claim: None,
+                            share: Some(share),
+                            witnesses: Vec::new(),
+                        },
+                    );
                 }
             }
             RegistryCommand::Redeem(name, Redeem { id, claim }) => {
                 if let Some(invitation) = self.invitations.get_mut(&name).filter(|it| it.id == id) {
                     invitation.claim.get_or_insert(claim);
+                }
+            }
+            RegistryCommand::Witness(running) => {
+                for it in self.invitations.values_mut().filter(|it| it.can_add_witnesses(&running))
+                {
+                    it.witnesses.retain(|old| running.iter().all(|new| new.id != old.id));
+                    it.witnesses.splice(..0, running.iter().copied());
+                    it.witnesses.truncate(MAX_WITNESSES);
                 }
             }
             RegistryCommand::InvitePool(terms) => {
@@ -162,9 +201,13 @@ impl Registry {
         }
     }
 
-    pub(crate) fn is_unclaimed(&self, node: &str, id: [u8; 16]) -> bool {
-        let invitation = self.invitations.get(node).filter(|it| it.share.is_some());
-        invitation.is_some_and(|it| it.id == id && it.claim.is_none())
+    /// The witnesses of an invitation, if nobody has claimed it.
+    pub(crate) fn witnesses_if_open(&self, node: &str, id: [u8; 16]) -> Option<&[NodeRef]> {
+        Some(&self.invitations.get(node).filter(|it| it.id == id && it.is_open())?.witnesses)
+    }
+
+    pub(crate) fn can_add_witnesses(&self, running: &[NodeRef]) -> bool {
+        self.invitations.values().any(|it| it.can_add_witnesses(running))
     }
 
     /// Returns the cluster's share of an invitation, unless another caller has claimed it.

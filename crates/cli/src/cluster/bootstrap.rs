@@ -9,8 +9,11 @@ use std::{
 
 use anyhow::{Result, anyhow, bail, ensure};
 use futures::future::{join_all, try_join_all};
-use kiln_client::{Client, ClusterFile, NodeEntry, Settings, addresses_of, resolve};
-use kiln_net::{Credential, Network, Runtimes, Tls};
+use kiln_client::{
+    AUTHORITY_FILE, Client, ClusterFile, NodeEntry, Settings, addresses_of, resolve,
+};
+use kiln_consensus::OperatorError;
+use kiln_net::{Network, Runtimes, Tls};
 use kiln_protocol::session::PROBE_TIMEOUT;
 use kiln_types::ShardId;
 use tokio::{
@@ -59,10 +62,14 @@ pub async fn until_ready(
 ) -> Result<()> {
     if !file.bootstrapped {
         *awaited = "the shards to be bootstrapped".into();
-        let credential =
-            Credential::load(credential.unwrap_or(&folder.path().join(&file.credential)))?;
+        let credential = file.credential(folder.path(), credential)?;
         let network = Tls::network(&credential, Runtimes::current());
         while let Err(error) = bootstrap_all(&network, file).await {
+            ensure!(
+                !matches!(error.downcast_ref(), Some(OperatorError::Starting(_))),
+                "a node with no shards cannot tell whether a credential has been revoked, so only \
+                 the authority can bootstrap it; run this in the folder that has {AUTHORITY_FILE}"
+            );
             *awaited = format!("the shards to be bootstrapped ({error:#})");
             sleep(POLL_INTERVAL).await;
         }

@@ -181,8 +181,7 @@ impl<C: LogCommand> Replicas<C> {
         by: Role,
         request: CreateReplica,
     ) -> Result<ReplicaId, String> {
-        // An operator's call is taken before anyone can say whether they are revoked, so it must
-        // not be able to erase a replica that has a history.
+        // An operator only bootstraps, which must not be able to erase a replica that has a history.
         if by != Role::Node && request.note.is_some() {
             return Err("only a shard's leader adds a replica to it".into());
         }

@@ -5,6 +5,7 @@ use kiln_net::{Call, Forward, Role, Router};
 use kiln_protocol::{
     CatalogRead, CatalogWrite, GetConfig, GetNodeStats, GetRoster, Identify, Relayable, WhoLeads,
     trust::{KeepsRevocation, Renew},
+    watch::Peek,
 };
 use kiln_store::Store;
 use kiln_worker::Worker;
@@ -25,6 +26,8 @@ const NEED_A_LEASE: [&str; 2] = [FORCE_RECOVER_METHOD, GetConfig::METHOD];
 /// A leader takes what these pass on for this node's own call, so it cannot refuse the revoked.
 const PASSED_ON: [&str; 3] =
     [Forward::METHOD, CatalogRead::RELAY_METHOD, CatalogWrite::RELAY_METHOD];
+/// The methods whose names start with one of these read or write users' objects, results or logs.
+const OF_DATA: [&str; 3] = ["store.", "kv.", Peek::METHOD];
 
 pub(super) fn install(router: &mut Router, own_name: String, list: RevocationList, worker: Worker) {
     router.gate(move |peer, method| {
@@ -32,6 +35,10 @@ pub(super) fn install(router: &mut Router, own_name: String, list: RevocationLis
         match peer.role {
             // Whoever has this node's own key has its disk too.
             Role::Node if method == FORCE_RECOVER_METHOD => peer.name == own_name || is_informed(),
+            // Any shard sends its list before its first lease, and jobs must go on without shard 0.
+            Role::Node if OF_DATA.iter().any(|start| method.starts_with(start)) => {
+                worker.is_in_touch() || list.is_sure()
+            }
             // Nodes must elect the leaders that know who is revoked.
             Role::Node => !PASSED_ON.contains(&method) || is_informed(),
             _ if NEED_A_LEASE.contains(&method) || Store::GUARDED_METHODS.contains(&method) => {

@@ -16,6 +16,7 @@ mod departures;
 mod detector;
 mod inbox;
 mod introductions;
+mod invitations;
 mod io;
 mod leases;
 mod lost_results;
@@ -68,6 +69,7 @@ use self::{
 };
 pub(crate) use self::{
     inbox::{Envelope, Inbox},
+    invitations::Claimable,
     message::{FromNode, LeaderCall, Message, SubmitReply},
 };
 use crate::{ShardEntry, ShardServices, SharedContext, state::ShardState};
@@ -94,6 +96,8 @@ pub(crate) struct Leader {
     leases: Leases,
     /// Whether the roster has changed since consensus and the nodes were last told of it.
     has_roster_changed: bool,
+    /// When open invitations were last given any new witnesses.
+    witnesses_reviewed_at: Instant,
     /// What each node's last hello said of its wire version and its configuration.
     settings: BTreeMap<NodeId, (u16, SharedSettings)>,
     /// Where a process that has been replaced last said hello from, and when.
@@ -150,6 +154,7 @@ impl Leader {
             departures: Departures::default(),
             leases: Leases::default(),
             has_roster_changed: true,
+            witnesses_reviewed_at: now,
             settings: BTreeMap::new(),
             twins: BTreeMap::new(),
             undialable: context.undialable.subscribe(),
@@ -250,6 +255,7 @@ impl Leader {
         }
         if self.io.shard == ShardId(0) {
             self.sessions.broadcast_down_list(now);
+            self.add_witnesses(state, now);
         }
         self.report_room();
         self.admission.tick(ledger, &self.scheduler, now);

@@ -15,7 +15,7 @@ use kiln_types::NodeId;
 
 use crate::{
     LocalShards,
-    leader::{Inbox, LeaderCall},
+    leader::{Claimable, Inbox, LeaderCall},
     registry::RegistryCommand,
     state::ShardState,
 };
@@ -27,11 +27,7 @@ pub(crate) fn add_routes(shards: &LocalShards, router: &mut Router) {
     shards.route(router, revoke);
     shards.route(router, copy_revocation);
     shards.route(router, redeem);
-    shards.route(router, |inbox, peer, invite: Invite| async move {
-        let event = AuditEvent::new(&peer.name, AuditAction::InviteNode, &invite.name, "");
-        let event = event.in_request(u128::from_le_bytes(invite.id) as u64);
-        commit(&inbox, RegistryCommand::Invite(invite), event).await
-    });
+    shards.route(router, invite);
     shards.route(router, |inbox, _, ListPeople| async move {
         inbox.ask_confirmed(|_, state| state.registry.people()).await
     });
@@ -105,6 +101,19 @@ async fn copy_revocation(
     inbox.call(|reply| LeaderCall::WriteRegistry { command, event: None, reply }).await
 }
 
+/// The token is given out only once the invitation has witnesses, so no backup can have it without.
+async fn invite(inbox: Inbox, peer: Arc<Peer>, invite: Invite) -> Result<(), NotLeader> {
+    let running = inbox.ask(|leader, state| leader.running_replicas(state)).await?;
+    if running.is_empty() {
+        return Err(NotLeader);
+    }
+    let event = AuditEvent::new(&peer.name, AuditAction::InviteNode, &invite.name, "");
+    let event = event.in_request(u128::from_le_bytes(invite.id) as u64);
+    commit(&inbox, RegistryCommand::Invite(invite), event).await?;
+    let command = Box::new(RegistryCommand::Witness(running));
+    inbox.call(|reply| LeaderCall::WriteRegistry { command, event: None, reply }).await
+}
+
 /// The token's expiry is not checked here: its pass stops opening connections then.
 async fn redeem(inbox: Inbox, peer: Arc<Peer>, redeem: Redeem) -> TrustReply<InvitationShare> {
     if peer.role != Role::Invitee {
@@ -112,11 +121,15 @@ async fn redeem(inbox: Inbox, peer: Arc<Peer>, redeem: Redeem) -> TrustReply<Inv
     }
     // Only the claim that can succeed is committed, or an invitee could flood the log.
     let (name, id) = (peer.name.clone(), redeem.id);
-    let is_open =
-        inbox.ask_confirmed(move |_, state| state.registry.is_unclaimed(&name, id)).await?;
-    if is_open {
-        let event = AuditEvent::new(&peer.name, AuditAction::RedeemInvitation, &peer.name, "");
-        commit(&inbox, RegistryCommand::Redeem(peer.name.clone(), redeem.clone()), event).await?;
+    match inbox.ask_confirmed(move |leader, state| leader.is_claimable(state, &name, id)).await? {
+        Claimable::Yes => {
+            let event = AuditEvent::new(&peer.name, AuditAction::RedeemInvitation, &peer.name, "");
+            commit(&inbox, RegistryCommand::Redeem(peer.name.clone(), redeem.clone()), event)
+                .await?;
+        }
+        Claimable::Closed => {}
+        Claimable::NotYet => return Err(NotLeader),
+        Claimable::Void => return Ok(Err(TrustError::TokenWithdrawn)),
     }
     inbox.ask(move |_, state| state.registry.share_for(&peer.name, &redeem)).await
 }

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 use super::{faraway::two_shards_apart, *};
 use crate::harness::Running;
 
-fn signal(cluster: &Cluster, names: &[String], signal: Signal) {
+pub(super) fn signal(cluster: &Cluster, names: &[String], signal: Signal) {
     for name in names {
         let pid = Pid::from_raw(cluster.node(name).pid.unwrap() as i32).unwrap();
         kill_process(pid, signal).unwrap();
@@ -203,12 +203,12 @@ async fn a_node_that_has_reached_no_shard_keeps_a_revoked_operator_out() {
 
     let is_refusal = |error: &_| matches!(error, NetError::Denied(_) | NetError::Starting);
     let open = methods::not_refused(&eve, to, &methods, is_refusal).await;
-    // None of these reads a user's data, or changes a node that knows its shards.
-    let harmless = "consensus.create_replica consensus.initialize consensus.probe consensus.status \
+    // None of these reads a user's data, or changes a node without proof.
+    let harmless = "consensus.probe consensus.status \
         leaders.who node.identify node.stats shard.roster trust.keeps_revocation trust.renew";
     assert_eq!(Vec::from_iter(open), Vec::from_iter(harmless.split_whitespace()));
-    // Three of them could, so they are tried in earnest.
-    assert_replica_cannot_be_replaced(&eve, to).await;
+    // Not even the authority's own operator, who may bootstrap, can replace a replica.
+    assert_replica_cannot_be_replaced(client.credential(), to).await;
     let renew = Renew { certificates_pem: with_false_signature(&own_pem) };
     let refusal = Tls::network(&eve, Runtimes::current()).call(to, &renew).await.unwrap();
     assert_eq!(refusal, Err(CredentialError::NotSigned.to_string()));
@@ -295,6 +295,47 @@ fn a_credential_is_renewed_through_a_symlink() {
     let old = fs::read(&file).unwrap();
     cluster.kiln(&["cluster", "renew", "--valid-for", "10d", &link]).ok();
     assert!(fs::read_link(link).is_ok() && fs::read(file).unwrap() != old);
+}
+
+#[tokio::test]
+async fn a_node_with_an_empty_folder_is_not_bootstrapped_by_a_revoked_operator() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let (eve, to) = (add_user(&cluster, "eve --operator"), address(&cluster, "n0"));
+    cluster.kiln(&words("cluster revoke eve")).ok();
+    cluster.kiln(&["cluster", "down"]).ok();
+    fs::remove_dir_all(cluster.node("n0").dir.unwrap()).unwrap();
+    let _emptied = start(&cluster, "n0");
+    raw::until_verdict(&eve.credential, to, Ok(())).await;
+    let network = Tls::network(&eve.credential, Runtimes::current());
+    let outcome = kiln_consensus::bootstrap(&network, ShardId(0), 2, &[to]).await;
+    assert!(matches!(outcome, Err(kiln_consensus::OperatorError::Starting(_))), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn a_revoke_outlasts_the_leases_of_a_node_that_it_cannot_reach() {
+    let cluster = Cluster::start_with("--nodes 4 --transient 1 --slots 1");
+    add_user(&cluster, "ada");
+    cluster.kill("n3");
+    let began = tokio::time::Instant::now();
+    cluster.kiln(&words("cluster revoke ada")).ok();
+    assert!(began.elapsed() >= kiln_protocol::session::RUN_LEASE);
+}
+
+#[tokio::test]
+async fn a_node_that_is_alone_on_an_old_disk_gives_a_revoked_node_no_data() {
+    let cluster = Cluster::start();
+    let (client, to) = (cluster.client().await, address(&cluster, "n1"));
+    let mut methods = client.leaders().network().call(to, &ListMethods).await.unwrap();
+    let tried = ["store.", "kv.", "node.peek", "consensus.vote"];
+    methods.retain(|(name, _)| tried.iter().any(|it| name.starts_with(it)));
+    cluster.kiln(&words("cluster revoke n2 --node")).ok();
+    NODES.iter().for_each(|name| cluster.kill(name));
+    forget_revocations(&cluster, "n1");
+    let _alone = start(&cluster, "n1");
+    raw::until_verdict(client.credential(), to, Ok(())).await;
+    let is_refusal = |error: &_| matches!(error, NetError::Denied(_) | NetError::Starting);
+    let open = methods::not_refused(&credential_of(&cluster, "n2"), to, &methods, is_refusal).await;
+    assert_eq!(Vec::from_iter(open), ["consensus.vote"]);
 }
 
 /// An open bug: see `journal/bugs/k24-revoked-credentials-served.md`.

@@ -1,10 +1,11 @@
 //! New nodes, their tokens, and credentials that run out.
 
-use std::{fs, net::TcpListener};
+use std::{fs, net::TcpListener, process::Command};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use kiln_client::JoinToken;
 use kiln_net::{Lane, NetError, Runtimes, Tls};
+use rustix::process::Signal;
 
 use super::*;
 use crate::harness::{Running, text, wait_until};
@@ -56,6 +57,37 @@ fn a_token_that_is_expired_replaced_withdrawn_or_mangled_is_refused_and_says_whi
     cluster.kiln(&words("cluster revoke n3 --node")).ok();
     join(&cluster, &second, "n3").fails("token_withdrawn");
     join(&cluster, &invite(&cluster, "n3", ""), "n3").ok();
+}
+
+#[test]
+fn a_token_outlives_a_rolling_restart_but_not_a_stop_in_which_disks_could_be_restored() {
+    let cluster = Cluster::start();
+    let [kept, voided] = ["n3", "n4"].map(|name| invite(&cluster, name, ""));
+    for name in NODES {
+        cluster.kill(name);
+        cluster.up();
+        cluster.kiln(&words("cluster wait")).ok();
+    }
+    join(&cluster, &kept, "n3").ok();
+    cluster.kiln(&["cluster", "down"]).ok();
+    cluster.up();
+    join(&cluster, &voided, "n4").fails("token_withdrawn");
+}
+
+#[test]
+fn a_used_token_is_refused_after_every_disk_is_restored_from_before_its_use() {
+    let cluster = Cluster::start();
+    let (token, names) = (invite(&cluster, "n3", ""), NODES.map(String::from));
+    let (disks, backup) = (cluster.dir.join("nodes"), cluster.path("backup"));
+    doubts::signal(&cluster, &names, Signal::STOP);
+    let copied = Command::new("cp").arg("-a").arg(&disks).arg(&backup).status();
+    doubts::signal(&cluster, &names, Signal::CONT);
+    assert!(copied.unwrap().success());
+    join(&cluster, &token, "n3").ok();
+    cluster.kiln(&["cluster", "down"]).ok();
+    fs::remove_dir_all(&disks).and_then(|()| fs::rename(backup, disks)).unwrap();
+    cluster.up();
+    join(&cluster, &token, "thief").fails("token_withdrawn");
 }
 
 #[test]
