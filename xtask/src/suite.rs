@@ -39,7 +39,8 @@ pub fn test() -> Result {
     let mut lanes: Vec<Lane> = vec![
         Box::new(build_and_run_patient_tests),
         Box::new(|| in_turn([harness::build(&apart), build_sabotaged])),
-        Box::new(|| in_turn(install_browser)),
+        // Both may use apt, which takes a lock.
+        Box::new(|| [in_turn(install_browser), Vec::from_iter(alert_rules().err())].concat()),
         Box::new(|| Vec::from_iter(tools::set_up_generators().err())),
     ];
     lanes.extend(lint_lanes());
@@ -122,6 +123,10 @@ fn fault_tests(target: &Path) -> Failures {
         &["run", "--seed=1", "--duration=45s", "--edits"],
     ];
     in_turn(steps.map(|args| harness::command(target, args)))
+}
+
+fn alert_rules() -> Result {
+    run_aside(tools::promtool()?.args(["test", "rules", "docs/monitoring/alerts.test.yml"]))
 }
 
 /// Shows each bug that is still open. These are expected to fail.

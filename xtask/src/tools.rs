@@ -82,6 +82,25 @@ fn python_tool(name: &str, version: &str) -> std::result::Result<Command, String
     Ok(command)
 }
 
+/// Gives the command that tests the alert rules. Unless it is installed, it is unpacked from the
+/// system's own package, since installing that would also start a server.
+pub fn promtool() -> std::result::Result<Command, String> {
+    // Debian has given it a package of its own since version 13.
+    const UNPACK: &str = "get() { apt-get download -qq promtool || apt-get download -qq prometheus; }; \
+        { get || { apt-get update -qq; get; }; } && dpkg-deb -x ./*.deb . && rm ./*.deb";
+    let folder = folder().join("prometheus");
+    let is_installed = succeeds(Command::new("promtool").arg("--version"));
+    let program = if is_installed { "promtool".into() } else { folder.join("usr/bin/promtool") };
+    if !is_installed && !program.exists() {
+        std::fs::create_dir_all(&folder).map_err(|error| error.to_string())?;
+        run_aside(Command::new("sh").args(["-c", UNPACK]).current_dir(folder))
+            .map_err(|error| format!("{error}; install Prometheus's promtool"))?;
+    }
+    let mut command = Command::new(program);
+    command.current_dir(root());
+    Ok(command)
+}
+
 /// Installs the programs that the tests of `kiln ninja` use, and compare it with.
 pub fn set_up_generators() -> Result {
     let folder = folder().join("generators");

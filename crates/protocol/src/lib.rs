@@ -38,6 +38,7 @@ mod history;
 mod jobs;
 mod leaders;
 mod load;
+pub mod meters;
 mod misses;
 mod objects;
 pub mod outcomes;
@@ -138,6 +139,7 @@ fn fuzz_protocol_wire() {
         call::<pools::SetPool>(),
         call::<pools::InvitePool>(),
         call::<pools::JoinPool>(),
+        call::<meters::GetMeters>(),
     ];
     kiln_fuzz::wire("protocol_wire", &methods);
 }

@@ -2,11 +2,18 @@
 //!
 //! A client gathers them when it is asked, so nodes open no port and keep no timer for them.
 
-use std::{collections::BTreeMap, fmt::Write, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fmt::{Display, Write},
+    time::Duration,
+};
 
 use anyhow::Result;
+use futures::future::join_all;
 use kiln_client::{Client, NodeStatus, PoolStatus, ShardStatus};
+use kiln_protocol::meters::{GetMeters, Histogram, Meters, UserMeters};
 use kiln_store::Stats;
+use kiln_types::ShardId;
 use tokio::time::timeout;
 
 use super::{
@@ -23,7 +30,7 @@ const ROSTER_MAX_WAIT: Duration = Duration::from_secs(5);
 const MAX_WAIT: Duration = Duration::from_secs(3);
 
 /// A metric's name, its help, and how to read it from a `T`. A counter's name ends in `_total`.
-type Metric<T> = (&'static str, &'static str, fn(&T) -> u64);
+type Metric<T, V = u64> = (&'static str, &'static str, fn(&T) -> V);
 
 const OF_NODES: &[Metric<NodeStatus>] = &[
     ("node_up", "Whether the node has a session with a shard's leader.", |it| it.up.into()),
@@ -67,6 +74,24 @@ const OF_LEADERS: &[Metric<ShardStatus>] = &[
     ("jobs_ended_total", "Jobs that reached any outcome.", |it| it.tally.jobs_ended),
 ];
 
+const TIMES: &[Metric<Meters, Histogram>] = &[
+    ("task_queue_seconds", "How long tasks waited for a node and a slot.", |it| {
+        it.queueing.clone()
+    }),
+    ("task_seconds", "How long tasks' last attempts took.", |it| it.tasks.clone()),
+    ("commit_seconds", "How long entries of the shard's log took to commit.", |it| {
+        it.commits.clone()
+    }),
+];
+
+const OF_USERS: &[Metric<UserMeters, f64>] = &[
+    ("user_tasks_run_total", "The user's tasks that ran to their end.", |it| it.tasks_run as f64),
+    ("user_tasks_reused_total", "Those that took an earlier result.", |it| it.tasks_reused as f64),
+    ("user_slot_seconds_total", "How long the user's tasks held slots.", |it| {
+        it.slot_time.as_secs_f64()
+    }),
+];
+
 pub async fn show(context: &Context) -> Result<()> {
     output::line(gather(&context.connect().await?).await.trim_end())
 }
@@ -79,18 +104,31 @@ pub async fn gather(client: &Client) -> String {
     if let Some(status) = status {
         // Transient nodes have no series of their own, since each new name would add a dozen.
         let nodes = status.nodes.iter().filter(|it| !it.transient).cloned().collect();
-        let (report, stores) = tokio::join!(
+        let (report, stores, meters) = tokio::join!(
             HealthReport::of(client, status, MAX_WAIT),
             storage::ask_nodes(client, nodes, MAX_WAIT),
+            ask_leaders(client),
         );
         let report = HealthReport { stores, ..report };
         page.cluster(&report);
         page.shards(&report);
+        page.times(&meters);
+        page.users(&meters);
         page.each(OF_POOLS, "pool", report.status.pools.iter().map(|it| (it.name.clone(), it)));
         page.each(OF_NODES, "node", report.steady_nodes().map(|it| (it.name.clone(), it)));
         page.each(OF_STORES, "node", report.stores.iter().map(|it| (it.0.name.clone(), &it.1)));
     }
     page.0
+}
+
+/// The measurements of each leader that answers in time, with its shard's number.
+async fn ask_leaders(client: &Client) -> Vec<(String, Meters)> {
+    let ask = async |shard: ShardId| {
+        let meters = timeout(MAX_WAIT, client.leaders().call(&GetMeters { shard })).await;
+        Some((shard.0.to_string(), meters.ok()?.ok()?))
+    };
+    let asks = Vec::from_iter(ShardId::all(client.leaders().shard_count()).map(ask));
+    join_all(asks).await.into_iter().flatten().collect()
 }
 
 #[derive(Default)]
@@ -108,6 +146,9 @@ impl MetricsPage {
         let states = states.map(|(word, state)| (word.into(), u64::from(state == health)));
         self.family("health", "1 for the state that `kiln status` shows.", "state", states);
         self.single("slots", "The slots of the nodes in service.", capacity.slots);
+        self.single("attempts", "The live attempts of all nodes.", capacity.running);
+        let transient = report.status.nodes.iter().filter(|it| it.transient && it.is_in_service());
+        self.single("transient_nodes", "Transient nodes in service.", transient.count() as u64);
 
         let demand = report.status.demand.iter();
         let labels = demand.map(|it| (Vec::from_iter(it.labels.clone()).join(","), it.waiting));
@@ -154,6 +195,36 @@ impl MetricsPage {
         self.each(OF_LEADERS, "shard", shards.filter(|(_, it)| it.leader.is_some()));
     }
 
+    fn times(&mut self, leaders: &[(String, Meters)]) {
+        let bounds = Histogram::BOUNDS_US.iter().map(|&us| (us as f64 / 1e6).to_string());
+        let bounds = Vec::from_iter(bounds.chain(["+Inf".into()]));
+        for (name, help, read) in TIMES {
+            self.header(name, help, "histogram");
+            for (shard, meters) in leaders {
+                let (Histogram { counts, sum }, shard, mut total) =
+                    (read(meters), ("shard", &**shard), 0);
+                for (bound, count) in bounds.iter().zip(counts) {
+                    total = count.saturating_add(total);
+                    self.sample(&format!("{name}_bucket"), &[shard, ("le", bound)], total);
+                }
+                self.sample(&format!("{name}_sum"), &[shard], sum.as_secs_f64());
+                self.sample(&format!("{name}_count"), &[shard], total);
+            }
+        }
+    }
+
+    /// Each shard has its own series, since its counts start again with each of its leaders.
+    fn users(&mut self, leaders: &[(String, Meters)]) {
+        for (name, help, read) in OF_USERS {
+            self.header(name, help, "counter");
+            for (shard, meters) in leaders {
+                for (user, used) in &meters.users {
+                    self.sample(name, &[("user", user), ("shard", shard)], read(used));
+                }
+            }
+        }
+    }
+
     fn each<'a, T: 'a>(
         &mut self,
         metrics: &[Metric<T>],
@@ -170,8 +241,6 @@ impl MetricsPage {
         _ = writeln!(self.0, "kiln_{name} {value}");
     }
 
-    /// Writes one metric family. Label values are escaped, because a guest chooses the node labels
-    /// that it waits for.
     fn family(
         &mut self,
         name: &str,
@@ -179,11 +248,21 @@ impl MetricsPage {
         label: &str,
         samples: impl IntoIterator<Item = (String, u64)>,
     ) {
-        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-        _ = writeln!(self.0, "# HELP kiln_{name} {help}\n# TYPE kiln_{name} {kind}");
+        self.header(name, help, if name.ends_with("_total") { "counter" } else { "gauge" });
         for (which, value) in samples {
-            let which = which.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
-            _ = writeln!(self.0, "kiln_{name}{{{label}=\"{which}\"}} {value}");
+            self.sample(name, &[(label, &which)], value);
         }
+    }
+
+    fn header(&mut self, name: &str, help: &str, kind: &str) {
+        _ = writeln!(self.0, "# HELP kiln_{name} {help}\n# TYPE kiln_{name} {kind}");
+    }
+
+    /// Label values are escaped, because a guest chooses the node labels that it waits for.
+    fn sample(&mut self, name: &str, labels: &[(&str, &str)], value: impl Display) {
+        let escape =
+            |text: &str| text.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+        let labels = labels.iter().map(|(label, which)| format!("{label}=\"{}\"", escape(which)));
+        _ = writeln!(self.0, "kiln_{name}{{{}}} {value}", Vec::from_iter(labels).join(","));
     }
 }

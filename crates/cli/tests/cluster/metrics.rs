@@ -8,7 +8,7 @@ use std::{
 
 use crate::harness::{Cluster, wait_until};
 
-/// Each sample's value, by its name and its label's value.
+/// Each sample's value, by its name and its labels' values, which are joined by spaces.
 struct Samples(BTreeMap<(String, String), f64>);
 
 impl Samples {
@@ -18,7 +18,7 @@ impl Samples {
         assert!(families.iter().all(|family| family.descriptors.len() >= 2), "{page}");
         let mut samples = BTreeMap::new();
         for sample in families.iter().flat_map(|family| &family.samples) {
-            let which = sample.labels().first().map_or(String::new(), |it| it.value.clone());
+            let which = Vec::from_iter(sample.labels().iter().map(|it| &*it.value)).join(" ");
             assert!(samples.insert((sample.name().into(), which), sample.number()).is_none());
         }
         Self(samples)
@@ -55,6 +55,51 @@ fn metrics_parse_and_follow_the_cluster_until_it_is_out_of_reach() {
 
     cluster.kiln(&["cluster", "down"]).ok();
     assert_eq!(scrape().get("kiln_up", ""), Some(0.0));
+}
+
+#[test]
+fn times_and_each_users_use_are_measured_and_a_user_sees_only_their_own() {
+    let cluster = Cluster::start();
+    let ada = cluster.path("ada");
+    cluster.kiln(&["cluster", "add-user", "ada", "-o", &ada]).ok();
+    cluster.result("sleep 300");
+    let reused = |now: &Samples| now.sum("kiln_user_tasks_reused_total");
+    let scrape = |dir| Samples::parse(&cluster.kiln(&["metrics", "--cluster", dir]).finish().1);
+    wait_until("one of her tasks is reused", || {
+        cluster.result(&format!("assemble 3 10 false --cluster {ada}"));
+        reused(&scrape(&ada)) > 0.0
+    });
+    let (hers, all) = (scrape(&ada), scrape(cluster.dir.to_str().unwrap()));
+    let run = all.sum("kiln_user_tasks_run_total");
+    assert_eq!(run + reused(&all), all.sum("kiln_tasks_ended_total"));
+    assert_eq!(hers.sum("kiln_user_tasks_run_total"), run - 1.0);
+    assert!(
+        all.sum("kiln_user_slot_seconds_total") > 0.0 && all.sum("kiln_task_seconds_sum") >= 0.3
+    );
+    for name in ["kiln_task_seconds", "kiln_task_queue_seconds"] {
+        let last = ["0 +Inf", "1 +Inf"].map(|it| all.get(&format!("{name}_bucket"), it).unwrap());
+        assert_eq!([all.sum(&format!("{name}_count")), last[0] + last[1]], [run; 2]);
+    }
+    let mean_commit_s = all.sum("kiln_commit_seconds_sum") / all.sum("kiln_commit_seconds_count");
+    assert!(mean_commit_s > 0.0 && mean_commit_s < 60.0, "{mean_commit_s}");
+}
+
+#[test]
+fn the_dashboard_and_the_alerts_use_only_metrics_that_exist() {
+    let page = Cluster::start_with("--nodes 1").kiln(&["metrics"]).finish().1;
+    let dashboard = include_str!("../../../../docs/monitoring/dashboard.json");
+    serde_json::from_str::<serde_json::Value>(dashboard).unwrap();
+    for file in [dashboard, include_str!("../../../../docs/monitoring/alerts.yml")] {
+        let words = file.split(|c: char| !c.is_ascii_lowercase() && c != '_');
+        let names = Vec::from_iter(words.filter(|it| it.starts_with("kiln_")));
+        assert!(names.len() > 10);
+        for name in names {
+            assert!(
+                page.contains(&format!("# TYPE {} ", name.trim_end_matches("_bucket"))),
+                "{name}"
+            );
+        }
+    }
 }
 
 #[test]

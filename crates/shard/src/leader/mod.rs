@@ -21,6 +21,7 @@ mod io;
 mod leases;
 mod lost_results;
 mod message;
+mod meters;
 mod on_call;
 mod on_commit;
 mod on_node;
@@ -45,6 +46,7 @@ use kiln_consensus::Leadership;
 use kiln_ledger::LedgerCommand;
 use kiln_protocol::{
     Liveness, ShardCounters,
+    meters::Meters,
     session::{Order, SharedSettings},
 };
 use kiln_scheduler::{Decision, Scheduler, SchedulerEvent};
@@ -123,6 +125,8 @@ pub(crate) struct Leader {
     room_bytes: Option<u64>,
     /// Counts for metrics.
     counters: ShardCounters,
+    /// Times, and use by user, for metrics.
+    meters: Meters,
 }
 
 impl Leader {
@@ -167,6 +171,7 @@ impl Leader {
             transfer: Transfer::new(predecessor.is_some_and(|it| it != me.address), now),
             room_bytes: ledger.room_bytes(),
             counters: ShardCounters::default(),
+            meters: Meters::default(),
             sessions,
             io,
         };

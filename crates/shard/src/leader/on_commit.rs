@@ -15,6 +15,7 @@ impl Leader {
         effects: impl Iterator<Item = Effect>,
         catalog_reply: Option<kiln_catalog::Reply>,
     ) {
+        self.measure_commit(&state.ledger);
         effects.for_each(|effect| self.on_effect(state, effect));
         let (then, room) = self.proposals.pop_committed();
         self.follow_up(state, then, catalog_reply);

@@ -21,6 +21,7 @@ use kiln_protocol::{
     Cancel, CatalogRead, CatalogWrite, ClaimKeys, Delete, GetProgress, GetRoster, Gossip,
     Recompute, ShardCall,
     control::ControlStream,
+    meters::GetMeters,
     outcomes::{
         ArgumentPacks, GetArgumentPacks, GetOutcomes, GetStagedNames, IsLive, OUTCOMES_BYTES,
     },
@@ -58,6 +59,9 @@ impl LocalShards {
         self.route(router, |inbox, peer, GetRoster { .. }| async move {
             let roster = inbox.ask_confirmed(|leader, state| leader.roster_view(state)).await?;
             Ok(if peer.role == Role::User { roster.redacted() } else { roster })
+        });
+        self.route(router, |inbox, peer, GetMeters { .. }| async move {
+            inbox.ask(move |leader, _| leader.meters_for(&peer)).await
         });
         self.route(router, drain::take_step);
         self.route(router, |inbox, _, call: GetOutcomes| async move {

@@ -36,6 +36,7 @@ const FOR_USERS: &[&str] = &[
     "job.submit",
     "job.tasks",
     "job.why",
+    "shard.meters",
     "shard.roster",
     "store.ballast",
     "store.commit",
