@@ -43,5 +43,17 @@ Both scripts hold, and so do their controls.
 A node that has reached no informed peer takes a revoked node's calls, as it must those of any replica (`a_node_that_is_alone_on_an_old_disk_keeps_a_revoked_node_out`, expected to fail).
 While a shard has no quorum, `revoke` fails for a node, and for a person if a node does not answer, which may be that shard, serving. And a user's `get` waits at a node with no lease, which cannot tell an outage
 from being cut off.
-Two more have scripts in `testing/known-bugs/security/`. A node that has just been cut off serves the revoked until its leases end (`cut-off-node-serves-the-revoked`).
-And a node with an empty folder can be bootstrapped by a revoked operator (`revoked-operator-bootstraps`).
+
+## An empty node, a node that was just cut off, and a revoked node's reads
+
+| Fault | Cause | Fix | Cost |
+|---|---|---|---|
+| A revoked operator bootstrapped an empty node | Creating a replica counted as harmless, so it was open to any operator while the node doubted its list. | It no longer is. `bootstrap` proves that it has the authority's key, as other commands in that folder already did. | The key must be at hand for the bootstrap. |
+| A node that had just been cut off served a revoked user | `revoke` returned while that node's leases still ran. | Once every shard has it, `revoke` asks every node, and waits until all have answered or a lease has passed. | A connection to each node, and 8 s if any is down |
+| A node that had started alone gave a revoked node its data | Nodes passed the gate for every call, although an election needs only Raft's. | Calls to its store, reuse store and logs wait for its first lease, or for a peer with no doubt. | A node that reaches no leader serves its peers a second later. |
+
+**Test.** `a_node_with_an_empty_folder_is_not_bootstrapped_by_a_revoked_operator`, `a_revoke_outlasts_the_leases_of_a_node_that_it_cannot_reach` and
+`a_node_that_is_alone_on_an_old_disk_gives_a_revoked_node_no_data`. `a_node_that_has_reached_no_shard_keeps_a_revoked_operator_out` now allows her two methods fewer, and has the authority's operator try those in earnest.
+
+The third fix stops a revoked node that only asks. One that lies can still tell the lone node that it has no doubt, or pose as its leader. And a node that was sure before it was cut off
+goes on serving nodes, since its copies may be the only ones in their reach. Closing either would take a list of the revoked that is signed and dated, and so a trusted clock.
