@@ -35,7 +35,6 @@ pub enum ClusterCommand {
     /// Writes keys and configurations for nodes on other machines, and starts nothing.
     Plan(InFolder<plan::PlanArgs>),
     /// Bootstraps the shards of a planned cluster, once its nodes have been started.
-    #[command(alias = "found")]
     Bootstrap(InFolder<NoArgs>),
     /// Waits until nodes are ready, and the cluster could lose another machine. Run it between the
     /// restarts of a rolling restart.
@@ -50,7 +49,6 @@ pub enum ClusterCommand {
     ///
     /// If the disk of a node that is named was restored from an old copy, acknowledged jobs and results
     /// may be lost. The nodes that it leaves behind must be kept stopped.
-    #[command(alias = "vouch")]
     ForceRecover(InFolder<force_recover::ForceRecoverArgs>),
     /// Writes a credential and a configuration for one more node.
     AddNode(InFolder<members::NewNodeArgs>),

@@ -58,7 +58,7 @@ fn two_nodes_cannot_be_planned_at_one_address() {
 #[test]
 fn founding_uses_the_credential_that_it_is_given() {
     let (cluster, _) = planned();
-    let mut found = cluster.kiln(&words("cluster found --credential absent.pem"));
+    let mut found = cluster.kiln(&words("cluster bootstrap --credential absent.pem"));
     assert!(!found.finish().0 && found.stderr().contains("absent.pem"), "{}", found.stderr());
 }
 
