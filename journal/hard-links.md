@@ -1,30 +1,63 @@
 # Hard links
 
-A tree holds two names of one file as two files. So a header that was included by both names broke `#pragma once`, a write through one name was not seen through the other,
-and links that a command made came back as copies.
+## The problem
+
+A tree held two names of one file as two files. So a header that was included by both names broke `#pragma once`, a write through one name was not seen through the other,
+and links that a command made came back as copies. Format 9 mended that for `kiln exec` alone, with a list beside the mounts. A test that was expected to fail showed that a handle still lost them.
+
+## Options
 
 | Option | Why not, or why |
 |---|---|
-| A new kind of entry in trees, with a number for the file | A folder's handle would depend on names outside it, so a checkout made by `cp -al` or pnpm would share less. One tree placed twice in another would link files that never were. Every reader of trees, and the observation records, would have to learn it. |
-| A hidden table at a tree's root | Programs that list a tree would see it, and a subtree would lose it. |
 | Take files with equal bytes for one | Compilers would skip a header that is a copy of another. |
-| **A list beside the mounts, and one beside the result, as for times** | No handle changes, and a command with no links has the arguments and the key that it had. But a handle alone does not carry links. |
+| A list beside the mounts, and one beside the result | 91f6ce3 has it. A handle carries nothing, so `kiln put`, images, tasks and `kiln ninja` had copies. The list is read whole, so it stopped at 25,000 names, and any change to it ran every command again. |
+| A new kind of entry, with a number for the file | A node of format 9 refuses the whole folder as corrupt. A folder's handle would depend on names outside it, and one tree placed twice in another would link files that never were. |
+| Bytes that old readers pass over, such as a branch's first name | 255 bytes for a folder, and no way to point to more that the collector would follow. |
+| One table at a tree's root | A subtree loses it. A task nearly always takes a subtree of a command's files. |
+| A file for each name, listing all the others | A tree's length, and the scan's memory, would be quadratic in a file's names. |
+| **A table in each folder where a file's paths part** | A folder's handle depends only on what is in it, so links survive taking a subtree, and placing a tree in another. It costs one more lookup in each folder in which a command finds something. |
 
-Only the last was built. The scan that uploads a mount notes the files with several links, so it costs no more calls. Links between mounts count; names outside them do not.
-The list is an argument that is read whole, so reuse is exact, and any change to which files are linked runs the command again.
+The second and the last were built. `crates/format/src/hard_links.rs` has the encoding.
 
-**WASI** binds all of a file's names to one node before the program starts.
+## How it is used
 
-**A native command's view** shows them as one inode, with one time. But an overlay copies a file up under only the name that was opened, unless it has an index, which needs privilege.
+**Listings leave tables out, in one place** (`Reader::list`). So no guest or client sees one, and a task that rebuilds a folder from its entries drops the table, which might no longer be true.
+Anyone can still store a wrong table, so every reader joins only names whose bytes are equal.
+
+**Reuse is exact** because a row is observed like any symlink. Linking two other files in a folder that has a table runs nothing again. A folder's first link runs again all that found something in it.
+
+**Names in two mounts** are in no one tree. `kiln exec` makes a table of those, and mounts it at the command's root. Dropping that would have lost what format 9 could do.
+
+**WASI** binds all of a file's names to one node when the first is found. Binding each only as it is found leaves old bytes in a moved folder that was never opened.
+`fuzz_wasi_files` now also starts from linked files, and compares the stored tables with Linux's inodes.
+
+**A native command's view** shows the names as one inode. But an overlay copies a file up under only the name that was opened, unless it has an index, which needs privilege.
 Copying every linked file up at the start would read all of a Cargo `target` folder, and make the result depend on it. So the command runs first with none copied up. If it wrote at, moved or removed such a name,
-it runs again with that file copied up and linked. If that leads it to write another, a third run has them all. Each run has the whole limit on time.
+it runs again with that file copied up and linked. Format 9 gave a third run all linked files. That would now include an image's, so each run adds only those that it changed, and all but the first share one limit on time.
+
+**`kiln ninja`** lays steps' rows over each other like any files (`crates/steps/src/hard_links.rs`). Linking a file moves the status change time at all of its names, so the client now knows its own writes by inode, and not by path.
+
+**Older results.** A record of format 9 never asked for a table, so it would match a tree that has one. Dropping old results is not enough: the task runs again on the old tree, gives the same digest,
+and so makes the old record count again. So the last step of the index has a new key too. Results of tasks that use no files and spawn nothing are kept, for their exact arguments.
+
+## Checks
+
+Six clients ran 300 scripts of writes, `ln`, `mv`, `rm`, `-ef` and `stat` on randomly linked folders, locally and as native commands with `-o`, on four nodes. One node was paused for 12 s, and another killed.
+All 300 printed the same, and left the same bytes and links.
+
+| The client's processor time, in a debug build on a busy machine | 10,000 names | 100,000 |
+|---|---|---|
+| `kiln put` | 0.4 s | 4.4 s |
+| `kiln get` | 1.6 s | 11.7 s |
+
+A native command that wrote through one of those names took 0.2 and 0.3 s.
 
 ## Still open
 
-- A native command's output has every name of a file that was copied up, even one whose bytes have not changed. Removing a folder of linked files copies them up, which takes memory.
-- `kiln put` and `kiln get`, mounts that are handles, images, `Command` in a task and `kiln ninja` still have copies.
-- The list holds 2 MiB, or about 25,000 names. Further files are copies, and a terminal is told so.
-- A mount whose path leads through one of the image's symlinks has copies.
-- A result that format 8 stored has no list, so the links that it made come back as copies when it is reused.
+- A command's output has every name of a file that was copied up or linked, even one whose bytes have not changed. For a native command, removing a folder of linked files copies them up, which takes memory.
+- Names in two mounts are copies to a task's `Command` and to a step of `kiln ninja` (`a_step_sees_a_hard_link_between_*`), and in `kiln exec` if a mount's path leads through one of the image's symlinks.
+- `kiln ninja` does not take a step for stale because only links have changed, and leaves a link on the disk that a step has replaced with an equal copy.
+- A symlink with several names is several symlinks.
+- Nodes and clients of format 9 see copies, and the table as a folder. A result that such a node makes from linked files during an upgrade can be reused after it.
 
-**Tests.** `two_hard_links_are_one_file` and `hard_links_are_one_file_to_a_native_command_and_in_what_it_leaves`.
+**Tests.** Those with `hard_links` in their path, `a_handle_depends_only_on_the_links_inside_its_folder` and `outputs_are_joined_and_parted_*`.

@@ -35,6 +35,8 @@ pub enum Change {
     Symlink(String),
     /// The permissions of something that an earlier change has made.
     Mode(u32),
+    /// The other names of a file. Earlier changes have made each of them.
+    HardLinks(Vec<String>),
     /// It is not downloaded if the file here seems to be the same.
     File {
         object: Object,
@@ -93,11 +95,14 @@ impl Fetcher {
             Some((format!("/{path}"), Change::Mode(u32::from_str_radix(mode, 8).ok()?)))
         }));
         let (mut changes, mut elsewhere) = (Vec::new(), None);
-        for (path, change) in removed.chain(written).chain(modes) {
+        for (path, mut change) in removed.chain(written).chain(modes) {
             if path[1..].split('/').any(|it| matches!(it, "" | "." | "..")) {
                 return Err(Error::Refused(format!("a node sent the bad path {path:?}")));
             }
             let place = self.mapping.inward(&path);
+            if let Change::HardLinks(others) = &mut change {
+                others.iter_mut().for_each(|it| *it = self.mapping.inward(it));
+            }
             if self.shown.choice.has(&place) {
                 changes.push(self.download(place, change));
             } else if self.shown.is_elsewhere(&place) {
@@ -107,14 +112,20 @@ impl Fetcher {
         Ok((stream::iter(changes).buffered(FILES_AT_ONCE).try_collect().await?, elsewhere))
     }
 
-    /// The files, symlinks and empty folders of a tree that stands for the root.
+    /// The files, symlinks, empty folders and hard links of a tree that stands for the root.
     async fn flatten(&self, root: &Object) -> Result<Vec<(String, Change)>> {
         let (mut unlisted, mut changes) = (vec![("/".to_owned(), root.clone())], Vec::new());
+        let mut links = Vec::new();
         while let Some((folder, tree)) = unlisted.pop() {
             if folder.len() > MAX_PATH_BYTES {
                 return Err(rustix::io::Errno::NAMETOOLONG).at(folder);
             }
             let entries = list(&self.client, &tree).await?;
+            for names in self.client.files().hard_links(&tree).await.map_err(from_cluster)? {
+                let names = names.iter().map(|it| paths::join(&folder, it));
+                let mut names = names.filter(|it| self.shown.choice.has(&self.mapping.inward(it)));
+                links.extend(names.next().map(|first| (first, Change::HardLinks(names.collect()))));
+            }
             if entries.is_empty() && folder != "/" {
                 changes.push((folder.clone(), Change::Folder));
             }
@@ -129,6 +140,7 @@ impl Fetcher {
                 }
             }
         }
+        changes.extend(links);
         Ok(changes)
     }
 

@@ -17,7 +17,8 @@ use kiln_files::Folder;
 use kiln_types::Handle;
 use rustix::{
     fs::{
-        AtFlags, CWD, Mode, Timespec, Timestamps, UTIME_OMIT, fstat, mkdirat, renameat, utimensat,
+        AtFlags, CWD, Mode, OFlags, Timespec, Timestamps, UTIME_OMIT, fstat, mkdirat, renameat,
+        utimensat,
     },
     io::Errno,
 };
@@ -51,8 +52,10 @@ pub struct Writer {
     shown: Arc<Shown>,
     /// When the folders were about to be read, by the file system's clock and by ours.
     began: (i64, Instant),
-    /// The status change time of all that this has written.
-    own_ns: AHashMap<String, i64>,
+    /// The status change time of all that this has written, by device and inode.
+    own_ns: AHashMap<(u64, u64), i64>,
+    /// The places that steps have left as hard links.
+    linked: AHashSet<String>,
     /// The folders that it has made since this was last emptied.
     pub made_folders: Vec<String>,
     /// Likewise, all that it has changed, in order.
@@ -71,7 +74,7 @@ impl Writer {
         let staging = Path::new(build_folder).join(STAGING);
         _ = fs::remove_dir_all(&staging);
         let made = fs::create_dir(&staging).and_then(|()| staging.metadata()).at(build_folder)?;
-        let (began, (own_ns, made_folders, replaced, kept_count, changed)) =
+        let (began, (own_ns, linked, made_folders, replaced, kept_count, changed)) =
             ((changed_ns(&made), Instant::now()), Default::default());
         let loose = shown.choice.loose.iter();
         let loose = loose.filter_map(|it| Some((it.clone(), inode_at(it)?))).collect();
@@ -81,6 +84,7 @@ impl Writer {
             shown,
             began,
             own_ns,
+            linked,
             made_folders,
             replaced,
             kept_count,
@@ -101,11 +105,10 @@ impl Writer {
         let (time_ns, (began_ns, began)) = (changed_ns(&metadata), self.began);
         let now_ns = began_ns.saturating_add((began.elapsed() + DRIFT).as_nanos() as i64);
         // Moving a folder changes no time of the files in it.
-        let is_swapped =
-            self.loose.get(place).is_some_and(|&it| it != (metadata.dev(), metadata.ino()));
+        let is_swapped = self.loose.get(place).is_some_and(|&it| it != inode(&metadata));
         !metadata.is_dir()
             && (is_swapped || (began_ns + 1..now_ns).contains(&time_ns))
-            && self.own_ns.get(place) != Some(&time_ns)
+            && self.own_ns.get(&inode(&metadata)) != Some(&time_ns)
     }
 
     /// Whether something other than the build has made the file at `place` since it began.
@@ -156,7 +159,10 @@ impl Writer {
             |path| set_time(path, time_ns).and_then(|()| File::open(path)),
         )?;
         let stat = fstat(file)?;
-        self.own_ns.insert(place.into(), nanoseconds(stat.st_ctime, stat.st_ctime_nsec as i64));
+        self.own_ns.insert(
+            (stat.st_dev, stat.st_ino),
+            nanoseconds(stat.st_ctime, stat.st_ctime_nsec as i64),
+        );
         if nanoseconds(stat.st_mtime, stat.st_mtime_nsec as i64) == time_ns {
             self.disk.note_written(place, &stat, handle);
         }
@@ -182,16 +188,53 @@ impl Writer {
     ) -> io::Result<T> {
         let (above, name) = paths::split(place);
         let (folder, prepared) = (self.make_folder(above)?, prepare(staged)?);
-        self.keep(place)?;
-        match renameat(CWD, staged, &folder, name) {
+        let rename =
+            |this: &mut Self| this.keep(place).map(|()| renameat(CWD, staged, &folder, name));
+        match self.displace(place, rename)? {
             Err(Errno::XDEV) => {}
             renamed => return Ok(renamed.map(|()| prepared)?),
         }
         let annex = tempfile::Builder::new().prefix(".kiln-").tempdir_in(above)?;
         let near = annex.path().join("new");
         let prepared = copy(staged, &near).and_then(|()| prepare(&near))?;
-        renameat(CWD, &near, &folder, name)?;
+        self.displace(place, |_| renameat(CWD, &near, &folder, name))?;
         fs::remove_file(staged).map(|()| prepared)
+    }
+
+    /// Runs what removes or replaces the name `place`. That moves the status change time at the file's
+    /// other names, which must not be taken for an edit.
+    fn displace<T>(&mut self, place: &str, change: impl FnOnce(&mut Self) -> T) -> T {
+        let has_others = fs::symlink_metadata(place).is_ok_and(|it| it.nlink() > 1);
+        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let old = (has_others && !self.is_edited(place))
+            .then(|| rustix::fs::open(place, flags, Mode::empty()));
+        let outcome = change(self);
+        if let Some(Ok(old)) = old
+            && let Ok(metadata) = File::from(old).metadata()
+        {
+            self.own_ns.insert(inode(&metadata), changed_ns(&metadata));
+        }
+        outcome
+    }
+
+    /// Makes one file of these equal ones. The oldest stays, since it may be a source.
+    pub fn join(&mut self, mut places: Vec<String>) -> io::Result<()> {
+        places.retain(|it| !self.is_edited(it));
+        places.sort_by_cached_key(|it| fs::symlink_metadata(it).and_then(|it| it.modified()).ok());
+        let Some((oldest, others)) = places.split_first() else { return Ok(()) };
+        let (staged, file) = (self.staging.join("link"), inode(&fs::symlink_metadata(oldest)?));
+        _ = fs::remove_file(&staged);
+        for place in others {
+            // Where the file system cannot link them, they stay copies.
+            if inode(&fs::symlink_metadata(place)?) != file
+                && fs::hard_link(oldest, &staged).is_ok()
+            {
+                self.put(place, &staged, copy_item, |_| Ok(()))?;
+                self.claim(oldest)?;
+            }
+        }
+        self.linked.extend(places);
+        Ok(())
     }
 
     /// A file stays readable, and a folder writable, or no later step's changes could be made.
@@ -205,8 +248,11 @@ impl Writer {
         self.claim(place)
     }
 
-    /// Sets the time of a file or a folder.
+    /// Sets the time of a file or a folder, unless it is a link, whose time may be a source's too.
     pub fn touch(&mut self, place: &str, time_ns: i64) -> io::Result<()> {
+        if self.linked.contains(place) {
+            return Ok(());
+        }
         let is_edited = self.is_edited(place);
         set_time(place.as_ref(), time_ns)?;
         if is_edited { Ok(()) } else { self.claim(place) }
@@ -224,8 +270,9 @@ impl Writer {
             if self.is_edited(&place) || self.shown.withheld.read().contains_key(&place) {
                 continue;
             } else if !metadata.is_dir() {
-                self.keep(&place)?;
-                fs::remove_file(place)?;
+                self.displace(&place, |this| {
+                    this.keep(&place).and_then(|()| fs::remove_file(&place))
+                })?;
                 continue;
             }
             let entries = fs::read_dir(&place)?.flatten();
@@ -278,7 +325,8 @@ impl Writer {
     }
 
     fn claim(&mut self, place: &str) -> io::Result<()> {
-        self.own_ns.insert(place.into(), changed_ns(&fs::symlink_metadata(place)?));
+        let metadata = fs::symlink_metadata(place)?;
+        self.own_ns.insert(inode(&metadata), changed_ns(&metadata));
         Ok(())
     }
 }
@@ -291,8 +339,12 @@ impl Drop for Writer {
     }
 }
 
+fn inode(metadata: &Metadata) -> (u64, u64) {
+    (metadata.dev(), metadata.ino())
+}
+
 fn inode_at(place: &str) -> Option<(u64, u64)> {
-    fs::symlink_metadata(place).ok().map(|it| (it.dev(), it.ino()))
+    fs::symlink_metadata(place).ok().map(|it| inode(&it))
 }
 
 fn copy_item(from: &Path, to: &Path) -> io::Result<()> {

@@ -50,15 +50,29 @@ pub struct Settings<B> {
     pub more_args: Option<B>,
     /// Further variables, likewise.
     pub more_env: Option<B>,
-    /// The mounted files that have several names, for [`hard_links_in`](crate::hard_links_in).
+    /// Whether a native command's input is a file, even while it is withheld. The result then says
+    /// where the command left its position.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub stdin_is_file: bool,
+    /// All of that file, if the command's input is only the end of it.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub hard_links: Option<B>,
+    pub whole_stdin: Option<B>,
 }
 
 impl<B> Default for Settings<B> {
     fn default() -> Self {
-        let (observes, checks_times, more_args, more_env, hard_links) = Default::default();
-        Self { cwd: "/".into(), cores: 1, observes, checks_times, more_args, more_env, hard_links }
+        let (observes, checks_times, more_args, more_env, stdin_is_file, whole_stdin) =
+            Default::default();
+        Self {
+            cwd: "/".into(),
+            cores: 1,
+            observes,
+            checks_times,
+            more_args,
+            more_env,
+            stdin_is_file,
+            whole_stdin,
+        }
     }
 }
 
@@ -98,10 +112,18 @@ impl Invocation {
             index => Ok(index),
         };
         let mounts = mounts.into_iter().map(|(path, it)| Ok((path, resolve(payload, it)?.0)));
-        let Settings { cwd, cores, observes, checks_times, more_args, more_env, hard_links } =
-            settings;
+        let Settings {
+            cwd,
+            cores,
+            observes,
+            checks_times,
+            more_args,
+            more_env,
+            stdin_is_file,
+            whole_stdin,
+        } = settings;
         let (more_args, more_env) = (list(more_args)?, list(more_env)?);
-        let hard_links = list(hard_links)?;
+        let whole_stdin = of_kind(whole_stdin, ObjectKind::Blob, "standard input is a tree")?;
         Ok(Self {
             args,
             env,
@@ -116,7 +138,8 @@ impl Invocation {
                 checks_times,
                 more_args,
                 more_env,
-                hard_links,
+                stdin_is_file,
+                whole_stdin,
             },
         })
     }

@@ -3,12 +3,10 @@
 //! Both are ordinary payloads, so nothing but a command's runner needs to know what it is.
 //! `docs/tools.md` describes them for those who write clients.
 
-mod hard_links;
 mod invocation;
 mod result;
 mod streams;
 
-pub use hard_links::{LinkedPaths, encode_hard_links, hard_links_in};
 pub use invocation::{Invocation, MAX_CORES, MAX_LIST_BYTES, Settings, cores_of, strings_in};
 pub use result::CommandResult;
 use serde::{Deserialize, Serialize};

@@ -27,9 +27,9 @@ pub struct CommandResult<B, T = B> {
     /// What a native command looked at, if that was asked for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub observed: Option<B>,
-    /// Those of its files that have several names, for [`hard_links_in`](crate::hard_links_in).
+    /// Where a native command left the position in its input, if that was said to be a file.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub hard_links: Option<B>,
+    pub stdin_offset: Option<u64>,
     /// Those of a native command's files and folders whose permissions are neither 644 nor 755: for
     /// each, three octal digits, its path and a NUL.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -40,8 +40,8 @@ impl<O> CommandResult<O> {
     /// Gives a payload's value and its objects.
     pub fn encode(self) -> (Vec<u8>, Vec<O>) {
         let mut objects = vec![self.stdout, self.stderr, self.files];
-        let lists = [self.moves, self.removed, self.observed, self.hard_links, self.modes];
-        let [moves, removed, observed, hard_links, modes] = lists.map(|blob| {
+        let lists = [self.moves, self.removed, self.observed, self.modes];
+        let [moves, removed, observed, modes] = lists.map(|blob| {
             objects.push(blob?);
             Some(HandleIndex::Blob(objects.len() as u32 - 1))
         });
@@ -54,7 +54,7 @@ impl<O> CommandResult<O> {
             compares_times: self.compares_times,
             removed,
             observed,
-            hard_links,
+            stdin_offset: self.stdin_offset,
             modes,
         };
         (rmp_serde::to_vec_named(&indexed).expect("plain data always encodes"), objects)

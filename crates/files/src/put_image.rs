@@ -65,12 +65,12 @@ impl LocalFiles {
                 ));
             }
             let rows = rows_of_times(root, &path)?;
-            if !rows.is_empty() {
-                root.add(&settings.join(image::TIMES), EntryKind::MadeFolder(rows), previous);
-            }
-            for (path, bytes) in &files {
-                root.add(path, EntryKind::MadeFile(bytes.clone()), previous);
-            }
+            let times = (!rows.is_empty())
+                .then(|| (settings.join(image::TIMES), EntryKind::MadeFolder(rows)));
+            let files = files
+                .iter()
+                .map(|(path, bytes)| (path.clone(), EntryKind::MadeFile(bytes.clone())));
+            root.add(times.into_iter().chain(files).collect(), previous);
             Ok(())
         };
         Ok(self.put_amended(root, amend, progress).await?.0)

@@ -65,7 +65,7 @@ impl LocalFiles {
         Ok(self.put_path_noting_links(local.into(), progress).await?.0)
     }
 
-    /// Also says which of the files have several names, since a tree holds those as copies.
+    /// Also says which of the files have several names, since the others may be in another tree.
     pub async fn put_path_noting_links(
         &self,
         local: LocalPath,
@@ -91,6 +91,7 @@ impl LocalFiles {
             let scanned = spawn_blocking(move || {
                 let Scanned { mut root, previous, folder, has_missed, linked_names } =
                     scanning.scan()?;
+                root.add_hard_links(&linked_names, previous.as_ref());
                 amend(&mut root, previous.as_ref())
                     .map(|()| (root, folder, has_missed, linked_names))
             })

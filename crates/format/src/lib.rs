@@ -10,6 +10,7 @@ mod chunker;
 mod fingerprint;
 #[cfg(test)]
 mod fuzz;
+pub mod hard_links;
 pub mod image;
 mod node;
 mod pack;

@@ -14,7 +14,7 @@ pub(crate) const MIN_FAN_OUT: usize = 16;
 const MAX_LEVEL: u8 = 20;
 
 const MAX_NAME_BYTES: usize = 255;
-const MAX_SYMLINK_BYTES: usize = 4095;
+pub(crate) const MAX_SYMLINK_BYTES: usize = 4095;
 
 /// A reference to a child, as its parent's hash covers it: the child's hash and length, without its
 /// location.

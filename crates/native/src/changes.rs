@@ -9,6 +9,7 @@ use std::{
     os::fd::{AsFd, BorrowedFd, OwnedFd},
 };
 
+use kiln_format::hard_links::TABLE;
 use rustix::{
     fs::{
         AtFlags, Dir, FileType, Mode, OFlags, ResolveFlags, SeekFrom, Stat, chmodat, fchmod,
@@ -161,6 +162,11 @@ impl Walk<'_> {
         if name.is_none() || path.len() > MAX_PATH_BYTES {
             let why = if name.is_none() { "is not UTF-8" } else { "is too long" };
             return Err(Halt::Misuse(format!("the command left a path that {why}: /{path}")));
+        }
+        if name == Some(TABLE) {
+            return Err(Halt::Misuse(format!(
+                "the command left /{path}, whose name is Kiln's own"
+            )));
         }
         let folder = match frame.folder.take() {
             Some(folder) => folder,

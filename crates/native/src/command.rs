@@ -7,7 +7,7 @@ use bytes::Bytes;
 use kiln_observation::{ObjectId, Recorder};
 use kiln_types::{Item, Object, TreeEntry};
 
-use crate::{Changes, LinkedFile};
+use crate::{Changes, hard_links::LinkedFile};
 
 /// A program to run. Its objects are ids in the [`Recorder`] that it is run with.
 #[derive(Clone, Debug)]
@@ -19,14 +19,16 @@ pub struct Command {
     /// Its working folder.
     pub cwd: String,
     /// Its files. The one at `/` is its image, whose own `/dev`, `/proc` and `/tmp` are hidden.
+    /// A table of [hard links](kiln_format::hard_links) that is mounted in the root spans all the others.
     pub mounts: Vec<Mount>,
-    /// Those of its files that have several names.
-    pub hard_links: Vec<LinkedFile>,
     /// A blob. The command depends on all of it, whether or not it reads it.
     pub stdin: Option<ObjectId>,
     /// Whether it ends with [`Ending::WantedStdin`] if it has no standard input, and reads that.
-    /// If so, its standard input is a pipe, even when it has some.
+    /// If so, its standard input is a pipe, even when it has some, unless it has an offset.
     pub withholds_stdin: bool,
+    /// Makes its standard input a file, which is open at this position. Asking anything of such a file
+    /// while it is withheld counts as reading it.
+    pub stdin_offset: Option<u64>,
     /// Whether to give [`Output::observed`].
     pub lists_observed: bool,
     /// What it may use.
@@ -127,6 +129,12 @@ pub struct Output {
     pub compares_times: bool,
     /// What it used.
     pub usage: Usage,
+    /// Where it left the position in its standard input, if it was given [`Command::stdin_offset`].
+    pub stdin_offset: Option<u64>,
+    /// For how long it ran unfrozen.
+    pub(crate) time: Duration,
+    /// The paths at which it found files that have several names.
+    pub(crate) linked_names: Vec<(String, LinkedFile)>,
 }
 
 /// Why a [`Source`] did not answer. The command never learns of it, and has no result.

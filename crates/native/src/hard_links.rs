@@ -1,46 +1,116 @@
-//! Mounted files that have several names.
+//! Keeps a mounted file's names together when a command changes it.
 //!
 //! The view shows such a file as one inode. But an overlay that has no privilege copies a file up
 //! under only the name through which it is written. Copying all of them up at the start would read
 //! them all, so a command runs again with those copied up that it turned out to change.
 
-use std::{collections::HashSet, fs, path::Path};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    fs,
+    os::unix::fs::MetadataExt,
+    path::Path,
+};
 
-use crate::{Command, Ending, Output};
+use kiln_format::hard_links::{Row, path_key};
+use kiln_observation::{ObjectId, Recorder};
+use kiln_types::Item;
+
+use crate::{Ending, Limit, Output, Source, SourceError};
+
+/// Roughly what is kept for a path, beside its bytes.
+const PATH_BYTES: u64 = 64;
 
 /// A mounted file that has several names.
-#[derive(Clone, Debug)]
-pub struct LinkedFile {
-    /// Its paths, without the first `/`.
-    pub paths: Vec<String>,
-    /// Whether it is copied up before the command starts. It then counts as written.
-    pub is_copied_up: bool,
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct LinkedFile {
+    /// Where its table's paths start. This is empty, or ends with a `/`.
+    pub(crate) folder: String,
+    /// The key of its first name.
+    pub(crate) first: String,
+    pub(crate) table: ObjectId,
 }
 
-/// The command to run in place of one that may have parted a file's names. A third run has all such
-/// files copied up, so that none follows it.
-pub(crate) fn rerun_after(command: &Command, output: &Output) -> Option<Command> {
-    let has_ended = matches!(output.ending, Ending::Exited(_) | Ending::Signalled(_));
-    if command.hard_links.is_empty() || !has_ended {
-        return None;
+/// The files that are copied up before a command starts, with their paths. They count as written.
+#[derive(Default)]
+pub(crate) struct CopiedUp {
+    files: BTreeMap<LinkedFile, Vec<String>>,
+    size_bytes: u64,
+}
+
+impl CopiedUp {
+    pub(crate) fn paths(&self) -> Vec<Vec<String>> {
+        self.files.values().cloned().collect()
     }
-    // A name that is gone may have been written first, or moved, by itself or with a folder above it.
+
+    /// Adds the files whose names a run may have parted, and says whether it must be repeated.
+    pub(crate) async fn add_parted(
+        &mut self,
+        output: &mut Output,
+        source: &dyn Source,
+        limit_bytes: u64,
+    ) -> Result<bool, SourceError> {
+        let known_count = self.files.len();
+        for file in parted(output) {
+            if self.files.contains_key(&file) {
+                continue;
+            }
+            let (mut next, mut paths) = (Some(file.first.clone()), Vec::new());
+            while let Some(key) = next
+                && let Some(path) =
+                    text(&mut output.recorder, source, file.table, &path_key(&key)).await?
+                && let path = format!("{}{path}", file.folder)
+                && paths.last() < Some(&path)
+            {
+                self.size_bytes += PATH_BYTES + path.len() as u64;
+                if self.size_bytes + output.recorder.size_bytes() as u64 > limit_bytes {
+                    (output.ending, output.changes) =
+                        (Ending::Exceeded(Limit::Memory), Default::default());
+                    return Ok(false);
+                }
+                paths.push(path);
+                let row = text(&mut output.recorder, source, file.table, &key).await?;
+                next = row.and_then(|it| Row::parse(&it)?.next);
+            }
+            self.files.insert(file, paths);
+        }
+        Ok(self.files.len() > known_count)
+    }
+}
+
+/// A name that is gone may have been written first, or moved, by itself or with a folder above it.
+/// An overlay looks a name up before any of that.
+fn parted(output: &Output) -> Vec<LinkedFile> {
+    if output.linked_names.is_empty() {
+        return Vec::new();
+    }
     let changed: HashSet<_> = output.changes.list().iter().map(|it| Path::new(&it.path)).collect();
     let is_changed = |path: &String| Path::new(path).ancestors().any(|it| changed.contains(it));
-    let is_parted = |file: &LinkedFile| !file.is_copied_up && file.paths.iter().any(is_changed);
-    let mut command = command.hard_links.iter().any(is_parted).then(|| command.clone())?;
-    let is_third = command.hard_links.iter().any(|it| it.is_copied_up);
-    command.hard_links.iter_mut().for_each(|it| it.is_copied_up |= is_third || is_parted(it));
-    Some(command)
+    output.linked_names.iter().filter(|it| is_changed(&it.0)).map(|it| it.1.clone()).collect()
 }
 
-/// Makes one file of these in the overlay's upper layer. Process 1 calls it, in the command's root.
+async fn text(
+    recorder: &mut Recorder,
+    source: &dyn Source,
+    table: ObjectId,
+    name: &str,
+) -> Result<Option<String>, SourceError> {
+    tokio::task::consume_budget().await;
+    let item = source.lookup(recorder.granted(table).ok_or("a table was not found")?, name).await?;
+    let row = recorder.add_child(table, name, item.clone());
+    recorder.observe_entry(row);
+    Ok(if let Some(Item::Symlink(target)) = item { Some(target) } else { None })
+}
+
+/// Makes one file in the overlay's upper layer of those of these paths that the view shows as one.
+/// Process 1 calls it, in the command's root.
 pub(crate) fn copy_up(paths: &[String]) {
-    let paths = paths.iter().map(|it| Path::new("/").join(it));
-    let mut files = paths.filter(|it| it.symlink_metadata().is_ok_and(|it| it.is_file()));
-    let Some(first) = files.next() else { return };
-    for other in files.filter(|it| *it != first) {
-        // A failed read or a lack of memory ends the command by itself. All else is a wrong path.
-        _ = fs::remove_file(&other).and_then(|()| fs::hard_link(&first, &other));
+    let mut firsts = HashMap::new();
+    for path in paths.iter().map(|it| Path::new("/").join(it)) {
+        let Some(file) = path.symlink_metadata().ok().filter(|it| it.is_file()) else { continue };
+        let first = firsts.entry(file.ino()).or_insert_with(|| path.clone());
+        if *first != path {
+            // A failed read or a lack of memory ends the command by itself.
+            _ = fs::remove_file(&path).and_then(|()| fs::hard_link(first, &path));
+        }
     }
 }

@@ -38,7 +38,6 @@ pub use changes::{Change, ChangeKind, Changes};
 pub use command::{Command, Ending, Limit, Limits, Mount, Output, Source, SourceError, Usage};
 pub use control::Control;
 pub use error::{Error, Missing, Unsupported};
-pub use hard_links::LinkedFile;
 pub use helper::helper_main;
 pub use runner::{HelperCommand, Runner};
 

@@ -91,6 +91,7 @@ pub(crate) struct Setup {
     pub(crate) cwd: String,
     pub(crate) has_stdin: bool,
     pub(crate) withholds_stdin: bool,
+    pub(crate) stdin_offset: Option<u64>,
     /// The paths of each file that is to be copied up.
     pub(crate) hard_links: Vec<Vec<String>>,
     pub(crate) cores: u32,
@@ -109,6 +110,9 @@ pub(crate) enum Report {
     Misuse(String),
     Failed(String),
 }
+
+/// A report, and the position in a standard input that is a file.
+pub(crate) type FullReport = (Report, Option<u64>);
 
 pub(crate) fn socket_pair() -> io::Result<(OwnedFd, OwnedFd)> {
     Ok(socketpair(AddressFamily::UNIX, SocketType::SEQPACKET, SocketFlags::CLOEXEC, None)?)

@@ -27,7 +27,8 @@ use crate::{
     Changes, Command, Control, Ending, Error, Limit, Limits, Output, Source, Usage,
     cgroup::Cgroup,
     control::Wishes,
-    protocol::{self, InitFds, LeaseEnded, Report, Setup, Socket, Start, StartFds},
+    hard_links::CopiedUp,
+    protocol::{self, FullReport, InitFds, LeaseEnded, Report, Setup, Socket, Start, StartFds},
     runner::Helper,
     view::{Halt, OpenView, View},
 };
@@ -42,13 +43,14 @@ pub(crate) async fn run(
     helper: Arc<Helper>,
     processor: &str,
     command: &Command,
+    copied_up: &CopiedUp,
     recorder: Recorder,
     source: Arc<dyn Source>,
     control: &Control,
 ) -> Result<Output, Error> {
     check(command)?;
     let view = View::new(command, processor, recorder, source)?;
-    let mut run = Run::launch(helper, command, view, control).await?;
+    let mut run = Run::launch(helper, command, copied_up, view, control).await?;
     let stop = run.watch().await.unwrap_or_else(|error| Stop::Failed(error.into()));
     run.conclude(stop).await
 }
@@ -73,7 +75,7 @@ fn check(command: &Command) -> Result<(), Error> {
 /// Why the watching stopped.
 enum Stop {
     /// Process 1 has reported, so the command's own processes are gone.
-    Reported(Report, Option<OwnedFd>),
+    Reported(FullReport, Option<OwnedFd>),
     Exceeded(Limit),
     /// The view says why.
     Halted,
@@ -81,9 +83,9 @@ enum Stop {
 }
 
 impl Stop {
-    fn of(report: Option<(Report, Vec<OwnedFd>)>) -> Self {
+    fn of(report: Option<(FullReport, Vec<OwnedFd>)>) -> Self {
         match report {
-            Some((Report::Processes, fds)) if fds.is_empty() => {
+            Some(((Report::Processes, _), fds)) if fds.is_empty() => {
                 Self::Failed(io::Error::other("no descriptor is free").into())
             }
             Some((report, mut fds)) => Self::Reported(report, fds.pop()),
@@ -113,6 +115,7 @@ impl<'a> Run<'a> {
     async fn launch(
         helper: Arc<Helper>,
         command: &Command,
+        copied_up: &CopiedUp,
         view: View,
         control: &'a Control,
     ) -> Result<Self, Error> {
@@ -120,7 +123,7 @@ impl<'a> Run<'a> {
         let cgroup = spawn_blocking(move || Cgroup::create(parents, &limits));
         let cgroup = cgroup.await.map_err(io::Error::from)??;
         let view = helper.server.open(view, cgroup.name());
-        let setup = setup_file(command, view.number, helper.server.take_retired())?;
+        let setup = setup_file(command, copied_up, view.number, helper.server.take_retired())?;
         let ((report, their_report), (lease, their_lease)) = (Socket::pair()?, Socket::pair()?);
         let ((stdout, out), (stderr, err)) = (Stream::open()?, Stream::open()?);
         let (folder, v1_tasks) = cgroup.entrances()?;
@@ -159,7 +162,7 @@ impl<'a> Run<'a> {
             let [stdout, stderr] = &mut self.streams;
             let exceeded = tokio::select! {
                 report = self.report.receive() => match Stop::of(report?) {
-                    Stop::Reported(Report::Processes, Some(folder)) => {
+                    Stop::Reported((Report::Processes, _), Some(folder)) => {
                         self.view.view.proc.set_processes(folder);
                         None
                     }
@@ -237,6 +240,7 @@ impl<'a> Run<'a> {
     /// Every other cause of an ending can make a process die or fail. So what process 1 reported
     /// counts only if there is no other.
     async fn conclude(mut self, stop: Stop) -> Result<Output, Error> {
+        let stdin_offset = if let Stop::Reported((_, offset), _) = stop { offset } else { None };
         let has_reported = matches!(stop, Stop::Reported(..));
         // This comes before the view is halted, so that no process runs on after a failed read.
         let killed = if has_reported { Ok(()) } else { self.kill() };
@@ -257,12 +261,12 @@ impl<'a> Run<'a> {
             (Stop::Exceeded(limit), ..) | (.., Some(limit)) => (Ending::Exceeded(limit), None),
             (Stop::Failed(error), ..) => return Err(error),
             (Stop::Halted, halt, _) => (ending_of(halt)?, None),
-            (Stop::Reported(report, upper), ..) => {
+            (Stop::Reported((report, _), upper), ..) => {
                 drained.map_err(io::Error::from)??;
                 ending_of_report(report, upper)?
             }
         };
-        self.output(ending, upper).await
+        Ok(Output { stdin_offset, ..self.output(ending, upper).await? })
     }
 
     /// The watchdog is told too, since it may not have forked the command yet.
@@ -281,7 +285,8 @@ impl<'a> Run<'a> {
     }
 
     async fn output(self, ending: Ending, upper: Option<OwnedFd>) -> Result<Output, Error> {
-        let found = self.view.view.take_found().ok_or(Error::Cancelled)?;
+        let mut found = self.view.view.take_found().ok_or(Error::Cancelled)?;
+        let (linked_names, time) = (std::mem::take(&mut found.linked_names), self.running_time());
         let room_bytes = self.limits.memory_bytes;
         let lists_observed = self.view.view.lists_observed;
         let read = move || {
@@ -309,6 +314,9 @@ impl<'a> Run<'a> {
             observed,
             compares_times,
             usage: self.usage,
+            stdin_offset: None,
+            time,
+            linked_names,
         })
     }
 }
@@ -317,6 +325,7 @@ fn ending_of(halt: Halt) -> Result<Ending, Error> {
     match halt {
         Halt::Memory => Ok(Ending::Exceeded(Limit::Memory)),
         Halt::Misuse(why) => Ok(Ending::Misuse(why)),
+        Halt::WantedStdin => Ok(Ending::WantedStdin),
         Halt::Source(error) => Err(Error::Source(error)),
         Halt::Machine(error) => Err(error.into()),
         Halt::Ended => Err(io::Error::other("its files were no longer served").into()),
@@ -338,15 +347,20 @@ fn ending_of_report(
     }
 }
 
-fn setup_file(command: &Command, view: u64, retired_views: Vec<u64>) -> io::Result<OwnedFd> {
-    let copied_up = command.hard_links.iter().filter(|it| it.is_copied_up);
+fn setup_file(
+    command: &Command,
+    copied_up: &CopiedUp,
+    view: u64,
+    retired_views: Vec<u64>,
+) -> io::Result<OwnedFd> {
     let setup = Setup {
         view,
         retired_views,
         args: command.args.clone(),
         env: command.env.clone(),
         cwd: command.cwd.clone(),
-        hard_links: copied_up.map(|it| it.paths.clone()).collect(),
+        hard_links: copied_up.paths(),
+        stdin_offset: command.stdin_offset,
         has_stdin: command.stdin.is_some(),
         withholds_stdin: command.withholds_stdin,
         cores: command.limits.cores,

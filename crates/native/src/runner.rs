@@ -15,7 +15,7 @@ use crate::{
     Command, Control, Ending, Error, Limits, Missing, Output, Source, SourceError, Unsupported,
     cgroup::{ParentPaths, Parents},
     error::Doing,
-    hard_links::rerun_after,
+    hard_links::CopiedUp,
     platform,
     protocol::{Readiness, Socket},
     run,
@@ -81,18 +81,27 @@ impl Runner {
         control: &Control,
     ) -> Result<Output, Error> {
         let (mut command, mut recorder) = (Cow::Borrowed(command), recorder);
+        let (mut copied_up, mut is_rerun) = (CopiedUp::default(), false);
         loop {
-            let output = run::run(
+            let mut output = run::run(
                 self.live_helper().await?,
                 &self.processor,
                 &command,
+                &copied_up,
                 recorder,
                 source.clone(),
                 control,
             )
             .await?;
-            let Some(next) = rerun_after(&command, &output) else { return Ok(output) };
-            (command, recorder) = (Cow::Owned(next), output.recorder);
+            let parted = copied_up.add_parted(&mut output, &*source, command.limits.memory_bytes);
+            if !parted.await.map_err(Error::Source)? {
+                return Ok(output);
+            }
+            // Each run may go on to change another file, so all but the first share one limit.
+            if std::mem::replace(&mut is_rerun, true) {
+                command.to_mut().limits.time = command.limits.time.saturating_sub(output.time);
+            }
+            recorder = output.recorder;
         }
     }
 
@@ -125,7 +134,7 @@ impl Runner {
             mounts,
             stdin: None,
             withholds_stdin: false,
-            hard_links: Vec::new(),
+            stdin_offset: None,
             lists_observed: false,
             limits,
         };

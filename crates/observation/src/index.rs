@@ -136,6 +136,9 @@ enum IndexKey<'a> {
     Selectors(Scope<'a>, SpecHash),
     /// Maps an identity and a selector's fingerprint to shapes.
     Shapes(Scope<'a>, SpecHash, Digest),
+    /// Holds the place of `Task` as format 9 wrote it, whose records never asked about hard links.
+    #[expect(dead_code, reason = "it only gives the next variant its number")]
+    Retired,
     /// Maps an identity and a record's fingerprint to an [`Equivalent`].
     Task(SpecHash, Digest),
 }

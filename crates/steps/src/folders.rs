@@ -13,6 +13,7 @@ use std::{
 use crate::{
     Item, Result, Store, TreeId,
     changes::{Changes, Stamp},
+    hard_links::{HARD_LINKS, LinkRows},
 };
 
 /// Bounds the recursion over trees of changes, since a guest's stack is small.
@@ -27,6 +28,7 @@ pub(crate) struct Folders<'a> {
     /// Each by its path from the root.
     sent: BTreeMap<String, TreeId>,
     listings: RefCell<HashMap<TreeId, Listing>>,
+    link_rows: RefCell<LinkRows>,
 }
 
 /// What a view has at a path.
@@ -65,7 +67,7 @@ impl<'c> Found<'c> {
 
 impl<'a> Folders<'a> {
     pub(crate) fn new(store: &'a dyn Store, sent: BTreeMap<String, TreeId>) -> Self {
-        Self { store, sent, listings: RefCell::default() }
+        Self { store, sent, listings: RefCell::default(), link_rows: RefCell::default() }
     }
 
     /// The names that a path from the root has in a tree of changes, unless it is in no sent folder.
@@ -180,7 +182,9 @@ impl<'a> Folders<'a> {
     ) -> Result<()> {
         let mut to_list = vec![(String::new(), files)];
         while let Some((prefix, tree)) = to_list.pop() {
-            for (name, item) in self.store.list(tree)? {
+            let entries = self.store.list(tree)?;
+            self.note_link_rows(&prefix, &entries)?;
+            for (name, item) in entries {
                 let path = prefix.clone() + &name;
                 match (self.names(&path)?, item) {
                     (Some(names), Item::Folder(inner)) => {
@@ -195,9 +199,33 @@ impl<'a> Folders<'a> {
                     }
                     (Some(names), item) if !left_out.contains(&path) => {
                         changes.replace(&names, stamp, Some(item));
+                        self.remove_link_rows(changes, stamp, &path)?;
                     }
                     _ => {}
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes the rows of a table that a command left, or of the one that was sent in a folder that it changed.
+    fn note_link_rows(&self, prefix: &str, entries: &[(String, Item)]) -> Result<()> {
+        let mut rows = self.link_rows.borrow_mut();
+        if let Some(folder) = prefix.strip_suffix('/').and_then(|it| it.strip_suffix(HARD_LINKS)) {
+            rows.add(folder, entries);
+        } else if rows.known_folders.insert(prefix.into())
+            && let Found::Folder(table) =
+                self.find(&Changes::default(), &[prefix, HARD_LINKS].concat())?
+        {
+            rows.add(prefix, &self.listing(table.sent)?);
+        }
+        Ok(())
+    }
+
+    fn remove_link_rows(&self, changes: &mut Changes, stamp: Stamp, file: &str) -> Result<()> {
+        for row in self.link_rows.borrow().of(file) {
+            if let Some(names) = self.names(row)?.filter(|names| changes.at(names).is_none()) {
+                changes.replace(&names, stamp, None);
             }
         }
         Ok(())

@@ -12,6 +12,7 @@
 mod changes;
 mod folders;
 mod graph;
+mod hard_links;
 mod lookups;
 mod memory;
 mod plan;
@@ -22,6 +23,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 
+pub use hard_links::HARD_LINKS;
 pub use plan::{Action, Amendment, Plan, Step};
 pub use report::{News, Report, STEP_FAILED, digest};
 pub use run::{Ending, Exit, Run, Start};

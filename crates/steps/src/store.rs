@@ -23,7 +23,7 @@ pub enum Item {
 
 /// Reads and makes objects.
 pub trait Store {
-    /// A folder's entries, in order of name.
+    /// A folder's entries, in order of name, with its [`HARD_LINKS`](crate::HARD_LINKS).
     fn list(&self, tree: TreeId) -> Result<Vec<(String, Item)>>;
     /// Makes a folder.
     fn make_tree(&self, entries: Vec<(&str, Item)>) -> Result<TreeId>;

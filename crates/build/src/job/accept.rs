@@ -213,6 +213,13 @@ impl Job<'_, '_> {
                 Change::Mode(mode) => {
                     writer.set_mode(&place, mode).map(|()| build.disk.state(&place))
                 }
+                Change::HardLinks(mut others) => {
+                    let Some(state @ State::File { .. }) = left.get(&place) else { continue };
+                    others.push(place.clone());
+                    others
+                        .retain(|it| left.get(it) == Some(state) && build.disk.state(it) == *state);
+                    writer.join(others).map(|()| state.clone())
+                }
                 Change::Symlink(target) => {
                     let target = build.mapping.inward(&target);
                     let is_there = build.disk.state(&place) == State::Symlink(target.clone());

@@ -14,23 +14,24 @@ use std::{
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use kiln_client::{Blob, Client, Error, JobRequest, Joined, Tree, times::Variant};
-use kiln_command::{KeptStreams, Settings, hard_links_in, without_quote};
+use kiln_command::{KeptStreams, Settings, without_quote};
 use kiln_files::{LinkedName, LocalFiles, Original, Originals};
+use kiln_format::hard_links::{TABLE, entries};
 use kiln_protocol::SubmitError;
 use kiln_types::{Failure, Handle, MAX_ENTRYPOINT_BYTES, Object, ObjectKind, Outcome, TaskId};
-use rustix::fs::{FileType, fstat, makedev};
 use serde::Serialize;
 use serde_json::json;
 
 use super::{
     hard_links,
     run::until_interrupted,
+    stdin::{self, StdinKind, StoredStdin},
     submit::{JobArgs, submit_job},
     times::{Shown, Times, TimesChoice, Verdict},
 };
 use crate::{
     Context, cluster,
-    objects::{fetch, fetch_progress, upload, upload_noting_links, upload_progress, upload_stdin},
+    objects::{fetch, fetch_progress, upload, upload_noting_links, upload_progress},
     output::{self, Blocking, note},
     watch::live,
 };
@@ -102,8 +103,8 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
     // that it needs it.
     let (mut stdin, mut first) = (None, None);
     // A key must find the same jobs whatever kind of file the input is.
-    if is_stdin_null() && !args.options.has_key() {
-        stdin = Some(Blob::try_from(upload_stdin(&client).await?.object)?);
+    if command.stdin_kind == StdinKind::Null && !args.options.has_key() {
+        stdin = Some(command.store_stdin(&client).await?);
     }
     let words = &args.command[1..];
     let is_moot = args.times == Times::Auto && args.originals().is_empty();
@@ -119,8 +120,12 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
         job.key += &key_suffix;
         let (task, joined) = match run(context, &client, &job).await {
             // The key may name this command with its input, as one that was made up for it does.
-            Err(error) if withholds && is_key_in_use(&error) && is_stdin_finite() => {
-                stdin = Some(Blob::try_from(upload_stdin(&client).await?.object)?);
+            Err(error)
+                if withholds
+                    && is_key_in_use(&error)
+                    && command.stdin_kind != StdinKind::Stream =>
+            {
+                stdin = Some(command.store_stdin(&client).await?);
                 continue;
             }
             ran => ran?,
@@ -129,7 +134,7 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
         match output.code {
             None if stdin.is_some() => bail!("it gave no exit code"),
             None => {
-                stdin = Some(Blob::try_from(upload_stdin(&client).await?.object)?);
+                stdin = Some(command.store_stdin(&client).await?);
                 key_suffix += "-with-input";
             }
             Some(code) => {
@@ -145,6 +150,9 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
             }
         }
     };
+    if command.settings.stdin_is_file && stdin.is_some() {
+        stdin::leave_at(output.stdin_offset)?;
+    }
     deliver(context, &client, &output, &args).await?;
     if let Some(path) = args.unmounted().filter(|_| code != 0 && io::stderr().is_terminal()) {
         note(format!("note: it cannot see {path}, or any file here; try `--dir .::/`"));
@@ -164,6 +172,7 @@ struct StoredCommand {
     env: Vec<String>,
     mounts: Vec<(String, Mount)>,
     settings: Settings<Blob>,
+    stdin_kind: StdinKind,
 }
 
 impl StoredCommand {
@@ -185,10 +194,12 @@ impl StoredCommand {
         let mounts = try_join_all(args.dirs.iter().map(|dir| mount(client, dir)));
         let (module, mounts) = tokio::try_join!(module, mounts)?;
         let (mut mounts, linked): (Vec<_>, Vec<_>) = mounts.into_iter().unzip();
-        let hard_links = match hard_links::list(&linked) {
-            list if list.is_empty() => None,
-            list => Some(client.put_bytes(list).await?),
-        };
+        let table = hard_links::between(&linked);
+        if !table.is_empty() {
+            let table = client.store().labelled("hard links").put_tree(entries(table)).await?;
+            mounts.push((format!("/{TABLE}"), Mount::Folder(table.object.try_into()?)));
+        }
+        let stdin_kind = StdinKind::of_this_process();
         let mut words = args.command.clone();
         match args.image {
             Some(_) => mounts.insert(0, ("/".into(), Mount::Folder(module.clone().try_into()?))),
@@ -199,28 +210,37 @@ impl StoredCommand {
             cores: args.cores.unwrap_or(1),
             more_args: store_if_long(client, &mut words).await?,
             more_env: store_if_long(client, &mut env).await?,
-            hard_links,
+            stdin_is_file: args.image.is_some() && stdin_kind == StdinKind::File,
             ..Settings::default()
         };
-        Ok(Self { module: module.handle, name, words, env, mounts, settings })
+        Ok(Self { module: module.handle, name, words, env, mounts, settings, stdin_kind })
+    }
+
+    async fn store_stdin(&self, client: &Client) -> Result<StoredStdin> {
+        match self.settings.stdin_is_file {
+            true => StoredStdin::of_file(client).await,
+            false => StoredStdin::of_stream(client).await,
+        }
     }
 
     /// Arguments that have their defaults are left off the end, since they are in a result's key.
     fn job(
         &self,
-        stdin: &Option<Blob>,
+        stdin: &Option<StoredStdin>,
         times: &Option<Tree>,
         may_add_times: bool,
     ) -> Result<JobRequest, Error> {
-        let Self { module, name, words, env, mounts, settings } = self;
+        let Self { module, name, words, env, mounts, settings, stdin_kind } = self;
         let is_native = module.kind == ObjectKind::Tree;
-        // A native program can tell a pipe, a file and /dev/null apart. Input that may be withheld is a pipe.
-        let withholds = stdin.is_none() || (is_native && !is_stdin_finite());
-        let stdin = stdin.as_ref().filter(|_| !(is_native && is_stdin_null()));
-        let lists = [&settings.more_args, &settings.more_env, &settings.hard_links];
+        // A native program can tell a pipe, a file and /dev/null apart. This flag makes given input a pipe.
+        let withholds = stdin.is_none() || (is_native && *stdin_kind == StdinKind::Stream);
+        let whole_stdin = stdin.as_ref().and_then(|it| it.whole.clone());
+        let stdin = stdin.as_ref().filter(|_| !(is_native && *stdin_kind == StdinKind::Null));
+        let stdin = stdin.map(|it| &it.unread);
+        let lists = [&settings.more_args, &settings.more_env];
         if is_native || lists.iter().any(|it| it.is_some()) {
             let checks_times = may_add_times && times.is_none();
-            let settings = Settings { checks_times, ..settings.clone() };
+            let settings = Settings { checks_times, whole_stdin, ..settings.clone() };
             JobRequest::new(*module, name, &(words, env, stdin, mounts, withholds, times, settings))
         } else if times.is_some() {
             JobRequest::new(*module, name, &(words, env, stdin, mounts, withholds, times))
@@ -380,16 +400,6 @@ async fn store_if_long(client: &Client, list: &mut Vec<String>) -> Result<Option
     Ok(Some(client.put_bytes(text).await?))
 }
 
-fn is_stdin_null() -> bool {
-    let is_device = |mode| FileType::from_raw_mode(mode) == FileType::CharacterDevice;
-    fstat(io::stdin()).is_ok_and(|it| is_device(it.st_mode) && it.st_rdev == makedev(1, 3))
-}
-
-fn is_stdin_finite() -> bool {
-    let is_file = |mode| FileType::from_raw_mode(mode) == FileType::RegularFile;
-    is_stdin_null() || fstat(io::stdin()).is_ok_and(|it| is_file(it.st_mode))
-}
-
 fn is_key_in_use(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(Error::Submit(SubmitError::KeyInUse)))
 }
@@ -464,13 +474,7 @@ async fn deliver(
     }
     let mut paths = moves.split(|&byte| byte == 0).map(|it| OsStr::from_bytes(it).into());
     let moves = std::iter::from_fn(|| paths.next().zip(paths.next())).collect();
-    let mut list = Vec::new();
-    if let Some(blob) = &output.hard_links {
-        copy(client, blob, &mut list).await?;
-    }
-    let list = Vec::from_iter(String::from_utf8_lossy(&list).split('\0').map(String::from));
-    let (files, hard_links) = (output.files.object(), hard_links_in(&list));
-    let originals = Originals { mounts: args.originals(), moves, hard_links };
+    let (files, originals) = (output.files.object(), Originals { mounts: args.originals(), moves });
     let local = client.files();
     let stage = local.stage_merge(files, folder, originals, fetch_progress());
     fetch(stage).await.map(drop).with_context(unwritable)

@@ -8,6 +8,7 @@ pub mod join;
 mod outputs;
 pub mod rerun;
 pub mod run;
+mod stdin;
 pub mod submit;
 mod times;
 

@@ -47,8 +47,11 @@ pub async fn put(context: &Context, args: PutArgs) -> Result<()> {
     let mut local = client.local_path(&args.path);
     local.honours_ignore_files = !args.no_ignore;
     local.trusts_index = !args.reread;
-    let local = (args.path != Path::new("-")).then_some(local);
-    print_stored(context, upload_local(&client, local, args.label).await?.0)
+    let stored = match args.path == Path::new("-") {
+        true => upload_input(&client, output::Blocking(std::io::stdin()), args.label).await?,
+        false => upload_local(&client, local, args.label).await?.0,
+    };
+    print_stored(context, stored)
 }
 
 fn print_stored(context: &Context, stored: Stored) -> Result<()> {
@@ -59,39 +62,36 @@ fn print_stored(context: &Context, stored: Stored) -> Result<()> {
 }
 
 pub async fn upload(client: &Client, path: &Path) -> Result<Stored> {
-    Ok(upload_local(client, Some(client.local_path(path)), None).await?.0)
+    Ok(upload_local(client, client.local_path(path), None).await?.0)
 }
 
 pub async fn upload_noting_links(
     client: &Client,
     path: &Path,
 ) -> Result<(Object, Vec<LinkedName>)> {
-    let (stored, linked) = upload_local(client, Some(client.local_path(path)), None).await?;
+    let (stored, linked) = upload_local(client, client.local_path(path), None).await?;
     Ok((stored.object, linked))
 }
 
-pub async fn upload_stdin(client: &Client) -> Result<Stored> {
-    Ok(upload_local(client, None, None).await?.0)
+/// Stores what `input` reads from standard input.
+pub async fn upload_input(
+    client: &Client,
+    input: impl std::io::Read + Send + 'static,
+    label: Option<String>,
+) -> Result<Stored> {
+    let store = client.store().labelled(label.as_deref().unwrap_or("standard input"));
+    let stored = store.put_stream(input, upload_progress()).await;
+    stored.map_err(Error::from).context("cannot store standard input")
 }
 
-/// With no path, it stores standard input.
 async fn upload_local(
     client: &Client,
-    local: Option<LocalPath>,
+    local: LocalPath,
     label: Option<String>,
 ) -> Result<(Stored, Vec<LinkedName>)> {
-    let path = local.as_ref().map(|it| it.path.clone());
-    let default_label = || path.as_deref().map_or("standard input".into(), path_label);
-    let store = client.store().labelled(&label.unwrap_or_else(default_label));
-    let progress = upload_progress();
-    let stored = match local {
-        Some(local) => LocalFiles::new(&store).put_path_noting_links(local, progress).await,
-        None => store
-            .put_stream(output::Blocking(std::io::stdin()), progress)
-            .await
-            .map(|it| (it, Vec::new())),
-    };
-    let path = path.unwrap_or("standard input".into());
+    let path = local.path.clone();
+    let store = client.store().labelled(&label.unwrap_or_else(|| path_label(&path)));
+    let stored = LocalFiles::new(&store).put_path_noting_links(local, upload_progress()).await;
     stored.map_err(Error::from).with_context(|| format!("cannot store {}", path.display()))
 }
 

@@ -608,13 +608,39 @@ fn a_command_exits_without_running_destructors_beside_its_threads() {
     Running::start(jobs.env("LD_PRELOAD", library(&cluster, aborts))).ok();
 }
 
-/// This is an open bug: see journal/hard-links.md.
 #[test]
-#[should_panic(expected = "they are two files")]
 fn a_handle_keeps_hard_links() {
     let cluster = one_node();
     fs::hard_link(cluster.write("in/a", "1"), cluster.path("in/b")).unwrap();
     assert!(succeeds(&cluster, &["get", &cluster.put(&cluster.path("in")), "-o", "out"]));
     cluster.write("out/a", "2");
     assert_eq!(read(&cluster, "out/b"), "2", "they are two files");
+    assert_eq!(fs::read_dir(cluster.path("out")).unwrap().count(), 2);
+}
+
+#[test]
+fn a_handle_depends_only_on_the_links_inside_its_folder() {
+    let cluster = one_node();
+    let put = |name| cluster.put(&cluster.path(name));
+    let link = |to| fs::hard_link(cluster.path("in/sub/a"), cluster.path(to)).unwrap();
+    // This is enough for the folder to get an index.
+    let text = "x".repeat(1 << 20);
+    let [_, second] = ["in/sub/a", "in/sub/b"].map(|name| cluster.write(name, &text));
+    let of_copies = put("in");
+    link("outside");
+    assert_eq!(put("in"), of_copies);
+
+    fs::remove_file(&second).unwrap();
+    link("in/sub/b");
+    let (of_links, of_part) = (put("in"), put("in/sub"));
+    assert_ne!(of_links, of_copies);
+    link("in/c");
+    assert_eq!(put("in/sub"), of_part);
+    assert!(succeeds(&cluster, &["get", &put("in"), "-o", "out"]));
+    assert_eq!((put("out"), put("out/sub")), (put("in"), of_part));
+
+    fs::remove_file(cluster.path("in/c")).unwrap();
+    assert_eq!(put("in"), of_links);
+    fs::remove_file(&second).and_then(|()| fs::write(&second, text)).unwrap();
+    assert_eq!(put("in"), of_copies);
 }

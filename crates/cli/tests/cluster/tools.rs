@@ -328,6 +328,27 @@ fn two_hard_links_are_one_file() {
 }
 
 #[test]
+fn hard_links_hold_in_a_handle_between_mounts_and_in_a_folder_that_has_moved() {
+    let cluster = Cluster::start_with("--nodes 1");
+    cluster.write("src/y/keep", "");
+    let first = cluster.write("src/x/a", "1");
+    for other in ["src/y/b", "outside"] {
+        fs::hard_link(&first, cluster.path(other)).unwrap();
+    }
+    let handle = format!("--dir={}::/in", cluster.put(&cluster.path("src")));
+    let file = format!("--dir={}::/file", cluster.path("outside"));
+    let printed = |steps: &[&str]| reused_and_printed(&cluster, &[&handle, &file], steps).1;
+    assert_eq!(printed(&["append /in/y/b 2", "cat /in/x/a", "cat /src/x/a"]), "12\n1\n");
+    assert_eq!(printed(&["append /file 2", "cat /src/y/b"]), "12\n");
+
+    let steps = ["mv /src/y /src/z", "append /src/x/a 2"];
+    assert!(exec(&cluster, &["-o", &cluster.path("out")], &steps).finish().0);
+    assert_eq!(fs::read_to_string(cluster.path("out/src/z/b")).unwrap(), "12");
+    cluster.write("out/src/x/a", "3");
+    assert_eq!(fs::read_to_string(cluster.path("out/src/z/b")).unwrap(), "3");
+}
+
+#[test]
 fn a_command_that_exceeds_a_limit_keeps_what_it_printed() {
     let cluster = Cluster::start_with("--nodes 1");
     cluster.write("src/a", "text");

@@ -1,11 +1,11 @@
 //! Gives `kiln-steps` the attempt's blobs and trees.
 
-use std::cell::RefCell;
+use std::{cell::RefCell, pin::pin};
 
 use futures::FutureExt;
 use kiln::{Blob, Content, Tree};
 use kiln_ninja::Dyndep;
-use kiln_steps::{Amendment, BlobId, Item, Result, Store, TreeId};
+use kiln_steps::{Amendment, BlobId, HARD_LINKS, Item, Result, Store, TreeId};
 
 #[derive(Default)]
 pub(crate) struct Objects {
@@ -56,7 +56,17 @@ impl Store for Objects {
     fn list(&self, tree: TreeId) -> Result<Vec<(String, Item)>> {
         let entries = self.tree(tree).entries().now_or_never().expect("a listing never yields");
         let entries = entries.map_err(sentence)?.into_iter();
-        Ok(entries.map(|entry| (entry.name, self.item(entry.content))).collect())
+        let mut entries = Vec::from_iter(entries.map(|it| (it.name, self.item(it.content))));
+        let folder = self.tree(tree);
+        let mut lookup = pin!(folder.get(HARD_LINKS));
+        let table = (0..2).find_map(|_| lookup.as_mut().now_or_never());
+        let table = table.expect("a lookup yields only once");
+        if let Some(table) = table.map_err(sentence)?
+            && let Err(index) = entries.binary_search_by(|it| it.0.as_str().cmp(HARD_LINKS))
+        {
+            entries.insert(index, (HARD_LINKS.into(), self.item(table)));
+        }
+        Ok(entries)
     }
 
     fn make_tree(&self, entries: Vec<(&str, Item)>) -> Result<TreeId> {

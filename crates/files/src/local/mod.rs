@@ -4,6 +4,7 @@
 //! file was, and that still holds for every file whose [`Stamp`] is unchanged. Git's index works the
 //! same way. A stamp goes into the index only if it was proved as the file was [`read`].
 
+mod hard_links;
 #[path = "../../../../sdk/rust/kiln/src/testing/ignore.rs"]
 mod ignore;
 mod index;
@@ -12,6 +13,7 @@ mod scan;
 mod stamp;
 
 use std::{
+    collections::BTreeMap,
     ffi::{OsStr, OsString},
     io,
     os::fd::AsFd,
@@ -19,6 +21,7 @@ use std::{
     sync::Arc,
 };
 
+pub use hard_links::LinkedName;
 pub use ignore::IGNORE_FILE;
 use kiln_types::{Handle, PackId};
 pub(super) use read::{CheckedFile, hash_file};
@@ -80,15 +83,6 @@ pub(super) struct Scanned {
     pub linked_names: Vec<LinkedName>,
 }
 
-/// One name of a file that has several.
-#[derive(Clone, Debug)]
-pub struct LinkedName {
-    /// The file's device and inode.
-    pub file: (u64, u64),
-    /// It is relative to what was scanned.
-    pub path: PathBuf,
-}
-
 /// One name in a folder, or the root, whose name is empty.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct ScannedEntry {
@@ -139,7 +133,7 @@ impl LocalPath {
         &self,
         folder: &Folder,
         names: Vec<OsString>,
-    ) -> io::Result<Vec<ScannedEntry>> {
+    ) -> io::Result<Vec<(ScannedEntry, Vec<LinkedName>)>> {
         scan::scan_entries(self, folder, names)
     }
 
@@ -182,27 +176,29 @@ impl ScannedEntry {
         }
     }
 
-    /// Puts `kind` at `path` in this folder, unless something is in the way. `previous` is what the
-    /// index had for this folder.
-    pub fn add(&mut self, path: &Path, kind: EntryKind, previous: Option<&Self>) {
-        let mut names = path.iter();
-        let (Some(name), EntryKind::Folder { children, .. } | EntryKind::MadeFolder(children)) =
-            (names.next(), &mut self.kind)
+    /// Puts each of `made` at its path in this folder, unless something is in the way. `previous` is
+    /// what the index had for this folder.
+    pub fn add(&mut self, made: Vec<(PathBuf, EntryKind)>, previous: Option<&Self>) {
+        let (EntryKind::Folder { children, .. } | EntryKind::MadeFolder(children)) = &mut self.kind
         else {
             return;
         };
-        let find = |entries: &[Self]| entries.binary_search_by(|it| (*it.name).cmp(name));
-        let earlier = previous.and_then(|it| it.children().get(find(it.children()).ok()?));
-        match (find(children), names.as_path()) {
-            (Ok(index), rest) => children[index].add(rest, kind, earlier),
-            (Err(index), rest) if rest.as_os_str().is_empty() => {
-                children.insert(index, scan::carry_over(name.into(), kind, earlier));
-            }
-            (Err(index), rest) => {
-                let folder = EntryKind::MadeFolder(Vec::new());
-                children.insert(index, Self { name: name.into(), kind: folder, content: None });
-                children[index].add(rest, kind, earlier);
-            }
+        let mut by_name = BTreeMap::<OsString, Vec<(PathBuf, _)>>::new();
+        for (path, kind) in made {
+            let mut names = path.iter();
+            let Some(name) = names.next() else { continue };
+            by_name.entry(name.into()).or_default().push((names.as_path().into(), kind));
+        }
+        for (name, mut inside) in by_name {
+            let find = |entries: &[Self]| entries.binary_search_by(|it| it.name.cmp(&name));
+            let earlier = previous.and_then(|it| it.children().get(find(it.children()).ok()?));
+            let index = find(children).unwrap_or_else(|index| {
+                let own = inside.extract_if(.., |it| it.0.as_os_str().is_empty()).next();
+                let kind = own.map_or(EntryKind::MadeFolder(Vec::new()), |it| it.1);
+                children.insert(index, scan::carry_over(name.clone(), kind, earlier));
+                index
+            });
+            children[index].add(inside, earlier);
         }
         self.content = scan::carried_content(&self.kind, previous);
     }

@@ -9,6 +9,7 @@ use std::{
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
+use kiln_format::hard_links::TABLE;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustix::{
@@ -91,7 +92,7 @@ pub fn scan_entries(
     local: &LocalPath,
     folder: &Folder,
     names: Vec<OsString>,
-) -> io::Result<Vec<ScannedEntry>> {
+) -> io::Result<Vec<(ScannedEntry, Vec<LinkedName>)>> {
     let parent = Parent { folder, mount: local.mount_of(folder), rules: &[] };
     let entries = names.into_par_iter().map(|name| {
         let local = local.join(&name);
@@ -102,7 +103,8 @@ pub fn scan_entries(
             has_missed: false.into(),
             linked_names: Mutex::default(),
         };
-        scan.entry(&parent, name, &local.path, local.previous().as_ref())
+        let entry = scan.entry(&parent, name, &local.path, local.previous().as_ref())?;
+        Ok(entry.map(|it| (it, scan.linked_names.into_inner())))
     });
     on_threads(|| entries.filter_map(Result::transpose).collect())
 }
@@ -128,7 +130,10 @@ impl Scan<'_> {
 
         let parent = Parent { folder, mount: self.local.mount_of(folder), rules: &rules };
         let earlier = previous.map_or(&[][..], ScannedEntry::children);
-        let is_hidden = |name: &OsStr| is_temporary(name) || self.hides_marks && name == MARK;
+        // A client of format 9 downloads a table of hard links as a folder.
+        let is_hidden = |name: &OsStr| {
+            is_temporary(name) || self.hides_marks && (name == MARK || name == TABLE)
+        };
         let names = names.into_par_iter().filter(|name| !is_hidden(name));
         let children = names.map(|name| {
             let previous = earlier.binary_search_by(|it| it.name.cmp(&name)).ok();

@@ -1,6 +1,7 @@
 //! Downloads objects into a staging folder, and makes them durable there.
 
 use std::{
+    collections::HashMap,
     fs::File,
     io::{self, Seek, SeekFrom, Write},
     os::fd::IntoRawFd,
@@ -13,19 +14,20 @@ use std::{
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use kiln_objects::{StoreClient, StoreError};
-use kiln_types::{Item, Object};
+use kiln_types::{Handle, Item, Object};
 use parking_lot::Mutex;
 use rustix::{
-    fs::{Mode, OFlags, mkdirat, openat, symlinkat},
+    fs::{AtFlags, Mode, OFlags, chmodat, linkat, mkdirat, openat, statat, symlinkat},
     io::Errno,
 };
 
 use super::{
     Originals, Wanted, check_not_temporary,
+    hard_links::{LinkedFile, LinkedPaths},
     staging::{NEW, Site, Staging},
 };
 use crate::{
-    Result,
+    LocalFiles, Result,
     folder::{Folder, MAX_PATH_BYTES},
 };
 
@@ -55,6 +57,9 @@ impl Place {
 /// A folder whose entries after some name have yet to be listed.
 type Unlisted = (Place, Object, Option<String>);
 
+/// A file's place, its bytes and its executable bit.
+type Unwritten = (Place, Object, bool);
+
 pub struct Download<'a> {
     client: &'a StoreClient,
     staging: &'a Staging,
@@ -63,12 +68,18 @@ pub struct Download<'a> {
     made_count: AtomicUsize,
     /// The folders among them, which are synced once they are full.
     folders: Mutex<Vec<Place>>,
+    linked: Mutex<LinkedPaths>,
 }
 
 impl<'a> Download<'a> {
     pub fn new(client: &'a StoreClient, staging: &'a Staging, originals: Originals) -> Self {
-        let (made_count, folders) = Default::default();
-        Self { client, staging, originals: originals.into(), made_count, folders }
+        let (made_count, folders, linked) = Default::default();
+        Self { client, staging, originals: originals.into(), made_count, folders, linked }
+    }
+
+    /// Says what the tables of the folders above the items have.
+    pub fn with_links(self, linked: LinkedPaths) -> Self {
+        Self { linked: linked.into(), ..self }
     }
 
     /// Builds each item at its place, durably. `progress` is given the bytes written so far.
@@ -77,21 +88,59 @@ impl<'a> Download<'a> {
         let wrote = |len_bytes| progress(written_bytes.fetch_add(len_bytes, Relaxed) + len_bytes);
         let is_one_file = matches!(items[..], [(_, Wanted::Item(Item::File { .. }))]);
         let write = |file| self.write_file(file, if is_one_file { 12 } else { 2 }, &wrote);
-        self.files(items).try_for_each_concurrent(FILES_AT_ONCE, write).await?;
+        let (mut firsts, mut others) = (HashMap::new(), Vec::new());
+        let files = self.files(items).try_filter(|file| {
+            let first = self.earlier_name(&mut firsts, file);
+            let is_first = first.is_none();
+            others.extend(first.map(|first| (first, file.clone())));
+            std::future::ready(is_first)
+        });
+        files.try_for_each_concurrent(FILES_AT_ONCE, write).await?;
+        for (first, file) in others {
+            // Where the file system has no hard links, or no more for this file, it is a copy.
+            if self.link(first, &file).await.is_err() {
+                write(file).await?;
+            }
+        }
         self.sync().await
     }
 
-    /// Makes the folders and symlinks among and inside `items`, and yields the files.
-    fn files(
+    /// Where the same file is staged already, if this is not its first name.
+    fn earlier_name(
         &self,
-        items: Vec<(Place, Wanted)>,
-    ) -> impl Stream<Item = Result<(Place, Object, bool)>> + '_ {
+        firsts: &mut HashMap<(LinkedFile, Handle, bool), PathBuf>,
+        (place, blob, executable): &Unwritten,
+    ) -> Option<PathBuf> {
+        let file = self.linked.lock().file_at(&place.path)?;
+        let first = firsts.entry((file, blob.handle, *executable)).or_insert(place.staged.clone());
+        (*first != place.staged).then(|| first.clone())
+    }
+
+    async fn link(&self, first: PathBuf, (place, _, executable): &Unwritten) -> Result<()> {
+        let find =
+            move |site: &Site| site.staging.locate(&first).map(|(at, it)| (at, it.to_owned()));
+        let (from, old) = self.staging.run(find).await?;
+        let link = move |at: Folder, name: &Path, mode: Mode| {
+            // No name may make the file more public than its original was.
+            let had = Mode::from_raw_mode(statat(&from, &old, AtFlags::empty())?.st_mode);
+            chmodat(&from, &old, had & (mode | Mode::RWXU), AtFlags::empty())?;
+            linkat(&from, &old, at, name, AtFlags::empty())
+        };
+        self.make(place, default_mode(*executable), link).await
+    }
+
+    /// Makes the folders and symlinks among and inside `items`, and yields the files.
+    fn files(&self, items: Vec<(Place, Wanted)>) -> impl Stream<Item = Result<Unwritten>> + '_ {
         let next_page = move |(mut items, mut unlisted): (Vec<_>, Vec<Unlisted>)| async move {
             if items.is_empty() {
                 let Some((place, tree, after)) = unlisted.pop() else {
                     return Ok::<_, StoreError>(None);
                 };
                 let page = self.client.list(&tree, after.as_deref(), PAGE_LEN).await?;
+                if after.is_none() {
+                    let linked = LocalFiles::new(self.client).hard_links(&tree).await?;
+                    self.linked.lock().add(&place.path, linked);
+                }
                 if let Some(last) = page.get(PAGE_LEN - 1) {
                     unlisted.push((place.clone(), tree, Some(last.name.clone())));
                 }
@@ -132,7 +181,7 @@ impl<'a> Download<'a> {
 
     async fn write_file(
         &self,
-        (place, blob, executable): (Place, Object, bool),
+        (place, blob, executable): Unwritten,
         pieces_at_once: usize,
         wrote: &impl Fn(u64),
     ) -> Result<()> {
@@ -140,7 +189,7 @@ impl<'a> Download<'a> {
             return Err(StoreError::Invalid(format!("{} cannot exist", blob.handle)));
         }
         let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-        let mode = if executable { 0o777 } else { 0o666 };
+        let mode = default_mode(executable);
         let created = self.make(&place, mode, move |at, name, mode| openat(at, name, flags, mode));
         let mut file = File::from(created.await?);
         let mut pieces = self.client.stream_ahead(&blob, 0..u64::MAX, pieces_at_once);
@@ -208,6 +257,10 @@ impl<'a> Download<'a> {
         self.staging
             .run(move |site| work(site, &place).map_err(|it| site.error_at(&place.path, it)))
     }
+}
+
+fn default_mode(executable: bool) -> u32 {
+    if executable { 0o777 } else { 0o666 }
 }
 
 /// Closes a file. Dropping it throws away the error of closing it, which is where a file server that is full

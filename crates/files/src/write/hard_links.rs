@@ -1,43 +1,52 @@
-//! Makes one file of downloaded files that were one for the program that wrote them.
+//! Reads which names of a stored tree are one file.
 
 use std::{
-    collections::BTreeSet,
-    io,
-    path::{Component, Path, PathBuf},
+    collections::HashMap,
+    path::{Path, PathBuf},
 };
 
-use rustix::fs::{AtFlags, FileType, linkat, renameat};
+use kiln_format::hard_links::{TABLE, Table, files_in};
+use kiln_types::{Item, Object};
 
-use super::staging::Site;
-use crate::folder::file_type;
+use super::Wanted;
+use crate::{LocalFiles, Result};
 
-const SPARE_NAME: &str = "link";
-
-/// Each of `files` has the paths of one file in the staged folder `root`. They come from the cluster,
-/// so any that does not lead to a file in that folder is passed over.
-pub fn join_staged(site: &Site, root: &Path, files: &[Vec<String>]) -> io::Result<()> {
-    let (staging, mut changed) = (&site.staging, BTreeSet::new());
-    for paths in files {
-        // The most private comes first, so that no name makes the file more public than it was.
-        let found = BTreeSet::from_iter(paths.iter().filter_map(|it| find(site, root.join(it))));
-        let mut found = found.into_iter().map(|(_, path)| path);
-        let Some(first) = found.next() else { continue };
-        let (from, old) = staging.locate(&first)?;
-        for path in found {
-            // Where the file system has no hard links, or no more for this file, it stays a copy.
-            if linkat(&from, old, staging, SPARE_NAME, AtFlags::empty()).is_ok() {
-                let (to, new) = staging.locate(&path)?;
-                renameat(staging, SPARE_NAME, to, new)?;
-                changed.extend(path.parent().map(|it| Path::new(&site.name).join(it)));
-            }
-        }
-    }
-    site.sync_folders(changed.iter().map(PathBuf::as_path).collect())
+/// A file that has several names.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LinkedFile {
+    number: usize,
+    pub name_count: usize,
 }
 
-/// Gives the path of a staged file after what others may do with it.
-fn find(site: &Site, path: PathBuf) -> Option<(u32, PathBuf)> {
-    path.components().all(|it| matches!(it, Component::Normal(_))).then_some(())?;
-    let stat = site.staging.locate(&path).and_then(|(at, name)| at.stat(name)).ok()??;
-    (file_type(&stat) == FileType::RegularFile).then_some((stat.st_mode & 0o077, path))
+/// The file that each linked path stands for.
+#[derive(Default)]
+pub struct LinkedPaths(HashMap<PathBuf, LinkedFile>);
+
+impl LinkedPaths {
+    /// Folders must be added from the outside in, since an outer table has more of a file's names.
+    pub fn add(&mut self, folder: &Path, files: Vec<Vec<String>>) {
+        for paths in files {
+            let file = LinkedFile { number: self.0.len(), name_count: paths.len() };
+            paths.iter().for_each(|path| _ = self.0.entry(folder.join(path)).or_insert(file));
+        }
+    }
+
+    pub fn file_at(&self, path: &Path) -> Option<LinkedFile> {
+        self.0.get(path).copied()
+    }
+}
+
+impl LocalFiles {
+    /// The paths of each file that can be reached through several of a folder's entries. They come from
+    /// the cluster, so they may be anything.
+    pub async fn hard_links(&self, folder: &Object) -> Result<Vec<Vec<String>>> {
+        let found = self.store.lookup(folder, TABLE).await?;
+        let Some(Item::Folder(table)) = found.map(|it| it.item) else { return Ok(Vec::new()) };
+        let rows = self.entries(&table).await?.into_iter().filter_map(|row| match row {
+            (name, Wanted::Item(Item::Symlink(to))) => Some((name.into_string().ok()?, to)),
+            _ => None,
+        });
+        let owned = |paths: Vec<&str>| paths.into_iter().map(String::from).collect();
+        Ok(files_in(&Table::from_iter(rows)).map(owned).collect())
+    }
 }

@@ -16,7 +16,6 @@ use rustix::fs::{FileType, Stat, readlinkat};
 use super::{
     Staged, Wanted,
     download::{Download, Place},
-    hard_links::join_staged,
     lock::Lock,
     mark::{self, MARK},
     moves::{Executable, Moves, explain_clash},
@@ -47,8 +46,6 @@ pub struct Originals {
     pub mounts: Vec<Original>,
     /// The path that each thing first had, if the program moved it, by its path in the tree.
     pub moves: HashMap<PathBuf, PathBuf>,
-    /// The paths in the tree of each file that the program left with several names.
-    pub hard_links: Vec<Vec<String>>,
 }
 
 impl Originals {
@@ -150,7 +147,6 @@ impl LocalFiles {
         Download::new(&self.store, &staging, originals.clone()).run(items, progress).await?;
         staging.target_lock = Some(Lock::take(&to_lock, path).await?);
         let plan = move |moves: &mut Moves| {
-            join_staged(moves.site, &root.staged, &originals.hard_links)?;
             // The first pass moves nothing, and finds what is in the way.
             // It notes the limits, since an original may be among the files that are replaced.
             let mut limits = HashMap::new();

@@ -4,7 +4,7 @@
 //! own. It is locked from the comparison until the last move.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashMap, HashSet},
     ffi::{OsStr, OsString},
     io,
     path::{Component, Path, PathBuf},
@@ -13,12 +13,14 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kiln_types::{Item, Object};
+use parking_lot::Mutex;
 use rustix::io::Errno;
 use tokio::task::spawn_blocking;
 
 use super::{
     Staged, Wanted, check_not_temporary,
     download::{Download, PAGE_LEN, Place},
+    hard_links::{LinkedFile, LinkedPaths},
     lock::Lock,
     mark::{self, MARK},
     moves::{Executable, Moves, explain_clash},
@@ -52,6 +54,42 @@ struct Found {
     entries: Vec<ScannedEntry>,
     /// Outputs whose names lead to something that is spelt otherwise, as where case is ignored.
     aliases: Vec<OsString>,
+    links: Links,
+}
+
+/// Compares which names should be one file with which are.
+#[derive(Default)]
+struct Links {
+    wanted: LinkedPaths,
+    /// The device and inode at each path whose file has several names.
+    found: HashMap<PathBuf, (u64, u64)>,
+    /// The paths in either that have the right bytes, by the file that they should be.
+    unchanged: BTreeMap<Result<LinkedFile, PathBuf>, Vec<(PathBuf, Item)>>,
+}
+
+impl Links {
+    fn note_unchanged(&mut self, path: &Path, item: Item) {
+        let file = self.wanted.file_at(path);
+        if file.is_some() || self.found.contains_key(path) {
+            let names = self.unchanged.entry(file.ok_or_else(|| path.into())).or_default();
+            names.push((path.into(), item));
+        }
+    }
+
+    /// Replaces the files that are right but for their links.
+    fn changes(&mut self) -> Vec<(PathBuf, SyncChange)> {
+        let (mut claimed, mut wrong) = (HashSet::new(), Vec::new());
+        for (file, names) in std::mem::take(&mut self.unchanged) {
+            let inode = self.found.get(&names[0].0);
+            let is_right = names.len() == file.map_or(1, |it| it.name_count)
+                && names.iter().all(|it| self.found.get(&it.0) == inode)
+                && inode.is_some_and(|it| claimed.insert(it));
+            if !is_right {
+                wrong.extend(names);
+            }
+        }
+        wrong.into_iter().map(|(path, it)| (path, SyncChange::Replace(Wanted::Item(it)))).collect()
+    }
 }
 
 impl LocalFiles {
@@ -86,9 +124,12 @@ impl LocalFiles {
 
         let (scanned, folder) = (local.clone(), target.clone());
         let found = spawn_blocking(move || find(&scanned, &folder, names)).await?;
-        let Found { entries: mut found, aliases } =
+        let Found { entries: mut found, aliases, links } =
             found.map_err(|error| StoreError::Local(error.to_string()))?;
-        let mut changes = self.changes(&target, pair_up("".as_ref(), entries, &mut found)).await?;
+        let (links, pairs) = (Mutex::new(links), pair_up("".as_ref(), entries, &mut found));
+        let mut changes = self.changes(&target, &links, pairs).await?;
+        let mut links = links.into_inner();
+        changes.extend(links.changes());
         changes.sort_by_key(|(_, change)| !matches!(change, SyncChange::Remove));
         let kept = Vec::from_iter(found.iter().map(|it| it.name.clone()).chain([MARK.into()]));
         spawn_blocking(move || found.iter().for_each(|it| local.join(&it.name).remember(it)))
@@ -105,7 +146,10 @@ impl LocalFiles {
             items.extend(wanted.map(|wanted| (place.clone(), wanted)));
             steps.push((place, step));
         }
-        Download::new(&self.store, &staging, Default::default()).run(items, progress).await?;
+        Download::new(&self.store, &staging, Default::default())
+            .with_links(links.wanted)
+            .run(items, progress)
+            .await?;
         let plan = move |site: &Site| {
             if steps.len() > 1 && aliases.is_empty() && switch::carry_out(site, by_path(&steps))? {
                 return Ok(());
@@ -126,11 +170,13 @@ impl LocalFiles {
     async fn changes(
         &self,
         target: &Arc<Folder>,
+        links: &Mutex<Links>,
         mut pairs: Vec<Pair<'_>>,
     ) -> Result<Vec<(PathBuf, SyncChange)>> {
         let mut changes = Vec::new();
         while !pairs.is_empty() {
-            let level = Vec::from_iter(pairs.drain(..).map(|pair| self.compare(target, pair)));
+            let level =
+                Vec::from_iter(pairs.drain(..).map(|pair| self.compare(target, links, pair)));
             let mut level = stream::iter(level).buffer_unordered(COMPARISONS_AT_ONCE);
             while let Some((path, own, inside)) = level.try_next().await? {
                 changes.extend(own.into_iter().map(|change| (path.clone(), change)));
@@ -144,6 +190,7 @@ impl LocalFiles {
     async fn compare<'a>(
         &self,
         target: &Arc<Folder>,
+        links: &Mutex<Links>,
         (path, wanted, found): Pair<'a>,
     ) -> Result<(PathBuf, Vec<SyncChange>, Vec<Pair<'a>>)> {
         let changed = |path, changes| Ok((path, changes, Vec::new()));
@@ -151,11 +198,17 @@ impl LocalFiles {
         let Some(found) = found else { return changed(path, vec![SyncChange::Add(wanted)]) };
         let entries = match (wanted, matches!(found.kind, EntryKind::Folder { .. })) {
             (Wanted::Folder(entries), true) => entries,
-            (Wanted::Item(Item::Folder(tree)), true) => self.entries(&tree).await?,
+            (Wanted::Item(Item::Folder(tree)), true) => {
+                let (entries, linked) = (self.entries(&tree).await?, self.hard_links(&tree).await?);
+                links.lock().wanted.add(&path, linked);
+                entries
+            }
             (Wanted::Item(item @ (Item::File { .. } | Item::Symlink(_))), false) => {
-                let is_there = is_same(target, &path, &item, found).await?;
-                let change = (!is_there).then_some(SyncChange::Replace(Wanted::Item(item)));
-                return changed(path, Vec::from_iter(change));
+                if !is_same(target, &path, &item, found).await? {
+                    return changed(path, vec![SyncChange::Replace(Wanted::Item(item))]);
+                }
+                links.lock().note_unchanged(&path, item);
+                return changed(path, Vec::new());
             }
             (wanted, _) => return changed(path, vec![SyncChange::Remove, SyncChange::Add(wanted)]),
         };
@@ -235,7 +288,13 @@ fn find(local: &LocalPath, folder: &Folder, names: Vec<OsString>) -> io::Result<
     let (exact, others): (Vec<_>, Vec<_>) =
         names.into_iter().partition(|name| listed.binary_search(name).is_ok());
     let aliases = others.into_iter().filter(|name| matches!(folder.stat(name), Ok(Some(_))));
-    Ok(Found { entries: local.scan_entries(folder, exact)?, aliases: aliases.collect() })
+    let (mut entries, mut links) = (Vec::new(), Links::default());
+    for (entry, linked) in local.scan_entries(folder, exact)? {
+        let top = Path::new(&entry.name);
+        links.found.extend(linked.into_iter().map(|it| (top.join(it.path), it.file)));
+        entries.push(entry);
+    }
+    Ok(Found { entries, aliases: aliases.collect(), links })
 }
 
 /// Removes what `alias` leads to, unless that is one of `kept`.

@@ -5,7 +5,7 @@
 
 use std::{
     fs::File,
-    io::{self, Read, Write},
+    io::{self, Read, Seek, Write},
     os::{
         fd::{AsFd, OwnedFd},
         unix::process::CommandExt,
@@ -30,7 +30,7 @@ use super::{calls, filter, mounts, proc::Processes, stdin::StdinPipe};
 use crate::{
     error::Doing,
     platform,
-    protocol::{InitFds, Report, Setup, send},
+    protocol::{FullReport, InitFds, Report, Setup, send},
     sys::{self, Listener},
 };
 
@@ -40,7 +40,7 @@ pub(super) fn run(fds: InitFds, watchdog: OwnedFd) -> ! {
         join(watchdog, v1_tasks).and_then(|()| supervise(&report, setup, writers, &readers));
     _ = match ended {
         Ok((ending, upper)) => send(report, &ending, &[upper.as_fd()]),
-        Err(error) => send(report, &Report::Failed(error.to_string()), &[]),
+        Err(error) => send(report, &(Report::Failed(error.to_string()), None::<u64>), &[]),
     };
     process::exit(0)
 }
@@ -60,7 +60,7 @@ fn supervise(
     setup: OwnedFd,
     writers: [OwnedFd; 2],
     readers: &[OwnedFd; 2],
-) -> io::Result<(Report, File)> {
+) -> io::Result<(FullReport, File)> {
     let mut bytes = Vec::new();
     File::from(setup).read_to_end(&mut bytes)?;
     let setup: Setup = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
@@ -68,8 +68,9 @@ fn supervise(
     sys::unshare(others | UnshareFlags::NEWNS | UnshareFlags::NEWCGROUP).doing("namespaces")?;
     umask(Mode::from(0o022));
     let outside = mounts::enter_command(&setup)?;
-    send(owner, &Report::Processes, &[outside.processes.folder.as_fd()])?;
-    let (stdin, pipe) = if setup.withholds_stdin {
+    send(owner, &(Report::Processes, None::<u64>), &[outside.processes.folder.as_fd()])?;
+    let file = setup.stdin_offset.map(|_| outside.stdin.try_clone()).transpose()?;
+    let (stdin, pipe) = if setup.withholds_stdin && file.is_none() {
         let pipe = StdinPipe::new(setup.has_stdin.then_some(outside.stdin))?;
         (pipe.commands_end()?, Some(pipe))
     } else {
@@ -90,7 +91,10 @@ fn supervise(
     };
     sys::kill_all_others();
     while !matches!(wait(WaitOptions::empty()), Err(Errno::CHILD)) {}
-    Ok((report, outside.upper))
+    let offset = file.map(|mut it| it.stream_position()).transpose()?;
+    // The view is not told of a seek.
+    let is_wanted = !setup.has_stdin && offset != setup.stdin_offset;
+    Ok(((if is_wanted { Report::WantedStdin } else { report }, offset), outside.upper))
 }
 
 /// Gives up all that the command must not inherit.

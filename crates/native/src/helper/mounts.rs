@@ -102,7 +102,7 @@ pub(super) fn enter_command(setup: &Setup) -> io::Result<Outside> {
     let outside = Outside {
         views: File::from(open_path("/views")?),
         upper: File::open("/scratch/upper")?,
-        stdin: File::open(if setup.has_stdin { view::STDIN } else { "/dev/null" })?,
+        stdin: super::stdin::open(setup).doing("opening standard input")?,
         processes: Processes::prepare().doing("making /proc")?,
     };
     chdir("/root")?;

@@ -1,9 +1,9 @@
-//! Standard input as a pipe. One that may be withheld is a pipe whether or not it is then given, since
+//! Standard input. One that may be withheld is of the same kind whether or not it is then given, since
 //! a program that found it to be one thing and then another could ask for it and then ignore it.
 
 use std::{
-    fs::File,
-    io::{self, PipeReader, PipeWriter, Write},
+    fs::{self, File},
+    io::{self, PipeReader, PipeWriter, Seek, SeekFrom, Write},
     os::{
         fd::{AsFd, OwnedFd},
         unix::fs::FileExt,
@@ -12,9 +12,22 @@ use std::{
 
 use rustix::io::{ioctl_fionbio, ioctl_fionread};
 
-use crate::sys;
+use crate::{protocol::Setup, sys, view};
 
 const PIPE_BYTES: usize = 64 << 10;
+
+/// The working folder must be the view's top.
+pub(super) fn open(setup: &Setup) -> io::Result<File> {
+    if !setup.has_stdin && setup.stdin_offset.is_none() {
+        return File::open("/dev/null");
+    }
+    let mut file = File::open(view::STDIN)?;
+    file.seek(SeekFrom::Start(setup.stdin_offset.unwrap_or(0)))?;
+    if !setup.has_stdin {
+        fs::exists(view::STDIN_IS_OPEN)?;
+    }
+    Ok(file)
+}
 
 pub(super) struct StdinPipe {
     reader: PipeReader,

@@ -11,9 +11,11 @@ use kiln_types::Object;
 
 use super::{
     Halt, INDEX_BITS, ROOT,
+    hard_links::PlacedTable,
     layout::{Layout, Terms},
     wire::{Attributes, Listed},
 };
+use crate::hard_links::LinkedFile;
 
 /// Roughly how much memory each of these takes, including its share of the tables.
 const NODE_BYTES: u64 = 512;
@@ -27,7 +29,11 @@ pub(crate) struct Found {
     pub(super) nodes: Vec<Node>,
     /// The files that it may read, by their shared node ids.
     pub(super) files: HashMap<u64, Index>,
-    own_bytes: u64,
+    /// The paths that it has looked up whose files have several names.
+    pub(crate) linked_names: Vec<(String, LinkedFile)>,
+    /// Whether process 1 has finished opening a standard input that is withheld.
+    pub(super) is_stdin_open: bool,
+    pub(super) own_bytes: u64,
 }
 
 pub(super) struct Node {
@@ -46,6 +52,7 @@ pub(super) enum Body {
     Folder(Folder),
     File(Object),
     Symlink(String),
+    WithheldStdin,
 }
 
 #[derive(Clone)]
@@ -56,6 +63,10 @@ pub(super) struct Folder {
     pub(super) terms: Terms,
     pub(super) is_scratch: bool,
     pub(super) parent_path: PathKey,
+    /// Its path without the first `/`. This is empty, or ends with one.
+    pub(super) prefix: Arc<str>,
+    /// The tables of hard links above it in its mount, outermost first.
+    pub(super) tables: Vec<PlacedTable>,
 }
 
 impl Node {
@@ -77,6 +88,15 @@ impl Node {
         Self::new(Attributes { path, mode, size_bytes, time_ns, links: 1 }, Body::File(object))
     }
 
+    /// It is not empty, so that the kernel passes reads on.
+    pub(super) fn withheld_stdin(path: PathKey) -> Self {
+        let mode = libc::S_IFREG | 0o644;
+        Self::new(
+            Attributes { path, mode, size_bytes: 1, time_ns: UNDATED_NS, links: 1 },
+            Body::WithheldStdin,
+        )
+    }
+
     fn new(attributes: Attributes, body: Body) -> Self {
         let (names, missing_names, listing, was_read) = Default::default();
         Self { attributes, body, names, missing_names, listing, was_read }
@@ -85,7 +105,14 @@ impl Node {
 
 impl Found {
     pub(super) fn new(recorder: Recorder, top: Node) -> Self {
-        Self { recorder, nodes: vec![top], files: HashMap::new(), own_bytes: 0 }
+        Self {
+            recorder,
+            nodes: vec![top],
+            files: HashMap::new(),
+            linked_names: Vec::new(),
+            is_stdin_open: false,
+            own_bytes: 0,
+        }
     }
 
     pub(super) fn size_bytes(&self) -> u64 {
@@ -113,8 +140,12 @@ impl Found {
         } else if index >> INDEX_BITS != 0 {
             return Err(Halt::Memory);
         }
-        let target_bytes = if let Body::Symlink(target) = &node.body { target.len() } else { 0 };
-        self.own_bytes += NODE_BYTES + (name.len() + target_bytes) as u64;
+        let body_bytes = match &node.body {
+            Body::Symlink(target) => target.len(),
+            Body::Folder(it) => it.prefix.len() + size_of_val(&*it.tables),
+            _ => 0,
+        };
+        self.own_bytes += NODE_BYTES + (name.len() + body_bytes) as u64;
         self.nodes[folder].names.insert(name.into(), index);
         self.nodes.push(node);
         Ok(index)

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use kiln_format::image;
+use kiln_format::{hard_links::TABLE, image};
 use kiln_observation::{ObjectId, Recorder};
 use kiln_types::ObjectKind;
 
@@ -82,6 +82,17 @@ impl Layout {
             Some((path, _)) => Err(Error::Invalid(format!("{path:?} must be a folder"))),
             None => Ok(top),
         }
+    }
+
+    /// Hides and returns the table of the files that have names in several mounts.
+    pub(super) fn take_table(&mut self, recorder: &Recorder) -> Option<ObjectId> {
+        let hidden = Self { content: Content::Hidden, ..Self::default() };
+        let Content::Mounted { object, .. } =
+            std::mem::replace(self.at(&[ROOT, TABLE]), hidden).content
+        else {
+            return None;
+        };
+        (recorder.granted(object)?.handle.kind == ObjectKind::Tree).then_some(object)
     }
 
     pub(super) fn has_mounts(&self) -> bool {

@@ -11,6 +11,7 @@
 
 mod files;
 mod found;
+mod hard_links;
 mod layout;
 mod observed;
 mod proc;
@@ -28,7 +29,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use kiln_format::times::{PathKey, Variant, time_in_row};
+use kiln_format::{
+    hard_links::TABLE,
+    times::{PathKey, Variant, time_in_row},
+};
 use kiln_observation::{ObjectId, PAGE_LEN, Recorder};
 use kiln_types::{Item, Object};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -38,6 +42,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::{
     found::{Body, Folder, Node},
+    hard_links::PlacedTable,
     layout::{Content, Layout, Terms},
     proc::Proc,
     wire::{Attributes, Listed},
@@ -47,12 +52,14 @@ pub(crate) use self::{
     proc::{OWN_LINKS, PROCESSES},
     server::{OpenView, Server},
 };
-use crate::{Command, Error, LinkedFile, Source, SourceError};
+use crate::{Command, Error, Source, SourceError};
 
 /// The names in a view's top folder.
 pub(crate) const ROOT: &str = "root";
 pub(crate) const PROC: &str = "proc";
 pub(crate) const STDIN: &str = "stdin";
+/// Process 1 looks this up once it has opened a withheld input. Later requests for that are the command's.
+pub(crate) const STDIN_IS_OPEN: &str = "stdin-is-open";
 
 /// A node id has this many bits for its index in its view, and the view's number above those.
 const INDEX_BITS: u32 = 24;
@@ -68,6 +75,8 @@ pub(crate) enum Halt {
     /// What the owner keeps for the command is over the command's limit.
     Memory,
     Misuse(String),
+    /// The command has asked something of a standard input that is a withheld file.
+    WantedStdin,
     /// The command is being killed, or has ended.
     Ended,
 }
@@ -78,8 +87,8 @@ pub(crate) struct View {
     limit_bytes: u64,
     pub(crate) proc: Proc,
     pub(crate) lists_observed: bool,
-    /// For each name of a file that has several: its first path, and how many it has.
-    hard_links: BTreeMap<PathKey, (PathKey, u32)>,
+    /// The table of the files that have names in several mounts.
+    between_mounts: Option<PlacedTable>,
     /// This is `None` once the command has ended.
     found: Mutex<Option<Found>>,
     halt: Mutex<Option<Halt>>,
@@ -95,13 +104,17 @@ impl View {
         recorder: Recorder,
         source: Arc<dyn Source>,
     ) -> Result<Self, Error> {
-        let layout = Some(Arc::new(Layout::of(command, &recorder)?));
+        let mut layout = Layout::of(command, &recorder)?;
+        let between_mounts =
+            layout.take_table(&recorder).map(|rows| PlacedTable { rows, prefix_bytes: 0 });
         let top = Folder {
             tree: None,
-            layout,
+            layout: Some(Arc::new(layout)),
             terms: Terms::default(),
             is_scratch: false,
             parent_path: TOP,
+            prefix: "".into(),
+            tables: Vec::new(),
         };
         let top = Node::folder(TOP, top);
         Ok(Self {
@@ -110,7 +123,7 @@ impl View {
             limit_bytes: command.limits.memory_bytes,
             proc: Proc::new(processor, command.limits),
             lists_observed: command.lists_observed,
-            hard_links: command.hard_links.iter().flat_map(names_of).collect(),
+            between_mounts,
             found: Mutex::new(Some(Found::new(recorder, top))),
             halt: Mutex::default(),
             halted: CancellationToken::new(),
@@ -160,6 +173,10 @@ impl View {
                 self.found()?.recorder.observe_entry(object);
                 (Some(object), terms, false)
             }
+            (Content::Inherited, _) if parent == 0 && name != ROOT => {
+                return self.look_up_withheld(name);
+            }
+            (Content::Inherited, _) if name == TABLE => return Ok(None),
             (Content::Inherited, Some(tree)) => {
                 (Some(self.observe(tree, name).await?), folder.terms, false)
             }
@@ -172,21 +189,37 @@ impl View {
             if (parent, name) == (0, ROOT) { PathKey::root() } else { parent_path.child(name) };
         let is_mount = matches!(content, Content::Mounted { .. });
         let must_be_folder = layout.is_some() && !is_mount;
-        let empty = Folder { tree: None, layout, terms, is_scratch, parent_path };
+        let tables = match (content, &item) {
+            (Content::Inherited, Some(Item::File { .. } | Item::Folder(_))) => {
+                self.tables(&folder).await?
+            }
+            _ => Vec::new(),
+        };
+        let inner = |tree, tables| {
+            let prefix =
+                if parent == 0 { "".into() } else { format!("{}{name}/", folder.prefix).into() };
+            Node::folder(
+                path,
+                Folder { tree, layout, terms, is_scratch, parent_path, prefix, tables },
+            )
+        };
         let mut node = match (id, item) {
             (_, Some(Item::Symlink(target))) if must_be_folder => {
                 let why = format!("a mount's path leads through {name:?}, a symlink to {target:?}");
                 return Err(Halt::Misuse(why));
             }
-            (tree, Some(Item::Folder(_))) => Node::folder(path, Folder { tree, ..empty }),
-            _ if must_be_folder => Node::folder(path, empty),
+            (tree, Some(Item::Folder(_))) => inner(tree, tables),
+            _ if must_be_folder => inner(None, tables),
             (_, Some(Item::Symlink(target))) => Node::symlink(path, target),
             (Some(id), Some(Item::File { object, executable, .. })) => {
                 self.found()?.recorder.observe_whole(id);
                 let was_read = terms.notes_reads.then_some(false);
-                let (path, links) = self.identity(path);
-                let file = Node::file(path, object, executable || is_mount);
-                Node { was_read, attributes: Attributes { links, ..file.attributes }, ..file }
+                let file = Node { was_read, ..Node::file(path, object, executable || is_mount) };
+                if parent == 0 {
+                    file
+                } else {
+                    self.with_links(file, &tables, &folder.prefix, name).await?
+                }
             }
             _ => {
                 if self.lists_observed {
@@ -199,6 +232,14 @@ impl View {
             node.attributes.time_ns = self.time_in(table, path, node.attributes.time_ns).await?;
         }
         self.found()?.add(parent, name, node).map(Some)
+    }
+
+    fn look_up_withheld(&self, name: &str) -> Result<Option<Index>, Halt> {
+        let mut found = self.found()?;
+        found.is_stdin_open |= name == STDIN_IS_OPEN;
+        (name == STDIN)
+            .then(|| found.add(0, name, Node::withheld_stdin(TOP.child(name))))
+            .transpose()
     }
 
     /// The time of a file whose mount has a table of times.
@@ -218,9 +259,19 @@ impl View {
         })
     }
 
-    /// The path from which a file's inode and time derive, and how many names it has.
-    fn identity(&self, path: PathKey) -> (PathKey, u32) {
-        self.hard_links.get(&path).copied().unwrap_or((path, 1))
+    /// What the inode of a file that has been listed derives from, if it has several names.
+    async fn linked_inode(&self, folder: &Folder, name: &str) -> Result<Option<PathKey>, Halt> {
+        let mount = folder.layout.as_ref().and_then(|it| it.inner.get(name));
+        let (id, tables) = match (mount.map(|it| it.content), folder.tree) {
+            (Some(Content::Mounted { object, .. }), _) => (Some(object), &[][..]),
+            (_, Some(tree)) => (self.found()?.recorder.child(tree, name), &*folder.tables),
+            _ => return Ok(None),
+        };
+        let Some((link, id)) = self.link(tables, &folder.prefix, name).await?.zip(id) else {
+            return Ok(None);
+        };
+        self.found()?.recorder.observe_whole(id);
+        Ok(Some(link.inode(self.object(id)?.handle)))
     }
 
     /// Looks up a name in a tree, records that, and gives its row in the recorder.
@@ -245,7 +296,8 @@ impl View {
         if let Some(listing) = self.found()?.node(index)?.listing.clone() {
             return Ok(listing);
         }
-        let (folder, own_path) = self.found()?.folder(index)?;
+        let (mut folder, own_path) = self.found()?.folder(index)?;
+        folder.tables = self.tables(&folder).await?;
         let mut kinds = match folder.tree {
             Some(tree) => self.observe_listing(tree).await?,
             None => BTreeMap::new(),
@@ -270,12 +322,13 @@ impl View {
             path,
             kind: FileType::Directory,
         });
-        let entries = kinds.into_iter().map(|(name, kind)| Listed {
-            path: self.identity(own_path.child(&name)).0,
-            name,
-            kind,
-        });
-        let listing = Arc::from_iter(dots.into_iter().chain(entries));
+        let mut listing = Vec::from(dots);
+        for (name, kind) in kinds {
+            let linked =
+                if kind.is_file() { self.linked_inode(&folder, &name).await? } else { None };
+            listing.push(Listed { path: linked.unwrap_or(own_path.child(&name)), name, kind });
+        }
+        let listing = Arc::<[Listed]>::from(listing);
         self.found()?.keep_listing(index, listing.clone());
         Ok(listing)
     }
@@ -321,12 +374,6 @@ impl View {
             false => Err(Halt::Source("a read gave the wrong number of bytes".into())),
         }
     }
-}
-
-fn names_of(file: &LinkedFile) -> Vec<(PathKey, (PathKey, u32))> {
-    let key = |path: &String| path.split('/').fold(PathKey::root(), PathKey::child);
-    let keys = Vec::from_iter(file.paths.iter().map(key));
-    keys.iter().map(|&it| (it, (keys[0], keys.len() as u32))).collect()
 }
 
 fn kind_of(item: &Item) -> FileType {

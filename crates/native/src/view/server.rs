@@ -137,7 +137,9 @@ impl Server {
             operation if node & PROC_BIT != 0 => {
                 return self.handle_in_proc(node - PROC_BIT, operation, reply);
             }
-            Operation::Read { offset, len } => return self.read(node, thread, offset, len, reply),
+            Operation::Read { offset, len } if node & FILE_BIT != 0 => {
+                return self.read(node, thread, offset, len, reply);
+            }
             operation => return self.handle_in_view(node, operation, reply),
         };
         reply.send(answer.as_deref().map_err(|it| *it));
@@ -208,7 +210,13 @@ impl Server {
                 }
             }),
             _ => answer_soon(view, reply, async move {
-                Ok(wire::attributes(&it.found()?.node(index)?.attributes))
+                let found = it.found()?;
+                let node = found.node(index)?;
+                match node.body {
+                    Body::WithheldStdin if found.is_stdin_open => Err(Halt::WantedStdin),
+                    Body::WithheldStdin => Ok(wire::changing_attributes(&node.attributes)),
+                    _ => Ok(wire::attributes(&node.attributes)),
+                }
             }),
         }
     }
@@ -217,6 +225,9 @@ impl Server {
         let mut found = view.found()?;
         let attributes = found.node(index)?.attributes;
         let mut node = number << INDEX_BITS | index as u64;
+        if let Body::WithheldStdin = found.node(index)?.body {
+            return Ok(wire::changing_entry(node, &attributes, FOREVER_S));
+        }
         if let Body::File(object) = &found.node(index)?.body {
             // No overlay covers standard input, so a lock on it would be one on the shared file.
             let is_stdin = found.child(0, STDIN) == Some(index);

@@ -47,7 +47,7 @@ impl Job {
             mounts,
             stdin: None,
             withholds_stdin: false,
-            hard_links: Vec::new(),
+            stdin_offset: None,
             lists_observed: false,
             limits,
         };

@@ -8,7 +8,7 @@ use crate::kv_values::encode;
 
 /// Follows each result. It is raised when a guest that does the same could be shown something else.
 /// Format 7 wrote nothing there.
-const RULES: u8 = 2;
+const RULES: u8 = 3;
 
 /// A result as it was found.
 pub(super) struct Entry {
@@ -31,7 +31,8 @@ impl Entry {
     }
 
     /// Whether a result of earlier rules is what the task would give now. Its record does not say whether
-    /// it asked for a file's time or drew random bytes, so this asks whether it or a child could have.
+    /// it met a hard link, asked for a file's time or drew random bytes,
+    /// so this asks whether it or a child could have.
     pub(super) fn outlives_its_rules(&self, spec: &Spec, manifest: &Manifest) -> bool {
         let imports_any = |names: &[&str]| names.iter().any(|name| manifest.imports(name));
         let may_differ = imports_any(&["fd_filestat_get", "path_filestat_get", "random_get"]);
@@ -40,9 +41,18 @@ impl Entry {
             0 => {
                 may_differ || manifest.is_command() && imports_any(&["clock_time_get", "path_open"])
             }
-            _ => may_differ && manifest.is_command(),
+            1 => may_differ && manifest.is_command(),
+            _ => false,
         };
-        !is_outdated && !spec.caps.allows(Cap::Spawn)
+        let may_meet_links = spec.caps.allows(Cap::Native)
+            || imports_any(&[
+                "path_open",
+                "path_link",
+                "path_rename",
+                "path_filestat_get",
+                "fd_readdir",
+            ]);
+        !is_outdated && !may_meet_links && !spec.caps.allows(Cap::Spawn)
     }
 }
 
@@ -71,6 +81,12 @@ fn a_result_of_an_earlier_format_is_kept_only_if_its_task_could_see_nothing_that
         |it: &Manifest| Manifest { wasi_imports: ["random_get".into()].into(), ..it.clone() };
     assert_eq!(
         [&task, &command].map(|it| of_format_8.outlives_its_rules(&leaf, &drawing(it))),
+        [true, false]
+    );
+    let of_format_9 = Entry::decode(&encode(&(&result, 2_u8))).unwrap();
+    let opening = Manifest { wasi_imports: ["path_open".into()].into(), ..task.clone() };
+    assert_eq!(
+        [drawing(&command), opening].map(|it| of_format_9.outlives_its_rules(&leaf, &it)),
         [true, false]
     );
     assert!(!is_kept(&Spec { caps: Caps::all(), ..leaf }, &task, "fd_write"));

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use kiln_format::{EntryTarget, FolderEntry, FormatError, Link, LinkedNode, MerkleNode};
+use kiln_format::{
+    EntryTarget, FolderEntry, FormatError, Link, LinkedNode, MerkleNode, hard_links::TABLE,
+};
 use kiln_types::{Item, Object, ObjectKind, TreeEntry};
 
 use super::Reader;
@@ -41,7 +43,7 @@ impl Reader {
     }
 
     /// The first `limit` entries of one folder whose names come after `after`, in byte order.
-    /// A page has at most 16,384.
+    /// A page has at most 16,384. A table of hard links is left out.
     pub async fn list(
         &self,
         tree: &Object,
@@ -107,7 +109,8 @@ impl Reader {
             {
                 return Err(DISORDER.into());
             }
-            let later = entries.iter().enumerate().filter(|(_, listed)| *listed.name > *after);
+            let later =
+                entries.iter().enumerate().filter(|(_, it)| *it.name > *after && it.name != TABLE);
             let later = later.filter_map(|(index, listed)| self.entry(&node, index, listed));
             page.extend(later.take(limit - page.len()));
         }

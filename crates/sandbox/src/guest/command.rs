@@ -1,8 +1,6 @@
 //! Runs a WASI command as a task.
 
-use kiln_command::{
-    CommandResult, Invocation, KEPT_STREAM_BYTES, KeptStreams, hard_links_in, strings_in,
-};
+use kiln_command::{CommandResult, Invocation, KEPT_STREAM_BYTES, KeptStreams, strings_in};
 use kiln_types::{Failure, FailureKind, ObjectKind, Outcome};
 use kiln_wasi::{HostItem, MAX_PARAMS, MODULE, ObjectId, Process, ProcessSetup, Stdin};
 use wasmtime::{Caller, Error, Extern, InstancePre, Linker, Module, Result, format_err};
@@ -120,7 +118,6 @@ impl Guest {
         args.insert(0, spec.entrypoint.clone());
         args.extend(self.strings(settings.more_args).await?);
         env.extend(self.strings(settings.more_env).await?);
-        let hard_links = hard_links_in(&self.strings(settings.hard_links).await?);
         let item = |index: u32| match spec.args.objects[index as usize].handle.kind {
             ObjectKind::Blob => HostItem::File { blob: ObjectId(index), executable: false },
             ObjectKind::Tree => HostItem::Folder(ObjectId(index)),
@@ -142,7 +139,6 @@ impl Guest {
             stdin,
             mounts: mounts.collect(),
             times: times.map(ObjectId),
-            hard_links,
             prints_to_log: false,
             ..self.task_setup()
         })
@@ -184,7 +180,7 @@ impl Guest {
             removed: None,
             observed: None,
             modes: None,
-            hard_links: made.hard_links.map(|it| it.0),
+            stdin_offset: None,
         };
         let (value, objects) = result.encode();
         Ok(wit::Sent { value, objects, tasks: Vec::new() })

@@ -321,11 +321,7 @@ async fn a_private_folder_that_was_moved_onto_a_public_one_stays_private() {
     }
     let (tree, work) = (disk.tree(&files(&[("public/key", "secret")])).await, disk.path("work"));
     let mounts = vec![Original { inside: "".into(), path: work.clone() }];
-    let originals = Originals {
-        mounts,
-        moves: [("public".into(), "private".into())].into(),
-        hard_links: Vec::new(),
-    };
+    let originals = Originals { mounts, moves: [("public".into(), "private".into())].into() };
     disk.files.stage_merge(&tree, &work, originals, |_| {}).await.unwrap().commit().await.unwrap();
     assert_eq!(fs::read_to_string(work.join("public/key")).unwrap(), "secret");
     assert_eq!(work.join("public").metadata().unwrap().mode() & 0o777, 0o700);
@@ -440,4 +436,28 @@ async fn a_tree_with_the_longest_paths_can_be_put_and_got() {
     }
     disk.files.get(&tree, &disk.path("in"), |_| {}).await.unwrap();
     disk.assert_is_as_on_disk(tree).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn outputs_are_joined_and_parted_as_their_tree_says_but_never_given_other_bytes() {
+    use kiln_format::hard_links::{TABLE, entries, tables};
+
+    let disk = Disk::new();
+    for (last_text, linked, link_counts) in [
+        ("1", &["a", "b"][..], [2, 2, 1]),
+        ("1", &["b", "c"], [1, 2, 2]),
+        ("1", &["a", "b", "c"], [3, 3, 3]),
+        ("2", &["a", "b", "c", "../../in/a"], [2, 2, 1]),
+        ("2", &["x", "y"], [1, 1, 1]),
+    ] {
+        let texts = files(&[("a", "1"), ("b", "1"), ("c", last_text)]);
+        let mut all = disk.client.list(&disk.tree(&texts).await, None, 9).await.unwrap();
+        let table = tables([linked.iter().map(|&it| it.into()).collect()]).remove("").unwrap();
+        let table = disk.client.put_tree(entries(table)).await.unwrap().object;
+        all.push(kiln_types::TreeEntry { name: TABLE.into(), item: table.into() });
+        disk.sync(&disk.client.put_tree(all).await.unwrap().object, || ()).await.unwrap();
+        let path = |name| disk.path("out/game").join(name);
+        assert_eq!(["a", "b", "c"].map(|it| path(it).metadata().unwrap().nlink()), link_counts);
+        assert_eq!(fs::read_to_string(path("c")).unwrap(), last_text);
+    }
 }

@@ -6,6 +6,7 @@ use std::{
     sync::Arc,
 };
 
+use kiln_format::hard_links::{TABLE, Table, add_file};
 use kiln_types::{Failure, FailureKind};
 
 use super::{
@@ -22,15 +23,6 @@ pub(crate) enum Capture {
     Whole,
 }
 
-/// What a tree cannot say of the files that are stored in it.
-#[derive(Default)]
-pub(crate) struct CaptureNotes {
-    /// The stored entries that have another name by now.
-    pub(crate) moves: Pages,
-    /// The paths of each file that has several names, by its node.
-    pub(crate) hard_links: BTreeMap<usize, Vec<String>>,
-}
-
 /// One frame of the explicit stack of folders that are being stored. Recursion would not do, since
 /// a guest can nest folders deeper than the node's stack allows.
 struct CaptureFrame {
@@ -40,6 +32,44 @@ struct CaptureFrame {
     /// The names that are still to be stored, in reverse order.
     to_visit: Vec<(Arc<str>, NameBinding)>,
     entries: Vec<HostEntry>,
+    /// The files below it that have several names, by their nodes.
+    linked: BTreeMap<usize, LinkedPaths>,
+}
+
+#[derive(Default)]
+struct LinkedPaths {
+    /// From the folder at which the capture began.
+    paths: Vec<String>,
+    /// How many of this folder's entries lead to the file.
+    entry_count: usize,
+}
+
+impl CaptureFrame {
+    fn add_linked(&mut self, file: usize, mut paths: Vec<String>) {
+        let linked = self.linked.entry(file).or_default();
+        if linked.paths.len() < paths.len() {
+            std::mem::swap(&mut linked.paths, &mut paths);
+        }
+        linked.paths.extend(paths);
+        linked.entry_count += 1;
+    }
+
+    async fn store(&mut self, host: &mut impl WasiHost) -> Result<ObjectId, Halt> {
+        let (mut entries, mut table) = (std::mem::take(&mut self.entries), Table::new());
+        for linked in self.linked.values_mut().filter(|it| it.entry_count > 1) {
+            host.checkpoint().await?;
+            linked.paths.sort_unstable();
+            add_file(&mut table, linked.paths.iter().map(|it| &it[self.path_bytes..]));
+        }
+        if !table.is_empty() {
+            let row = |(name, to)| HostEntry { name, item: HostItem::Symlink(to) };
+            let item =
+                HostItem::Folder(host.make_tree(table.into_iter().map(row).collect()).await?);
+            let index = entries.partition_point(|it| *it.name < *TABLE);
+            entries.insert(index, HostEntry { name: TABLE.into(), item });
+        }
+        host.make_tree(entries).await
+    }
 }
 
 impl FileSystem {
@@ -57,13 +87,13 @@ impl FileSystem {
         }
     }
 
-    /// Also fills in `notes`, if they are given.
+    /// Also adds to `moves`, if that is given, the stored entries that have another name by now.
     pub(crate) async fn capture_folder(
         &mut self,
         host: &mut impl WasiHost,
         id: FsNodeId,
         capture: Capture,
-        mut notes: Option<&mut CaptureNotes>,
+        mut moves: Option<&mut Pages>,
     ) -> Result<ObjectId> {
         if let Some(tree) = self.untouched_tree(id).filter(|_| capture == Capture::Whole) {
             return Ok(tree);
@@ -76,21 +106,25 @@ impl FileSystem {
             host.checkpoint().await?;
             let Some((name, known)) = visit.to_visit.pop() else {
                 let Some(parent) = ancestors.pop() else {
-                    return Ok(host.make_tree(visit.entries).await?);
+                    return Ok(visit.store(host).await?);
                 };
-                let done = std::mem::replace(&mut visit, parent);
+                let mut done = std::mem::replace(&mut visit, parent);
                 if done.capture == Capture::Whole || !done.entries.is_empty() {
-                    let item = HostItem::Folder(host.make_tree(done.entries).await?);
+                    let item = HostItem::Folder(done.store(host).await?);
+                    done.linked.into_iter().for_each(|(file, it)| visit.add_linked(file, it.paths));
                     visit.entries.push(HostEntry { name: done.name.to_string(), item });
                 }
                 continue;
             };
             let Some((id, capture)) = self.wanted(known, visit.capture) else { continue };
-            if let (Capture::Whole, Some(notes)) = (capture, &mut notes) {
+            if capture == Capture::Whole {
                 let folders = ancestors.iter().chain([&visit]).skip(1).map(|it| &*it.name);
-                self.note(host, (id, known), folders.chain([&*name]), notes)?;
+                let path =
+                    self.note(host, (id, known), folders.chain([&*name]), moves.as_deref_mut())?;
+                path.into_iter().for_each(|path| visit.add_linked(id.0, vec![path]));
             }
-            let item = match (&self[id].body, self.untouched_tree(id)) {
+            let tree = self.untouched_tree(id).filter(|_| !self.may_link_outside(id));
+            let item = match (&self[id].body, tree) {
                 (NodeData::Folder(_), None) => {
                     let path_bytes = visit.path_bytes + name.len() + 1;
                     let inner = self.visit(host, id, name, path_bytes, capture).await?;
@@ -113,22 +147,23 @@ impl FileSystem {
         }
     }
 
+    /// Notes a move, and returns the path if it is one of a file's several names.
     fn note<'a>(
         &mut self,
         host: &mut impl WasiHost,
         (id, name): (FsNodeId, NameBinding),
         path: impl Iterator<Item = &'a str> + Clone,
-        notes: &mut CaptureNotes,
-    ) -> Result<(), Halt> {
-        if matches!(name, NameBinding::Written(_) | NameBinding::Added(_)) {
-            self.note_move(host, id, path.clone(), &mut notes.moves)?;
+        moves: Option<&mut Pages>,
+    ) -> Result<Option<String>, Halt> {
+        if let (NameBinding::Written(_) | NameBinding::Added(_), Some(moves)) = (name, moves) {
+            self.note_move(host, id, path.clone(), moves)?;
         }
-        if self[id].links > 1 && matches!(self[id].body, NodeData::File { .. }) {
-            let path = Vec::from_iter(path).join("/");
-            self.account.charge(host, 3 * path.len() as u64)?;
-            notes.hard_links.entry(id.0).or_default().push(path);
+        if self[id].links < 2 || !matches!(self[id].body, NodeData::File { .. }) {
+            return Ok(None);
         }
-        Ok(())
+        let path = Vec::from_iter(path).join("/");
+        self.account.charge(host, 3 * path.len() as u64)?;
+        Ok(Some(path))
     }
 
     /// The node that a name leads to, and how much of it to store.
@@ -169,6 +204,13 @@ impl FileSystem {
         }
         let names = self.folder(id)?.names.iter().rev();
         let to_visit = names.map(|(name, known)| (name.clone(), *known)).collect();
-        Ok(CaptureFrame { name, path_bytes, capture, to_visit, entries: Vec::new() })
+        Ok(CaptureFrame {
+            name,
+            path_bytes,
+            capture,
+            to_visit,
+            entries: Vec::new(),
+            linked: BTreeMap::new(),
+        })
     }
 }

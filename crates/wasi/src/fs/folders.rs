@@ -3,11 +3,13 @@
 
 use std::sync::Arc;
 
+use kiln_format::hard_links::TABLE;
+
 use super::{
     FileSystem, FileType, FolderData, FsNode, FsNodeId, NodeData,
     node::{NameBinding, name_bytes},
 };
-use crate::{Errno, HostEntry, HostItem, Result, WasiHost};
+use crate::{Errno, HostEntry, Result, WasiHost};
 
 /// One entry of a folder's listing.
 pub(crate) struct DirEntry {
@@ -42,9 +44,12 @@ impl FileSystem {
         if let Some(known) = folder.names.get(name) {
             return Ok(known.node());
         }
-        let Some(tree) = folder.tree.filter(|_| !folder.is_listed) else { return Ok(None) };
-        let item = host.lookup(tree, name).await?;
-        item.map(|item| self.add(host, id, name, item.into(), NameBinding::Stored)).transpose()
+        let Some(tree) = folder.tree.filter(|_| !folder.is_listed && name != TABLE) else {
+            return Ok(None);
+        };
+        let Some(item) = host.lookup(tree, name).await? else { return Ok(None) };
+        self.add_stored(host, id, name, item).await?;
+        Ok(self.folder(id)?.names.get(name).and_then(|it| it.node()))
     }
 
     /// A folder's entries in order of name, after `.` and `..`.
@@ -79,7 +84,7 @@ impl FileSystem {
         while let Some(last) = page.last().map(|entry| entry.name.clone()) {
             for HostEntry { name, item } in page {
                 if !self.folder(id)?.names.contains_key(name.as_str()) {
-                    self.add(host, id, &name, HostItem::into(item), NameBinding::Stored)?;
+                    self.add_stored(host, id, &name, item).await?;
                 }
             }
             host.checkpoint().await?;

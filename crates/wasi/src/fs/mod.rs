@@ -20,7 +20,7 @@ mod times;
 use std::ops::{Index, IndexMut};
 
 pub(crate) use account::MemoryAccount;
-pub(crate) use capture::{Capture, CaptureNotes};
+pub(crate) use capture::Capture;
 pub(crate) use folders::DirEntry;
 use kiln_format::times::PathKey;
 pub(crate) use names::DEVICE_FOLDER;
@@ -43,6 +43,7 @@ pub(crate) struct FileSystem {
     /// How many files, folders and symlinks have been made. Each takes its inode from this.
     made_count: u64,
     origins: Vec<origins::Origin>,
+    hard_links: hard_links::HardLinks,
     pub(crate) account: MemoryAccount,
     pub(crate) times: Times,
 }
@@ -55,6 +56,7 @@ impl FileSystem {
             free: Vec::new(),
             made_count: 0,
             origins: Vec::new(),
+            hard_links: Default::default(),
             account: MemoryAccount::default(),
             times,
         }

@@ -1,6 +1,8 @@
 //! The operations that change which names lead to which nodes: create, link, rename, remove and
 //! mount.
 
+use kiln_format::hard_links::TABLE;
+
 use super::{
     FileSystem, FileType, FolderData, FsNodeId, NodeData, ROOT, ResolvedPath,
     node::NameBinding,
@@ -39,6 +41,8 @@ impl FileSystem {
             return Err(Errno::Perm.into());
         }
         let name = self.vacant(resolved, false)?;
+        // All of its names are then output, or they could not come back as one file.
+        self[id].is_written |= self[id].kind() == FileType::File;
         self.set_name(host, resolved.folder, name, NameBinding::Written(id))
     }
 
@@ -50,6 +54,7 @@ impl FileSystem {
         match (&resolved.name, resolved.node) {
             (Some(_), None) if resolved.must_be_folder && !is_for_folder => Err(Errno::Noent),
             (Some(_), None) if self[resolved.folder].links == 0 => Err(Errno::Noent),
+            (Some(name), None) if &**name == TABLE => Err(Errno::Perm),
             (Some(name), None) => Ok(name),
             _ => Err(Errno::Exist),
         }
@@ -116,6 +121,11 @@ impl FileSystem {
             Some(_) => {}
         }
         [id].into_iter().chain(to.node).try_for_each(|id| self.ensure_movable(id))?;
+        self[id].is_written |= self[id].links > 1;
+        if is_folder && self[id].origin.is_some() {
+            let inode = self[id].inode;
+            self.hard_links.moved.insert(inode, id);
+        }
         self.set_name(host, to.folder, new_name, NameBinding::Written(id))?;
         self.set_name(host, from.folder, old_name, NameBinding::Removed)
     }
@@ -159,7 +169,7 @@ impl FileSystem {
             && let HostItem::Folder(tree) = item
             && let Some(own) = host.lookup(tree, SCRATCH).await?
         {
-            self.add(host, ROOT, SCRATCH, own.into(), NameBinding::Stored)?;
+            self.add_stored(host, ROOT, SCRATCH, own).await?;
         }
         Ok(())
     }
@@ -244,6 +254,7 @@ impl FileSystem {
             return Err(Errno::Isdir.into());
         };
         (folder.tree, folder.is_listed) = (Some(tree), false);
+        (folder.tables, folder.knows_own_table) = Default::default();
         Ok(())
     }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use kiln_format::times::PathKey;
 
-use super::{Pages, origins::OriginId};
+use super::{Pages, hard_links::Tables, origins::OriginId};
 use crate::{HostItem, ObjectId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -18,7 +18,7 @@ pub(crate) struct FsNode {
     pub(crate) links: u32,
     /// How many descriptors lead to it.
     pub(super) opens: u32,
-    /// Whether the guest made it, or changed its bytes.
+    /// Whether the guest made it, changed its bytes, or gave it a further name.
     pub(super) is_written: bool,
     /// Where it first was, unless the guest made it.
     pub(super) origin: Option<OriginId>,
@@ -57,6 +57,9 @@ pub(crate) struct FolderData {
     /// Whether it is a preopened folder, or above one. The C library sends every path that begins
     /// with a preopened folder's to that node, so it must stay where it is.
     pub(super) is_fixed: bool,
+    pub(super) tables: Tables,
+    /// Whether its tree has been asked for a table of hard links.
+    pub(super) knows_own_table: bool,
 }
 
 /// What a folder knows about one name.
@@ -146,7 +149,15 @@ impl From<FolderData> for NodeData {
 
 impl FolderData {
     pub(crate) fn empty() -> Self {
-        Self { tree: None, is_listed: true, names: BTreeMap::new(), parent: None, is_fixed: false }
+        Self {
+            tree: None,
+            is_listed: true,
+            names: BTreeMap::new(),
+            parent: None,
+            is_fixed: false,
+            tables: Tables::default(),
+            knows_own_table: false,
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use super::{FileSystem, FsNodeId, Pages, paths::MAX_PATH_BYTES};
 use crate::{Halt, WasiHost};
 
 /// An index into [`FileSystem::origins`].
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct OriginId(u32);
 
 pub(super) struct Origin {
@@ -36,22 +36,28 @@ impl FileSystem {
         path: impl Iterator<Item = &'a str>,
         moves: &mut Pages,
     ) -> Result<(), Halt> {
-        let origin = |id: Option<OriginId>| Some(&self.origins[id?.0 as usize]);
+        if let Some(first_path) = self.first_path(id, None) {
+            let pair = format!("{}\0{first_path}\0", Vec::from_iter(path).join("/"));
+            self.account.charge(host, pair.len() as u64)?;
+            moves.write(moves.len(), pair.as_bytes());
+        }
+        Ok(())
+    }
+
+    /// The path that `id` first had, from a folder that was above it or else from the root.
+    pub(super) fn first_path(&self, id: FsNodeId, from: Option<OriginId>) -> Option<String> {
+        let origin =
+            |id: Option<OriginId>| Some(&self.origins[id.filter(|_| id != from)?.0 as usize]);
         let upwards = std::iter::successors(origin(self[id].origin), |it| origin(it.folder));
         let (mut names, mut path_bytes) = (Vec::new(), 0);
         for origin in upwards {
             path_bytes += origin.name.len() + 1;
             if path_bytes > 2 * MAX_PATH_BYTES {
-                return Ok(());
+                return None;
             }
             names.push(&*origin.name);
         }
-        if !names.is_empty() {
-            names.reverse();
-            let pair = format!("{}\0{}\0", Vec::from_iter(path).join("/"), names.join("/"));
-            self.account.charge(host, pair.len() as u64)?;
-            moves.write(moves.len(), pair.as_bytes());
-        }
-        Ok(())
+        names.reverse();
+        (!names.is_empty()).then(|| names.join("/"))
     }
 }

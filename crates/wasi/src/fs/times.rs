@@ -103,7 +103,7 @@ impl FileSystem {
         }
     }
 
-    fn stored_blob(&self, id: FsNodeId) -> Option<ObjectId> {
+    pub(super) fn stored_blob(&self, id: FsNodeId) -> Option<ObjectId> {
         match self[id].body {
             NodeData::File { content: FileData::Stored(blob), .. } => Some(blob),
             _ => None,

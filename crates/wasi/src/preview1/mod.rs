@@ -20,15 +20,12 @@ use std::time::Duration;
 
 use descriptors::{Descriptor, DescriptorKind, Descriptors};
 pub use functions::{FUNCTIONS, Function, MAX_PARAMS, MODULE, ParamType};
-use kiln_command::{LinkedPaths, encode_hard_links};
+use kiln_format::hard_links::TABLE;
 use kiln_types::{Failure, FailureKind};
 
 use crate::{
     Error, Halt, HostItem, ObjectId, Result, WasiHost,
-    fs::{
-        Capture, CaptureNotes, FileSystem, FinalSymlink, FsNodeId, NodeData, Pages, PathBase, ROOT,
-        Times,
-    },
+    fs::{Capture, FileSystem, FinalSymlink, FsNodeId, NodeData, Pages, PathBase, ROOT, Times},
 };
 
 /// What a process starts with.
@@ -48,8 +45,6 @@ pub struct ProcessSetup {
     pub has_real_clocks: bool,
     /// A table of times for what is mounted, as `kiln_format::times` describes it.
     pub times: Option<ObjectId>,
-    /// The mounted files that have several names.
-    pub hard_links: Vec<LinkedPaths>,
 }
 
 /// What a process reads from descriptor 0.
@@ -77,8 +72,6 @@ pub struct ProcessOutput {
     /// A blob that lists what it moved or linked there from its mounts, if anything: each new path
     /// and then the old one, each followed by a NUL.
     pub moves: Option<ObjectId>,
-    /// A blob that lists those of its files that have several names, if any do.
-    pub hard_links: Option<ObjectId>,
     /// Whether it seems to have compared the times of files that had no real ones.
     pub compares_times: bool,
 }
@@ -100,16 +93,8 @@ pub struct Process {
 impl Process {
     /// Mounts what `setup` says, over a root that is otherwise empty but for `/tmp`.
     pub async fn new(host: &mut impl WasiHost, setup: ProcessSetup) -> Result<Self, Halt> {
-        let ProcessSetup {
-            args,
-            env,
-            stdin,
-            mounts,
-            prints_to_log,
-            has_real_clocks,
-            times,
-            hard_links,
-        } = setup;
+        let ProcessSetup { args, env, stdin, mounts, prints_to_log, has_real_clocks, times } =
+            setup;
         let mut fs = FileSystem::new(Times::new(times, has_real_clocks));
         let input = DescriptorKind::Input { is_withheld: matches!(stdin, Stdin::Withheld) };
         let stdin = match stdin {
@@ -140,9 +125,6 @@ impl Process {
             process.open(host, Descriptor::new(node, target)).map_err(halt("open", "a stream"))?;
         }
         process.preopen(host, mounts).await?;
-        for paths in hard_links {
-            process.fs.join(host, &paths).await.map_err(halt("link", "a file"))?;
-        }
         Ok(process)
     }
 
@@ -156,13 +138,21 @@ impl Process {
         by_depth.sort_by_key(|(_, (path, _))| {
             path.split('/').filter(|name| !matches!(*name, "" | ".")).count()
         });
-        let mut folders = Vec::new();
+        let (mut folders, mut mounted, mut table) = (Vec::new(), Vec::new(), None);
         for (index, (path, item)) in by_depth {
+            if let (Some(TABLE), HostItem::Folder(rows)) = (path.strip_prefix('/'), &item) {
+                table = Some(*rows);
+                continue;
+            }
             let is_tree = matches!(item, HostItem::Folder(_));
             let node = self.fs.mount(host, &path, item).await.map_err(halt("mount at", &path))?;
+            mounted.push(node);
             if is_tree {
                 folders.push((index, path, node));
             }
+        }
+        if let Some(rows) = table {
+            self.fs.link_mounts(host, rows, mounted).await.map_err(halt("link", "a file"))?;
         }
         if folders.iter().all(|&(.., node)| node != ROOT) {
             folders.push((0, "/".into(), ROOT));
@@ -208,17 +198,16 @@ impl Process {
     /// Stores what the process has printed and written. Nothing under the scratch `/tmp` is stored.
     pub async fn finish(mut self, host: &mut impl WasiHost) -> Result<ProcessOutput, Halt> {
         let stored = async {
-            let mut notes = CaptureNotes::default();
+            let mut moves = Pages::default();
             Ok(ProcessOutput {
                 stdout: self.fs.capture_file(host, self.streams[0]).await?,
                 stderr: self.fs.capture_file(host, self.streams[1]).await?,
                 files: self
                     .fs
-                    .capture_folder(host, ROOT, Capture::Changes, Some(&mut notes))
+                    .capture_folder(host, ROOT, Capture::Changes, Some(&mut moves))
                     .await?,
                 compares_times: self.fs.times.usage.may_have_compared(),
-                moves: blob_unless_empty(host, &notes.moves).await?,
-                hard_links: blob_unless_empty(host, &list_of_hard_links(notes)).await?,
+                moves: blob_unless_empty(host, &moves).await?,
             })
         };
         stored.await.map_err(halt("store", "/"))
@@ -227,13 +216,6 @@ impl Process {
 
 async fn blob_unless_empty(host: &mut impl WasiHost, it: &Pages) -> Result<Option<ObjectId>, Halt> {
     Ok(if it.len() == 0 { None } else { Some(host.make_blob(it.pieces()).await?) })
-}
-
-fn list_of_hard_links(notes: CaptureNotes) -> Pages {
-    let files = Vec::from_iter(notes.hard_links.into_values().filter(|it| it.len() > 1));
-    let mut list = Pages::default();
-    list.write(0, encode_hard_links(&files).as_bytes());
-    list
 }
 
 /// Turns an error into a failure of the task, for operations that the guest did not call and so

@@ -2,12 +2,14 @@
 #![cfg(target_os = "linux")]
 
 use std::{
+    collections::HashMap,
     fs::{self, File},
     io,
     os::unix::fs::{FileExt, MetadataExt, symlink},
     path::Path,
 };
 
+use kiln_format::hard_links::{TABLE, tables};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::{
@@ -16,6 +18,9 @@ use crate::{
 };
 
 const SOURCES: &str = "a/a=first a/b/a=second a/b/b->a a/c/ b=third c->a/b";
+/// A second run starts with these further names.
+const HARD_LINKS: [(&str, &str); 4] =
+    [("a/a", "a/c/a"), ("a/a", "d/d/d"), ("a/b/a", "a/b/c"), ("b", "d/a/b")];
 /// Each of Linux's error numbers that may come up, and WASI's for it.
 const ERRNOS: [(i32, u32); 9] =
     [(1, 63), (2, 44), (9, 8), (17, 20), (20, 54), (21, 31), (22, 28), (39, 55), (40, 32)];
@@ -154,6 +159,33 @@ fn read_back(path: &Path) -> Content {
     }
 }
 
+/// As it would be stored, with its tables of hard links.
+fn read_with_tables(root: &Path) -> Content {
+    let (mut files, mut unvisited) = (HashMap::<_, Vec<_>>::new(), names(root).unwrap());
+    while let Some(path) = unvisited.pop() {
+        let metadata = root.join(&path).symlink_metadata().unwrap();
+        if metadata.is_dir() {
+            unvisited
+                .extend(names(&root.join(&path)).unwrap().iter().map(|it| format!("{path}/{it}")));
+        } else if metadata.is_file() {
+            files.entry(metadata.ino()).or_default().push(path);
+        }
+    }
+    fn entries(content: &mut Content) -> &mut std::collections::BTreeMap<String, Content> {
+        let Content::Folder(entries) = content else { panic!("a table is in a file") };
+        entries
+    }
+    let mut content = read_back(root);
+    for (path, table) in tables(files.into_values()) {
+        let folder = path
+            .split_terminator('/')
+            .fold(&mut content, |it, name| entries(it).get_mut(name).unwrap());
+        let rows = table.into_iter().map(|(name, to)| (name, Content::Symlink(to)));
+        entries(folder).insert(TABLE.into(), Content::Folder(rows.collect()));
+    }
+    content
+}
+
 /// All that is in the result is there at the end, and all that differs from the start is in it.
 fn check_result(start: Option<&Content>, result: Option<&Content>, end: Option<&Content>) {
     fn inside<'a>(content: Option<&'a Content>, name: &str) -> Option<&'a Content> {
@@ -172,11 +204,22 @@ fn check_result(start: Option<&Content>, result: Option<&Content>, end: Option<&
 }
 
 fn run(input: &[u8]) -> &'static str {
-    let (sources, root) = (folder(SOURCES), tempfile::tempdir().unwrap());
-    write_out(root.path(), &sources);
+    run_with(input, &HARD_LINKS);
+    run_with(input, &[])
+}
+
+fn run_with(input: &[u8], hard_links: &[(&str, &str)]) -> &'static str {
+    let root = tempfile::tempdir().unwrap();
+    write_out(root.path(), &folder(SOURCES));
+    for (first, other) in hard_links {
+        let other = root.path().join(other);
+        fs::create_dir_all(other.parent().unwrap()).unwrap();
+        fs::hard_link(root.path().join(first), other).unwrap();
+    }
+    let sources = read_with_tables(root.path());
     let mut pair = Pair { guest: Guest::new(&sources), root: root.path(), open: Vec::new() };
     input.as_chunks().0.iter().take(100).for_each(|&step| pair.step(step));
-    let end = read_back(root.path());
+    let end = read_with_tables(root.path());
     // Storing all of it reads the rest of the tree, so half the runs go without.
     if input.len().is_multiple_of(2) {
         assert!(pair.guest.whole("/src") == end);

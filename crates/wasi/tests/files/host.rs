@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
+use kiln_format::hard_links::TABLE;
 use kiln_types::{Failure, FailureKind, Handle};
 use kiln_wasi::{ClockKind, Halt, HostEntry, HostItem, ObjectId, Pieces, WasiHost};
 
@@ -128,7 +129,11 @@ impl WasiHost for TestHost {
 
     async fn list(&mut self, tree: ObjectId, after: Option<&str>) -> Result<Vec<HostEntry>, Halt> {
         let entries = self.ask(tree, |path| format!("list {path}")).entries();
-        Ok(entries.filter(|entry| Some(&*entry.name) > after).take(PAGE_LEN).cloned().collect())
+        Ok(entries
+            .filter(|it| Some(&*it.name) > after && it.name != TABLE)
+            .take(PAGE_LEN)
+            .cloned()
+            .collect())
     }
 
     fn length(&mut self, blob: ObjectId) -> Result<u64, Halt> {

@@ -1,5 +1,6 @@
 //! Each call asks the host for no more than it needs, and shows the guest nothing else.
 
+use kiln_format::hard_links::TABLE;
 use kiln_wasi::ProcessSetup;
 
 use crate::{
@@ -13,7 +14,11 @@ const SOURCES: &str = "a.h=same b.h=same lib/c.h=other link->lib/c.h";
 fn check(act: impl FnOnce(&mut Guest), expected: &[&str]) {
     let mut guest = Guest::new(&folder(SOURCES));
     act(&mut guest);
-    assert_eq!(guest.finish().1.asked, expected);
+    let (tables, asked): (Vec<_>, Vec<_>) =
+        guest.finish().1.asked.into_iter().partition(|it| *it == format!("lookup /src/{TABLE}"));
+    assert_eq!(asked, expected);
+    // The folder is asked for its hard links once, and only when something has been found in it.
+    assert_eq!(tables.len(), usize::from(asked.iter().any(|it| it != "lookup /src/new.o")));
 }
 
 #[test]

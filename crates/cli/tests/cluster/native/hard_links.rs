@@ -3,6 +3,7 @@
 use std::{fs, os::unix::fs::MetadataExt};
 
 use super::Farm;
+use crate::harness::wait_until;
 
 #[test]
 fn hard_links_are_one_file_to_a_native_command_and_in_what_it_leaves() {
@@ -41,4 +42,63 @@ fn hard_links_stay_one_file_when_a_name_is_removed_or_moved() {
     ] {
         assert_eq!(farm.printed(&[], script), "12", "{script}");
     }
+}
+
+#[test]
+fn hard_links_hold_in_images_in_handles_between_mounts_and_for_a_task() {
+    let mut farm = Farm::start("--nodes 1");
+    for (first, other) in [("image/x", "image/y"), ("src/sub/a", "src/b"), ("outside", "src/c")] {
+        fs::hard_link(farm.cluster.write(first, "1"), farm.cluster.path(other)).unwrap();
+    }
+    farm.image = farm.cluster.put(&farm.cluster.path("image"));
+    let handle = format!("--dir={}::/linked/in", farm.cluster.put(&farm.cluster.path("src")));
+    let file = format!("--dir={}::/file", farm.cluster.path("outside"));
+    for (script, stdout) in [
+        ("printf 2 >> /x; cat /y", "12"),
+        ("printf 2 >> /linked/in/b; cat /linked/in/sub/a b", "121"),
+        ("printf 2 >> /file; cat c /linked/in/c", "121"),
+        ("set -- $(ls -l b); echo $2; ls -A", "2\nb\nc\nsub\n"),
+    ] {
+        assert_eq!(farm.printed(&[&handle, &file], script), stdout, "{script}");
+    }
+    let over_b = format!("--dir={}::/src/b", farm.cluster.write("equal", "1"));
+    assert_eq!(farm.printed(&[&over_b], "printf 2 >> sub/a; cat b"), "1");
+    let mut task = farm.task(&[], "run_native", "printf 2345 >> b; cat sub/a");
+    assert!(task.finish().1.contains("12345"), "{}", task.stderr());
+}
+
+#[test]
+fn a_result_is_reused_only_while_the_files_that_it_found_have_the_same_links() {
+    let farm = Farm::start("--nodes 1");
+    let [a, b, c, d] = ["a", "b", "c", "d"].map(|it| farm.cluster.write(&format!("src/{it}"), "1"));
+    let link = |from, to| fs::remove_file(to).and_then(|()| fs::hard_link(from, to)).unwrap();
+    let script = "test a -ef b && echo one || echo two";
+    let is_reused_after_an_edit = || {
+        let mut count = 0;
+        wait_until("its record is stored", || {
+            count += 1;
+            farm.cluster.write("src/unread", count.to_string());
+            farm.sh(&["--json"], script).ok()["reused"] == true
+        });
+    };
+    assert_eq!(farm.printed(&[], script), "two\n");
+    is_reused_after_an_edit();
+    link(&a, &b);
+    assert_eq!(farm.printed(&[], script), "one\n");
+    is_reused_after_an_edit();
+    link(&c, &d);
+    assert_eq!(farm.sh(&["--json"], script).ok()["reused"], true);
+    link(&c, &b);
+    assert_eq!(farm.printed(&[], script), "two\n");
+}
+
+#[test]
+fn megabytes_of_paths_can_be_hard_links() {
+    let farm = Farm::start("--nodes 1");
+    let folder = vec!["d".repeat(250); 12].join("/");
+    for index in 0..500 {
+        let first = farm.cluster.write(&format!("src/{folder}/a{index}"), "1");
+        fs::hard_link(first, farm.cluster.path(&format!("src/{folder}/b{index}"))).unwrap();
+    }
+    assert_eq!(farm.printed(&[], &format!("cd {folder}; printf 2 >> a99; cat b99")), "12");
 }

@@ -68,9 +68,7 @@ fn printed_from(farm: &Farm, input: &str, script: &str) -> Vec<u8> {
     farm.shell(&[], script).stdin(fs::File::open(input).unwrap()).output().unwrap().stdout
 }
 
-/// This is an open bug: see journal/bugs/native-commands-differ-from-local-runs.md.
 #[test]
-#[should_panic(expected = "it took the file for a pipe")]
 fn a_program_sees_that_its_input_is_a_file_before_it_reads_it() {
     let farm = Farm::start("--nodes 1");
     let input = farm.cluster.write("input", "text");
@@ -78,6 +76,30 @@ fn a_program_sees_that_its_input_is_a_file_before_it_reads_it() {
         printed_from(&farm, &input, "if [ -s /dev/stdin ]; then cat; else printf none; fi");
     assert_ne!(stdout, b"none", "it took the file for a pipe");
     assert_eq!(stdout, b"text");
+}
+
+#[test]
+fn commands_share_the_position_in_a_file_that_is_their_input() {
+    let farm = Farm::start("--nodes 1");
+    let input = fs::File::open(farm.cluster.write("input", "1\n2\n3\n")).unwrap();
+    for (script, stdout) in [
+        ("echo unread", "unread\n"),
+        ("[ -f /dev/stdin ] && echo file", "file\n"),
+        ("read line; echo $line", "1\n"),
+        ("cat /dev/stdin", "1\n2\n3\n"),
+        ("read line; echo $line", "2\n"),
+        ("cat", "3\n"),
+        ("cat", ""),
+    ] {
+        let output = farm.shell(&[], script).stdin(input.try_clone().unwrap()).output().unwrap();
+        assert!(
+            output.status.success() && output.stdout == stdout.as_bytes(),
+            "{script}: {output:?}"
+        );
+    }
+    let other = fs::File::open(farm.cluster.write("other", "4")).unwrap();
+    let report = farm.shell(&["--json"], "echo unread").stdin(other).output().unwrap().stdout;
+    assert!(String::from_utf8(report).unwrap().contains(r#""reused":true"#));
 }
 
 #[test]

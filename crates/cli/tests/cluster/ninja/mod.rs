@@ -1,6 +1,7 @@
 //! `kiln ninja`, beside the real Ninja. `cargo xtask test` installs that, CMake and Meson.
 
 mod generators;
+mod hard_links;
 mod odd_files;
 mod shown;
 mod turns;

@@ -8,7 +8,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use kiln_command::{CommandResult, LinkedPaths, encode_hard_links};
+use kiln_command::CommandResult;
+use kiln_format::hard_links::{self, TABLE, Table};
 use kiln_native::{Change, ChangeKind, Changes, Output};
 use kiln_sandbox::Host;
 use kiln_types::{Failure, FailureKind, Item, Object, Payload, TreeEntry};
@@ -36,15 +37,11 @@ pub(super) async fn store(
         compares_times: output.compares_times,
         removed: None,
         observed: None,
-        hard_links: None,
+        stdin_offset: output.stdin_offset,
         modes: None,
     };
     if !removed.is_empty() {
         result.removed = Some(store_bytes(host, removed.into()).await?);
-    }
-    let hard_links = encode_hard_links(&linked_files(&output.changes));
-    if !hard_links.is_empty() {
-        result.hard_links = Some(store_bytes(host, hard_links.into()).await?);
     }
     let modes =
         String::from_iter(output.changes.modes().map(|(path, mode)| format!("{mode:03o}{path}\0")));
@@ -61,7 +58,7 @@ pub(super) async fn store(
     Ok(Payload { value: value.into(), objects, tasks: Vec::new() })
 }
 
-fn linked_files(changes: &Changes) -> Vec<LinkedPaths> {
+fn linked_files(changes: &Changes) -> Vec<Vec<String>> {
     let mut files = BTreeMap::new();
     for Change { path, kind } in changes.list() {
         if let ChangeKind::HardLink(first) = kind {
@@ -87,7 +84,8 @@ pub(super) fn check_size(output: &Output, limit_bytes: u64) -> Result<(), Failur
 }
 
 async fn store_tree(host: &AttemptHost, changes: &Changes) -> Result<Object, NoResult> {
-    let mut tree = OpenFolders { host, root: Vec::new(), inner: Vec::new() };
+    let tables = hard_links::tables(linked_files(changes));
+    let mut tree = OpenFolders { host, tables, root: Vec::new(), inner: Vec::new() };
     let mut files = HashMap::<&str, Item>::new();
     for Change { path, kind } in changes.list() {
         let item = match kind {
@@ -108,12 +106,15 @@ async fn store_tree(host: &AttemptHost, changes: &Changes) -> Result<Object, NoR
         tree.add(name, item);
     }
     tree.enter("").await?;
+    tree.add_table().await?;
     Ok(host.make_tree(tree.root).await?)
 }
 
 /// The folders that lead to the latest change, each with its entries so far.
 struct OpenFolders<'a> {
     host: &'a AttemptHost,
+    /// The tables of hard links that are still to be stored, by their folders.
+    tables: BTreeMap<String, Table>,
     root: Vec<TreeEntry>,
     inner: Vec<(&'a str, Vec<TreeEntry>)>,
 }
@@ -124,13 +125,23 @@ impl<'a> OpenFolders<'a> {
         let names = path.split_terminator('/');
         let shared = self.inner.iter().zip(names.clone()).take_while(|(it, name)| it.0 == *name);
         let shared_count = shared.count();
-        while self.inner.len() > shared_count
-            && let Some((name, entries)) = self.inner.pop()
-        {
+        while self.inner.len() > shared_count {
+            self.add_table().await?;
+            let Some((name, entries)) = self.inner.pop() else { break };
             let folder = self.host.make_tree(entries).await?;
             self.add(name, Item::Folder(folder));
         }
         self.inner.extend(names.skip(shared_count).map(|name| (name, Vec::new())));
+        Ok(())
+    }
+
+    /// Gives the innermost folder its table, if it has one.
+    async fn add_table(&mut self) -> Result<(), NoResult> {
+        let path = String::from_iter(self.inner.iter().flat_map(|it| [it.0, "/"]));
+        if let Some(table) = self.tables.remove(&path) {
+            let table = self.host.make_tree(hard_links::entries(table)).await?;
+            self.add(TABLE, Item::Folder(table));
+        }
         Ok(())
     }
 

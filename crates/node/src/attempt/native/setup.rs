@@ -6,9 +6,9 @@ use std::{
 };
 
 use indexmap::IndexMap;
-use kiln_command::{Invocation, MAX_LIST_BYTES, hard_links_in, strings_in};
+use kiln_command::{Invocation, MAX_LIST_BYTES, strings_in};
 use kiln_format::image;
-use kiln_native::{Command, Limits, LinkedFile, Mount};
+use kiln_native::{Command, Limits, Mount};
 use kiln_observation::{ObjectId, Recorder};
 use kiln_sandbox::Host;
 use kiln_types::{Failure, FailureKind, Item, ObjectKind, Spec};
@@ -45,16 +45,18 @@ pub(super) async fn command(
         "/" => Mount { path, object, times: image_times, notes_reads: false },
         _ => Mount { path, object, times, notes_reads: settings.checks_times },
     };
-    let linked = hard_links_in(&inputs.strings(settings.hard_links).await?).into_iter();
+    let stdin_offset =
+        settings.stdin_is_file.then(|| inputs.offset_in(settings.whole_stdin, stdin));
+    let stdin = settings.whole_stdin.or(stdin);
     let limits = spec.options.limits;
     Ok(Command {
         args,
         env: variables(env)?,
         mounts: mounts.into_iter().map(mount).collect(),
-        hard_links: linked.map(|paths| LinkedFile { paths, is_copied_up: false }).collect(),
         cwd: settings.cwd,
         stdin,
         withholds_stdin,
+        stdin_offset,
         lists_observed: settings.observes,
         limits: Limits {
             memory_bytes: limits.memory_bytes,
@@ -86,6 +88,14 @@ struct Inputs<'a> {
 }
 
 impl Inputs<'_> {
+    /// Where `end` begins in the `whole` file.
+    fn offset_in(&mut self, whole: Option<ObjectId>, end: Option<ObjectId>) -> u64 {
+        let most_bytes = i64::MAX as u64;
+        let [whole, end] =
+            [whole, end].map(|id| id.map_or(0, |id| self.recorder.observe_length(id, most_bytes)));
+        whole.saturating_sub(end)
+    }
+
     /// What `folder` has under `name`, if that is of this kind.
     async fn find(
         &mut self,

@@ -1,0 +1,45 @@
+//! Files that have several names, in a build's sources and between its steps.
+
+use std::{fs, os::unix::fs::MetadataExt};
+
+use super::Site;
+
+#[test]
+fn steps_see_and_leave_hard_links() {
+    let site = Site::start();
+    site.write("src/a", "1");
+    fs::hard_link(site.path("src/a"), site.path("src/b")).unwrap();
+    site.describe(
+        "build linked: do ../src/a
+  line = ln -f ../src/a linked && echo > ../src/new
+build made: do
+  line = printf 1 > x && ln x y && ln x z && touch made
+build parted: do made
+  line = rm z && cp x z && touch parted
+build seen: do parted linked ../src/a ../src/b
+  line = test ../src/a -ef ../src/b && printf 2 >> x && cat y z > seen",
+    );
+    let source_time = || fs::metadata(site.path("src/a")).unwrap().modified().unwrap();
+    let before = source_time();
+    site.kiln(&[]);
+    assert_eq!(site.read("build/seen"), "121");
+    let inode = |name| fs::metadata(site.path(name)).unwrap().ino();
+    assert_eq!(
+        ["build/linked", "src/b", "build/y"].map(inode),
+        ["src/a", "src/a", "build/x"].map(inode)
+    );
+    assert_eq!(source_time(), before);
+    site.assert_settled();
+}
+
+/// This is an open bug: see journal/hard-links.md.
+#[test]
+#[should_panic(expected = "they are two files")]
+fn a_step_sees_a_hard_link_between_the_source_folder_and_the_build_folder() {
+    let site = Site::start();
+    site.write("src/a", "1");
+    site.describe("build seen: do ../src/a b\n  line = test ../src/a -ef b; echo $$? > seen");
+    fs::hard_link(site.path("src/a"), site.path("build/b")).unwrap();
+    site.kiln(&[]);
+    assert_eq!(site.read("build/seen"), "0\n", "they are two files");
+}
