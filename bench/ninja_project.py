@@ -1,181 +1,197 @@
 #!/usr/bin/env python3
-"""Times `ninja` and `kiln ninja` on one machine, on any project, and compares the files that they leave.
+"""Times `kiln ninja` and its rivals on any project, and compares the files that they leave.
 
     ninja_project.py --edit llvm/lib/Support/Path.cpp --target llc \\
         --configure 'cmake -G Ninja -S llvm -B "$BUILD" -DCMAKE_BUILD_TYPE=Release'
 
-Both build at one path, so that their outputs can be equal. The edited file is put back afterwards.
+Each ROW is CASE:TOOL, and they run in turn, at one path, so that their outputs can be equal.
+
+    cold, empty   builds in a new folder; say `empty` if the tool has built the same before
+    same, edit    builds again with nothing changed, or with one source edited and then put back
+    sample        runs some of the folder's commands again on this machine, and compares their outputs
+
+The tools are kiln, kiln-no-cache, ninja, and for CMake: ccache, distcc, pump and icecream.
+`rivals.sh` starts the daemons of the last three. Given --hosts, ccache sends its misses to distcc.
 """
 
 import argparse
 import hashlib
 import json
 import os
+import random
 import shutil
 import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 REPEATS = 3
-Figures = dict[str, list[float]]
+CORES = os.cpu_count() or 1
+USUAL_ROWS = "cold:kiln same:kiln edit:kiln empty:kiln cold:ninja same:ninja edit:ninja".split()
+LAUNCHERS = {"ccache": "ccache", "distcc": "distcc", "pump": "distcc", "icecream": "icecc"}
+Hashes = dict[str, str]
 
 
 def busy_s() -> float:
     """The processor time that the whole machine has used."""
-    user, nice, system, _, _, irq, softirq = map(
-        int, Path("/proc/stat").read_text().split()[1:8]
-    )
+    user, nice, system, _, _, irq, softirq = map(int, Path("/proc/stat").read_text().split()[1:8])
     return (user + nice + system + irq + softirq) / os.sysconf("SC_CLK_TCK")
+
+
+def hash_of(path: Path) -> str:
+    return hashlib.sha256(path.read_bytes()).hexdigest()
 
 
 class Project:
     def __init__(self, args: argparse.Namespace, folder: Path) -> None:
-        self.args, self.build = args, folder / "build"
-        self.env = {
-            **os.environ,
-            "BUILD": str(self.build),
-            "KILN_CLUSTER": str(folder / "cluster"),
-        }
-        self.figures: Figures = {}
+        self.args, self.folder, self.build = args, folder, folder / "build"
+        self.env = {**os.environ, "BUILD": str(self.build), "KILN_CLUSTER": args.cluster or str(folder / "cluster")}
+        self.has_differed = False
 
-    def run(self, *command: object) -> str:
-        done = subprocess.run(
-            [*map(str, command)],
-            env=self.env,
-            capture_output=True,
-            text=True,
-            errors="replace",
-        )
+    def run(self, *command: object, tool: str = "") -> str:
+        env = self.env | self.variables(tool)
+        done = subprocess.run([*map(str, command)], env=env, capture_output=True, text=True, errors="replace")
         if done.returncode:
             sys.exit(f"{command} failed:\n{done.stdout[-3000:]}{done.stderr[-3000:]}")
+        # A rival that falls back to this machine says so only in passing.
+        said = [line for line in done.stdout.splitlines() if line.startswith(("distcc[", "ICECC["))]
+        said += [line for line in done.stderr.splitlines() if line.lower().startswith("warning")]
+        if said:
+            print(f"{len(said)} warnings, such as:", *said[:3], sep="\n  ")
         return done.stdout
 
-    def time(self, row: str, *command: object) -> None:
-        start_s, start_busy_s = time.monotonic(), busy_s()
-        self.run(*command)
-        self.figures.setdefault(row, []).append(round(time.monotonic() - start_s, 2))
-        print(
-            f"{row}: {self.figures[row][-1]} s, {busy_s() - start_busy_s:.1f} s of processor time",
-            flush=True,
-        )
+    def variables(self, tool: str) -> dict[str, str]:
+        if tool not in LAUNCHERS:
+            return {}
+        options = ",cpp,lzo" if tool == "pump" else self.args.distcc_options
+        hosts = " ".join(f"{host}/{self.args.jobs_each}{options}" for host in self.args.hosts)
+        variables = {f"CMAKE_{language}_COMPILER_LAUNCHER": LAUNCHERS[tool] for language in ("C", "CXX")}
+        variables["DISTCC_HOSTS"] = f"--localslots={CORES} --localslots_cpp={4 * CORES} --randomize {hosts}"
+        variables["CCACHE_DIR"] = str(self.folder / "ccache")
+        return variables | ({"CCACHE_PREFIX": "distcc"} if hosts else {})
 
-    def configure(self) -> None:
+    def command(self, case: str, tool: str) -> list[object]:
+        if tool.startswith("kiln"):
+            return [self.args.kiln, "ninja", "--json", *(["--no-cache"] if tool == "kiln-no-cache" else [])]
+        is_spread = tool in LAUNCHERS and self.args.hosts and (tool, case) != ("ccache", "empty")
+        jobs = ["-j", len(self.args.hosts) * self.args.jobs_each] if is_spread else []
+        return [*(["distcc-pump"] if tool == "pump" else []), "ninja", *jobs]
+
+    def make(self, case: str, tool: str) -> None:
+        start_s, start_busy_s = time.time(), busy_s()
+        said = self.run(*self.command(case, tool), "-C", self.build, *self.args.target, tool=tool)
+        row = {"row": f"{case}:{tool}", "s": round(time.time() - start_s, 2), "began": round(start_s)}
+        row["processor_s"] = round(busy_s() - start_busy_s, 1)
+        print(json.dumps(row | (json.loads(said) if tool.startswith("kiln") else {})), flush=True)
+
+    def made(self) -> list[str]:
+        """The files that steps other than the generator have made."""
+        rules = (line.rsplit(": ", 1) for line in self.run("ninja", "-C", self.build, "-t", "targets", "all").splitlines())
+        names = (name for name, rule in rules if rule not in ("phony", "RERUN_CMAKE", "REGENERATE_BUILD"))
+        return [name for name in names if (self.build / name).is_file()]
+
+    def compare(self, state: str, tool: str) -> None:
+        """Compares the outputs with those that the first tool left from the same sources."""
+        names, first = self.made(), self.folder / f"{state}.json"
+        with ThreadPoolExecutor(CORES) as pool:
+            hashes = dict(pool.map(lambda name: (name, hash_of(self.build / name)), names))
+        if first.exists():
+            other, expected = json.loads(first.read_text())
+            self.report(f"{tool} against {other}", hashes, expected)
+        else:
+            first.write_text(json.dumps([tool, hashes]))
+
+    def report(self, what: str, hashes: Hashes, expected: Hashes) -> None:
+        differing = sorted({name for name, _ in hashes.items() ^ expected.items()})
+        self.has_differed |= bool(differing)
+        print(f"{what}: {len(differing)} of {len(hashes)} files differ", *differing[:6], flush=True)
+
+    def cold(self, tool: str, case: str = "cold") -> None:
         shutil.rmtree(self.build, ignore_errors=True)
-        self.run("sh", "-c", self.args.configure)
+        self.run("sh", "-c", self.args.configure, tool=tool)
+        self.make(case, tool)
+        self.compare("unedited", tool)
 
-    def make(self, row: str, tool: Sequence[str]) -> None:
-        self.time(row, *tool, "-C", self.build, *self.args.target)
+    def empty(self, tool: str) -> None:
+        self.cold(tool, "empty")
 
-    def outputs(self) -> dict[str, bytes]:
-        """The hash of each file that a step other than the generator has made."""
-        targets = self.run(
-            "ninja", "-C", self.build, "-t", "targets", "all"
-        ).splitlines()
-        rules = dict(line.rsplit(": ", 1) for line in targets)
-        made = (
-            name
-            for name, rule in rules.items()
-            if rule not in ("phony", "RERUN_CMAKE", "REGENERATE_BUILD")
-        )
-        files = {name: self.build / name for name in made}
-        return {
-            name: hashlib.sha256(file.read_bytes()).digest()
-            for name, file in files.items()
-            if file.is_file()
-        }
-
-    def measure(self, name: str, tool: Sequence[str]) -> dict[str, bytes]:
-        """Builds cold, with nothing changed, and after edits. Returns the outputs of the first and the last."""
-        self.configure()
-        self.make(f"cold, {name}", tool)
-        outputs, original = self.outputs(), self.args.edit.read_bytes()
+    def same(self, tool: str) -> None:
         for _ in range(REPEATS):
-            self.make(f"nothing changed, {name}", tool)
+            self.make("same", tool)
+
+    def edit(self, tool: str) -> None:
+        original = self.args.edit.read_bytes()
         try:
             for turn in range(REPEATS):
-                self.args.edit.write_bytes(
-                    original
-                    + f"\nextern int edited;\nint edited = {turn + 1};\n".encode()
-                )
-                self.make(f"one source edited, {name}", tool)
+                self.args.edit.write_bytes(original + f"\nextern int edited;\nint edited = {turn + 1};\n".encode())
+                self.make("edit", tool)
+            self.compare("edited", tool)
         finally:
             self.args.edit.write_bytes(original)
-        return outputs | {
-            f"{name} (edited)": digest for name, digest in self.outputs().items()
-        }
 
-    def measure_kiln(self) -> dict[str, bytes]:
-        kiln, cluster = self.args.kiln, self.env["KILN_CLUSTER"]
-        self.run(
-            kiln,
-            "cluster",
-            "up",
-            "--dir",
-            cluster,
-            "--native",
-            "--nodes",
-            self.args.nodes,
-        )
+    def sample(self, tool: str) -> None:
+        made = set(self.made())
+        steps = json.loads(self.run("ninja", "-C", self.build, "-t", "compdb", "-x"))
+        steps = [step for step in random.sample(steps, len(steps)) if step["output"] in made]
+        # Only compiles can run side by side, since none reads what another writes.
+        for kind, are_compiles, at_once in (("compiles", True, CORES), ("other steps", False, 1)):
+            chosen = [step for step in steps if step["output"].endswith(".o") == are_compiles]
+            self.report(f"{tool} against {kind} here, from {len(chosen)}", *self.run_again(chosen, at_once))
+
+    def run_again(self, steps: list[dict[str, str]], at_once: int) -> tuple[Hashes, Hashes]:
+        before, after, end_s = {}, {}, time.monotonic() + self.args.sample_s
+
+        def run(step: dict[str, str]) -> None:
+            if time.monotonic() < end_s:
+                name, script = step["output"], step["command"].encode()
+                before[name] = hash_of(self.build / name)
+                done = subprocess.run("sh", input=script, cwd=self.build, env=self.env, capture_output=True)
+                after[name] = "failed" if done.returncode else hash_of(self.build / name)
+
+        with ThreadPoolExecutor(at_once) as pool:
+            list(pool.map(run, steps))
+        return before, after
+
+    @contextmanager
+    def cluster(self) -> Iterator[None]:
+        if self.args.cluster:
+            yield
+            return
+        kiln, folder = self.args.kiln, self.env["KILN_CLUSTER"]
+        self.run(kiln, "cluster", "up", "--dir", folder, "--native", "--nodes", self.args.nodes)
         try:
-            self.time("first capture", kiln, "image", "capture")
-            outputs = self.measure("kiln", [kiln, "ninja"])
-            for _ in range(REPEATS):
-                self.configure()
-                self.make("empty folder, kiln", [kiln, "ninja"])
-            if not self.outputs().items() <= outputs.items():
-                sys.exit("a build from reused results has other files")
-            return outputs
+            self.run(kiln, "image", "capture")
+            yield
         finally:
-            self.run(kiln, "cluster", "down", "--dir", cluster)
-
-    def measure_ccache(self) -> None:
-        self.env |= {
-            f"CMAKE_{language}_COMPILER_LAUNCHER": "ccache" for language in ("C", "CXX")
-        }
-        self.env["CCACHE_DIR"] = str(self.build.with_name("ccache"))
-        for row in ["cold, ccache"] + REPEATS * ["empty folder, ccache"]:
-            self.configure()
-            self.make(row, ["ninja"])
+            self.run(kiln, "cluster", "down", "--dir", folder)
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
-    parser.add_argument(
-        "--configure",
-        required=True,
-        help="a shell line that generates the folder $BUILD",
-    )
-    parser.add_argument(
-        "--edit", required=True, type=Path, help="a C or C++ source to append to"
-    )
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("rows", nargs="*", default=USUAL_ROWS, metavar="ROW")
+    parser.add_argument("--configure", required=True, help="a shell line that generates the folder $BUILD")
+    parser.add_argument("--edit", required=True, type=Path, help="a C or C++ source to append to")
     parser.add_argument("--target", action="append", default=[])
-    parser.add_argument(
-        "--kiln",
-        default=str(Path(__file__).resolve().parent.parent / "target/release/kiln"),
-    )
-    parser.add_argument("--nodes", type=int, default=3)
-    parser.add_argument(
-        "--ccache", action="store_true", help="also time Ninja with ccache; for CMake"
-    )
+    parser.add_argument("--folder", type=Path, help="where to keep the build and its hashes for a later call")
+    parser.add_argument("--kiln", default=str(Path(__file__).resolve().parent.parent / "target/release/kiln"))
+    parser.add_argument("--cluster", help="a running cluster's folder; otherwise one is started here")
+    parser.add_argument("--nodes", type=int, default=3, help="the size of that one")
+    parser.add_argument("--hosts", type=str.split, default=[], help="the rivals' machines, with spaces between")
+    parser.add_argument("--jobs-each", type=int, default=5, help="how many compiles the rivals send to each")
+    parser.add_argument("--distcc-options", default=",lzo", help="what follows each host")
+    parser.add_argument("--sample-s", type=float, default=30, help="how long to sample each kind of step")
     args = parser.parse_args()
-    with tempfile.TemporaryDirectory() as folder:
-        project = Project(args, Path(folder))
-        ours, theirs = project.measure_kiln(), project.measure("ninja", ["ninja"])
-        if args.ccache:
-            project.measure_ccache()
-    differing = sorted({name for name, _ in ours.items() ^ theirs.items()})
-    print(
-        json.dumps(
-            {**project.figures, "files": len(theirs), "differing": len(differing)}
-        )
-    )
-    if differing:
-        sys.exit(f"these differ from Ninja's: {differing[:10]}")
+    with tempfile.TemporaryDirectory() as scratch:
+        project = Project(args, (args.folder or Path(scratch)).resolve())
+        project.folder.mkdir(parents=True, exist_ok=True)
+        with project.cluster():
+            for case, tool in (row.split(":") for row in args.rows):
+                getattr(project, case)(tool)
+    sys.exit("some outputs differ" if project.has_differed else 0)
 
 
 if __name__ == "__main__":
