@@ -72,7 +72,7 @@ class Project:
         variables = {f"CMAKE_{language}_COMPILER_LAUNCHER": LAUNCHERS[tool] for language in ("C", "CXX")}
         variables["DISTCC_HOSTS"] = f"--localslots={CORES} --localslots_cpp={4 * CORES} --randomize {hosts}"
         variables["CCACHE_DIR"] = str(self.folder / "ccache")
-        return variables | ({"CCACHE_PREFIX": "distcc"} if hosts else {})
+        return variables | ({"CCACHE_PREFIX": "distcc", "CCACHE_DEPEND": "1"} if hosts else {})
 
     def command(self, case: str, tool: str) -> list[object]:
         if tool.startswith("kiln"):

@@ -39,6 +39,6 @@ With a capture of a real machine, small CMake and Meson projects gave Ninja's by
 
 ## Still open
 
-- A path under `/etc`, `/sys`, `/home` or the sandbox's own `/tmp` that a script [puts together](bugs/ninja-computed-path-missed-silently.md) is not reported, and what a script leaves in that `/tmp` is lost.
+- A path that a script [puts together](bugs/ninja-computed-path-missed-silently.md) is not reported if tools read that place in passing.
 - A step that fails to write into an existing folder that was not sent looks like one that failed to read. It runs here only if its rule or output says `install`; otherwise the build names the `--dir`.
 - Steps see only the executable bit of their inputs' modes.

@@ -12,8 +12,6 @@ Each of three nodes was killed in turn while 30 steps appended to one file: it h
 
 ## Still open
 
-The first has a test in `ninja/odd_files.rs` that is expected to fail.
+[Times](../ninja-times.md) and [private files](ninja-keys-uploaded.md) have their own files.
 
-- Any other step that compares times can leave a stale undeclared output, as can `make` in a script or under `--image`. Hiding such outputs from the step would lose what steps append to a log.
 - A step that asks for a name that is not UTF-8, and succeeds without it, is not noticed. The sandbox does not record such a lookup.
-- A step that copies a folder gets no warning that `.env` was left out of it.

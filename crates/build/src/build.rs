@@ -42,22 +42,17 @@ pub enum Fate {
 /// Under this name, the `kiln` program is `kiln ninja`. Generators want a single executable.
 pub const PROGRAM_NAME: &str = "kiln-ninja";
 
-/// Whether a command is a build of its own, or a tool such as `ninja -t clean`.
+/// Whether a command starts Ninja, whose logs are not sent, and which may be this program.
 fn starts_ninja(command: &str) -> bool {
-    let program = paths::words(command).next().map(|it| paths::split(it).1);
-    program == Some("ninja") || command.contains(&format!("/{PROGRAM_NAME} "))
-}
-
-/// Whether a command starts a build tool that goes by files' times, whose order on the cluster means
-/// nothing.
-fn compares_times(command: &str) -> bool {
-    command.split(['&', ';', '|', '(']).any(|part| {
+    let starts = |part| {
         let mut words = paths::words(part).map(|it| paths::split(it).1);
         matches!(
             (words.next(), words.next()),
-            (Some("gmake" | "make" | "ninja"), _) | (Some("cmake"), Some("--build"))
+            (Some("ninja"), _) | (Some("cmake"), Some("--build"))
         )
-    })
+    };
+    command.split(['&', ';', '|', '(']).any(starts)
+        || command.contains(&format!("/{PROGRAM_NAME} "))
 }
 
 /// One run of `kiln ninja`.
@@ -88,6 +83,8 @@ pub struct Build<'a> {
     pub(crate) retried: AHashSet<EdgeId>,
     /// The steps that have ended twice.
     pub(crate) repeated: AHashSet<EdgeId>,
+    /// The steps that ran in this build, but whose results were thrown away. A later job may reuse those.
+    pub(crate) ran_in_vain: AHashSet<EdgeId>,
     pub(crate) warned: AHashSet<String>,
     /// How many steps are expected to end in this build.
     pub(crate) total: usize,
@@ -130,6 +127,7 @@ impl<'a> Build<'a> {
             unfathomed: AHashSet::new(),
             retried: AHashSet::new(),
             repeated: AHashSet::new(),
+            ran_in_vain: AHashSet::new(),
             warned: AHashSet::new(),
             total: 0,
             counts: Counts::default(),
@@ -156,6 +154,7 @@ impl<'a> Build<'a> {
             };
             self.settings.update(&handle.hash);
         }
+        self.note_dirs();
         let targets = self.project.targets(&self.options.targets)?;
         self.make(&targets, connect).await
     }
@@ -269,6 +268,7 @@ impl<'a> Build<'a> {
             if self.fates.get(&id) == Some(&Fate::Failed)
                 || step.is_some() && !may_run(survey.status(id))
                 || self.project.before(id).any(|it| blocked.contains(&it))
+                || survey.status(id).waits && step.is_some_and(|it| self.goes_by_times(it))
             {
                 blocked.insert(id);
             } else if step.is_some_and(|it| self.runs_here(it)) {
@@ -288,8 +288,6 @@ impl<'a> Build<'a> {
             || step.edge.is_console()
             || step.command.generator
             || starts_ninja(&step.command.line)
-            // Under another image, this machine's tools would be the wrong ones.
-            || self.options.image.is_none() && compares_times(&step.command.line)
             || self.options.local.iter().any(is_named)
             || self.returned.contains_key(&step.id)
             || self.options.dirs.is_empty() && self.past(step).is_some_and(|it| it.runs_here)
@@ -366,11 +364,11 @@ impl<'a> Build<'a> {
 
 #[cfg(test)]
 mod tests {
-    use super::compares_times;
+    use super::starts_ninja;
 
     #[test]
     fn a_nested_build_is_known_by_its_program() {
-        assert!(["cd sub && /usr/bin/make -j4", "cmake --build ."].into_iter().all(compares_times));
-        assert!(!["cc -I ../make -o make a.c", "cmake -E touch a"].into_iter().any(compares_times));
+        assert!(["cd sub && /usr/bin/ninja -j4", "cmake --build ."].into_iter().all(starts_ninja));
+        assert!(!["cc -I ../ninja -o ninja a.c", "cmake -E touch a"].into_iter().any(starts_ninja));
     }
 }

@@ -24,13 +24,19 @@ const PASSED_ON: [&str; 11] = [
     "SOURCE_DATE_EPOCH",
 ];
 /// Caches that steps filled would be of no use afterwards.
-const FIXED: [(&str, &str); 4] = [
+const FIXED: [(&str, &str); 6] = [
     ("CCACHE_DISABLE", "1"),
-    ("HOME", "/tmp"),
+    ("HOME", STEP_HOME),
     ("LANG", "C.UTF-8"),
     ("PYTHONDONTWRITEBYTECODE", "1"),
+    ("TMPDIR", SCRATCH),
+    ("XDG_CACHE_HOME", SCRATCH),
 ];
 
+/// What a step looks for in this folder, it would have looked for in its user's home.
+pub const STEP_HOME: &str = "/.kiln-home";
+/// The sandbox observes nothing here, so the random names of temporary files are in no result.
+pub const SCRATCH: &str = "/dev/shm";
 /// An empty folder at the front of `PATH`. What a step looks for there, it looked for in `PATH`.
 pub const SEARCH_MARKER: &str = "/.kiln-path";
 const USUAL_PATH: [&str; 6] =

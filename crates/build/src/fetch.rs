@@ -21,7 +21,7 @@ use crate::{
     disk::{Disk, State},
     error::{At, Error, Result, from_cluster},
     paths::{self, Mapping},
-    shown::Shown,
+    shown::{Shown, in_users_home},
 };
 
 const PAGE_LEN: usize = 1024;
@@ -106,7 +106,7 @@ impl Fetcher {
             if self.shown.choice.has(&place) {
                 changes.push(self.download(place, change));
             } else if self.shown.is_elsewhere(&place) {
-                elsewhere.get_or_insert(place);
+                elsewhere.get_or_insert(in_users_home(&place).unwrap_or(place));
             }
         }
         Ok((stream::iter(changes).buffered(FILES_AT_ONCE).try_collect().await?, elsewhere))

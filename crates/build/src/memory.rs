@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     disk::{Disk, Hashes, State},
+    shown::Habits,
     stale::Trust,
 };
 
@@ -37,6 +38,7 @@ pub struct Memory {
     /// How much memory a step turned out to need, if that was more than steps get at first.
     pub memory_bytes: HashMap<String, u64, RandomState>,
     pub trust: Trust,
+    pub habits: Habits,
     /// How many facts there were when the unused ones were last dropped.
     used_fact_count: usize,
 }

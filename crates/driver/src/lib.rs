@@ -17,20 +17,29 @@ const BASE_MEMORY_BYTES: u64 = 1 << 30;
 const STEP_MEMORY_BYTES: u64 = 32 << 10;
 const MAX_MEMORY_BYTES: u64 = 4 << 30;
 
-/// Stores `plan`, and returns the job that runs it in `image`. Each folder is given with the absolute
-/// path at which the steps see it.
+/// The trees that a plan's steps are shown.
+pub struct Inputs {
+    /// Their root file system.
+    pub image: Object,
+    /// Each with the absolute path at which they see it.
+    pub folders: Vec<(String, Object)>,
+    /// A table of times for those, if a step is to see real ones.
+    pub times: Option<Object>,
+}
+
+/// Stores `plan`, and returns the job that runs it.
 pub async fn request(
     client: &Client,
     plan: &Plan,
-    image: Object,
-    folders: Vec<(String, Object)>,
+    Inputs { image, folders, times }: Inputs,
 ) -> Result<JobRequest, Error> {
     let encoded = postcard::to_stdvec(plan).expect("plain data always encodes");
     let memory_bytes =
         BASE_MEMORY_BYTES + STEP_MEMORY_BYTES * plan.steps.len() as u64 + 2 * encoded.len() as u64;
     let (guest, plan) = tokio::try_join!(client.put_bytes(GUEST), client.put_bytes(encoded))?;
     let folders = folders.into_iter().map(|(path, tree)| Ok((path, Tree::try_from(tree)?)));
-    let args = (plan, Tree::try_from(image)?, folders.collect::<Result<Vec<_>, Error>>()?);
+    let folders = folders.collect::<Result<Vec<_>, Error>>()?;
+    let args = (plan, Tree::try_from(image)?, folders, times.map(Tree::try_from).transpose()?);
     let mut request = JobRequest::new(guest.handle(), "build", &args)?;
     request.overrides.memory_bytes = Some(memory_bytes.min(MAX_MEMORY_BYTES));
     Ok(request)
@@ -67,6 +76,8 @@ pub struct Output {
     pub observed: Option<Object>,
     /// As `CommandResult` in `command/result.rs` describes it.
     pub modes: Option<Object>,
+    /// Likewise.
+    pub compares_times: bool,
 }
 
 /// Gives a job's steps as they end, in the order in which their results are to be applied.

@@ -67,6 +67,7 @@ const SECRET_NAMES: &[&str] = &[
     ".docker",
     ".env",
     ".env.*",
+    ".envrc",
     ".git",
     ".git-credentials",
     ".gnupg",
@@ -82,7 +83,17 @@ const SECRET_NAMES: &[&str] = &[
     "credentials",
     "credentials.json",
     "credentials.toml",
+    "credentials.yaml",
+    "credentials.yml",
+    "client_secret.json",
+    "client_secrets.json",
     "pip.conf",
+    "secrets.json",
+    "secrets.toml",
+    "secrets.yaml",
+    "secrets.yml",
+    "service-account.json",
+    "service_account.json",
     "id_dsa*",
     "id_ecdsa*",
     "id_ed25519*",
@@ -91,15 +102,20 @@ const SECRET_NAMES: &[&str] = &[
     "*.env",
     "*.jks",
     "*.key",
+    "*.keystore",
     "*.keytab",
     "*.p12",
     "*.pem",
     "*.pfx",
+    "*.ppk",
     "*.tfstate",
 ];
 
 /// A folder of a user's settings, with their tokens. A file of this name describes a kernel.
 const SETTINGS_FOLDER: &str = ".config";
+/// Sources, templates and public keys may begin as secrets' names do.
+const PUBLIC_ENDINGS: [&str; 9] =
+    [".c", ".cc", ".cpp", ".example", ".h", ".hpp", ".in", ".pub", ".py"];
 /// A copy of a secret is one too.
 const BACKUP_ENDINGS: [&str; 5] = ["~", ".bak", ".backup", ".old", ".orig"];
 
@@ -134,17 +150,25 @@ pub fn includes_by_mode(path: &Path, mode: u32) -> bool {
     let agrees = |rule: &str| rule.split('/').zip(&names).all(|(rule, name)| matches(rule, name));
     let is_under = |rule: &&str| names.len() >= rule.split('/').count() && agrees(rule);
     let is_taken = TAKEN.iter().any(|it| is_under(it) || is_folder && agrees(it));
-    let name = names.last().map_or(String::new(), |it| it.to_lowercase());
+    let name = names.last().unwrap_or(&"");
     let is_public = match kind {
         FileType::Directory => mode & 0o005 == 0o005,
         FileType::RegularFile => mode & 0o004 != 0,
         kind => kind == FileType::Symlink,
     };
-    is_taken && is_public && !LEFT_OUT.iter().any(is_under) && !is_secret(&name, is_folder)
+    is_taken
+        && is_public
+        && !LEFT_OUT.iter().any(is_under)
+        && !is_named_like_a_secret(name, is_folder)
 }
 
-fn is_secret(name: &str, is_folder: bool) -> bool {
+/// Whether a file or a folder has a name that keys, credentials or a user's settings have.
+pub fn is_named_like_a_secret(name: &str, is_folder: bool) -> bool {
+    let name = &*name.to_lowercase();
     let name = BACKUP_ENDINGS.iter().find_map(|it| name.strip_suffix(it)).unwrap_or(name);
+    if PUBLIC_ENDINGS.iter().any(|it| name.ends_with(it)) {
+        return false;
+    }
     // Many libraries have a package that is named `credentials`.
     let applies = |rule: &&str| matches(rule, name) && (rule.starts_with('.') || !is_folder);
     SECRET_NAMES.iter().any(applies) || is_folder && name == SETTINGS_FOLDER

@@ -50,12 +50,26 @@ pub struct Action {
     pub pool: Option<u32>,
     /// Whether it must run even if an earlier result would do.
     pub never_reuse: bool,
+    /// Which times it sees on files.
+    pub times: Times,
     /// The memory that an earlier build's [`Report`](crate::Report) said that it needs.
     pub memory_bytes: Option<u64>,
     /// About how long it takes, in any unit. The longest path through the graph starts first.
     pub cost: u64,
     /// A file with an [`Amendment`] for this step, made by a step that it comes after.
     pub amended_by: Option<String>,
+}
+
+/// Which times a command sees on the files in its folders.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Times {
+    /// Those that derive from their bytes.
+    #[default]
+    Derived,
+    /// Likewise, and its result says whether it seemed to compare them.
+    Checked,
+    /// Those that they have on the client. It is checked too.
+    Real,
 }
 
 impl Action {

@@ -18,12 +18,10 @@ use crate::{
     memory::FactId,
     paths::{self, Resolver},
     record::Success,
-    shown::Withheld,
+    shown::{Conduct, Miss},
     write::Old,
 };
 
-/// What changes in a Git repository when `git describe` would print something else.
-const REPOSITORY_PARTS: [&str; 5] = ["HEAD", "logs/HEAD", "packed-refs", "refs/heads", "refs/tags"];
 /// An input that is dated further ahead than this does not pull the time of an output after it.
 const MAX_LEAD_NS: i64 = 2_000_000_000;
 /// What `visit` in `native/changes.rs` says of a result that no tree can hold.
@@ -31,6 +29,13 @@ const UNSTORABLE: [&str; 2] = ["the command left a path that", "the command left
 
 /// The state in which a step left each place that it changed.
 type Left = AHashMap<String, State>;
+
+fn failure_of(finished: &Finished) -> Option<String> {
+    match &finished.outcome {
+        Ok(output) => (output.code != 0).then(|| format!("it exited with code {}", output.code)),
+        Err(why) => Some(why.clone()),
+    }
+}
 
 impl Job<'_, '_> {
     pub(super) async fn take_in(&mut self, finished: Finished, fetched: Fetched) -> Result<()> {
@@ -62,11 +67,7 @@ impl Job<'_, '_> {
         mut fetched: Fetched,
     ) -> Result<()> {
         self.provisional.extend((finished.news == News::Provisional).then_some(id));
-        let mut failure = match &finished.outcome {
-            Ok(output) if output.code == 0 => Vec::new(),
-            Ok(output) => vec![format!("it exited with code {}", output.code)],
-            Err(why) => vec![why.clone()],
-        };
+        let mut failure = Vec::from_iter(failure_of(&finished));
         if let Ok(text) = str::from_utf8(&fetched.messages) {
             fetched.messages = self.build.mapping.inward(text).into();
         }
@@ -78,7 +79,8 @@ impl Job<'_, '_> {
             return Ok(());
         }
         self.order.add(finished.step, &finished.also_after);
-        let is_void = self.order.is_void(finished.step);
+        let lacked_times = self.has_lacked_times(id, &finished, &seen, &fetched);
+        let is_void = lacked_times || self.order.is_void(finished.step);
         let is_unstorable = failure.iter().any(|why| UNSTORABLE.iter().any(|it| why.contains(it)));
         let is_odd =
             !is_void && (is_unstorable || self.lacks_odd_name(&seen.facts, !failure.is_empty()));
@@ -89,6 +91,7 @@ impl Job<'_, '_> {
         }
         if is_void || is_odd || self.is_sent_back(id, &mut seen, &fetched, !failure.is_empty()) {
             self.order.make_void(finished.step);
+            self.build.ran_in_vain.extend((!finished.reused).then_some(id));
             return Ok(());
         }
         self.build.forget(id, self.logs)?;
@@ -124,12 +127,28 @@ impl Job<'_, '_> {
         }
         let fate = match finished.reused {
             _ if !failure.is_empty() => Fate::Failed,
-            true => Fate::Reused,
-            false => Fate::Ran,
+            true if !self.build.ran_in_vain.contains(&id) => Fate::Reused,
+            _ => Fate::Ran,
         };
         failure.extend(seen.misses.iter().map(|miss| format!("it looked for {miss}")));
         self.build.report(id, fate, &messages, &failure);
         Ok(())
+    }
+
+    fn has_lacked_times(
+        &mut self,
+        id: EdgeId,
+        finished: &Finished,
+        seen: &Seen,
+        fetched: &Fetched,
+    ) -> bool {
+        let conduct = Conduct {
+            compares_times: finished.outcome.as_ref().is_ok_and(|it| it.compares_times),
+            saw: &seen.facts,
+            changes: &fetched.changes,
+            has_listed_less: !seen.unlisted.is_empty(),
+        };
+        self.build.learn_habits(id, conduct, &self.fetcher.shown)
     }
 
     /// Whether the step must run again, on this machine or with more to see. It says why.
@@ -158,16 +177,15 @@ impl Job<'_, '_> {
         let facts = || seen.facts.iter().map(|&it| build.memory.fact(it));
         let files =
             facts().filter(|it| matches!(it.1, State::File { .. })).map(|it| it.0.to_owned());
-        let repository = seen.misses.iter().find(|it| it.why == Some(Withheld::Repository));
+        let repository = Vec::from_iter(seen.misses.iter().flat_map(Miss::repository_parts));
         let installs =
             !seen.misses.is_empty() && [step.rule(), step.name].concat().contains("install");
         let uses_scratch = || {
             seen.misses.is_empty()
                 && paths::words(&step.command.line).any(|it| shown.is_scratch(it))
         };
-        if let Some(repository) = repository {
-            let parts = REPOSITORY_PARTS.map(|it| paths::join(&repository.place, it));
-            build.returned.insert(id, files.chain(parts).collect());
+        if !repository.is_empty() {
+            build.returned.insert(id, files.chain(repository).collect());
         } else if fetched.elsewhere.is_some() || installs || uses_scratch() {
             build.returned.insert(id, files.chain(fetched.elsewhere.clone()).collect());
         } else if !has_failed && !seen.misses.is_empty() {

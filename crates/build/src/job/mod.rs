@@ -94,10 +94,8 @@ impl Build<'_> {
         (self.tell)(Event::Sending { read_bytes: 0 });
         let (interrupt, mapping) = (self.interrupt.clone(), self.mapping.clone());
         let request = interrupt.run_until_cancelled(async {
-            let (image, mut folders) = shown.send(client, self.image(client)).await?;
-            folders.iter_mut().for_each(|(place, _)| *place = mapping.outward(place));
-            folders.sort_by(|a, b| a.0.cmp(&b.0));
-            Ok::<_, Error>(kiln_driver::request(client, &plan, image, folders).await?)
+            let inputs = shown.send(client, self.image(client), &mapping).await?;
+            Ok::<_, Error>(kiln_driver::request(client, &plan, inputs).await?)
         });
         let request = request.await.ok_or(Error::Interrupted)??;
         // A submit is never abandoned, since it could then arrive after the cancel.

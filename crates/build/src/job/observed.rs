@@ -10,7 +10,7 @@ use crate::{
     environment::SEARCH_MARKER,
     memory::FactId,
     paths,
-    shown::{Miss, Misses, is_system, paths_in_script},
+    shown::{Miss, Misses, in_users_home, is_system, paths_in_script},
 };
 
 /// The letters with which the sandbox says what a step found.
@@ -109,9 +109,11 @@ impl Job<'_, '_> {
 
     fn sight(&mut self, kind: u8, path: &str) -> (Option<FactId>, Option<Miss>) {
         let (build, shown) = (&*self.build, &self.fetcher.shown);
-        let place = build.mapping.inward(&format!("/{path}"));
+        let path = build.mapping.inward(&format!("/{path}"));
+        let place = in_users_home(&path).unwrap_or_else(|| path.clone());
         let is_search = paths::parent(&place) == SEARCH_MARKER;
-        let is_in_other_image = kind != MISSING || is_system(&place) || is_search;
+        let is_in_other_image =
+            ![MISSING, LISTED].contains(&kind) || is_system(&place) || is_search;
         if !shown.has_own_image && is_in_other_image && !shown.choice.has(&place) {
             return (None, None);
         }
@@ -119,14 +121,14 @@ impl Job<'_, '_> {
         self.is_misguessed |= self.is_outdated || shown.is_unexpected(&place);
         let (state, miss) = match kind {
             MISSING if is_search => (build.disk.state(&place), shown.miss_at(&place)),
-            MISSING => (State::Missing, shown.miss_at(&place)),
+            MISSING => (State::Missing, shown.miss_at(&path)),
             FOLDER if shown.choice.has(&place) => (State::Folder, None),
             LISTED => match build.disk.listing(&place) {
                 State::Listing(names) => {
                     let names = self.as_sent(&place, names);
                     self.is_misguessed |=
                         names.iter().any(|it| shown.is_unexpected(&paths::join(&place, it)));
-                    let miss = shown.miss_in(&place, &names);
+                    let miss = shown.miss_in(&path, &names);
                     (State::Listing(names), miss)
                 }
                 other => (other, None),

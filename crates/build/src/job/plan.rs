@@ -46,6 +46,7 @@ impl Build<'_> {
         let made =
             left.map(|it| memory.fact(it).0).chain(choice.outputs.iter().map(String::as_str));
         let own = self.options.private.iter().cloned().chain(kiln_client::cache_dir());
+        let timed = self.stale_steps(survey, edges).filter(|it| self.goes_by_times(*it));
         Shown {
             // An output among the sources may be a file that people edit too.
             hidden: files.filter(|it| is_within(it, &build_folder)).collect(),
@@ -54,6 +55,9 @@ impl Build<'_> {
             has_own_image: self.options.image.is_none(),
             old_capture: self.old_capture,
             expected: self.guess(survey, edges),
+            timed: timed.map(|it| it.id).collect(),
+            times_ns: Default::default(),
+            fixtures: Default::default(),
             withheld: Default::default(),
             opened: Default::default(),
             scanned: Default::default(),
@@ -149,6 +153,7 @@ impl Build<'_> {
             given_files: response.map(|(path, text)| (outward(path), outward(text))).collect(),
             pool: step.edge.pool().map(|it| it as u32),
             never_reuse: self.options.never_reuses || survey.status(step.id).is_endless,
+            times: self.times_for(step),
             memory_bytes: self.memory.memory_bytes.get(step.name).copied(),
             cost: self.expected_ms(step, logs),
             amended_by: step.edge.dyndep().filter(is_unmade).map(|it| outward(manifest.path(it))),

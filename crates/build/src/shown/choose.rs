@@ -1,9 +1,10 @@
 //! Which of this machine's files the build file makes part of the project.
 
-use std::{collections::BTreeSet, fs, sync::LazyLock};
+use std::{collections::BTreeSet, fs, path::Path, sync::LazyLock};
 
 use ahash::AHashSet;
 
+use super::private::is_private;
 use crate::{
     error::{At, Error, Result},
     paths::{self, Resolver, is_within, parent},
@@ -226,6 +227,14 @@ impl Chooser<'_> {
 
     fn finish(self) -> Choice {
         let Self { build, mut choice, detours, .. } = self;
+        // A scan leaves out what is private, but not if it begins there.
+        let is_open = |place: &String| {
+            let is_vouched = |it: &&str| choice.requested.contains(*it) || is_within(build, it);
+            let mut unvouched = paths::ancestors(place).take_while(|it| !is_vouched(it));
+            !unvouched.any(|it| is_private(it, it != place || Path::new(it).is_dir()))
+        };
+        choice.folders.retain(is_open);
+        choice.loose.retain(is_open);
         for route in detours {
             if choice.has(&route.end) || is_system(&route.end) {
                 choice.loose.extend(route.links.into_iter().filter(|it| !is_system(it)));

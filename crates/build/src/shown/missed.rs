@@ -1,25 +1,30 @@
 //! Tells when a step looked for something that this machine has, and that was not sent.
 //!
-//! The sandbox reports only the first name of a path that is missing. Tools look in passing for the
-//! system's settings, and in folders such as `/home`. So a miss there counts only if the step's
-//! command, a script that it read or its error message spells out a path below it that exists.
+//! The sandbox reports only the first name of a path that is missing, which may be `/home`. So paths
+//! below it that the step's command, a script that it read or its error message spells out take its
+//! place. What tools read in passing counts only if it is spelled out.
 
-use std::{collections::BTreeSet, fmt, fs, os::unix::fs::MetadataExt, path::Path};
+use std::{collections::BTreeSet, fmt, fs, path::Path};
 
 use rustix::fs::{Access, access};
 
 use super::{
     REPOSITORIES, Shown, Withheld,
     choose::{HOME, is_broad, is_system},
+    in_users_home,
+    private::is_private,
 };
 use crate::{
-    disk::PYTHON_CACHE,
     environment::{SEARCH_MARKER, find_program, local_libraries},
     paths::{self, Resolver, has_any_within, is_within},
 };
 
 const SCRIPT_ENDINGS: [&str; 11] =
     ["awk", "bash", "cmake", "js", "lua", "mk", "pl", "pm", "py", "rb", "sh"];
+/// What changes in a Git repository when `git describe` would print something else.
+const REPOSITORY_PARTS: [&str; 5] = ["HEAD", "logs/HEAD", "packed-refs", "refs/heads", "refs/tags"];
+/// Git reads these as part of every repository, and even where there is none.
+const GIT_SETTINGS: [&str; 3] = ["/.gitconfig", "/.config/git", "/etc/gitconfig"];
 /// A larger file is taken for a compiled program.
 const MAX_SCRIPT_BYTES: u64 = 4 << 20;
 
@@ -28,61 +33,95 @@ const MAX_SCRIPT_BYTES: u64 = 4 << 20;
 pub struct Miss {
     pub place: String,
     pub why: Option<Withheld>,
-    /// Whether it counts only if the step names something below it.
-    pub is_vague: bool,
+    kind: Kind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Exact,
+    /// The step wanted something in this folder, which holds much else.
+    Broad,
+    /// It counts only if the step names it, or something below it.
+    InPassing,
 }
 
 pub type Misses = BTreeSet<Miss>;
 
+impl Miss {
+    /// If it is of a repository, the places that a step which asks that for its version depends on.
+    pub fn repository_parts(&self) -> Vec<String> {
+        match self.why {
+            Some(Withheld::Repository) if is_folder(&self.place) => {
+                REPOSITORY_PARTS.map(|it| paths::join(&self.place, it)).into()
+            }
+            Some(Withheld::Repository) => vec![self.place.clone()],
+            _ => Vec::new(),
+        }
+    }
+}
+
 impl Shown {
-    /// What it means that a step found nothing at `place`.
-    pub fn miss_at(&self, place: &str) -> Option<Miss> {
-        let (folder, name) = paths::split(place);
+    /// What it means that a step found nothing at `path`.
+    pub fn miss_at(&self, path: &str) -> Option<Miss> {
+        let (folder, name) = paths::split(path);
         if folder == SEARCH_MARKER {
             return self.missed_program(name);
         }
-        let why = self.withheld.read().get(place).copied();
-        if why.is_none() && (self.is_shown(place) || fs::symlink_metadata(place).is_err()) {
-            return None;
+        let why = self.withheld.read().get(path).copied();
+        if why.is_some() {
+            return Some(Miss { place: path.into(), why, kind: Kind::Exact });
         }
-        let is_vague = why.is_none()
-            && !is_private_installation(place)
-            && (is_system(place) || is_broad(place) && is_folder(place));
-        let why = why.or(REPOSITORIES.contains(&name).then_some(Withheld::Repository));
-        Some(Miss { place: place.into(), why, is_vague })
+        let place = in_users_home(path).or_else(|| (!self.is_shown(path)).then(|| path.into()))?;
+        fs::symlink_metadata(&place).ok()?;
+        let is_folder = is_folder(&place);
+        let may_use = access(&place, if is_folder { Access::EXEC_OK } else { Access::READ_OK });
+        let kind = match may_use.is_ok() && !self.is_read_in_passing(path) {
+            false => Kind::InPassing,
+            true if is_folder && is_broad(&place) => Kind::Broad,
+            true => Kind::Exact,
+        };
+        let is_gits = GIT_SETTINGS.iter().any(|it| place.ends_with(it));
+        let why = (is_gits || REPOSITORIES.contains(&name)).then_some(Withheld::Repository);
+        let why = why.or(is_private(&place, is_folder).then_some(Withheld::Private));
+        Some(Miss { place, why, kind })
     }
 
     /// The first thing that a step did not see when it listed `folder`.
     pub fn miss_in(&self, folder: &str, names: &[String]) -> Option<Miss> {
-        if !self.choice.has(folder) && (is_broad(folder) || is_system(folder)) {
+        // Compilers list these to find other tools.
+        if !self.choice.has(folder) && (folder == "/opt" || is_within(folder, "/usr")) {
             return None;
         }
-        // Patterns pass over hidden names.
-        let names = names.iter().filter(|it| !it.starts_with('.'));
-        let mut misses = names.filter_map(|name| self.miss_at(&paths::join(folder, name)));
-        misses.find(|it| matches!(it.why, None | Some(Withheld::Ignored)))
+        let paths = names.iter().map(|name| paths::join(folder, name));
+        let paths = paths.filter(|it| self.choice.has(folder) || !is_captured(it));
+        let misses = paths.filter_map(|it| self.miss_at(&it));
+        let mut misses = misses.filter(|it| it.kind != Kind::InPassing);
+        misses.find(|it| matches!(it.why, None | Some(Withheld::Ignored | Withheld::Private)))
     }
 
     /// Replaces each vague miss with the paths below it that are among `words`.
     pub fn sharpen<'a>(&self, misses: Misses, words: impl Iterator<Item = &'a str>) -> Misses {
-        let (vague, mut sharp): (Misses, Misses) = misses.into_iter().partition(|it| it.is_vague);
+        let (mut sharp, vague): (Misses, Misses) =
+            misses.into_iter().partition(|it| it.kind == Kind::Exact);
         let mut resolver = Resolver::new(&self.build_folder);
+        let is_missed = |place: &str| {
+            self.is_scratch(place) || vague.iter().any(|it| is_within(place, &it.place))
+        };
         for word in words {
-            // A step's home folder is not the user's.
             let in_home = ["~/", "$HOME/", "${HOME}/"].iter().find_map(|it| word.strip_prefix(it));
-            let is_missed = |place: &str| {
-                self.is_scratch(place) || vague.iter().any(|it| is_within(place, &it.place))
-            };
             let place = match HOME.as_ref().zip(in_home) {
                 Some((home, rest)) => paths::join(home, rest),
                 None if word.starts_with("../") && !vague.is_empty() => resolver.place(word),
                 None if is_missed(word) => word.into(),
                 None => continue,
             };
-            if (is_missed(&place) || in_home.is_some() && !self.choice.has(&place))
-                && Path::new(&place).exists()
-            {
-                sharp.insert(Miss { place, why: None, is_vague: false });
+            if is_missed(&place) && Path::new(&place).exists() {
+                sharp.insert(Miss { place, why: None, kind: Kind::Exact });
+            }
+        }
+        for miss in vague.into_iter().filter(|it| it.kind == Kind::Broad) {
+            if !sharp.iter().any(|it| is_within(&it.place, &miss.place)) {
+                sharp.insert(miss);
             }
         }
         sharp
@@ -118,12 +157,12 @@ impl Shown {
             local_libraries().into_iter().map(|it| resolver.place(&paths::join(&it, name)));
         let place = places.find(|it| Path::new(it).exists());
         let place = place.filter(|it| !is_system(it) && !self.choice.has(it))?;
-        Some(Miss { place: paths::parent(&place).into(), why: None, is_vague: false })
+        Some(Miss { place: paths::parent(&place).into(), why: None, kind: Kind::Exact })
     }
 
     fn missed_program(&self, name: &str) -> Option<Miss> {
         let place = find_program(name).filter(|it| !is_system(it) && !self.choice.has(it))?;
-        self.has_own_image.then_some(Miss { place, why: None, is_vague: false })
+        self.has_own_image.then_some(Miss { place, why: None, kind: Kind::Exact })
     }
 }
 
@@ -141,12 +180,9 @@ pub fn paths_in_script(place: &str, is_executable: bool) -> Vec<String> {
         .collect()
 }
 
-/// Whether a capture leaves this out of `/usr` because not everyone may read it.
-fn is_private_installation(place: &str) -> bool {
-    is_within(place, "/usr")
-        && !place.contains(PYTHON_CACHE)
-        && fs::symlink_metadata(place).is_ok_and(|it| it.mode() & 0o004 == 0)
-        && access(place, Access::READ_OK).is_ok()
+fn is_captured(place: &str) -> bool {
+    let includes = |it| kiln_image::capture::includes(place[1..].as_ref(), &it);
+    fs::symlink_metadata(place).is_ok_and(includes)
 }
 
 fn is_folder(place: &str) -> bool {
@@ -157,6 +193,9 @@ fn is_folder(place: &str) -> bool {
 impl fmt::Display for Miss {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let place = &*self.place;
+        if self.kind == Kind::Broad && !place.contains("/.") {
+            return write!(f, "something in {place}, which was not sent; add that with `--dir`");
+        }
         let why = match self.why {
             None | Some(Withheld::Unexpected) => "",
             Some(Withheld::Ignored) => ", because a .kilnignore names it",

@@ -2,7 +2,10 @@
 
 pub mod capture;
 mod choose;
+mod habits;
 mod missed;
+mod outside;
+mod private;
 mod scanned;
 mod send;
 
@@ -13,8 +16,11 @@ use std::{
 
 use ahash::AHashSet;
 pub use choose::{Choice, is_system};
+pub use habits::{Conduct, Habits};
+use kiln_ninja::EdgeId;
 pub use missed::{Miss, Misses, paths_in_script};
-use parking_lot::RwLock;
+pub use outside::in_users_home;
+use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Access, FileType, Stat, access};
 pub use send::store_image;
 
@@ -24,25 +30,6 @@ use crate::{
 };
 
 pub const REPOSITORIES: [&str; 4] = [".git", ".hg", ".jj", ".svn"];
-const PRIVATE: [&str; 17] = [
-    ".aws",
-    ".docker",
-    ".env",
-    ".envrc",
-    ".git-credentials",
-    ".gnupg",
-    ".kube",
-    ".netrc",
-    ".npmrc",
-    ".pgpass",
-    ".pypirc",
-    ".ssh",
-    ".vault-token",
-    "id_dsa",
-    "id_ecdsa",
-    "id_ed25519",
-    "id_rsa",
-];
 
 /// Why something in a folder that was sent was left out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -71,10 +58,16 @@ pub struct Shown {
     pub old_capture: Option<capture::Moment>,
     /// The only places that are sent of the folders, if the steps are expected to need no others.
     pub expected: Option<AHashSet<String>>,
+    /// The steps that see real times.
+    pub timed: AHashSet<EdgeId>,
+    /// If there are any, the time of each file that is sent.
+    pub times_ns: Mutex<BTreeMap<String, i64>>,
     /// Filled in as the folders are scanned.
     pub withheld: RwLock<BTreeMap<String, Withheld>>,
     /// Folders that would be withheld, but for something in them.
     pub opened: RwLock<BTreeMap<String, Withheld>>,
+    /// Folders that `--dir` names, and that would be sent without that.
+    pub fixtures: RwLock<BTreeSet<String>>,
     pub scanned: scanned::Scanned,
 }
 
@@ -102,7 +95,12 @@ impl Shown {
         }
         let inherited = || self.opened.read().get(folder).copied();
         let why = self.why_withheld(place, stat).or_else(inherited);
-        let Some(why) = why.or(is_ignored.then_some(Withheld::Ignored)) else { return true };
+        let Some(why) = why.or(is_ignored.then_some(Withheld::Ignored)) else {
+            if is_folder && self.choice.requested.contains(place) {
+                self.fixtures.write().insert(place.into());
+            }
+            return true;
+        };
         let is_wanted =
             has_any_within(&self.choice.requested, place) || has_any_within(&self.made, place);
         if !is_wanted || why == Withheld::Unreadable {
@@ -125,9 +123,8 @@ impl Shown {
             Some(Withheld::Unreadable)
         } else if REPOSITORIES.contains(&name) {
             Some(Withheld::Repository)
-        } else if PRIVATE.contains(&name)
-            || name.starts_with(".env.")
-            || self.own.iter().any(|it| it == place)
+        } else if self.own.iter().any(|it| it == place)
+            || private::is_private(place, kind.is_dir()) && !self.is_fixture(place)
         {
             Some(Withheld::Private)
         } else if !paths::is_within(place, &self.build_folder) && has(".ninja_log") && !is_named() {
@@ -135,6 +132,13 @@ impl Shown {
         } else {
             None
         }
+    }
+
+    /// Whether it is a key in a folder that `--dir` names although that would be sent anyway. Such an
+    /// option can mean nothing else. Hidden settings must still be named one by one.
+    fn is_fixture(&self, place: &str) -> bool {
+        let in_view = paths::ancestors(place).take_while(|it| !paths::split(it).1.starts_with('.'));
+        in_view.map(paths::parent).any(|it| self.fixtures.read().contains(it))
     }
 
     /// Whether less, or something older, may have been sent than a step should see.
@@ -148,19 +152,5 @@ impl Shown {
 
     pub fn is_unexpected(&self, place: &str) -> bool {
         self.withheld.read().get(place) == Some(&Withheld::Unexpected)
-    }
-
-    /// Whether `path` is in the sandbox's own `/tmp`, where nothing is observed or kept.
-    pub fn is_scratch(&self, path: &str) -> bool {
-        let top = paths::ancestors(path).find(|it| paths::parent(it) == "/tmp");
-        top.is_some_and(|it| !self.is_shown(it))
-    }
-
-    /// Whether what a step does at `place` would be lost, and missed.
-    pub fn is_elsewhere(&self, place: &str) -> bool {
-        let is_cache = place.contains("/__pycache__") || paths::is_within(place, "/var/cache");
-
-        let leads_to_sent = || has_any_within(&self.choice.folders, place);
-        !(self.choice.has(place) || is_cache || self.is_scratch(place) || leads_to_sent())
     }
 }

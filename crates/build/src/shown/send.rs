@@ -4,20 +4,20 @@ use std::{collections::BTreeMap, fs, os::unix::fs::MetadataExt, path::Path, sync
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kiln_client::Client;
+use kiln_driver::Inputs;
 use kiln_files::{IGNORE_FILE, LocalFiles, LocalPath};
+use kiln_format::times::{PathKey, row};
 use kiln_objects::Progress;
 use kiln_types::{Handle, Item, Object, ObjectKind, TreeEntry};
 
 use super::{Shown, Withheld};
 use crate::{
-    environment::SEARCH_MARKER,
+    disk::{modified_ns, nanoseconds},
     error::{At, Error, Result, from_cluster},
-    paths,
+    paths::{self, Mapping},
 };
 
 const UPLOADS_AT_ONCE: usize = 16;
-/// This is shown as an empty folder, so that a step's failed lookup says what it wanted there.
-const ADD_ONS: &str = "/opt";
 /// No result that counts has seen this name, since listing its folder disproves the guess.
 const UNSENT: &str = ".kiln-unsent";
 
@@ -38,13 +38,12 @@ pub async fn store_image(
 }
 
 impl Shown {
-    /// Returns the image, and each folder with its place.
     pub async fn send(
         self: &Arc<Self>,
         client: &Client,
         image: impl Future<Output = Result<Object>>,
-    ) -> Result<(Object, Vec<(String, Object)>)> {
-        let empty = [SEARCH_MARKER].into_iter().chain(self.has_own_image.then_some(ADD_ONS));
+        mapping: &Mapping,
+    ) -> Result<Inputs> {
         let send_folders = stream::iter(&self.choice.folders)
             .map(async |place| Ok((place.clone(), self.send_folder(client, place).await?)))
             .buffer_unordered(UPLOADS_AT_ONCE)
@@ -67,11 +66,12 @@ impl Shown {
                     .await?;
             }
         }
-        for place in empty.filter(|it| !self.choice.has(it)) {
-            folders.insert(place.into(), nothing.clone());
-        }
+        folders.extend(self.stand_ins().map(|it| (it, nothing.clone())));
+        let links = self.home_links();
+        let links =
+            links.iter().map(|it| (paths::split(&it.0), Item::Symlink(mapping.outward(it.1))));
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for ((folder, name), item) in loose {
+        for ((folder, name), item) in loose.into_iter().chain(links) {
             groups.entry(folder).or_default().push((name.to_owned(), item));
         }
         for (folder, entries) in groups {
@@ -79,7 +79,27 @@ impl Shown {
             all.extend(entries);
             folders.insert(folder.into(), put_tree(client, all).await?);
         }
-        Ok((folders.remove("/").unwrap_or(image), folders.into_iter().collect()))
+        let image = folders.remove("/").unwrap_or(image);
+        let folders =
+            BTreeMap::from_iter(folders.into_iter().map(|it| (mapping.outward(&it.0), it.1)));
+        let times = self.send_times(client, mapping).await?;
+        Ok(Inputs { image, folders: folders.into_iter().collect(), times })
+    }
+
+    /// Stores the times of the files that were sent, if a step is to see those.
+    async fn send_times(&self, client: &Client, mapping: &Mapping) -> Result<Option<Object>> {
+        if self.timed.is_empty() {
+            return Ok(None);
+        }
+        let scanned = std::mem::take(&mut *self.times_ns.lock());
+        let loose = self.choice.loose.iter().filter_map(|it| Some((it.clone(), modified_ns(it)?)));
+        let rows = scanned.into_iter().chain(loose).map(|(place, time_ns)| {
+            let path =
+                mapping.outward(&place)[1..].split('/').fold(PathKey::root(), PathKey::child);
+            let TreeEntry { name, item } = row(path, time_ns.max(0) as u64);
+            (name, item)
+        });
+        put_tree(client, rows.collect()).await.map(Some)
     }
 
     async fn send_folder(self: &Arc<Self>, client: &Client, place: &str) -> Result<Object> {
@@ -95,8 +115,13 @@ impl Shown {
         if self.expected.is_some() {
             local.index_prefix.iter_mut().for_each(|it| it.as_mut_os_string().push("part-"));
         }
-        local.filter = Some(Arc::new(move |path: &Path, stat: &_, is_ignored| {
-            path.to_str().is_some_and(|it| shown.takes(it, stat, is_ignored))
+        local.filter = Some(Arc::new(move |path: &Path, stat: &rustix::fs::Stat, is_ignored| {
+            let taken = path.to_str().filter(|it| shown.takes(it, stat, is_ignored));
+            if let Some(place) = taken.filter(|_| !shown.timed.is_empty()) {
+                let time_ns = nanoseconds(stat.st_mtime, stat.st_mtime_nsec as i64);
+                shown.times_ns.lock().insert(place.into(), time_ns);
+            }
+            taken.is_some()
         }));
         put(client, local).await
     }

@@ -12,7 +12,7 @@ use kiln::{
     Blob, Error, ErrorKind, Result, Task, Tree,
     process::{Command, Details},
 };
-use kiln_steps::{Ending, Exit, Plan, Run, STEP_FAILED, Start, digest};
+use kiln_steps::{Ending, Exit, Plan, Run, STEP_FAILED, Start, Times, digest};
 use objects::Objects;
 
 /// Once too many steps have failed, the others that are under way may finish, as they would on one
@@ -32,13 +32,18 @@ const COMPLAINT_BYTES: u64 = 16 << 10;
     children = 1_000_000,
     time = "24h"
 )]
-async fn build(plan: Blob, image: Tree, folders: Vec<(String, Tree)>) -> Result<usize> {
+async fn build(
+    plan: Blob,
+    image: Tree,
+    folders: Vec<(String, Tree)>,
+    times: Option<Tree>,
+) -> Result<usize> {
     let plan: Plan = postcard::from_bytes(&plan.bytes().await?).map_err(Error::msg)?;
     let objects = Objects::default();
     let folders =
         Vec::from_iter(folders.into_iter().map(|(at, tree)| (at, objects.add_tree(tree))));
     let mut run = Run::new(&plan, &objects, &folders).map_err(Error::msg)?;
-    let driver = Driver { plan: &plan, image, objects: &objects };
+    let driver = Driver { plan: &plan, image, times, objects: &objects };
     let (mut under_way, mut report_count) = (FuturesUnordered::new(), 0);
     loop {
         while let Some(start) = run.start().map_err(Error::msg)? {
@@ -71,6 +76,7 @@ fn log_reports(run: &mut Run) -> usize {
 struct Driver<'a> {
     plan: &'a Plan,
     image: Tree,
+    times: Option<Tree>,
     objects: &'a Objects,
 }
 
@@ -82,6 +88,10 @@ impl Driver<'_> {
         command.envs(self.plan.env.iter().map(|(name, value)| (name, value)));
         for (path, tree) in &start.mounts {
             command.mount(path, self.objects.tree(*tree));
+        }
+        command.check_times(start.action.times != Times::Derived);
+        if let Some(table) = self.times.filter(|_| start.action.times == Times::Real) {
+            command.times(table);
         }
         let call = command.detailed_call().memory_bytes(start.memory_bytes).time(STEP_TIME);
         kiln::spawn(call.cache(start.may_reuse))

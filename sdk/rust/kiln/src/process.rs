@@ -59,6 +59,9 @@ pub struct Settings {
     pub cores: u32,
     /// See [`Command::observe`].
     pub observes: bool,
+    /// See [`Command::check_times`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub checks_times: bool,
     /// The arguments, each followed by a NUL, if they and the variables take over 64 KiB.
     pub more_args: Option<Blob>,
     /// The variables, likewise.
@@ -67,7 +70,14 @@ pub struct Settings {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { cwd: "/".into(), cores: 1, observes: false, more_args: None, more_env: None }
+        Self {
+            cwd: "/".into(),
+            cores: 1,
+            observes: false,
+            checks_times: false,
+            more_args: None,
+            more_env: None,
+        }
     }
 }
 
@@ -233,6 +243,13 @@ impl Command {
     /// Asks for a native program's [`Details::observations`].
     pub fn observe(&mut self, observes: bool) -> &mut Self {
         self.settings.observes = observes;
+        self
+    }
+
+    /// Has a native program's result tell clients, as `compares_times`, whether it found several
+    /// mounted files and left one unread. That is how `make` behaves. Its reads are then slower.
+    pub fn check_times(&mut self, checks: bool) -> &mut Self {
+        self.settings.checks_times = checks;
         self
     }
 

@@ -164,7 +164,6 @@ fn what_follows_an_unchanged_restat_output_has_no_effect() {
 }
 
 #[test]
-#[should_panic = "the copy is stale"]
 fn a_step_that_compares_times_sees_which_file_is_newer() {
     let site = Site::start();
     site.describe(

@@ -1,6 +1,10 @@
 //! What steps see of the user's machine.
 
-use std::{fs, os::unix::fs::symlink};
+use std::{
+    fs,
+    os::unix::fs::symlink,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use super::Site;
 
@@ -97,6 +101,11 @@ fn assert_script_finds_settings(path: &str) {
     assert!(running.finish().0, "{}", running.stderr());
     assert_eq!(site.read("build/out"), "mine", "the step saw less than it would here");
     assert!(running.stderr().contains(&format!("`--dir {settings}`")), "{}", running.stderr());
+
+    site.cluster.write("home/settings", "added");
+    let mut running = site.start_kiln(&["--dir", &settings]);
+    assert!(running.finish().0 && !running.stderr().contains("warning"), "{}", running.stderr());
+    assert_eq!(site.read("build/out"), "added");
 }
 
 #[test]
@@ -104,11 +113,62 @@ fn a_missed_path_that_only_a_script_spells_out_is_named() {
     assert_script_finds_settings("~/settings");
 }
 
-/// See `journal/bugs/ninja-computed-path-missed-silently.md`.
 #[test]
-#[should_panic(expected = "the step saw less than it would here")]
 fn a_missed_path_that_a_script_puts_together_is_named() {
     assert_script_finds_settings("$top/settings");
+}
+
+#[test]
+fn a_file_in_tmp_is_missed_from_when_it_appears_although_nothing_spells_it_out() {
+    let (site, file) = (Site::start(), tempfile::NamedTempFile::new_in("/tmp").unwrap());
+    let (path, name) = (file.path().display(), file.path().file_name().unwrap().display());
+    fs::remove_file(&file).unwrap();
+    site.describe(&format!(
+        "build out: do\n  line = top=tmp; cat /$$top/{name} >out || echo default >out"
+    ));
+    assert_eq!((site.kiln(&[]), &*site.read("build/out")), ((1, 1), "default\n"));
+    site.assert_settled();
+    fs::write(&file, "mine").unwrap();
+    let mut running = site.start_kiln(&[]);
+    assert!(running.finish().0 && running.stderr().contains(&format!("`--dir {path}`")));
+    assert_eq!(site.read("build/out"), "mine");
+}
+
+#[test]
+fn what_a_step_leaves_at_home_is_there_afterwards() {
+    let site = Site::start();
+    site.describe("build out: do\n  line = echo shipped >out; cp out ~/game");
+    site.kiln(&[]);
+    assert_eq!(fs::read_to_string(site.cluster.path("home/game")).unwrap(), "shipped\n");
+}
+
+#[test]
+fn a_step_that_reads_all_that_it_compares_sees_real_times_even_of_what_was_just_made() {
+    let site = Site::start();
+    site.describe(
+        "build made: do ../src/a\n  line = cp ../src/a made\n\
+         build both: do made\n  line = cp -u made side; cat made side >both\n\
+         build last: do both\n  line = cp both last",
+    );
+    for text in (0..12).map(|it| it.to_string()) {
+        site.write("src/a", &text);
+        assert_eq!((site.kiln(&[]), site.read("build/last")), ((3, 3), text.repeat(2)));
+    }
+    site.assert_settled();
+}
+
+#[test]
+fn a_step_that_compares_two_sources_sees_which_is_newer_in_each_checkout() {
+    let site = Site::start();
+    site.describe("build out: do ../src/a\n  line = (cd ../src; ls -t) >out");
+    for (seconds, name) in (1..).zip(["a", "b", "a", "b"]) {
+        site.write(&format!("src/{name}"), name);
+        let file = fs::File::open(site.path(&format!("src/{name}"))).unwrap();
+        file.set_modified(UNIX_EPOCH + Duration::from_secs(seconds)).unwrap();
+        _ = fs::remove_dir_all(site.cluster.path("cache"));
+        site.kiln(&[]);
+        assert_eq!(site.read("build/out").lines().next(), Some(name));
+    }
 }
 
 #[test]
@@ -125,10 +185,45 @@ fn clang_is_told_to_leave_times_out_of_precompiled_headers_only() {
 #[test]
 fn settings_and_keys_beside_a_source_are_not_sent() {
     let site = Site::start();
-    for name in ["a", ".env.local", ".envrc", "id_rsa"] {
+    for name in
+        ["a", ".env.local", ".envrc", "id_rsa", "server.pem", "credentials.json", "tls.KEY~"]
+    {
         site.write(&format!("src/{name}"), "text");
     }
     site.describe("build out: do ../src/a\n  line = ls -A ../src >out");
     site.kiln(&[]);
     assert_eq!(site.read("build/out"), "a\n");
+}
+
+#[test]
+fn a_key_is_not_sent_even_if_the_build_file_names_it() {
+    let site = Site::start();
+    for name in ["home/signing.pem", "home/.ssh/deploy", "home/project/keys/signing.key"] {
+        let key = site.cluster.write(name, "private");
+        site.describe(&format!("build out: do {key}\n  line = cp {key} out"));
+        let said = site.kiln_fails(&[]);
+        assert!(said.contains(&format!("add it with `--dir {key}`")), "{said}");
+        assert_eq!(site.kiln(&["--dir", &key]), (1, 1));
+    }
+}
+
+#[test]
+fn a_copy_of_a_folder_is_said_to_lack_what_is_private_until_that_is_added() {
+    let site = Site::start();
+    let block = |label| format!("-----BEGIN {label}-----\nAAAA\n-----END {label}-----\n");
+    site.write("src/a", "a");
+    site.write("src/data/ca.pem", &block("CERTIFICATE"));
+    site.write("src/data/pair.pem", &["CERTIFICATE", "PRIVATE KEY"].map(block).concat());
+    site.write("src/data/.env", "private");
+    site.describe("build out: do ../src/a\n  line = ls -A ../src/data >out");
+    let (data, settings) = (site.path("src/data"), site.path("src/data/.env"));
+    let options = ["--dir", &data, "--dir", &settings];
+    for (count, names) in
+        [(0, "ca.pem\n"), (2, "ca.pem\npair.pem\n"), (4, ".env\nca.pem\npair.pem\n")]
+    {
+        let mut running = site.start_kiln(&options[..count]);
+        assert!(running.finish().0, "{}", running.stderr());
+        let is_warned = running.stderr().contains(&format!("`--dir {settings}`"));
+        assert_eq!((&*site.read("build/out"), is_warned), (names, count < 4));
+    }
 }

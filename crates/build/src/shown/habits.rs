@@ -1,0 +1,89 @@
+//! What steps have turned out to need to be shown: real times, or all of a folder.
+//!
+//! Files' times on the cluster derive from their bytes, so that checkouts share results, and their
+//! order means nothing. A step that may have gone by that order runs again with this machine's
+//! times. It first waits until all that it follows is here, so that each time is known.
+
+use std::collections::BTreeSet;
+
+use ahash::AHashSet;
+use kiln_ninja::EdgeId;
+use kiln_steps::Times;
+use serde::{Deserialize, Serialize};
+
+use super::Shown;
+use crate::{build::Build, disk::State, fetch::Change, memory::FactId, paths, project::Step};
+
+/// Each step is known by its first output.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Habits {
+    goes_by_times: BTreeSet<String>,
+    /// The steps that listed a folder from which something was left out.
+    listed_less: BTreeSet<String>,
+    /// What `--dir` named then.
+    dirs: Vec<String>,
+}
+
+/// What one run of a step has shown of it.
+pub struct Conduct<'a> {
+    /// Whether the sandbox saw it find several files, and leave one unread.
+    pub compares_times: bool,
+    pub saw: &'a [FactId],
+    pub changes: &'a [(String, Change)],
+    pub has_listed_less: bool,
+}
+
+impl Build<'_> {
+    pub(crate) fn goes_by_times(&self, step: Step) -> bool {
+        self.memory.habits.goes_by_times.contains(step.name)
+    }
+
+    /// A compiler is not checked, since its headers' pages would then not be shared between steps.
+    pub(crate) fn times_for(&self, step: Step) -> Times {
+        let is_compile = || paths::words(&step.command.line).any(|it| it == "-MD" || it == "-MMD");
+        match step.command.depfile {
+            _ if self.goes_by_times(step) => Times::Real,
+            Some(_) if is_compile() => Times::Derived,
+            _ => Times::Checked,
+        }
+    }
+
+    /// Notes a step's habits. Returns whether it must run again with real times.
+    pub(crate) fn learn_habits(&mut self, id: EdgeId, conduct: Conduct, shown: &Shown) -> bool {
+        let Some(step) = self.project.step(id) else { return false };
+        let goes_by_times =
+            conduct.compares_times || self.has_kept_an_output(step, &conduct, shown);
+        let habits = &mut self.memory.habits;
+        for (steps, is_one) in [
+            (&mut habits.goes_by_times, goes_by_times),
+            (&mut habits.listed_less, conduct.has_listed_less),
+        ] {
+            _ = if is_one { steps.insert(step.name.into()) } else { steps.remove(step.name) };
+        }
+        goes_by_times && !shown.timed.contains(&id)
+    }
+
+    /// Whether it found a file that its last run made, and left that as it was. It may have read all
+    /// that it compared.
+    fn has_kept_an_output(&self, step: Step, conduct: &Conduct, shown: &Shown) -> bool {
+        let file = |fact| match self.memory.fact(fact) {
+            (place, State::File { .. }) => Some(place),
+            _ => None,
+        };
+        let left = self.memory.steps.get(step.name).into_iter().flat_map(|it| it.left.iter());
+        let mut kept =
+            AHashSet::from_iter(left.filter_map(file).filter(|it| !shown.hidden.contains(*it)));
+        conduct.changes.iter().for_each(|it| _ = kept.remove(&*it.0));
+        !kept.is_empty()
+            && conduct.saw.iter().filter_map(|&it| file(it)).any(|it| kept.contains(it))
+    }
+
+    /// Makes the steps that listed less than is here stale, if they may now be shown more.
+    pub(crate) fn note_dirs(&mut self) {
+        let habits = &mut self.memory.habits;
+        if habits.dirs != self.options.dirs {
+            habits.dirs.clone_from(&self.options.dirs);
+            self.memory.steps.retain(|name, _| !habits.listed_less.contains(name));
+        }
+    }
+}
