@@ -16,7 +16,8 @@ import machine
 
 
 def processor_s(pid: int) -> float:
-    return sum(int(it.read_text().split()[0]) for it in Path(f"/proc/{pid}/task").glob("*/schedstat")) / 1e9
+    """Reads the process's own clock, whose id is what clock_getcpuclockid(3) gives on Linux."""
+    return time.clock_gettime(~pid << 3 | 2)
 
 
 def own_mb(pid: int) -> float:

@@ -28,6 +28,7 @@ These are three nodes of four slots, with 91f6ce3's release build. Both clusters
 | Those jobs' median; p99, ms | 31; 95 | 33; 121 |
 
 The one large cost is disk. A node keeps room for a snapshot of each of its replicas, so while three machines hold all eight shards, each has a third of the room that it would have had.
+So the first version, which gave every farm eight, was too much for small disks. A farm whose nodes have under 20 GiB now gets two, and `plan` says so. `kiln ninja` was not timed.
 
 ## Growing
 

@@ -13,11 +13,18 @@ pub fn default_replicas(sites: &[Site]) -> u8 {
     (if racks > 1 { racks } else { machines }).clamp(3, 4) as u8
 }
 
-/// A farm can never have more shards than it begins with, so it begins with enough for 10,000 nodes.
+/// Enough for a cluster that stays small, as one does that cannot outgrow its machine.
+pub const FEW_SHARDS: u16 = 2;
+/// A farm can never have more shards than it begins with, and these are enough for 10,000 nodes.
 /// `journal/growth.md` has what they cost while it is small.
-pub const LEAST_FARM_SHARDS: u16 = 8;
-/// A local cluster cannot outgrow its machine.
-pub const LEAST_LOCAL_SHARDS: u16 = 2;
+pub const GROWTH_SHARDS: u16 = 8;
+/// With less, a node that has a replica of each of those has no room for one user's whole ledger.
+const GROWTH_DISK_BYTES: u64 = 20 << 30;
+
+/// The fewest shards for a farm whose nodes have this much disk.
+pub fn least_shards(disk_bytes: u64) -> u16 {
+    if disk_bytes >= GROWTH_DISK_BYTES { GROWTH_SHARDS } else { FEW_SHARDS }
+}
 
 /// Every node keeps a session with every shard, so shards are added sparingly.
 pub fn default_shards(node_count: usize, least: u16) -> u16 {

@@ -39,8 +39,8 @@ pub struct PlanArgs {
 /// The flags that `plan` and `up` share.
 #[derive(clap::Args, Default)]
 pub struct ClusterShape {
-    /// How many shards jobs are spread over. It cannot be changed later. Default: 8 for `plan` and
-    /// 2 for `up`, or one for every 250 nodes if that is more, up to 16.
+    /// How many shards jobs are spread over. It cannot be changed later. Default: one for every 250
+    /// nodes, from 2 to 16. `plan` gives at least 8 if --disk is 20GiB or more.
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     shards: Option<u16>,
     /// How many replicas each shard has. It cannot be changed later. Default: 4, or 3 for as long as
@@ -68,9 +68,19 @@ pub fn run(context: &Context, folder: &ClusterFolder, args: PlanArgs) -> Result<
         folder,
         args.nodes.iter().map(|node| node.config(&like)).collect(),
         &args.shape,
-        layout::LEAST_FARM_SHARDS,
+        layout::least_shards(args.disk),
         |_| None,
     )?;
+    match file.shards.len() {
+        count if count < layout::GROWTH_SHARDS.into() && args.shape.shards.is_none() => {
+            note(format!(
+                "it has {count} shards, since its disks are small, and can never have more; for thousands \
+             of nodes, plan it with --shards {}",
+                layout::GROWTH_SHARDS
+            ))
+        }
+        count => note(format!("its number of shards is {count}, which cannot be changed later")),
+    }
     let steps = format!(
         "1. Copy {dir}/config/NAME to each node's machine.\n\
          2. There, run `kiln node --config NAME/node.toml`.\n\
@@ -82,8 +92,7 @@ pub fn run(context: &Context, folder: &ClusterFolder, args: PlanArgs) -> Result<
 impl ClusterShape {
     /// How many replicas all the shards of a local cluster of `node_count` have, with a newcomer each.
     pub(super) fn most_replicas(&self, node_count: usize) -> usize {
-        let shards =
-            self.shards.unwrap_or(layout::default_shards(node_count, layout::LEAST_LOCAL_SHARDS));
+        let shards = self.shards.unwrap_or(layout::default_shards(node_count, layout::FEW_SHARDS));
         usize::from(shards.max(1)) * (usize::from(self.replicas.unwrap_or(4)) + 1)
     }
 }

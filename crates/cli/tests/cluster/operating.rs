@@ -114,6 +114,15 @@ fn a_planned_cluster_runs_from_copied_folders_and_can_grow() {
 }
 
 #[test]
+fn a_farm_gets_the_shards_to_grow_unless_its_disks_are_too_small_for_them() {
+    for (disk, count) in [("1GiB", 2), ("400GiB", 8)] {
+        let cluster = Cluster::unmade();
+        let plan = cluster.kiln(&["cluster", "plan", "a=localhost:1", "--slots=1", "--disk", disk]);
+        assert_eq!(plan.ok()["shards"].as_array().unwrap().len(), count);
+    }
+}
+
+#[test]
 fn a_strangers_certificate_is_refused() {
     let cluster = Cluster::start();
     let stranger = Authority::generate().unwrap().issue("operator", Role::Operator).unwrap();
