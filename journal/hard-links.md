@@ -27,6 +27,7 @@ Anyone can still store a wrong table, so every reader joins only names whose byt
 **Reuse is exact** because a row is observed like any symlink. Linking two other files in a folder that has a table runs nothing again. A folder's first link runs again all that found something in it.
 
 **Names in two mounts** are in no one tree. `kiln exec` makes a table of those, and mounts it at the command's root. Dropping that would have lost what format 9 could do.
+Clients are upgraded last, so a node turns the list from a client of format 9 into such a table too.
 
 **WASI** binds all of a file's names to one node when the first is found. Binding each only as it is found leaves old bytes in a moved folder that was never opened.
 `fuzz_wasi_files` now also starts from linked files, and compares the stored tables with Linux's inodes.

@@ -57,21 +57,24 @@ pub struct Settings<B> {
     /// All of that file, if the command's input is only the end of it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub whole_stdin: Option<B>,
+    /// From a client of format 9, whose trees have no hard links: the paths of each mounted file that
+    /// has several, and then an empty string, for [`strings_in`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hard_links: Option<B>,
 }
 
 impl<B> Default for Settings<B> {
     fn default() -> Self {
-        let (observes, checks_times, more_args, more_env, stdin_is_file, whole_stdin) =
-            Default::default();
         Self {
             cwd: "/".into(),
             cores: 1,
-            observes,
-            checks_times,
-            more_args,
-            more_env,
-            stdin_is_file,
-            whole_stdin,
+            observes: false,
+            checks_times: false,
+            more_args: None,
+            more_env: None,
+            stdin_is_file: false,
+            whole_stdin: None,
+            hard_links: None,
         }
     }
 }
@@ -111,35 +114,25 @@ impl Invocation {
             }
             index => Ok(index),
         };
+        let input = |handle| of_kind(handle, ObjectKind::Blob, "standard input is a tree");
         let mounts = mounts.into_iter().map(|(path, it)| Ok((path, resolve(payload, it)?.0)));
-        let Settings {
-            cwd,
-            cores,
-            observes,
-            checks_times,
-            more_args,
-            more_env,
-            stdin_is_file,
-            whole_stdin,
-        } = settings;
-        let (more_args, more_env) = (list(more_args)?, list(more_env)?);
-        let whole_stdin = of_kind(whole_stdin, ObjectKind::Blob, "standard input is a tree")?;
         Ok(Self {
             args,
             env,
-            stdin: of_kind(stdin, ObjectKind::Blob, "standard input is a tree")?,
+            stdin: input(stdin)?,
             mounts: mounts.collect::<Result<_, Failure>>()?,
             withholds_stdin,
             times: of_kind(times, ObjectKind::Tree, "the table of times is a blob")?,
             settings: Settings {
-                cwd,
-                cores,
-                observes,
-                checks_times,
-                more_args,
-                more_env,
-                stdin_is_file,
-                whole_stdin,
+                cwd: settings.cwd,
+                cores: settings.cores,
+                observes: settings.observes,
+                checks_times: settings.checks_times,
+                more_args: list(settings.more_args)?,
+                more_env: list(settings.more_env)?,
+                stdin_is_file: settings.stdin_is_file,
+                whole_stdin: input(settings.whole_stdin)?,
+                hard_links: list(settings.hard_links)?,
             },
         })
     }

@@ -90,6 +90,15 @@ pub fn add_file<'a>(table: &mut Table, paths: impl Iterator<Item = &'a str>) {
     }
 }
 
+/// Makes a table of the list that a client of format 9 sends, in which an empty string ends each file.
+pub fn table_of_list(list: &[String]) -> Table {
+    let mut table = Table::new();
+    for paths in list.split(String::is_empty) {
+        add_file(&mut table, paths.iter().map(String::as_str));
+    }
+    table
+}
+
 /// The entries of a table's tree.
 pub fn entries(table: Table) -> Vec<TreeEntry> {
     table.into_iter().map(|(name, to)| TreeEntry { name, item: Item::Symlink(to) }).collect()

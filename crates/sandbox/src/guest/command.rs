@@ -1,6 +1,7 @@
 //! Runs a WASI command as a task.
 
 use kiln_command::{CommandResult, Invocation, KEPT_STREAM_BYTES, KeptStreams, strings_in};
+use kiln_format::hard_links::{TABLE, entries, table_of_list};
 use kiln_types::{Failure, FailureKind, ObjectKind, Outcome};
 use kiln_wasi::{HostItem, MAX_PARAMS, MODULE, ObjectId, Process, ProcessSetup, Stdin};
 use wasmtime::{Caller, Error, Extern, InstancePre, Linker, Module, Result, format_err};
@@ -118,6 +119,7 @@ impl Guest {
         args.insert(0, spec.entrypoint.clone());
         args.extend(self.strings(settings.more_args).await?);
         env.extend(self.strings(settings.more_env).await?);
+        let table = self.table_of_links(settings.hard_links).await?;
         let item = |index: u32| match spec.args.objects[index as usize].handle.kind {
             ObjectKind::Blob => HostItem::File { blob: ObjectId(index), executable: false },
             ObjectKind::Tree => HostItem::Folder(ObjectId(index)),
@@ -137,11 +139,22 @@ impl Guest {
             args,
             env,
             stdin,
-            mounts: mounts.collect(),
+            mounts: mounts.chain(table).collect(),
             times: times.map(ObjectId),
             prints_to_log: false,
             ..self.task_setup()
         })
+    }
+
+    /// The mount that stands for a list of hard links from a client of format 9.
+    async fn table_of_links(&mut self, list: Option<u32>) -> Result<Option<(String, HostItem)>> {
+        let list = self.strings(list).await?;
+        if list.is_empty() {
+            return Ok(None);
+        }
+        let table = self.host.make_tree(entries(table_of_list(&list))).await;
+        let id = self.made(table).await?.map_err(|why| Failure::new(FailureKind::Error, why))?;
+        Ok(Some((format!("/{TABLE}"), HostItem::Folder(ObjectId(id)))))
     }
 
     /// The arguments or the variables that came in a blob.

@@ -2,6 +2,9 @@
 
 use std::{fs, os::unix::fs::MetadataExt};
 
+use kiln_client::{Blob, JobRequest, Tree};
+use kiln_command::{CommandResult, Settings};
+
 use super::Farm;
 use crate::harness::wait_until;
 
@@ -101,4 +104,26 @@ fn megabytes_of_paths_can_be_hard_links() {
         fs::hard_link(first, farm.cluster.path(&format!("src/{folder}/b{index}"))).unwrap();
     }
     assert_eq!(farm.printed(&[], &format!("cd {folder}; printf 2 >> a99; cat b99")), "12");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn commands_of_both_kinds_honour_the_list_from_a_client_of_format_9() {
+    let farm = Farm::start("--nodes 1");
+    let client = farm.cluster.client().await;
+    let put = async |path: &str| client.put_path(path.as_ref()).await.unwrap();
+    let tree = async |name| Tree::try_from(put(&farm.cluster.path(name)).await).unwrap();
+    ["src/a", "src/b"].into_iter().for_each(|name| drop(farm.cluster.write(name, "1")));
+    let mounts = vec![("/", tree("image").await), ("/src", tree("src").await)];
+    let hard_links = Some(client.put_bytes("src/a\0src/b\0\0").await.unwrap());
+    let settings = Settings { hard_links, ..Settings::default() };
+    for (module, args) in [
+        (mounts[0].1.handle(), vec!["sh", "-c", "echo 2 >> /src/a; cat /src/b"]),
+        (put(kiln_test_modules::FILES_TOOL).await.handle, vec!["append /src/a 2", "cat /src/b"]),
+    ] {
+        let args =
+            (args, [""; 0].as_slice(), None::<Blob>, &mounts, false, None::<Tree>, &settings);
+        let job = JobRequest::new(module, "tool", &args).unwrap();
+        let result: CommandResult<Blob, Tree> = client.run(&job).await.unwrap();
+        assert_eq!(client.read(result.stdout.object()).await.unwrap(), "12\n");
+    }
 }

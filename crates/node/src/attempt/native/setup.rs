@@ -7,7 +7,10 @@ use std::{
 
 use indexmap::IndexMap;
 use kiln_command::{Invocation, MAX_LIST_BYTES, strings_in};
-use kiln_format::image;
+use kiln_format::{
+    hard_links::{TABLE, entries, table_of_list},
+    image,
+};
 use kiln_native::{Command, Limits, Mount};
 use kiln_observation::{ObjectId, Recorder};
 use kiln_sandbox::Host;
@@ -37,6 +40,11 @@ pub(super) async fn command(
         inputs.resolve_mounts(image, &mut mounts).await?;
     }
 
+    let linked = inputs.strings(settings.hard_links).await?;
+    if !linked.is_empty() {
+        let table = host.make_tree(entries(table_of_list(&linked))).await?;
+        mounts.push((format!("/{TABLE}"), inputs.recorder.hold(table)));
+    }
     args.extend(inputs.strings(settings.more_args).await?);
     let (first_env, last_env) =
         (inputs.strings(image_env).await?, inputs.strings(settings.more_env).await?);
