@@ -122,7 +122,8 @@ fn fault_tests(target: &Path) -> Failures {
         &["run", "--seed=1", "--duration=45s", "--rebuilds"],
         &["run", "--seed=1", "--duration=45s", "--edits"],
     ];
-    in_turn(steps.map(|args| harness::command(target, args)))
+    let native = is_root().then_some(&["run", "--seed=1", "--duration=25s", "--native"][..]);
+    in_turn(steps.into_iter().chain(native).map(|args| harness::command(target, args)))
 }
 
 fn alert_rules() -> Result {
