@@ -6,6 +6,7 @@
 #
 # Node N is at 192.0.2.N+2, and the first also runs `data.py sink`. The command's own link is not
 # limited. LAN_SET is passed to `kiln cluster plan --set`, and LAN_KILN names the binary.
+# LAN_ROUND_TRIP_MS puts `delay.py` before each node. Node N has the label nN.
 set -euo pipefail
 bench=$(dirname "$(realpath "$0")")
 kiln=${LAN_KILN:-$bench/../target/release/kiln}
@@ -39,7 +40,13 @@ for ((n = 0; n < count; n++)); do
     "${inside[@]}" ip address add "192.0.2.$((n + 2))/24" dev eth0
     "${inside[@]}" ip link set eth0 up
     "${inside[@]}" tc qdisc add dev eth0 "${limit[@]}"
-    "${inside[@]}" "$kiln" node --config "$KILN_CLUSTER/config/n$n/node.toml" 2>"$KILN_CLUSTER/n$n.log" &
+    config=$KILN_CLUSTER/config/n$n/node.toml
+    sed -i "s/^labels = \[\]/labels = [\"n$n\"]/" "$config"
+    if [ -n "${LAN_ROUND_TRIP_MS:-}" ]; then
+        sed -i '/^listen/s/7000/6999/' "$config"
+        "${inside[@]}" "$bench/delay.py" 7000 6999 "$LAN_ROUND_TRIP_MS" &
+    fi
+    "${inside[@]}" "$kiln" node --config "$config" 2>"$KILN_CLUSTER/n$n.log" &
     if ((n == 0)); then "${inside[@]}" "$bench/data.py" sink & fi
 done
 "$kiln" cluster bootstrap --dir "$KILN_CLUSTER" >/dev/null

@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use async_trait::async_trait;
 use bytes::Bytes;
 use kiln_observation::{ObjectId, Recorder};
-use kiln_types::{Item, Object, TreeEntry};
+use kiln_types::{Ancestors, Item, Object, TreeEntry};
 
 use crate::{Changes, hard_links::LinkedFile};
 
@@ -160,4 +160,7 @@ pub trait Source: Send + Sync + 'static {
 
     /// Reads exactly this range, which is inside the blob, not empty, and at most 1 MiB long.
     async fn read(&self, blob: &Object, range: Range<u64>) -> Result<Bytes, SourceError>;
+
+    /// For read-ahead: the start of this file is about to be read. It must not block.
+    fn opening(&self, _blob: &Object, _ancestors: Ancestors) {}
 }

@@ -84,6 +84,11 @@ impl<O: ObjectReader> Checker<O> {
         Self { objects, memo: Mutex::default() }
     }
 
+    /// What it reads with.
+    pub fn objects(&self) -> &O {
+        &self.objects
+    }
+
     /// Returns a record with the questions of `record`, and the answers that `args` give. Each
     /// argument comes with its position. An argument that is left out is assumed to be unchanged.
     pub async fn replay(

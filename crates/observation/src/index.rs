@@ -194,6 +194,27 @@ pub async fn record_of<I: RecordIndex>(
     run_of(index, key).await.map(|(run, reservation)| (run.record, reservation))
 }
 
+/// The record that best foretells what a task will observe: its own, or else that of its user's latest
+/// task of the same identity.
+pub async fn latest_like<I: RecordIndex>(
+    user: &str,
+    spec: &Spec,
+    index: &I,
+) -> Option<(ObservationRecord, I::Reservation)> {
+    let (scope, identity) = (Scope::User(user), spec.identity());
+    let (own, selectors) = futures::join!(
+        record_of(index, spec.reuse_key()),
+        IndexKey::Selectors(scope, identity).get(index),
+    );
+    if own.is_some() {
+        return own;
+    }
+    let selector: ObservationRecord = selectors.into_iter().next()?.open(index).await?.0;
+    let shapes: Vec<ShapeRef> =
+        IndexKey::Shapes(scope, identity, selector.fingerprint()).decoded(index).await;
+    record_of(index, shapes.first()?.key).await
+}
+
 async fn run_of<I: RecordIndex>(index: &I, key: SpecHash) -> Option<(RunRecord, I::Reservation)> {
     IndexKey::Record(key).get(index).await.pop()?.open(index).await
 }

@@ -3,7 +3,7 @@
 use crate::harness::{Cluster, wait_until};
 
 /// The total of one of the stores' metrics.
-fn total(cluster: &Cluster, metric: &str) -> u64 {
+pub fn total(cluster: &Cluster, metric: &str) -> u64 {
     let page = cluster.kiln(&["metrics"]).finish().1;
     let samples = page.lines().filter(|line| line.starts_with(&format!("kiln_store_{metric}{{")));
     samples.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()

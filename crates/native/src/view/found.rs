@@ -50,7 +50,8 @@ pub(super) struct Node {
 
 pub(super) enum Body {
     Folder(Folder),
-    File(Object),
+    /// With its row in the recorder.
+    File(Object, ObjectId),
     Symlink(String),
     WithheldStdin,
 }
@@ -82,10 +83,10 @@ impl Node {
         )
     }
 
-    pub(super) fn file(path: PathKey, object: Object, is_executable: bool) -> Self {
+    pub(super) fn file(path: PathKey, object: Object, row: ObjectId, is_executable: bool) -> Self {
         let mode = libc::S_IFREG | if is_executable { 0o755 } else { 0o644 };
         let (size_bytes, time_ns) = (object.handle.len_bytes, path.time_of(object.handle));
-        Self::new(Attributes { path, mode, size_bytes, time_ns, links: 1 }, Body::File(object))
+        Self::new(Attributes { path, mode, size_bytes, time_ns, links: 1 }, Body::File(object, row))
     }
 
     /// It is not empty, so that the kernel passes reads on.

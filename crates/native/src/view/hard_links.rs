@@ -60,7 +60,7 @@ impl View {
         prefix: &str,
         name: &str,
     ) -> Result<Node, Halt> {
-        if let Body::File(object) = &file.body
+        if let Body::File(object, _) = &file.body
             && let Some(link) = self.link(tables, prefix, name).await?
         {
             let (path, time_ns) = (link.inode(object.handle), link.first.time_of(object.handle));

@@ -214,7 +214,8 @@ impl View {
             (Some(id), Some(Item::File { object, executable, .. })) => {
                 self.found()?.recorder.observe_whole(id);
                 let was_read = terms.notes_reads.then_some(false);
-                let file = Node { was_read, ..Node::file(path, object, executable || is_mount) };
+                let file =
+                    Node { was_read, ..Node::file(path, object, id, executable || is_mount) };
                 if parent == 0 {
                     file
                 } else {
@@ -228,7 +229,7 @@ impl View {
                 return Ok(None);
             }
         };
-        if let (Some(table), Body::File(_)) = (terms.times, &node.body) {
+        if let (Some(table), Body::File(..)) = (terms.times, &node.body) {
             node.attributes.time_ns = self.time_in(table, path, node.attributes.time_ns).await?;
         }
         self.found()?.add(parent, name, node).map(Some)
@@ -349,21 +350,24 @@ impl View {
     }
 
     /// The file that has this shared node id, if this view has found it. It is about to be read.
-    fn file(&self, node: u64) -> Option<Object> {
+    fn file(&self, node: u64) -> Option<(Object, ObjectId)> {
         let mut found = self.found.lock();
         let found = found.as_mut()?;
         let node = found.nodes.get_mut(*found.files.get(&node)?)?;
         node.was_read = node.was_read.and(Some(true));
         match &node.body {
-            Body::File(object) => Some(object.clone()),
+            Body::File(object, row) => Some((object.clone(), *row)),
             _ => None,
         }
     }
 
-    async fn read(&self, file: &Object, range: Range<u64>) -> Result<Bytes, Halt> {
+    async fn read(&self, file: &Object, row: ObjectId, range: Range<u64>) -> Result<Bytes, Halt> {
         let range = range.start..range.end.min(file.handle.len_bytes);
         if range.is_empty() {
             return Ok(Bytes::new());
+        }
+        if range.start == 0 {
+            self.source.opening(file, &mut self.found()?.recorder.ancestors(row));
         }
         let _turn = self.reads.acquire().await;
         self.has_read.store(true, Relaxed);

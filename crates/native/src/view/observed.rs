@@ -38,7 +38,7 @@ impl Found {
     fn letter(&self, index: Index) -> Result<char, Halt> {
         let node = self.node(index)?;
         Ok(match node.body {
-            Body::File(_) | Body::WithheldStdin => 'f',
+            Body::File(..) | Body::WithheldStdin => 'f',
             Body::Symlink(_) => 's',
             Body::Folder(_) if node.listing.is_some() => 'l',
             Body::Folder(_) => 'd',

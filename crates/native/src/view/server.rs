@@ -228,7 +228,7 @@ impl Server {
         if let Body::WithheldStdin = found.node(index)?.body {
             return Ok(wire::changing_entry(node, &attributes, FOREVER_S));
         }
-        if let Body::File(object) = &found.node(index)?.body {
+        if let Body::File(object, _) = &found.node(index)?.body {
             // No overlay covers standard input, so a lock on it would be one on the shared file.
             let is_stdin = found.child(0, STDIN) == Some(index);
             let only_view = (is_stdin || found.node(index)?.was_read.is_some()).then_some(number);
@@ -249,11 +249,12 @@ impl Server {
             }
         };
         // A thread cannot exit while it waits for a read, so this was only reading ahead.
-        let Some((file, view)) = view.and_then(|it| Some((it.file(node)?, it))) else {
+        let Some(((file, row), view)) = view.and_then(|it| Some((it.file(node)?, it))) else {
             return reply.send(Err(Errno::IO));
         };
         let it = view.clone();
-        let read = async move { it.read(&file, offset..offset.saturating_add(len.into())).await };
+        let read =
+            async move { it.read(&file, row, offset..offset.saturating_add(len.into())).await };
         view.runtime.clone().spawn(answer(view, reply, read));
     }
 

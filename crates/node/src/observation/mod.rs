@@ -17,9 +17,9 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
 use kiln_kv::Kv;
-use kiln_observation::{Checker, Difference, Match, record_of};
+use kiln_observation::{Checker, Difference, Match, find_expected_files, latest_like, record_of};
 use kiln_store::Store;
-use kiln_types::{Spec, SpecHash};
+use kiln_types::{Object, Spec, SpecHash};
 use tokio::{
     runtime,
     time::{Instant, timeout_at},
@@ -91,6 +91,16 @@ impl Observations {
             join_all(Vec::from_iter(specs.iter().copied().map(find))).await
         })
         .await
+    }
+
+    /// Calls `found` with each file that a task is likely to find, going by an earlier one's record.
+    pub(crate) async fn expect(&self, user: &str, spec: &Spec, found: &(dyn Fn(&Object) + Sync)) {
+        let expect = with_index(self, user, |index| async move {
+            if let Some((record, _permit)) = latest_like(user, spec, &index).await {
+                find_expected_files(&record, spec, self.checker.objects(), found).await;
+            }
+        });
+        _ = timeout_at(Instant::now() + FIND_WITHIN, expect).await;
     }
 
     /// For each pair of an earlier task's reuse key and a new spec, lists where the two tasks'

@@ -7,7 +7,12 @@ use std::{
 };
 
 use super::Farm;
-use crate::{observation::await_records, trace::starts};
+use crate::{
+    harness::{noise, wait_until},
+    observation::await_records,
+    read_ahead::total,
+    trace::starts,
+};
 
 impl Farm {
     fn await_records(&self) {
@@ -49,6 +54,35 @@ fn a_command_is_reused_until_a_file_a_miss_a_listing_or_a_link_that_it_saw_chang
     assert!(!farm.reused_and_printed(&["--cores=2"], script).0);
     fs::remove_file(&link).and_then(|()| symlink("two", &link)).unwrap();
     assert_eq!(farm.reused_and_printed(&[], script), (false, "two++ listed/a listed/b\n".into()));
+}
+
+#[test]
+fn a_cold_node_fetches_the_files_that_the_last_run_found_before_they_are_asked_for() {
+    let cluster = crate::trace::traced(
+        "--native --nodes 4 --set memory_bytes=4294967296 --set slots=0 --set n3:slots=1",
+    );
+    // So it holds no copy of what is put.
+    cluster.kill("n3");
+    let farm = Farm::of(cluster);
+    let [first, second] = [0, 1].map(|version| {
+        for (index, bytes) in
+            noise(4_000_000).chunks(100_000).skip(20 * version).take(20).enumerate()
+        {
+            farm.cluster.write(&format!("data/{index}/found"), bytes);
+            farm.cluster.write(&format!("data/{index}/read"), &bytes[..10]);
+        }
+        farm.cluster.write("data/seconds", (999 * version).to_string());
+        format!("--dir={}::/data", farm.cluster.put(&farm.cluster.path("data")))
+    });
+    farm.cluster.up();
+    let script = "cd /data; cat */read >/dev/null; sleep $(cat seconds); ls */found";
+    farm.printed(&[&first], script);
+    farm.await_records();
+    let before_bytes = total(&farm.cluster, "unread_bytes");
+    let _sleeping = farm.sh(&[&second], script);
+    wait_until("they are fetched", || {
+        total(&farm.cluster, "unread_bytes") >= before_bytes + 1_500_000
+    });
 }
 
 #[test]

@@ -1,8 +1,9 @@
 //! Runs an attempt at a native command, which `runner` then reports as it does any other.
 //!
-//! `setup` turns the spec into a command, `source` reads its inputs from the store, and `outputs`
-//! stores what it leaves. This file gives it its slot, its lease and its memory.
+//! `setup` turns the spec into a command, `source` reads its inputs from the store, `ahead` guesses at
+//! those, and `outputs` stores what it leaves. This file gives it its slot, its lease and its memory.
 
+mod ahead;
 mod outputs;
 mod setup;
 mod source;
@@ -115,7 +116,8 @@ async fn run(
     let attempt = &*host.attempt;
     let (control, source) = (Control::new(attempt.lease_end()), Arc::new(StoreSource::new(host)));
     let ended = tokio::select! {
-        ended = runner.run(command, recorder, source, &control) => ended,
+        ended = runner.run(command, recorder, source.clone(), &control) => ended,
+        never = source.ahead.follow_record(host) => match never {},
         stopped = freeze_while_preempted(attempt, &control) => return Err(stopped.into()),
         never = pass_on_renewals(attempt, &control) => match never {},
         never = report_memory(attempt, &control) => match never {},

@@ -8,22 +8,25 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use kiln_native::{Source, SourceError};
-use kiln_types::{Item, Object, Stopped, TreeEntry};
+use kiln_types::{Ancestors, Item, Object, Stopped, TreeEntry};
 
-use super::AttemptHost;
+use super::{AttemptHost, ahead::Ahead};
 
 /// A command keeps its slot while it waits for the store, since its other threads may be computing.
 ///
 /// A view may outlive its command, and must not keep the attempt from being released.
-pub(super) struct StoreSource(Weak<AttemptHost>);
+pub(super) struct StoreSource {
+    host: Weak<AttemptHost>,
+    pub(super) ahead: Ahead,
+}
 
 impl StoreSource {
     pub(super) fn new(host: &Arc<AttemptHost>) -> Self {
-        Self(Arc::downgrade(host))
+        Self { host: Arc::downgrade(host), ahead: Ahead::new() }
     }
 
     fn host(&self) -> Result<Arc<AttemptHost>, Stopped> {
-        self.0.upgrade().ok_or(Stopped)
+        self.host.upgrade().ok_or(Stopped)
     }
 }
 
@@ -33,7 +36,10 @@ impl Source for StoreSource {
         let host = self.host()?;
         let entry = match host.lookup_in_memory(tree, name) {
             Some(entry) => entry,
-            None => Box::pin(host.fetch_entry(tree, name)).await?,
+            None => {
+                self.ahead.note_request();
+                Box::pin(host.fetch_entry(tree, name)).await?
+            }
         };
         Ok(entry.map(|entry| entry.item))
     }
@@ -48,6 +54,18 @@ impl Source for StoreSource {
     }
 
     async fn read(&self, blob: &Object, range: Range<u64>) -> Result<Bytes, SourceError> {
-        Ok(self.host()?.fetch_range(blob, range).await?)
+        let (host, start) = (self.host()?, range.start);
+        self.ahead.note_request();
+        let bytes = host.fetch_range(blob, range).await?;
+        for range in self.ahead.note_read(blob, start, &bytes) {
+            _ = host.ahead.hint(blob, range);
+        }
+        Ok(bytes)
+    }
+
+    fn opening(&self, blob: &Object, ancestors: Ancestors) {
+        if let Ok(host) = self.host() {
+            host.ahead.note_file(blob, ancestors);
+        }
     }
 }

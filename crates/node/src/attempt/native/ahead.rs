@@ -1,0 +1,113 @@
+//! Hints at what a native command will read, since it can give no hints of its own.
+//!
+//! A cold compile otherwise waits for hundreds of round trips in turn: one for each folder and header,
+//! and one each time that the compiler runs into a page of its own code.
+
+use std::{
+    convert::Infallible,
+    future::pending,
+    ops::Range,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use kiln_format::{Hash, RecentMap};
+use kiln_types::Object;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::AttemptHost;
+
+/// A command that has asked the store for this many things is taken to be on a cold node. On a warm
+/// one it asks for little but its own source, and looking for a record would cost more than it saves.
+const COLD_REQUESTS: u64 = 8;
+/// A record says that a file was found, and not that it was read. So large ones are left out.
+const MAX_EXPECTED_FILE_BYTES: u64 = 1 << 20;
+const MAX_EXPECTED_BYTES: u64 = 32 << 20;
+
+/// A program is fetched whole once reads in no order have covered one part in this many.
+const SCATTERED_PART: u64 = 16;
+const MAX_PROGRAM_BYTES: u64 = 256 << 20;
+/// Read-ahead takes all of a hint before a read to have been skipped, so hints are kept short.
+const PIECE_BYTES: u64 = 1 << 20;
+const WATCHED_PROGRAMS: usize = 64;
+const PROGRAM_START: &[u8] = b"\x7fELF";
+
+pub(super) struct Ahead {
+    request_count: AtomicU64,
+    is_cold: Notify,
+    programs: Mutex<RecentMap<Hash, Program>>,
+}
+
+/// A program or a library that has not yet been hinted at.
+struct Program {
+    last_end: u64,
+    scattered_bytes: u64,
+}
+
+impl Ahead {
+    pub(super) fn new() -> Self {
+        let (request_count, is_cold) = Default::default();
+        Self { request_count, is_cold, programs: Mutex::new(RecentMap::new(WATCHED_PROGRAMS)) }
+    }
+
+    /// The command needs something that is not in memory.
+    pub(super) fn note_request(&self) {
+        if self.request_count.fetch_add(1, Relaxed) + 1 == COLD_REQUESTS {
+            self.is_cold.notify_one();
+        }
+    }
+
+    /// Once the node turns out to be cold, fetches what the last such command found.
+    pub(super) async fn follow_record(&self, host: &AttemptHost) -> Infallible {
+        self.is_cold.notified().await;
+        let total_bytes = AtomicU64::new(0);
+        let hint = |file: &Object| {
+            let len_bytes = file.handle.len_bytes;
+            if len_bytes <= MAX_EXPECTED_FILE_BYTES
+                && total_bytes.fetch_add(len_bytes, Relaxed) < MAX_EXPECTED_BYTES
+            {
+                _ = host.ahead.hint(file, 0..len_bytes);
+            }
+        };
+        host.node.observations.expect(host.attempt.owner(), host.attempt.spec(), &hint).await;
+        pending().await
+    }
+
+    /// The command has read `bytes` from `start`. Gives the ranges that are now worth fetching.
+    pub(super) fn note_read(&self, blob: &Object, start: u64, bytes: &[u8]) -> Vec<Range<u64>> {
+        let (hash, len_bytes) = (blob.handle.hash, blob.handle.len_bytes);
+        let is_program =
+            start == 0 && bytes.starts_with(PROGRAM_START) && len_bytes <= MAX_PROGRAM_BYTES;
+        let new = is_program.then_some(Program { last_end: 0, scattered_bytes: 0 });
+        let mut programs = self.programs.lock();
+        let Some(mut program) = programs.remove(&hash).or(new) else { return Vec::new() };
+        program.scattered_bytes += if start == program.last_end { 0 } else { bytes.len() as u64 };
+        program.last_end = start + bytes.len() as u64;
+        // Merely loading a library reads from a few places in it.
+        if program.scattered_bytes < PIECE_BYTES.max(len_bytes / SCATTERED_PART) {
+            programs.insert(hash, program);
+            return Vec::new();
+        }
+        let piece = |start| start..len_bytes.min(start + PIECE_BYTES);
+        (0..len_bytes).step_by(PIECE_BYTES as usize).map(piece).collect()
+    }
+}
+
+#[test]
+fn only_a_program_that_is_read_all_over_is_fetched_whole() {
+    let handle = kiln_types::Handle {
+        kind: kiln_types::ObjectKind::Blob,
+        len_bytes: 32 << 20,
+        hash: [0; 32],
+    };
+    let blob = Object { handle, home: kiln_types::Home::Unknown };
+    let hinted_bytes = |first: &[u8], step_bytes: u64, count: u64| {
+        let (ahead, bytes) = (Ahead::new(), first.repeat(32 << 10));
+        let hints = (0..count).flat_map(|it| ahead.note_read(&blob, it * step_bytes, &bytes));
+        hints.map(|it| it.end - it.start).sum::<u64>()
+    };
+    assert_eq!(hinted_bytes(PROGRAM_START, 256 << 10, 100), 32 << 20);
+    assert_eq!(hinted_bytes(PROGRAM_START, 256 << 10, 10), 0);
+    assert_eq!(hinted_bytes(PROGRAM_START, 128 << 10, 100), 0);
+    assert_eq!(hinted_bytes(b"data", 256 << 10, 100), 0);
+}
