@@ -222,12 +222,7 @@ impl View {
                     self.with_links(file, &tables, &folder.prefix, name).await?
                 }
             }
-            _ => {
-                if self.lists_observed {
-                    self.found()?.keep_miss(parent, name);
-                }
-                return Ok(None);
-            }
+            _ => return self.miss(parent, name),
         };
         if let (Some(table), Body::File(..)) = (terms.times, &node.body) {
             node.attributes.time_ns = self.time_in(table, path, node.attributes.time_ns).await?;
@@ -241,6 +236,13 @@ impl View {
         (name == STDIN)
             .then(|| found.add(0, name, Node::withheld_stdin(TOP.child(name))))
             .transpose()
+    }
+
+    fn miss(&self, parent: Index, name: &str) -> Result<Option<Index>, Halt> {
+        if self.lists_observed {
+            self.found()?.keep_miss(parent, name);
+        }
+        Ok(None)
     }
 
     /// The time of a file whose mount has a table of times.

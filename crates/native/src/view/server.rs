@@ -191,11 +191,12 @@ impl Server {
             }
             Operation::Lookup(name) => {
                 // No tree has a name that is not UTF-8, or is too long.
-                let name = str::from_utf8(name).ok().filter(|it| it.len() <= 255).map(String::from);
+                let may_exist = str::from_utf8(name).is_ok() && name.len() <= 255;
+                let name = String::from_utf8_lossy(name).into_owned();
                 answer_soon(view, reply, async move {
-                    let found = match name {
-                        Some(name) => it.lookup(index, &name).await?,
-                        None => None,
+                    let found = match may_exist {
+                        true => it.lookup(index, &name).await?,
+                        false => it.miss(index, &name)?,
                     };
                     found.map_or(Ok(wire::no_entry()), |index| this.entry(&it, number, index))
                 });

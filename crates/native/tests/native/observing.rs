@@ -13,6 +13,7 @@ use tokio::sync::Notify;
 use crate::{Job, store::Store};
 
 tests![
+    a_name_that_is_not_utf8_is_listed_as_missing,
     a_record_has_all_that_any_process_looked_for_and_no_more,
     a_record_has_what_was_moved_linked_removed_or_reached_from_another_mount,
     a_compile_depends_on_headers_that_it_did_not_find,
@@ -226,4 +227,11 @@ async fn a_failure_of_the_store_is_never_a_result() {
         assert!(matches!(job.try_run().await, Err(Error::Source(_))), "{script}, {fault:?}");
     }
     assert_eq!(crate::printed(job.sh("cat d/f")).await, "text");
+}
+
+async fn a_name_that_is_not_utf8_is_listed_as_missing() {
+    let mut job = Job::start().await.files(&[("a", "")]).sh("[ ! -e $(printf 'a\\377') ]");
+    job.command.lists_observed = true;
+    let observed = job.succeed().await.observed.unwrap();
+    assert!(str::from_utf8(&observed).unwrap().contains("\0msrc/a\u{fffd}\0"));
 }
