@@ -12,14 +12,14 @@ These were reasoned, and only the chosen one was built.
 | Which platform is in the key? | The set of platforms in the roster when the job is admitted, inherited by each task that may grant `native`. The command could be placed on any of them, so a result from any is one that running it could give. A node outside the set taints its result. A command's labels are in the key too, since they narrow the set. | One platform for each job, as with NaNs: a farm of two processor models would leave half of its nodes idle, or reuse none of their work. The cost of the choice is that a new model starts afresh. |
 | Are platforms in `Spec::hash`? | No, only in the two keys for reuse. | Yes: a repeated submit would be refused as another job once the farm had changed. |
 | Which nodes may run it? | Those with a label that the node gives itself. | A field: the roster, the scheduler and the refusals all know labels already. |
-| Several cores | They are an argument, and so in the keys. On the node they count as load, and keep new attempts from starting. | Waiting for several slots at once: every rule for turns and preemption assumes that one victim frees enough. |
+| Several cores | They are an argument, and so in the keys. On the node they count as load, and keep new attempts from starting. The scheduler reads them from the spec, holds that much room until the node has reported, and charges them to the user's share. A command may still start on a node that has only one slot free. | Waiting for several slots at once: every rule for turns and preemption assumes that one victim frees enough. |
 | Is the limit on memory in the key? | No, though the command can see it. | Yes: a build that tries again with more would first fail again on each later run. |
 | Are failures reused? | Never, since the clock and randomness cannot be observed. | |
 | Does it give up its slot to fetch? | No. | Its other threads may be computing, so it would have to be frozen for each fetch. |
 | How does a parent learn what was observed? | A blob in the result, if it asks. Any inputs that reuse the result would give the same list. | Fetching the observation record: that may be lost, is made coarser when large, and is saved only for a success. |
 | Long command lines | In blobs, once they do not fit in a spec, for both kinds of command. | A larger limit on specs, which every replica keeps in memory. |
 | Folders' real times | Never shown. | Every lookup passes through folders, so any new file beside a source would miss. |
-| `/proc/cpuinfo` | A whole `/proc`, with each name that is not a process covered by a mount. That is about 55 mounts for each command, whose cost was not measured. | `subset=pid`, as before, has no name to mount on. A folder of symlinks into it would list no processes. |
+| `/proc/cpuinfo` | A whole `/proc`, with each name that is not a process covered by a mount. That is about 55 mounts for each command, whose cost was not measured. [It has since been replaced](native-proc.md). | `subset=pid`, as before, has no name to mount on. A folder of symlinks into it would list no processes. |
 | Loopback | None. | Under cgroup v1, TCP buffers do not count against the limit on memory, and all namespaces share the kernel's pool with the node's own connections. This is from memory, and was not tried. |
 
 ## A wrong guess
@@ -46,8 +46,6 @@ The limits on memory, written files, threads and time held. A command reached ne
 
 - Speed through the real store has been measured only once, at a load of 78 on 32 cores, which settles no target. These are medians of wall time, plainly and through all of `kiln exec --no-cache`, in a release build:
   `g++ -O2` 1,062 and 862 ms, or 1,416 on a cold node with an image of 268 MB; `g++ -E` 93 and 301; `true` 5 and 263. The last is unexplained. The threads that serve files have the bulk runtime's low priority, which may be why.
-- Reading ahead goes only by what this attempt has read, and placement does not use the last record.
-- The scheduler and users' shares count a command of several cores as one task.
+- Placement goes by where a command's counterpart last ran, and not by its record.
 - A node whose sandbox breaks after it has started only logs that, and hands each command back.
 - `kiln exec -o` deletes nothing.
-- The service file's lines for native commands have not been run under systemd.
