@@ -8,6 +8,7 @@ use std::{
     future::pending,
     ops::Range,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
 };
 
 use kiln_format::{Hash, RecentMap};
@@ -24,30 +25,39 @@ const COLD_REQUESTS: u64 = 8;
 const MAX_EXPECTED_FILE_BYTES: u64 = 1 << 20;
 const MAX_EXPECTED_BYTES: u64 = 32 << 20;
 
-/// A program is fetched whole once reads in no order have covered one part in this many.
-const SCATTERED_PART: u64 = 16;
+/// A program is fetched whole once the round trips of its scattered reads have taken as long as its
+/// unread part would take to arrive. That is about a quarter of it, at a gigabit a second.
+const PROGRAM_BYTES_PER_S: f64 = 500e6;
 const MAX_PROGRAM_BYTES: u64 = 256 << 20;
 /// Read-ahead takes all of a hint before a read to have been skipped, so hints are kept short.
 const PIECE_BYTES: u64 = 1 << 20;
+const TIMED_LOOKUPS: usize = 31;
 const WATCHED_PROGRAMS: usize = 64;
 const PROGRAM_START: &[u8] = b"\x7fELF";
 
 pub(super) struct Ahead {
     request_count: AtomicU64,
     is_cold: Notify,
+    /// How long its first lookups that were not in memory took, shortest first.
+    waits: Mutex<Vec<Duration>>,
     programs: Mutex<RecentMap<Hash, Program>>,
 }
 
 /// A program or a library that has not yet been hinted at.
 struct Program {
     last_end: u64,
-    scattered_bytes: u64,
+    scattered_count: u32,
 }
 
 impl Ahead {
     pub(super) fn new() -> Self {
-        let (request_count, is_cold) = Default::default();
-        Self { request_count, is_cold, programs: Mutex::new(RecentMap::new(WATCHED_PROGRAMS)) }
+        let (request_count, is_cold, waits) = Default::default();
+        Self {
+            request_count,
+            is_cold,
+            waits,
+            programs: Mutex::new(RecentMap::new(WATCHED_PROGRAMS)),
+        }
     }
 
     /// The command needs something that is not in memory.
@@ -55,6 +65,21 @@ impl Ahead {
         if self.request_count.fetch_add(1, Relaxed) + 1 == COLD_REQUESTS {
             self.is_cold.notify_one();
         }
+    }
+
+    /// A lookup has fetched a few kilobytes in this time.
+    pub(super) fn note_wait(&self, wait: Duration) {
+        let mut waits = self.waits.lock();
+        if waits.len() < TIMED_LOOKUPS {
+            let place = waits.partition_point(|it| *it < wait);
+            waits.insert(place, wait);
+        }
+    }
+
+    /// Some lookups need no other node, and some a new connection, so this is their median.
+    fn round_trip(&self) -> Duration {
+        let waits = self.waits.lock();
+        waits.get(waits.len() / 2).copied().unwrap_or_default()
     }
 
     /// Once the node turns out to be cold, fetches what the last such command found.
@@ -78,13 +103,13 @@ impl Ahead {
         let (hash, len_bytes) = (blob.handle.hash, blob.handle.len_bytes);
         let is_program =
             start == 0 && bytes.starts_with(PROGRAM_START) && len_bytes <= MAX_PROGRAM_BYTES;
-        let new = is_program.then_some(Program { last_end: 0, scattered_bytes: 0 });
+        let new = is_program.then_some(Program { last_end: 0, scattered_count: 0 });
         let mut programs = self.programs.lock();
         let Some(mut program) = programs.remove(&hash).or(new) else { return Vec::new() };
-        program.scattered_bytes += if start == program.last_end { 0 } else { bytes.len() as u64 };
+        program.scattered_count += u32::from(start != program.last_end);
         program.last_end = start + bytes.len() as u64;
-        // Merely loading a library reads from a few places in it.
-        if program.scattered_bytes < PIECE_BYTES.max(len_bytes / SCATTERED_PART) {
+        let waited = self.round_trip() * program.scattered_count;
+        if waited.as_secs_f64() * PROGRAM_BYTES_PER_S < len_bytes as f64 {
             programs.insert(hash, program);
             return Vec::new();
         }
@@ -94,20 +119,21 @@ impl Ahead {
 }
 
 #[test]
-fn only_a_program_that_is_read_all_over_is_fetched_whole() {
+fn only_a_program_that_is_read_all_over_and_from_afar_is_fetched_whole() {
     let handle = kiln_types::Handle {
         kind: kiln_types::ObjectKind::Blob,
         len_bytes: 32 << 20,
         hash: [0; 32],
     };
     let blob = Object { handle, home: kiln_types::Home::Unknown };
-    let hinted_bytes = |first: &[u8], step_bytes: u64, count: u64| {
+    let hinted_bytes = |first: &[u8], step_bytes: u64, round_trip_us: u64| {
         let (ahead, bytes) = (Ahead::new(), first.repeat(32 << 10));
-        let hints = (0..count).flat_map(|it| ahead.note_read(&blob, it * step_bytes, &bytes));
+        ahead.note_wait(Duration::from_micros(round_trip_us));
+        let hints = (0..100).flat_map(|it| ahead.note_read(&blob, it * step_bytes, &bytes));
         hints.map(|it| it.end - it.start).sum::<u64>()
     };
-    assert_eq!(hinted_bytes(PROGRAM_START, 256 << 10, 100), 32 << 20);
-    assert_eq!(hinted_bytes(PROGRAM_START, 256 << 10, 10), 0);
-    assert_eq!(hinted_bytes(PROGRAM_START, 128 << 10, 100), 0);
-    assert_eq!(hinted_bytes(b"data", 256 << 10, 100), 0);
+    assert_eq!(hinted_bytes(PROGRAM_START, 256 << 10, 4000), 32 << 20);
+    assert_eq!(hinted_bytes(PROGRAM_START, 256 << 10, 200), 0);
+    assert_eq!(hinted_bytes(PROGRAM_START, 128 << 10, 4000), 0);
+    assert_eq!(hinted_bytes(b"data", 256 << 10, 4000), 0);
 }

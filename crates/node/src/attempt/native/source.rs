@@ -3,6 +3,7 @@
 use std::{
     ops::Range,
     sync::{Arc, Weak},
+    time::Instant,
 };
 
 use async_trait::async_trait;
@@ -38,7 +39,10 @@ impl Source for StoreSource {
             Some(entry) => entry,
             None => {
                 self.ahead.note_request();
-                Box::pin(host.fetch_entry(tree, name)).await?
+                let began = Instant::now();
+                let entry = Box::pin(host.fetch_entry(tree, name)).await?;
+                self.ahead.note_wait(began.elapsed());
+                entry
             }
         };
         Ok(entry.map(|entry| entry.item))
