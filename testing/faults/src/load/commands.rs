@@ -108,7 +108,13 @@ impl Commands {
             };
             let routes = [Route::Cached, Route::Cached, Route::Uncached, Route::ThroughParent];
             let route = routes[rng.random_range(..routes.len())];
-            self.run(&scripts[rng.random_range(..SCRIPT_COUNT)], &sources, route).await;
+            let script = &scripts[rng.random_range(..SCRIPT_COUNT)];
+            self.run(script, &sources, route).await;
+            // A native command depends on all of each file that it finds, so chance seldom reuses one.
+            if self.image.is_some() && route != Route::Uncached {
+                sleep(PAUSE).await;
+                self.run(script, &with_unnamed_files_edited(&sources, script), route).await;
+            }
             sleep(PAUSE).await;
         }
     }
@@ -283,6 +289,14 @@ impl Effects {
         let (stdout, stderr) = (digest(&self.stdout), digest(&self.stderr));
         format!("code {}, stdout {stdout}, stderr {stderr}, files {files:?}", self.code)
     }
+}
+
+fn with_unnamed_files_edited(sources: &Sources, script: &[Step]) -> Sources {
+    let (named, mut edited) =
+        (String::from_iter(script.iter().map(Step::argument)), sources.clone());
+    let unnamed = edited.iter_mut().filter(|(name, _)| !named.contains(&format!("/src/{name}")));
+    unnamed.for_each(|(_, text)| text.push('+'));
+    edited
 }
 
 fn any_name(rng: &mut StdRng) -> &'static str {
