@@ -31,15 +31,14 @@ const PROGRAM_BYTES_PER_S: f64 = 500e6;
 const MAX_PROGRAM_BYTES: u64 = 256 << 20;
 /// Read-ahead takes all of a hint before a read to have been skipped, so hints are kept short.
 const PIECE_BYTES: u64 = 1 << 20;
-const TIMED_LOOKUPS: usize = 31;
 const WATCHED_PROGRAMS: usize = 64;
 const PROGRAM_START: &[u8] = b"\x7fELF";
 
 pub(super) struct Ahead {
     request_count: AtomicU64,
     is_cold: Notify,
-    /// How long its first lookups that were not in memory took, shortest first.
-    waits: Mutex<Vec<Duration>>,
+    /// How long its lookups that were not in memory have taken, and how many they were.
+    waits: Mutex<(Duration, u32)>,
     programs: Mutex<RecentMap<Hash, Program>>,
 }
 
@@ -69,17 +68,13 @@ impl Ahead {
 
     /// A lookup has fetched a few kilobytes in this time.
     pub(super) fn note_wait(&self, wait: Duration) {
-        let mut waits = self.waits.lock();
-        if waits.len() < TIMED_LOOKUPS {
-            let place = waits.partition_point(|it| *it < wait);
-            waits.insert(place, wait);
-        }
+        let (total, count) = &mut *self.waits.lock();
+        (*total, *count) = (*total + wait, count.saturating_add(1));
     }
 
-    /// Some lookups need no other node, and some a new connection, so this is their median.
     fn round_trip(&self) -> Duration {
-        let waits = self.waits.lock();
-        waits.get(waits.len() / 2).copied().unwrap_or_default()
+        let (total, count) = *self.waits.lock();
+        total / count.max(1)
     }
 
     /// Once the node turns out to be cold, fetches what the last such command found.
