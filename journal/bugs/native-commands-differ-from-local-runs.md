@@ -27,9 +27,11 @@ Process 1 asks for the attributes too as it opens the file, so it then looks up 
 Since asking now fetches the input, fetching must not consume it, or a program that only asks would end its caller's `while read` loop. So the client reads the file without moving its position,
 the command opens all of it at that position, and the client seeks to where the command stopped. The spec's input is still only the unread part, which is all that a node of format 9 understands.
 
-**Tests.** `a_program_sees_that_its_input_is_a_file_*` and `commands_share_the_position_*`. By hand, `mmap`, `fstat`, a seek to the end and one forwards each gave what they do locally, on a file that was partly read.
+The kernel answers three calls on a withheld file by itself: its position was zero, a seek to its start was lost, and `FIONREAD` said 1. So a file is now withheld only while the client is at its start,
+and in such a run the filter passes `FIONREAD` to process 1. The commands of a `while read` loop therefore do depend on its list. Passing `lseek` on too would spare them that, but a signal could then fail any seek with `EINTR`.
+
+**Tests.** `a_program_that_never_reads_its_input_*`, `a_program_sees_that_its_input_is_a_file_*` and `commands_share_the_position_*`. By hand, `mmap`, `fstat`, a seek to the end and one forwards each gave what they do locally, on a file that was partly read.
 
 ## Still open
 
 - The file's time and mode are not the real ones.
-- The kernel answers three calls on a withheld file by itself: its position is zero, a seek to its start is lost, and `FIONREAD` says 1 (`a_withheld_file_gives_a_position_*`). That matters only to a program that then never reads it or asks its size.

@@ -101,17 +101,13 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
     // Standard input may never end, or be meant for the next command, and real times would keep
     // other checkouts from reusing the result. So the program gets each only once it has shown
     // that it needs it.
-    let (mut stdin, mut first) = (None, None);
-    // A key must find the same jobs whatever kind of file the input is.
-    if command.stdin_kind == StdinKind::Null && !args.options.has_key() {
-        stdin = Some(command.store_stdin(&client).await?);
-    }
+    let ((mut stdin, mut key_suffix), mut first) =
+        (command.first_stdin(&client, &args).await?, None);
     let words = &args.command[1..];
     let is_moot = args.times == Times::Auto && args.originals().is_empty();
     let mut choice =
         TimesChoice::new(if is_moot { Times::Content } else { args.times }, &command.name, words);
     let mut times = table_of_times(&client, &args, choice.shown).await?;
-    let mut key_suffix = String::new();
     let (task, joined, code, output) = loop {
         let withholds = stdin.is_none();
         let job = command.job(&stdin, &times, choice.is_open);
@@ -214,6 +210,22 @@ impl StoredCommand {
             ..Settings::default()
         };
         Ok(Self { module: module.handle, name, words, env, mounts, settings, stdin_kind })
+    }
+
+    /// The input that is not withheld even from the first run, and what that adds to the job's key.
+    async fn first_stdin(
+        &self,
+        client: &Client,
+        args: &ExecArgs,
+    ) -> Result<(Option<StoredStdin>, String)> {
+        let key_suffix = match self.stdin_kind {
+            // A key must find the same jobs whatever kind of file the input is.
+            StdinKind::Null if !args.options.has_key() => "",
+            // A node never learns that a program has asked for a withheld file's position, or rewound it.
+            _ if self.settings.stdin_is_file && !stdin::is_at_start() => "-with-input",
+            _ => return Ok(Default::default()),
+        };
+        Ok((Some(self.store_stdin(client).await?), key_suffix.into()))
     }
 
     async fn store_stdin(&self, client: &Client) -> Result<StoredStdin> {

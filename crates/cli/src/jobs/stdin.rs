@@ -57,6 +57,10 @@ impl StoredStdin {
     }
 }
 
+pub(super) fn is_at_start() -> bool {
+    tell(io::stdin()) == Ok(0)
+}
+
 /// Moves the file's position to where the program left it. A node of format 9 does not say where.
 pub(super) fn leave_at(offset: Option<u64>) -> Result<()> {
     let position = offset.map_or(SeekFrom::End(0), SeekFrom::Start);

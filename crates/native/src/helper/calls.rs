@@ -4,7 +4,7 @@
 //! machines of different sizes could then share nothing. None of this is part of the boundary, so it
 //! does not matter that a caller can change its arguments meanwhile.
 
-use std::io;
+use std::{fs, io};
 
 use rustix::io::Errno;
 
@@ -13,6 +13,7 @@ use crate::{
     platform::KERNEL_RELEASE,
     protocol::{Report, Setup},
     sys::{self, Listener},
+    view::PROCESSES,
 };
 
 pub(super) const HOST_NAME: &str = "kiln";
@@ -41,6 +42,11 @@ pub(super) fn answer_next(listener: &Listener, setup: &Setup) -> Result<(), Repo
             mask if mask.len() <= b as u32 as usize => give(c, &mask, mask.len() as i64),
             _ => Answer::Return(Err(Errno::INVAL)),
         },
+        // The kernel would answer `FIONREAD` by itself. If the file is withheld, this tells the view.
+        libc::SYS_ioctl => {
+            _ = fs::metadata(format!("/proc/{PROCESSES}/{}/fd/{}", call.pid, a as i32));
+            Answer::Proceed
+        }
         libc::SYS_renameat2 => rename::answer(call.pid, (a as i32, b), (c as i32, d), e as u32)?,
         SYS_RENAMEAT => rename::answer(call.pid, (a as i32, b), (c as i32, d), 0)?,
         // All that is left is `rename`, which not every architecture has.

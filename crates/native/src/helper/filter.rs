@@ -104,7 +104,8 @@ const ANSWER: u32 = libc::SECCOMP_RET_USER_NOTIF;
 const EQUALS: u32 = libc::BPF_JEQ;
 const HAS_ANY: u32 = libc::BPF_JSET;
 
-pub(super) fn program() -> Vec<sock_filter> {
+/// `withholds_file` says that standard input is a file that the command has not been given.
+pub(super) fn program(withholds_file: bool) -> Vec<sock_filter> {
     let mut program = vec![
         load(4),
         jump(EQUALS, ARCHITECTURE, 1, 0),
@@ -122,6 +123,7 @@ pub(super) fn program() -> Vec<sock_filter> {
     }
     program.extend(keep_core_limit());
     let (denied, no_family) = (fail(libc::EPERM), fail(libc::EAFNOSUPPORT));
+    let unread_count = if withholds_file { ANSWER } else { ALLOW };
     // The call, an argument, a test of that, and what to do if it holds and if it does not.
     let by_argument = [
         (libc::SYS_clone, 0, (HAS_ANY, NAMESPACES as u32), denied, ALLOW),
@@ -132,6 +134,7 @@ pub(super) fn program() -> Vec<sock_filter> {
         (libc::SYS_prlimit64, 0, (EQUALS, 1), denied, ALLOW),
         (libc::SYS_setrlimit, 0, (EQUALS, CORE_LIMIT), fail(0), ALLOW),
         (libc::SYS_renameat2, 5, (EQUALS, DIRECT_RENAME), ALLOW, ANSWER),
+        (libc::SYS_ioctl, 1, (EQUALS, libc::FIONREAD as u32), unread_count, ALLOW),
     ];
     for (call, argument, (test, value), if_so, if_not) in by_argument {
         // The kernel reads only the lower half of each of these arguments.

@@ -76,7 +76,7 @@ fn supervise(
     } else {
         (outside.stdin, None)
     };
-    let listener = confine()?;
+    let listener = confine(file.is_some() && !setup.has_stdin)?;
     setup.hard_links.iter().for_each(|paths| crate::hard_links::copy_up(paths));
     let started = start(&setup, stdin, writers)?;
     started.map_or(Ok(()), |first| finish_start(first, outside.processes))?;
@@ -98,7 +98,7 @@ fn supervise(
 }
 
 /// Gives up all that the command must not inherit.
-fn confine() -> io::Result<Listener> {
+fn confine(withholds_file: bool) -> io::Result<Listener> {
     setsid()?;
     sethostname(calls::HOST_NAME.as_bytes())?;
     setdomainname(b"(none)")?;
@@ -109,7 +109,7 @@ fn confine() -> io::Result<Listener> {
     keep_capabilities(CapabilitySet::SYS_PTRACE | CapabilitySet::SYS_ADMIN)?;
     set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     set_no_new_privs(true)?;
-    Listener::install(&filter::program()).doing("filtering system calls")
+    Listener::install(&filter::program(withholds_file)).doing("filtering system calls")
 }
 
 fn keep_capabilities(kept: CapabilitySet) -> io::Result<()> {

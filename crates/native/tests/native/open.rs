@@ -5,7 +5,6 @@ use kiln_native::Ending;
 use crate::Job;
 
 tests![
-    a_withheld_file_gives_a_position_without_being_wanted,
     a_killed_process_stays_until_its_paused_owner_answers_it,
     a_process_loses_its_working_folder_if_that_was_an_input_and_is_renamed,
     a_signal_can_interrupt_a_call_that_process_1_answers
@@ -16,15 +15,6 @@ async fn a_killed_process_stays_until_its_paused_owner_answers_it() {
     let status = crate::control::status_of_what_waits_for_a_paused_owner().await;
     let status = status.expect("if this is fixed, make it an ordinary test");
     assert!(status.contains("SigPnd:\t0000000000000100"), "it has not been killed: {status}");
-}
-
-/// The kernel answers by itself, so the view never hears of it.
-async fn a_withheld_file_gives_a_position_without_being_wanted() {
-    let source = "#include <unistd.h>\nint main() { return lseek(0, 0, SEEK_CUR); }";
-    let mut job = Job::start().await.files(&[("tell.c", source)]);
-    (job.command.withholds_stdin, job.command.stdin_offset) = (true, Some(0));
-    let output = job.program(&["sh", "-c", "gcc tell.c < /dev/null && ./a.out"]).run().await;
-    assert_eq!(output.ending, Ending::Exited(0), "if this is fixed, make it an ordinary test");
 }
 
 /// The script succeeds outside the sandbox.

@@ -79,6 +79,34 @@ fn a_program_sees_that_its_input_is_a_file_before_it_reads_it() {
 }
 
 #[test]
+fn a_program_that_never_reads_its_input_can_tell_rewind_and_measure_it() {
+    let farm = Farm::start("--nodes 1");
+    let source = r#"#include <stdio.h>
+        #include <sys/ioctl.h>
+        #include <unistd.h>
+        int main(int n, char **args) {
+            int fd = dup(0);
+            if (*args[1] == 'm') ioctl(fd, FIONREAD, &n);
+            else n = lseek(fd, 0, *args[1] == 't' ? SEEK_CUR : SEEK_SET);
+            printf("%d", n);
+        }"#;
+    let args = [farm.cluster.write("ask.c", source), "-o".into(), farm.cluster.path("src/ask")];
+    assert!(std::process::Command::new("gcc").args(args).status().unwrap().success());
+    let input = fs::File::open(farm.cluster.write("input", "1\n2\n3\n")).unwrap();
+    for (script, stdout) in [
+        ("./ask measure", "6"),
+        ("read line", ""),
+        ("./ask tell", "2"),
+        ("./ask measure", "4"),
+        ("./ask rewind", "0"),
+        ("cat", "1\n2\n3\n"),
+    ] {
+        let output = farm.shell(&[], script).stdin(input.try_clone().unwrap()).output().unwrap();
+        assert_eq!(output.stdout, stdout.as_bytes(), "{script}: {output:?}");
+    }
+}
+
+#[test]
 fn commands_share_the_position_in_a_file_that_is_their_input() {
     let farm = Farm::start("--nodes 1");
     let input = fs::File::open(farm.cluster.write("input", "1\n2\n3\n")).unwrap();
