@@ -186,7 +186,7 @@ class Cluster:
 
     def replay(self, workload, meanwhile=None):
         """Returns the report. `meanwhile` is called with an event that is set at the end."""
-        args, ended, sides = self.args, threading.Event(), {}
+        args, ended, sides, began_unix_s = self.args, threading.Event(), {}, None
         command = [args.kiln, "bench", "replay", workload, "--compute", args.compute, "--json"]
         command += ["--apart"] if args.apart else []
         follow = lambda ended: threads.follow(self.pids().values(), ended)
@@ -204,7 +204,7 @@ class Cluster:
             try:
                 for line in process.stderr:
                     if line.strip() == b"ingested":
-                        self.ingested_s = boot_s()
+                        self.ingested_s, began_unix_s = boot_s(), time.time()
                         sides = {key: pool.submit(it, ended) for key, it in wanted.items() if it}
                     sys.stderr.buffer.write(line)
                     sys.stderr.flush()
@@ -218,7 +218,8 @@ class Cluster:
         # A replay whose jobs failed exits non-zero, but its report still says which.
         if not printed or process.returncode < 0:
             raise subprocess.CalledProcessError(process.returncode, command)
-        return {**json.loads(printed), **{key: side.result() for key, side in sides.items()}}
+        report = {**json.loads(printed), "began_unix_s": began_unix_s}
+        return {**report, **{key: side.result() for key, side in sides.items()}}
 
 
 @contextlib.contextmanager
