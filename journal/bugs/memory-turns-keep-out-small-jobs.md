@@ -21,8 +21,10 @@ in a task of theirs. `Start` has the job's age.
 **Test.** `a_turn_neither_holds_up_nor_evicts_a_small_job_that_is_within_its_share` (160 s without the fix) and
 `a_large_task_runs_beside_a_long_job_that_is_within_its_share_and_evicts_none_of_it` in `crates/shard/tests/shard/memory_turns.rs`. Both were seen to fail.
 
+**Third fix.** Long jobs that came one at a time starved the large task, since their user never had a second task for the bar to apply to (`long-jobs-in-a-row-starve-a-large-task`).
+That user is now barred outright, but only until one later turn has run its course. So each long jump may cost their small jobs the wait for one turn.
+The test is `a_large_task_runs_between_long_jobs_that_come_one_at_a_time_*`.
+
 **Still open.** If a long task and an endless stream of small jobs do not fit on their only node together, either a small job waits for the whole task or
 the task never runs. Only moving a guest's memory to disk would avoid that. The small jobs now win, so that much of
 [the large task's starving](k20-large-task-starves.md) is back. `a_large_task_runs_even_if_none_of_a_stream_of_small_jobs_fits_beside_it` is expected to fail.
-Long jobs that come one at a time starve it too, since nothing tells them from small ones when they start (`long-jobs-in-a-row-starve-a-large-task`). Barring their user
-outright would end that, but hold up that user's small jobs for whole turns. It was not tried.

@@ -12,8 +12,9 @@ Counting past use would also do, but changes every share, and was not tried.
 
 **Test.** `users_take_turns_at_slots_that_are_too_few_to_share`
 
+**One user's own jobs** tied by age too. A user with nine large jobs and about five slots waited up to 14 s for a small one. If all jobs took turns, a user's thousands of small ones would
+all begin before any ended. So only a job with over 16 waiting tasks goes behind its equals when it is served. `one_users_jobs_take_turns_*` failed before. It was not timed on processes.
+
 ## Still open
 
-- One user's own jobs still tie by age. A user with nine large jobs and about five slots waited up to 14 s for a small one, and 9 s at c72b342.
-  `one_users_jobs_take_turns_*` is expected to fail. Taking turns there would also have a user's thousands of small jobs all begin before any ends, which needs measuring first.
 - Turns are kept within each shard, and shards draw lots. So the six users' parts were uneven over 14 s: five started 11 to 13 tasks, and one started two. That one was not traced.

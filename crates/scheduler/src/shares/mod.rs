@@ -46,7 +46,11 @@ const MAX_CLAIMS_PER_SLOT: usize = 3;
 /// A user counts as modest only while they have at most this fraction of the slots: one in six.
 const MODEST_PART: u64 = 6;
 
-/// A job's place among its user's: how many slots it has, and its order of arrival.
+/// A job with more waiting tasks than this goes behind its equals whenever it is given a slot. A smaller
+/// one keeps its place, or thousands of those would all begin before any had ended.
+const FEW_WAITING_TASKS: usize = 16;
+
+/// A job's place among its user's: how many slots it has, and since when it has waited for its turn.
 type JobRank = (u32, u64, JobId);
 
 /// The waiting tasks of every user and job, and the slots that each is using.
@@ -296,6 +300,7 @@ impl Shares {
 
     /// Takes out a task that has been given a node, and charges it. Says for how many slots.
     pub(crate) fn start(&mut self, task: TaskId, node: NodeId, farm: &Farm, now: Instant) -> u32 {
+        self.end_turn_if_large(task);
         let Some((waiting, _)) = self.remove(task) else { return 1 };
         let (slots, end) =
             (farm.slots_for(node, waiting.cores), delay::expected_end(&waiting, now));
@@ -305,6 +310,15 @@ impl Shares {
             Charge { user: waiting.user, slots, placed_at: Some(now), end },
         );
         slots
+    }
+
+    fn end_turn_if_large(&mut self, task: TaskId) {
+        let Some((user, ..)) = self.places.get(&task) else { return };
+        if self.users[user].jobs[&task.job].waiting > FEW_WAITING_TASKS {
+            self.arrivals += 1;
+            let arrival = self.arrivals;
+            self.update(&user.clone(), task.job, (0, 0), |job| job.arrival = arrival);
+        }
     }
 
     /// Counts a task on a node towards its user's share, unless it is counted already.

@@ -145,9 +145,7 @@ fn users_take_turns_at_slots_that_are_too_few_to_share() {
     assert_eq!(turns_at_one_slot(["ada", "bob", "cy"]), [1, 2, 3, 1, 2, 3]);
 }
 
-/// Expected to fail: see `journal/bugs/oldest-jobs-keep-scarce-slots.md`.
 #[test]
-#[should_panic = "the newest job got no turn"]
 fn one_users_jobs_take_turns_at_slots_that_are_too_few_to_share() {
     assert!(turns_at_one_slot(["ada"; 3]).contains(&3), "the newest job got no turn");
 }

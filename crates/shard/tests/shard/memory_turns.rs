@@ -122,6 +122,22 @@ async fn a_large_task_runs_beside_streams_of_small_jobs_if_it_leaves_enough_to_s
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_large_task_runs_between_long_jobs_that_come_one_at_a_time_and_do_not_fit_beside_it() {
+    for large in ["1000 4", "1000 18"] {
+        let rig = Rig::start().await;
+        let _node = Node::with_slots(&rig, guest, 4).await;
+        let large = async {
+            sleep(3 * SECOND).await;
+            rig.finish(submit_large(&rig, large).await).await.outcome
+        };
+        tokio::select! {
+            _ = run_jobs(&rig, 1..250, "440 8") => unreachable!(),
+            outcome = large => assert_eq!(outcome, success(0)),
+        }
+    }
+}
+
 /// Expected to fail: see `journal/bugs/memory-turns-keep-out-small-jobs.md`.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "never ends")]

@@ -161,16 +161,18 @@ impl WorkerState {
     }
 
     pub(super) fn note_eviction(&mut self, id: AttemptId) {
-        if self.spared_for_turn() == Some(id) {
-            self.end_memory_turn(id);
-            let least = Some(Instant::now() + REST_AFTER_EVICTION);
-            self.memory_turns.rests_until = self.memory_turns.rests_until.max(least);
+        if self.spared_for_turn() == Some(id)
+            && let Some(turn) = self.memory_turns.current.take()
+        {
+            let rest = turn.began.elapsed().max(REST_AFTER_EVICTION);
+            self.memory_turns.rests_until = Some(Instant::now() + rest);
         }
     }
 
     pub(crate) fn end_memory_turn(&mut self, id: AttemptId) {
         if let Some(turn) = self.memory_turns.current.take_if(|turn| turn.id == id) {
             self.memory_turns.rests_until = Some(Instant::now() + turn.began.elapsed());
+            self.turn_gate.forgive_jumps(turn.began);
         }
     }
 }

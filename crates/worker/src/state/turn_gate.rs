@@ -5,8 +5,7 @@
 //!
 //! A small job must not wait for long, and any new job may be small. So after a short wait it *jumps* the gate,
 //! and the turn's task is evicted if they do not both fit. Streams of long jobs could starve the task like that.
-//! So a user whose jumper has turned out to be long jumps no more while they have a task that was let in.
-//! That is no help if not even one of their tasks fits beside it.
+//! So a user whose jumper has turned out to be long jumps no more until a later turn has run its course.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -29,6 +28,13 @@ pub(super) struct TurnGate {
     peaks: BTreeMap<u64, (u64, Instant)>,
     /// For each user who has had a long jumper, when that last ran.
     long_jumps: BTreeMap<u64, Instant>,
+}
+
+impl TurnGate {
+    /// A turn that `began` then has not been cut short, which makes up for the jumps before it.
+    pub(super) fn forgive_jumps(&mut self, began: Instant) {
+        self.long_jumps.retain(|_, &mut at| at >= began);
+    }
 }
 
 /// How an attempt has passed the gate.
@@ -65,7 +71,8 @@ impl WorkerState {
         let fits = self
             .bytes_beside(turn, job_age < JUMPING_AGES.end)
             .is_none_or(|left_bytes| expected_bytes <= left_bytes);
-        let passes = fits || JUMPING_AGES.contains(&job_age) && self.may_jump(user, turn);
+        let may_jump = !self.turn_gate.long_jumps.contains_key(&user);
+        let passes = fits || JUMPING_AGES.contains(&job_age) && may_jump;
         let pass = passes.then(|| Pass { expected_bytes, jumped_at: (!fits).then(Instant::now) });
         self.attempts.entry(id).and_modify(|record| record.pass = pass);
         passes
@@ -91,13 +98,6 @@ impl WorkerState {
         }
         let left_bytes = self.memory.hard_limit_bytes().checked_sub(size_bytes + earlier_bytes);
         Some(left_bytes?.saturating_sub(later_bytes))
-    }
-
-    fn may_jump(&self, user: u64, turn: Turn) -> bool {
-        let was_let_in = |it: &AttemptState| {
-            it.user == user && it.arrival > turn.last_arrival && it.started && !it.has_open_tasks()
-        };
-        !(self.turn_gate.long_jumps.contains_key(&user) && self.attempts.values().any(was_let_in))
     }
 
     fn peak_bytes(&self, user: u64) -> u64 {
