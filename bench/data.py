@@ -17,6 +17,9 @@ folder    `kiln put` of a real folder of 8 GB in 500,000 files, beside the same
 reput     `kiln put` of 500,000 small files again, unchanged and with one changed, beside `find`
 refetch   `kiln run` of a job that publishes 1 GB in 20,000 files, into a folder that has last time's
 cost      processor seconds a gigabyte: to put a real 8 GB file, get it, and have every node read it
+real      puts the folder --source, gets it back, and has every node read it as one archive
+repair    stores 8 GB, runs the command --lose, which must kill a rack, and times the repair
+overlap   generate.py's `sources`, and a build of the tree with 1% edited that starts during it
 locality  tasks that each read 64 MB of their own, with half the slots free
 hot       generate.py's `hot`
 spread    every node reads all of a cold 1 GB blob, beside one plain TCP copy of it to --sink
@@ -29,12 +32,14 @@ import contextlib
 import json
 import os
 import random
+import shutil
 import socket
 import subprocess
 import sys
 import tempfile
 import threading
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 BENCH = Path(__file__).resolve().parent
@@ -50,6 +55,11 @@ PUBLISHER = """
 #[kiln::task(caps(publish))]
 async fn copy(files: kiln::Tree) -> kiln::Result<()> {
     kiln::publish("files", &files)
+}
+
+#[kiln::task(caps(read), cache)]
+async fn first_len(files: kiln::Tree) -> kiln::Result<usize> {
+    Ok(files.file("0/0/file-1.h").await?.bytes().await?.len())
 }
 """
 
@@ -208,6 +218,12 @@ def reput(kiln):
         handles = []
         put = lambda: handles.append(kiln("put", source)["handle"])
         first_s, runs = timed(put), {"find_s": [], "unchanged_s": [], "one_changed_s": []}
+        project, module, peaks = Path(scratch) / "project", f"{scratch}/module.wasm", [kiln.peak_mb]
+        kiln("new", project)
+        (project / "src/lib.rs").write_text(PUBLISHER)
+        kiln("build", project, "-o", module)
+        rebuild = lambda: kiln("run", module, "first_len", handles[-1])
+        rebuild()
         for path in random.sample([it for it in paths[::97] if it.stat().st_size > 8], 3):
             runs["find_s"].append(timed(find))
             runs["unchanged_s"].append(timed(put))
@@ -216,10 +232,13 @@ def reput(kiln):
             os.utime(path, ns=(old.st_atime_ns, old.st_mtime_ns))
             time.sleep(0.1)
             runs["one_changed_s"].append(timed(put))
+            peaks.append(kiln.peak_mb)
+            runs.setdefault("rebuild_s", []).append(timed(rebuild))
             if handles[-3] != handles[-2] or handles[-2] == handles[-1]:
                 sys.exit("data.py: a put gave the wrong handle")
     figures = {name: ",".join(map(str, times)) for name, times in runs.items()}
-    return {"files": count, "first_s": first_s, **figures, "client_peak_mb": kiln.peak_mb}
+    figures |= {"first_peak_mb": peaks[0], "client_peak_mb": max(peaks[1:])}
+    return {"files": count, "first_s": first_s, **figures}
 
 
 def refetch(kiln):
@@ -288,6 +307,88 @@ def folder(kiln):
             path.write_bytes(os.urandom(block_count * len(BLOCK) // count))
 
     return put_beside_disk(kiln, make)
+
+
+def real(kiln: Kiln) -> dict[str, float]:
+    """Gives bytes as shares of the files' own. Equal files would count as compression, so give it none."""
+    source, copy, before = kiln.args.source, kiln.folder / "copy", kiln.stored_bytes()
+    began = time.monotonic()
+    put = kiln("put", "--no-ignore", source)
+    put_s, put_cpu_s = time.monotonic() - began, kiln.cpu_s
+    stored_share = (kiln.stored_bytes() - before) / 3 / put["bytes"]
+    get_s = timed(lambda: kiln("get", put["handle"], "--output", copy))
+    subprocess.run(["diff", "-rq", "--no-dereference", source, copy], check=True)
+    archive = shutil.make_archive(str(copy), "tar", copy)
+    shutil.rmtree(copy)
+    whole = kiln("put", archive)
+    read = kiln("bench", "spread", whole["handle"])
+    figures = {
+        "mb": put["bytes"] / MB,
+        "stored_share": stored_share,
+        "moved_share": read["bytes_moved"] / max(1, read["readers"] - 3) / whole["bytes"],
+        "put_s": put_s,
+        "put_client_cpu_s": put_cpu_s,
+        "get_s": get_s,
+        "spread_s": read["slowest_s"],
+    }
+    return {key: round(value, 3) for key, value in figures.items()}
+
+
+def repair(kiln: Kiln) -> dict[str, float]:
+    """`copying_s` runs from the first new copy to the last, so it leaves out store.repair_delay_ms."""
+
+    def wait_for(holds: Callable[[], bool]) -> float:
+        while not holds():
+            time.sleep(0.1)
+        return time.monotonic()
+
+    def short() -> int:
+        return (kiln("status")["packs"] or {"short": -1})["short"]
+
+    def held_bytes() -> int:
+        return sum(node.get("durable_bytes") or 0 for node in kiln("storage")["nodes"])
+
+    handle = kiln.put(8 * GB)["handle"]
+    lost_at = wait_for(lambda: short() == 0)
+    subprocess.run(kiln.args.lose, shell=True, check=True, env=kiln.env)
+    wait_for(lambda: short() > 0)
+    before = held_bytes()
+    began, ended = wait_for(lambda: held_bytes() > before), wait_for(lambda: short() == 0)
+    copied_mb = (held_bytes() - before) / MB
+    kiln("get", handle, "--output", kiln.folder / "copy")
+    figures = {
+        "nodes_left": sum(node["up"] for node in kiln("status")["nodes"]),
+        "copied_mb": copied_mb,
+        "total_s": ended - lost_at,
+        "copying_s": ended - began,
+        "mb_s": copied_mb / (ended - began),
+    }
+    return {key: round(value, 1) for key, value in figures.items()}
+
+
+def overlap(kiln: Kiln) -> dict[str, float]:
+    """Gives the share of the second build's tasks that run, by its start as a share of the first's time."""
+
+    def run(seed: int, at_ms: float) -> tuple[float, float]:
+        tasks = str(round(20_000 * kiln.args.scale))
+        flags = ["sources", "--profile", kiln.args.profile, "--seed", str(seed), "--tasks", tasks]
+        printed = subprocess.check_output([sys.executable, BENCH / "generate.py", *flags])
+        workload = json.loads(printed)
+        files = workload["objects"][0]["files"]
+        edited = [path for path in files if path.endswith(".cpp")][::100]
+        edits = {path: [files[path][0], seed, files[path][2]] for path in edited}
+        workload["objects"].append({"id": "branch", "base": "sources", "files": edits})
+        second = json.loads(json.dumps(workload["jobs"][0]).replace('"sources"', '"branch"'))
+        workload["jobs"].append({**second, "at_ms": at_ms})
+        first, second = kiln.replay(workload)["jobs"]
+        return first["latency_ms"], (first["attempts"] + second["attempts"]) / int(tasks) - 1
+
+    both_ms, together = run(kiln.args.seed, 0)
+    figures = {"run_percent_at_0": round(100 * together, 1)}
+    for percent in (25, 50, 75, 300):
+        _, share = run(kiln.args.seed + 1000 * percent, both_ms / 2 * percent / 100)
+        figures[f"run_percent_at_{percent}"] = round(100 * share, 1)
+    return figures
 
 
 def locality(kiln):
@@ -360,7 +461,7 @@ def node_peak_mb(folder=""):
 
 
 FIGURES = blob, tree, pack, edits, file, folder, reput, refetch, cost, locality, hot, spread
-FIGURES = {it.__name__: it for it in FIGURES}
+FIGURES = {it.__name__: it for it in (*FIGURES, real, repair, overlap)}
 
 
 @contextlib.contextmanager
@@ -404,10 +505,12 @@ def main():
     add("--files", type=int, help="in the tree; default: 500,000 times the scale")
     add("--uploads", type=int, default=1_500, help="for `edits`")
     add("--edit-bytes", type=int, default=100, help="of each edit, for `edits`")
+    add("--source", type=Path, help="a folder of real files, for `real`")
+    add("--lose", metavar="COMMAND", help="for `repair`")
     add("--nodes", type=int, help="starts a local cluster; default: use KILN_CLUSTER")
     add("--slots", type=int, default=3, help="of each node of a local cluster")
     add("--set", action="append", default=[], help="for `kiln cluster up`")
-    add("--profile", default="thousand", help="for `hot`")
+    add("--profile", default="thousand", help="for `hot` and `overlap`")
     add("--seed", type=int, default=random.randrange(1_000, 1_000_000), help="default: a new one")
     add("--drain", action="store_true", help="quick if the nodes have store.hold_ms=5000")
     add("--sink", metavar="HOST", help="where `data.py sink` runs")
