@@ -13,7 +13,7 @@ use kiln_objects::{Progress, Stored};
 
 use crate::{
     LocalFiles, LocalPath, Result,
-    local::{EntryKind, ScannedEntry},
+    local::{Detail, EntryKind, ScannedEntry},
     put_times::modified_ns,
 };
 
@@ -70,10 +70,9 @@ impl LocalFiles {
             let files = files
                 .iter()
                 .map(|(path, bytes)| (path.clone(), EntryKind::MadeFile(bytes.clone())));
-            root.add(times.into_iter().chain(files).collect(), previous);
-            Ok(())
+            root.add(times.into_iter().chain(files).collect(), previous)
         };
-        Ok(self.put_amended(root, amend, progress).await?.0)
+        Ok(self.put_amended(root, Detail::Everything, amend, progress).await?.0)
     }
 }
 

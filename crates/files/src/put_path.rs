@@ -28,8 +28,8 @@ use crate::{
     LocalFiles, Result,
     folder::{Folder, in_path},
     local::{
-        CheckedFile, EntryKind, KnownObject, LinkedName, LocalPath, Scanned, ScannedEntry, Stamp,
-        Verdict, inode_of,
+        CheckedFile, Detail, EntryKind, KnownObject, LinkedName, LocalPath, Scanned, ScannedEntry,
+        Stamp, Verdict, inode_of,
     },
     write::leads_through_switch,
 };
@@ -71,13 +71,14 @@ impl LocalFiles {
         local: LocalPath,
         progress: impl Fn(Progress),
     ) -> Result<(Stored, Vec<LinkedName>)> {
-        self.put_amended(local, |_, _| Ok(()), progress).await
+        self.put_amended(local, Detail::Changes, |_, _| Ok(()), progress).await
     }
 
     /// `amend` may add to each scan. It is also given what the index had.
     pub(crate) async fn put_amended(
         &self,
         local: LocalPath,
+        detail: Detail,
         amend: impl Fn(&mut ScannedEntry, Option<&ScannedEntry>) -> io::Result<()>
         + Send
         + Sync
@@ -90,8 +91,8 @@ impl LocalFiles {
             let (scanning, amend, is_last) = (local.clone(), amend.clone(), tries == MAX_TRIES);
             let scanned = spawn_blocking(move || {
                 let Scanned { mut root, previous, folder, has_missed, linked_names } =
-                    scanning.scan()?;
-                root.add_hard_links(&linked_names, previous.as_ref());
+                    scanning.scan(detail)?;
+                root.add_hard_links(&linked_names, previous.as_ref())?;
                 amend(&mut root, previous.as_ref())
                     .map(|()| (root, folder, has_missed, linked_names))
             })
@@ -127,7 +128,9 @@ impl LocalFiles {
                     | StoreError::UploadStalled
                     | StoreError::Invalid(_),
                 ) => {
-                    Arc::make_mut(&mut root).forget_contents();
+                    let forget = move || Arc::make_mut(&mut root).forget_contents().map(|()| root);
+                    let forgotten = spawn_blocking(forget).await?;
+                    root = forgotten.map_err(|error| StoreError::Local(error.to_string()))?;
                 }
                 outcome => return outcome,
             }
@@ -281,6 +284,8 @@ impl Reading {
                 stack.extend(children.iter().rev().map(unwalked));
                 Ok(Piece::StartFolder { name })
             }
+            // Such a folder is always stored, and so is never entered.
+            EntryKind::Indexed(_) => Err(self.changed()),
             EntryKind::Special => Err(io::Error::other(
                 "not a file, a folder or a symlink; remove it, or name it in .kilnignore",
             )),

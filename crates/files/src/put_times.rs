@@ -14,7 +14,7 @@ use tokio::task::spawn_blocking;
 use crate::{
     LocalFiles, Result,
     folder::in_path,
-    local::{LocalPath, ScannedEntry},
+    local::{Detail, LocalPath, ScannedEntry},
 };
 
 /// What is mounted at each path from a program's root: a local file or folder, or something else.
@@ -40,7 +40,7 @@ fn read_times(mounts: &Mounts) -> io::Result<BTreeMap<PathKey, u64>> {
     let mut times = BTreeMap::new();
     for (&key, local) in mounts {
         let Some(local) = local else { continue };
-        let root = local.scan()?.root;
+        let root = local.scan(Detail::Everything)?.root;
         let mut unvisited: Vec<(PathKey, PathBuf, &ScannedEntry)> =
             vec![(key, local.path.canonicalize()?, &root)];
         while let Some((key, path, entry)) = unvisited.pop() {

@@ -1,6 +1,6 @@
 //! Adds to a scan the tables that say which of its names are one file.
 
-use std::{collections::HashMap, path::PathBuf};
+use std::{collections::HashMap, io, path::PathBuf};
 
 use kiln_format::hard_links::{TABLE, tables};
 
@@ -17,7 +17,11 @@ pub struct LinkedName {
 
 impl ScannedEntry {
     /// A file whose other names are all outside the scan gets no row.
-    pub fn add_hard_links(&mut self, names: &[LinkedName], previous: Option<&Self>) {
+    pub fn add_hard_links(
+        &mut self,
+        names: &[LinkedName],
+        previous: Option<&Self>,
+    ) -> io::Result<()> {
         let mut files = HashMap::<_, Vec<String>>::new();
         for name in names {
             files.entry(name.file).or_default().extend(name.path.to_str().map(String::from));
@@ -31,6 +35,6 @@ impl ScannedEntry {
             let rows = table.into_iter().map(row).collect();
             (PathBuf::from(folder + TABLE), EntryKind::MadeFolder(rows))
         });
-        self.add(made.collect(), previous);
+        self.add(made.collect(), previous)
     }
 }

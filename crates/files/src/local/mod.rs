@@ -71,6 +71,14 @@ impl<P: AsRef<Path> + ?Sized> From<&P> for LocalPath {
     }
 }
 
+/// How much a scan keeps in memory.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Detail {
+    Everything,
+    /// Folders that are as they were when they were stored stay [in the index](EntryKind::Indexed).
+    Changes,
+}
+
 /// What a scan found.
 pub(super) struct Scanned {
     pub root: ScannedEntry,
@@ -112,6 +120,8 @@ pub(super) enum EntryKind {
     MadeFile(Vec<u8>),
     /// A folder that is on no disk, with its entries in byte order of name.
     MadeFolder(Vec<ScannedEntry>),
+    /// A folder that is just as an index has it. It has no children until it is unfolded.
+    Indexed(Box<index::IndexedFolder>),
 }
 
 /// The object that a file or a folder is.
@@ -124,8 +134,8 @@ pub(super) struct KnownObject {
 
 impl LocalPath {
     /// Looks at everything under the path. Blocks.
-    pub(super) fn scan(&self) -> io::Result<Scanned> {
-        scan::scan(self)
+    pub(super) fn scan(&self, detail: Detail) -> io::Result<Scanned> {
+        scan::scan(self, detail)
     }
 
     /// Looks at everything under these names in `folder`, which is this path, opened. Blocks.
@@ -178,10 +188,17 @@ impl ScannedEntry {
 
     /// Puts each of `made` at its path in this folder, unless something is in the way. `previous` is
     /// what the index had for this folder.
-    pub fn add(&mut self, made: Vec<(PathBuf, EntryKind)>, previous: Option<&Self>) {
+    pub fn add(
+        &mut self,
+        made: Vec<(PathBuf, EntryKind)>,
+        previous: Option<&Self>,
+    ) -> io::Result<()> {
+        let previous = previous.and_then(Self::unfolded);
+        let previous = previous.as_deref();
+        self.unfold()?;
         let (EntryKind::Folder { children, .. } | EntryKind::MadeFolder(children)) = &mut self.kind
         else {
-            return;
+            return Ok(());
         };
         let mut by_name = BTreeMap::<OsString, Vec<(PathBuf, _)>>::new();
         for (path, kind) in made {
@@ -198,9 +215,10 @@ impl ScannedEntry {
                 children.insert(index, scan::carry_over(name.clone(), kind, earlier));
                 index
             });
-            children[index].add(inside, earlier);
+            children[index].add(inside, earlier)?;
         }
         self.content = scan::carried_content(&self.kind, previous);
+        Ok(())
     }
 
     pub fn stamp(&self) -> Option<Stamp> {
@@ -223,8 +241,9 @@ impl ScannedEntry {
         self.stored().is_some() || self.children().iter().any(Self::has_stored_parts)
     }
 
-    pub fn forget_contents(&mut self) {
+    pub fn forget_contents(&mut self) -> io::Result<()> {
+        self.unfold()?;
         self.content = None;
-        self.children_mut().iter_mut().for_each(Self::forget_contents);
+        self.children_mut().iter_mut().try_for_each(Self::forget_contents)
     }
 }

@@ -18,7 +18,7 @@ use rustix::{
 };
 
 use super::{
-    EntryKind, KnownObject, LinkedName, LocalPath, Scanned, ScannedEntry,
+    Detail, EntryKind, KnownObject, LinkedName, LocalPath, Scanned, ScannedEntry,
     ignore::{IGNORE_FILE, IgnoreFile, ignored_by, is_below_strangers_file},
     stamp::{Mount, Stamp},
 };
@@ -42,6 +42,7 @@ struct Scan<'a> {
     /// Whether it is for a put. A mark differs for each output folder, so equal outputs would
     /// otherwise not give equal trees.
     hides_marks: bool,
+    detail: Detail,
     /// Whether something went, or became something else, after it was listed.
     has_missed: AtomicBool,
     linked_names: Mutex<Vec<LinkedName>>,
@@ -54,7 +55,7 @@ struct Parent<'a> {
     rules: &'a Rules<'a>,
 }
 
-pub fn scan(local: &LocalPath) -> io::Result<Scanned> {
+pub fn scan(local: &LocalPath, detail: Detail) -> io::Result<Scanned> {
     let failed = |error: io::Error| in_path(&local.path, error);
     let opened = rustix::fs::open(&local.path, OPEN_AS_PLACE | OFlags::CLOEXEC, Mode::empty());
     let opened = opened.map_err(|error| failed(error.into()))?;
@@ -68,10 +69,12 @@ pub fn scan(local: &LocalPath) -> io::Result<Scanned> {
     }
     let root = local.path.canonicalize().map_err(failed)?;
     let (folder, previous) = (Folder::open(&local.path).map_err(failed)?, local.previous());
+    let previous = previous.and_then(|mut it| it.unfold().ok().map(|()| it));
     let scan = Scan {
         local,
         root: &root,
         hides_marks: true,
+        detail,
         has_missed: false.into(),
         linked_names: Mutex::default(),
     };
@@ -100,6 +103,7 @@ pub fn scan_entries(
             local: &local,
             root: &local.path,
             hides_marks: false,
+            detail: Detail::Everything,
             has_missed: false.into(),
             linked_names: Mutex::default(),
         };
@@ -162,10 +166,12 @@ impl Scan<'_> {
         if path.as_os_str().len() - self.root.as_os_str().len() > MAX_PATH_BYTES + 1 {
             return Err(in_path(path, Errno::NAMETOOLONG.into()));
         }
-        let kind = stat.map(|stat| self.kind(parent, &name, path, &stat, previous));
+        let unfolded = previous.and_then(ScannedEntry::unfolded);
+        let kind = stat.map(|stat| self.kind(parent, &name, path, &stat, unfolded.as_deref()));
         let kind = kind.transpose()?.flatten();
         self.has_missed.fetch_or(kind.is_none(), Relaxed);
-        Ok(kind.map(|kind| carry_over(name, kind, previous)))
+        let entry = kind.map(|kind| carry_over(name, kind, unfolded.as_deref()));
+        Ok(entry.map(|entry| fold(entry, previous.filter(|_| self.detail == Detail::Changes))))
     }
 
     /// Returns `None` if it is no longer what `stat` says.
@@ -276,6 +282,19 @@ fn read_rules(folder: &Folder, path: &Path) -> io::Result<IgnoreFile> {
         IgnoreFile::parse(path, &text)
     };
     read().map_err(|error| in_path(&path.join(IGNORE_FILE), error))
+}
+
+/// Leaves a folder to the index, if that has all that has just been found of it.
+fn fold(mut entry: ScannedEntry, previous: Option<&ScannedEntry>) -> ScannedEntry {
+    if let Some(indexed @ EntryKind::Indexed(earlier)) = previous.map(|it| &it.kind)
+        && let EntryKind::Folder { inode, children } = &entry.kind
+        && entry.stored().is_some()
+        && *inode == earlier.inode
+        && !children.iter().any(|it| matches!(it.kind, EntryKind::Folder { .. }))
+    {
+        entry.kind = indexed.clone();
+    }
+    entry
 }
 
 /// Gives `kind` the content that `previous` had, if nothing has changed.
