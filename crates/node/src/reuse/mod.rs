@@ -2,9 +2,10 @@
 
 mod directory;
 mod entry;
+mod mend;
 mod why;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
 use kiln_kv::{Key, Kv, KvEntry, Lookup};
@@ -12,9 +13,7 @@ use kiln_sandbox::UserKey;
 use kiln_scheduler::user_id;
 use kiln_shard::{AcceptedResult, LOOKUP_BYTES, ResultStore, ReuseRequest, StoredResult};
 use kiln_store::{Durability, Lender, Store};
-use kiln_types::{
-    Equivalent, HoldEpoch, Object, ObjectKind, Payload, ResultDigest, Spec, SpecHash,
-};
+use kiln_types::{Equivalent, HoldEpoch, Payload, ResultDigest, Spec, SpecHash};
 use tokio::{runtime, time::timeout};
 
 use self::entry::Entry;
@@ -182,34 +181,15 @@ impl ReusableResults {
             *stored = with_objects(&result, own.iter().cloned().collect());
             if matches!(stored, StoredResult::Miss) {
                 incomplete.push(async move {
-                    *stored = with_objects(&result, self.complete(user, &result, own, spec).await);
+                    *stored = with_objects(
+                        &result,
+                        mend::mend(&self.store, user, spec, &result.objects, own).await,
+                    );
                 });
             }
         }
         let searches = stream::iter(incomplete).buffer_unordered(SEARCHES_AT_ONCE).count();
         _ = timeout(SEARCH_ARGUMENTS_WITHIN, searches).await;
-    }
-
-    /// A result may be a part of its task's arguments. If that copy has gone with its upload, the
-    /// new task's arguments have another.
-    async fn complete(
-        &self,
-        user: &str,
-        result: &Payload,
-        taken: Vec<Option<Object>>,
-        spec: &Spec,
-    ) -> Option<Vec<Object>> {
-        let gone = result.objects.iter().zip(&taken).filter(|it| it.1.is_none());
-        let (mut wanted, mut found) = (BTreeSet::from_iter(gone.map(|it| it.0.handle)), Vec::new());
-        found.extend(spec.args.objects.iter().filter(|it| wanted.remove(&it.handle)).cloned());
-        for tree in spec.args.objects.iter().filter(|it| it.handle.kind == ObjectKind::Tree) {
-            let inside = self.store.find_within(tree, &wanted).await.ok()?;
-            found.extend(inside.into_iter().filter(|it| wanted.remove(&it.handle)));
-        }
-        let adopted = self.store.adopt(user, &found).await;
-        let other =
-            |old: &Object| adopted.iter().flatten().find(|it| it.handle == old.handle).cloned();
-        result.objects.iter().zip(taken).map(|(old, taken)| taken.or_else(|| other(old))).collect()
     }
 
     /// Makes a reused root's objects into outputs. Users fetch a job's result by handle alone,

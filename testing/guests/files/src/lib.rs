@@ -183,3 +183,9 @@ async fn a_tasks_mounts_are_gone_from_the_disk_once_it_has_been_joined() -> Resu
 async fn pick_file(tree: Tree, path: String) -> Result<Blob> {
     tree.file(&path).await
 }
+
+/// A new tree that links to one file of `tree`, at `deep/file`.
+#[kiln::task(caps(read, write), cache)]
+async fn wrap_file(tree: Tree, path: String) -> Result<Tree> {
+    Tree::from_paths([("deep/file", tree.file(&path).await?)])
+}
