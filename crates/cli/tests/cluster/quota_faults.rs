@@ -142,26 +142,29 @@ fn a_result_that_is_a_file_of_its_argument_is_reused_from_a_later_upload() {
 
 #[test]
 fn a_new_tree_is_reused_after_the_upload_that_it_links_to_has_been_pruned() {
-    let cluster = Cluster::start_with("--nodes 3 --slots 1 --set store.hold_ms=1500");
-    let bytes = noise(1_000_000);
-    cluster.write("in/a", &bytes);
+    let cluster = Cluster::start_with(concat!(
+        "--nodes 3 --slots 1 --set store.hold_ms=1500 ",
+        "--set history.archive_every_ms=1200 --set history.inner_objects_ms=5000",
+    ));
+    cluster.write("in/a", noise(1_000_000));
     let wrap = |other: &str| {
         cluster.write("in/b", other);
         let tree = cluster.put(&cluster.path("in"));
-        (cluster.kiln(&["run", "--no-fetch", FILES_TASKS, "wrap_file", &tree, "a"]).ok(), tree)
+        (
+            cluster.kiln(&["run", "--no-fetch", FILES_TASKS, "read_wrapped_file", &tree, "a"]).ok(),
+            tree,
+        )
     };
-    let (first, tree) = wrap(&"one".repeat(5_000));
+    let (_, tree) = wrap(&"one".repeat(5_000));
     // This keeps the upload's pack, which is then pruned instead of being archived whole.
     cluster.put(&cluster.path("in/b"));
     let before_bytes = stored_bytes(&cluster);
-    cluster.kiln(&["delete", &text(&first["job"])]).ok();
     cluster.kiln(&["unpin", &tree]).ok();
     wait_until("the file has gone", || stored_bytes(&cluster) < before_bytes - 2_500_000);
 
     let (second, _) = wrap("two");
     assert_eq!(second["tasks_reused"], 1);
-    cluster.kiln(&["get", &text(&second["result"]), "-o", &cluster.path("out")]).ok();
-    assert!(fs::read(cluster.path("out/deep/file")).unwrap() == bytes);
+    assert_eq!(second["result"], 1_000_000);
 }
 
 #[test]

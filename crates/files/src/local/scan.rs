@@ -45,6 +45,7 @@ struct Scan<'a> {
     detail: Detail,
     /// Whether something went, or became something else, after it was listed.
     has_missed: AtomicBool,
+    is_index_damaged: AtomicBool,
     linked_names: Mutex<Vec<LinkedName>>,
 }
 
@@ -76,11 +77,15 @@ pub fn scan(local: &LocalPath, detail: Detail) -> io::Result<Scanned> {
         hides_marks: true,
         detail,
         has_missed: false.into(),
+        is_index_damaged: false.into(),
         linked_names: Mutex::default(),
     };
     let above = scan.rules_above()?;
     let walk = || scan.folder(&folder, &root, &Vec::from_iter(&above), previous.as_ref());
     let root = carry_over(OsString::new(), on_threads(walk)?, previous.as_ref());
+    if scan.is_index_damaged.load(Relaxed) {
+        return LocalPath { trusts_index: false, ..local.clone() }.scan(detail);
+    }
     Ok(Scanned {
         root,
         previous,
@@ -105,6 +110,7 @@ pub fn scan_entries(
             hides_marks: false,
             detail: Detail::Everything,
             has_missed: false.into(),
+            is_index_damaged: false.into(),
             linked_names: Mutex::default(),
         };
         let entry = scan.entry(&parent, name, &local.path, local.previous().as_ref())?;
@@ -167,6 +173,9 @@ impl Scan<'_> {
             return Err(in_path(path, Errno::NAMETOOLONG.into()));
         }
         let unfolded = previous.and_then(ScannedEntry::unfolded);
+        if previous.is_some() && unfolded.is_none() {
+            self.is_index_damaged.store(true, Relaxed);
+        }
         let kind = stat.map(|stat| self.kind(parent, &name, path, &stat, unfolded.as_deref()));
         let kind = kind.transpose()?.flatten();
         self.has_missed.fetch_or(kind.is_none(), Relaxed);

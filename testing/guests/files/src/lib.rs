@@ -189,3 +189,9 @@ async fn pick_file(tree: Tree, path: String) -> Result<Blob> {
 async fn wrap_file(tree: Tree, path: String) -> Result<Tree> {
     Tree::from_paths([("deep/file", tree.file(&path).await?)])
 }
+
+/// Reads that file through such a tree, and gives its length.
+#[kiln::task(caps(spawn, read), grants(write))]
+async fn read_wrapped_file(tree: Tree, path: String) -> Result<usize> {
+    Ok(wrap_file(tree, path).await?.file("deep/file").await?.bytes().await?.len())
+}
