@@ -148,7 +148,7 @@ fn a_new_tree_is_reused_after_the_upload_that_it_links_to_has_been_pruned() {
     ));
     cluster.write("in/a", noise(1_000_000));
     let wrap = |other: &str| {
-        cluster.write("in/b", other);
+        cluster.write("in/0", other);
         let tree = cluster.put(&cluster.path("in"));
         (
             cluster.kiln(&["run", "--no-fetch", FILES_TASKS, "read_wrapped_file", &tree, "a"]).ok(),
@@ -156,8 +156,8 @@ fn a_new_tree_is_reused_after_the_upload_that_it_links_to_has_been_pruned() {
         )
     };
     let (_, tree) = wrap(&"one".repeat(5_000));
-    // This keeps the upload's pack, which is then pruned instead of being archived whole.
-    cluster.put(&cluster.path("in/b"));
+    // A first file is always found again. So this keeps its pack, which is then pruned instead of being archived whole.
+    cluster.put(&cluster.path("in/0"));
     let before_bytes = stored_bytes(&cluster);
     cluster.kiln(&["unpin", &tree]).ok();
     wait_until("the file has gone", || stored_bytes(&cluster) < before_bytes - 2_500_000);
