@@ -9,5 +9,9 @@
 
 **Test.** `a_result_that_is_a_file_of_its_argument_is_reused_from_a_later_upload` in `crates/cli/tests/cluster/quota_faults.rs`, which loses the first upload instead of waiting for its pruning. It was seen to fail with the fix switched off. The script now holds, and so does its control.
 
-**Still open.** A result that is a new tree, and links to a pruned file, still misses.
-`testing/known-bugs/other/pruned-upload-defeats-reuse` shows it. It was a test that was expected to fail, until one run in nine reused the result all the same, for a reason that is not known.
+**Later.** A result that is a new tree, and links to a pruned file, missed too. It is now written again with links into the new arguments, which gives the same handle (`node/reuse/mend.rs`).
+That must end within the same second, and a folder with hard links or over 16,384 entries still misses. The test is `a_new_tree_is_reused_after_the_upload_that_it_links_to_has_been_pruned`.
+
+The script for it turned out to show another bug, and went on failing. Its upload was archived whole, and not pruned, and its job was deleted before any collector had seen it. With both put right, it failed before the fix and held after it.
+
+**Still open.** That other bug, which `testing/known-bugs/other/deleted-job-defeats-reuse` shows.

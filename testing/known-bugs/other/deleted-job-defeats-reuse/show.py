@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A cached result that is a new tree is not reused once the upload that it links to has been pruned.
+"""A cached result is not reused if its job was deleted just after it ended.
 
     show.py KILN [--control]
 
