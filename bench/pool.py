@@ -106,8 +106,13 @@ def kill_at_peak(cluster: Any, ended: threading.Event) -> Json:
         most = max(most, running)
         if running >= 0.9 * slots or running < 0.9 * most and most >= slots / 3:
             victims = [node for node in status["nodes"] if node["transient"]]
-            send(signal.SIGKILL, [pids[node["name"]] for node in victims])
-            return {"at_s": boot_s(), "attempts_lost": sum(node["running"] for node in victims)}
+            doomed = [pids[node["name"]] for node in victims]
+            send(signal.SIGSTOP if cluster.args.silently else signal.SIGKILL, doomed)
+            at_s = boot_s()
+            if cluster.args.silently:
+                ended.wait()
+                send(signal.SIGKILL, doomed)
+            return {"at_s": at_s, "attempts_lost": sum(node["running"] for node in victims)}
     sys.exit("the release ended before it had filled a third of the slots; raise --tasks")
 
 
@@ -195,9 +200,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("measure", choices=measures)
     parser.add_argument("--data", type=float, help="the release's share of a studio's data; default: 0.025")
+    parser.add_argument("--silently", action="store_true", help="freezes the nodes, so that no connection closes")
     own, rest = parser.parse_known_args()
     args = run.parse_args(["--profile=thousand", *rest])
-    args.data = own.data
+    args.data, args.silently = own.data, own.silently
     with scratch(args.keep) as folder:
         figures = measures[own.measure](args, folder)
     print(json.dumps({"run": own.measure, "nodes": args.nodes, "slots": args.slots, **figures}))

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kiln_net::{InvitationShare, Principal, Revoked, Role};
+use kiln_net::{InvitationShare, Principal, Revoked, Role, pool_of, pool_prefix};
 use kiln_protocol::{
     pools::{InvitePool, MAX_POOL_JOINS, PoolTokenUse},
     trust::{Invite, Redeem, TrustError},
@@ -255,8 +255,14 @@ impl Registry {
         (self.enrolled.get(subject) == Some(&role)).then(|| self.generation(subject))
     }
 
+    /// A pool's nodes are not listed, and one that is away may return. So any name in a pool counts.
     pub(crate) fn knows(&self, subject: &Principal) -> bool {
-        self.enrolled.contains_key(subject) || self.revoked.contains_key(subject)
+        let pool = match subject {
+            Principal::Node(name) => pool_of(name).map(pool_prefix).map(Principal::Node),
+            Principal::Person(_) => None,
+        };
+        let listed = pool.as_ref().unwrap_or(subject);
+        self.enrolled.contains_key(listed) || self.revoked.contains_key(listed)
     }
 
     pub(crate) fn revoked(&self) -> &Revoked {

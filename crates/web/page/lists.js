@@ -45,7 +45,7 @@ export function showJobs(view) {
 export function showNodes(view) {
   const columns = {
     Node: (node) => node.name,
-    State: (node) => pill(!node.up ? "down" : node.draining ? "draining" : node.quarantined ? "quarantined" : node.leader ? "leader" : "up"),
+    State: (node) => pill(!node.up ? (node.transient ? "gone" : "down") : node.draining ? "draining" : node.quarantined ? "quarantined" : node.leader ? "leader" : node.transient ? "transient" : "up"),
     Load: (node) => bar([["running", Math.min(node.running, node.slots)]], node.slots),
     Attempts: (node) => count(node.running),
     Slots: (node) => count(node.slots),

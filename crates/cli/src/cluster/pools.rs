@@ -63,6 +63,7 @@ pub async fn add(context: &Context, folder: &ClusterFolder, args: AddPoolArgs) -
     let AddPoolArgs { name, slots, memory, disk, limit, valid_for, set } = args;
     Identity::new(&name, Role::Node)?;
     let (file, leaders) = (folder.read()?, leaders_config(context, folder).await?);
+    ensure!(!leaders.alone, "a cluster of one node cannot grow; make a new one of three or more");
     let own = NodeConfig {
         name: pool_prefix(&name),
         transient: true,

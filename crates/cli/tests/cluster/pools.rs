@@ -127,3 +127,21 @@ fn a_pools_token_expires_and_a_user_cannot_make_one() {
     cluster.kiln(&["cluster", "add-user", "bob", "-o", &bob]).ok();
     cluster.kiln(&words(&format!("cluster add-pool own --slots 1 --dir {bob}"))).fails("forbidden");
 }
+
+#[test]
+fn one_node_of_a_pool_can_be_revoked_while_it_is_away() {
+    let cluster = Cluster::start();
+    let joined = join(&cluster, &add_pool(&cluster, "")).ok();
+    cluster.kiln(&["cluster", "revoke", &text(&joined["node"]), "--node"]).ok();
+    let credential = text(&joined["config"]).replace("node.toml", "credential.pem");
+    wait_until("it is turned away", || {
+        cluster.kiln(&["status", "--credential", &credential]).finish().1.contains(r#""revoked""#)
+    });
+}
+
+#[test]
+fn a_cluster_of_one_node_can_have_no_transient_ones() {
+    Cluster::unmade().kiln(&words("cluster up --nodes 3 --transient 2")).fails("other");
+    let alone = Cluster::start_with("--nodes 1");
+    alone.kiln(&words("cluster add-pool spot --slots 1")).fails("other");
+}
