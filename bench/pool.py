@@ -175,7 +175,7 @@ def loss(args: argparse.Namespace, folder: Path) -> Json:
         reports = [cluster.replay(it) for it in workloads[:2]]
         reports.append(cluster.replay(workloads[2], lambda ended: kill_at_peak(cluster, ended)))
         kill, after = reports[2]["meanwhile"], cluster.status()
-        forgotten_s = seconds_until(lambda: is_healthy(cluster, steady_count), kill["at_s"])
+        forgotten_s = seconds_until(lambda: len(cluster.status()["nodes"]) == steady_count, kill["at_s"])
     verdicts = [run.check_deeply(*it, args.nodes * args.slots) for it in zip(workloads, reports)]
     if any(it["wrong"] for it in verdicts):
         return {"wrong": [it["wrong"][:10] for it in verdicts], "ok": False}
