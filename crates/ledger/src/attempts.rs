@@ -100,12 +100,14 @@ impl Ledger {
             return;
         }
         member.liveness = liveness;
+        // A transient node is expected to vanish, so that says nothing of its tasks.
+        let is_suspicious = liveness == Liveness::Crashed && !member.info.is_transient;
         let mut most_crashes = None;
         for attempt in member.attempts.clone() {
             let Some(task) = self.task_mut(attempt.task) else { continue };
             // A parent that waits for its children is unlikely to be what killed the node.
             let was_running = task.open_children == 0 && !task.is_standing_by(attempt.number);
-            let counts = liveness == Liveness::Crashed && was_running;
+            let counts = is_suspicious && was_running;
             task.crashes += u32::from(counts);
             let (crashes, was_alone) = (task.crashes, !task.has_company);
             most_crashes = most_crashes.max(Some(crashes));
