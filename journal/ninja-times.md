@@ -13,16 +13,18 @@ A command that began with `make` ran locally, which helped neither a script that
 
 Those were reasoned out; only the last was built.
 
-**How a step is known.** The sandbox says that it found several files and left one unread. That misses `cp -u a b; cat a b`, so the client adds a second sign, which needs its memory:
-the step found a file that its last run made, and did not write it. The memory also keeps the verdict, so a nested `make` runs twice only in its first build.
+**How a step is known.** The sandbox says that it found several files and left one unread. That misses `cp -u a b; cat a b` and `test stamp -nt folder`, so the client adds a second sign:
+Ninja's log has the step, and it found an undeclared file that it may have made, and did not write it. A first version counted only the files that Kiln remembered it making.
+That failed after plain Ninja, and after any run that had left the file alone. Now all of the build folder counts. Counting the sources too, where Kiln remembers nothing, cost `cat ../src/*` its reuse, so that is done only for a step that is known to compare.
+The memory also keeps the verdict, so a nested `make` runs twice only in its first build.
 
-Noting reads gives up the sharing of pages between commands, which matters most for headers. So a step with a depfile and `-MD` or `-MMD` has only the second sign.
+Noting reads gives up the sharing of pages between commands, which matters most for headers. So a step with a depfile and `-MD` or `-MMD` is not checked.
 
 **Why it waits.** A table of times is made when a job is sent. If an earlier step of that job rewrote a file, the table would have its old time. Rows could be added for declared outputs,
 but not for others. So the step waits until all that it follows is on the client's disk, and goes in a later job.
 
-## Still open
+## What cannot be seen
 
-- A step that reads all that it compares is not known in the first build that Kiln makes in a folder, nor is one that compares a single file with the clock.
-- Folders have no real times.
-- A step that only tests that a file exists looks the same, and is not reused in other checkouts.
+A step that reads both of two sources or declared inputs, and compares them, looks just like a linker. So does one that compares a single source with the clock. The guarantees assume that there is none.
+
+A step that only tests that a file exists looks like one that compares, and is not reused in other checkouts.

@@ -14,6 +14,7 @@ but every Python step would run three more times, and each user would have other
 
 **Tests.** `a_missed_path_that_a_script_puts_together_is_named` and the two after it, in `crates/cli/tests/cluster/ninja/shown.rs`.
 
-## Still open
+`/sys` and `/run` have stand-ins too. What remains is an assumption of the guarantees: no output depends on a place in the list in `shown/outside.rs`, unless something spells it out.
 
-A computed path below one of the places that are read in passing, which `shown/outside.rs` lists, or in `/dev/shm`.
+**Wrong guesses.** The first list lacked `/usr/etc`, where `ld` looks, and `/usr/share/doc`, where every `cmake -E` does. Each sent all such steps to the client.
+After that, 35 common tools ran as steps, and only Git, GDB and Python's `mimetypes` were sent back, each for settings that it really reads.

@@ -44,7 +44,8 @@ pub struct Mount {
     pub object: ObjectId,
     /// A table of times for what is in it, by their paths from the command's root: see
     /// [`kiln_format::times`]. An image needs one, or Python finds all of its `.pyc` files stale.
-    /// Only files' rows count, since a folder's time changes with names that nobody looked at.
+    /// A folder's time changes with names that nobody looked at, so its row counts only with
+    /// [`Self::notes_reads`].
     pub times: Option<ObjectId>,
     /// Whether it counts for [`Output::compares_times`]. Its files' pages are then not shared with
     /// other commands.

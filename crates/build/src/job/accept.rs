@@ -1,7 +1,7 @@
 //! Decides whether a step's result on the cluster is the one that it would have had here, and if so
 //! makes it part of the build folder.
 
-use std::fs;
+use std::{fs, os::unix::fs::MetadataExt};
 
 use ahash::{AHashMap, AHashSet};
 use kiln_driver::Finished;
@@ -29,6 +29,15 @@ const UNSTORABLE: [&str; 2] = ["the command left a path that", "the command left
 
 /// The state in which a step left each place that it changed.
 type Left = AHashMap<String, State>;
+
+/// The names of the files that have several, once these changes are made.
+fn linked_names(changes: &[(String, Change)]) -> AHashSet<String> {
+    let files = changes.iter().filter_map(|(place, change)| match change {
+        Change::HardLinks(others) => Some(others.iter().chain([place]).cloned()),
+        _ => None,
+    });
+    files.flatten().collect()
+}
 
 fn failure_of(finished: &Finished) -> Option<String> {
     match &finished.outcome {
@@ -142,10 +151,12 @@ impl Job<'_, '_> {
         seen: &Seen,
         fetched: &Fetched,
     ) -> bool {
+        let step = self.build.project.step(id);
         let conduct = Conduct {
             compares_times: finished.outcome.as_ref().is_ok_and(|it| it.compares_times),
             saw: &seen.facts,
             changes: &fetched.changes,
+            has_run_before: step.is_some_and(|it| self.logs.commands.get(it.name).is_some()),
             has_listed_less: !seen.unlisted.is_empty(),
         };
         self.build.learn_habits(id, conduct, &self.fetcher.shown)
@@ -221,6 +232,7 @@ impl Job<'_, '_> {
         if let Some(path) = step.response_file().filter(|_| has_failed) {
             fs::write(build.project.absolute(path), step.response()).at(path)?;
         }
+        let linked = linked_names(&changes);
         for (place, change) in changes {
             if !matches!(change, Change::Folder | Change::Mode(_)) {
                 self.fetcher.shown.scanned.forget(&place);
@@ -248,7 +260,11 @@ impl Job<'_, '_> {
                 Change::File { object, executable, mut staged } => {
                     let state = State::File { handle: object.handle, executable };
                     // An earlier step may have changed the file since this one was fetched.
-                    if staged.is_none() && build.disk.state(&place) != state {
+                    let is_parted = || {
+                        !linked.contains(&place)
+                            && fs::metadata(&place).is_ok_and(|it| it.nlink() > 1)
+                    };
+                    if staged.is_none() && (build.disk.state(&place) != state || is_parted()) {
                         staged = Some(self.fetcher.stage(&place, &object, executable).await?);
                     }
                     let put =

@@ -12,7 +12,14 @@ use kiln_steps::Times;
 use serde::{Deserialize, Serialize};
 
 use super::Shown;
-use crate::{build::Build, disk::State, fetch::Change, memory::FactId, paths, project::Step};
+use crate::{
+    build::Build,
+    disk::State,
+    fetch::Change,
+    memory::FactId,
+    paths::{self, Resolver},
+    project::Step,
+};
 
 /// Each step is known by its first output.
 #[derive(Default, Serialize, Deserialize)]
@@ -30,6 +37,8 @@ pub struct Conduct<'a> {
     pub compares_times: bool,
     pub saw: &'a [FactId],
     pub changes: &'a [(String, Change)],
+    /// Whether either tool has run it in this build folder.
+    pub has_run_before: bool,
     pub has_listed_less: bool,
 }
 
@@ -63,19 +72,37 @@ impl Build<'_> {
         goes_by_times && !shown.timed.contains(&id)
     }
 
-    /// Whether it found a file that its last run made, and left that as it was. It may have read all
-    /// that it compared.
+    /// Whether it found a file that an earlier run of it may have made, and left that as it was. It
+    /// may have read all that it compared.
     fn has_kept_an_output(&self, step: Step, conduct: &Conduct, shown: &Shown) -> bool {
         let file = |fact| match self.memory.fact(fact) {
             (place, State::File { .. }) => Some(place),
             _ => None,
         };
+        if !conduct.has_run_before || self.times_for(step) == Times::Derived {
+            return false;
+        }
         let left = self.memory.steps.get(step.name).into_iter().flat_map(|it| it.left.iter());
+        let (left, is_timed) =
+            (AHashSet::from_iter(left.filter_map(file)), self.goes_by_times(step));
+        // Its last run here may have been Ninja's, or have left the file alone too.
+        let may_be_own = |place: &&str| {
+            let is_likely =
+                is_timed || paths::is_within(place, &shown.build_folder) || left.contains(place);
+            is_likely && shown.choice.has(place) && !shown.choice.outputs.contains(*place)
+        };
+        let mut resolver = Resolver::new(&self.project.folder);
+        let outputs = AHashSet::from_iter(step.files().map(|it| resolver.place(it)));
+        let found = conduct.saw.iter().filter_map(|&it| file(it));
         let mut kept =
-            AHashSet::from_iter(left.filter_map(file).filter(|it| !shown.hidden.contains(*it)));
+            AHashSet::from_iter(found.filter(|it| outputs.contains(*it) || may_be_own(it)));
         conduct.changes.iter().for_each(|it| _ = kept.remove(&*it.0));
+        for &input in step.edge.inputs() {
+            if !kept.is_empty() {
+                kept.remove(&*resolver.route(self.project.manifest.path(input)).end);
+            }
+        }
         !kept.is_empty()
-            && conduct.saw.iter().filter_map(|&it| file(it)).any(|it| kept.contains(it))
     }
 
     /// Makes the steps that listed less than is here stale, if they may now be shown more.

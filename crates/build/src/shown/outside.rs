@@ -12,12 +12,12 @@ use crate::{
 
 const IN_ANY_IMAGE: [&str; 2] = [SEARCH_MARKER, "/tmp"];
 /// Another image may have files of its own in these.
-const IN_A_CAPTURE: [&str; 3] = ["/opt", "/usr/local/etc", "/var/tmp"];
+const IN_A_CAPTURE: [&str; 6] = ["/opt", "/run", "/sys", "/usr/local/etc", "/var/run", "/var/tmp"];
 const IN_HOME: [&str; 3] = [".config", ".local/lib", ".local/share"];
 
 /// Libraries and launchers look at these as they start. They describe the machine, the network or a
 /// cache, none of which a step shares with its user.
-const READ_IN_PASSING: [&str; 27] = [
+const READ_IN_PASSING: [&str; 30] = [
     "/dev",
     "/etc/ccache.conf",
     "/etc/crypto-policies",
@@ -34,13 +34,16 @@ const READ_IN_PASSING: [&str; 27] = [
     "/etc/timezone",
     "/etc/xattr.conf",
     "/proc",
-    "/run",
-    "/sys",
+    "/run/nscd",
+    "/run/systemd",
+    "/sys/devices",
+    "/sys/fs",
+    "/sys/kernel",
     "/usr/etc",
     "/usr/lib/ssl",
     "/usr/share/doc",
     "/usr/tmp",
-    "/var/run",
+    "/var/run/nscd",
     "~/.ccache",
     "~/.config/ccache",
     "~/.local/state",

@@ -92,8 +92,11 @@ impl Shown {
             return Ok(None);
         }
         let scanned = std::mem::take(&mut *self.times_ns.lock());
-        let loose = self.choice.loose.iter().filter_map(|it| Some((it.clone(), modified_ns(it)?)));
-        let rows = scanned.into_iter().chain(loose).map(|(place, time_ns)| {
+        // Kiln's own files keep changing the build folder's.
+        let tops = self.choice.folders.iter().filter(|it| **it != self.build_folder);
+        let tops =
+            tops.chain(&self.choice.loose).filter_map(|it| Some((it.clone(), modified_ns(it)?)));
+        let rows = scanned.into_iter().chain(tops).map(|(place, time_ns)| {
             let path =
                 mapping.outward(&place)[1..].split('/').fold(PathKey::root(), PathKey::child);
             let TreeEntry { name, item } = row(path, time_ns.max(0) as u64);

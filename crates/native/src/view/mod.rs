@@ -31,7 +31,7 @@ use std::{
 use bytes::Bytes;
 use kiln_format::{
     hard_links::TABLE,
-    times::{PathKey, Variant, time_in_row},
+    times::{PathKey, UNDATED_NS, Variant, time_in_row},
 };
 use kiln_observation::{ObjectId, PAGE_LEN, Recorder};
 use kiln_types::{Item, Object};
@@ -224,9 +224,7 @@ impl View {
             }
             _ => return self.miss(parent, name),
         };
-        if let (Some(table), Body::File(..)) = (terms.times, &node.body) {
-            node.attributes.time_ns = self.time_in(table, path, node.attributes.time_ns).await?;
-        }
+        self.date(&mut node, path, terms).await?;
         self.found()?.add(parent, name, node).map(Some)
     }
 
@@ -243,6 +241,20 @@ impl View {
             self.found()?.keep_miss(parent, name);
         }
         Ok(None)
+    }
+
+    /// Gives a node the time that its mount's table has for it, if there is one.
+    async fn date(&self, node: &mut Node, path: PathKey, terms: Terms) -> Result<(), Halt> {
+        let time_ns = &mut node.attributes.time_ns;
+        match (terms.times, &node.body) {
+            (Some(table), Body::File(..)) => *time_ns = self.time_in(table, path, *time_ns).await?,
+            (Some(table), Body::Folder(_)) if terms.notes_reads => {
+                let row = self.row(table, &path.name()).await?;
+                *time_ns = row.and_then(|it| time_in_row(&it)).unwrap_or(UNDATED_NS);
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     /// The time of a file whose mount has a table of times.

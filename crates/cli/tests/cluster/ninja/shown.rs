@@ -158,6 +158,37 @@ fn a_step_that_reads_all_that_it_compares_sees_real_times_even_of_what_was_just_
 }
 
 #[test]
+fn a_step_that_reads_all_that_it_compares_sees_real_times_after_ninja_too() {
+    let site = Site::start();
+    site.describe("build both: do ../src/a\n  line = cp -u ../src/a side; cat ../src/a side >both");
+    site.write("src/a", "first");
+    assert!(site.ninja(&[]).0);
+    for text in (0..8).map(|it| it.to_string()) {
+        _ = fs::remove_dir_all(site.cluster.path("cache"));
+        let side = fs::File::open(site.path("build/side")).unwrap();
+        side.set_modified(UNIX_EPOCH).unwrap();
+        site.write("src/a", &text);
+        site.kiln(&[]);
+        assert_eq!(site.read("build/both"), text.repeat(2));
+    }
+}
+
+#[test]
+fn a_step_that_compares_its_stamp_with_a_folder_sees_which_is_newer() {
+    let site = Site::start();
+    site.describe(
+        "build out: do ../src/a\n  line = test list -nt ../src/art || ls ../src/art >list; touch out",
+    );
+    for name in ["1", "2", "3"] {
+        site.write(&format!("src/art/{name}"), "");
+        site.write("src/a", name);
+        site.kiln(&[]);
+        assert_eq!(site.read("build/list").lines().last(), Some(name));
+        site.assert_settled();
+    }
+}
+
+#[test]
 fn a_step_that_compares_two_sources_sees_which_is_newer_in_each_checkout() {
     let site = Site::start();
     site.describe("build out: do ../src/a\n  line = (cd ../src; ls -t) >out");
