@@ -5,7 +5,6 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    pin::pin,
     time::Duration,
 };
 
@@ -17,6 +16,7 @@ use kiln_watch::{AttemptRecord, Fate, PEEK_BYTES, Select, TaskStatus, TaskView};
 use serde::Deserialize;
 use tokio::{
     sync::mpsc::UnboundedSender,
+    task::JoinSet,
     time::{Instant, timeout},
 };
 
@@ -88,12 +88,14 @@ impl Watcher {
     }
 
     pub(crate) async fn watch(mut self) -> Result<(), Error> {
-        let (client, began) = (self.client.clone(), Instant::now());
-        let mut end = pin!(client.join(self.job.root()));
+        let (client, root, began) = (self.client.clone(), self.job.root(), Instant::now());
+        // A call that is not polled could keep the client's turn to search for a new leader.
+        let mut end = JoinSet::new();
+        end.spawn(async move { client.join(root).await });
         let joined = loop {
             let pause = (began.elapsed() / 20).clamp(MIN_PAUSE, MAX_PAUSE);
-            if let Ok(joined) = timeout(pause, &mut end).await {
-                break joined?;
+            if let Ok(Some(joined)) = timeout(pause, end.join_next()).await {
+                break joined.expect("only dropping the set stops the join")?;
             }
             // A task ends before it is reported, so the list then has all that is in the log.
             self.read_log().await?;
