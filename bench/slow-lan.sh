@@ -7,6 +7,7 @@
 # Node N is at 192.0.2.N+2, and the first also runs `data.py sink`. The command's own link is not
 # limited. LAN_SET is passed to `kiln cluster plan --set`, and LAN_KILN names the binary.
 # LAN_ROUND_TRIP_MS puts `delay.py` before each node. Node N has the label nN.
+# The command finds the nodes' process ids in LAN_PIDS.
 set -euo pipefail
 bench=$(dirname "$(realpath "$0")")
 kiln=${LAN_KILN:-$bench/../target/release/kiln}
@@ -47,6 +48,7 @@ for ((n = 0; n < count; n++)); do
         "${inside[@]}" "$bench/delay.py" 7000 6999 "$LAN_ROUND_TRIP_MS" &
     fi
     "${inside[@]}" "$kiln" node --config "$config" 2>"$KILN_CLUSTER/n$n.log" &
+    export LAN_PIDS="${LAN_PIDS:+$LAN_PIDS }$!"
     if ((n == 0)); then "${inside[@]}" "$bench/data.py" sink & fi
 done
 "$kiln" cluster bootstrap --dir "$KILN_CLUSTER" >/dev/null
