@@ -7,7 +7,6 @@ Old clients work throughout, and new ones from the time that the replicas are up
 root for native commands, so CI does not run it. Run it before a release.
 """
 
-import itertools
 import os
 import re
 import signal
@@ -50,9 +49,9 @@ class RollingUpgrade(Upgrade):
         assert (self.root / f"files/{name}-out/w/d").read_text() == text
 
     def keep_busy(self, work: Callable[[Recording, str, str], None], client: Recording) -> int:
-        for count in itertools.count():
-            if self.is_over:
-                break
+        count = 0
+        while not self.is_over:
+            count += 1
             name, text = os.urandom(6).hex(), os.urandom(20_000).hex()
             (self.root / "files" / name).mkdir(parents=True)
             (self.root / "files" / name / "a").write_text(text)
