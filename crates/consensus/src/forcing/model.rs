@@ -15,6 +15,9 @@ const NOTHING_LOST: &str = "no commit is lost without a warning";
 const NOTE_PASSED_OVER: &str = "a generation that never began puts nothing at risk";
 const MISSED_TAKEN_UP: &str = "a replica that an interrupted forcing missed is kept";
 
+/// This many come before a leader that commits nothing, so its log outranks those of later generations.
+const FAILED_CAMPAIGNS: u64 = 8;
+
 /// One bit for each node.
 type Nodes = u8;
 
@@ -75,6 +78,8 @@ struct State {
 enum Action {
     /// The `quorum` elects `leader`, which appends an entry, and either commits it or sends it to nobody.
     Append { leader: usize, quorum: Nodes, commits: bool },
+    /// A fenced node hears of the generation in charge.
+    Hear(usize),
     /// The first `stopped` of the plan's replicas stop. If that is all of them, these enter.
     Force { heard: Nodes, stopped: usize, entered: Nodes },
 }
@@ -121,6 +126,7 @@ impl State {
             vote: Some(Vote::new(node.term, 0)),
             last: log_id(end_of(&node.log)),
             members: self.note(node.log[node.log.len() - 1].generation).members,
+            is_recovered: !self.is_shelved(node),
             ..ReplicaProgress::default()
         };
         let disk_state =
@@ -136,11 +142,16 @@ impl State {
         }
     }
 
-    /// Fenced nodes may answer, but the operator vouches only for the others.
+    /// Fenced nodes may answer. If they have never been forced, the operator vouches for them too,
+    /// provided that some node which answers knows of the generation in charge.
     fn plan(&self, heard: Nodes) -> Option<RecoveryPlan> {
         let replies = Vec::from_iter(each(heard).map(|it| self.reply(it)));
-        let vouched =
-            each(heard & self.generations[self.in_charge].voters).map(|it| member(it).node);
+        let unfenced = heard & self.generations[self.in_charge].voters;
+        let is_known =
+            unfenced != 0 || each(heard).any(|it| self.nodes[it].noted == self.in_charge);
+        let are_unforced = each(heard & !unfenced).all(|it| self.nodes[it].generation == 0);
+        let vouched = if is_known && are_unforced { heard } else { unfenced };
+        let vouched = each(vouched).map(|it| member(it).node);
         RecoveryPlan::new(ShardId(0), &replies, &Vec::from_iter(vouched)).ok()
     }
 
@@ -159,6 +170,7 @@ impl State {
             && 2 * quorum.count_ones() > voters.count_ones()
             && each(quorum).all(|it| votes(&self.nodes[it]));
         let term = 1 + each(quorum).map(|it| self.nodes[it].term).max().filter(|_| is_elected)?;
+        let term = if commits { term } else { term + FAILED_CAMPAIGNS };
         log.push(Entry { term, generation, was_warned_of: false });
         for at in each(quorum) {
             self.nodes[at].term = term;
@@ -245,6 +257,13 @@ impl Model for Bounds {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        if state.in_charge > 0
+            && state.generations.len() <= self.forcings
+            && state.appends < self.appends
+        {
+            actions
+                .extend((0..self.nodes).filter(|&it| state.nodes[it].noted == 0).map(Action::Hear));
+        }
         for nodes in 1..1 << self.nodes {
             if state.generations.len() <= self.forcings && state.appends < self.appends {
                 state.list_forcings(nodes, actions);
@@ -261,6 +280,7 @@ impl Model for Bounds {
     fn next_state(&self, state: &State, action: Action) -> Option<State> {
         let mut next = state.clone();
         match action {
+            Action::Hear(at) => next.nodes.get_mut(at).map(|it| it.noted = state.in_charge),
             Action::Append { leader, quorum, commits } => next.append(leader, quorum, commits),
             Action::Force { heard, stopped, entered } => next.force(heard, stopped, entered),
         }?;
@@ -284,7 +304,6 @@ fn check(bounds: Bounds) {
 
 #[test]
 fn forcings_that_are_interrupted_and_made_again_lose_nothing_without_a_warning() {
-    check(Bounds { nodes: 3, forcings: 2, appends: 3 });
     check(Bounds { nodes: 4, forcings: 2, appends: 2 });
     check(Bounds { nodes: 3, forcings: 3, appends: 3 });
 }
