@@ -70,7 +70,7 @@ impl Ledger {
     /// Promise 5: no accepted task waits for a node that will never come. Call this when a member
     /// or a pool leaves, or offers less than it did. It looks at every unfinished task.
     pub(crate) fn refuse_unplaceable(&mut self) {
-        let tasks = self.unfinished_jobs().flat_map(|job| &job.tasks);
+        let tasks = self.unfinished_jobs().flat_map(|job| job.tasks.iter());
         let refused: Vec<_> = tasks
             .filter(|(_, it)| it.outcome().is_none())
             .filter_map(|(&id, it)| Some((id, self.roster.check_eligible(&it.spec.options).err()?)))

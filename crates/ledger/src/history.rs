@@ -136,7 +136,7 @@ impl Ledger {
 
 impl Job {
     fn update_history(&mut self, id: TaskId, effect: &Effect, details: &mut CommandDetails) {
-        let Some((index, _, task)) = self.tasks.get_full_mut(&id) else { return };
+        let Some((index, task)) = self.tasks.find_mut(&id) else { return };
         let now = self.activity.changed;
         if task.history.version == 0 {
             task.history.spawned = now;
@@ -158,7 +158,7 @@ impl Job {
         }
         self.activity.refresh_status(index, task, !matches!(effect, Effect::BecameParent { .. }));
         if let (Effect::Ended(_), Some(parent)) = (effect, task.parent)
-            && let Some((index, _, parent)) = self.tasks.get_full_mut(&parent)
+            && let Some((index, parent)) = self.tasks.find_mut(&parent)
         {
             self.activity.refresh_status(index, parent, false);
         }

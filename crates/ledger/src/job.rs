@@ -5,7 +5,6 @@ use std::{
     sync::Arc,
 };
 
-use indexmap::IndexMap;
 use kiln_protocol::{Counts, session::RecomputeTarget, watch::TaskHistory};
 use kiln_types::{
     Disowned, Equivalent, Hint, JobKey, Near, NodeRef, Object, Outcome, Payload, Publication, Spec,
@@ -14,7 +13,7 @@ use kiln_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Activity,
+    Activity, TaskTable,
     compiler_deaths::CompilerDeaths,
     fresh_starts::FreshStarts,
     recompute::Writer,
@@ -35,7 +34,7 @@ pub struct Job {
     /// Its user's default storage quota when it was accepted. Its writes are held to no less.
     pub default_quota_bytes: u64,
     /// In the order that they were spawned, so the root is first.
-    pub tasks: IndexMap<TaskId, Task>,
+    pub tasks: TaskTable,
     /// Its totals.
     pub counts: Counts,
     /// What it is doing, for people who watch.

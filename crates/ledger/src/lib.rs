@@ -22,6 +22,7 @@ mod retention;
 mod room;
 mod roster;
 mod sweep;
+mod task_table;
 mod tree;
 
 #[cfg(test)]
@@ -42,6 +43,7 @@ pub use retention::{
     TaskContent,
 };
 pub use roster::{Restarts, Roster, RosterMember};
+pub use task_table::TaskTable;
 
 /// Jobs are shared between copies of the ledger, so a snapshot costs memory only for the jobs that
 /// change while it is being written.

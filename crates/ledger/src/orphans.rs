@@ -62,20 +62,20 @@ impl Job {
     /// Removes these tasks, and returns the room that this frees.
     fn forget(&mut self, dead: &HashSet<TaskId>, rules: Rules) -> u64 {
         let (mut count, mut freed_bytes) = (0, 0);
-        self.tasks.retain(|id, task| {
-            if dead.contains(id) {
+        self.tasks.rebuild(|id, task| {
+            if dead.contains(&id) {
                 count += 1;
                 freed_bytes += task.room_bytes();
                 if rules >= Rules::Format9 {
-                    self.renewals.remember(*id);
+                    self.renewals.remember(id);
                     freed_bytes -= REMEMBERED_BYTES;
                 }
                 self.size_bytes -= task.weight.size_bytes;
-                return false;
+                return None;
             }
             task.forgotten_before += count;
             task.children.retain(|it| !dead.contains(it));
-            true
+            Some(id)
         });
         self.forgotten_count += count;
         self.counts.tasks -= u64::from(count);

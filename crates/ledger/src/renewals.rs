@@ -106,7 +106,7 @@ impl Job {
         if self.tasks[&id].recomputes.is_none() {
             // One that had been replaced before this cancel may have been forgotten since.
             for child in &renewed {
-                self.tasks.entry(*child).and_modify(|it| it.is_replaced = true);
+                self.tasks.get_mut(child).into_iter().for_each(|it| it.is_replaced = true);
             }
         }
         let task = &mut self.tasks[&id];

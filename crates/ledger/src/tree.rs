@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use indexmap::IndexMap;
 use kiln_protocol::{Counts, events::Spawn};
 use kiln_types::{
     AttemptId, Cap, Failure, Home, JobId, Outcome, Payload, Publication, Refusal, TaskId,
@@ -34,7 +33,7 @@ impl Ledger {
             rules: self.rules,
             default_quota_bytes,
             size_bytes: 0,
-            tasks: IndexMap::with_capacity(1),
+            tasks: Default::default(),
             counts: Counts::default(),
             activity: Default::default(),
             published: BTreeMap::new(),

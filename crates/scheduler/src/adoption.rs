@@ -73,7 +73,7 @@ impl Scheduler {
         for (job, indexes) in self.adoption.next_step() {
             let Some(job) = ledger.job(job) else { continue };
             let positions = job.position_from(indexes.start)..job.position_from(indexes.end);
-            for (&id, task) in job.tasks.get_range(positions).into_iter().flatten() {
+            for (&id, task) in job.tasks.range(positions) {
                 self.restore_claim(id, job, task, now, out);
                 self.enqueue_if_waiting(ledger, id, now);
                 for live in task.live().iter().filter(|_| !task.has_children()) {

@@ -73,7 +73,7 @@ impl Job {
     pub fn split_contents(&self) -> (Self, Vec<JobContent>) {
         let (mut outline, mut tasks) = (self.clone(), Vec::with_capacity(self.tasks.len()));
         let (mut blank, mut blobs) = (None, BTreeMap::new());
-        for (id, task) in &mut outline.tasks {
+        outline.tasks.rebuild(|id, task| {
             let blank = blank.get_or_insert_with(|| Arc::new(emptied(&task.spec))).clone();
             let spec = mem::replace(&mut task.spec, blank);
             let state = mem::replace(&mut task.state, TaskState::Waiting);
@@ -86,7 +86,8 @@ impl Job {
             });
             tasks.push(content);
             task.hint = Hint::default();
-        }
+            Some(id)
+        });
         tasks.sort_unstable_by_key(|it| it.key);
         outline.rename_tasks(|key| {
             let place = tasks.binary_search_by_key(&key, |it| it.key).ok()?;
@@ -125,11 +126,10 @@ impl Job {
     /// Only these places have an id for every task, so the others keep theirs.
     fn rename_tasks(&mut self, new_key: impl Fn([u8; 16]) -> Option<[u8; 16]>) {
         let rename = |id: TaskId| new_key(id.key()).map_or(id, |key| id.with_key(key));
-        for task in self.tasks.values_mut() {
+        self.tasks.rebuild(|id, task| {
             task.parent.iter_mut().chain(&mut task.children).for_each(|id| *id = rename(*id));
-        }
-        let tasks = mem::take(&mut self.tasks);
-        self.tasks = tasks.into_iter().map(|(id, task)| (rename(id), task)).collect();
+            Some(rename(id))
+        });
     }
 }
 

@@ -119,9 +119,7 @@ fn a_task_that_parks_again_and_again_is_listed_once() {
     assert_eq!(rig.ledger.job(JOB).unwrap().parked_on[&slow].len(), 1);
 }
 
-/// Expected to fail: see `journal/bugs/k27-huge-job-stalls-a-leader.md`.
 #[test]
-#[should_panic = "the whole job was copied"]
 fn a_change_to_one_task_during_a_snapshot_copies_no_other() {
     let mut rig = Rig::new();
     let root = rig.assign(JOB.root(), 0);

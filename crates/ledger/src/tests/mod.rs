@@ -171,7 +171,7 @@ impl Rig {
             history::check_totals(job);
             assert_eq!(job.counts.tasks, job.tasks.len() as u64);
             let is_open = |id: &&TaskId| job.tasks[*id].outcome().is_none();
-            for (&id, task) in &job.tasks {
+            for (&id, task) in job.tasks.iter() {
                 let open_children = task.children.iter().filter(is_open).count();
                 assert_eq!(task.open_children as usize, open_children);
                 assert!(task.outcome().is_none() || open_children == 0, "{id} has orphans");
