@@ -55,3 +55,19 @@ An election that would lose a commit is tried beyond the bound. Three searches w
 with two elections after 7 million. Five voters, and two forcings, were not searched.
 
 The tests take out each of 13 rules and assumptions in turn (`Rule`), require a loss, and require that the same history loses nothing with the rule back.
+
+## Forcings that are interrupted
+
+A forcing is one step above, so [the two rules](bugs/forcing-is-not-atomic.md) by which a plan takes up an interrupted one were not searched. To add their steps would have multiplied 600,000 states.
+They have a model of their own, `crates/consensus/src/forcing/model.rs`, which leaves out old disks and changes of voters and runs the real planner. A forcing stops after any of its writes, and the next hears any nodes.
+Four nodes with two forcings take 204,641 states, and three nodes with three take 1,852,532. Neither loses a commit without a warning.
+
+**Its first version passed, and proved nothing.** Three faults were put into the planner, and it found none of them. Each showed something that the model lacked.
+
+| Fault | What the model needed |
+|---|---|
+| A generation is taken never to have begun, whoever may have entered it | Replicas that are trusted because they have not restarted |
+| Only the latest note is weighed | Fenced nodes that hear of the new generation |
+| A log is compared only with the first forcing since | Failed campaigns, which give an old log a high term; and an operator who vouches for every node that answers |
+
+It now finds all three. That was checked by hand, since the faults are in the product's code. Before that it gave one false alarm, by fencing the abandoned only from the new generation's first commit.

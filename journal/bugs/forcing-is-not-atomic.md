@@ -24,8 +24,8 @@ So a generation that has a log has every commit that its voters helped to make. 
 | Only the first of those two rules, with no step that stops | A learner and the seed can be a majority of the new voters, while the other kept voter commits with an abandoned one. |
 
 **What is left** is a needless warning, and no loss: if one forcing is overtaken *and* the next is interrupted, a stopped log is longer than the first one kept. It cannot be told from an old disk
-that went on, whose entries may have the same terms and indexes as the new generation's. The model has the one-step forcing, of which this is a special case, but not the two rules above.
-They are held by `crates/consensus/tests/group/forcing.rs`, which cuts the power at each write.
+that went on, whose entries may have the same terms and indexes as the new generation's. The two rules above have [a model](../modelling-changes.md#forcings-that-are-interrupted).
+They are also held by `crates/consensus/tests/group/forcing.rs`, which cuts the power at each write.
 
 **Checked independently,** on simulated time. Each of the two rules could lose a commit with nobody named at risk. Both are fixed, each with a test in the same file.
 
