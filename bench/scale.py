@@ -6,6 +6,7 @@
     scale.py jobs 400        that many jobs of 500 tasks, all at once
     scale.py broad 400       the same tasks in one job
     scale.py beside 75000    one such parent, beside 1,000 jobs of five tasks a second
+    scale.py cook 1999       `broad`, beside 100 jobs of five tasks a second for 30 s
 """
 
 import itertools
@@ -49,7 +50,12 @@ def beside(count):
     return wide(count) + [job(number, parent(4), number) for number in range(5_000)]
 
 
-SHAPES = {shape.__name__: shape for shape in (wide, deep, jobs, broad, beside)}
+def cook(count: int) -> list[dict]:
+    small = [job(number, parent(4), 10 * number) for number in range(1, 3_000)]
+    return [broad(count)[0] | {"user": "release"}, *small]
+
+
+SHAPES = {shape.__name__: shape for shape in (wide, deep, jobs, broad, beside, cook)}
 
 
 def write(shape, size, file):

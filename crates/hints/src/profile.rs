@@ -49,9 +49,11 @@ impl JobProfile {
         let runs = last_runs(&tree);
         let root_run = runs.first().copied().flatten()?;
         let parents = (0..runs.len()).filter(|&at| tree.has_own_profile(at));
+        let mut tasks = job.tasks.clone();
         let profiles = parents.map(|parent| {
+            tasks.pack_all_but_latest();
             let children = tree.children[parent].iter().take(MAX_CHILDREN);
-            let children = Vec::from_iter(children.map(|&at| (&*job.tasks[at].spec, runs[at])));
+            let children = Vec::from_iter(children.map(|&at| (&*tasks[at].spec, runs[at])));
             (tree.profile_id(parent), ChildrenProfile::of(&children))
         });
         Some(Self {

@@ -5,8 +5,8 @@
 //! sibling that had ended when its parent last woke, and a parent's end on all of its children.
 
 use kiln_ledger::{Job, Task};
-use kiln_protocol::watch::{AttemptRecord, Fate, TaskStatus};
-use kiln_types::{LastRun, Phase, ProfileId, Span};
+use kiln_protocol::watch::{Fate, TaskHistory, TaskStatus};
+use kiln_types::{LastRun, NodeId, Phase, ProfileId, Span};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Later children are left out, so that a profile takes less than 6 MiB.
@@ -18,40 +18,67 @@ const BRIEF_MS: f64 = 100.0;
 /// children.
 pub(crate) struct TaskTree<'a> {
     job: &'a Job,
+    tasks: Vec<TaskFacts>,
     pub(crate) children: Vec<Vec<usize>>,
+}
+
+/// What is needed of one task. A huge job's tasks themselves would not all fit in memory unpacked.
+struct TaskFacts {
+    hinted: Option<LastRun>,
+    /// The node of its accepted or last attempt, and how long that computed.
+    attempt: Option<(NodeId, Span)>,
+    has_succeeded: bool,
+    has_use_for_hint: bool,
+    parent_woke: Option<Span>,
+    woke: Option<Span>,
+    ended: Span,
+}
+
+impl TaskFacts {
+    fn of(task: &Task) -> Self {
+        let TaskHistory { status, parent_woke, woke, ended, ref attempts, .. } = task.history;
+        let attempt = attempts.iter().find(|it| it.fate == Fate::Accepted).or(attempts.last());
+        let has_succeeded = status == TaskStatus::Succeeded;
+        let was_brief =
+            has_succeeded && attempts.iter().all(|it| it.phases[Phase::Computing].ms() < BRIEF_MS);
+        Self {
+            hinted: task.hint.last_run,
+            attempt: attempt.map(|it| (it.node, it.phases[Phase::Computing])),
+            has_succeeded,
+            // A brief leaf with no object arguments needs neither an early start nor a particular node.
+            has_use_for_hint: !was_brief
+                || task.has_children()
+                || !task.spec.args.objects.is_empty(),
+            parent_woke,
+            woke,
+            ended,
+        }
+    }
 }
 
 impl<'a> TaskTree<'a> {
     pub(crate) fn of(job: &'a Job) -> Self {
         let mut children = vec![Vec::new(); job.tasks.len()];
-        for (at, task) in job.tasks.values().enumerate().filter(|it| it.1.recomputes.is_none()) {
-            let parent = task.parent.and_then(|parent| job.tasks.get_index_of(&parent));
-            if let Some(parent) = parent {
-                children[parent].push(at);
+        let mut tasks = Vec::with_capacity(job.tasks.len());
+        for task in job.tasks.scan(0) {
+            let parent = task.parent.filter(|_| task.recomputes.is_none());
+            if let Some(parent) = parent.and_then(|parent| job.tasks.get_index_of(&parent)) {
+                children[parent].push(task.position);
             }
+            tasks.push(TaskFacts::of(&task));
         }
-        Self { job, children }
+        Self { job, tasks, children }
     }
 
     /// Whether to store a profile of this task's children. A parent that failed or was cancelled
     /// may not have spawned them all, so its profile is stored only if there is no earlier one to
     /// replace.
     pub(crate) fn has_own_profile(&self, at: usize) -> bool {
-        let is_new = |&child: &usize| self.job.tasks[child].hint.last_run.is_none();
-        let has_succeeded = self.job.tasks[at].history.status == TaskStatus::Succeeded;
+        let is_new = |&child: &usize| self.tasks[child].hinted.is_none();
+        let has_succeeded = self.tasks[at].has_succeeded;
         let children = || self.children[at].iter();
-        children().any(|&child| self.has_use_for_hint(child))
+        children().any(|&child| self.tasks[child].has_use_for_hint)
             && (has_succeeded || children().all(is_new))
-    }
-
-    /// Whether a hint would help this task. A brief leaf with no object arguments needs neither an
-    /// early start nor a particular node.
-    fn has_use_for_hint(&self, at: usize) -> bool {
-        let task = &self.job.tasks[at];
-        let is_brief = |it: &AttemptRecord| it.phases[Phase::Computing].ms() < BRIEF_MS;
-        let was_brief = task.history.status == TaskStatus::Succeeded
-            && task.history.attempts.iter().all(is_brief);
-        !was_brief || task.has_children() || !task.spec.args.objects.is_empty()
     }
 
     pub(crate) fn profile_id(&self, at: usize) -> ProfileId {
@@ -62,12 +89,10 @@ impl<'a> TaskTree<'a> {
 
     /// What this job shows of a task's own work. `None` if it did not run, or was cut short.
     fn measure(&self, at: usize) -> Option<LastRun> {
-        let (task, has_profile) = (&self.job.tasks[at], self.has_own_profile(at));
-        let attempts = &task.history.attempts;
-        let attempt = attempts.iter().find(|it| it.fate == Fate::Accepted).or(attempts.last())?;
-        let computed = attempt.phases[Phase::Computing];
-        (has_profile || task.history.status == TaskStatus::Succeeded).then(|| LastRun {
-            node: attempt.node,
+        let (task, has_profile) = (&self.tasks[at], self.has_own_profile(at));
+        let (node, computed) = task.attempt?;
+        (has_profile || task.has_succeeded).then(|| LastRun {
+            node,
             computed,
             span: computed,
             after: Span::default(),
@@ -78,19 +103,19 @@ impl<'a> TaskTree<'a> {
 
 /// For each task, how it fared in this job or, failing that, what its hint said.
 pub(crate) fn last_runs(tree: &TaskTree) -> Vec<Option<LastRun>> {
-    let tasks = &tree.job.tasks;
+    let tasks = &tree.tasks;
     let mut runs = Vec::from_iter((0..tasks.len()).map(|at| tree.measure(at)));
     for (parent, children) in tree.children.iter().enumerate().rev() {
         let Some(mut own) = runs[parent].filter(|_| !children.is_empty()) else { continue };
         let (last_part, mut later) =
             (last_part(&tasks[parent], own.computed), LaterSiblings::default());
         for &at in children.iter().rev() {
-            let after = later.longest_after(tasks[at].history.ended);
+            let after = later.longest_after(tasks[at].ended);
             if let Some(run) = &mut runs[at] {
                 run.after = after + last_part;
             }
-            let span = runs[at].or(tasks[at].hint.last_run).map(|run| run.span).unwrap_or_default();
-            later.add(tasks[at].history.parent_woke, span + after);
+            let span = runs[at].or(tasks[at].hinted).map(|run| run.span).unwrap_or_default();
+            later.add(tasks[at].parent_woke, span + after);
         }
         own.span = own.computed + later.longest;
         runs[parent] = Some(own);
@@ -98,7 +123,7 @@ pub(crate) fn last_runs(tree: &TaskTree) -> Vec<Option<LastRun>> {
     // Until now, `after` has reached only to the end of the task's parent. This extends it to the
     // end of the job.
     for (parent, children) in tree.children.iter().enumerate() {
-        runs[parent] = runs[parent].or(tasks[parent].hint.last_run);
+        runs[parent] = runs[parent].or(tasks[parent].hinted);
         let after_parent = runs[parent].map(|run| run.after).unwrap_or_default();
         for &at in children {
             if let Some(run) = &mut runs[at] {
@@ -110,8 +135,8 @@ pub(crate) fn last_runs(tree: &TaskTree) -> Vec<Option<LastRun>> {
 }
 
 /// How much of what a parent `computed` came after it last woke.
-fn last_part(parent: &Task, computed: Span) -> Span {
-    parent.history.woke.map_or(computed, |woke| computed.min(parent.history.ended - woke))
+fn last_part(parent: &TaskFacts, computed: Span) -> Span {
+    parent.woke.map_or(computed, |woke| computed.min(parent.ended - woke))
 }
 
 /// The paths that begin with the siblings that were spawned later than the one in hand.

@@ -70,12 +70,16 @@ impl Ledger {
     /// Promise 5: no accepted task waits for a node that will never come. Call this when a member
     /// or a pool leaves, or offers less than it did. It looks at every unfinished task.
     pub(crate) fn refuse_unplaceable(&mut self) {
-        let tasks = self.unfinished_jobs().flat_map(|job| job.tasks.iter());
-        let refused: Vec<_> = tasks
-            .filter(|(_, it)| it.outcome().is_none())
-            .filter_map(|(&id, it)| Some((id, self.roster.check_eligible(&it.spec.options).err()?)))
+        let refusal = |options: &Options| self.roster.check_eligible(options).err();
+        let tasks = self.unfinished_jobs().flat_map(|job| {
+            job.tasks.scan_where(|page| page.open_options.iter().any(|it| refusal(it).is_some()))
+        });
+        let mut refused: Vec<_> = tasks
+            .filter(|it| it.outcome().is_none())
+            .filter_map(|it| Some((it.position, it.id, refusal(&it.spec.options)?)))
             .collect();
-        for (id, refusal) in refused {
+        refused.sort_by_key(|&(position, id, _)| (id.job, position));
+        for (_, id, refusal) in refused {
             self.end(id, Failure::from(refusal).into());
         }
     }

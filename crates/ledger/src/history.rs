@@ -18,6 +18,8 @@ use crate::{Effect, Job, Ledger, LedgerCommand, Task, TaskState};
 
 /// Of a task's attempts, the latest this many are remembered.
 pub(crate) const MAX_RECORDS: usize = 8;
+/// A new leader looks through this many of one job's tasks for recent results, since it must not stall.
+const MAX_RECENT_TASKS: usize = 100_000;
 
 /// What a whole job is doing.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -83,11 +85,11 @@ impl Ledger {
         })
         .flat_map(move |job| {
             let submitted_unix = Duration::from_micros(job.activity.submitted_unix_us);
-            let is_late = move |task: &Task| {
-                task.history.status == TaskStatus::Succeeded
-                    && submitted_unix + Duration::from(task.history.ended) >= since_unix
-            };
-            job.tasks.iter().filter(move |(_, task)| is_late(task)).map(|(&id, _)| id)
+            let is_late = move |ended: Span| submitted_unix + Duration::from(ended) >= since_unix;
+            let tasks =
+                job.tasks.scan_where(move |page| is_late(page.last_end)).take(MAX_RECENT_TASKS);
+            let late = tasks.filter(move |it| is_late(it.history.ended));
+            late.filter(|it| it.history.status == TaskStatus::Succeeded).map(|it| it.id)
         })
     }
 

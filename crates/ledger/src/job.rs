@@ -335,6 +335,11 @@ impl Job {
     pub fn names_staged_under(&self, root_attempt: Option<u32>) -> BTreeMap<String, Object> {
         let mut by_task = BTreeMap::<_, Vec<_>>::new();
         self.staged.iter().for_each(|(task, it)| by_task.entry(task).or_default().push(it));
+        let mut lead_to_names = BTreeSet::new();
+        for &&id in by_task.keys() {
+            let line = std::iter::successors(Some(id), |it| self.tasks.get(it)?.parent);
+            line.take_while(|&it| lead_to_names.insert(it)).for_each(drop);
+        }
         let (mut names, mut unvisited) = (BTreeMap::new(), Vec::from_iter(self.tasks.first()));
         while !by_task.is_empty()
             && let Some((id, task)) = unvisited.pop()
@@ -343,7 +348,8 @@ impl Job {
                 names.entry(name.clone()).or_insert_with(|| object.clone());
             }
             let accepted = if id.is_root() { root_attempt } else { task.accepted };
-            let children = task.children.iter().filter_map(|id| self.tasks.get_key_value(id));
+            let children = task.children.iter().filter(|id| lead_to_names.contains(id));
+            let children = children.filter_map(|id| self.tasks.get_key_value(id));
             let first = unvisited.len();
             unvisited.extend(children.filter(|(_, child)| accepted == Some(child.spawned_by)));
             unvisited[first..].sort_by_key(|(_, child)| child.birth_order);

@@ -43,7 +43,7 @@ pub use retention::{
     TaskContent,
 };
 pub use roster::{Restarts, Roster, RosterMember};
-pub use task_table::TaskTable;
+pub use task_table::{ScannedTask, TaskTable};
 
 /// Jobs are shared between copies of the ledger, so a snapshot costs memory only for the jobs that
 /// change while it is being written.

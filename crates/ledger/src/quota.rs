@@ -2,14 +2,12 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use kiln_types::{Failure, Refusal, TaskId};
+use kiln_types::{Failure, Refusal, Rules, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Job, Ledger, Submission, restarts::Weight, tree::MAX_JOB_TASKS};
+use crate::{Job, Ledger, Submission, restarts::Weight, tree::max_job_tasks};
 
 const MAX_LIVE_JOBS: u64 = if cfg!(test) { 50 } else { 20_000 };
-/// Room for two jobs of the largest size.
-const MAX_LIVE_TASKS: u64 = 2 * MAX_JOB_TASKS;
 const MAX_LIVE_BYTES: u64 = 2 << 30;
 /// Tasks that were accepted below [`MAX_LIVE_BYTES`] go on to add their results. This higher limit
 /// bounds those too, and also counts the user's recent jobs.
@@ -52,12 +50,13 @@ impl Quotas {
     }
 
     /// Checks that the user has room for one more task and for `more_jobs` more jobs.
-    pub(crate) fn check(&self, user: &str, more_jobs: u64) -> Result<(), Refusal> {
+    pub(crate) fn check(&self, user: &str, more_jobs: u64, rules: Rules) -> Result<(), Refusal> {
+        let max_tasks = 2 * max_job_tasks(rules);
         let used = self.0.get(user).copied().unwrap_or_default();
         let limit = if used.jobs + more_jobs > MAX_LIVE_JOBS {
             format!("{MAX_LIVE_JOBS} live jobs")
-        } else if used.tasks >= MAX_LIVE_TASKS || used.size_bytes >= MAX_LIVE_BYTES {
-            format!("{MAX_LIVE_TASKS} tasks or {MAX_LIVE_BYTES} bytes in live jobs")
+        } else if used.tasks >= max_tasks || used.size_bytes >= MAX_LIVE_BYTES {
+            format!("{max_tasks} tasks or {MAX_LIVE_BYTES} bytes in live jobs")
         } else {
             return Ok(());
         };
@@ -105,7 +104,7 @@ impl Ledger {
         self.roster.check_eligible(&job.spec.options)?;
         self.retention.check(&job.user)?;
         self.room.check_job(&job.user, job.size_bytes())?;
-        self.quotas.check(&job.user, 1)
+        self.quotas.check(&job.user, 1, self.rules)
     }
 
     /// Whether a submit would make a new job now.

@@ -18,7 +18,7 @@ use std::{
 };
 
 use kiln_protocol::{Liveness, events::Action};
-use kiln_types::{Failure, Home, JobId, Object, Outcome, Refusal, Rules, TaskId};
+use kiln_types::{Failure, JobId, Object, Refusal, Rules, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Effect, Ledger, Task, TaskState, history::MAX_RECORDS};
@@ -443,12 +443,8 @@ impl Ledger {
     /// Only its end would free those.
     fn has_filled_disks(&self, id: JobId) -> bool {
         let Some(job) = self.job(id) else { return false };
-        let stored_bytes = |task: &Task| {
-            let objects = task.outcome().map_or(&[][..], Outcome::objects).iter();
-            let packed = objects.filter(|it| !matches!(it.home, Home::Inline(_)));
-            packed.map(|it| it.handle.len_bytes).fold(0, u64::saturating_add)
-        };
-        let own_bytes = job.tasks.values().map(stored_bytes).fold(0, u64::saturating_add);
+        let own_bytes =
+            job.tasks.summaries().map(|it| it.stored_bytes).fold(0, u64::saturating_add);
         let store_count = self.roster.members().filter(|it| it.info.disk_bytes > 0).count() as u64;
         own_bytes / store_count.max(2) * 2 > self.room.limit_of(id) - self.room.limit_bytes()
     }

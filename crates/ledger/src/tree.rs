@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use kiln_protocol::{Counts, events::Spawn};
 use kiln_types::{
-    AttemptId, Cap, Failure, Home, JobId, Outcome, Payload, Publication, Refusal, TaskId,
+    AttemptId, Cap, Failure, Home, JobId, Outcome, Payload, Publication, Refusal, Rules, TaskId,
 };
 
 use crate::{
@@ -12,13 +12,26 @@ use crate::{
 };
 
 /// With [`MAX_JOB_BYTES`], keeps a job that spawns without end from filling its shard.
-pub(crate) const MAX_JOB_TASKS: u64 = if cfg!(test) { 1_000 } else { 1_000_000 };
+pub(crate) const MAX_JOB_TASKS: u64 = if cfg!(test) { 1_000 } else { 4_000_000 };
 const MAX_JOB_BYTES: u64 = 1 << 30;
+/// Each task past the limit of format 9 may add this much, which is about what an empty one weighs.
+const BYTES_PER_FURTHER_TASK: u64 = 350;
+const FORMAT_9_JOB_TASKS: u64 = if cfg!(test) { 500 } else { 1_000_000 };
 /// A join returns all of a job's published names in one message, so their total size is limited.
 pub(crate) const MAX_STAGED_BYTES: u64 = 8 << 20;
 /// The ids of a task's cancelled children are sent with each of its later attempts in one message,
 /// so their number is limited.
 pub(crate) const MAX_CANCELLED_CHILDREN: usize = if cfg!(test) { 250 } else { 250_000 };
+
+pub(crate) fn max_job_tasks(rules: Rules) -> u64 {
+    if rules >= Rules::Format10 { MAX_JOB_TASKS } else { FORMAT_9_JOB_TASKS }
+}
+
+fn max_job_bytes(job: &Job, rules: Rules) -> u64 {
+    let further_tasks =
+        job.wanted.tasks.min(max_job_tasks(rules)).saturating_sub(FORMAT_9_JOB_TASKS);
+    MAX_JOB_BYTES + further_tasks * BYTES_PER_FURTHER_TASK
+}
 
 impl Ledger {
     pub(crate) fn submit(&mut self, submission: Submission) {
@@ -99,12 +112,13 @@ impl Ledger {
     ) {
         let eligible = self.roster.check_eligible(&spec.options);
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
-        if job.wanted.tasks >= MAX_JOB_TASKS || job.wanted.size_bytes >= MAX_JOB_BYTES {
+        let (max_tasks, max_bytes) = (max_job_tasks(self.rules), max_job_bytes(job, self.rules));
+        if job.wanted.tasks >= max_tasks || job.wanted.size_bytes >= max_bytes {
             // The parent fails, not the child: a record of each refusal would itself have no bound.
-            let limit = format!("{MAX_JOB_TASKS} tasks or {MAX_JOB_BYTES} bytes of arguments");
+            let limit = format!("{max_tasks} tasks or {max_bytes} bytes of arguments");
             return self.end(attempt.task, Failure::from(Refusal::JobTooLarge { limit }).into());
         }
-        if let Err(refusal) = self.quotas.check(&job.user, 0) {
+        if let Err(refusal) = self.quotas.check(&job.user, 0, self.rules) {
             return self.end(attempt.task, Failure::from(refusal).into());
         }
         self.room.take(&job.user, id.job, TASK_BYTES + spec.size_bytes() as u64);
@@ -206,10 +220,11 @@ impl Ledger {
         }
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
         job.staged.extend(published.into_iter().map(|staged| (id, staged)));
-        if job.wanted.size_bytes <= MAX_JOB_BYTES || id.is_root() {
+        let max_bytes = max_job_bytes(job, self.rules);
+        if job.wanted.size_bytes <= max_bytes || id.is_root() {
             return self.end(id, outcome);
         }
-        let limit = format!("{MAX_JOB_BYTES} bytes of arguments and results");
+        let limit = format!("{max_bytes} bytes of arguments and results");
         self.end(id.job.root(), Failure::from(Refusal::JobTooLarge { limit }).into());
     }
 

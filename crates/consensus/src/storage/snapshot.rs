@@ -114,6 +114,9 @@ pub(super) fn largest_in(free_bytes: u64) -> u64 {
     free_bytes / 8 * 7
 }
 
+/// The log since the last snapshot is also in memory, so past this it grows more slowly than the state.
+const LARGE_LOG_BYTES: u64 = 96 << 20;
+
 enum Newest {
     Covers(Option<LogId>),
     Closed,
@@ -149,9 +152,12 @@ impl Snapshots {
 
     /// How much the log should grow before the next: three to four quarters of this one's size, so
     /// that a snapshot costs about what the log that it replaces did. It differs between replicas,
-    /// so that a quorum of them are seldom busy with one at once. It is less if the disk is short.
+    /// so that a quorum of them are seldom busy with one at once. It is less for a large state, or if
+    /// the disk is short.
     pub fn next_after_bytes(&self) -> u64 {
-        let usual_bytes = self.size_bytes.load(Relaxed) / 64 * (64 - self.owner % 17);
+        let size_bytes = self.size_bytes.load(Relaxed);
+        let usual_bytes =
+            size_bytes.min(LARGE_LOG_BYTES + size_bytes / 4) / 64 * (64 - self.owner % 17);
         usual_bytes.min(self.max_growth_bytes.load(Relaxed))
     }
 

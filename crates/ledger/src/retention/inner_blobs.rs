@@ -26,10 +26,11 @@ fn drop_bytes(objects: &mut [Object]) {
 impl Job {
     /// What [`Self::drop_inner_blobs`] would save.
     pub fn inner_blob_bytes(&self) -> usize {
-        let objects = self.tasks.values().skip(1).flat_map(|task| {
-            task.spec.args.objects.iter().chain(task.outcome().map_or(&[][..], Outcome::objects))
+        let sizes = self.tasks.scan(1).map(|task| {
+            let results = task.outcome().map_or(&[][..], Outcome::objects);
+            task.spec.args.objects.iter().chain(results).map(inline_bytes).sum::<usize>()
         });
-        objects.map(inline_bytes).sum()
+        sizes.sum()
     }
 
     /// Keeps only the handles, as if the blobs had been collected. This is for a copy of a finished job.

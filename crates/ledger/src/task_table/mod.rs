@@ -1,14 +1,17 @@
 //! A job's tasks, in the order in which they were spawned, and by id.
 //!
 //! They are kept in pages, which copies of the table share. So a change to a huge job while a snapshot is
-//! being written copies only the page that it touches.
+//! being written copies only the page that it touches. All but the latest to be used are packed, so that
+//! every replica can hold millions of tasks. `journal/million-tasks.md` has the figures.
 
 mod page;
 mod positions;
 
 use std::{
+    collections::VecDeque,
     fmt,
-    ops::{Index, IndexMut, Range},
+    ops::{Deref, Index, IndexMut, Range},
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
 };
 
 use kiln_types::TaskId;
@@ -19,10 +22,15 @@ use serde::{
 };
 
 use self::{
-    page::{PAGE_TASKS, Page},
+    page::{PAGE_TASKS, Page, PageSummary},
     positions::Positions,
 };
 use crate::Task;
+
+/// How many full pages are left unpacked. They have room for the tasks that a large farm runs at once.
+const UNPACKED_PAGES: usize = if cfg!(test) { 2 } else { 2_048 };
+/// A change packs no more than this many, so that it stays quick after a read has unpacked thousands.
+const PACKED_PER_CHANGE: usize = 2;
 
 /// A job's tasks. A task's *position* is how many come before it.
 #[derive(Clone, Default)]
@@ -31,6 +39,44 @@ pub struct TaskTable {
     /// It is empty while there is only one page, which is simply searched.
     positions: Positions,
     len: usize,
+    unpacked: UnpackedPages,
+}
+
+/// The numbers of the full pages that are to be packed, oldest first. A read may add one.
+#[derive(Default)]
+struct UnpackedPages(Mutex<VecDeque<usize>>);
+
+impl UnpackedPages {
+    fn lock(&self) -> MutexGuard<'_, VecDeque<usize>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn pop_excess(&mut self) -> Option<usize> {
+        self.0.get_mut().ok().filter(|it| it.len() > UNPACKED_PAGES)?.pop_front()
+    }
+}
+
+impl Clone for UnpackedPages {
+    fn clone(&self) -> Self {
+        Self(self.lock().clone().into())
+    }
+}
+
+/// A task that [`TaskTable::scan`] has come to.
+pub struct ScannedTask {
+    /// Its id.
+    pub id: TaskId,
+    /// How many tasks come before it.
+    pub position: usize,
+    page: Arc<Vec<Task>>,
+}
+
+impl Deref for ScannedTask {
+    type Target = Task;
+
+    fn deref(&self) -> &Task {
+        &self.page[self.position % PAGE_TASKS]
+    }
 }
 
 fn id_at(pages: &[Page], position: usize) -> &TaskId {
@@ -94,7 +140,53 @@ impl TaskTable {
         (0..self.len).map(|position| &self[position])
     }
 
-    pub(crate) fn keys(&self) -> impl Iterator<Item = &TaskId> {
+    /// The tasks from this position on. Use this to go through a whole job, since it leaves pages packed.
+    pub fn scan(&self, from: usize) -> impl Iterator<Item = ScannedTask> {
+        let numbers = from / PAGE_TASKS..self.pages.len();
+        numbers.flat_map(|number| self.scan_page(number)).skip(from % PAGE_TASKS)
+    }
+
+    /// Like [`Self::scan`], for only the pages that are wanted. The last page comes first.
+    pub(crate) fn scan_where(
+        &self,
+        is_wanted: impl Fn(&PageSummary) -> bool,
+    ) -> impl Iterator<Item = ScannedTask> {
+        let wanted = self.summaries().enumerate().rev().filter(move |(_, it)| is_wanted(it));
+        wanted.flat_map(|(number, _)| self.scan_page(number))
+    }
+
+    fn scan_page(&self, number: usize) -> impl Iterator<Item = ScannedTask> {
+        let (page, ids) = (self.pages[number].peek(), self.pages[number].ids().iter());
+        ids.zip(number * PAGE_TASKS..).map(move |(&id, position)| ScannedTask {
+            id,
+            position,
+            page: page.clone(),
+        })
+    }
+
+    pub(crate) fn summaries(
+        &self,
+    ) -> impl DoubleEndedIterator<Item = PageSummary> + ExactSizeIterator {
+        self.pages.iter().map(Page::summary)
+    }
+
+    #[cfg(test)]
+    pub(crate) fn unpacked_page_count(&self) -> usize {
+        self.pages.iter().filter(|it| it.is_unpacked()).count()
+    }
+
+    /// Gives back the memory of all but the latest of the pages that reads have unpacked.
+    pub fn pack_all_but_latest(&mut self) {
+        self.pack_excess(usize::MAX);
+    }
+
+    fn pack_excess(&mut self, max_count: usize) {
+        for number in std::iter::from_fn(|| self.unpacked.pop_excess()).take(max_count) {
+            self.pages[number].pack();
+        }
+    }
+
+    pub(crate) fn keys(&self) -> impl Iterator<Item = &TaskId> + Clone {
         self.pages.iter().flat_map(Page::ids)
     }
 
@@ -121,10 +213,14 @@ impl TaskTable {
         if number == self.pages.len() {
             // Most jobs never have a second page.
             self.pages.reserve_exact(usize::from(number == 0));
-            self.pages.push(Page::default());
+            self.pages.push(Page::new());
         }
         self.pages[number].push(id, task);
         self.len += 1;
+        if self.len.is_multiple_of(PAGE_TASKS) {
+            self.unpacked.lock().push_back(number);
+            self.pack_excess(PACKED_PER_CHANGE);
+        }
         if number > 0 {
             self.positions.extend_to(self.len, |position| id_at(&self.pages, position));
         }
@@ -149,13 +245,17 @@ impl Index<usize> for TaskTable {
     type Output = Task;
 
     fn index(&self, position: usize) -> &Task {
-        &self.pages[position / PAGE_TASKS].tasks()[position % PAGE_TASKS]
+        let number = position / PAGE_TASKS;
+        &self.pages[number].tasks(|| self.unpacked.lock().push_back(number))[position % PAGE_TASKS]
     }
 }
 
 impl IndexMut<usize> for TaskTable {
     fn index_mut(&mut self, position: usize) -> &mut Task {
-        &mut self.pages[position / PAGE_TASKS].tasks_mut()[position % PAGE_TASKS]
+        self.pack_excess(PACKED_PER_CHANGE);
+        let number = position / PAGE_TASKS;
+        &mut self.pages[number].tasks_mut(|| self.unpacked.lock().push_back(number))
+            [position % PAGE_TASKS]
     }
 }
 
@@ -183,7 +283,7 @@ impl fmt::Debug for TaskTable {
 impl Serialize for TaskTable {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         let mut map = to.serialize_map(Some(self.len))?;
-        self.iter().try_for_each(|(id, task)| map.serialize_entry(id, task))?;
+        self.scan(0).try_for_each(|task| map.serialize_entry(&task.id, &*task))?;
         map.end()
     }
 }

@@ -49,7 +49,7 @@ fn a_user_at_the_limit_of_live_jobs_is_refused_until_one_ends() {
     let mut rig = Rig::new();
     let accepted = (2..100).filter(|&byte| !rig.submit(JobId([byte; 16]), spec("a")).is_empty());
     assert_eq!(accepted.count(), 49);
-    assert!(rig.ledger.quotas.check("bob", 1).is_ok());
+    assert!(rig.ledger.quotas.check("bob", 1, Rules::Format10).is_ok());
     rig.apply(LedgerCommand::Cancel { task: JOB.root() });
     assert!(!rig.submit(JobId([200; 16]), spec("a")).is_empty());
 }
@@ -128,4 +128,30 @@ fn a_change_to_one_task_during_a_snapshot_copies_no_other() {
     rig.assign(children[0], 1);
     let [old, new] = [&snapshot, &rig.ledger].map(|it| it.task(children[499]).unwrap());
     assert!(std::ptr::eq(old, new), "the whole job was copied");
+}
+
+#[test]
+fn a_large_job_stays_packed_through_a_snapshot_a_scan_and_a_restore() {
+    let mut rig = Rig::new();
+    let root = rig.assign(JOB.root(), 0);
+    let children = Vec::from_iter((0..500).map(|number| rig.spawn(root, &number.to_string())));
+    let snapshot = postcard::to_stdvec(&rig.ledger).unwrap();
+    let mut restored: Ledger = postcard::from_bytes(&snapshot).unwrap();
+    assert!(postcard::to_stdvec(&restored).unwrap() == snapshot);
+    restored.refuse_unplaceable();
+    let tasks = &restored.job(JOB).unwrap().tasks;
+    let names = tasks.scan(1).map(|it| (it.id, it.spec.entrypoint.clone()));
+    assert!(names.eq(children.into_iter().zip((0..).map(|it: u32| it.to_string()))));
+    assert!(tasks.unpacked_page_count() <= 3);
+}
+
+#[test]
+fn a_job_may_have_more_tasks_than_in_format_9() {
+    for (rules, fits) in [(Rules::Format9, false), (Rules::Format10, true)] {
+        let mut rig = Rig::new();
+        rig.ledger.enter_rules(rules);
+        let root = rig.assign(JOB.root(), 0);
+        (0..500).for_each(|number| _ = rig.spawn(root, &number.to_string()));
+        assert_eq!(rig.ledger.is_live(root), fits);
+    }
 }

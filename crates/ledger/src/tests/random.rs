@@ -59,7 +59,7 @@ fn outcomes_never_change_and_a_snapshot_carries_on_alike() {
             let command = random_command(&mut rng, &rig.ledger, &past);
             assert_eq!(rig.apply(command.clone()), copy.apply(command.clone()), "seed {seed}");
             past.push(command);
-            for (&id, task) in &rig.ledger.jobs[&JOB].tasks {
+            for (&id, task) in rig.ledger.jobs[&JOB].tasks.iter() {
                 let first = outcomes.entry(id).or_insert(None);
                 *first = first.take().or(task.outcome().cloned());
                 assert_eq!(first.as_ref(), task.outcome(), "seed {seed}");

@@ -144,7 +144,7 @@ fn is_parent(run: LastRun) -> bool {
 /// A job's profiles, and the root that leads to them.
 fn entries(job: &Job) -> Option<(Vec<KvEntry>, RootProfile)> {
     let (JobProfile { root, profiles }, user) = (JobProfile::of(job)?, &*job.user);
-    let matched = job.tasks.values().filter(|task| task.hint.last_run.is_some()).count();
+    let matched = job.tasks.scan(0).filter(|task| task.hint.last_run.is_some()).count();
     tracing::info!(user, tasks = job.counts.tasks, matched, "profiled a job");
     let entry = |(id, profile)| ProfileKey::Children { user, id }.entry(0, &profile);
     Some((profiles.into_iter().map(entry).collect(), root))

@@ -158,7 +158,7 @@ fn append_job(out: &mut Vec<u8>, id: JobId, job: &Job, outline: Option<Outline>)
 /// The job's objects of one kind, each once, in lists that each fit in a block. They are sorted, so
 /// that another run of the same work gives the same bytes.
 fn references(id: JobId, job: &Job, need: Need, stored_bytes: u64) -> Vec<JobReferences> {
-    let (user, tasks) = (&job.user, 0..job.tasks.len());
+    let user = &job.user;
     let list = |stored_bytes, objects, reusable| JobReferences {
         job: id,
         user: user.clone(),
@@ -166,17 +166,21 @@ fn references(id: JobId, job: &Job, need: Need, stored_bytes: u64) -> Vec<JobRef
         objects,
         reusable,
     };
-    let mut seen = BTreeSet::new();
-    let objects = tasks.clone().flat_map(|index| objects_of(job, index));
-    let objects = objects.filter(|&(_, its_need)| its_need == need).filter_map(|(object, _)| {
-        // The collector finds holders in the catalog.
-        let (pack, home) = match object.home {
-            Home::Pack { pack, .. } => (Some(pack), Home::Pack { pack, holders: Vec::new() }),
-            _ => (None, Home::Unknown),
-        };
-        seen.insert((object.handle, pack)).then_some(Object { handle: object.handle, home })
-    });
-    let mut objects = Vec::from_iter(objects);
+    let (mut seen, mut objects, mut packs) = (BTreeSet::new(), Vec::new(), Vec::new());
+    for task in job.tasks.scan(0) {
+        packs.extend(reusable_roots(job, &task));
+        for (object, _) in objects_of(job, &task).filter(|&(_, its_need)| its_need == need) {
+            // The collector finds holders in the catalog.
+            let (pack, home) = match object.home {
+                Home::Pack { pack, .. } => (Some(pack), Home::Pack { pack, holders: Vec::new() }),
+                _ => (None, Home::Unknown),
+            };
+            objects.extend(
+                seen.insert((object.handle, pack))
+                    .then_some(Object { handle: object.handle, home }),
+            );
+        }
+    }
     objects.sort_by_key(|it| it.handle);
     let mut lists =
         Vec::from_iter(objects.chunks(BLOCK_ITEMS).map(|it| list(0, it.into(), vec![])));
@@ -184,7 +188,6 @@ fn references(id: JobId, job: &Job, need: Need, stored_bytes: u64) -> Vec<JobRef
         (Need::Needed, Some(first)) => first.stored_bytes = stored_bytes,
         (Need::Needed, None) => lists.push(list(stored_bytes, Vec::new(), Vec::new())),
         (Need::Spare, _) => {
-            let mut packs = Vec::from_iter(tasks.flat_map(|index| reusable_roots(job, index)));
             packs.sort_unstable();
             lists.extend(packs.chunks(BLOCK_ITEMS).map(|it| list(0, Vec::new(), it.into())));
         }

@@ -1,6 +1,6 @@
 //! Which stored objects a job refers to, and which of them the collector must keep.
 
-use kiln_ledger::Job;
+use kiln_ledger::{Job, ScannedTask};
 use kiln_types::{Home, Object, Outcome, PackId};
 
 /// Whether an object must be kept.
@@ -14,10 +14,12 @@ pub(crate) enum Need {
 /// The stored objects that one of a job's tasks refers to. Some come twice.
 ///
 /// A finished job needs what a join of it gives, and its tasks' logs.
-pub(crate) fn objects_of(job: &Job, index: usize) -> impl Iterator<Item = (&Object, Need)> {
-    let task = &job.tasks[index];
+pub(crate) fn objects_of<'a>(
+    job: &'a Job,
+    task: &'a ScannedTask,
+) -> impl Iterator<Item = (&'a Object, Need)> {
     let result = task.outcome().map_or(&[][..], Outcome::objects);
-    let given = (index == 0).then(|| job.outputs().chain(result)).into_iter().flatten();
+    let given = (task.position == 0).then(|| job.outputs().chain(result)).into_iter().flatten();
     let needed = given.chain(task.logs()).map(|object| (object, Need::Needed));
     let need = if job.outcome().is_none() { Need::Needed } else { Need::Spare };
     let all = needed.chain(task.objects().map(move |object| (object, need)));
@@ -25,8 +27,8 @@ pub(crate) fn objects_of(job: &Job, index: usize) -> impl Iterator<Item = (&Obje
 }
 
 /// The packs that have the roots of a task's result, if later tasks may reuse that.
-pub(crate) fn reusable_roots(job: &Job, index: usize) -> impl Iterator<Item = PackId> {
-    let result = job.tasks[index].reusable_result().filter(|_| job.reuse);
+pub(crate) fn reusable_roots(job: &Job, task: &ScannedTask) -> impl Iterator<Item = PackId> {
+    let result = task.reusable_result().filter(|_| job.reuse);
     result.into_iter().flat_map(|result| &result.objects).filter_map(|object| match object.home {
         Home::Pack { pack, .. } => Some(pack),
         Home::Inline(_) | Home::Unknown => None,

@@ -27,7 +27,7 @@ const AMPLE_JOBS: u64 = 1_000;
 const JOBS_PER_TICK: usize = 5;
 /// Past either of these, only users with fewer than [`FEW_JOBS`] live jobs are admitted.
 const MAX_LIVE_JOBS: u64 = 50_000;
-const MAX_LIVE_TASKS: u64 = 2_000_000;
+const MAX_LIVE_TASKS: u64 = 8_000_000;
 const FEW_JOBS: u64 = 16;
 /// A shard is ending jobs quickly if this many have ended in the last [`QUICK_SPAN`].
 const QUICK_ENDS: usize = 50;

@@ -10,7 +10,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use kiln_ledger::{ArchiveSegment, Job, JobArchive, Ledger};
+use kiln_ledger::{ArchiveSegment, Job, JobArchive, Ledger, ScannedTask};
 use kiln_protocol::{
     LiveObjects, LiveObjectsCursor, LiveObjectsPage, LostJobs, NotLeader, ObjectOwner,
 };
@@ -179,13 +179,13 @@ impl PageBuilder {
         let mut steps = 0;
         for (id, job) in ledger.jobs_from(first) {
             let start = if id == first { job.position_from(tasks_done) } else { 0 };
-            for index in start..job.tasks.len() {
+            for task in job.tasks.scan(start) {
                 if steps >= PAGE_STEPS {
-                    let tasks_done = job.index_at(index) as u64;
+                    let tasks_done = job.index_at(task.position) as u64;
                     self.next = Some(LiveObjectsCursor::Job { job: id, tasks_done });
                     return self;
                 }
-                steps += self.add_task(job, index);
+                steps += self.add_task(job, &task);
             }
         }
         let oldest = ledger.archive().segments(0..u32::MAX).next();
@@ -194,19 +194,19 @@ impl PageBuilder {
     }
 
     /// Adds what one of a job's tasks refers to, and says how many steps that was.
-    fn add_task(&mut self, job: &Job, index: usize) -> usize {
-        for pack in reusable_roots(job, index) {
+    fn add_task(&mut self, job: &Job, task: &ScannedTask) -> usize {
+        for pack in reusable_roots(job, task) {
             self.reusable.entry(job.user.clone()).or_default().push(pack);
         }
         let owner = ObjectOwner { user: job.user.clone(), is_live: job.outcome().is_none() };
         if let Some(leftovers) = &mut self.leftovers
             && owner.is_live
-            && job.is_leftover(&job.tasks[index])
+            && job.is_leftover(task)
         {
             let group = leftovers.entry(owner.user).or_default();
-            return objects_of(job, index).map(|(it, _)| insert(group, it.clone())).count().max(1);
+            return objects_of(job, task).map(|(it, _)| insert(group, it.clone())).count().max(1);
         }
-        let added = objects_of(job, index).map(|(it, need)| self.add(&owner, it.clone(), need));
+        let added = objects_of(job, task).map(|(it, need)| self.add(&owner, it.clone(), need));
         added.count().max(1)
     }
 
