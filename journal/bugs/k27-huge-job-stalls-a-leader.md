@@ -2,6 +2,5 @@
 
 **Found** independently, at bdb6977. See [large cancels](../large-cancels.md) and [restarts](../restarts.md).
 
-**Still open.** No fix has been tried. A job that leaves the ledger is freed on another thread. But a job's tasks are one table, which is copied whole if one
-changes while a snapshot is being written, and is decoded whole at a restart. `a_change_to_one_task_during_a_snapshot_copies_no_other` in
-`crates/ledger/src/tests/bounds.rs` shows the first, and is expected to fail.
+**Fix.** A job's tasks were one table, which was copied whole if one changed while a snapshot was being written. They are now [in pages](../million-tasks.md).
+The test is `a_change_to_one_task_during_a_snapshot_copies_no_other` in `crates/ledger/src/tests/bounds.rs`.

@@ -1,0 +1,21 @@
+# A job of millions of tasks
+
+**Problem.** A job could have exactly a million tasks, which is one full cook, and that took 2.2 to 2.9 GB on every replica. A change to one task during a snapshot
+[copied them all](bugs/k27-huge-job-stalls-a-leader.md).
+
+**The least possible.** What differs between two empty siblings is an id, an argument, a result and a few times: about 150 bytes. By the types' sizes a task took ten times that, in eight allocations.
+The log since the last snapshot is in memory too, and was let grow as large as the snapshot, which is 0.7 KB a task.
+
+| Option | Why not, or why |
+|---|---|
+| Box the rare fields, and share what siblings' specs have in common | By arithmetic it leaves about 0.8 KB a task, and changes a type that every crate uses. |
+| Move finished tasks to the store | Every lookup of a live job's task could then wait or fail, and the ledger is pure. |
+| Compress only pages whose tasks have all ended | Simpler, but a cook spawns everything at the start, and then nearly all of it waits. |
+| **Keep tasks in pages of 32, and compress all but the 2,048 that were last unpacked** | Built. What is stored does not change, and a job of under 65,000 tasks is never packed. |
+
+These were compared by reasoning. A packed page is unpacked by whatever reads it, so no rule of the ledger knows of this. What goes through a whole job would have unpacked it all, on the leader's thread.
+So such scans keep nothing, and each page has a summary that answers three of them: which tasks no node suits any more, which ended lately, and how much the job has stored. The walk for a job's names now visits only the tasks above a name.
+
+A large state's log now grows to 96 MiB and a quarter of the snapshot. That costs up to four times as much writing of snapshots.
+
+**Still open.** Three things unpack all of one parent's children, or a whole job, at once: parking or evicting that parent, its first new child after a restart, and forgetting orphans. A restart decodes the whole snapshot.
