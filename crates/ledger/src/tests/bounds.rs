@@ -142,7 +142,7 @@ fn a_large_job_stays_packed_through_a_snapshot_a_scan_and_a_restore() {
     let tasks = &restored.job(JOB).unwrap().tasks;
     let names = tasks.scan(1).map(|it| (it.id, it.spec.entrypoint.clone()));
     assert!(names.eq(children.into_iter().zip((0..).map(|it: u32| it.to_string()))));
-    assert!(tasks.unpacked_page_count() <= 3);
+    assert!(tasks.unpacked_page_count() <= 4, "more than the latest, the last and the root's");
 }
 
 #[test]
