@@ -59,6 +59,6 @@ A native command that wrote through one of those names took 0.2 and 0.3 s.
 - Names in two mounts are copies to a task's `Command` and to a step of `kiln ninja` (`a_step_sees_a_hard_link_between_*`), and in `kiln exec` if a mount's path leads through one of the image's symlinks.
 - `kiln ninja` does not take a step for stale because only links have changed, and leaves a link on the disk that a step has replaced with an equal copy.
 - A symlink with several names is several symlinks.
-- Nodes and clients of format 9 see copies, and the table as a folder. A result that such a node makes from linked files during an upgrade can be reused after it.
+- Nodes and clients of format 9 see copies, and the table as a folder. So a leader taints every result of such a node. To leave it unrecorded would not do, since a newer parent could be built on it.
 
 **Tests.** Those with `hard_links` in their path, `a_handle_depends_only_on_the_links_inside_its_folder` and `outputs_are_joined_and_parted_*`.

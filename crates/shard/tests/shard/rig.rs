@@ -319,6 +319,18 @@ impl Rig {
         worker.offer_slots(100);
         worker
     }
+
+    /// The same, for a node of the last release.
+    pub async fn older_worker(&self) -> Worker {
+        let mut worker =
+            Worker::open(info("worker", &self.worker), &self.worker, self.host.address(), &[])
+                .await;
+        worker.hello.wire_version -= 1;
+        worker.say_hello();
+        worker.attach().await;
+        worker.offer_slots(100);
+        worker
+    }
 }
 
 pub struct Worker {
@@ -338,6 +350,17 @@ impl Worker {
         leader: SocketAddr,
         attempts: &[AttemptId],
     ) -> Self {
+        let worker = Self::open(info, from, leader, attempts).await;
+        worker.say_hello();
+        worker
+    }
+
+    async fn open(
+        info: NodeInfo,
+        from: &Endpoint,
+        leader: SocketAddr,
+        attempts: &[AttemptId],
+    ) -> Self {
         let (requests, orders) = from.network().open::<SessionStream>(leader).await.unwrap();
         let (uptime, attempts) = (Duration::ZERO, attempts.into());
         let hello = Hello {
@@ -352,9 +375,7 @@ impl Worker {
             wire_version: kiln_net::WIRE_VERSION,
         };
         let control = from.network().open::<ControlStream>(leader).await.unwrap();
-        let worker = Self { hello, requests, orders, control, unread: VecDeque::new(), events: 0 };
-        worker.say_hello();
-        worker
+        Self { hello, requests, orders, control, unread: VecDeque::new(), events: 0 }
     }
 
     /// The node that the leader asked this one to pass its announcement to, along with the welcome.
