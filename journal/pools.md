@@ -63,6 +63,9 @@ From `bench/pool.py`, with a development build on one 32-core machine whose load
 |---|---|
 | 200 nodes join eight steady ones by one token | All were running a task after 7.8 s. |
 | A release of 1,800 tasks on 90 nodes, with small data. The 30 transient ones are killed at its peak, with 191 attempts. | 31.4 s, against 31.3 s with no fault. Every answer was right, and the farm was healthy. |
+| 4,000 tasks on 150 nodes. The 50 transient ones are frozen instead, with 311 attempts. | 33.5 s, against 33.7 s. Every answer was right. The farm was degraded, since two tiny stores were nearly full. |
+
+Both releases are bound by their longest chains of tasks, so they say little about lost slots.
 
 ## Still open
 
