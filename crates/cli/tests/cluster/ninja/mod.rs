@@ -18,8 +18,8 @@ use serde_json::Value;
 
 use crate::harness::{Cluster, Running};
 
-const PROGRAMS: [&str; 11] =
-    ["sh", "cat", "chmod", "cmp", "cp", "ln", "ls", "mkdir", "rm", "sleep", "touch"];
+const PROGRAMS: [&str; 12] =
+    ["sh", "cat", "chmod", "cmp", "cp", "dd", "ln", "ls", "mkdir", "rm", "sleep", "touch"];
 /// Each edge of a test's build file gives its own command.
 const RULE: &str = "rule do\n  command = $line\n";
 

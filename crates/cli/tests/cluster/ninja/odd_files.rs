@@ -3,6 +3,7 @@
 use std::fs;
 
 use super::Site;
+use crate::harness::Running;
 
 #[test]
 fn all_that_steps_do_comes_back() {
@@ -174,5 +175,21 @@ fn a_step_that_compares_times_sees_which_file_is_newer() {
         site.write("src/a", &text);
         site.kiln(&[]);
         assert_eq!(site.read("build/side"), text, "the copy is stale");
+    }
+}
+
+#[test]
+fn a_step_that_runs_out_of_memory_gets_more_and_begins_with_that_next_time() {
+    let site = Site::start();
+    site.describe(
+        "build out: do ../src/a\n  line = dd if=/dev/zero of=/dev/null bs=2100M count=1 iflag=fullblock; cp ../src/a out",
+    );
+    for (text, task_count) in [("one", 3), ("two", 2)] {
+        site.write("src/a", text);
+        let report = site.start_kiln(&[]).ok();
+        let tasks = site.cluster.command(&["tasks", "--json", report["job"].as_str().unwrap()]);
+        let tasks = Running::start(&mut { tasks }).ok();
+        assert_eq!(tasks["tasks"].as_array().unwrap().len(), task_count);
+        assert_eq!(site.read("build/out"), text);
     }
 }
