@@ -53,6 +53,9 @@ A test leaves most edges out of 2,000 random graphs with patterns, optional read
 - Seed 0: a step that used a pattern was put after everything in its folder, and so could never come before another such step that read its output. Now it follows only the makers of what its trial read. Only if it read none does it follow them all, by a weaker link.
 - Seed 57: a step waited by such a link for one that was held for want of its own follower's output. Those links now give way.
 
+The same kind of graphs on a real cluster, with edits between builds, found three more in 24 tries. A trial was not repeated when a step that it had seen was retracted. A failed pattern could not follow the same step twice.
+And a reader of an undeclared output was not known to be stale until the job had ended, so its own readers ran twice.
+
 ## What follows a `restat` step
 
 It was sent with that step, and ran again unless it could be reused. Dropping its result in the client (a78c80a) would leave its line in a log that a later step appends to.

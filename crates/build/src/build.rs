@@ -22,7 +22,7 @@ use crate::{
     paths::{self, Mapping},
     project::{Project, Step},
     shown::capture::{self, Moment},
-    stale::{Status, Survey},
+    stale::Survey,
 };
 
 /// Ninja gives up after as many.
@@ -251,22 +251,22 @@ impl<'a> Build<'a> {
     /// that only carry an order are among the latter, unless there is nothing else.
     pub(crate) fn runnable(&self, survey: &Survey) -> (Vec<EdgeId>, Vec<EdgeId>) {
         // A step that reads the output of one that follows it would stay in doubt for ever.
-        let sure = Some(self.runnable_if(survey, |it| !it.is_in_doubt()));
+        let sure = Some(self.runnable_if(survey, survey.deferred(&self.project)));
         sure.filter(|it| *it != Default::default())
-            .unwrap_or_else(|| self.runnable_if(survey, |_| true))
+            .unwrap_or_else(|| self.runnable_if(survey, AHashSet::new()))
     }
 
     fn runnable_if(
         &self,
         survey: &Survey,
-        may_run: fn(&Status) -> bool,
+        mut blocked: AHashSet<EdgeId>,
     ) -> (Vec<EdgeId>, Vec<EdgeId>) {
-        let (mut here, mut for_cluster, mut blocked) = (Vec::new(), Vec::new(), AHashSet::new());
+        let (mut here, mut for_cluster) = (Vec::new(), Vec::new());
         let mut has_work = false;
         for id in survey.unsettled() {
             let step = self.project.step(id).filter(|_| survey.status(id).is_stale);
             if self.fates.get(&id) == Some(&Fate::Failed)
-                || step.is_some() && !may_run(survey.status(id))
+                || blocked.contains(&id)
                 || self.project.before(id).any(|it| blocked.contains(&it))
                 || survey.status(id).waits && step.is_some_and(|it| self.goes_by_times(it))
             {

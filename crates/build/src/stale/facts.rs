@@ -1,6 +1,6 @@
 //! Whether all that a step saw and left is still so. This is what Ninja cannot tell.
 
-use std::{fs::File, io::Read, sync::OnceLock};
+use std::{collections::BTreeSet, fs::File, io::Read, sync::OnceLock};
 
 use ahash::{AHashMap, AHashSet};
 use kiln_ninja::EdgeId;
@@ -105,6 +105,24 @@ impl<'a> Facts<'a> {
         }
     }
 
+    /// For each of `readers`, the steps that made the files which it read, unless they depend on it.
+    pub fn suppliers(&self, readers: &[EdgeId]) -> Vec<Vec<EdgeId>> {
+        let past = |id| self.memory.steps.get(self.project.step(id)?.name);
+        let mut makers = vec![None; self.holds.len()];
+        for (id, past) in readers.iter().filter_map(|&id| Some((id, past(id)?))) {
+            let is_file = |it: &FactId| {
+                matches!(self.memory.fact(*it).1, State::File { .. } | State::Symlink(_))
+            };
+            past.left.iter().filter(is_file).for_each(|it| makers[it as usize] = Some(id));
+        }
+        let suppliers = |&id: &EdgeId| {
+            let saw = past(id).into_iter().flat_map(|it| it.saw.iter());
+            let makers = BTreeSet::from_iter(saw.filter_map(|it| makers[it as usize]));
+            makers.into_iter().filter(|&it| it != id && !self.needs(it, id)).collect()
+        };
+        readers.par_iter().map(suppliers).collect()
+    }
+
     fn was_left_by(&self, place: &str, fits: impl Fn(EdgeId) -> bool) -> bool {
         let writers = self.writers.get_or_init(|| {
             let mut writers = AHashMap::<_, Vec<_>>::new();
@@ -125,6 +143,9 @@ impl<'a> Facts<'a> {
 
     /// Whether `later` depends on `earlier`, however indirectly.
     fn needs(&self, later: EdgeId, earlier: EdgeId) -> bool {
+        if self.positions[later.index()] < self.positions[earlier.index()] {
+            return false;
+        }
         let (mut unvisited, mut seen) = (vec![later], AHashSet::new());
         let may_lead_there =
             |it: &EdgeId| self.positions[it.index()] >= self.positions[earlier.index()];

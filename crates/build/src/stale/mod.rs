@@ -6,6 +6,7 @@ mod trust;
 
 use std::collections::BTreeMap;
 
+use ahash::AHashSet;
 use facts::{Facts, Verdict};
 use kiln_ninja::{EdgeId, PathId};
 use rayon::prelude::*;
@@ -14,12 +15,9 @@ pub use trust::Trust;
 
 use crate::{
     build::{Build, Fate},
-    disk::State,
     error::{Error, Result},
     logs::Logs,
-    memory::FactId,
-    paths::Resolver,
-    project::timed_inputs,
+    project::{Project, timed_inputs},
 };
 
 /// What the targets need.
@@ -58,17 +56,14 @@ pub struct Status {
     /// Something that it saw or left has changed.
     pub is_disproved: bool,
     generated_inputs: Vec<PathId>,
+    /// The steps whose files it read last time, whatever the build file says.
+    pub suppliers: Vec<EdgeId>,
 }
 
 impl Status {
     /// Whether its outputs are known to be up to date.
     pub fn is_made(&self) -> bool {
         self.is_needed && self.is_settled()
-    }
-
-    /// Whether it is to be judged again once the steps before it have run.
-    pub fn is_in_doubt(&self) -> bool {
-        self.runs == Prospect::Perhaps
     }
 
     fn expect(&mut self, runs: Prospect) {
@@ -88,6 +83,24 @@ impl Status {
 impl Survey {
     pub fn status(&self, id: EdgeId) -> &Status {
         &self.statuses[id.index()]
+    }
+
+    /// The steps that are to be judged again once others have run, and all that use what they make.
+    pub fn deferred(&self, project: &Project) -> AHashSet<EdgeId> {
+        let is_in_doubt =
+            |it: &EdgeId| self.status(*it).runs == Prospect::Perhaps && project.step(*it).is_some();
+        let (mut deferred, mut count) =
+            (AHashSet::from_iter(self.unsettled().filter(is_in_doubt)), 0);
+        while std::mem::replace(&mut count, deferred.len()) < deferred.len() {
+            for id in self.unsettled() {
+                let mut before =
+                    project.before(id).chain(self.status(id).suppliers.iter().copied());
+                if before.any(|it| deferred.contains(&it)) {
+                    deferred.insert(id);
+                }
+            }
+        }
+        deferred
     }
 
     pub fn unsettled(&self) -> impl Iterator<Item = EdgeId> {
@@ -146,6 +159,10 @@ impl Build<'_> {
         }
         let mut survey = Survey { targets: targets.into(), order, statuses };
         if survey.statuses.iter().any(|it| it.is_stale || it.is_endless) {
+            let suppliers = facts.map_or(Vec::new(), |it| it.suppliers(&survey.order));
+            for (id, suppliers) in survey.order.iter().zip(suppliers) {
+                survey.statuses[id.index()].suppliers = suppliers;
+            }
             self.spread(&mut survey);
         }
         self.check_sources(&survey, &times)?;
@@ -201,42 +218,15 @@ impl Build<'_> {
 
     /// Marks the steps that use what stale steps make.
     ///
-    /// A step may use an output that no edge leads it to, so one pass is not enough. Undeclared
-    /// outputs count only in the first, or a step would be stale because of one that follows it.
+    /// A step may use an output that no edge leads it to, so one pass is not enough.
     fn spread(&self, survey: &mut Survey) {
-        let mut resolver = Resolver::new(&self.project.folder);
-        let mut declared = vec![Prospect::No; self.memory.places.len()];
-        let mut undeclared = declared.clone();
-        let file_of = |fact: FactId| match &self.memory.facts[fact as usize] {
-            (place, State::File { .. } | State::Symlink(_)) => Some(*place as usize),
-            _ => None,
-        };
-        let mut marks = vec![Prospect::No; survey.statuses.len()];
         let mut has_spread = true;
         while std::mem::take(&mut has_spread) {
             for &id in &survey.order {
+                let before = survey.status(id).runs;
                 self.inherit(id, &mut survey.statuses);
-                let Some(step) = self.project.step(id) else { continue };
-                let (status, past) =
-                    (&mut survey.statuses[id.index()], self.memory.steps.get(step.name));
-                let changes = |it: usize| {
-                    declared[it].max(if status.waits { undeclared[it] } else { Prospect::No })
-                };
-                if status.runs != Prospect::Yes && !self.fates.contains_key(&id) {
-                    let read = past.into_iter().flat_map(|it| it.saw.iter()).filter_map(file_of);
-                    status.expect(read.map(changes).max().unwrap_or_default());
-                }
-                let changes = status.changes_outputs();
-                if changes > std::mem::replace(&mut marks[id.index()], changes) {
-                    let index = |it| self.memory.places.get_index_of(&resolver.place(it));
-                    let outputs = step.outputs().filter_map(index);
-                    outputs.for_each(|it| declared[it] = changes.max(declared[it]));
-                    let left = past.into_iter().flat_map(|it| it.left.iter()).filter_map(file_of);
-                    left.for_each(|it| undeclared[it] = changes.max(undeclared[it]));
-                    has_spread = true;
-                }
+                has_spread |= survey.status(id).runs != before;
             }
-            undeclared.fill(Prospect::No);
         }
     }
 
@@ -252,6 +242,10 @@ impl Build<'_> {
             let restats = project.step(maker).is_some_and(|it| it.command.restat);
             runs = runs.max(statuses[maker.index()].changes_outputs());
             is_endless |= statuses[maker.index()].is_endless && !restats;
+        }
+        // Ninja would not run it, so it runs only if such a file turns out to have other bytes.
+        if !has_run && own.suppliers.iter().any(|it| statuses[it.index()].is_stale) {
+            runs = runs.max(Prospect::Perhaps);
         }
         if is_endless && project.step(id).is_some() && !has_run {
             runs = Prospect::Yes;

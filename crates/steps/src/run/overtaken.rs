@@ -128,7 +128,7 @@ impl Run<'_> {
         let makers = self.overtakers(step, &BY_NAME)?;
         Ok(self.order_after(makers, step, Link::Need)
             || by_listings
-                && self.order_after(self.overtakers(step, &[Sight::Listed])?, step, Link::Listing))
+                && self.order_after(self.overtakers(step, &[Sight::Listed])?, step, Link::Turn))
     }
 
     /// Passes over those that follow `step` by as strong a link. Returns whether any link is new.
@@ -205,9 +205,13 @@ impl Run<'_> {
                 let has_command = self.plan.steps[step].action.is_some();
                 self.reports.extend(has_command.then(|| self.report(step, News::Retracted)));
             }
-            let progress = &mut self.steps[step];
-            (progress.changes, progress.trial_view) = (Rc::default(), None);
-            progress.tried_after.clear();
+            self.steps[step].changes = Rc::default();
+        }
+        for (step, progress) in self.steps.iter_mut().enumerate() {
+            let is_open = |it: &usize| self.graph.state(*it) == State::Open;
+            if is_open(&step) || progress.tried_after.iter().any(is_open) {
+                (progress.tried_after, progress.trial_view) = Default::default();
+            }
         }
         self.held.retain(|it| self.graph.state(it.0) == State::Held);
         self.views.clear();

@@ -200,7 +200,8 @@ fn remove(disk: &mut Disk, path: &str) {
 ///
 /// `=TEXT` adds to that, `<PATH` adds a file or fails, and `?PATH` adds it if it exists. `>PATH`
 /// writes the text, and `+PATH` appends it. `-PATH` removes, and `*N` takes N GiB of memory.
-/// `@PREFIX` adds the files of the working folder whose names begin so, and `!` fails.
+/// `@PREFIX` adds the files of the working folder whose names begin so, and `%PREFIX` fails
+/// without any. `!` fails.
 pub(super) fn interpret(script: &str, disk: &mut Disk) -> Effects {
     let (mut effects, mut text) = (Effects::default(), String::new());
     for (sign, operand) in script.split_whitespace().map(|word| word.split_at(1)) {
@@ -212,8 +213,12 @@ pub(super) fn interpret(script: &str, disk: &mut Disk) -> Effects {
                 effects.observed += &format!("fb/{operand}\0");
             }
             "!" => return Effects { complaint: Some("error".into()), ..effects },
-            "@" => {
+            "@" | "%" => {
                 effects.observed += "lb\0";
+                if sign == "%" && !disk.keys().any(|it| it.starts_with(operand)) {
+                    effects.observed += &format!("mb/{operand}*\0");
+                    return Effects { complaint: Some(format!("no {operand}*")), ..effects };
+                }
                 for (name, content) in disk.iter().filter(|it| it.0.starts_with(operand)) {
                     text += content.as_deref().unwrap_or_default();
                     effects.observed += &format!("fb/{name}\0");

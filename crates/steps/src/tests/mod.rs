@@ -107,9 +107,9 @@ fn any_build_with_edges_left_out_leaves_what_it_would_with_all_of_them() {
     for seed in 0..2_000 {
         let mut random = StdRng::seed_from_u64(seed);
         let steps = Vec::from_iter((0..9).map(|step| {
-            let mut script = ["", "=x +log"].choose(&mut random).unwrap().to_string();
+            let mut script = format!(">o{step} {}", ["", "=x +log"].choose(&mut random).unwrap());
             for earlier in 0..step {
-                let read = ["<o", "?o", "<s", "?s", "@s", "@o"].choose(&mut random).unwrap();
+                let read = ["<o", "?o", "<s", "?s", "@s", "@o", "%s"].choose(&mut random).unwrap();
                 script.extend(random.random_bool(0.25).then(|| format!(" {read}{earlier}")));
             }
             let after = Vec::from_iter((0..step).filter(|_| random.random_bool(0.1)));

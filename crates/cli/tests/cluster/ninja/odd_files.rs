@@ -3,7 +3,6 @@
 use std::fs;
 
 use super::Site;
-use crate::harness::Running;
 
 #[test]
 fn all_that_steps_do_comes_back() {
@@ -187,8 +186,7 @@ fn a_step_that_runs_out_of_memory_gets_more_and_begins_with_that_next_time() {
     for (text, task_count) in [("one", 3), ("two", 2)] {
         site.write("src/a", text);
         let report = site.start_kiln(&[]).ok();
-        let tasks = site.cluster.command(&["tasks", "--json", report["job"].as_str().unwrap()]);
-        let tasks = Running::start(&mut { tasks }).ok();
+        let tasks = site.cluster.kiln(&["tasks", report["job"].as_str().unwrap()]).ok();
         assert_eq!(tasks["tasks"].as_array().unwrap().len(), task_count);
         assert_eq!(site.read("build/out"), text);
     }
