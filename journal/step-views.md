@@ -55,6 +55,8 @@ A test leaves most edges out of 2,000 random graphs with patterns, optional read
 
 The same kind of graphs on a real cluster, with edits between builds, found three more in 24 tries. A trial was not repeated when a step that it had seen was retracted. A failed pattern could not follow the same step twice.
 And a reader of an undeclared output was not known to be stale until the job had ended, so its own readers ran twice.
+Those fixes changed nothing: 13 of 24 still failed. The guess that a pattern looks only at its matches was wrong. With `xino`, an overlay looks up every name that it lists, so such a step seemed to need all the others.
+The sandbox now says which of those it left unread.
 
 ## What follows a `restat` step
 

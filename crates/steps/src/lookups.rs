@@ -7,11 +7,13 @@ use std::{collections::HashMap, iter, rc::Rc};
 pub(crate) enum Sight {
     /// It is a file or a symlink.
     Read,
+    /// It is a file in a folder that was listed, and none of its bytes were read.
+    Unread,
     Listed,
     Missed,
 }
 
-pub(crate) const SIGHTS: [Sight; 3] = [Sight::Read, Sight::Listed, Sight::Missed];
+pub(crate) const SIGHTS: [Sight; 4] = [Sight::Read, Sight::Unread, Sight::Listed, Sight::Missed];
 
 /// All that one command looked at, as the gaps between sorted numbers. Most take one byte.
 #[derive(Default)]
@@ -50,6 +52,7 @@ impl Paths {
         let number_of = |(letter, path)| {
             let sight = match letter {
                 "f" | "s" => Sight::Read,
+                "u" => Sight::Unread,
                 "l" => Sight::Listed,
                 "m" => Sight::Missed,
                 _ => return None,

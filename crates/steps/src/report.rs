@@ -14,7 +14,7 @@ pub enum News {
     /// It has ended.
     #[default]
     Ended,
-    /// It has ended, but a folder that it listed has gained names meanwhile. Whether that matters
+    /// It has ended, but a folder that it listed has changed meanwhile. Whether that matters
     /// is not known until the job ends.
     Provisional,
     /// It has the same effect after the steps in `also_after`. Only that run's observations count.

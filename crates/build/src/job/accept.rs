@@ -81,6 +81,7 @@ impl Job<'_, '_> {
             fetched.messages = self.build.mapping.inward(text).into();
         }
         let mut seen = self.read_observed(&fetched.observed);
+        self.unread.extend(seen.unread.iter().map(|&it| (id, it)));
         // Without an exit code, there is no telling what it looked for.
         self.is_outdated |= finished.outcome.is_err() && self.fetcher.shown.is_guessed();
         self.is_misguessed |= self.is_outdated;

@@ -15,6 +15,7 @@ use crate::{
 
 /// The letters with which the sandbox says what a step found.
 const FILE: u8 = b'f';
+const UNREAD: u8 = b'u';
 const FOLDER: u8 = b'd';
 const LISTED: u8 = b'l';
 const SYMLINK: u8 = b's';
@@ -28,7 +29,7 @@ impl Sightings {
     /// To be called when the build has changed what is at a step's `path`.
     pub fn forget(&mut self, path: &str) {
         let listed = paths::ancestors(path).map(|it| (LISTED, it));
-        for (kind, path) in [(FILE, path), (SYMLINK, path)].into_iter().chain(listed) {
+        for (kind, path) in [FILE, UNREAD, SYMLINK].map(|it| (it, path)).into_iter().chain(listed) {
             self.0.remove(&[&[kind], &path.as_bytes()[1..]].concat());
         }
     }
@@ -37,6 +38,8 @@ impl Sightings {
 #[derive(Default)]
 pub struct Seen {
     pub facts: Vec<FactId>,
+    /// Those of files that it only came across in a listing.
+    pub unread: Vec<FactId>,
     pub misses: Misses,
     /// What was left out of the folders that it listed.
     pub unlisted: Misses,
@@ -52,6 +55,7 @@ impl Job<'_, '_> {
                 sighting
             });
             seen.facts.extend(fact);
+            seen.unread.extend(fact.filter(|_| row[0] == UNREAD));
             if row[0] == LISTED { &mut seen.unlisted } else { &mut seen.misses }.extend(miss);
         }
         seen

@@ -38,6 +38,7 @@ impl Job<'_, '_> {
             return;
         }
         let (seen, build) = (self.read_observed(observed), &mut *self.build);
+        self.unread.extend(seen.unread.iter().map(|&it| (id, it)));
         let (name, memory) = (build.project.step(id).map_or("", |it| it.name), &mut build.memory);
         let Some(past) = memory.steps.get_mut(name).filter(|_| !self.is_misguessed) else { return };
         let place_of = |fact: FactId| memory.facts[fact as usize].0;
@@ -56,10 +57,18 @@ impl Job<'_, '_> {
         let (project, memory) = (&self.build.project, &mut self.build.memory);
         let ended = self.replaced.keys().filter(|it| is_whole || self.provisional.contains(it));
         for step in ended.filter_map(|&it| project.step(it)) {
+            let was_read = |fact: FactId| {
+                matches!(memory.facts[fact as usize].1, State::File { .. })
+                    && !self.unread.contains(&(step.id, fact))
+            };
+            let revise = |fact| {
+                revised[fact as usize]
+                    .map(|new| if new == fact || was_read(fact) { fact } else { new })
+            };
             if let Some(past) = memory.steps.get_mut(step.name)
-                && past.saw.iter().any(|it| revised[it as usize] != Some(it))
+                && past.saw.iter().any(|it| revise(it) != Some(it))
             {
-                past.saw = past.saw.iter().filter_map(|it| revised[it as usize]).collect();
+                past.saw = past.saw.iter().filter_map(revise).collect();
             }
         }
     }
@@ -74,6 +83,11 @@ impl Job<'_, '_> {
         Vec::from_iter((0..memory.facts.len() as FactId).map(|id| match memory.fact(id) {
             (place, State::Missing) if is_whole && self.writer.changed.contains(place) => {
                 (disk.state(place) == State::Missing).then_some(id)
+            }
+            (place, State::File { .. }) if is_whole && self.writer.changed.contains(place) => {
+                let (place, now) = (place.to_owned(), disk.state(place));
+                let is_builds = matches!(now, State::File { .. }) && !self.writer.is_edited(&place);
+                Some(if is_builds { memory.add_fact(&place, now) } else { id })
             }
             (place, State::Listing(names)) if made.contains_key(place) => {
                 let State::Listing(now) = disk.listing(place) else { return Some(id) };

@@ -27,7 +27,9 @@ impl Found {
                 add('m', &format!("{prefix}{name}"))?;
             }
             for (name, &child) in node.names.iter().filter(|it| !self.is_all_scratch(*it.1)) {
-                add(self.letter(child)?, &format!("{prefix}{name}"))?;
+                // An overlay itself looks up every name that it lists, so that shows no interest in a file.
+                let is_unread = node.listing.is_some() && self.node(child)?.was_read == Some(false);
+                add(if is_unread { 'u' } else { self.letter(child)? }, &format!("{prefix}{name}"))?;
                 to_visit.push((child, format!("{prefix}{name}/")));
             }
         }

@@ -89,7 +89,8 @@ impl Run<'_> {
     }
 
     fn accept(&mut self, step: usize, digest: u64, is_success: bool) -> Result<()> {
-        let is_provisional = is_success && !self.overtakers(step, &[Sight::Listed])?.is_empty();
+        let is_provisional =
+            is_success && !self.overtakers(step, &[Sight::Listed, Sight::Unread])?.is_empty();
         let progress = &self.steps[step];
         self.stamped.push(step);
         self.accepted = Changes::merge(vec![&self.accepted, &progress.changes]);

@@ -167,9 +167,14 @@ impl Run<'_> {
         Ok(!self.trials.to_start.is_empty())
     }
 
-    /// A trial that fails proves nothing, since the step may be meant to come first.
     pub(super) fn end_trial(&mut self, step: usize, ending: Ending) -> Result<()> {
-        let Ending::Exited(exit @ Exit { is_success: true, .. }) = ending else { return Ok(()) };
+        let Ending::Exited(exit @ Exit { is_success: true, .. }) = ending else {
+            // The step may be meant to come first, unless it read a file that is now out of date.
+            let progress = &self.steps[step];
+            let makers = self.makers(step, (&progress.lookups, &progress.view), &[Sight::Read])?;
+            self.trials.disproved.extend((!makers.is_empty()).then_some((step, makers)));
+            return Ok(());
+        };
         let lookups = self.paths.read(&exit.observed);
         let progress = &self.steps[step];
         if exit.effect != progress.effect {

@@ -215,6 +215,7 @@ pub(super) fn interpret(script: &str, disk: &mut Disk) -> Effects {
             "!" => return Effects { complaint: Some("error".into()), ..effects },
             "@" | "%" => {
                 effects.observed += "lb\0";
+                effects.observed.extend(disk.keys().map(|name| format!("ub/{name}\0")));
                 if sign == "%" && !disk.keys().any(|it| it.starts_with(operand)) {
                     effects.observed += &format!("mb/{operand}*\0");
                     return Effects { complaint: Some(format!("no {operand}*")), ..effects };

@@ -333,7 +333,7 @@ impl Details {
     /// None leads through a symlink. Needs `read`, and [`Command::observe`].
     pub async fn observations(&self) -> Result<Vec<(Seen, String)>> {
         let parse = |row: &str| match row.split_at_checked(1) {
-            Some(("f", path)) => Ok((Seen::File, path.into())),
+            Some(("f" | "u", path)) => Ok((Seen::File, path.into())),
             Some(("d", path)) => Ok((Seen::Folder, path.into())),
             Some(("l", path)) => Ok((Seen::Listed, path.into())),
             Some(("s", path)) => Ok((Seen::Symlink, path.into())),
