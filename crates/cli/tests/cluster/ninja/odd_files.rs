@@ -181,7 +181,7 @@ fn a_step_that_compares_times_sees_which_file_is_newer() {
 fn a_step_that_runs_out_of_memory_gets_more_and_begins_with_that_next_time() {
     let site = Site::start();
     site.describe(
-        "build out: do ../src/a\n  line = dd if=/dev/zero of=/dev/null bs=2100M count=1 iflag=fullblock; cp ../src/a out",
+        "build out: do ../src/a\n  line = dd if=/dev/zero of=/dev/null bs=2600M count=1 iflag=fullblock; cp ../src/a out",
     );
     for (text, task_count) in [("one", 3), ("two", 2)] {
         site.write("src/a", text);
