@@ -56,7 +56,7 @@ A test leaves most edges out of 2,000 random graphs with patterns, optional read
 The same kind of graphs on a real cluster, with edits between builds, found three more in 24 tries. A trial was not repeated when a step that it had seen was retracted. A failed pattern could not follow the same step twice.
 And a reader of an undeclared output was not known to be stale until the job had ended, so its own readers ran twice.
 Those fixes changed nothing: 13 of 24 still failed. The guess that a pattern looks only at its matches was wrong. With `xino`, an overlay looks up every name that it lists, so such a step seemed to need all the others.
-The sandbox now says which of those it left unread.
+The sandbox now says which of those it left unread. Then no output was wrong. One build still failed, as the file's maker had been left for a later job, so such a failure is now put off too.
 
 ## What follows a `restat` step
 
@@ -74,6 +74,6 @@ So the root logs one line for each step, with a digest of the result that counts
 - The root's cost for each step on a cluster has not been measured. It reads every step's list of observations.
 - A changed folder is stored again whole, since no host call edits a tree. Many steps with different views of one wide folder cost the product of the two.
 - Two steps that only list names in one folder, each with its own pattern, may be put in the wrong order.
-- A step that is overtaken by one of a later job, or of the user's machine, runs again with nothing undone.
+- A step that is overtaken by one of a later job, or of the user's machine, runs again with nothing undone. That put a second line in the log in 7 of those 24 tries.
 - At the limit on failures, if over 64 steps are under way, they get 2 s and are then cancelled. A guest cannot tell which have started.
 - A step that takes turns at a file leaves its own pool meanwhile.

@@ -81,8 +81,10 @@ pub struct Build<'a> {
     pub(crate) unfathomed: AHashSet<EdgeId>,
     /// The steps that failed for want of an old output, and are sent once more.
     pub(crate) retried: AHashSet<EdgeId>,
-    /// The steps that have ended twice.
-    pub(crate) repeated: AHashSet<EdgeId>,
+    /// The steps that lacked a file which a later job may make, each with how many steps had ended then.
+    pub(crate) put_off: AHashMap<EdgeId, usize>,
+    /// How often each step has ended.
+    pub(crate) end_counts: AHashMap<EdgeId, u32>,
     /// The steps that ran in this build, but whose results were thrown away. A later job may reuse those.
     pub(crate) ran_in_vain: AHashSet<EdgeId>,
     pub(crate) warned: AHashSet<String>,
@@ -126,7 +128,8 @@ impl<'a> Build<'a> {
             returned: AHashMap::new(),
             unfathomed: AHashSet::new(),
             retried: AHashSet::new(),
-            repeated: AHashSet::new(),
+            end_counts: AHashMap::new(),
+            put_off: AHashMap::new(),
             ran_in_vain: AHashSet::new(),
             warned: AHashSet::new(),
             total: 0,
@@ -251,7 +254,7 @@ impl<'a> Build<'a> {
     /// that only carry an order are among the latter, unless there is nothing else.
     pub(crate) fn runnable(&self, survey: &Survey) -> (Vec<EdgeId>, Vec<EdgeId>) {
         // A step that reads the output of one that follows it would stay in doubt for ever.
-        let sure = Some(self.runnable_if(survey, survey.deferred(&self.project)));
+        let sure = Some(self.runnable_if(survey, survey.deferred(self)));
         sure.filter(|it| *it != Default::default())
             .unwrap_or_else(|| self.runnable_if(survey, AHashSet::new()))
     }

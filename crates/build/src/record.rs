@@ -81,7 +81,7 @@ impl Logs {
 impl Build<'_> {
     pub(crate) fn report(&mut self, id: EdgeId, fate: Fate, messages: &[u8], failure: &[String]) {
         let Some(step) = self.project.step(id) else { return };
-        self.repeated.extend(self.fates.contains_key(&id).then_some(id));
+        *self.end_counts.entry(id).or_default() += 1;
         let known = self.fates.entry(id).or_insert(fate);
         if fate != Fate::Reused {
             *known = fate;

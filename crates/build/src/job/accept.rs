@@ -59,6 +59,7 @@ impl Job<'_, '_> {
     }
 
     fn tell_of_wait(&mut self, id: EdgeId, name: &str) {
+        self.held.insert(id);
         if let Some(step) = self.build.project.step(id)
             && self.build.warned.insert(name.into())
         {
@@ -92,14 +93,17 @@ impl Job<'_, '_> {
         let lacked_times = self.has_lacked_times(id, &finished, &seen, &fetched);
         let is_void = lacked_times || self.order.is_void(finished.step);
         let is_unstorable = failure.iter().any(|why| UNSTORABLE.iter().any(|it| why.contains(it)));
-        let is_odd =
-            !is_void && (is_unstorable || self.lacks_odd_name(&seen.facts, !failure.is_empty()));
+        let is_odd = !is_void && (is_unstorable || self.lacks_odd_name(&seen.facts));
         if is_odd {
             let facts = seen.facts.iter().map(|&it| self.build.memory.fact(it));
             let read = facts.filter(|it| matches!(it.1, State::File { .. } | State::Listing(_)));
             self.build.returned.insert(id, read.map(|it| it.0.into()).collect());
         }
-        if is_void || is_odd || self.is_sent_back(id, &mut seen, &fetched, !failure.is_empty()) {
+        if is_void
+            || is_odd
+            || self.is_sent_back(id, &mut seen, &fetched, !failure.is_empty())
+            || !failure.is_empty() && self.is_put_off(id)
+        {
             self.order.make_void(finished.step);
             self.build.ran_in_vain.extend((!finished.reused).then_some(id));
             return Ok(());

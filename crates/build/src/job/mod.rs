@@ -48,6 +48,8 @@ struct Job<'a, 'b> {
     replaced: AHashMap<EdgeId, Vec<(String, Old)>>,
     /// The steps that listed a folder while others added to it.
     provisional: AHashSet<EdgeId>,
+    /// Those that have failed for want of a file.
+    held: AHashSet<EdgeId>,
     /// The files that steps came across in listings, and did not read.
     unread: AHashSet<(EdgeId, FactId)>,
     fetcher: Arc<Fetcher>,
@@ -117,6 +119,7 @@ impl Build<'_> {
             order: Order::of(&plan),
             replaced: AHashMap::new(),
             provisional: AHashSet::new(),
+            held: AHashSet::new(),
             unread: AHashSet::new(),
             fetcher: fetcher.into(),
             writer,

@@ -76,14 +76,17 @@ impl Job<'_, '_> {
         all
     }
 
-    /// Whether a step may have lacked a file whose name is not UTF-8, which no tree can hold. The
-    /// sandbox does not say that one was looked for, so any failure beside one counts.
-    pub(super) fn lacks_odd_name(&self, facts: &[FactId], has_failed: bool) -> bool {
+    /// Whether a step lacked a file whose name is not UTF-8, which no tree can hold.
+    pub(super) fn lacks_odd_name(&self, facts: &[FactId]) -> bool {
         let is_odd = |entry: fs::DirEntry| entry.file_name().to_str().is_none();
-        facts.iter().map(|&it| self.build.memory.fact(it)).any(|(place, state)| {
-            (matches!(state, State::Listing(_)) || has_failed && *state == State::Folder)
-                && self.fetcher.shown.choice.has(place)
-                && fs::read_dir(place).is_ok_and(|it| it.flatten().any(is_odd))
+        let mut folders = facts.iter().filter_map(|&it| match self.build.memory.fact(it) {
+            (place, State::Listing(_)) => Some(place),
+            (place, State::Missing) if place.contains('\u{fffd}') => Some(paths::parent(place)),
+            _ => None,
+        });
+        folders.any(|folder| {
+            self.fetcher.shown.choice.has(folder)
+                && fs::read_dir(folder).is_ok_and(|it| it.flatten().any(is_odd))
         })
     }
 

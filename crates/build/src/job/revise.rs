@@ -23,6 +23,7 @@ impl Job<'_, '_> {
         let Some(replaced) = self.replaced.remove(&id) else { return Ok(()) };
         self.build.forget(id, self.logs)?;
         self.build.fates.remove(&id);
+        self.build.end_counts.entry(id).and_modify(|it| *it = it.saturating_sub(1));
         for (place, old) in replaced.into_iter().rev() {
             self.writer.restore(&place, old).at(&place)?;
             self.sightings.forget(&self.build.mapping.outward(&place));
@@ -30,6 +31,19 @@ impl Job<'_, '_> {
         self.resolver = Resolver::new(&self.build.project.folder);
         self.input_times = Default::default();
         Ok(())
+    }
+
+    /// Whether a step that failed gets another try, after those that this job could not run.
+    pub(super) fn is_put_off(&mut self, id: EdgeId) -> bool {
+        let (build, ended_count) = (&self.build, self.build.fates.len());
+        let is_left_out = |it| {
+            build.project.step(it).is_some()
+                && !self.planned.contains(&it)
+                && !build.fates.contains_key(&it)
+        };
+        self.held.contains(&id)
+            && (self.order.has_void() || self.survey.unsettled().any(is_left_out))
+            && self.build.put_off.insert(id, ended_count) < Some(ended_count)
     }
 
     /// Adds what a step looked at in its trial to what it is known to depend on.

@@ -17,8 +17,11 @@ use crate::{
     build::{Build, Fate},
     error::{Error, Result},
     logs::Logs,
-    project::{Project, timed_inputs},
+    project::timed_inputs,
 };
+
+/// Steps that read each other's outputs might never settle.
+const MAX_ENDS: u32 = 4;
 
 /// What the targets need.
 #[derive(Default)]
@@ -86,9 +89,12 @@ impl Survey {
     }
 
     /// The steps that are to be judged again once others have run, and all that use what they make.
-    pub fn deferred(&self, project: &Project) -> AHashSet<EdgeId> {
-        let is_in_doubt =
-            |it: &EdgeId| self.status(*it).runs == Prospect::Perhaps && project.step(*it).is_some();
+    pub fn deferred(&self, build: &Build) -> AHashSet<EdgeId> {
+        let project = &build.project;
+        let is_in_doubt = |it: &EdgeId| {
+            self.status(*it).runs == Prospect::Perhaps && project.step(*it).is_some()
+                || build.put_off.contains_key(it)
+        };
         let (mut deferred, mut count) =
             (AHashSet::from_iter(self.unsettled().filter(is_in_doubt)), 0);
         while std::mem::replace(&mut count, deferred.len()) < deferred.len() {
@@ -200,7 +206,7 @@ impl Build<'_> {
             // A job orders its own steps, but not those of other jobs, or of this machine.
             Some(_) => {
                 matches!(verdict, Verdict::AddedTo | Verdict::Replaced)
-                    && !self.repeated.contains(&id)
+                    && self.end_counts.get(&id) < Some(&MAX_ENDS)
                     && !self.runs_here(step)
             }
         };

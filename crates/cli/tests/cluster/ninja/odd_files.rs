@@ -142,7 +142,7 @@ fn a_name_that_is_not_utf_8_comes_back_and_is_found() {
     let site = Site::start();
     site.describe(
         "build a: do\n  line = mkdir d; echo text >d/`printf 'caf\\351'`; touch a\n\
-         build b: do a\n  line = cat d/`printf 'caf\\351'` >b\n\
+         build b: do a\n  line = cat d/`printf 'caf\\351'` >b || :\n\
          build c: do a\n  line = echo d/* >c",
     );
     assert!(site.assert_same_as_ninja(&[]));
@@ -190,4 +190,28 @@ fn a_step_that_runs_out_of_memory_gets_more_and_begins_with_that_next_time() {
         assert_eq!(tasks["tasks"].as_array().unwrap().len(), task_count);
         assert_eq!(site.read("build/out"), text);
     }
+}
+
+/// Gives the log of a step that reads the output of one that can only run after the first job.
+fn log_of_a_reader_of_a_later_job(ending: &str) -> String {
+    let site = Site::start();
+    site.describe(&format!(
+        "build first: do\n  line = touch first\n\
+         build late: do first\n  line = echo late >late\n\
+         build out: do\n  line = echo run >>log; cat late >out {ending}"
+    ));
+    site.kiln(&["--local", "late"]);
+    assert_eq!(site.read("build/out"), "late\n");
+    site.read("build/log")
+}
+
+#[test]
+fn a_step_that_fails_without_the_output_of_a_later_job_waits_for_that() {
+    assert_eq!(log_of_a_reader_of_a_later_job(""), "run\n");
+}
+
+#[test]
+#[should_panic = "it had its effects twice"]
+fn a_step_that_succeeds_without_the_output_of_a_later_job_has_its_effects_once() {
+    assert_eq!(log_of_a_reader_of_a_later_job("|| :"), "run\n", "it had its effects twice");
 }
