@@ -37,6 +37,9 @@ Copying every linked file up at the start would read all of a Cargo `target` fol
 it runs again with that file copied up and linked. Format 9 gave a third run all linked files. That would now include an image's, so each run adds only those that it changed, and all but the first share one limit on time.
 
 **`kiln ninja`** lays steps' rows over each other like any files (`crates/steps/src/hard_links.rs`). Linking a file moves the status change time at all of its names, so the client now knows its own writes by inode, and not by path.
+It mounts a table between its folders only if that has rows, since a table costs a lookup for each file found. A link that a step makes between two folders is in no table until the next job.
+Sending back all that read such a name would be simpler, but GN copies headers with `ln`. So only a step that changes the file, or looks at two of its names, waits (`build/job/links.rs`).
+For staleness, an inode in each file's state would make a copied checkout stale, and a source stale once a step links it. Each step has a digest of which of its places are one file instead.
 
 **Older results.** A record of format 9 never asked for a table, so it would match a tree that has one. Dropping old results is not enough: the task runs again on the old tree, gives the same digest,
 and so makes the old record count again. So the last step of the index has a new key too. Results of tasks that use no files and spawn nothing are kept, for their exact arguments.
@@ -56,8 +59,8 @@ A native command that wrote through one of those names took 0.2 and 0.3 s.
 ## Still open
 
 - A command's output has every name of a file that was copied up or linked, even one whose bytes have not changed. For a native command, removing a folder of linked files copies them up, which takes memory.
-- Names in two mounts are copies to a task's `Command` and to a step of `kiln ninja` (`a_step_sees_a_hard_link_between_*`), and in `kiln exec` if a mount's path leads through one of the image's symlinks.
-- `kiln ninja` does not take a step for stale because only links have changed, and leaves a link on the disk that a step has replaced with an equal copy.
+- Names in two mounts are copies to a task's `Command`, and in `kiln exec` if a mount's path leads through one of the image's symlinks.
+- `kiln ninja` leaves a link on the disk that a step has replaced with an equal copy.
 - A symlink with several names is several symlinks.
 - Nodes and clients of format 9 see copies, and the table as a folder. So a leader taints every result of such a node. To leave it unrecorded would not do, since a newer parent could be built on it.
 

@@ -354,6 +354,7 @@ impl<'a> Build<'a> {
     }
 
     fn save_memory(&mut self) {
+        self.note_links();
         if !self.is_all_here
             && let Err(error) =
                 MemoryFile::of(&self.project.folder).save(&mut self.memory, &self.disk)

@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// The checksum depends on this, so raising the version makes older files count as damaged.
-const CHECKSUM_CONTEXT: &str = "kiln build memory, version 2";
+const CHECKSUM_CONTEXT: &str = "kiln build memory, version 3";
 const KEEP_UNUSED: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// Indexes [`Memory::facts`].
@@ -51,6 +51,8 @@ pub struct PastStep {
     /// The places that it looked at, and did not change.
     pub saw: FactSet,
     pub left: FactSet,
+    /// A digest of the hard links among those, if there are any.
+    pub links: Option<[u8; 32]>,
     /// Whether it turned out that it cannot run on the cluster.
     pub runs_here: bool,
     /// Whether it left out a file without which Ninja runs it every time.

@@ -146,6 +146,7 @@ impl Build<'_> {
             key: self.key(step),
             saw: saw.into_iter().collect(),
             left: left.into_iter().collect(),
+            links: None,
             runs_here: self.returned.contains_key(&id)
                 || self.past(step).is_some_and(|it| it.runs_here),
             is_endless: step

@@ -90,25 +90,13 @@ impl Job<'_, '_> {
             return Ok(());
         }
         self.order.add(finished.step, &finished.also_after);
-        let lacked_times = self.has_lacked_times(id, &finished, &seen, &fetched);
-        let is_void = lacked_times || self.order.is_void(finished.step);
-        let is_unstorable = failure.iter().any(|why| UNSTORABLE.iter().any(|it| why.contains(it)));
-        let is_odd = !is_void && (is_unstorable || self.lacks_odd_name(&seen.facts));
-        if is_odd {
-            let facts = seen.facts.iter().map(|&it| self.build.memory.fact(it));
-            let read = facts.filter(|it| matches!(it.1, State::File { .. } | State::Listing(_)));
-            self.build.returned.insert(id, read.map(|it| it.0.into()).collect());
-        }
-        if is_void
-            || is_odd
-            || self.is_sent_back(id, &mut seen, &fetched, !failure.is_empty())
-            || !failure.is_empty() && self.is_put_off(id)
-        {
+        if self.must_run_again(id, &finished, &mut seen, &fetched) {
             self.order.make_void(finished.step);
             self.build.ran_in_vain.extend((!finished.reused).then_some(id));
             return Ok(());
         }
         self.build.forget(id, self.logs)?;
+        self.new_links.add(&fetched.changes, &self.fetcher.shown.choice);
         let Fetched { mut messages, changes, .. } = fetched;
         let removed = changes.iter().filter(|it| matches!(it.1, Change::Removed));
         let removed = AHashSet::from_iter(removed.map(|it| it.0.as_str()));
@@ -147,6 +135,31 @@ impl Job<'_, '_> {
         failure.extend(seen.misses.iter().map(|miss| format!("it looked for {miss}")));
         self.build.report(id, fate, &messages, &failure);
         Ok(())
+    }
+
+    fn must_run_again(
+        &mut self,
+        id: EdgeId,
+        finished: &Finished,
+        seen: &mut Seen,
+        fetched: &Fetched,
+    ) -> bool {
+        if self.has_lacked_times(id, finished, seen, fetched)
+            || self.order.is_void(finished.step)
+            || self.new_links.matter_to(&seen.facts, &fetched.changes, &self.build.memory)
+        {
+            return true;
+        }
+        let failure = failure_of(finished);
+        let is_unstorable = failure.iter().any(|why| UNSTORABLE.iter().any(|it| why.contains(it)));
+        if is_unstorable || self.lacks_odd_name(&seen.facts) {
+            let facts = seen.facts.iter().map(|&it| self.build.memory.fact(it));
+            let read = facts.filter(|it| matches!(it.1, State::File { .. } | State::Listing(_)));
+            self.build.returned.insert(id, read.map(|it| it.0.into()).collect());
+            return true;
+        }
+        self.is_sent_back(id, seen, fetched, failure.is_some())
+            || failure.is_some() && self.is_put_off(id)
     }
 
     fn has_lacked_times(

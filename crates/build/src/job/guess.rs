@@ -10,7 +10,7 @@ use crate::{
     build::Build,
     disk::State,
     paths::{self, Resolver},
-    stale::Survey,
+    stale::{LinkedFile, Survey},
 };
 
 /// Beside more steps than this a scan takes little time, and a wrong guess wastes much.
@@ -38,6 +38,10 @@ impl Build<'_> {
             {
                 places.extend(names.iter().map(|name| paths::join(place, name)));
             }
+        }
+        // Only a scan finds a file's other names.
+        if places.iter().any(|it| LinkedFile::at(it).is_some()) {
+            return None;
         }
         let mut expected = AHashSet::new();
         for place in &places {

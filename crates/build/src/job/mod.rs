@@ -2,6 +2,7 @@
 
 mod accept;
 mod guess;
+mod links;
 mod observed;
 mod order;
 mod plan;
@@ -15,6 +16,7 @@ use kiln_client::Client;
 use kiln_driver::{Finished, Follower};
 use kiln_ninja::{EdgeId, PathId};
 
+use links::NewLinks;
 use observed::Sightings;
 use order::Order;
 use tokio_util::task::AbortOnDropHandle;
@@ -55,6 +57,7 @@ struct Job<'a, 'b> {
     fetcher: Arc<Fetcher>,
     writer: Writer,
     sightings: Sightings,
+    new_links: NewLinks,
     /// The paths that each file spells out, if it is one of the project's scripts.
     script_paths: AHashMap<FactId, Vec<String>>,
     input_times: InputTimes,
@@ -70,6 +73,20 @@ struct Job<'a, 'b> {
 }
 
 impl Build<'_> {
+    /// Notes the steps whose programs or outputs would not be sent.
+    fn keeps_any_here(&mut self, survey: &Survey, edges: &[EdgeId], choice: &Choice) -> bool {
+        let mut resolver = Resolver::new(&self.project.folder);
+        let steps = self.stale_steps(survey, edges);
+        let staying = steps.filter(|step| {
+            choice.lacks_program_of(&step.command.line)
+                || !step.files().all(|it| choice.has(&resolver.place(it)))
+        });
+        let staying = Vec::from_iter(staying.map(|it| (it.id, Vec::new())));
+        let has_any = !staying.is_empty();
+        self.returned.extend(staying);
+        has_any
+    }
+
     pub(crate) async fn run_job(
         &mut self,
         client: &Client,
@@ -78,15 +95,8 @@ impl Build<'_> {
         logs: &mut Logs,
     ) -> Result<()> {
         let choice = Choice::make(&self.project, &self.options.dirs)?;
-        let mut resolver = Resolver::new(&self.project.folder);
-        let steps = self.stale_steps(survey, &edges);
-        let staying = steps.filter(|step| {
-            choice.lacks_program_of(&step.command.line)
-                || !step.files().all(|it| choice.has(&resolver.place(it)))
-        });
-        let staying = Vec::from_iter(staying.map(|it| (it.id, Vec::new())));
-        if !staying.is_empty() {
-            self.returned.extend(staying);
+        let resolver = Resolver::new(&self.project.folder);
+        if self.keeps_any_here(survey, &edges, &choice) {
             return Ok(());
         }
         if self.may_guess && self.image.is_none() && self.options.image.is_none() {
@@ -120,6 +130,7 @@ impl Build<'_> {
             replaced: AHashMap::new(),
             provisional: AHashSet::new(),
             held: AHashSet::new(),
+            new_links: NewLinks::default(),
             unread: AHashSet::new(),
             fetcher: fetcher.into(),
             writer,

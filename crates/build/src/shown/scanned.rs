@@ -13,7 +13,11 @@ use crate::{
 };
 
 #[derive(Default)]
-pub struct Scanned(Mutex<AHashMap<String, Folder>>);
+pub struct Scanned {
+    folders: Mutex<AHashMap<String, Folder>>,
+    /// The files that were sent, and have several names.
+    pub(super) linked: Mutex<Vec<String>>,
+}
 
 struct Folder {
     stat: Stat,
@@ -22,7 +26,7 @@ struct Folder {
 
 impl Scanned {
     pub fn add_folder(&self, place: &str, stat: Stat) {
-        self.0.lock().entry(place.into()).or_insert(Folder { stat, names: Vec::new() });
+        self.folders.lock().entry(place.into()).or_insert(Folder { stat, names: Vec::new() });
     }
 
     /// Notes an entry, whether or not it is sent. It passes over what a listing leaves out.
@@ -30,7 +34,7 @@ impl Scanned {
         let (folder, name) = paths::split(place);
         if !is_bookkeeping(name)
             && name != PYTHON_CACHE
-            && let Some(folder) = self.0.lock().get_mut(folder)
+            && let Some(folder) = self.folders.lock().get_mut(folder)
         {
             folder.names.push(name.into());
         }
@@ -38,19 +42,19 @@ impl Scanned {
 
     /// To be called when the build removes or replaces what is at `place`.
     pub fn forget(&self, place: &str) {
-        let mut folders = self.0.lock();
+        let mut folders = self.folders.lock();
         if folders.contains_key(place) {
             folders.retain(|it, _| !paths::is_within(it, place));
         }
     }
 
     pub fn names(&self, folder: &str) -> Option<Vec<String>> {
-        self.0.lock().get(folder).map(|it| it.names.clone())
+        self.folders.lock().get(folder).map(|it| it.names.clone())
     }
 
     /// Whether something else is now where this folder was. `None` if it was not scanned.
     pub fn is_replaced(&self, folder: &str) -> Option<bool> {
-        let then = self.0.lock().get(folder)?.stat;
+        let then = self.folders.lock().get(folder)?.stat;
         Some(stat(folder).is_ok_and(|it| (it.st_dev, it.st_ino) != (then.st_dev, then.st_ino)))
     }
 }

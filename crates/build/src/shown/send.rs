@@ -6,15 +6,20 @@ use futures::{StreamExt, TryStreamExt, stream};
 use kiln_client::Client;
 use kiln_driver::Inputs;
 use kiln_files::{IGNORE_FILE, LocalFiles, LocalPath};
-use kiln_format::times::{PathKey, row};
+use kiln_format::{
+    hard_links::{TABLE, Table, add_file},
+    times::{PathKey, row},
+};
 use kiln_objects::Progress;
 use kiln_types::{Handle, Item, Object, ObjectKind, TreeEntry};
+use rustix::fs::FileType;
 
 use super::{Shown, Withheld};
 use crate::{
     disk::{modified_ns, nanoseconds},
     error::{At, Error, Result, from_cluster},
     paths::{self, Mapping},
+    stale::LinkedFile,
 };
 
 const UPLOADS_AT_ONCE: usize = 16;
@@ -79,11 +84,31 @@ impl Shown {
             all.extend(entries);
             folders.insert(folder.into(), put_tree(client, all).await?);
         }
+        let table = self.links_between(mapping);
+        if !table.is_empty() {
+            folders.insert(format!("/{TABLE}"), put_tree(client, table).await?);
+        }
         let image = folders.remove("/").unwrap_or(image);
         let folders =
             BTreeMap::from_iter(folders.into_iter().map(|it| (mapping.outward(&it.0), it.1)));
         let times = self.send_times(client, mapping).await?;
         Ok(Inputs { image, folders: folders.into_iter().collect(), times })
+    }
+
+    /// The rows for the files that have names in several trees, none of which can say so.
+    fn links_between(&self, mapping: &Mapping) -> BTreeMap<String, Item> {
+        let mut files = BTreeMap::<_, BTreeMap<_, _>>::new();
+        let scanned = self.scanned.linked.lock();
+        for place in scanned.iter().chain(&self.choice.loose) {
+            let Some(file) = LinkedFile::at(place) else { continue };
+            let tree = paths::ancestors(place).find(|it| self.choice.folders.contains(*it));
+            files.entry(file).or_default().insert(mapping.outward(place), tree.unwrap_or(place));
+        }
+        let mut table = Table::new();
+        for names in files.values().filter(|it| it.values().min() != it.values().max()) {
+            add_file(&mut table, names.keys().map(|it| &it[1..]));
+        }
+        table.into_iter().map(|(name, to)| (name, Item::Symlink(to))).collect()
     }
 
     /// Stores the times of the files that were sent, if a step is to see those.
@@ -123,6 +148,10 @@ impl Shown {
             if let Some(place) = taken.filter(|_| !shown.timed.is_empty()) {
                 let time_ns = nanoseconds(stat.st_mtime, stat.st_mtime_nsec as i64);
                 shown.times_ns.lock().insert(place.into(), time_ns);
+            }
+            let is_linked = stat.st_nlink > 1 && FileType::from_raw_mode(stat.st_mode).is_file();
+            if let Some(place) = taken.filter(|_| is_linked) {
+                shown.scanned.linked.lock().push(place.into());
             }
             taken.is_some()
         }));

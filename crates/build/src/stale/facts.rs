@@ -6,6 +6,7 @@ use ahash::{AHashMap, AHashSet};
 use kiln_ninja::EdgeId;
 use rayon::prelude::*;
 
+use super::links::Links;
 use crate::{
     disk::{Disk, State},
     memory::{FactId, Memory, PastStep},
@@ -29,6 +30,7 @@ pub struct Facts<'a> {
     memory: &'a Memory,
     disk: &'a Disk,
     holds: Vec<bool>,
+    links: Links,
     /// Each edge's position in an order in which its inputs come first. Those that are not needed
     /// come last.
     positions: Vec<usize>,
@@ -50,7 +52,15 @@ impl<'a> Facts<'a> {
         let holds = (0..memory.facts.len() as FactId).into_par_iter().map(holds).collect();
         let mut positions = vec![usize::MAX; project.manifest.edges().len()];
         order.iter().enumerate().for_each(|(position, id)| positions[id.index()] = position);
-        Self { project, memory, disk, holds, positions, writers: OnceLock::new() }
+        Self {
+            project,
+            memory,
+            disk,
+            holds,
+            links: Links::read(memory),
+            positions,
+            writers: OnceLock::new(),
+        }
     }
 
     /// A difference does not count if a clean build would leave it too, because another step makes
@@ -62,7 +72,9 @@ impl<'a> Facts<'a> {
             self.was_left_by(place, |other| !self.needs(id, other))
                 || self.was_left_by(place, |_| true) && begins_as(place, state)
         };
-        if !past.left.iter().filter(is_broken).all(is_excused) {
+        if !past.left.iter().filter(is_broken).all(is_excused)
+            || self.links.digest(self.memory, past) != past.links
+        {
             return Verdict::Broken;
         }
         let mut worst = Verdict::Holds;

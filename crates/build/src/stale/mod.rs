@@ -1,6 +1,7 @@
 //! Finds the steps that may be stale, without scanning any folder or asking the cluster.
 
 mod facts;
+mod links;
 mod times;
 mod trust;
 
@@ -9,6 +10,7 @@ use std::collections::BTreeMap;
 use ahash::AHashSet;
 use facts::{Facts, Verdict};
 use kiln_ninja::{EdgeId, PathId};
+pub use links::LinkedFile;
 use rayon::prelude::*;
 use times::{Judgement, Times};
 pub use trust::Trust;

@@ -32,9 +32,7 @@ build seen: do parted linked ../src/a ../src/b
     site.assert_settled();
 }
 
-/// This is an open bug: see journal/hard-links.md.
 #[test]
-#[should_panic(expected = "they are two files")]
 fn a_step_sees_a_hard_link_between_the_source_folder_and_the_build_folder() {
     let site = Site::start();
     site.write("src/a", "1");
@@ -42,4 +40,31 @@ fn a_step_sees_a_hard_link_between_the_source_folder_and_the_build_folder() {
     fs::hard_link(site.path("src/a"), site.path("build/b")).unwrap();
     site.kiln(&[]);
     assert_eq!(site.read("build/seen"), "0\n", "they are two files");
+    site.assert_settled();
+}
+
+#[test]
+fn a_step_sees_a_link_to_a_source_that_an_earlier_step_made() {
+    let site = Site::start();
+    site.write("src/a", "1");
+    site.describe(
+        "build b: do ../src/a\n  line = ln ../src/a b\n\
+         build seen: do b\n  line = cat ../src/a b; test ../src/a -ef b; echo $$? >seen",
+    );
+    site.kiln(&[]);
+    assert_eq!(site.read("build/seen"), "0\n");
+    site.assert_settled();
+}
+
+#[test]
+fn a_step_is_stale_when_only_links_have_changed() {
+    let site = Site::start();
+    ["src/a", "src/b", "spare"].into_iter().for_each(|name| site.write(name, "1"));
+    site.describe("build seen: do\n  line = cat ../src/a ../src/b; test ../src/a -ef ../src/b; echo $$? >seen");
+    let built = || (site.kiln(&[]), site.assert_settled(), site.read("build/seen")).2;
+    assert_eq!(built(), "1\n");
+    assert!(site.run("ln", &["-f", "src/a", "src/b"]).0);
+    assert_eq!(built(), "0\n");
+    fs::rename(site.path("spare"), site.path("src/b")).unwrap();
+    assert_eq!(built(), "1\n");
 }
