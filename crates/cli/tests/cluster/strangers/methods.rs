@@ -41,6 +41,7 @@ const FOR_USERS: &[&str] = &[
     "store.ballast",
     "store.commit",
     "store.fetch",
+    "store.find_last_rack",
     "store.find_room",
     "store.fingerprints",
     "store.keep",
