@@ -31,14 +31,16 @@ const PROGRAM_BYTES_PER_S: f64 = 500e6;
 const MAX_PROGRAM_BYTES: u64 = 256 << 20;
 /// Read-ahead takes all of a hint before a read to have been skipped, so hints are kept short.
 const PIECE_BYTES: u64 = 1 << 20;
+const LONG_READ_BYTES: usize = 96 << 10;
 const WATCHED_PROGRAMS: usize = 64;
 const PROGRAM_START: &[u8] = b"\x7fELF";
 
 pub(super) struct Ahead {
     request_count: AtomicU64,
     is_cold: Notify,
-    /// How long its lookups that were not in memory have taken, and how many they were.
-    waits: Mutex<(Duration, u32)>,
+    /// The waits for lookups that were not in memory, which are about a round trip each.
+    pub(super) lookups: MeanWait,
+    long_reads: MeanWait,
     programs: Mutex<RecentMap<Hash, Program>>,
 }
 
@@ -48,13 +50,29 @@ struct Program {
     scattered_count: u32,
 }
 
+#[derive(Default)]
+pub(super) struct MeanWait(Mutex<(Duration, u32)>);
+
+impl MeanWait {
+    pub(super) fn add(&self, wait: Duration) {
+        let (total, count) = &mut *self.0.lock();
+        (*total, *count) = (*total + wait, count.saturating_add(1));
+    }
+
+    fn get(&self) -> Duration {
+        let (total, count) = *self.0.lock();
+        total / count.max(1)
+    }
+}
+
 impl Ahead {
     pub(super) fn new() -> Self {
-        let (request_count, is_cold, waits) = Default::default();
+        let (request_count, is_cold, lookups, long_reads) = Default::default();
         Self {
             request_count,
             is_cold,
-            waits,
+            lookups,
+            long_reads,
             programs: Mutex::new(RecentMap::new(WATCHED_PROGRAMS)),
         }
     }
@@ -66,15 +84,10 @@ impl Ahead {
         }
     }
 
-    /// A lookup has fetched a few kilobytes in this time.
-    pub(super) fn note_wait(&self, wait: Duration) {
-        let (total, count) = &mut *self.waits.lock();
-        (*total, *count) = (*total + wait, count.saturating_add(1));
-    }
-
-    fn round_trip(&self) -> Duration {
-        let (total, count) = *self.waits.lock();
-        total / count.max(1)
+    /// Whether round trips take most of its waiting. If bytes do, a wrong guess costs more than a
+    /// right one saves, and about half of the guesses in an image are wrong.
+    pub(super) fn is_bound_by_latency(&self) -> bool {
+        2 * self.lookups.get() >= self.long_reads.get()
     }
 
     /// Once the node turns out to be cold, fetches what the last such command found.
@@ -94,7 +107,16 @@ impl Ahead {
     }
 
     /// The command has read `bytes` from `start`. Gives the ranges that are now worth fetching.
-    pub(super) fn note_read(&self, blob: &Object, start: u64, bytes: &[u8]) -> Vec<Range<u64>> {
+    pub(super) fn note_read(
+        &self,
+        blob: &Object,
+        start: u64,
+        bytes: &[u8],
+        wait: Duration,
+    ) -> Vec<Range<u64>> {
+        if bytes.len() >= LONG_READ_BYTES {
+            self.long_reads.add(wait);
+        }
         let (hash, len_bytes) = (blob.handle.hash, blob.handle.len_bytes);
         let is_program =
             start == 0 && bytes.starts_with(PROGRAM_START) && len_bytes <= MAX_PROGRAM_BYTES;
@@ -103,8 +125,10 @@ impl Ahead {
         let Some(mut program) = programs.remove(&hash).or(new) else { return Vec::new() };
         program.scattered_count += u32::from(start != program.last_end);
         program.last_end = start + bytes.len() as u64;
-        let waited = self.round_trip() * program.scattered_count;
-        if waited.as_secs_f64() * PROGRAM_BYTES_PER_S < len_bytes as f64 {
+        let waited = self.lookups.get() * program.scattered_count;
+        if waited.as_secs_f64() * PROGRAM_BYTES_PER_S < len_bytes as f64
+            || !self.is_bound_by_latency()
+        {
             programs.insert(hash, program);
             return Vec::new();
         }
@@ -123,12 +147,14 @@ fn only_a_program_that_is_read_all_over_and_from_afar_is_fetched_whole() {
     let blob = Object { handle, home: kiln_types::Home::Unknown };
     let hinted_bytes = |first: &[u8], step_bytes: u64, round_trip_us: u64| {
         let (ahead, bytes) = (Ahead::new(), first.repeat(32 << 10));
-        ahead.note_wait(Duration::from_micros(round_trip_us));
-        let hints = (0..100).flat_map(|it| ahead.note_read(&blob, it * step_bytes, &bytes));
+        ahead.lookups.add(Duration::from_micros(round_trip_us));
+        let hints = (0..100).flat_map(|it| {
+            ahead.note_read(&blob, it * step_bytes, &bytes, Duration::from_millis(5))
+        });
         hints.map(|it| it.end - it.start).sum::<u64>()
     };
     assert_eq!(hinted_bytes(PROGRAM_START, 256 << 10, 4000), 32 << 20);
-    assert_eq!(hinted_bytes(PROGRAM_START, 256 << 10, 200), 0);
+    assert_eq!(hinted_bytes(PROGRAM_START, 256 << 10, 2000), 0);
     assert_eq!(hinted_bytes(PROGRAM_START, 128 << 10, 4000), 0);
     assert_eq!(hinted_bytes(b"data", 256 << 10, 4000), 0);
 }

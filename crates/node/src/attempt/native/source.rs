@@ -41,7 +41,7 @@ impl Source for StoreSource {
                 self.ahead.note_request();
                 let began = Instant::now();
                 let entry = Box::pin(host.fetch_entry(tree, name)).await?;
-                self.ahead.note_wait(began.elapsed());
+                self.ahead.lookups.add(began.elapsed());
                 entry
             }
         };
@@ -58,18 +58,20 @@ impl Source for StoreSource {
     }
 
     async fn read(&self, blob: &Object, range: Range<u64>) -> Result<Bytes, SourceError> {
-        let (host, start) = (self.host()?, range.start);
+        let (host, start, began) = (self.host()?, range.start, Instant::now());
         self.ahead.note_request();
         let bytes = host.fetch_range(blob, range).await?;
-        for range in self.ahead.note_read(blob, start, &bytes) {
+        for range in self.ahead.note_read(blob, start, &bytes, began.elapsed()) {
             _ = host.ahead.hint(blob, range);
         }
         Ok(bytes)
     }
 
     fn opening(&self, blob: &Object, ancestors: Ancestors) {
-        if let Ok(host) = self.host() {
-            host.ahead.note_file(blob, ancestors);
+        let (Ok(host), steps) = (self.host(), Vec::from_iter(ancestors)) else { return };
+        let image = host.attempt.spec().module.handle;
+        if self.ahead.is_bound_by_latency() || steps.last().is_none_or(|it| it.0.handle != image) {
+            host.ahead.note_file(blob, &mut steps.into_iter());
         }
     }
 }
