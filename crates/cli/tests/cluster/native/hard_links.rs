@@ -64,6 +64,8 @@ fn hard_links_hold_in_images_in_handles_between_mounts_and_for_a_task() {
     ] {
         assert_eq!(farm.printed(&[&handle, &file], script), stdout, "{script}");
     }
+    let behind_symlink = format!("--dir={}::/linked/file", farm.cluster.path("outside"));
+    assert_eq!(farm.printed(&[&behind_symlink], "printf 2 >> /linked/file; cat c"), "12");
     let over_b = format!("--dir={}::/src/b", farm.cluster.write("equal", "1"));
     assert_eq!(farm.printed(&[&over_b], "printf 2 >> sub/a; cat b"), "1");
     let mut task = farm.task(&[], "run_native", "printf 2345 >> b; cat sub/a");

@@ -4,6 +4,7 @@
 //! those, and `outputs` stores what it leaves. This file gives it its slot, its lease and its memory.
 
 mod ahead;
+mod links;
 mod outputs;
 mod setup;
 mod source;

@@ -7,16 +7,13 @@ use std::{
 
 use indexmap::IndexMap;
 use kiln_command::{Invocation, MAX_LIST_BYTES, strings_in};
-use kiln_format::{
-    hard_links::{TABLE, entries, table_of_list},
-    image,
-};
+use kiln_format::image;
 use kiln_native::{Command, Limits, Mount};
 use kiln_observation::{ObjectId, Recorder};
 use kiln_sandbox::Host;
 use kiln_types::{Failure, FailureKind, Item, ObjectKind, Spec};
 
-use super::{AttemptHost, NoResult};
+use super::{AttemptHost, NoResult, links};
 
 const DEFAULT_PATH: &str = "PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 const MAX_PROCESSES: u32 = 4096;
@@ -36,15 +33,13 @@ pub(super) async fn command(
     let about = inputs.find(image, image::FOLDER, ObjectKind::Tree).await?;
     let image_times = inputs.find(about, image::TIMES, ObjectKind::Tree).await?;
     let image_env = inputs.find(about, image::ENV, ObjectKind::Blob).await?;
+    let given = mounts.clone();
     if let Some(image) = image {
         inputs.resolve_mounts(image, &mut mounts).await?;
     }
 
     let linked = inputs.strings(settings.hard_links).await?;
-    if !linked.is_empty() {
-        let table = host.make_tree(entries(table_of_list(&linked))).await?;
-        mounts.push((format!("/{TABLE}"), inputs.recorder.hold(table)));
-    }
+    links::mount_table(host, inputs.recorder, &linked, &given, &mut mounts).await?;
     args.extend(inputs.strings(settings.more_args).await?);
     let (first_env, last_env) =
         (inputs.strings(image_env).await?, inputs.strings(settings.more_env).await?);
