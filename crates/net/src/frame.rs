@@ -150,11 +150,17 @@ fn header(kind: FrameKind, id: u64, body_bytes: usize) -> [u8; HEADER_BYTES] {
 pub(crate) struct FrameReader<R> {
     pipe: R,
     buffer: BytesMut,
+    taken_bytes: u64,
 }
 
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     pub fn new(pipe: R) -> Self {
-        Self { pipe, buffer: BytesMut::new() }
+        Self { pipe, buffer: BytesMut::new(), taken_bytes: 0 }
+    }
+
+    /// How many bytes it has read from its pipe.
+    pub fn read_bytes(&self) -> u64 {
+        self.taken_bytes + self.buffer.len() as u64
     }
 
     /// The next frame, or `None` if more bytes came but not a whole one. Cancel-safe.
@@ -197,6 +203,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             self.buffer.reserve(frame_bytes - self.buffer.len());
             return Ok(None);
         }
+        self.taken_bytes += frame_bytes as u64;
         let body = self.buffer.split_to(frame_bytes).freeze().slice(HEADER_BYTES..);
         if frame_bytes > READ_BYTES {
             // Otherwise an idle connection would pin the largest frame that it ever carried.

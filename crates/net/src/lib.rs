@@ -8,6 +8,7 @@ mod allowance;
 mod batcher;
 mod bounded;
 mod caller;
+mod canary;
 mod crowd;
 mod dialect;
 mod error;
@@ -31,6 +32,7 @@ use std::net::SocketAddr;
 
 pub use allowance::UserLimitsConfig;
 pub use batcher::Batcher;
+pub use canary::{Finding, examine};
 pub use dialect::{Dialect, Skew};
 pub use error::NetError;
 pub use forward::Forward;
@@ -42,7 +44,7 @@ pub use patience::Patience;
 pub use problems::{MAX_PROBLEM_BYTES, MAX_PROBLEMS, Problem, Problems};
 pub use router::Router;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-pub use stream::{Receiver, Sender};
+pub use stream::{Arrivals, Receiver, Sender};
 pub use tls::{
     Authority, Certified, Credential, CredentialError, Identity, Invitation, InvitationShare,
     Listener, PoolApplication, Principal, Revocations, Revoked, Runtimes, Server, Tls, pool_of,

@@ -4,6 +4,7 @@ use std::{marker::PhantomData, sync::Arc};
 
 use bytes::Bytes;
 use kiln_upgrade::Message;
+use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
     io::AsyncRead,
@@ -25,6 +26,17 @@ const MESSAGE_BYTES: usize = 1024;
 
 type UnreadMessage = (Bytes, OwnedSemaphorePermit);
 
+/// How much has come from a stream's other end, whether or not it has been read.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Arrivals {
+    /// Whole messages.
+    pub frames: u64,
+    /// Their bytes, and those of any part of the next.
+    pub bytes: u64,
+    /// Whether so much is unread that this end takes no more for now.
+    pub is_paused: bool,
+}
+
 /// Sends messages in order. When its last clone is dropped, what was sent is flushed and the
 /// peer's [`Receiver`] ends.
 pub struct Sender<T> {
@@ -34,6 +46,7 @@ pub struct Sender<T> {
 
 struct Sending {
     outbox: Arc<Outbox>,
+    arrivals: Arc<Mutex<Arrivals>>,
     dialect: Dialect,
     sent: Message,
     broken: CancellationToken,
@@ -55,7 +68,7 @@ impl<T: Serialize> Sender<T> {
     /// Queues `message` without waiting. Any error closes the stream, so it never has a gap.
     pub fn send(&self, message: &T) -> Result<(), NetError> {
         tracing::trace!(message_type = std::any::type_name::<T>(), "sending");
-        let Sending { outbox, dialect, sent, broken } = &*self.sending;
+        let Sending { outbox, dialect, sent, broken, .. } = &*self.sending;
         let frame = match broken.is_cancelled() || outbox.backlog_bytes() > BACKLOG_BYTES {
             true => Err(NetError::Closed),
             false => dialect.frame(FrameKind::Message, (), (*sent, message)),
@@ -66,6 +79,11 @@ impl<T: Serialize> Sender<T> {
     /// How much has been sent and not yet written.
     pub fn backlog_bytes(&self) -> usize {
         self.sending.outbox.backlog_bytes()
+    }
+
+    /// What has come the other way.
+    pub fn arrivals(&self) -> Arrivals {
+        *self.sending.arrivals.lock()
     }
 
     /// Closes the stream both ways at once, without flushing.
@@ -124,8 +142,14 @@ pub(crate) fn new<Out, In>(
 ) -> (Sender<Out>, Receiver<In>, impl Future<Output = ()>) {
     let (outbox, broken) = (Arc::<Outbox>::default(), CancellationToken::new());
     let (deliver, unread) = mpsc::unbounded_channel();
-    let sending =
-        Arc::new(Sending { outbox: outbox.clone(), dialect, sent, broken: broken.clone() });
+    let arrivals = Arc::<Mutex<Arrivals>>::default();
+    let sending = Arc::new(Sending {
+        outbox: outbox.clone(),
+        arrivals: arrivals.clone(),
+        dialect,
+        sent,
+        broken: broken.clone(),
+    });
     let receiver = Receiver {
         unread,
         broken: broken.clone(),
@@ -137,7 +161,7 @@ pub(crate) fn new<Out, In>(
     let guard = broken.clone().drop_guard();
     let drive = async move {
         let (reader, writer) = tokio::io::split(pipe);
-        let read = read(FrameReader::new(reader), deliver);
+        let read = read(FrameReader::new(reader), deliver, &arrivals);
         // A failed write must not cut off messages that have arrived and are still to be read.
         let write = async {
             if outbox.write_to(writer).await == Err(NetError::Silent) {
@@ -153,6 +177,7 @@ pub(crate) fn new<Out, In>(
 async fn read(
     mut reader: FrameReader<impl AsyncRead + Unpin>,
     deliver: mpsc::UnboundedSender<UnreadMessage>,
+    arrivals: &Mutex<Arrivals>,
 ) -> Option<()> {
     let budget_bytes = Arc::new(Semaphore::new(MAX_FRAME_BYTES));
     loop {
@@ -161,12 +186,16 @@ async fn read(
             () = deliver.closed() => return None,
             frame = reader.advance() => frame.ok()?,
         };
+        arrivals.lock().bytes = reader.read_bytes();
         let Some(frame) = frame else { continue };
         if frame.kind != FrameKind::Message {
             return None;
         }
         let cost_bytes = frame.body.len().max(MESSAGE_BYTES) as u32;
+        arrivals.lock().is_paused = budget_bytes.available_permits() < cost_bytes as usize;
         let permit = budget_bytes.clone().acquire_many_owned(cost_bytes).await.ok()?;
+        let mut arrivals = arrivals.lock();
+        (arrivals.frames, arrivals.is_paused) = (arrivals.frames + 1, false);
         deliver.send((frame.body, permit)).ok()?;
     }
 }

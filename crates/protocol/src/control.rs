@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     LeaderRef,
-    session::{FairShareRank, LoadReport, SessionId},
+    session::{FairShareRank, HealthCheck, LoadReport, SessionId},
 };
 
 /// The stream. Each frame carries a batch.
@@ -36,11 +36,15 @@ pub enum ControlRequest {
     /// Comes first, and says which session this connection belongs to.
     Attach { shard: ShardId, session: SessionId },
     /// Asks for a grant. `sent` is the node's own clock, which the leader only echoes.
-    Renew { sent: Duration, frames: Frames },
+    /// `received_bytes` have come on the data connection. A node of wire version 9 leaves that zero.
+    Renew { sent: Duration, frames: Frames, received_bytes: u64 },
     /// Answers [`ControlOrder::Confirm`]: no attempt that was stopped before it will start.
     Confirmed(u64),
     /// A load report that is not urgent. It shares a frame with a renewal.
     Load(LoadReport),
+    /// All the checks of its own health that the node now fails. They are sent here because the data
+    /// connection may be stuck for the same reason.
+    FailedChecks(Vec<HealthCheck>),
 }
 
 /// How many frames one end has sent and received on the session's data connection. By comparing
@@ -50,7 +54,7 @@ pub enum ControlRequest {
 pub struct Frames {
     /// Queued for the other end.
     pub sent: u64,
-    /// Received from the other end.
+    /// Arrived from the other end, or the greatest number if this end takes no more for now.
     pub received: u64,
 }
 

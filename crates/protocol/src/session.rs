@@ -77,7 +77,8 @@ pub enum NodeRequest {
     /// Lists this node's parent tasks that are computing rather than waiting for children. They
     /// count towards their users' shares.
     Computing(Vec<AttemptId>),
-    /// All the checks of its own health that the node now fails. A session begins with none.
+    /// The checks of its own health that the node fails, which must be known before its first load
+    /// report. Any list on the control connection overrides this.
     FailedChecks(Vec<HealthCheck>),
     /// How much more work the node wants.
     Load(LoadReport),
@@ -111,6 +112,8 @@ pub enum HealthCheck {
     Descriptors,
     /// Its machine gives it the memory that its guests are allowed.
     Memory,
+    /// Its link carries full packets.
+    LargePackets,
 }
 
 /// Who a node is, and what it is doing for the shard.

@@ -52,8 +52,8 @@ pub enum SchedulerEvent<'a> {
     NodeConnected { member: &'a RosterMember, uptime: Duration },
     /// A node's session has ended.
     NodeDisconnected(NodeId),
-    /// The node's session is about to be closed, because its data connection has stopped moving.
-    SessionStuck(NodeId),
+    /// The node's data connection has stopped moving.
+    SessionStalled(crate::Stall),
     /// A node has reported how much more work it wants.
     Load { node: NodeId, load: NodeLoad },
     /// A node has listed all its parent tasks that are computing, and not just waiting for children.

@@ -69,7 +69,7 @@ use crate::{
 pub use crate::{
     event::{Decision, SchedulerEvent},
     fairness::{Policy, UserShare},
-    quarantine::QuarantineReason,
+    quarantine::{QuarantineReason, Stall},
     reuse::{ReuseRequest, SearchQuery, SearchResult},
     shares::user_id,
 };
@@ -187,7 +187,7 @@ impl Scheduler {
                 self.quarantine.on_connected(node, uptime, now);
                 self.quarantine.review(ledger, farm, node, now, out);
             }
-            SchedulerEvent::SessionStuck(node) => self.quarantine.on_stuck(node, now),
+            SchedulerEvent::SessionStalled(stall) => self.quarantine.on_stall(stall, now),
             SchedulerEvent::NodeDisconnected(node) => {
                 farm.remove(node);
                 self.quarantine.on_disconnected(node);

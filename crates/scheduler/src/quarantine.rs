@@ -26,7 +26,7 @@ const CRASH_LOOP_RESTARTS: u32 = 3;
 const LEAST_BACKOFF: Duration = Duration::from_secs(10);
 /// Once a node has stayed up for this long, its restarts are forgotten.
 const STABLE_AFTER: Duration = Duration::from_secs(600);
-/// A session that sticks this soon after the last shows that a new connection is no cure.
+/// A session that stalls this soon after the last one stuck shows that a new connection is no cure.
 const STUCK_AGAIN_WITHIN: Duration = Duration::from_secs(30);
 /// How long a node then stays in quarantine.
 const STUCK_BACKOFF: Duration = Duration::from_secs(60);
@@ -40,6 +40,15 @@ pub(crate) struct Quarantine {
     /// The nodes that have had a session stick in this term. This outlasts their sessions.
     stuck: BTreeMap<NodeId, StuckNode>,
     reviewed_at: Option<Instant>,
+}
+
+/// A session whose data connection has stopped moving.
+#[derive(Clone, Copy, Debug)]
+pub struct Stall {
+    /// Whose session it is.
+    pub node: NodeId,
+    /// Whether that has lasted for so long that the session is about to be closed.
+    pub is_stuck: bool,
 }
 
 struct StuckNode {
@@ -110,15 +119,16 @@ impl Quarantine {
         }
     }
 
-    pub(crate) fn on_stuck(&mut self, node: NodeId, now: Instant) {
-        let again = |it: &mut StuckNode| {
-            if now < it.last_at + STUCK_AGAIN_WITHIN {
-                it.quarantined_until = now + STUCK_BACKOFF;
-            }
-            it.last_at = now;
-        };
-        let first = StuckNode { last_at: now, quarantined_until: now };
-        self.stuck.entry(node).and_modify(again).or_insert(first);
+    pub(crate) fn on_stall(&mut self, Stall { node, is_stuck }: Stall, now: Instant) {
+        let earlier = self.stuck.get_mut(&node);
+        if let Some(earlier) = earlier.filter(|it| now < it.last_at + STUCK_AGAIN_WITHIN) {
+            earlier.quarantined_until = now + STUCK_BACKOFF;
+            self.watch(node, now);
+        }
+        if is_stuck {
+            let first = StuckNode { last_at: now, quarantined_until: now };
+            self.stuck.entry(node).or_insert(first).last_at = now;
+        }
     }
 
     pub(crate) fn on_failed_checks(
@@ -127,10 +137,12 @@ impl Quarantine {
         failed: Vec<HealthCheck>,
         now: Instant,
     ) {
+        self.watch(node, now).failed_checks = failed;
+    }
+
+    fn watch(&mut self, node: NodeId, now: Instant) -> &mut WatchedNode {
         // A node that is not being watched has no recent restarts, so its uptime does not matter.
-        let watched =
-            self.watched.entry(node).or_insert_with(|| WatchedNode::new(Duration::ZERO, now));
-        watched.failed_checks = failed;
+        self.watched.entry(node).or_insert_with(|| WatchedNode::new(Duration::ZERO, now))
     }
 
     pub(crate) fn review_all(
@@ -253,6 +265,10 @@ impl fmt::Display for QuarantineReason {
             Self::Failed(HealthCheck::Peers) => {
                 f.write_str("many other nodes do not answer it; check its network and firewall")
             }
+            Self::Failed(HealthCheck::LargePackets) => f.write_str(
+                "large messages between it and other nodes do not get through, though small ones \
+                 do; check its MTU and firewall",
+            ),
             Self::Failed(HealthCheck::Disk) => f.write_str("its disk fails or hangs on writes"),
             Self::Failed(HealthCheck::Descriptors) => {
                 f.write_str("it has run out of file descriptors; raise its limit on open files")

@@ -12,6 +12,7 @@
 mod attempt;
 mod idle_limiter;
 mod lease;
+mod link_check;
 mod peer_check;
 mod session;
 mod signal;
@@ -116,6 +117,8 @@ struct WorkerShared {
     proxy: watch::Sender<Option<SocketAddr>>,
     down: watch::Sender<Arc<BTreeSet<SocketAddr>>>,
     peer_check: PeerCheck,
+    /// Set by [`link_check`].
+    loses_large_packets: std::sync::atomic::AtomicBool,
     draining: watch::Sender<bool>,
     /// Set by [`Order::Replaced`](kiln_protocol::session::Order::Replaced).
     replaced: watch::Sender<Option<Option<std::net::SocketAddr>>>,
@@ -140,6 +143,7 @@ impl Worker {
             proxy: watch::Sender::default(),
             down: watch::Sender::default(),
             peer_check: PeerCheck::default(),
+            loses_large_packets: false.into(),
             draining: watch::Sender::default(),
             replaced: watch::Sender::default(),
             revoked: watch::Sender::default(),
@@ -157,12 +161,14 @@ impl Worker {
         }
         tokio::spawn(self.0.clone().housekeep());
         tokio::spawn(self.0.clone().obey_stops());
+        tokio::spawn(link_check::run(self.0.clone()));
         tokio::spawn(peer_check::run(self.0.clone(), runner));
     }
 
     /// Lets leaders stop attempts while the node has no session. The stops are only passed on here,
     /// since the router's thread must never wait for the worker's lock.
     pub fn serve(&self, router: &mut Router) {
+        router.serve_canaries();
         let stops = self.0.stops.clone();
         router.on_call(move |_, call: StopFenced| {
             _ = stops.send(call);

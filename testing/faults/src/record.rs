@@ -346,6 +346,10 @@ pub enum Kind {
     CutLink,
     /// The clients' open connections stall at some request, which arrives when this ends. New ones work.
     LateRequests,
+    /// Each of its connections to other nodes stalls at the first large packet, as with a wrong MTU.
+    LoseLargePackets,
+    /// Connections to it that are open go on, and new ones get no answer, even for clients.
+    DropNewConnections,
 }
 
 impl Kind {
@@ -365,7 +369,7 @@ impl Kind {
 
     /// Whether the node keeps coming back for work that it cannot do, and must be quarantined.
     pub fn sickens(self) -> bool {
-        matches!(self, Self::CrashLoop | Self::CutFromPeers)
+        matches!(self, Self::CrashLoop | Self::CutFromPeers | Self::LoseLargePackets)
     }
 
     /// Whether the node still does all that it should, only late. That excuses no failed read or late stop.

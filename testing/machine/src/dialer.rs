@@ -27,7 +27,8 @@ impl Dialer {
     async fn round_trip(&self, to: SocketAddr) -> bool {
         let routes = [(self.machine, machine_at(to)), (machine_at(to), self.machine)];
         sleep(routes.iter().map(|&route| self.network.state().latency(route)).sum()).await;
-        !routes.iter().any(|&route| self.network.state().is_cut(route))
+        let state = self.network.state();
+        !state.drops_dials(routes[0]) && !routes.iter().any(|&route| state.is_cut(route))
     }
 }
 

@@ -65,6 +65,7 @@ struct RouteFaults {
     slow_until: Duration,
     delay_ms: u64,
     loses_large_until: Duration,
+    drops_dials_until: Duration,
     narrow_until: Duration,
     time_per_kib: Duration,
     /// When a narrow link will have carried all that it has been given.
@@ -125,6 +126,10 @@ impl NetworkState {
 
     pub fn is_cut(&self, route: (Machine, Machine)) -> bool {
         now() < self.link(route).cut_until
+    }
+
+    pub fn drops_dials(&self, route: (Machine, Machine)) -> bool {
+        now() < self.link(route).drops_dials_until
     }
 
     fn link(&self, route: (Machine, Machine)) -> RouteFaults {
@@ -236,6 +241,11 @@ impl SimNetwork {
 
     pub fn lose_large_packets(&self, from: Machine, to: Machine, until: Duration) {
         self.state().links.entry((from, to)).or_default().loses_large_until = until;
+    }
+
+    /// As a firewall does that lets only established connections through.
+    pub fn drop_dials(&self, from: Machine, to: Machine, until: Duration) {
+        self.state().links.entry((from, to)).or_default().drops_dials_until = until;
     }
 
     pub fn narrow(&self, from: Machine, to: Machine, time_per_kib: Duration, until: Duration) {

@@ -29,7 +29,7 @@ const FAULTS: &[(&str, InjectFault)] = &[
         (0..cluster.nodes.len()).for_each(|machine| faults.stall_disk(cluster, machine, length));
         faults.blackout = Some(now() + length);
     }),
-    ("faults: pause", Faults::pause),
+    ("faults: pause", |_, cluster, victim, length| Faults::pause(cluster, victim, length)),
     ("faults: cut off", |faults, cluster, victim, length| {
         faults.cut(cluster, &[victim], length, [true, true]);
     }),
@@ -60,6 +60,9 @@ const FAULTS: &[(&str, InjectFault)] = &[
             cluster.network.lose_large_packets(from, to, now() + length);
         }
         Faults::trouble_all(cluster, victim, length);
+    }),
+    ("faults: drop new connections", |_, cluster, victim, length| {
+        Faults::drop_new_connections(cluster, victim, length);
     }),
     ("faults: reset connections", |_, cluster, victim, _| {
         cluster.network.reset(victim);
@@ -172,7 +175,14 @@ impl Faults {
         self.corrupted.is_none_or(|it| it == victim)
     }
 
-    fn pause(&mut self, cluster: &mut SimCluster, victim: Machine, length: Duration) {
+    pub fn drop_new_connections(cluster: &SimCluster, victim: Machine, length: Duration) {
+        for from in 0..=cluster.nodes.len() {
+            cluster.network.drop_dials(from, victim, now() + length);
+        }
+        Self::trouble_all(cluster, victim, length);
+    }
+
+    pub fn pause(cluster: &mut SimCluster, victim: Machine, length: Duration) {
         let idle_until = &mut cluster.nodes[victim].idle_until;
         *idle_until = (now() + length).max(*idle_until);
         cluster.record_fault(victim, now() + length, Paused);
@@ -196,13 +206,13 @@ impl Faults {
             .for_each(|other| cluster.record_fault(other, now() + length, Bystander));
     }
 
-    fn links_of(cluster: &SimCluster, victim: Machine) -> Vec<(Machine, Machine)> {
+    pub fn links_of(cluster: &SimCluster, victim: Machine) -> Vec<(Machine, Machine)> {
         let others = (0..=cluster.nodes.len()).filter(|&other| other != victim);
         others.flat_map(|other| [(victim, other), (other, victim)]).collect()
     }
 
     /// Notes that `victim` may be out of reach, and so may any node if it leads.
-    fn trouble_all(cluster: &SimCluster, victim: Machine, length: Duration) {
+    pub fn trouble_all(cluster: &SimCluster, victim: Machine, length: Duration) {
         cluster.record_fault(victim, now() + length, Unreachable);
         (0..cluster.nodes.len())
             .for_each(|other| cluster.record_fault(other, now() + length, Bystander));

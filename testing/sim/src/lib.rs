@@ -5,6 +5,7 @@
 //! - `node` wires a node as the real binary does, with `workload`'s guests in place of WebAssembly.
 //! - `cluster` runs the nodes, `faults` harms them at random, and `operator` drains and forces them.
 //! - `changes` changes a shard's members, and aims faults at each step of that.
+//! - `half_working` has the faults that pings do not show, and their deadlines.
 //! - `commits` checks a run of consensus alone.
 //! - `history` is what clients and guests saw, and `check` holds it against the promises.
 
@@ -14,6 +15,7 @@ mod check;
 mod cluster;
 mod commits;
 mod faults;
+mod half_working;
 mod history;
 mod node;
 mod operator;

@@ -18,6 +18,8 @@ pub enum Scenario {
     Changes,
     /// The same changes and forced recoveries too, with consensus alone.
     Consensus,
+    /// Jobs, beside one lasting fault that pings do not show, or a slowness that must not be taken for one.
+    HalfWorking,
 }
 
 impl Scenario {
@@ -28,6 +30,7 @@ impl Scenario {
             Self::Rush => crate::run_rush(seed),
             Self::Changes => run_changes(seed, Layers::All),
             Self::Consensus => run_changes(seed, Layers::Consensus),
+            Self::HalfWorking => crate::half_working::run(seed),
         }
     }
 }

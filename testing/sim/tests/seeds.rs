@@ -59,6 +59,11 @@ fn no_job_is_lost_while_members_change() {
     assert_met(&totals, 10, &["changes: drain", "ambushes"]);
 }
 
+#[test]
+fn nodes_that_half_work_are_found_in_time_and_slow_ones_are_left_alone() {
+    assert_met(&check(Scenario::HalfWorking, &Vec::from_iter(0..24)), 200, &["jobs"]);
+}
+
 /// Each once found a bug (`journal/simulation.md`). The simulation has drawn its numbers differently
 /// since, so they now give other histories, and do not guard against those bugs.
 #[test]

@@ -11,8 +11,8 @@ use openraft::raft::{
 
 use super::wire::{
     Append, Appended, Appends, CreateReplica, DiskState, ForceRecover, ForceReplica, ForcingStep,
-    GetRoom, GetStatus, Initialize, InstallSnapshot, Probe, ProbeReply, RaftEnvelope, RequestVote,
-    SnapshotChunk, TransferLeader,
+    GetRoom, GetStatus, Initialize, InstallSnapshot, MakeWay, Probe, ProbeReply, RaftEnvelope,
+    RequestVote, SendCanary, SnapshotChunk, TransferLeader,
 };
 use crate::{
     LogCommand, ReplicaStatus, Replicas,
@@ -27,6 +27,7 @@ impl<C: LogCommand> Replicas<C> {
     pub fn serve(&self, router: &mut Router) {
         self.route_from_sender(router, |it| &it.envelope, Self::on_request_vote);
         self.route_from_sender(router, |it| &it.envelope, Self::on_transfer_leader);
+        self.route_from_sender(router, |it| &it.envelope, Self::on_make_way);
         self.route_from_sender(router, |it| &it.envelope, Self::on_heartbeat);
         self.route_from_sender(router, |it| &it.envelope, Self::on_snapshot_chunk);
         self.route_from_sender(router, |it| &it.envelope, Self::on_install_snapshot);
@@ -45,6 +46,8 @@ impl<C: LogCommand> Replicas<C> {
         self.route(router, Self::on_force_replica);
         self.route(router, Self::on_status);
         self.route(router, Self::on_get_room);
+        self.route(router, |this, SendCanary(to)| async move { this.network().canary(to).await });
+        router.serve_canaries();
         let this = self.clone();
         router.on_stream::<Appends, _>(move |peer, answers, appends| {
             let this = this.clone();
@@ -101,6 +104,12 @@ impl<C: LogCommand> Replicas<C> {
         // A campaign is a vote for oneself, which a replica below its floor must not cast.
         let running = self.recipient(&transfer.envelope).filter(|it| !it.is_behind())?;
         running.raft.handle_transfer_leader(transfer.request).await.ok()
+    }
+
+    async fn on_make_way(self, make_way: MakeWay) -> Option<TransferLeaderResponse<Types>> {
+        let MakeWay { envelope, request } = make_way;
+        self.recipient(&envelope)?.hand_overs.lock().note();
+        self.on_transfer_leader(TransferLeader { envelope, request }).await
     }
 
     async fn on_heartbeat(self, append: Append) -> Option<Appended> {

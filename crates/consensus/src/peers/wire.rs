@@ -48,6 +48,8 @@ calls! {
     ForceReplica => Result<(), String>, "enter_generation", Control, Node;
     GetStatus => Vec<crate::ReplicaStatus>, "status", Control, Anyone;
     GetRoom => Option<u64>, "room", Control, Node;
+    SendCanary => Result<(), kiln_net::NetError>, "send_canary", Control, Node;
+    MakeWay => Option<TransferLeaderResponse<Types>>, "make_way", Control, Node;
 }
 
 /// A leader's appends to one replica, in order.
@@ -83,6 +85,17 @@ pub(crate) struct TransferLeader {
     pub envelope: RaftEnvelope,
     pub request: TransferLeaderRequest<Types>,
 }
+
+/// The same, from a leader that has found itself unfit.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct MakeWay {
+    pub envelope: RaftEnvelope,
+    pub request: TransferLeaderRequest<Types>,
+}
+
+/// Asks a node to send a canary to this address, and to say how that went.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SendCanary(pub SocketAddr);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Append {

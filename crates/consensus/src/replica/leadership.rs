@@ -94,14 +94,14 @@ impl<C> Leadership<C> {
     }
 
     /// Transfers leadership to the first of `nodes` that can take it, and returns whether another
-    /// replica now leads.
+    /// replica now leads. It does not if that node only half works.
     pub async fn transfer_to(&self, nodes: &[NodeId]) -> bool {
         let running = &self.leader.running;
         let transfer_targets = running.transfer_targets();
         let target =
             nodes.iter().find_map(|node| transfer_targets.iter().find(|(_, it)| it == node));
         let Some(&(target, _)) = target else { return false };
-        running.transfer_leadership(target).await
+        running.is_fit(target).await && running.transfer_leadership(target).await
     }
 
     /// Names the nodes that are up, from which to replace a replica whose node stays silent. Each

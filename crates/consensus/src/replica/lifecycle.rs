@@ -306,7 +306,7 @@ impl<C: LogCommand> Lifecycle<C> {
         };
         let (raft, growth) = built.await.inspect_err(|_: &io::Error| log.close())?;
         let running =
-            Arc::new(RunningReplica::new(raft, log, handle.peers.me.node, identity, floor, growth));
+            Arc::new(RunningReplica::new(raft, log, &handle.peers, identity, floor, growth));
         handle.enter(ReplicaPhase::Running(running.clone()));
         _ = self.started.send(Replica { shard: handle.shard(), events }).await;
         Ok(ReplicaParts { running, event_sender, snapshots, writer })
@@ -325,6 +325,7 @@ impl<C: LogCommand> Lifecycle<C> {
             () = handle.until_superseded(&running.lineage) => LifecycleStep::Load,
             note = watchdog::until_removed(handle, &running) => LifecycleStep::Erase(note),
             never = watchdog::look_for_forcings(handle, &running) => match never {},
+            never = super::fitness::run(handle, &running) => match never {},
             never = scrub::run(handle, &running, &snapshots) => match never {},
             never = running.enable_elections_at_floor() => match never {},
             never = proposer::run(handle, &running, &event_sender) => match never {},

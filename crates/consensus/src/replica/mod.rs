@@ -5,9 +5,11 @@
 //!   `watchdog` notices a dead leader, `compaction` keeps the log short, and `scrub` checks the files.
 //! - While it leads, `proposer` passes the commands of its `leadership` to Raft, `membership`
 //!   changes the voters as `placement` chooses, `room` watches the disks, and `transfer` can hand the shard to another voter.
+//!   `fitness` does so if the leader only half works.
 
 mod compaction;
 mod event_sender;
+pub(crate) mod fitness;
 mod handle;
 pub(crate) mod leadership;
 mod lifecycle;

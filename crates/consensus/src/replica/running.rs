@@ -7,17 +7,21 @@ use std::{
     time::Duration,
 };
 
+use kiln_net::Network;
 use kiln_types::{NodeId, ShardIdentity};
 use openraft::{Instant as _, ReadPolicy, ServerState, async_runtime::WatchReceiver};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::sleep};
 
-use super::{placement::SizeRange, state_machine::Raft};
+use super::{fitness::HandOvers, placement::SizeRange, state_machine::Raft};
 use crate::{
     ConsensusConfig,
     config::{HEARTBEAT, QUORUM_TIMEOUT},
     lineage::{Lineage, MembersNote},
-    peers::wire::{ReplicaProgress, SnapshotId},
+    peers::{
+        Peers,
+        wire::{ReplicaProgress, SnapshotId},
+    },
     raft::{LogId, Membership, Metrics, RaftMember, ReplicaId},
     recovery::rule,
     storage::{RaftLog, ReplicaIdentity},
@@ -27,6 +31,7 @@ pub(crate) struct RunningReplica {
     pub raft: Raft,
     pub log: RaftLog,
     pub node: NodeId,
+    pub network: Network,
     pub shard: ShardIdentity,
     pub lineage: Lineage,
     /// See [`ReplicaIdentity::planned_count`].
@@ -40,6 +45,9 @@ pub(crate) struct RunningReplica {
     pub changing: tokio::sync::Mutex<()>,
     /// Set by the watchdog, when no other replica has answered its probes.
     pub is_alone: AtomicBool,
+    /// Whether it has found itself unfit to lead, and lets the others elect one of themselves.
+    pub abstains: AtomicBool,
+    pub hand_overs: Mutex<HandOvers>,
     /// See [`ReplicaIdentity::owed`].
     owed: Option<LogId>,
     /// See [`rule::Floor::log`]. It is cleared once it has been reached.
@@ -50,7 +58,7 @@ impl RunningReplica {
     pub fn new(
         raft: Raft,
         log: RaftLog,
-        node: NodeId,
+        peers: &Peers,
         identity: ReplicaIdentity,
         floor: Option<LogId>,
         growth: Arc<Notify>,
@@ -58,7 +66,8 @@ impl RunningReplica {
         Self {
             raft,
             log,
-            node,
+            node: peers.me.node,
+            network: peers.network.clone(),
             shard: identity.shard,
             lineage: identity.lineage(),
             planned_count: identity.planned_count,
@@ -68,6 +77,8 @@ impl RunningReplica {
             growth,
             changing: tokio::sync::Mutex::default(),
             is_alone: AtomicBool::new(false),
+            abstains: AtomicBool::new(false),
+            hand_overs: Mutex::default(),
             floor: Mutex::new(floor),
         }
     }

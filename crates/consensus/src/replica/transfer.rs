@@ -37,11 +37,12 @@ impl RunningReplica {
         if self.raft.trigger().transfer_leader(target).await.is_err() {
             return false;
         }
-        let succeeded = async {
-            while self.metric(|it| it.current_leader.is_none_or(|leader| leader == it.id)) {
-                sleep(HEARTBEAT / 10).await;
-            }
-        };
-        timeout(ELECTION_MAX, succeeded).await.is_ok()
+        timeout(ELECTION_MAX, self.until_another_leads()).await.is_ok()
+    }
+
+    pub(super) async fn until_another_leads(&self) {
+        while self.metric(|it| it.current_leader.is_none_or(|leader| leader == it.id)) {
+            sleep(HEARTBEAT / 10).await;
+        }
     }
 }

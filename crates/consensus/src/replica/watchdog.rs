@@ -141,7 +141,7 @@ async fn hasten_election(
     first_term: Option<u64>,
     cut_off: Option<NodeId>,
 ) {
-    let Some(vote) = own.vote else { return };
+    let Some(vote) = own.vote.filter(|_| !running.abstains.load(Relaxed)) else { return };
     let voters: Vec<_> = round.replicas().filter(|it| is_voter(&own.members, it.id)).collect();
     if voters.len() * 2 <= own.members.voter_ids().count() || voters.iter().any(|it| it.led) {
         return;

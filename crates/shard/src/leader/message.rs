@@ -52,8 +52,6 @@ pub(crate) enum FromNode {
     },
     /// A frame has come on the data connection. `room` is reserved in the log for its commands.
     Requests { node: NodeId, session: SessionId, requests: Vec<NodeRequest>, room: Reservation },
-    /// The data connection's next frame has come, but must wait for room in the log.
-    HeldBack { node: NodeId, session: SessionId },
     /// The node has opened the session's control connection.
     Attach { node: NodeId, session: SessionId, orders: ControlOrders },
     /// A frame has come on the control connection.

@@ -9,11 +9,15 @@ use kiln_protocol::{
     session::{Hello, LoadReport, NodeRequest, Order, SessionId},
     trust::REGISTRY_SHARD,
 };
-use kiln_scheduler::SchedulerEvent;
+use kiln_scheduler::{SchedulerEvent, Stall};
 use kiln_types::{AttemptId, Incarnation, NodeId, NodeRef, ShardId, TaskId};
 use tokio::time::Instant;
 
-use super::{AfterCommit, FromNode, Leader, message::ReplySender, sessions::Orders};
+use super::{
+    AfterCommit, FromNode, Leader,
+    message::ReplySender,
+    sessions::{Orders, flow::Flow},
+};
 use crate::state::{ShardState, StateChange};
 
 impl Leader {
@@ -25,11 +29,6 @@ impl Leader {
             FromNode::Requests { node, session, requests, room } => {
                 self.on_requests(state, node, session, requests);
                 self.proposals.keep_until_committed(room);
-            }
-            FromNode::HeldBack { node, session } => {
-                if let Some(channels) = self.sessions.channels(node, session) {
-                    channels.note_held_back();
-                }
             }
             FromNode::Attach { node, session, orders } => {
                 match self.sessions.channels(node, session) {
@@ -131,7 +130,7 @@ impl Leader {
         requests: Vec<NodeRequest>,
     ) {
         let Some(channels) = self.sessions.channels(node, session) else { return };
-        channels.count_received_frame();
+        let has_checks_by_control = channels.has_checks_by_control;
         for request in requests {
             match request {
                 NodeRequest::Hello(_) => return self.close_session(state, node),
@@ -145,6 +144,7 @@ impl Leader {
                 NodeRequest::Computing(parents) => {
                     self.tell_scheduler(state, SchedulerEvent::Computing { node, parents })
                 }
+                NodeRequest::FailedChecks(_) if has_checks_by_control => {}
                 NodeRequest::FailedChecks(failed) => {
                     self.tell_scheduler(state, SchedulerEvent::FailedChecks { node, failed });
                 }
@@ -169,10 +169,21 @@ impl Leader {
                 ControlRequest::Attach { .. } => {}
                 ControlRequest::Confirmed(through) => self.cancels.confirm_fences(sender, through),
                 ControlRequest::Load(report) => self.on_load(state, node, session, report),
-                ControlRequest::Renew { sent, frames } => {
-                    if self.sessions.channels(node, session).is_some_and(|it| it.is_stuck(frames)) {
+                ControlRequest::FailedChecks(failed) => {
+                    if let Some(channels) = self.sessions.channels(node, session) {
+                        channels.has_checks_by_control = true;
+                    }
+                    self.tell_scheduler(state, SchedulerEvent::FailedChecks { node, failed });
+                }
+                ControlRequest::Renew { sent, frames, received_bytes } => {
+                    let channels = self.sessions.channels(node, session);
+                    let flow = channels.map_or(Flow::Moving, |it| it.flow(frames, received_bytes));
+                    if flow != Flow::Moving {
+                        let stall = Stall { node, is_stuck: flow == Flow::Stuck };
+                        self.tell_scheduler(state, SchedulerEvent::SessionStalled(stall));
+                    }
+                    if flow == Flow::Stuck {
                         tracing::warn!(address = %sender.address, "closing a session that is stuck");
-                        self.tell_scheduler(state, SchedulerEvent::SessionStuck(node));
                         return self.close_session(state, node);
                     }
                     self.leases.request(&self.io, &self.sessions, node, session, sent);

@@ -1,8 +1,7 @@
 //! Reads a node's two connections, and passes what arrives on them to the shard's leader.
 
-use std::{pin::pin, sync::Arc};
+use std::sync::Arc;
 
-use futures::FutureExt;
 use kiln_net::{Peer, Receiver, Sender};
 use kiln_protocol::{
     control::{ControlOrder, ControlRequest},
@@ -45,14 +44,7 @@ impl LocalShards {
         let welcome = inbox.call(|reply| FromNode::Hello { hello, outlived: known, orders, reply });
         let Ok(session) = welcome.await else { return };
         while let Some(batch) = requests.recv().await {
-            let mut room = pin!(inbox.log_budget.reserve(&batch));
-            let room = match room.as_mut().now_or_never() {
-                Some(room) => room,
-                None => {
-                    inbox.tell(FromNode::HeldBack { node, session }).await;
-                    room.await
-                }
-            };
+            let room = inbox.log_budget.reserve(&batch).await;
             inbox.tell(FromNode::Requests { node, session, requests: batch, room }).await;
         }
         inbox.tell(FromNode::HangUp { node, session }).await;

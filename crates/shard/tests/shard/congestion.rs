@@ -193,3 +193,20 @@ async fn a_report_too_large_for_the_log_fails_its_task_and_not_its_shard() {
     assert_eq!(rig.finish(rig.submit(2, "small_job").await).await.outcome, success(0));
     assert_eq!(rig.term(), term);
 }
+
+/// Each frame takes twice as long as a lease to cross a link of 1 Mbit/s.
+#[tokio::test(start_paused = true)]
+async fn large_messages_on_a_slow_link_get_no_node_quarantined() {
+    for (root, child, count) in [("large_results", "large", 8), ("large_arguments", "endless", 4)] {
+        let Farm { rig, node, .. } = Farm::start().await;
+        [&node.uplink, &node.downlink].iter().for_each(|wire| wire.slow_down_by(8));
+        rig.submit(3, root).await;
+        for _ in 0..150 {
+            sleep(SECOND).await;
+            let roster = rig.call(&kiln_protocol::GetRoster { shard: crate::rig::SHARD }).await;
+            assert!(roster.nodes.iter().all(|it| it.connected && !it.quarantined), "{roster:?}");
+        }
+        assert_eq!(node.runs(child).len(), count);
+        assert!(node.runs("bystander")[0].ended.is_none());
+    }
+}

@@ -187,14 +187,19 @@ impl Transport for Node {
 /// One direction of a link. Its connections take turns, a packet at a time.
 #[derive(Default)]
 pub struct Wire {
-    is_slow: AtomicBool,
+    time_per_byte: Mutex<Duration>,
     packet_count: AtomicUsize,
     turn: tokio::sync::Mutex<()>,
 }
 
 impl Wire {
     pub fn slow_down(&self) {
-        self.is_slow.store(true, Relaxed);
+        self.slow_down_by(1);
+    }
+
+    /// Leaves it a megabyte a second, divided by `factor`.
+    pub fn slow_down_by(&self, factor: u32) {
+        *self.time_per_byte.lock() = TIME_PER_BYTE * factor;
     }
 
     pub fn packet_count(&self) -> usize {
@@ -209,9 +214,10 @@ impl Wire {
         let mut packet = vec![0; PACKET_BYTES];
         while let len_bytes @ 1.. = from.read(&mut packet).await? {
             self.packet_count.fetch_add(1, Relaxed);
-            if self.is_slow.load(Relaxed) {
+            let time_per_byte = *self.time_per_byte.lock();
+            if !time_per_byte.is_zero() {
                 let _turn = self.turn.lock().await;
-                sleep(TIME_PER_BYTE * len_bytes as u32).await;
+                sleep(time_per_byte * len_bytes as u32).await;
             }
             to.write_all(&packet[..len_bytes]).await?;
         }

@@ -466,7 +466,10 @@ impl Worker {
     }
 
     fn renew(&self, frames: Frames) {
-        self.control.0.send(&vec![ControlRequest::Renew { sent: Duration::ZERO, frames }]).unwrap();
+        self.control
+            .0
+            .send(&vec![ControlRequest::Renew { sent: Duration::ZERO, frames, received_bytes: 0 }])
+            .unwrap();
     }
 
     /// Asks for a grant, and says whether one comes.

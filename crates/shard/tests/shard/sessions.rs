@@ -111,9 +111,7 @@ async fn a_session_whose_data_connection_fails_alone_is_closed() {
     assert!(began.elapsed() > RUN_LEASE);
 }
 
-/// An open bug: see `journal/bugs/working-parent-hides-a-stuck-session.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic = "its session is still open"]
 async fn a_nodes_own_frames_do_not_hide_that_its_orders_are_stuck() {
     let rig = Rig::start().await;
     let (mut worker, began) = (rig.worker().await, Instant::now());

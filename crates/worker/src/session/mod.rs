@@ -8,7 +8,7 @@ mod control;
 
 use std::{pin::Pin, sync::Arc, time::Duration};
 
-use kiln_net::{NetError, Receiver, Sender};
+use kiln_net::{Arrivals, NetError, Receiver, Sender};
 use kiln_protocol::{
     LeaderRef,
     control::{ControlOrder, ControlRequest, ControlStream, Frames},
@@ -84,7 +84,9 @@ struct OpenSession<'a> {
     last_heard: Instant,
     unanswered_renewals: u32,
     may_send: bool,
-    frames: Frames,
+    sent_frames: u64,
+    /// The leader does not count the frame of a challenge.
+    was_challenged: bool,
     /// Orders that came with the welcome.
     first_orders: Vec<Order>,
     unsent: Vec<NodeRequest>,
@@ -131,7 +133,8 @@ impl<'a> OpenSession<'a> {
             last_heard: Instant::now(),
             unanswered_renewals: 0,
             may_send: false,
-            frames: Frames { sent: 0, received: 1 },
+            sent_frames: 0,
+            was_challenged: false,
             first_orders: Vec::new(),
             unsent: Vec::new(),
             starts_seen: 0,
@@ -146,6 +149,7 @@ impl<'a> OpenSession<'a> {
 
         open.first_orders = open.say_hello().await?;
         if let [Order::Challenge] = open.first_orders[..] {
+            open.was_challenged = true;
             open.first_orders = open.say_hello().await?;
         }
         match open.first_orders.first() {
@@ -210,7 +214,6 @@ impl<'a> OpenSession<'a> {
                 }
                 orders = self.orders.recv() => {
                     (self.unanswered_renewals, self.may_send) = (0, true);
-                    self.frames.received += 1;
                     self.handle_orders(orders.ok_or(NetError::Closed)?, runner).await?;
                 }
                 Some(Ok(silent)) = self.probes.join_next() => {
@@ -270,9 +273,15 @@ impl<'a> OpenSession<'a> {
         if self.shared.peer_check.has_failed() {
             failed.push(HealthCheck::Peers);
         }
+        if self.shared.loses_large_packets.load(std::sync::atomic::Ordering::Relaxed) {
+            failed.push(HealthCheck::LargePackets);
+        }
         if failed != self.reported_checks {
             self.reported_checks.clone_from(&failed);
-            self.unsent.push(NodeRequest::FailedChecks(failed));
+            if self.reported.is_none() {
+                self.unsent.push(NodeRequest::FailedChecks(failed.clone()));
+            }
+            self.control.unsent.push(ControlRequest::FailedChecks(failed));
         }
     }
 
@@ -283,7 +292,10 @@ impl<'a> OpenSession<'a> {
             return Err(NetError::Silent);
         }
         let sent = self.shared.config.clock.now();
-        self.control.unsent.push(ControlRequest::Renew { sent, frames: self.frames });
+        let Arrivals { frames, bytes: received_bytes, is_paused } = self.requests.arrivals();
+        let received = if is_paused { u64::MAX } else { frames - u64::from(self.was_challenged) };
+        let frames = Frames { sent: self.sent_frames, received };
+        self.control.unsent.push(ControlRequest::Renew { sent, frames, received_bytes });
         self.unanswered_renewals += 1;
         self.renewal.as_mut().reset(self.shared.next_tick(RENEW_EVERY));
         Ok(())
@@ -432,7 +444,7 @@ impl<'a> OpenSession<'a> {
                 return Ok(());
             }
             self.requests.send(&std::mem::take(&mut self.unsent))?;
-            self.frames.sent += 1;
+            self.sent_frames += 1;
             self.frames_end = self.frames_end.max(Instant::now()) + FRAME_GAP;
         }
     }

@@ -52,7 +52,7 @@ impl Cluster {
         let everyone = Vec::from_iter(0..self.len());
         let others = Vec::from_iter(everyone.iter().copied().filter(|&other| other != node));
         Ok(match kind {
-            Kind::Isolate | Kind::IsolateLeader | Kind::SlowLink => {
+            Kind::Isolate | Kind::IsolateLeader | Kind::SlowLink | Kind::LoseLargePackets => {
                 self.sever(kind, &[node], &others)
             }
             Kind::Mute => self.cut(kind, vec![node], links(&[node], &others)),
@@ -74,6 +74,7 @@ impl Cluster {
                 self.cut_link(node, leader.unwrap_or(others[0]))
             }
             Kind::LateRequests => self.cut(kind, Vec::new(), BTreeSet::new()),
+            Kind::DropNewConnections => self.cut(kind, vec![node], links(&[node], &[node])),
             Kind::KillAll => self.harm(kind, everyone).await?,
             _ => self.harm(kind, vec![node]).await?,
         })
@@ -117,6 +118,8 @@ impl Cluster {
         let effect = match kind {
             Kind::SlowLink => Effect::Slows,
             Kind::LateRequests => Effect::StallsClients,
+            Kind::LoseLargePackets => Effect::HoldsLarge,
+            Kind::DropNewConnections => Effect::HoldsNew,
             _ => Effect::Holds,
         };
         let (from_s, cut) = (now_s(), Some(self.wires.cut(&links, effect)));

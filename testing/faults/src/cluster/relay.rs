@@ -36,6 +36,7 @@ const SLOW_LINK_DELAY: Duration = Duration::from_millis(50);
 const WRITES_BEFORE_STALL: usize = 3;
 /// What follows a late request is later still, so the node has time to act before it sees its caller go.
 const AFTER_LATE_REQUEST: Duration = Duration::from_millis(500);
+const SMALL_PACKET_BYTES: usize = 1_400;
 const RETRY_PAUSE: Duration = Duration::from_millis(5);
 const RETRIES: usize = 1_000;
 
@@ -63,6 +64,10 @@ pub enum Effect {
     Slows,
     /// It has no links, and holds back requests on the connections that clients have open.
     StallsClients,
+    /// It holds back each TLS record that would fill a packet, and so all that follows it.
+    HoldsLarge,
+    /// Its one link is from a node to itself, and it holds back all new connections to that node.
+    HoldsNew,
 }
 
 struct Cut {
@@ -130,8 +135,13 @@ async fn connect(
     caller: TcpStream,
     link: Option<Link>,
     back: SocketAddrV4,
-    cuts: watch::Receiver<Cuts>,
+    mut cuts: watch::Receiver<Cuts>,
 ) -> io::Result<()> {
+    let is_let_in = |cuts: &Cuts| {
+        let own = cuts.values().filter(|it| it.effect == Effect::HoldsNew && !it.links.is_empty());
+        own.inspect(|cut| cut.held_bytes.store(true, Ordering::Relaxed)).count() == 0
+    };
+    _ = cuts.wait_for(is_let_in).await;
     // The node may be starting.
     let callee = retry(|| TcpStream::connect(back)).await?;
     caller.set_nodelay(true).and(callee.set_nodelay(true))?;
@@ -150,7 +160,7 @@ async fn pump(
     is_from_client: bool,
     mut cuts: watch::Receiver<Cuts>,
 ) {
-    let mut buffer = Vec::with_capacity(BUFFER_BYTES);
+    let (mut buffer, mut records) = (Vec::with_capacity(BUFFER_BYTES), Records::default());
     let (opened, mut writes_left) = (Instant::now(), rand::random_range(0..WRITES_BEFORE_STALL));
     let crosses = |cuts: &Cuts, effect: Effect| {
         let across = cuts.values().filter(|cut| cut.effect == effect).filter(|cut| match effect {
@@ -171,6 +181,9 @@ async fn pump(
         if crosses(&cuts.borrow(), Effect::Slows) {
             sleep(SLOW_LINK_DELAY).await;
         }
+        if records.largest_in(&buffer) > SMALL_PACKET_BYTES {
+            _ = cuts.wait_for(|cuts| !crosses(cuts, Effect::HoldsLarge)).await;
+        }
         // The end of a connection crosses a cut no better than its bytes do.
         if cuts.wait_for(|cuts| !crosses(cuts, Effect::Holds)).await.is_err() || ended {
             return;
@@ -181,6 +194,32 @@ async fn pump(
         if is_late {
             sleep(AFTER_LATE_REQUEST).await;
         }
+    }
+}
+
+/// Follows a connection's TLS records. The size of a read would not do, since a relay that is
+/// late reads many small packets at once.
+#[derive(Default)]
+struct Records {
+    header: Vec<u8>,
+    left_bytes: usize,
+}
+
+impl Records {
+    /// The size of the largest record that begins in these next bytes.
+    fn largest_in(&mut self, mut bytes: &[u8]) -> usize {
+        let mut largest_bytes = 0;
+        while let Some((&byte, rest)) = bytes.get(self.left_bytes..).and_then(<[u8]>::split_first) {
+            (bytes, self.left_bytes) = (rest, 0);
+            self.header.push(byte);
+            if let [_, _, _, high, low] = self.header[..] {
+                self.left_bytes = u16::from_be_bytes([high, low]).into();
+                largest_bytes = largest_bytes.max(self.left_bytes);
+                self.header.clear();
+            }
+        }
+        self.left_bytes -= bytes.len();
+        largest_bytes
     }
 }
 

@@ -25,10 +25,14 @@ const GUESTS_BYTES: u64 = 512 << 20;
 pub fn all() -> Vec<Scenario> {
     const BYSTANDER: &[&str] = &["small jobs beside a sick node"];
     let few_slots = Shape { slots: CRASH_LOOP_SLOTS, ..with_pair(WORKERS) };
+    let sick = |name, kind| {
+        let script = async move |trial: &mut Trial| half_connected(trial, kind).await;
+        Scenario::new(name, with_pair(WORKERS), script).needs(BYSTANDER)
+    };
     vec![
         Scenario::new("a_crash_looping_node_fails_no_task", few_slots, crash_loop).needs(BYSTANDER),
-        Scenario::new("a_half_connected_node_holds_no_task_up", with_pair(WORKERS), half_connected)
-            .needs(BYSTANDER),
+        sick("a_half_connected_node_holds_no_task_up", Kind::CutFromPeers),
+        sick("a_node_that_loses_large_packets_holds_no_task_up", Kind::LoseLargePackets),
         under_attack("a_hostile_user_holds_nobody_up", &HOSTILE),
         under_attack("a_greedy_user_holds_nobody_up", &GREEDY),
     ]
@@ -60,9 +64,9 @@ async fn crash_loop(trial: &mut Trial) -> Result<()> {
     returns_by_itself(trial).await
 }
 
-async fn half_connected(trial: &mut Trial) -> Result<()> {
+async fn half_connected(trial: &mut Trial, kind: Kind) -> Result<()> {
     trial.load.add_bystander().await?;
-    let cut = trial.cluster.inflict(Kind::CutFromPeers, SICK).await?;
+    let cut = trial.cluster.inflict(kind, SICK).await?;
     // Every node gets some of these tasks, whatever placement prefers, and must fetch their inputs.
     // The jobs are narrow, since in a wide one a speculative attempt would rescue a stuck task.
     let plan = |seed| {

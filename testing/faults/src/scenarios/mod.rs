@@ -4,6 +4,7 @@ mod cancel;
 mod crashes;
 mod disks;
 mod fence;
+mod half_working;
 mod isolation;
 mod lasting;
 mod lateness;
@@ -91,6 +92,7 @@ pub fn all() -> Vec<Scenario> {
         ledger::all,
         lateness::all,
         isolation::all,
+        half_working::all,
         zombies::all,
         fence::all,
         lasting::all,

@@ -1,22 +1,21 @@
 //! A session's two connections, and the orders that wait for each.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use kiln_net::Sender;
 use kiln_protocol::{
     control::{ControlOrder, Frames},
-    session::{LoadReport, Order, RUN_LEASE, SMALL_OUTCOME_BYTES, next_frame},
+    session::{LoadReport, Order, SMALL_OUTCOME_BYTES, next_frame},
 };
 use kiln_types::{AttemptId, Outcome, TaskId};
-use tokio::time::Instant;
+
+use super::flow::{Flow, FlowMeter};
 
 /// Orders wait here, where they share the ledger's memory, once this much is unsent.
 const MAX_BACKLOG_BYTES: usize = 8 << 20;
 /// An outcome is sent unasked only if it leaves no more than this on its way. One node's guests can
 /// await gigabytes of them, which every other user's orders would have to wait behind.
 const MAX_PUSHED_BYTES: usize = 256 << 10;
-/// A data connection that has frames to move, and moves none for this long, has failed.
-const STUCK_AFTER: Duration = RUN_LEASE;
 
 pub(crate) type Orders = Sender<Vec<Order>>;
 pub(crate) type ControlOrders = Sender<Vec<ControlOrder>>;
@@ -31,14 +30,10 @@ pub(crate) struct Channels {
     control: Option<ControlOrders>,
     unsent_control: VecDeque<ControlOrder>,
     starts_sent: u64,
-    frames: Frames,
+    flow: FlowMeter,
     latest_load_number: u64,
-    /// Whether the leader itself keeps the next frame waiting, which is no fault of the connection.
-    is_held_back: bool,
-    /// How many frames both ends had received when the data connection last moved or was idle, and when.
-    progress: (u64, Instant),
-    /// The same for the node's frames alone, since small orders may pass while those do not.
-    inbound_progress: (u64, Instant),
+    /// Whether the node's failed checks have come on the control connection.
+    pub(crate) has_checks_by_control: bool,
 }
 
 impl Drop for Channels {
@@ -51,17 +46,15 @@ impl Drop for Channels {
 impl Channels {
     pub(super) fn new(data: Orders) -> Self {
         Self {
+            flow: FlowMeter::new(data.arrivals()),
             data,
             unsent: VecDeque::new(),
             pushed_bytes: 0,
             control: None,
             unsent_control: VecDeque::new(),
             starts_sent: 0,
-            frames: Frames::default(),
             latest_load_number: 0,
-            is_held_back: false,
-            progress: (0, Instant::now()),
-            inbound_progress: (0, Instant::now()),
+            has_checks_by_control: false,
         }
     }
 
@@ -109,19 +102,9 @@ impl Channels {
         while self.data.backlog_bytes() < MAX_BACKLOG_BYTES
             && let Some(frame) = next_frame(&mut self.unsent)
         {
-            self.frames.sent += 1;
+            self.flow.sent_frames += 1;
             _ = self.data.send(&frame);
         }
-    }
-
-    /// The next frame has come, and waits for room in the log.
-    pub(crate) fn note_held_back(&mut self) {
-        self.is_held_back = true;
-    }
-
-    pub(crate) fn count_received_frame(&mut self) {
-        self.frames.received += 1;
-        self.is_held_back = false;
     }
 
     /// Returns false if a newer load report has already arrived.
@@ -130,19 +113,8 @@ impl Channels {
         self.latest_load_number == report.number
     }
 
-    /// Whether the data connection has stopped moving, judging by the node's latest frame counts.
-    /// If it alone failed, the node would keep its lease and its attempts, but could never finish
-    /// them.
-    pub(crate) fn is_stuck(&mut self, theirs: Frames) -> bool {
-        let Frames { sent, received } = self.frames;
-        let has_stopped = |progress: &mut (u64, Instant), count, is_idle| {
-            if is_idle || self.is_held_back || count != progress.0 {
-                *progress = (count, Instant::now());
-            }
-            progress.1.elapsed() > STUCK_AFTER
-        };
-        let (has_all, both) = (theirs.sent <= received, theirs.received.saturating_add(received));
-        has_stopped(&mut self.progress, both, has_all && sent <= theirs.received)
-            || has_stopped(&mut self.inbound_progress, received, has_all)
+    /// How the data connection is doing, by the counts in a renewal.
+    pub(crate) fn flow(&mut self, theirs: Frames, their_bytes: u64) -> Flow {
+        self.flow.measure(self.data.arrivals(), theirs, their_bytes)
     }
 }

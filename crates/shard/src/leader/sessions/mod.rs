@@ -4,6 +4,7 @@
 
 mod channels;
 mod down;
+pub(super) mod flow;
 mod partners;
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
