@@ -65,6 +65,8 @@ pub struct Attempt {
     job_rules: kiln_types::Rules,
     child_count: AtomicUsize,
     /// A cached copy of [`Slots::held_time`]. Only this attempt's own calls change that.
+    /// Whether it has left the worker's state already, so that dropping it needs no lock.
+    is_removed: bool,
     held_time: Mutex<(Duration, Option<Instant>)>,
     /// Its slot time when it was last made to pause for polling without ever waiting.
     last_polling_pause: Mutex<Duration>,
@@ -105,6 +107,7 @@ impl Attempt {
             first_miss: std::sync::OnceLock::new(),
             quota: start.quota,
             child_count: AtomicUsize::new(0),
+            is_removed: false,
             held_time: Mutex::default(),
             last_polling_pause: Mutex::default(),
             idle_slot_time: Mutex::default(),
@@ -469,6 +472,13 @@ impl Attempt {
         value
     }
 
+    fn remove_from(&mut self, state: &mut WorkerState) {
+        state.end_attempt(self.id, Action::Release);
+        state.slots.remove(self.id);
+        state.load_changed();
+        self.is_removed = true;
+    }
+
     fn check_live(&self) -> Result<(), Stopped> {
         if self.signal.is_stopped() { Err(Stopped) } else { Ok(()) }
     }
@@ -485,9 +495,8 @@ impl Attempt {
 
 impl Drop for Attempt {
     fn drop(&mut self) {
-        self.with_state(|state| {
-            state.end_attempt(self.id, Action::Release);
-            state.slots.remove(self.id);
-        });
+        if !self.is_removed {
+            self.remove_from(&mut self.shared.clone().state.lock());
+        }
     }
 }

@@ -19,7 +19,7 @@ use kiln_types::{AttemptId, Stopped};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Attempt;
-use crate::{Runner, state::WorkerState};
+use crate::{Runner, slots::AwayReason, state::WorkerState};
 
 /// A suspect that has stood by for this long is handed back, since another node may be readier.
 const LONGEST_STANDBY: Duration = Duration::from_secs(30);
@@ -45,9 +45,18 @@ pub(crate) struct Solitude {
 
 impl Attempt {
     /// Gives the attempt to `runner` once that is fair to it, if it is a suspect, and to any other suspect.
-    pub(crate) async fn run_fairly(self, runner: Arc<dyn Runner>, suspicion: Option<Suspicion>) {
-        if self.await_entry(suspicion).await.is_ok() {
-            runner.run(self);
+    /// This runs on the sessions' thread, so it never blocks on the worker's lock.
+    pub(crate) async fn run_fairly(
+        mut self,
+        runner: Arc<dyn Runner>,
+        suspicion: Option<Suspicion>,
+    ) {
+        match self.await_entry(suspicion).await {
+            Ok(()) => runner.run(self),
+            Err(Stopped) => {
+                let shared = self.shared.clone();
+                self.remove_from(&mut *shared.state.lock_patiently().await);
+            }
         }
     }
 
@@ -63,19 +72,39 @@ impl Attempt {
         self.unless_stopped(timeout(LONGEST_WAIT, entered)).await?.map_err(|_| Stopped)?;
         if suspicion.is_some() {
             // A crash that came before the ledger had heard would not count.
-            let heard = self.until_outbox(|it| it.pending_attempts().all(|it| it != self.id));
-            self.unless_stopped(heard).await?;
+            self.unless_stopped(self.until_heard()).await?;
         }
         Ok(())
+    }
+
+    async fn until_heard(&self) {
+        let state = &self.shared.state;
+        let drained = state.lock_patiently().await.outbox(self.shard).drained.clone();
+        loop {
+            let drained = drained.notified();
+            let is_other = |it| it != self.id;
+            if state.lock_patiently().await.outbox(self.shard).pending_attempts().all(is_other) {
+                return;
+            }
+            drained.await;
+        }
+    }
+
+    async fn stay_away(&self, reason: AwayReason) {
+        let mut state = self.shared.state.lock_patiently().await;
+        if !self.signal.is_stopped() {
+            state.slots.release_slot(self.id, reason);
+            state.load_changed();
+        }
     }
 
     async fn await_uptime(&self, uptime: Duration) -> Result<(), Stopped> {
         let (ready, patience) = (self.shared.began + uptime, Instant::now() + LONGEST_STANDBY);
         if Instant::now() < ready {
             // If that brings more than the node has slots for, those left queueing are handed back.
-            self.count_as_load(false);
+            self.stay_away(AwayReason::Waiting).await;
             self.unless_stopped(sleep_until(ready.min(patience))).await?;
-            self.count_as_load(true);
+            self.stay_away(AwayReason::Fetching).await;
         }
         if ready <= patience { Ok(()) } else { Err(Stopped) }
     }

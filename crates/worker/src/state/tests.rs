@@ -222,9 +222,7 @@ fn a_turn_at_memory_keeps_out_its_own_users_newcomers_before_anothers() {
     assert_eq!(state.newcomer_in_the_way(), Some(own));
 }
 
-/// Expected to fail: see `journal/bugs/k18-guest-preempted-with-the-lock.md`.
 #[tokio::test]
-#[should_panic = "the sessions' thread waited for the guest"]
 async fn the_start_of_a_suspects_trial_never_waits_for_a_guest_that_has_the_lock() {
     let node = kiln_net::testing::Hub::new().endpoint("node", kiln_net::Role::Node);
     let leaders = kiln_protocol::Leaders::new(node.network(), Vec::new(), 1);
