@@ -16,6 +16,7 @@ pub(crate) enum Purpose {
     ControlCalls,
     BulkCalls,
     Stream { method: String },
+    Tunnel { to: std::net::SocketAddr },
 }
 
 pub(crate) type Verdict = Result<(), NetError>;

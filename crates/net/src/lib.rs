@@ -27,6 +27,7 @@ pub mod shared_bytes;
 mod stream;
 pub mod testing;
 mod tls;
+mod tunnel;
 
 use std::net::SocketAddr;
 
@@ -171,6 +172,19 @@ pub trait Transport: Send + Sync + 'static {
     /// Connects, and also says what the node speaks.
     async fn negotiate(&self, to: SocketAddr) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
         Ok((self.connect(to).await?, Dialect::Current))
+    }
+
+    /// Connects to the node at `to`, as the far half of a tunnel in which `_peer` will say who it is.
+    async fn connect_for(&self, _peer: &Peer, _to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
+        Err(NetError::Refused)
+    }
+
+    /// Like [`Self::negotiate`], with the node at the far end of `tunnel`.
+    async fn negotiate_inside(
+        &self,
+        tunnel: Box<dyn Pipe>,
+    ) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
+        Ok((tunnel, Dialect::Current))
     }
 
     /// Returns once the machine at `to` has accepted or refused a bare TCP connection. Its kernel

@@ -50,7 +50,7 @@ impl Pooled {
 /// Makes calls and opens streams to other nodes. Clones share their connections.
 #[derive(Clone)]
 pub struct Network {
-    transport: Arc<dyn Transport>,
+    pub(crate) transport: Arc<dyn Transport>,
     pool: Arc<Pool>,
     epoch: Instant,
     problems: Problems,

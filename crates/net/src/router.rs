@@ -1,6 +1,6 @@
 //! Which handler answers which method, and who may use it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
@@ -21,6 +21,8 @@ pub(crate) type ReplyFuture = BoxFuture<'static, Result<EncodedFrame, NetError>>
 type CallHandler = dyn Fn(Arc<Peer>, Dialect, Bytes) -> Result<ReplyFuture, NetError> + Send + Sync;
 type StreamHandler =
     dyn Fn(Arc<Peer>, Dialect, Box<dyn Pipe>) -> BoxFuture<'static, ()> + Send + Sync;
+type TunnelHandler =
+    dyn Fn(Arc<Peer>, SocketAddr, Box<dyn Pipe>) -> BoxFuture<'static, ()> + Send + Sync;
 type Gate = dyn Fn(&Peer, &str) -> bool + Send + Sync;
 
 /// Whose connection is being served.
@@ -37,6 +39,7 @@ pub(crate) struct Visitor {
 pub struct Router {
     calls: BTreeMap<&'static str, (Lane, Access, Box<CallHandler>)>,
     streams: BTreeMap<&'static str, (Access, Skew, Box<StreamHandler>)>,
+    pub(crate) tunnels: Option<Box<TunnelHandler>>,
     messages: Vec<Message>,
     gate: Option<Box<Gate>>,
 }
@@ -133,6 +136,9 @@ impl Router {
                     self.streams.get(&**method).ok_or_else(|| unknown(method))?;
                 admit(*access, method, peer).and(dialect.check_caller(*skew))?;
             }
+            if let Purpose::Tunnel { .. } = purpose {
+                admit(Access::Node, "tunnels", peer)?;
+            }
             Ok(purpose)
         });
         hello::write(pipe, dialect, &purpose.as_ref().map(drop)).await?;
@@ -152,6 +158,11 @@ impl Router {
             }
             Purpose::BulkCalls => {
                 responder::serve(self, pipe, visitor, Lane::Bulk, allowance).await
+            }
+            Purpose::Tunnel { to } => {
+                if let Some(handler) = &self.tunnels {
+                    handler(visitor.peer, to, pipe).await;
+                }
             }
             Purpose::Stream { method } => {
                 if let Some((.., handler)) = self.streams.get(&*method) {

@@ -141,6 +141,10 @@ impl Transport for Endpoint {
         Ok(Box::new(near))
     }
 
+    async fn connect_for(&self, peer: &Peer, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
+        Self { peer: peer.clone(), ..self.clone() }.connect(to).await
+    }
+
     async fn probe_machine(&self, to: SocketAddr) {
         let is_cut = |at| self.hub.with_host(at, |it| it.cut.is_cancelled() && !it.is_stalled);
         if is_cut(self.address) || is_cut(to) {

@@ -98,6 +98,27 @@ async fn a_user_cannot_act_as_a_node() {
 }
 
 #[tokio::test]
+async fn a_tunnel_keeps_its_openers_name_and_leads_only_where_it_may() {
+    let (authority, _other_server, elsewhere) = cluster();
+    let mut far_end = Router::new();
+    far_end.on_stream::<Double, _>(|peer, sender, _| async move {
+        sender.send(&u64::from(peer.name == "opener")).unwrap();
+    });
+    let start = |name, router| {
+        listen(&authority.issue(name, Role::Node).unwrap(), router, Runtimes::current())
+    };
+    let ((_far_server, to), mut between) = (start("far", far_end), Router::new());
+    network(&authority, "via", Role::Node).serve_tunnels(&mut between, move |it| it == to);
+    let (_server, via) = start("via", between);
+
+    let opener = network(&authority, "opener", Role::Node);
+    assert_eq!(opener.open_via::<Double>(via, to).await.unwrap().1.recv().await, Some(1));
+    assert!(opener.open_via::<Double>(via, elsewhere).await.is_err());
+    let opened = network(&authority, "ada", Role::User).open_via::<Double>(via, to).await;
+    assert_eq!(opened.err(), Some(NetError::Denied("tunnels".into())));
+}
+
+#[tokio::test]
 async fn a_stranger_is_refused_even_if_it_trusts_the_cluster() {
     let (authority, _server, to) = cluster();
     let authority_pem = authority.to_pem();

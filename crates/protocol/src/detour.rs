@@ -11,7 +11,7 @@ use std::{
 };
 
 use futures::future::select_ok;
-use kiln_net::{Call, Lane, NetError};
+use kiln_net::{Call, Lane, NetError, Receiver, Sender, Stream};
 use kiln_types::ShardId;
 use tokio::{
     sync::{Mutex, watch},
@@ -109,6 +109,19 @@ impl Leaders {
                 Err(_) => direct.await,
             },
         }
+    }
+
+    /// Opens a stream to `leader` by way of another node. If none is known to reach it, this fails,
+    /// and one is looked for in the background.
+    pub async fn open_by_detour<S: Stream>(
+        &self,
+        shard: ShardId,
+        leader: SocketAddr,
+    ) -> Result<(Sender<S::Up>, Receiver<S::Down>), NetError> {
+        let via = self.way_round(shard, leader).ok_or(NetError::Silent)?;
+        let opened = timeout(2 * SEEK_EVERY, self.network().open_via::<S>(via, leader)).await;
+        let opened = opened.unwrap_or(Err(NetError::Silent));
+        opened.inspect_err(|_| _ = self.detour(shard).route.send_replace(None))
     }
 
     /// Returns a way round, once the link to `leader` has stalled and one is known.

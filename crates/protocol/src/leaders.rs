@@ -326,6 +326,10 @@ impl Leaders {
     /// Lets a node hear from new leaders, pass on what it knows, and be a relay.
     pub fn serve(&self, router: &mut Router) {
         self.network.serve_forwarding(router, may_forward);
+        let known = self.known.clone();
+        self.network.serve_tunnels(router, move |to| {
+            known.iter().any(|leader| leader.borrow().is_some_and(|it| it.address == to))
+        });
         self.serve_relay::<ListRevoked>(router);
         self.serve_relay::<CatalogWrite>(router);
         self.serve_relay::<CatalogRead>(router);

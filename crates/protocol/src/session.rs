@@ -114,6 +114,8 @@ pub enum HealthCheck {
     Memory,
     /// Its link carries full packets.
     LargePackets,
+    /// It reaches the leader that it reports to without another node's help.
+    Leader,
 }
 
 /// Who a node is, and what it is doing for the shard.

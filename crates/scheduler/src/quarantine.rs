@@ -269,6 +269,10 @@ impl fmt::Display for QuarantineReason {
                 "large messages between it and other nodes do not get through, though small ones \
                  do; check its MTU and firewall",
             ),
+            Self::Failed(HealthCheck::Leader) => f.write_str(
+                "it reaches a shard's leader only by way of another node; check its network and \
+                 firewall",
+            ),
             Self::Failed(HealthCheck::Disk) => f.write_str("its disk fails or hangs on writes"),
             Self::Failed(HealthCheck::Descriptors) => {
                 f.write_str("it has run out of file descriptors; raise its limit on open files")

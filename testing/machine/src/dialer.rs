@@ -44,6 +44,11 @@ impl Transport for Dialer {
         Err(NetError::Unreachable("timed out".into()))
     }
 
+    async fn connect_for(&self, peer: &Peer, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
+        let (network, peer) = (self.network.clone(), peer.clone());
+        Self { network, machine: self.machine, peer }.connect(to).await
+    }
+
     async fn probe_machine(&self, to: SocketAddr) {
         if !self.round_trip(to).await {
             std::future::pending().await

@@ -27,7 +27,7 @@ use tokio::runtime::Handle;
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
 use self::buffered::Buffered;
-use crate::{Dialect, Lane, NetError, Network, Pipe, Transport};
+use crate::{Dialect, Lane, NetError, Network, Peer, Pipe, Transport};
 
 /// Where each lane's connections and handlers run.
 #[derive(Clone)]
@@ -71,24 +71,16 @@ impl Tls {
 
     /// Whom the node at `to` proves itself to be, even if its credential has expired.
     pub async fn certified_at(&self, to: SocketAddr) -> Result<Certified, NetError> {
-        self.credential.peer_certificate(self.handshake(to).await?.get_ref().1)
+        let pipe = self.handshake(socket::connect(to).await?).await?;
+        self.credential.peer_certificate(pipe.get_ref().1)
     }
 
-    async fn handshake(&self, to: SocketAddr) -> Result<TlsStream<Buffered>, NetError> {
+    async fn handshake<P: Pipe>(&self, pipe: P) -> Result<TlsStream<P>, NetError> {
         let name = ServerName::try_from(credential::NODE_DNS_NAME).expect("it is a DNS name");
-        let connector = TlsConnector::from(self.credential.client());
-        Ok(connector.connect(name, Buffered::new(socket::connect(to).await?)).await?)
-    }
-}
-
-#[async_trait::async_trait]
-impl Transport for Tls {
-    async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
-        Ok(self.negotiate(to).await?.0)
+        Ok(TlsConnector::from(self.credential.client()).connect(name, pipe).await?)
     }
 
-    async fn negotiate(&self, to: SocketAddr) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
-        let pipe = self.handshake(to).await?;
+    fn admit(&self, pipe: TlsStream<impl Pipe>) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
         let is_current = pipe.get_ref().1.alpn_protocol() == Some(&Dialect::Current.protocol());
         let dialect = if is_current { Dialect::Current } else { Dialect::Previous };
         let node = self.credential.peer_certificate(pipe.get_ref().1)?.identity;
@@ -99,6 +91,28 @@ impl Transport for Tls {
             false => self.credential.revocations().admit(&node),
         };
         Ok((admitted.map_err(distrust)?.guard(pipe), dialect))
+    }
+}
+
+#[async_trait::async_trait]
+impl Transport for Tls {
+    async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
+        Ok(self.negotiate(to).await?.0)
+    }
+
+    async fn negotiate(&self, to: SocketAddr) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
+        self.admit(self.handshake(Buffered::new(socket::connect(to).await?)).await?)
+    }
+
+    async fn connect_for(&self, _: &Peer, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
+        Ok(Box::new(socket::connect(to).await?))
+    }
+
+    async fn negotiate_inside(
+        &self,
+        tunnel: Box<dyn Pipe>,
+    ) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
+        self.admit(self.handshake(tunnel).await?)
     }
 
     async fn probe_machine(&self, to: SocketAddr) {

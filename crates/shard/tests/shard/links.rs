@@ -154,15 +154,20 @@ async fn a_list_of_jobs_whose_records_holders_are_down_is_answered() {
 const TAKES_THREE_SECONDS: Guest =
     |attempt| async { attempt.sleep(Duration::from_secs(3)).await.map(|()| success(0)) }.boxed();
 
-/// Expected to fail: see `journal/bugs/node-cut-from-a-leader-gets-no-work.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic = "root never started"]
 async fn a_node_that_is_cut_only_from_a_shards_leader_runs_that_shards_jobs() {
     let rig = Rig::with_followers(&["a", "b"]).await;
     let node = Node::start(&rig, TAKES_THREE_SECONDS).await;
+    node.introduce(&rig);
     node.cut_from(rig.host.address());
-    rig.submit(1, "root").await;
+    let task = rig.submit(1, "root").await;
     node.until_started("root").await;
+
+    let problems = async || rig.call(&GetRoster { shard: SHARD }).await.nodes.remove(0).problems;
+    assert!(problems().await.concat().contains("by way of another node"));
+    node.heal();
+    assert_eq!(rig.finish(task).await.outcome, success(0));
+    assert_eq!((node.runs("root").len(), problems().await), (1, Vec::new()));
 }
 
 /// Expected to fail: see `journal/bugs/k19-failures-without-a-cause.md`.

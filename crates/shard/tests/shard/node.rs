@@ -38,7 +38,7 @@ pub struct Node {
     guest: Guest,
     is_mute: Arc<AtomicBool>,
     unreachable: Arc<Mutex<Option<SocketAddr>>>,
-    network: Arc<OnceLock<Network>>,
+    leaders: Arc<OnceLock<Leaders>>,
     runs: Arc<Mutex<Vec<Run>>>,
 }
 
@@ -74,10 +74,10 @@ impl Node {
             guest,
             is_mute: Default::default(),
             unreachable: Default::default(),
-            network: Default::default(),
+            leaders: Default::default(),
             runs: Default::default(),
         };
-        let network = node.network.get_or_init(|| Network::new(Arc::new(node.clone()))).clone();
+        let network = Network::new(Arc::new(node.clone()));
         let config = WorkerConfig {
             retention: Default::default(),
             settings: Default::default(),
@@ -86,6 +86,7 @@ impl Node {
             clock: Box::new(PausedClock(Instant::now())),
         };
         let leaders = Leaders::new(network, vec![rig.host.address()], rig.peer.shard_count());
+        let leaders = node.leaders.get_or_init(|| leaders).clone();
         let (worker, mut router) = (Worker::new(config, leaders), Router::new());
         worker.serve(&mut router);
         node.endpoint.serve(router);
@@ -125,17 +126,26 @@ impl Node {
         self.endpoint.heal();
     }
 
+    /// Tells it of the followers, and them who leads. Real nodes learn both from their sessions.
+    pub fn introduce(&self, rig: &Rig) {
+        let addresses = Vec::from_iter(rig.followers.iter().map(Endpoint::address));
+        let leader = rig.peer.watch(SHARD).borrow().unwrap();
+        addresses.iter().for_each(|&follower| rig.peer.announce(follower, SHARD, leader));
+        self.leaders.get().unwrap().set_acquaintances(addresses);
+    }
+
     /// It opens no more connections, but still answers calls.
     pub fn refuse_sessions(&self) {
         self.is_mute.store(true, Relaxed);
     }
 
     pub fn heal(&self) {
+        *self.unreachable.lock() = None;
         self.endpoint.heal();
     }
 
     pub fn problems(&self) -> Vec<String> {
-        self.network.get().unwrap().problems().list()
+        self.leaders.get().unwrap().network().problems().list()
     }
 
     pub fn runs(&self, entrypoint: &str) -> Vec<Run> {

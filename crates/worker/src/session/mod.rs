@@ -5,16 +5,17 @@
 //! `control` connection, so that they never queue behind those.
 
 mod control;
+mod route;
 
 use std::{pin::Pin, sync::Arc, time::Duration};
 
 use kiln_net::{Arrivals, NetError, Receiver, Sender};
 use kiln_protocol::{
     LeaderRef,
-    control::{ControlOrder, ControlRequest, ControlStream, Frames},
+    control::{ControlOrder, ControlRequest, Frames},
     session::{
         HealthCheck, Hello, LoadReport, NodeLoad, NodeRequest, Order, RENEW_EVERY, SUSPECT_AFTER,
-        SessionStream, Start, Suspicion,
+        Start, Suspicion,
     },
 };
 use kiln_types::{NodeRef, ShardId};
@@ -23,7 +24,7 @@ use tokio::{
     time::{Instant, Sleep, sleep, timeout},
 };
 
-use self::control::ControlChannel;
+use self::{control::ControlChannel, route::Route};
 use crate::{
     Attempt, Runner, WorkerShared,
     state::{RETRY_LOCK_AFTER, ShardOutbox, StateGuard},
@@ -45,12 +46,18 @@ const FRAME_BURST: u32 = 6;
 
 /// Keeps a session open with whoever leads `shard`, for ever.
 pub(crate) async fn maintain(shared: Arc<WorkerShared>, shard: ShardId, runner: Arc<dyn Runner>) {
-    let mut known = shared.leaders.watch(shard);
+    let (mut known, mut route) = (shared.leaders.watch(shard), Route::default());
     loop {
         let leader = *known.borrow_and_update();
         if let Some(leader) = leader {
-            let session =
-                async { OpenSession::new(&shared, shard, leader).await?.run(&runner).await };
+            let session = async {
+                let session = OpenSession::new(&shared, shard, leader, &mut route).await?;
+                tokio::select! {
+                    biased;
+                    ended = session.run(&runner) => ended,
+                    () = route.until_mended(&shared.leaders) => Err(NetError::Closed),
+                }
+            };
             let error = tokio::select! {
                 biased;
                 _ = known.changed() => None,
@@ -78,6 +85,7 @@ struct OpenSession<'a> {
     requests: Sender<Vec<NodeRequest>>,
     orders: Receiver<Vec<Order>>,
     control: ControlChannel,
+    is_detour: bool,
     /// The term of the leader that has welcomed it.
     term: u64,
     renewal: Pin<Box<Sleep>>,
@@ -114,13 +122,10 @@ impl<'a> OpenSession<'a> {
         shared: &'a Arc<WorkerShared>,
         shard: ShardId,
         leader: LeaderRef,
+        route: &mut Route,
     ) -> Result<Self, NetError> {
-        let (network, to) = (shared.leaders.network(), leader.address);
-        let opening = async {
-            tokio::try_join!(biased; network.open::<SessionStream>(to), network.open::<ControlStream>(to))
-        };
         let ((requests, orders), control) =
-            timeout(SUSPECT_AFTER, opening).await.or(Err(NetError::Silent))??;
+            route.connect(&shared.leaders, shard, leader.address).await?;
         let mut open = Self {
             shared,
             shard,
@@ -128,6 +133,7 @@ impl<'a> OpenSession<'a> {
             requests,
             orders,
             control: ControlChannel::new(control),
+            is_detour: route.is_detour(),
             term: leader.term,
             renewal: Box::pin(sleep(Duration::ZERO)),
             last_heard: Instant::now(),
@@ -276,6 +282,7 @@ impl<'a> OpenSession<'a> {
         if self.shared.loses_large_packets.load(std::sync::atomic::Ordering::Relaxed) {
             failed.push(HealthCheck::LargePackets);
         }
+        failed.extend(self.is_detour.then_some(HealthCheck::Leader));
         if failed != self.reported_checks {
             self.reported_checks.clone_from(&failed);
             if self.reported.is_none() {
