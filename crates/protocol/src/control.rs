@@ -63,8 +63,9 @@ pub struct Frames {
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum ControlOrder {
     /// Renews the permit and the lease, counting from `sent`. The larger the roster, the more slowly
-    /// the node must search for the next leader.
-    Grant { sent: Duration, roster_size: u32 },
+    /// the node must search for the next leader. It halves each user's window of events
+    /// `window_halvings` times.
+    Grant { sent: Duration, roster_size: u32, window_halvings: u8 },
     /// The attempt is fenced, so it must stop or never start. This may arrive before the attempt's
     /// start does. `starts_sent` counts the starts sent so far in this session, so the node knows
     /// how long to remember the stop.

@@ -5,7 +5,10 @@
 //! Room is given in order of asking, and each source asks for one proposal's worth at a time, so
 //! sources take turns. Cancels, assignments and other small proposals never wait.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -17,16 +20,27 @@ const _: () = assert!(kiln_consensus::MAX_COMMAND_BYTES < BUDGET_BYTES);
 const SMALL_BYTES: usize = 8 << 10;
 
 #[derive(Clone)]
-pub(crate) struct LogBudget(Arc<Semaphore>);
+pub(crate) struct LogBudget {
+    room: Arc<Semaphore>,
+    wanted_bytes: Arc<AtomicUsize>,
+}
 
 /// Room in the log. The leader keeps it until the proposal has committed.
 pub(crate) struct Reservation {
-    _permit: Option<OwnedSemaphorePermit>,
+    permit: Option<OwnedSemaphorePermit>,
+    size_bytes: usize,
+    wanted_bytes: Arc<AtomicUsize>,
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.wanted_bytes.fetch_sub(self.size_bytes, Relaxed);
+    }
 }
 
 impl Default for LogBudget {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(BUDGET_BYTES)))
+        Self { room: Arc::new(Semaphore::new(BUDGET_BYTES)), wanted_bytes: Arc::default() }
     }
 }
 
@@ -37,13 +51,20 @@ impl LogBudget {
         proposal: &P,
     ) -> impl Future<Output = Reservation> + use<P> {
         let size_bytes = postcard::experimental::serialized_size(proposal).unwrap_or(BUDGET_BYTES);
-        let budget = self.0.clone();
+        let Self { room, wanted_bytes } = self.clone();
         async move {
-            if size_bytes <= SMALL_BYTES {
-                return Reservation { _permit: None };
+            wanted_bytes.fetch_add(size_bytes, Relaxed);
+            let mut reservation = Reservation { permit: None, size_bytes, wanted_bytes };
+            if size_bytes > SMALL_BYTES {
+                let permit = room.acquire_many_owned(size_bytes.min(BUDGET_BYTES) as u32).await;
+                reservation.permit = permit.ok();
             }
-            let permit = budget.acquire_many_owned(size_bytes.min(BUDGET_BYTES) as u32).await;
-            Reservation { _permit: permit.ok() }
+            reservation
         }
+    }
+
+    /// The size of all the proposals that have room or wait for it, small ones included.
+    pub(crate) fn wanted_bytes(&self) -> usize {
+        self.wanted_bytes.load(Relaxed)
     }
 }

@@ -51,6 +51,11 @@ impl LeaderIo {
         tokio::spawn(async move { inbox.tell(Message::Finished { term, work: work.await }).await });
     }
 
+    /// How much waits to be committed.
+    pub(super) fn backlog_bytes(&self) -> usize {
+        self.inbox.log_budget.wanted_bytes()
+    }
+
     /// Makes a call to another shard, without caring whether it arrives.
     pub(super) fn notify(&self, call: impl ShardCall) {
         let leaders = self.leaders.clone();

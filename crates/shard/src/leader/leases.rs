@@ -15,7 +15,7 @@ use kiln_scheduler::Scheduler;
 use kiln_types::NodeId;
 use tokio::time::Instant;
 
-use super::{Finished, LeaderIo, Sessions};
+use super::{Finished, LeaderIo, Sessions, backpressure::Backpressure};
 
 /// The leader assumes that a permit lasts a little longer than it does, in case the node's clock is slow.
 const ASSUMED_PERMIT: Duration = START_PERMIT.saturating_add(Duration::from_millis(50));
@@ -45,6 +45,9 @@ pub(super) struct Leases {
     waiting: Vec<Renewal>,
     /// The requests of the round that is under way, if one is.
     round: Vec<Renewal>,
+    backpressure: Backpressure,
+    /// What that round's grants will say.
+    window_halvings: u8,
 }
 
 struct Renewal {
@@ -83,6 +86,7 @@ impl Leases {
             return;
         }
         self.round = mem::take(&mut self.waiting);
+        self.window_halvings = self.backpressure.window_halvings(io.backlog_bytes());
         let leadership = io.leadership.clone();
         io.spawn(async move {
             Finished::LeaseRound { is_confirmed: leadership.confirm().await.is_ok() }
@@ -101,7 +105,12 @@ impl Leases {
         for Renewal { node, session, sent, received } in mem::take(&mut self.round) {
             if is_confirmed && sessions.record_grant(node, session, Grant { asked_by: received }) {
                 let roster_size = sessions.node_count() as u32;
-                sessions.order_control(node, ControlOrder::Grant { sent, roster_size });
+                let grant = ControlOrder::Grant {
+                    sent,
+                    roster_size,
+                    window_halvings: self.window_halvings,
+                };
+                sessions.order_control(node, grant);
                 send_share_ranks(node, sessions, ledger, scheduler);
                 granted.push(node);
             }

@@ -10,6 +10,7 @@
 //! reconnect. It changes the ledger only by proposing commands, and acts once those have committed.
 
 mod admission;
+mod backpressure;
 mod cancels;
 mod claims;
 mod departures;

@@ -130,7 +130,7 @@ async fn small_jobs_that_are_admitted_under_lasting_overload_wait_behind_few_oth
     assert!(longest < Duration::from_secs(2), "one took {longest:?}");
 }
 
-/// How long a small job takes while another user's tasks spawn without end on this many nodes. The
+/// The longest that a small job takes while another user's tasks spawn without end on this many nodes. The
 /// log's disk writes 10 MB a second.
 async fn small_job_beside_a_flood_from(node_count: usize) -> Duration {
     let guest: Guest = |attempt| {
@@ -155,14 +155,16 @@ async fn small_job_beside_a_flood_from(node_count: usize) -> Duration {
     let floods = (0..2 * node_count).map(|job| rig.submit_as("mallory", 10 + job as u8, "flood"));
     join_all(floods).await;
     sleep(Duration::from_secs(2)).await;
-    let began = Instant::now();
-    rig.finish(rig.submit(1, "small").await).await;
-    began.elapsed()
+    let mut longest = Duration::ZERO;
+    for job in 1..=8 {
+        let began = Instant::now();
+        rig.finish(rig.submit(job, "small").await).await;
+        longest = longest.max(began.elapsed());
+    }
+    longest
 }
 
-/// Expected to fail: see `journal/bugs/k26-flood-from-many-nodes.md`.
 #[test]
-#[should_panic = "on the larger farm"]
 fn a_flood_of_the_log_holds_up_no_small_job_for_five_seconds_however_large_the_farm() {
     let [few, many] = [2, 40].map(|node_count| {
         let mut runtime = tokio::runtime::Builder::new_current_thread();

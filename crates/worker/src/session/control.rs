@@ -45,10 +45,11 @@ impl ControlChannel {
     ) {
         for order in orders {
             match order {
-                ControlOrder::Grant { sent, roster_size } => {
+                ControlOrder::Grant { sent, roster_size, .. } => {
                     shared.lease(shard).renew(sent);
                     self.roster_size = roster_size;
                     shared.leaders.set_roster_size(roster_size);
+                    self.deferred.push(order);
                 }
                 ControlOrder::Stop { attempt, starts_sent } => {
                     if starts_seen < starts_sent {
@@ -71,7 +72,10 @@ impl ControlChannel {
     pub(super) fn update(&mut self, state: &mut WorkerState, shard: ShardId, starts_seen: u64) {
         for order in self.deferred.drain(..) {
             match order {
-                ControlOrder::Grant { .. } | ControlOrder::Confirm(_) => {}
+                ControlOrder::Grant { window_halvings, .. } => {
+                    state.outbox(shard).set_window_halvings(window_halvings)
+                }
+                ControlOrder::Confirm(_) => {}
                 ControlOrder::Stop { attempt, .. } => state.stop(attempt),
                 ControlOrder::ShareRank(job, rank) => state.slots.set_share_rank(job, rank),
                 ControlOrder::Bid(bid) => {

@@ -53,6 +53,8 @@ pub(crate) struct ShardOutbox {
     bytes_by_job: BTreeMap<JobId, usize>,
     bulk_bytes_by_user: BTreeMap<u64, usize>,
     bulk_window: BulkWindow,
+    /// How many times the leader wants each user's part of the window halved.
+    window_halvings: u8,
     pub(crate) applied: u64,
     sent: usize,
     /// The event whose round trip is being timed, and when it was queued.
@@ -100,9 +102,16 @@ impl ShardOutbox {
         let job_bytes = self.bytes_by_job.get(&job).copied().unwrap_or(0);
         let user_bytes = self.bytes_by_user.get(&user).copied().unwrap_or(0);
         let bulk_bytes = self.bulk_bytes_by_user.get(&user).copied().unwrap_or(0);
-        user_bytes < WINDOW_BYTES / self.bytes_by_user.len().max(LEAST_SHARES)
+        let share_bytes = WINDOW_BYTES / self.bytes_by_user.len().max(LEAST_SHARES);
+        user_bytes < share_bytes.unbounded_shr(self.window_halvings.into()).max(1)
             && bulk_bytes < self.bulk_window.size_bytes()
             && job_bytes < JOB_WINDOW_BYTES + MAX_EARNED_BYTES.min(EARNED_BYTES * child_count)
+    }
+
+    pub(crate) fn set_window_halvings(&mut self, halvings: u8) {
+        if std::mem::replace(&mut self.window_halvings, halvings) > halvings {
+            self.drained.notify_waiters();
+        }
     }
 
     /// The attempts that have events which are not applied yet.

@@ -189,7 +189,9 @@ async fn a_node_renews_its_lease_and_obeys_stops_while_a_guest_has_the_lock() {
             is_confirmed |= matches!(request, ControlRequest::Confirmed(1));
             if let ControlRequest::Renew { sent, .. } = request {
                 renewal_count += 1;
-                orders.send(&vec![ControlOrder::Grant { sent, roster_size: 1 }]).unwrap();
+                orders
+                    .send(&vec![ControlOrder::Grant { sent, roster_size: 1, window_halvings: 0 }])
+                    .unwrap();
             }
         }
     }
