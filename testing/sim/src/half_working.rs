@@ -144,17 +144,24 @@ fn is_replaced_for_good(cluster: &mut SimCluster, victim: Machine) -> Result<(),
     Ok(())
 }
 
+/// A leader whose own tasks run slowly hands over by design, but only the first may, and only for that.
 fn raises_no_alarm(
     cluster: &mut SimCluster,
     mut disturb: impl FnMut(&mut SimCluster),
 ) -> Result<(), String> {
-    let (before, end) = (leader(cluster), now() + WATCHED_FOR);
+    let (first, end) = (leader(cluster), now() + WATCHED_FOR);
+    let mut expected = first;
     while now() < end {
+        let may_be_slow = expected == first && !cluster.history.all_ended();
         disturb(cluster);
         cluster.run_for(Duration::from_millis(500));
-        let (sick, after) = (quarantined(cluster)?, leader(cluster));
-        if !sick.is_empty() || after != before {
-            return Err(format!("at {:?}, {after:?} leads and {sick:?} are quarantined", now()));
+        let (sick, leader) = (quarantined(cluster)?, leader(cluster));
+        if leader != expected && may_be_slow {
+            cluster.history.count("half working: slow leaders replaced");
+            expected = leader;
+        }
+        if !sick.is_empty() || leader != expected {
+            return Err(format!("at {:?}, {leader:?} leads and {sick:?} are quarantined", now()));
         }
     }
     Ok(())

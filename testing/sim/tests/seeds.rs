@@ -61,7 +61,9 @@ fn no_job_is_lost_while_members_change() {
 
 #[test]
 fn nodes_that_half_work_are_found_in_time_and_slow_ones_are_left_alone() {
-    assert_met(&check(Scenario::HalfWorking, &Vec::from_iter(0..24)), 200, &["jobs"]);
+    let totals = check(Scenario::HalfWorking, &Vec::from_iter(0..24));
+    assert_met(&totals, 200, &["jobs"]);
+    assert!(totals.get("half working: slow leaders replaced") <= 1, "{totals}");
 }
 
 /// Each once found a bug (`journal/simulation.md`). The simulation has drawn its numbers differently
