@@ -12,7 +12,8 @@ serving those while it waits, and the thread's other tasks no longer block. The 
 **Test.** `a_node_renews_its_lease_and_obeys_stops_while_a_guest_has_the_lock` and `the_thread_of_a_nodes_sessions_never_waits_for_a_guest_that_has_the_lock` in
 `crates/worker/src/state/tests.rs`. Both failed without the fix.
 
-**Still open.** If the lock is held for 8 s, the leader takes the session's main connection for stuck. The start of a suspect's trial still blocks on the lock, and starting any attempt
-takes a few other locks that guests hold briefly. The losses on separate machines and on 6,000 nodes were not run again, so it is not shown that they had this cause.
-`the_start_of_a_suspects_trial_never_waits_for_a_guest_that_has_the_lock`, beside those tests, shows the trial, and is expected to fail. The other cases have no test.
+**Later.** A session now counts the orders that have arrived, read or not, so a held lock does not make it look stuck. The start of a suspect's trial no longer blocks either, which
+`the_start_of_a_suspects_trial_never_waits_for_a_guest_that_has_the_lock` checks.
+
+**Still open.** Starting any attempt takes a few other locks that guests hold briefly, which has no test. The losses on separate machines and on 6,000 nodes were not run again, so it is not shown that they had this cause.
 At a load of about 100, `a_flood_of_submissions_costs_no_lease` once lost a healthy node as silent. It passed at 50, and the cause is not known.

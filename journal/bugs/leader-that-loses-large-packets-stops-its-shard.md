@@ -6,5 +6,6 @@
 
 **Cause.** Heartbeats are small, so they pass while appends time out. Nothing notices that the log has entries and commits have stopped.
 
-**Still open.** No fix has been tried. The leader could mute itself once an entry has waited for 10 s, but must not do so because its followers' disks are slow.
-[Its script](../../testing/known-bugs/progress/leader-that-loses-large-packets-stops-its-shard) shows it.
+**Fix.** The other replicas send it [canaries](../half-working.md), and it makes way if they fail.
+
+**Test.** The scenario `a_leader_that_loses_large_packets_is_replaced`, which failed without the fix, and the simulation's `half-working`.

@@ -6,5 +6,6 @@
 
 **Cause.** Raft uses connections that are open already, or that the leader dials. Each command must dial, and only nodes' calls are passed on by others.
 
-**Still open.** No fix has been tried. A leader could hand over when other machines fail to dial it.
-[Its script](../../testing/known-bugs/progress/leader-that-takes-no-new-connections-locks-users-out) shows it.
+**Fix.** The other replicas send it [canaries](../half-working.md) on new connections, and it makes way if they fail.
+
+**Test.** The scenario `a_leader_that_takes_no_new_connections_is_replaced`, which failed without the fix, and the simulation's `half-working`.

@@ -12,3 +12,7 @@ An attempt that fails by itself now takes the count back to nine. A killer still
 **Still open.** No task starts beside a lone suspect until its ledger has heard of that. While that shard has no leader, the node hands back every other shard's tasks. They go elsewhere if they can, and none fails.
 At b2310fb they started after a second, and the suspect could be blamed for what they did. It takes a task under which nine nodes in a row have died.
 `a_lone_suspect_whose_shard_has_no_leader_does_not_close_its_node_to_other_shards` in `crates/worker/src/state/tests.rs` is expected to fail.
+
+**A fix that was rejected, unbuilt.** The node could open once its lease had lapsed, if each new leader took every suspect to have had company. But a killer that takes its shard's leader or quorum
+down with its node, as on a farm of one or two, would then never fail. A new leader cannot tell that crash from one after a long outage without the node's word. So the node would have to note the company on its disk,
+and a leader would have to wait for its return before it failed the task.

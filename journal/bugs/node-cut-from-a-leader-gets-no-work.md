@@ -6,4 +6,6 @@
 
 **Cause.** Calls go by way of another node if they must, but a session, which carries leases and work, needs a link of its own.
 
-**Still open.** No fix has been tried. `a_node_that_is_cut_only_from_a_shards_leader_runs_that_shards_jobs` in `crates/shard/tests/shard/links.rs` shows it, and is expected to fail.
+**Fix.** The session goes through [a tunnel](../tunnels.md).
+
+**Test.** `a_node_that_is_cut_only_from_a_shards_leader_runs_that_shards_jobs` in `crates/shard/tests/shard/links.rs`. Its node knew no address but the leader's, so it is now told of the followers, as a real one is.

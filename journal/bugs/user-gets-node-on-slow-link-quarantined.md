@@ -6,5 +6,6 @@
 
 **Cause.** A session's progress is counted in whole frames of 256 KiB or more, so one whose bytes still move is taken for stuck.
 
-**Still open.** No fix has been tried. The transport would have to report bytes.
-[Its script](../../testing/known-bugs/other/user-gets-node-on-slow-link-quarantined) shows it.
+**Fix.** Progress is [counted in bytes](../half-working.md#sessions).
+
+**Test.** `large_messages_on_a_slow_link_get_no_node_quarantined` in `crates/shard/tests/shard/congestion.rs`.

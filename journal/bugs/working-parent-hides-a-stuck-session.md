@@ -6,5 +6,6 @@
 
 **Cause.** Orders have no clock of their own, and a node with a parent sends a small frame at every renewal.
 
-**Still open.** No fix has been tried. Orders could be timed by themselves too, which would close more sessions on slow links.
-`a_nodes_own_frames_do_not_hide_*` in `crates/shard/tests/shard/sessions.rs` is expected to fail.
+**Fix.** Each direction is [timed by itself](../half-working.md#sessions), in bytes, and each node also tests its own link.
+
+**Test.** `a_nodes_own_frames_do_not_hide_*` in `crates/shard/tests/shard/sessions.rs`, which failed without the fix.

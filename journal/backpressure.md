@@ -1,0 +1,29 @@
+# Backpressure from a shard's log
+
+## The problem
+
+A user has a window of events on each node, and others' commands [waited behind all of them](bugs/k26-flood-from-many-nodes.md). On a simulated disk of 10 MB a second, a small job took 0.9 s beside a flood
+from 2 nodes, and 8.4 s beside one from 40. [Earlier tries](fair-shares.md#a-flood-from-many-nodes) had each node judge by its own round trips.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Divide the window by the number of nodes | One wide parent on a large farm would crawl. |
+| Divide it by the number that have lately sent much | That still slows a wide parent while the log has room. |
+| Credit for each user | It is exact, but needs a queue for each user in each session, and a round trip before a burst. |
+| **The leader halves every window while it has a backlog** | Chosen. |
+
+Each grant says how many times to halve. That number rises while more than 4 MiB waits to commit, and falls while less than 1 MiB does, at most twice a second. It costs one byte in a grant, and does nothing unless the log is far behind.
+It need not know who floods, since a user who sends little never fills even a small window.
+
+## Measured
+
+In the same simulation, the slowest of eight small jobs in a row now takes 0.9 s beside a flood from 2 nodes, and 1.1 s beside one from 40.
+
+## Still open
+
+Nodes hear only with their next grant, so the first burst is still up to 1.3 MB from each. A flood that stops and starts could repeat that. The least window is 5 kB, which on 10,000 nodes is 50 MB. Neither has a test.
+The cost to an honest build whose log is 4 MiB behind was not measured. Its windows take up to 4 s to grow back.
