@@ -58,6 +58,19 @@ And a reader of an undeclared output was not known to be stale until the job had
 Those fixes changed nothing: 13 of 24 still failed. The guess that a pattern looks only at its matches was wrong. With `xino`, an overlay looks up every name that it lists, so such a step seemed to need all the others.
 The sandbox now says which of those it left unread. Then no output was wrong. One build still failed, as the file's maker had been left for a later job, so such a failure is now put off too.
 
+## Steps that ran too soon for a later job
+
+A job cannot order its steps after those that run locally, or that wait for real times. Such a step was simply sent again, which put a second line in the log in 6 of those 24 tries.
+
+| Option | Verdict |
+|---|---|
+| Throw its result away as it arrives | The step that it lacks may be sent back only afterwards. |
+| Drop a second run's change if it only appends a line that the file has | `cat *.part >all` with two equal parts looks the same, and would be stale. |
+| **At the job's end, undo it and its followers, if any of them changed more than it declares** | Chosen (`build/job/later.rs`). |
+
+With one try for each gain in ended steps, two builds failed for want of a file. With more tries one never ended: a step's first run seemed to compare times and its last did not, so it was sent back in every job.
+That verdict now lasts for the build.
+
 ## What follows a `restat` step
 
 It was sent with that step, and ran again unless it could be reused. Dropping its result in the client (a78c80a) would leave its line in a log that a later step appends to.
@@ -74,6 +87,6 @@ So the root logs one line for each step, with a digest of the result that counts
 - The root's cost for each step on a cluster has not been measured. It reads every step's list of observations.
 - A changed folder is stored again whole, since no host call edits a tree. Many steps with different views of one wide folder cost the product of the two.
 - Two steps that only list names in one folder, each with its own pattern, may be put in the wrong order.
-- A step that is overtaken by one of a later job, or of the user's machine, runs again with nothing undone. That put a second line in the log in 7 of those 24 tries.
+- A step runs again with nothing undone if a later job makes a file that nothing foretold, or if each of two steps lists a folder that the other's followers add to.
 - At the limit on failures, if over 64 steps are under way, they get 2 s and are then cancelled. A guest cannot tell which have started.
 - A step that takes turns at a file leaves its own pool meanwhile.

@@ -14,4 +14,4 @@ Each of three nodes was killed in turn while 30 steps appended to one file: it h
 
 [Times](../ninja-times.md) and [private files](ninja-keys-uploaded.md) have their own files.
 
-- A step that succeeds before a later job, or a local step, makes what it looks at runs again. Its outputs are right, but its side effects happen twice. `ninja/odd_files.rs` has a test that is expected to fail.
+- A step's side effects can happen twice if it looks at a later job's undeclared output, or lists a folder that such a job adds to. Its outputs are right. [This is now an assumption](../../docs/guarantees.md#what-all-of-them-assume).

@@ -17,6 +17,7 @@ use crate::{
     disk::Disk,
     environment::{self, Variables},
     error::{At, Error, Result},
+    job::Delays,
     logs::Logs,
     memory::{Memory, MemoryFile, PastStep},
     paths::{self, Mapping},
@@ -81,8 +82,10 @@ pub struct Build<'a> {
     pub(crate) unfathomed: AHashSet<EdgeId>,
     /// The steps that failed for want of an old output, and are sent once more.
     pub(crate) retried: AHashSet<EdgeId>,
-    /// The steps that lacked a file which a later job may make, each with how many steps had ended then.
-    pub(crate) put_off: AHashMap<EdgeId, usize>,
+    /// The steps that lacked a file which a later job may make.
+    pub(crate) put_off: AHashMap<EdgeId, Delays>,
+    /// The steps for which those wait, which are not held back themselves.
+    pub(crate) awaited: AHashSet<EdgeId>,
     /// How often each step has ended.
     pub(crate) end_counts: AHashMap<EdgeId, u32>,
     /// The steps that ran in this build, but whose results were thrown away. A later job may reuse those.
@@ -130,6 +133,7 @@ impl<'a> Build<'a> {
             retried: AHashSet::new(),
             end_counts: AHashMap::new(),
             put_off: AHashMap::new(),
+            awaited: AHashSet::new(),
             ran_in_vain: AHashSet::new(),
             warned: AHashSet::new(),
             total: 0,

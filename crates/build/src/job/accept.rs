@@ -170,8 +170,12 @@ impl Job<'_, '_> {
         fetched: &Fetched,
     ) -> bool {
         let step = self.build.project.step(id);
+        // Its runs may differ in this, and a build that kept changing its mind would never end.
+        let has_compared = self.build.ran_in_vain.contains(&id)
+            && step.is_some_and(|it| self.build.goes_by_times(it));
         let conduct = Conduct {
-            compares_times: finished.outcome.as_ref().is_ok_and(|it| it.compares_times),
+            compares_times: has_compared
+                || finished.outcome.as_ref().is_ok_and(|it| it.compares_times),
             saw: &seen.facts,
             changes: &fetched.changes,
             has_run_before: step.is_some_and(|it| self.logs.commands.get(it.name).is_some()),

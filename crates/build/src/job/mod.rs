@@ -2,6 +2,7 @@
 
 mod accept;
 mod guess;
+mod later;
 mod links;
 mod observed;
 mod order;
@@ -12,10 +13,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use ahash::{AHashMap, AHashSet};
 use futures::{StreamExt, stream::FuturesOrdered};
+use indexmap::IndexMap;
 use kiln_client::Client;
 use kiln_driver::{Finished, Follower};
 use kiln_ninja::{EdgeId, PathId};
 
+pub use later::Delays;
 use links::NewLinks;
 use observed::Sightings;
 use order::Order;
@@ -46,8 +49,8 @@ struct Job<'a, 'b> {
     edges: Vec<EdgeId>,
     planned: AHashSet<EdgeId>,
     order: Order,
-    /// What each step that has ended has changed.
-    replaced: AHashMap<EdgeId, Vec<(String, Old)>>,
+    /// What each step that has ended has changed, in order.
+    replaced: IndexMap<EdgeId, Vec<(String, Old)>>,
     /// The steps that listed a folder while others added to it.
     provisional: AHashSet<EdgeId>,
     /// Those that have failed for want of a file.
@@ -127,7 +130,7 @@ impl Build<'_> {
             survey,
             edges,
             order: Order::of(&plan),
-            replaced: AHashMap::new(),
+            replaced: IndexMap::new(),
             provisional: AHashSet::new(),
             held: AHashSet::new(),
             new_links: NewLinks::default(),
@@ -143,7 +146,7 @@ impl Build<'_> {
             is_outdated: false,
         };
         let has_ended = job.follow(Follower::new(client.clone(), id, &plan)).await;
-        job.conclude(matches!(has_ended, Ok(true)));
+        let has_ended = job.conclude(matches!(has_ended, Ok(true))).and(has_ended);
         let (is_misguessed, is_outdated) = (job.is_misguessed, job.is_outdated);
         drop(job);
         self.may_guess &= !is_misguessed;

@@ -40,6 +40,14 @@ impl Order {
         }
     }
 
+    pub fn with_followers(&self, mut unvisited: Vec<u32>) -> AHashSet<u32> {
+        let mut found = AHashSet::from_iter(unvisited.iter().copied());
+        while let Some(step) = unvisited.pop() {
+            unvisited.extend(self.after[step as usize].iter().filter(|&&it| found.insert(it)));
+        }
+        found
+    }
+
     pub fn has_void(&self) -> bool {
         !self.void.is_empty()
     }

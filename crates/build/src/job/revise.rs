@@ -20,7 +20,7 @@ impl Job<'_, '_> {
     /// Undoes all that a step did here.
     pub(super) fn retract(&mut self, id: EdgeId) -> Result<()> {
         self.provisional.remove(&id);
-        let Some(replaced) = self.replaced.remove(&id) else { return Ok(()) };
+        let Some(replaced) = self.replaced.shift_remove(&id) else { return Ok(()) };
         self.build.forget(id, self.logs)?;
         self.build.fates.remove(&id);
         self.build.end_counts.entry(id).and_modify(|it| *it = it.saturating_sub(1));
@@ -31,19 +31,6 @@ impl Job<'_, '_> {
         self.resolver = Resolver::new(&self.build.project.folder);
         self.input_times = Default::default();
         Ok(())
-    }
-
-    /// Whether a step that failed gets another try, after those that this job could not run.
-    pub(super) fn is_put_off(&mut self, id: EdgeId) -> bool {
-        let (build, ended_count) = (&self.build, self.build.fates.len());
-        let is_left_out = |it| {
-            build.project.step(it).is_some()
-                && !self.planned.contains(&it)
-                && !build.fates.contains_key(&it)
-        };
-        self.held.contains(&id)
-            && (self.order.has_void() || self.survey.unsettled().any(is_left_out))
-            && self.build.put_off.insert(id, ended_count) < Some(ended_count)
     }
 
     /// Adds what a step looked at in its trial to what it is known to depend on.
@@ -61,12 +48,20 @@ impl Job<'_, '_> {
         past.saw = past.saw.iter().chain(more).collect();
     }
 
-    /// A whole job has shown that its steps lacked nothing that the others made, so they are taken to
-    /// have seen it. Otherwise, a provisional step is taken to have seen none of that.
-    pub(super) fn conclude(&mut self, has_ended: bool) {
+    pub(super) fn conclude(&mut self, has_ended: bool) -> Result<()> {
         let has_gaps = self.is_misguessed || self.is_outgrown || self.order.has_void();
         let has_stopped = self.build.count(Fate::Failed) > 0 || self.build.interrupt.is_cancelled();
         let is_whole = has_ended && !has_gaps && !has_stopped;
+        if !has_stopped {
+            self.put_off_premature(is_whole)?;
+        }
+        self.revise_facts(is_whole);
+        Ok(())
+    }
+
+    /// A whole job has shown that its steps lacked nothing that the others made, so they are taken to
+    /// have seen it. Otherwise, a provisional step is taken to have seen none of that.
+    fn revise_facts(&mut self, is_whole: bool) {
         let revised = self.revised_facts(is_whole);
         let (project, memory) = (&self.build.project, &mut self.build.memory);
         let ended = self.replaced.keys().filter(|it| is_whole || self.provisional.contains(it));

@@ -95,7 +95,7 @@ impl Survey {
         let project = &build.project;
         let is_in_doubt = |it: &EdgeId| {
             self.status(*it).runs == Prospect::Perhaps && project.step(*it).is_some()
-                || build.put_off.contains_key(it)
+                || build.put_off.contains_key(it) && !build.awaited.contains(it)
         };
         let (mut deferred, mut count) =
             (AHashSet::from_iter(self.unsettled().filter(is_in_doubt)), 0);

@@ -211,7 +211,6 @@ fn a_step_that_fails_without_the_output_of_a_later_job_waits_for_that() {
 }
 
 #[test]
-#[should_panic = "it had its effects twice"]
 fn a_step_that_succeeds_without_the_output_of_a_later_job_has_its_effects_once() {
     assert_eq!(log_of_a_reader_of_a_later_job("|| :"), "run\n", "it had its effects twice");
 }
