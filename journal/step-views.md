@@ -69,7 +69,7 @@ A job cannot order its steps after those that run locally, or that wait for real
 | **At the job's end, undo it and its followers, if any of them changed more than it declares** | Chosen (`build/job/later.rs`). |
 
 With one try for each gain in ended steps, two builds failed for want of a file. With more tries one never ended: a step's first run seemed to compare times and its last did not, so it was sent back in every job.
-That verdict now lasts for the build.
+That verdict now lasts for the build. Then 24 tries had no failure and no wrong output. Three, all with patterns in the build folder, still had a line twice.
 
 ## What follows a `restat` step
 
