@@ -224,7 +224,11 @@ fn count(short: &[MisreplicatedPack], live_nodes: &LiveNodes, readable: &LiveNod
     let holders = short.iter().map(|pack| &pack.location.holders);
     let in_repair =
         Vec::from_iter(holders.filter(|holders| !live_nodes.lapsed(holders).is_empty()));
-    let unreadable = in_repair.iter().filter(|all| !all.iter().any(|it| readable.counts(it)));
+    // A holder that is up serves a new copy before it has reported it.
+    let unreadable = in_repair.iter().filter(|all| {
+        let lapsed = readable.lapsed(all);
+        all.iter().all(|it| lapsed.contains(&it.node.id))
+    });
     ShortCounts {
         short: short.len() as u64,
         in_repair: in_repair.len() as u64,

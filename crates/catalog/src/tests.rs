@@ -506,3 +506,15 @@ fn many_recent_copies_on_the_same_nodes_do_not_hide_an_older_one_elsewhere() {
     let Answer::Locations(found) = catalog.query(Query::Named(HANDLE)) else { panic!() };
     assert_eq!(Vec::from_iter(found.iter().map(|it| it.pack.0[0])), [19, 18, 17, 16, 0]);
 }
+
+#[test]
+fn a_pack_is_readable_while_a_holder_that_has_yet_to_report_it_is_up() {
+    let (mut catalog, a, b) = (Catalog::default(), node("a", "x", 1), node("b", "y", 1));
+    catalog.apply(vouch_for(&a, add(&[&a, &b]), true));
+    for (up, unreadable) in [(b, 0), (node("b", "y", 2), 1), (node("c", "z", 1), 1)] {
+        let [live_nodes, readable] = [(); 2].map(|()| LiveNodes::of([&up]).into());
+        let answer = catalog.query(Query::CountShort { live_nodes, readable, after: None });
+        let Answer::Counts { counts, .. } = answer else { panic!() };
+        assert_eq!(counts.unreadable, unreadable, "{up:?}");
+    }
+}

@@ -60,7 +60,7 @@ fn forcing_recovery_is_not_offered_when_it_could_not_help() {
     ["n1", "n2"].into_iter().for_each(|name| cluster.kill(name));
     let status = await_advice(&cluster, "Start or reconnect n1, n2. At least 1 must return");
     assert!(!status.to_string().contains("force-recover"), "{status}");
-    cluster.kiln(&words("cluster vouch n0 --shard 0")).fails("other");
+    cluster.kiln(&words("cluster force-recover n0 --shard 0")).fails("other");
 }
 
 #[test]
