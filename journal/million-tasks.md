@@ -18,4 +18,4 @@ So such scans keep nothing, and each page has a summary that answers three of th
 
 A large state's log now grows to 96 MiB and a quarter of the snapshot. That costs up to four times as much writing of snapshots.
 
-**Still open.** Three things unpack all of one parent's children, or a whole job, at once: parking or evicting that parent, its first new child after a restart, and forgetting orphans. A restart decodes the whole snapshot.
+**Still open.** Parking or evicting a parent unpacks all its children at once, and so does its first new child after a restart. Forgetting orphans decodes the whole job several times, in one command. A restart decodes the whole snapshot.

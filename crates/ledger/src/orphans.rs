@@ -9,7 +9,7 @@ use std::collections::HashSet;
 use kiln_protocol::watch::TaskStatus;
 use kiln_types::{JobId, Outcome, Rules, TaskId};
 
-use crate::{Job, Ledger, Task, room::TASK_BYTES, tree::MAX_CANCELLED_CHILDREN};
+use crate::{Job, Ledger, ScannedTask, room::TASK_BYTES, tree::MAX_CANCELLED_CHILDREN};
 
 /// Forgetting takes a pass over the whole job, so it waits until its orphans have grown by this much.
 const LEAST_GROWTH_BYTES: u64 = 8 << 20;
@@ -42,16 +42,19 @@ impl Job {
     /// The cancelled tasks at or below a replaced one, to which no remaining task refers.
     fn forgettable(&self) -> HashSet<TaskId> {
         let mut dead = HashSet::new();
-        for (&id, task) in self.tasks.iter().filter(|(_, task)| !task.is_wanted()) {
+        for task in self.tasks.scan(0).filter(|task| !task.is_wanted()) {
             let is_spent = task.outcome() == Some(&Outcome::Cancelled) && task.recomputes.is_none();
             if is_spent && (task.is_replaced || task.parent.is_some_and(|it| dead.contains(&it))) {
-                dead.insert(id);
+                dead.insert(task.id);
             }
         }
         self.parked_on.values().flatten().for_each(|it| _ = dead.remove(it));
         // A task comes after its parent and after all that it was given.
-        for (id, task) in self.tasks.iter().rev() {
-            if !dead.contains(id) {
+        for task in self.tasks.scan_backwards() {
+            if dead.is_empty() {
+                break;
+            }
+            if !dead.contains(&task.id) {
                 let needed = task.spec.args.tasks.iter().chain(&task.parent);
                 needed.for_each(|it| _ = dead.remove(it));
             }
@@ -88,12 +91,13 @@ impl Job {
 
     /// Works out afresh what depends on tasks' positions, or on their having children.
     fn recount(&mut self) {
-        let running = |(task, position): (&Task, u32)| match task.history.status {
-            TaskStatus::Running { since } => Some((since, position)),
+        let running = |task: ScannedTask| match task.history.status {
+            TaskStatus::Running { since } => Some((since, task.position as u32)),
             _ => None,
         };
-        self.activity.running = self.tasks.values().zip(0..).filter_map(running).collect();
-        let parents = self.tasks.values().filter(|it| it.outcome().is_none() && it.has_children());
+        let open = || self.tasks.scan_where(|page| !page.open_options.is_empty());
+        self.activity.running = self.tasks.scan(0).filter_map(running).collect();
+        let parents = open().filter(|it| it.outcome().is_none() && it.has_children());
         self.counts.parents = parents.count() as u64;
     }
 }

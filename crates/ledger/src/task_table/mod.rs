@@ -155,9 +155,13 @@ impl TaskTable {
         wanted.flat_map(|(number, _)| self.scan_page(number))
     }
 
-    fn scan_page(&self, number: usize) -> impl Iterator<Item = ScannedTask> {
+    pub(crate) fn scan_backwards(&self) -> impl Iterator<Item = ScannedTask> {
+        (0..self.pages.len()).flat_map(|number| self.scan_page(number)).rev()
+    }
+
+    fn scan_page(&self, number: usize) -> impl DoubleEndedIterator<Item = ScannedTask> {
         let (page, ids) = (self.pages[number].peek(), self.pages[number].ids().iter());
-        ids.zip(number * PAGE_TASKS..).map(move |(&id, position)| ScannedTask {
+        ids.zip(number * PAGE_TASKS..self.len).map(move |(&id, position)| ScannedTask {
             id,
             position,
             page: page.clone(),

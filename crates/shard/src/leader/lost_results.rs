@@ -9,13 +9,13 @@ use std::{
     time::Duration,
 };
 
-use kiln_ledger::{Job, Ledger, LedgerCommand, Roster};
+use kiln_ledger::{Job, Ledger, LedgerCommand, Roster, ScannedTask};
 use kiln_protocol::{Liveness, NotLeader};
 use kiln_types::{Home, JobId, NodeId, Object, Outcome, PackId, WriterId};
 use tokio::{sync::watch, time::sleep};
 
 use super::{Inbox, LeaderCall};
-use crate::ShardServices;
+use crate::{ShardServices, archive::off_thread};
 
 /// Nodes that are lost together are looked at together, and those that only restart are back by then.
 const GATHER_FOR: Duration = Duration::from_secs(1);
@@ -30,7 +30,7 @@ impl LostResults {
             while down.changed().await.is_ok() {
                 sleep(GATHER_FOR).await;
                 let down = Arc::clone(&down.borrow_and_update());
-                _ = recompute_lost(&inbox, &*services, down).await;
+                _ = recompute_lost(&inbox, &services, down).await;
             }
         });
         Self(sender)
@@ -51,7 +51,7 @@ impl LostResults {
 
 async fn recompute_lost(
     inbox: &Inbox,
-    services: &dyn ShardServices,
+    services: &Arc<dyn ShardServices>,
     down: Arc<BTreeSet<NodeId>>,
 ) -> Result<(), NotLeader> {
     let all = (u64::MAX, JobId([0; 16]));
@@ -59,8 +59,11 @@ async fn recompute_lost(
     let mut doubted = Vec::new();
     for (_, id) in jobs {
         let down = down.clone();
-        let packs = inbox.ask(move |_, state| Some(doubted_packs(state.ledger.job(id)?, &down)));
-        doubted.extend(packs.await?.into_iter().flatten().map(|pack| (id, pack)));
+        let Some(job) = inbox.ask(move |_, state| state.ledger.shared_job(id)).await? else {
+            continue;
+        };
+        let packs = off_thread(services, move || doubted_packs(&job, &down)).await;
+        doubted.extend(packs.into_iter().flatten().map(|pack| (id, pack)));
     }
     if doubted.is_empty() {
         return Ok(());
@@ -85,8 +88,11 @@ fn doubted_packs(job: &Job, down: &BTreeSet<NodeId>) -> Vec<PackId> {
         }
         _ => None,
     };
-    let results = job.tasks.values().filter_map(|task| task.reusable_result());
-    let doubted = Vec::from_iter(results.flat_map(|it| &it.objects).filter_map(doubted));
+    let of_task = |task: ScannedTask| {
+        let objects = task.reusable_result().into_iter().flat_map(|it| &it.objects);
+        Vec::from_iter(objects.filter_map(doubted))
+    };
+    let doubted = Vec::from_iter(job.tasks.scan(0).flat_map(of_task));
     if doubted.is_empty() {
         return Vec::new();
     }
@@ -95,7 +101,7 @@ fn doubted_packs(job: &Job, down: &BTreeSet<NodeId>) -> Vec<PackId> {
         Vec::from_iter(objects.iter().map(|it| it.handle).filter(|it| handles.contains(it)))
     };
     let [mut awaited, mut consumed, mut joined] = [(); 3].map(|()| HashSet::new());
-    for task in job.tasks.values() {
+    for task in job.tasks.scan(0) {
         let users = if task.outcome().is_none() { &mut awaited } else { &mut consumed };
         users.extend(among(&task.spec.args.objects));
         if task.parent.and_then(|it| job.tasks.get(&it)).is_some_and(|it| it.outcome().is_none()) {
