@@ -140,7 +140,7 @@ impl Scheduler {
             spec: task.spec.clone(),
             recomputes: task.recomputes.clone(),
             job_reuses: job.reuse,
-            job_rules: job.rules,
+            job_rules: job.rules.for_guests(),
             quota: kiln_protocol::session::QuotaTerms {
                 default_bytes: job.default_quota_bytes,
                 is_speculative: task.live().iter().any(|it| it.number < attempt.number),

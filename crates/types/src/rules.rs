@@ -23,6 +23,15 @@ impl Rules {
         }
     }
 
+    /// The earliest rules that show a guest the same as these. Workers are told those, since one of
+    /// the last release cannot read the name of the newest.
+    pub fn for_guests(self) -> Self {
+        match self {
+            Self::Format8 => Self::Format8,
+            Self::Format9 | Self::Format10 => Self::Format9,
+        }
+    }
+
     /// Those of a state that was stored before it said which.
     pub fn unstated() -> Self {
         Self::Format8

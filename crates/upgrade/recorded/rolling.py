@@ -12,6 +12,7 @@ import re
 import signal
 import subprocess
 from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
 from typing import Callable
 
 from make_cluster import Recording, is_alive, wait_until
@@ -66,6 +67,23 @@ class RollingUpgrade(Upgrade):
             self.start(self.new, name)
         self.new.kiln("cluster", "wait", *names, "--timeout", "2m")
 
+    def run_on(self, node: str) -> None:
+        """Other nodes would hide one that can run nothing, so this leaves the scheduler no choice."""
+        for client in self.old, self.new:
+            text = os.urandom(20_000).hex()
+            (self.root / "files" / node).mkdir(exist_ok=True)
+            (self.root / "files" / node / "a").write_text(text)
+            job = client.kiln("submit", "--label", node, "tasks.wasm", "shout", f"files/{node}", "a")["job"]
+            wait_until(partial(self.has_ended, job))
+            client.kiln("get", client.kiln("join", job)["result"], "-o", f"files/{job}")
+            assert (self.root / "files" / job).read_text() == text.upper()
+            copy = ["--dir", f"files/{node}::/w", "-o", f"files/{job}-out", "/bin/cp", "/w/a", "/w/d"]
+            client.kiln("exec", "--label", node, "--image", self.image, *copy)
+            assert (self.root / f"files/{job}-out/w/d").read_text() == text
+
+    def has_ended(self, job: str) -> bool:
+        return self.new.kiln("tasks", job)["tasks"][0]["state"] in ("succeeded", "failed")
+
     def upgrade_workers(self, workers: list[str]) -> None:
         for done, name in enumerate(workers):
             self.wait_for_builds(10)
@@ -76,10 +94,12 @@ class RollingUpgrade(Upgrade):
                 self.stop(workers[-1])
                 self.start(self.old, workers[-1])
                 self.new.kiln("cluster", "wait", workers[-1], "--timeout", "2m")
+            self.run_on(name)
             self.restart([name], signal.SIGTERM)
 
     def run(self) -> None:
         shape = "--nodes 8 --slots 2 --shards 1 --replicas 3 --memory 8GiB --disk-budget 60GiB --native".split()
+        shape += [f'--set={it}:labels=["{it}"]' for it in NODES]
         self.pids = {it["name"]: it["pid"] for it in self.old.kiln("cluster", "up", *shape)["nodes"]}
         self.image = self.make_image()
         replicas = [it["node"] for it in self.old.kiln("status")["shards"][0]["replicas"]]
