@@ -16,6 +16,8 @@ pub struct ConsensusConfig {
     /// Whether a shard of three replicas takes a fourth while a fourth machine is in service, and
     /// gives that up when none is. A shard of four can restart without one, and one of three cannot.
     pub adds_fourth_replica: bool,
+    /// Whether this node may vanish at any moment, and so refuses every replica.
+    pub is_transient: bool,
     /// How long a replica may be silent before its leader replaces it. One whose node says that it
     /// is gone is replaced at once.
     pub replace_after: Duration,
@@ -31,6 +33,7 @@ impl Default for ConsensusConfig {
             shard_count: 1,
             syncs_seals: false,
             adds_fourth_replica: false,
+            is_transient: false,
             replace_after: Duration::from_secs(45),
             snapshot_after_bytes: 8 << 20,
         }

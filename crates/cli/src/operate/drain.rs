@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
 use kiln_client::{Client, DrainStep, NodeEntry, NodeStatus, resolve};
-use kiln_net::Principal;
+use kiln_net::{Principal, pool_of};
 use kiln_store::Shards;
 use kiln_types::{NodeId, ShardId};
 use serde_json::json;
@@ -68,8 +68,10 @@ pub struct RemoveArgs {
 struct DrainOperation<'a> {
     client: Client,
     names: &'a [String],
-    /// Those of them that only the cluster's folder still lists.
+    /// Those of them that no shard knows, but that are in a pool or that the cluster's folder lists.
     forgotten: BTreeSet<&'a String>,
+    /// Those that are transient, and so may be forgotten at any step.
+    transient: BTreeSet<&'a String>,
     max_wait: Duration,
     abandon_data: bool,
 }
@@ -84,8 +86,10 @@ pub async fn drain(
     context: &Context,
     DrainArgs { nodes, grace }: &DrainArgs,
 ) -> Result<DrainedNodes> {
-    let drain = DrainOperation::new(context, nodes).await?;
-    drain.begin(&drain.check_health().await?).await?;
+    let mut drain = DrainOperation::new(context, nodes).await?;
+    let report = drain.check_health().await?;
+    drain.classify(&report, &[]);
+    drain.begin(&report).await?;
     drain.until_empty(*grace).await
 }
 
@@ -109,10 +113,7 @@ pub async fn remove(
     };
     let mut report = drain.check_health().await?;
     drain.ensure_down(&report)?;
-    let is_forgotten = |name: &&String| {
-        listed.iter().any(|it| it.name == **name) && find(&report.status, name).is_err()
-    };
-    drain.forgotten = drain.names.iter().filter(is_forgotten).collect();
+    drain.classify(&report, listed);
     drain.begin(&report).await?;
     let mut drained = drain.until_empty(Duration::ZERO).await?;
     let forgotten = listed.iter().filter(|it| drain.forgotten.contains(&it.name));
@@ -135,8 +136,26 @@ pub async fn remove(
 impl<'a> DrainOperation<'a> {
     async fn new(context: &Context, NodeNames { names }: &'a NodeNames) -> Result<Self> {
         let client = context.connect().await?;
-        let forgotten = BTreeSet::new();
-        Ok(Self { client, names, forgotten, max_wait: context.timeout, abandon_data: false })
+        let ((forgotten, transient), max_wait) = (Default::default(), context.timeout);
+        Ok(Self { client, names, forgotten, transient, max_wait, abandon_data: false })
+    }
+
+    fn classify(&mut self, HealthReport { status, .. }: &HealthReport, listed: &[NodeEntry]) {
+        for name in self.names {
+            let is_in_pool = status.pools.iter().any(|it| pool_of(name) == Some(&it.name));
+            let known = find(status, name).ok();
+            if known.is_none() && (is_in_pool || listed.iter().any(|it| it.name == *name)) {
+                self.forgotten.insert(name);
+            }
+            if known.map_or(is_in_pool, |it| it.transient) {
+                self.transient.insert(name);
+            }
+        }
+    }
+
+    /// If so, they hold nothing, and their going does not depend on how the rest of the farm is.
+    fn are_all_transient(&self) -> bool {
+        self.names.iter().all(|name| self.transient.contains(name))
     }
 
     /// Checks the cluster's health. Each drain step briefly closes the nodes' sessions, which must
@@ -160,7 +179,10 @@ impl<'a> DrainOperation<'a> {
 
     fn nodes<'c>(&self, report: &'c HealthReport) -> Result<Vec<&'c NodeStatus>> {
         let known = self.names.iter().filter(|name| !self.forgotten.contains(name));
-        known.map(|name| find(&report.status, name)).collect()
+        let has_gone = |name: &String| {
+            self.transient.contains(name) && !find(&report.status, name).is_ok_and(|it| it.up)
+        };
+        known.filter(|name| !has_gone(name)).map(|name| find(&report.status, name)).collect()
     }
 
     async fn take(&self, step: DrainStep) -> Result<()> {
@@ -208,7 +230,7 @@ impl<'a> DrainOperation<'a> {
         let needed =
             status.shards.iter().map(|it| survey.least_voter_count(it.shard)).fold(1, usize::max);
         ensure!(
-            left >= needed,
+            left >= needed || self.are_all_transient(),
             "that would leave {left} nodes in service, and a shard's replicas need {needed}; \
              add a node first, or just stop this one if it is coming back"
         );
@@ -267,6 +289,10 @@ impl<'a> DrainOperation<'a> {
         let mut left = Vec::from_iter(counts.into_iter().flatten());
         left.extend(departure.packs_left().await);
         // The full test calls every node, so it is made only once the leaders know of no obstacle.
-        if left.is_empty() { departure.obstacles().await } else { left }
+        if left.is_empty() && !self.are_all_transient() {
+            departure.obstacles().await
+        } else {
+            left
+        }
     }
 }

@@ -145,3 +145,38 @@ fn a_cluster_of_one_node_can_have_no_transient_ones() {
     let alone = Cluster::start_with("--nodes 1");
     alone.kiln(&words("cluster add-pool spot --slots 1")).fails("other");
 }
+
+#[test]
+fn a_node_that_is_made_transient_after_the_plan_is_not_bootstrapped() {
+    let cluster = Cluster::unmade();
+    let nodes = places(["a", "b"]).join(" ");
+    cluster.kiln(&words(&format!("cluster plan {nodes} --slots 0 --disk 100MiB"))).ok();
+    let config = |name| format!("{}/config/{name}/node.toml", cluster.dir.display());
+    let edited = format!("transient = true\n{}", std::fs::read_to_string(config("b")).unwrap());
+    std::fs::write(config("b"), edited).unwrap();
+    let _nodes = ["a", "b"].map(|name| cluster.kiln(&["node", "--config", &config(name)]));
+    wait_until("it says why not", || {
+        let (has_succeeded, said) = cluster.kiln(&words("cluster bootstrap --timeout 2s")).finish();
+        assert!(!has_succeeded);
+        said.contains("can have no replica")
+    });
+}
+
+#[test]
+fn a_pools_nodes_can_be_drained_and_removed_when_forgotten_or_while_a_steady_node_is_down() {
+    let cluster = Cluster::start();
+    let token = add_pool(&cluster, "");
+    let [away, running] = [(); 2].map(|()| join(&cluster, &token).ok());
+    let _node = cluster.kiln(&["node", "--config", &text(&running["config"])]);
+    let names = [&away, &running].map(|it| text(&it["node"]));
+    cluster.kiln(&["cluster", "wait", &names[1]]).ok();
+    cluster.kill("n2");
+    wait_until("n2 is down", || cluster.kiln(&["status"]).ok()["nodes"][2]["up"] == false);
+    cluster.kiln(&["cluster", "drain", &names[0], &names[1]]).ok();
+    cluster.kiln(&["cluster", "remove", &names[0]]).ok();
+    cluster.kiln(&words("cluster drain night+1")).fails("other");
+    let credential = text(&away["config"]).replace("node.toml", "credential.pem");
+    wait_until("it is turned away", || {
+        cluster.kiln(&["status", "--credential", &credential]).finish().1.contains(r#""revoked""#)
+    });
+}

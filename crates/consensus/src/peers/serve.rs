@@ -194,6 +194,9 @@ impl<C: LogCommand> Replicas<C> {
         if by != Role::Node && request.note.is_some() {
             return Err("only a shard's leader adds a replica to it".into());
         }
+        if self.config().is_transient {
+            return Err("it is `transient`, and so can have no replica".into());
+        }
         self.check_identity(&request).await?;
         self.handle_for(request.shard).create(request).await
     }

@@ -145,7 +145,8 @@ fn spareable<'a>(
     failed: impl Iterator<Item = NodeRef>,
     serving: impl Iterator<Item = &'a NodeInfo>,
 ) -> BTreeSet<NodeRef> {
-    let mut machines = BTreeMap::from_iter(serving.map(|it| (it.node, &it.machine)));
+    let steady = serving.filter(|it| !it.is_transient);
+    let mut machines = BTreeMap::from_iter(steady.map(|it| (it.node, &it.machine)));
     let breadth = |machines: &BTreeMap<NodeRef, &String>| {
         let distinct = BTreeSet::from_iter(machines.values()).len();
         (machines.len().min(MOST_COPIES), distinct.min(MOST_COPIES))
@@ -209,5 +210,7 @@ mod tests {
         let spared = spareable(all[2..].iter().map(|it| it.node), all.iter());
         let left = all.iter().filter(|it| !spared.contains(&it.node));
         assert_eq!(Vec::from_iter(left.map(|it| &*it.name)), ["a0", "a1", "c1", "d1"]);
+        let rented = ["e0", "f0"].map(|name| NodeInfo { is_transient: true, ..info(name) });
+        assert_eq!(spareable(all[2..].iter().map(|it| it.node), all.iter().chain(&rented)), spared);
     }
 }

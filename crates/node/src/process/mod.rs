@@ -228,6 +228,7 @@ fn consensus_config(config: &NodeConfig, contacts: Vec<SocketAddr>) -> Consensus
         shard_count: config.shards,
         syncs_seals: config.alone,
         adds_fourth_replica: config.adds_fourth_replica,
+        is_transient: config.transient,
         ..Default::default()
     }
 }
