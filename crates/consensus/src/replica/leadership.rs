@@ -93,6 +93,13 @@ impl<C> Leadership<C> {
         self.leader.running.transfer_targets().into_iter().map(|(_, node)| node).collect()
     }
 
+    /// Whether one of the shard's replicas is on `node`, however far behind it is.
+    pub fn has_replica_on(&self, node: NodeId) -> bool {
+        self.leader.running.metric(|it| {
+            it.membership_config.membership().nodes().any(|(_, member)| member.node == node)
+        })
+    }
+
     /// Transfers leadership to the first of `nodes` that can take it, and returns whether another
     /// replica now leads. It does not if that node only half works.
     pub async fn transfer_to(&self, nodes: &[NodeId]) -> bool {

@@ -54,8 +54,11 @@ impl Leader {
     }
 
     pub(crate) fn is_claimable(&self, state: &ShardState, node: &str, id: [u8; 16]) -> Claimable {
-        let runs = |it: &NodeRef| self.connected_process(state, it.id) == Some(*it);
-        let is_up = |it: &NodeRef| state.ledger.roster().is_up(*it);
+        // One that has given up its replica may have run on while all the others were restored.
+        let is_up = |it: &NodeRef| {
+            state.ledger.roster().is_up(*it) && self.io.leadership.has_replica_on(it.id)
+        };
+        let runs = |it: &NodeRef| is_up(it) && self.connected_process(state, it.id) == Some(*it);
         match state.registry.witnesses_if_open(node, id) {
             None => Claimable::Closed,
             Some(witnesses) if witnesses.iter().any(runs) => Claimable::Yes,

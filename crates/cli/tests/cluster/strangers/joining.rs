@@ -91,6 +91,16 @@ fn a_used_token_is_refused_after_every_disk_is_restored_from_before_its_use() {
 }
 
 #[test]
+fn a_node_that_no_longer_has_a_replica_keeps_no_token_alive() {
+    let cluster = Cluster::start_with("--nodes 4 --replicas 3 --slots 0");
+    let token = invite(&cluster, "n4", "");
+    cluster.kiln(&words("cluster drain n0")).ok();
+    ["n1", "n2", "n3"].into_iter().for_each(|name| cluster.kill(name));
+    cluster.up();
+    join(&cluster, &token, "n4").fails("token_withdrawn");
+}
+
+#[test]
 fn a_new_node_trusts_only_the_cluster_that_invited_it() {
     let [cluster, impostor] = [(); 2].map(|()| Cluster::start_with("--nodes 2 --slots 0"));
     let mut token: JoinToken = invite(&cluster, "n3", "").parse().unwrap();
