@@ -27,6 +27,10 @@ pub struct CommandResult<B, T = B> {
     /// What a native command looked at, if that was asked for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub observed: Option<B>,
+    /// For a client of format 9, in place of tables among the files: the paths of each file that has
+    /// several. A NUL follows each path, and another follows each file's last.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hard_links: Option<B>,
     /// Where a native command left the position in its input, if that was said to be a file.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stdin_offset: Option<u64>,
@@ -40,8 +44,8 @@ impl<O> CommandResult<O> {
     /// Gives a payload's value and its objects.
     pub fn encode(self) -> (Vec<u8>, Vec<O>) {
         let mut objects = vec![self.stdout, self.stderr, self.files];
-        let lists = [self.moves, self.removed, self.observed, self.modes];
-        let [moves, removed, observed, modes] = lists.map(|blob| {
+        let lists = [self.moves, self.removed, self.observed, self.hard_links, self.modes];
+        let [moves, removed, observed, hard_links, modes] = lists.map(|blob| {
             objects.push(blob?);
             Some(HandleIndex::Blob(objects.len() as u32 - 1))
         });
@@ -54,6 +58,7 @@ impl<O> CommandResult<O> {
             compares_times: self.compares_times,
             removed,
             observed,
+            hard_links,
             stdin_offset: self.stdin_offset,
             modes,
         };

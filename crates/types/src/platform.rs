@@ -18,6 +18,10 @@ const MAX_PLATFORMS: usize = 32;
 pub struct Platform(pub u64);
 
 impl Platform {
+    /// No machine's. Among a job's platforms, it says that the job's client reads tables of hard links,
+    /// which one of format 9 takes for folders. There it reaches every command, and is in their keys.
+    pub const WITH_LINK_TABLES: Self = Self(0);
+
     /// The labels that a node of this class has if it runs native commands.
     pub fn labels(self) -> [String; 2] {
         [NATIVE_LABEL.into(), format!("{PLATFORM_LABEL}{self}")]

@@ -31,7 +31,10 @@ use super::{
 };
 use crate::{
     Context, cluster,
-    objects::{fetch, fetch_progress, upload, upload_noting_links, upload_progress},
+    objects::{
+        ensure_nodes_know_hard_links, fetch, fetch_progress, upload, upload_noting_links,
+        upload_progress,
+    },
     output::{self, Blocking, note},
     watch::live,
 };
@@ -192,6 +195,7 @@ impl StoredCommand {
         let (mut mounts, linked): (Vec<_>, Vec<_>) = mounts.into_iter().unzip();
         let table = hard_links::between(&linked);
         if !table.is_empty() {
+            ensure_nodes_know_hard_links(client).await?;
             let table = client.store().labelled("hard links").put_tree(entries(table)).await?;
             mounts.push((format!("/{TABLE}"), Mount::Folder(table.object.try_into()?)));
         }

@@ -93,7 +93,7 @@ pub struct NodeConfig {
     pub max_waiting_guests: usize,
     /// How long it lets running tasks finish after a SIGTERM. The rest then start again elsewhere. It is
     /// zero by default because whatever stops the node must be told to wait as long. See `journal/rolling-upgrades.md`.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "is_zero")]
     pub finish_tasks_ms: u64,
     /// A file to which it appends a line of JSON whenever a guest starts or stops.
     pub attempt_trace: Option<PathBuf>,
@@ -153,6 +153,11 @@ pub enum LogFormat {
 pub struct ConfigError {
     path: PathBuf,
     reason: String,
+}
+
+/// The last release refuses a key that it does not know, so a new one is left out while it has its default.
+fn is_zero(value: &u64) -> bool {
+    *value == 0
 }
 
 impl NodeConfig {

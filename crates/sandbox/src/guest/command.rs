@@ -193,6 +193,7 @@ impl Guest {
             removed: None,
             observed: None,
             modes: None,
+            hard_links: None,
             stdin_offset: None,
         };
         let (value, objects) = result.encode();

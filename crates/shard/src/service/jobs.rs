@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kiln_ledger::{Job, LedgerCommand, Submission};
-use kiln_net::{Peer, Role};
+use kiln_net::{Dialect, Peer, Role};
 use kiln_protocol::{
     CancelReply, DeleteReply, Ended, JOIN_POLL, JobGone, Join, JoinReply, NotLeader, ShardCall,
     Submit, SubmitError,
@@ -36,6 +36,7 @@ const UNKNOWN_OWNER: &str = "(unknown)";
 pub(super) async fn submit(
     shards: LocalShards,
     peer: Arc<Peer>,
+    dialect: Dialect,
     submit: Submit,
 ) -> Result<Result<JobId, SubmitError>, NotLeader> {
     let inbox = shards.inbox(submit.shard(shards.context().leaders.shard_count()))?;
@@ -55,6 +56,9 @@ pub(super) async fn submit(
     let services = inbox.archive.services();
     let held = services.hold_epoch().await;
     let spec = match services.admit(&user, &submit).await {
+        Ok(spec) if dialect == Dialect::Current && spec.grantable().allows(Cap::Native) => {
+            Arc::new(Spec { platforms: vec![Platform::WITH_LINK_TABLES], ..spec })
+        }
         Ok(spec) => Arc::new(spec),
         // A job may be kept for longer than its arguments are, and needs none of them to be found.
         Err(NotAdmitted::Refused(refusal @ Refusal::UnknownObject { .. })) => {
@@ -123,7 +127,9 @@ pub(crate) async fn commit_submission(
         let platforms = inbox.ask(|_, state| {
             Platform::of_nodes(state.ledger.roster().members().map(|member| &member.info))
         });
-        Arc::make_mut(&mut job.spec).platforms = platforms.await?;
+        let listed = &mut Arc::make_mut(&mut job.spec).platforms;
+        listed.retain(|&it| it == Platform::WITH_LINK_TABLES);
+        listed.extend(platforms.await?);
     }
     let room = inbox.log_budget.reserve(&job).await;
     let job = Box::new(job);

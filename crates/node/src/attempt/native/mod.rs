@@ -102,9 +102,11 @@ async fn result(
     if code != Some(0) {
         host.taint();
     }
+    let lists_links = !spec.platforms.contains(&kiln_types::Platform::WITH_LINK_TABLES);
     // Hashing is the task's own work, so it is done in its slot and on the guests' threads.
     let node = &host.node;
-    node.modules.sandbox.spawn(node.bulk.clone(), outputs::store(host.clone(), code, output)).await
+    let store = outputs::store(host.clone(), code, output, lists_links);
+    node.modules.sandbox.spawn(node.bulk.clone(), store).await
 }
 
 async fn run(

@@ -23,25 +23,33 @@ pub(super) async fn store(
     host: Arc<AttemptHost>,
     code: Option<u32>,
     output: Output,
+    lists_links: bool,
 ) -> Result<Payload, NoResult> {
     let host = &*host;
     host.set_memory(output.usage.memory_bytes);
     let removed = output.changes.list().iter().filter(|it| it.kind == ChangeKind::Removed);
     let removed = String::from_iter(removed.flat_map(|it| [&it.path, "\0"]));
+    let linked = linked_files(&output.changes);
+    let (listed, tabled) = if lists_links { (linked, Vec::new()) } else { (Vec::new(), linked) };
     let mut result = CommandResult {
         code,
         stdout: store_bytes(host, output.stdout).await?,
         stderr: store_bytes(host, output.stderr).await?,
-        files: store_tree(host, &output.changes).await?,
+        files: store_tree(host, &output.changes, hard_links::tables(tabled)).await?,
         moves: None,
         compares_times: output.compares_times,
         removed: None,
         observed: None,
+        hard_links: None,
         stdin_offset: output.stdin_offset,
         modes: None,
     };
     if !removed.is_empty() {
         result.removed = Some(store_bytes(host, removed.into()).await?);
+    }
+    if !listed.is_empty() {
+        let list = String::from_iter(listed.iter().map(|paths| paths.join("\0") + "\0\0"));
+        result.hard_links = Some(store_bytes(host, list.into()).await?);
     }
     let modes =
         String::from_iter(output.changes.modes().map(|(path, mode)| format!("{mode:03o}{path}\0")));
@@ -83,8 +91,11 @@ pub(super) fn check_size(output: &Output, limit_bytes: u64) -> Result<(), Failur
     Err(Failure::new(FailureKind::WriteLimit, message))
 }
 
-async fn store_tree(host: &AttemptHost, changes: &Changes) -> Result<Object, NoResult> {
-    let tables = hard_links::tables(linked_files(changes));
+async fn store_tree(
+    host: &AttemptHost,
+    changes: &Changes,
+    tables: BTreeMap<String, Table>,
+) -> Result<Object, NoResult> {
     let mut tree = OpenFolders { host, tables, root: Vec::new(), inner: Vec::new() };
     let mut files = HashMap::<&str, Item>::new();
     for Change { path, kind } in changes.list() {
