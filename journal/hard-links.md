@@ -61,6 +61,6 @@ A native command that wrote through one of those names took 0.2 and 0.3 s.
 - A command's output has every name of a file that was copied up or linked, even one whose bytes have not changed. For a native command, removing a folder of linked files copies them up, which takes memory.
 - Names in two mounts are copies to a task's `Command`, and in `kiln exec` if a mount's path leads through one of the image's symlinks.
 - A symlink with several names is several symlinks.
-- Nodes and clients of format 9 see copies, and the table as a folder. So a leader taints every result of such a node. To leave it unrecorded would not do, since a newer parent could be built on it.
+- Nodes and clients of format 9 see copies, and the table as a folder, [though seldom](rolling-upgrades.md#checked-independently). So a leader taints every result of such a node. To leave it unrecorded would not do, since a newer parent could be built on it.
 
 **Tests.** Those with `hard_links` in their path, `a_handle_depends_only_on_the_links_inside_its_folder` and `outputs_are_joined_and_parted_*`.

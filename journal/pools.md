@@ -73,3 +73,19 @@ Both releases are bound by their longest chains of tasks, so they say little abo
 - Demand counts tasks, not their lengths, and a task counts for every pool that suits it.
 - Native commands of a job that was submitted while no node of their platform was known are not reused.
 - Shard 0 keeps the name of each pool that was ever revoked, and each shard a counter for each node that was ever drained.
+
+## Checked independently
+
+| Found | Now |
+|---|---|
+| `bootstrap` gave replicas to nodes that had been made transient after the plan. With one steady node left, uploads were confirmed with one copy, and the farm was healthy. | A transient node itself refuses every replica. |
+| A steady node that came back empty and transient got its replica again, since a vacancy is filled without looking at the offered hosts. | The same. |
+| Transient machines counted among the three that must be left when nodes that cannot be dialled are set aside. Two copies could then have shared a machine. This was found by reading. | Only steady ones count. |
+| An old client's `put` failed beside a pool, since it wanted copies on the pool's machines. | The last release is told of no transient node. |
+| `drain` and `remove` failed for a pool's node that had been forgotten, so it was not revoked. `drain` also refused a transient node while a steady one was down. | Both succeed. |
+| One node's token stayed usable after all replicas had stopped, if a node that had once had a replica ran on. | A witness must still have one. |
+
+Of 20 joins at once, with a limit of 8 and the leader killed, 8 succeeded. Those nodes worked beside five steady ones in three racks, two of the last release, and were killed three times along with a steady one.
+Old and new clients made 230 uploads and jobs meanwhile. No command failed, and all was read back whole.
+
+A native command waited for an empty pool, and ran once a node joined. `finish_tasks_ms` let one finish. `join --set` could not make a pool's node steady. The verifier was only read.

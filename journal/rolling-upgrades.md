@@ -39,3 +39,27 @@ The default is zero: service files in use kill the node 15 s after the signal, a
 
 `crates/upgrade/recorded/rolling.py` takes eight nodes from 91f6ce3 to this release. Old and new clients put, submit, join, get, and run `kiln ninja` and native commands throughout.
 Midway it kills the leader, and an old worker that returns as it was. No command may fail.
+
+## Checked independently
+
+**At first, no old worker could run a job that a new leader had admitted.** Each start named the job's rules, `Format10`. The record of version 9 had been made after that variant was added, so the
+translation let it through, and the worker closed its session as malformed. `rolling.py` passed, because the upgraded nodes ran everything. Workers are now told the earliest rules that show a guest the same,
+and the script pins tasks and commands to each old worker. Every other field and variant of Kiln's own types in the record was then found, by name, in the source of 91f6ce3.
+
+An old client's `invite` also failed, since a new node's configuration listed `finish_tasks_ms` even when that was zero.
+
+**An old client's `kiln exec -o` wrote the [table of hard links](hard-links.md) as a folder,** and the links as copies.
+
+| Option | Why not, or why |
+|---|---|
+| Leave the table out of what an old client reads | It checks each folder against its hash. |
+| A setting in each command's arguments | Exact, but the SDK, `kiln ninja`'s driver and everyone's own clients would have to set it for ever. |
+| Mark old clients' jobs | Written first. It misses the jobs that are live at the upgrade. |
+| **Mark new clients' jobs, among their platforms** | Chosen. That list already reaches every native command, even through an old worker, and is in its key. Without the mark, a command lists its links as format 9 did. |
+
+In the other direction, a new client refuses a folder with links while an old worker is in service. Keeping its jobs off such workers would be kinder, but needs the scheduler to know of versions.
+
+Seven nodes with two shards were upgraded in three wrong orders while old clients worked: workers first and then replicas singly, and each shard's replicas 20 s before the other's.
+Jobs paused, no command failed, and all 171 uploads, results and logs were whole. `kiln status` said only that a shard had no leader, and now says what to do.
+
+**Still open.** Old nodes and clients show the table in what a WebAssembly program has linked, in a new client's images and `kiln ninja` projects, and in whatever of a new client's they fetch.
