@@ -32,6 +32,8 @@ const MAX_PROGRAM_BYTES: u64 = 256 << 20;
 /// Read-ahead takes all of a hint before a read to have been skipped, so hints are kept short.
 const PIECE_BYTES: u64 = 1 << 20;
 const LONG_READ_BYTES: usize = 96 << 10;
+/// What comes sooner was on this node already, or on one so near that guessing gains nothing.
+const LEAST_WAIT: Duration = Duration::from_micros(500);
 const WATCHED_PROGRAMS: usize = 64;
 const PROGRAM_START: &[u8] = b"\x7fELF";
 
@@ -55,8 +57,10 @@ pub(super) struct MeanWait(Mutex<(Duration, u32)>);
 
 impl MeanWait {
     pub(super) fn add(&self, wait: Duration) {
-        let (total, count) = &mut *self.0.lock();
-        (*total, *count) = (*total + wait, count.saturating_add(1));
+        if wait >= LEAST_WAIT {
+            let (total, count) = &mut *self.0.lock();
+            (*total, *count) = (*total + wait, count.saturating_add(1));
+        }
     }
 
     fn get(&self) -> Duration {
