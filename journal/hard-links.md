@@ -26,7 +26,7 @@ Anyone can still store a wrong table, so every reader joins only names whose byt
 
 **Reuse is exact** because a row is observed like any symlink. Linking two other files in a folder that has a table runs nothing again. A folder's first link runs again all that found something in it.
 
-**Names in two mounts** are in no one tree. `kiln exec` makes a table of those, and mounts it at the command's root. Dropping that would have lost what format 9 could do.
+**Names in two mounts** are in no one tree. `kiln exec` makes a table of those, and mounts it at the command's root. Dropping that would have lost what format 9 could do. If the image's symlinks move a mount, the node rewrites that table.
 Clients are upgraded last, so a node turns the list from a client of format 9 into such a table too.
 
 **WASI** binds all of a file's names to one node when the first is found. Binding each only as it is found leaves old bytes in a moved folder that was never opened.
@@ -59,7 +59,7 @@ A native command that wrote through one of those names took 0.2 and 0.3 s.
 ## Still open
 
 - A command's output has every name of a file that was copied up or linked, even one whose bytes have not changed. For a native command, removing a folder of linked files copies them up, which takes memory.
-- Names in two mounts are copies to a task's `Command`, and in `kiln exec` if a mount's path leads through one of the image's symlinks.
+- Names in two mounts are copies to a task's `Command`.
 - A symlink with several names is several symlinks.
 - Nodes and clients of format 9 see copies, and the table as a folder, [though seldom](rolling-upgrades.md#checked-independently). So a leader taints every result of such a node. To leave it unrecorded would not do, since a newer parent could be built on it.
 
