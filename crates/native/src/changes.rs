@@ -17,6 +17,7 @@ use rustix::{
     },
     io::Errno,
 };
+use tokio::sync::oneshot;
 
 use crate::{
     MAX_PATH_BYTES,
@@ -36,6 +37,8 @@ pub struct Changes {
     upper: Option<OwnedFd>,
     list: Vec<Change>,
     modes: Vec<(usize, u32)>,
+    /// It is dropped after `upper`, and so says that the written files no longer take memory.
+    pub(crate) freed: Option<oneshot::Sender<()>>,
 }
 
 /// One change. A folder's names are in order, each followed by what is under it.
@@ -108,7 +111,7 @@ impl Changes {
             }
         }
         let Walk { list, modes, .. } = walk;
-        Ok(Self { upper: Some(upper), list, modes })
+        Ok(Self { upper: Some(upper), list, modes, freed: None })
     }
 }
 

@@ -31,6 +31,8 @@ pub struct Command {
     pub stdin_offset: Option<u64>,
     /// Whether to give [`Output::observed`].
     pub lists_observed: bool,
+    /// Whose it is. Only commands of one user take turns in the same cgroups and network namespace.
+    pub user: u64,
     /// What it may use.
     pub limits: Limits,
 }

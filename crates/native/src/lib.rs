@@ -13,13 +13,14 @@
 //! - [`Runner`] starts the helper, and runs [`Command`]s. `run` supervises one of them.
 //! - `view` serves each command's inputs, and notes in a `Recorder` all that it looks for.
 //! - `helper` is all that runs in the other processes. `protocol` is what they say to the owner.
-//! - `cgroup` bounds, freezes and kills a command's processes.
+//! - `cgroup` bounds, freezes and kills a command's processes. `cells` keeps cgroups for the next command.
 //! - `changes` reads what a command wrote.
 //! - `sys` has the system calls that `rustix` lacks, and all of the `unsafe` code.
 //!
 //! Files are observed exactly. [`Runner::platform`] stands for what else differs between machines. The
 //! clock, randomness and scheduling are not observed, so a command may give other bytes each time.
 
+mod cells;
 mod cgroup;
 mod changes;
 mod command;

@@ -35,6 +35,7 @@ pub(crate) type Readiness = Result<(), Vec<(Missing, String)>>;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Start {
     pub(crate) lease_end: Duration,
+    pub(crate) has_network: bool,
 }
 
 pub(crate) struct StartFds {
@@ -58,21 +59,24 @@ pub(crate) struct InitFds {
     pub(crate) readers: [OwnedFd; 2],
     /// The `tasks` file of each cgroup v1 to join.
     pub(crate) v1_tasks: Vec<OwnedFd>,
+    /// An earlier command's network namespace.
+    pub(crate) network: Option<OwnedFd>,
 }
 
 impl StartFds {
     pub(crate) fn to_list(&self) -> Vec<BorrowedFd<'_>> {
-        let InitFds { report, setup, writers, readers, v1_tasks } = &self.init;
+        let InitFds { report, setup, writers, readers, v1_tasks, network } = &self.init;
         let all = [&self.lease, &self.cgroup, report, setup].into_iter();
-        all.chain(writers).chain(readers).chain(v1_tasks).map(AsFd::as_fd).collect()
+        all.chain(writers).chain(readers).chain(v1_tasks).chain(network).map(AsFd::as_fd).collect()
     }
 
-    pub(crate) fn from_list(list: Vec<OwnedFd>) -> Option<Self> {
+    pub(crate) fn from_list(mut list: Vec<OwnedFd>, has_network: bool) -> Option<Self> {
+        let network = list.pop_if(|_| has_network);
         let mut list = list.into_iter();
         let mut pair = || Some([list.next()?, list.next()?]);
         let ([lease, cgroup], [report, setup]) = (pair()?, pair()?);
         let (writers, readers) = (pair()?, pair()?);
-        let init = InitFds { report, setup, writers, readers, v1_tasks: list.collect() };
+        let init = InitFds { report, setup, writers, readers, v1_tasks: list.collect(), network };
         Some(Self { lease, cgroup, init })
     }
 }
@@ -102,7 +106,8 @@ pub(crate) struct Setup {
 /// overlay's upper folder.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Report {
-    /// This alone comes earlier, before the command starts, and with the kernel's list of its processes.
+    /// This alone comes earlier, before the command starts, with the kernel's list of its processes
+    /// and its network namespace.
     Processes,
     Exited(u8),
     Signalled(i32),

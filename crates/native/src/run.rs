@@ -18,14 +18,14 @@ use rustix::{
 use tokio::{
     io::AsyncReadExt,
     net::unix::pipe,
-    sync::watch,
+    sync::{oneshot, watch},
     task::spawn_blocking,
     time::{Instant, MissedTickBehavior, interval_at, timeout},
 };
 
 use crate::{
     Changes, Command, Control, Ending, Error, Limit, Limits, Output, Source, Usage,
-    cgroup::Cgroup,
+    cells::Cell,
     control::Wishes,
     hard_links::CopiedUp,
     protocol::{self, FullReport, InitFds, LeaseEnded, Report, Setup, Socket, Start, StartFds},
@@ -106,9 +106,9 @@ struct Run<'a> {
     report: Socket,
     lease: Socket,
     /// Fields are dropped in order, so this kills the command before its view fails any request.
-    cgroup: Cgroup,
+    cell: Cell,
     view: OpenView,
-    _helper: Arc<Helper>,
+    helper: Arc<Helper>,
 }
 
 impl<'a> Run<'a> {
@@ -119,16 +119,15 @@ impl<'a> Run<'a> {
         view: View,
         control: &'a Control,
     ) -> Result<Self, Error> {
-        let (parents, limits) = (helper.cgroups.clone(), command.limits);
-        let cgroup = spawn_blocking(move || Cgroup::create(parents, &limits));
-        let cgroup = cgroup.await.map_err(io::Error::from)??;
+        let mut cell = helper.cells.take(command).await?;
+        let (cgroup, network) = (&cell.cgroup, cell.network.take());
         let view = helper.server.open(view, cgroup.name());
         let setup = setup_file(command, copied_up, view.number, helper.server.take_retired())?;
         let ((report, their_report), (lease, their_lease)) = (Socket::pair()?, Socket::pair()?);
         let ((stdout, out), (stderr, err)) = (Stream::open()?, Stream::open()?);
         let (folder, v1_tasks) = cgroup.entrances()?;
         let (readers, writers) = ([out.0, err.0], [out.1, err.1]);
-        let init = InitFds { report: their_report, setup, writers, readers, v1_tasks };
+        let init = InitFds { report: their_report, setup, writers, readers, v1_tasks, network };
         let fds = StartFds { lease: their_lease, cgroup: folder, init };
 
         let mut wishes = control.subscribe();
@@ -138,11 +137,12 @@ impl<'a> Run<'a> {
         } else if is_frozen {
             cgroup.set_frozen(true)?;
         }
-        helper.socket.send(&Start { lease_end }, &fds.to_list()).await?;
+        let start = Start { lease_end, has_network: fds.init.network.is_some() };
+        helper.socket.send(&start, &fds.to_list()).await?;
         Ok(Self {
             control,
             wishes,
-            limits,
+            limits: command.limits,
             usage: Usage::default(),
             ran: (Duration::ZERO, Instant::now()),
             is_frozen,
@@ -150,8 +150,8 @@ impl<'a> Run<'a> {
             report,
             lease,
             view,
-            cgroup,
-            _helper: helper,
+            cell,
+            helper,
         })
     }
 
@@ -161,12 +161,13 @@ impl<'a> Run<'a> {
         loop {
             let [stdout, stderr] = &mut self.streams;
             let exceeded = tokio::select! {
-                report = self.report.receive() => match Stop::of(report?) {
-                    Stop::Reported((Report::Processes, _), Some(folder)) => {
-                        self.view.view.proc.set_processes(folder);
+                report = self.report.receive() => match report? {
+                    Some(((Report::Processes, _), mut fds)) if fds.len() == 2 => {
+                        self.cell.network = fds.pop();
+                        self.view.view.proc.set_processes(fds.remove(0));
                         None
                     }
-                    stop => return Ok(stop),
+                    report => return Ok(Stop::of(report)),
                 },
                 // A killed process 1 may be unable to exit until the view is halted. So its report
                 // is not waited for once the lease has ended, or the watchdog has let go or died.
@@ -197,7 +198,7 @@ impl<'a> Run<'a> {
         // A renewal that cannot be sent only lets the lease end, which is reported.
         _ = protocol::send(&self.lease, &lease_end, &[]);
         if is_frozen != self.is_frozen {
-            self.cgroup.set_frozen(is_frozen)?;
+            self.cell.cgroup.set_frozen(is_frozen)?;
             self.ran = (self.running_time(), Instant::now());
             self.is_frozen = is_frozen;
         }
@@ -219,7 +220,7 @@ impl<'a> Run<'a> {
     /// A shell goes on when a child is killed or cannot be forked, and may even succeed. So those
     /// are counted, and are the command's ending whatever it did next.
     fn check_limits(&mut self) -> io::Result<Option<Limit>> {
-        let counts = self.cgroup.counts()?;
+        let counts = self.cell.counts()?;
         let memory_bytes = counts.memory_bytes + self.view.view.size_bytes() + self.stream_bytes();
         let peak_memory_bytes = self.usage.peak_memory_bytes.max(memory_bytes);
         self.usage =
@@ -249,7 +250,7 @@ impl<'a> Run<'a> {
         let counted = self.check_limits();
         let has_lease_ended = matches!(protocol::receive(&self.lease), Ok(Some((LeaseEnded, _))));
         if !has_reported {
-            self.cgroup.remove().await?;
+            self.cell.cgroup.remove().await?;
         }
         killed?;
         let (ending, upper) = match (stop, halt, counted?.or(self.check_streams())) {
@@ -272,7 +273,7 @@ impl<'a> Run<'a> {
     /// The watchdog is told too, since it may not have forked the command yet.
     fn kill(&self) -> io::Result<()> {
         _ = shutdown(&self.lease, Shutdown::Write);
-        self.cgroup.kill()
+        self.cell.cgroup.kill()
     }
 
     async fn drain(&mut self) -> io::Result<()> {
@@ -284,7 +285,7 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    async fn output(self, ending: Ending, upper: Option<OwnedFd>) -> Result<Output, Error> {
+    async fn output(mut self, ending: Ending, upper: Option<OwnedFd>) -> Result<Output, Error> {
         let mut found = self.view.view.take_found().ok_or(Error::Cancelled)?;
         let (linked_names, time) = (std::mem::take(&mut found.linked_names), self.running_time());
         let room_bytes = self.limits.memory_bytes;
@@ -296,15 +297,19 @@ impl<'a> Run<'a> {
         };
         let (left, compares_times, recorder) =
             spawn_blocking(read).await.map_err(io::Error::from)?;
-        let (ending, changes, observed) = match left {
+        let (ending, mut changes, observed) = match left {
             Ok((changes, observed)) => (ending, changes.unwrap_or_default(), observed),
             Err(halt) => (ending_of(halt)?, Changes::default(), None),
         };
         // Standard error comes first, since it usually says what went wrong.
-        let [mut stdout, mut stderr] = self.streams.map(|it| it.bytes);
+        let [mut stdout, mut stderr] =
+            self.streams.each_mut().map(|it| std::mem::take(&mut it.bytes));
         stderr.truncate(self.limits.stream_bytes as usize);
         stdout.truncate(self.limits.stream_bytes as usize - stderr.len());
-        let (stdout, stderr) = (stdout.into(), stderr.into());
+        let (stdout, stderr, usage) = (stdout.into(), stderr.into(), self.usage);
+        if matches!(ending, Ending::Exited(_)) && !self.is_frozen {
+            changes.freed = Some(self.give_back_cell());
+        }
         Ok(Output {
             ending,
             stdout,
@@ -313,11 +318,24 @@ impl<'a> Run<'a> {
             recorder,
             observed,
             compares_times,
-            usage: self.usage,
+            usage,
             stdin_offset: None,
             time,
             linked_names,
         })
+    }
+
+    /// Another command may have the cell once what this returns has been dropped.
+    fn give_back_cell(self) -> oneshot::Sender<()> {
+        // The server knows a view by its cgroup's name, which the next one will have too.
+        drop(self.view);
+        let ((sender, freed), lease) = (oneshot::channel(), self.lease);
+        self.helper.cells.give_back(self.cell, async move {
+            _ = freed.await;
+            // The watchdog closes the lease without a word once process 1 has exited by itself.
+            matches!(lease.receive::<LeaseEnded>().await, Ok(None))
+        });
+        sender
     }
 }
 

@@ -13,6 +13,7 @@ use tokio::{sync::Mutex, task::spawn_blocking};
 
 use crate::{
     Command, Control, Ending, Error, Limits, Missing, Output, Source, SourceError, Unsupported,
+    cells::Cells,
     cgroup::{ParentPaths, Parents},
     error::Doing,
     hard_links::CopiedUp,
@@ -46,7 +47,7 @@ pub struct Runner {
 pub(crate) struct Helper {
     pub(crate) socket: Socket,
     pub(crate) server: Arc<Server>,
-    pub(crate) cgroups: Arc<Parents>,
+    pub(crate) cells: Arc<Cells>,
 }
 
 impl Runner {
@@ -136,6 +137,7 @@ impl Runner {
             withholds_stdin: false,
             stdin_offset: None,
             lists_observed: false,
+            user: 0,
             limits,
         };
         let (recorder, control) = (Recorder::new(&[], false), Control::new(Duration::MAX));
@@ -157,7 +159,7 @@ impl Helper {
         let helper = spawn_helper(command, paths).await.map_err(lacks_helper).flatten();
         match (cgroups, helper) {
             (Ok((_, cgroups)), Ok((socket, server))) => {
-                Ok(Arc::new(Self { socket, server, cgroups }))
+                Ok(Arc::new(Self { socket, server, cells: Cells::new(cgroups) }))
             }
             (cgroups, helper) => {
                 let all = cgroups.err().into_iter().chain(helper.err());

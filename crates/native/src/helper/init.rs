@@ -4,7 +4,7 @@
 //! because it keeps one capability, and the command has none.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     io::{self, Read, Seek, Write},
     os::{
         fd::{AsFd, OwnedFd},
@@ -23,7 +23,10 @@ use rustix::{
         waitid,
     },
     system::{setdomainname, sethostname},
-    thread::{CapabilitySet, CapabilitySets, UnshareFlags, set_capabilities, set_no_new_privs},
+    thread::{
+        CapabilitySet, CapabilitySets, LinkNameSpaceType, UnshareFlags, move_into_link_name_space,
+        set_capabilities, set_no_new_privs,
+    },
 };
 
 use super::{calls, filter, mounts, proc::Processes, stdin::StdinPipe};
@@ -35,9 +38,10 @@ use crate::{
 };
 
 pub(super) fn run(fds: InitFds, watchdog: OwnedFd) -> ! {
-    let InitFds { report, setup, writers, readers, v1_tasks } = fds;
-    let ended =
-        join(watchdog, v1_tasks).and_then(|()| supervise(&report, setup, writers, &readers));
+    let InitFds { report, setup, writers, readers, v1_tasks, network } = fds;
+    let ended = join(watchdog, v1_tasks)
+        .and_then(|()| enter_network(network).doing("a network namespace"))
+        .and_then(|network| supervise(&report, network, setup, writers, &readers));
     _ = match ended {
         Ok((ending, upper)) => send(report, &ending, &[upper.as_fd()]),
         Err(error) => send(report, &(Report::Failed(error.to_string()), None::<u64>), &[]),
@@ -55,8 +59,23 @@ fn join(watchdog: OwnedFd, v1_tasks: Vec<OwnedFd>) -> io::Result<()> {
     v1_tasks.into_iter().try_for_each(|it| File::from(it).write_all(b"0")).doing("joining a cgroup")
 }
 
+/// Takes over the last command's, unless that has left a socket. One that was sent over itself outlives
+/// its processes, and keeps its name, until the kernel collects it.
+fn enter_network(last: Option<OwnedFd>) -> io::Result<OwnedFd> {
+    if let Some(last) = last {
+        move_into_link_name_space(last.as_fd(), Some(LinkNameSpaceType::Network))?;
+        let table = fs::read("/proc/self/net/unix")?;
+        if table.iter().position(|&it| it == b'\n').map(|it| it + 1) == Some(table.len()) {
+            return Ok(last);
+        }
+    }
+    sys::unshare(UnshareFlags::NEWNET)?;
+    Ok(File::open("/proc/self/ns/net")?.into())
+}
+
 fn supervise(
     owner: &OwnedFd,
+    network: OwnedFd,
     setup: OwnedFd,
     writers: [OwnedFd; 2],
     readers: &[OwnedFd; 2],
@@ -64,11 +83,15 @@ fn supervise(
     let mut bytes = Vec::new();
     File::from(setup).read_to_end(&mut bytes)?;
     let setup: Setup = postcard::from_bytes(&bytes).map_err(io::Error::other)?;
-    let others = UnshareFlags::NEWNET | UnshareFlags::NEWIPC | UnshareFlags::NEWUTS;
+    let others = UnshareFlags::NEWIPC | UnshareFlags::NEWUTS;
     sys::unshare(others | UnshareFlags::NEWNS | UnshareFlags::NEWCGROUP).doing("namespaces")?;
     umask(Mode::from(0o022));
     let outside = mounts::enter_command(&setup)?;
-    send(owner, &(Report::Processes, None::<u64>), &[outside.processes.folder.as_fd()])?;
+    send(
+        owner,
+        &(Report::Processes, None::<u64>),
+        &[outside.processes.folder.as_fd(), network.as_fd()],
+    )?;
     let file = setup.stdin_offset.map(|_| outside.stdin.try_clone()).transpose()?;
     let (stdin, pipe) = if setup.withholds_stdin && file.is_none() {
         let pipe = StdinPipe::new(setup.has_stdin.then_some(outside.stdin))?;

@@ -52,7 +52,7 @@ pub(super) fn run(owner: BorrowedFd, parents: Parents) -> io::Result<()> {
         }
         let Some((request, fds)) = receive::<Start>(owner)? else { break };
         // Its owner learns of a request without descriptors when their other ends close.
-        let Some(fds) = StartFds::from_list(fds) else { continue };
+        let Some(fds) = StartFds::from_list(fds, request.has_network) else { continue };
         if let Some(fds) = start(request, fds, &mut commands) {
             drop((commands, parents));
             init::run(fds, this_process);

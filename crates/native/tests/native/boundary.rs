@@ -19,6 +19,7 @@ tests![
     proc_follows_processes_as_they_come_and_go,
     a_command_cannot_reach_the_files_of_another,
     a_command_cannot_lock_the_input_of_another,
+    a_command_inherits_nothing_from_the_last_in_its_cell,
     a_command_cannot_start_in_or_from_what_process_1_holds,
     a_command_cannot_have_the_hosts_handler_of_crashes_run,
     a_command_has_no_privilege_and_cannot_touch_process_1,
@@ -122,6 +123,33 @@ print(*sorted({line.split()[4] for line in open('/proc/self/mountinfo') if ' /de
     );
     other.job.control.cancel();
     assert!(other.run.await.unwrap().is_err());
+}
+
+async fn a_command_inherits_nothing_from_the_last_in_its_cell() {
+    let job = Job::start().await.with_python();
+    // It prints a number that no other network namespace ever has.
+    let script = "s = socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM); s.bind('\\0name')
+assert os.getpid() == 2; open('/tmp/f', 'xb').write(bytes(40 << 20))
+print(s.getsockopt(socket.SOL_SOCKET, 71, 8))\n";
+    let run = async |user, more: &str| {
+        let mut job = python(&job, &format!("{script}{more}"));
+        (job.command.user, job.command.limits.memory_bytes) = (user, 128 << 20);
+        job.command.limits.cores = 1;
+        let began = std::time::Instant::now();
+        let output = job.succeed().await;
+        assert!(output.usage.processor_time < began.elapsed() * 3 / 2);
+        output.stdout
+    };
+    let mut seen = std::collections::HashSet::new();
+    while seen.insert(run(1, "").await) {
+        assert!(seen.len() < 50, "no cell was used twice");
+    }
+    for user in 2..5 {
+        assert!(seen.insert(run(user, "").await), "it had another user's cell");
+    }
+    for _ in 0..5 {
+        run(1, "s.connect('\\0name'); socket.send_fds(s, [b'x'], [s.fileno()])").await;
+    }
 }
 
 async fn a_command_cannot_lock_the_input_of_another() {

@@ -49,6 +49,7 @@ impl Job {
             withholds_stdin: false,
             stdin_offset: None,
             lists_observed: false,
+            user: 0,
             limits,
         };
         let (source, control) = (Arc::new(store.clone()), Control::new(Duration::MAX));

@@ -61,6 +61,7 @@ pub(super) async fn command(
         withholds_stdin,
         stdin_offset,
         lists_observed: settings.observes,
+        user: host.attempt.user(),
         limits: Limits {
             memory_bytes: limits.memory_bytes,
             cores: settings.cores,
