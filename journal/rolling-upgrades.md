@@ -46,6 +46,8 @@ Midway it kills the leader, and an old worker that returns as it was. No command
 translation let it through, and the worker closed its session as malformed. `rolling.py` passed, because the upgraded nodes ran everything. Workers are now told the earliest rules that show a guest the same,
 and the script pins tasks and commands to each old worker. Every other field and variant of Kiln's own types in the record was then found, by name, in the source of 91f6ce3.
 
+One later run failed as a new node found its folder locked. The script took a process for ended once its first thread had, and now waits for all of them.
+
 An old client's `invite` also failed, since a new node's configuration listed `finish_tasks_ms` even when that was zero.
 
 **An old client's `kiln exec -o` wrote the [table of hard links](hard-links.md) as a folder,** and the links as copies.

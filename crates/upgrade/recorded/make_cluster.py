@@ -128,7 +128,8 @@ def anonymous(member: tarfile.TarInfo) -> tarfile.TarInfo:
 
 def is_alive(pid: int) -> bool:
     try:
-        return ") Z " not in Path(f"/proc/{pid}/stat").read_text()
+        # Its first thread may have ended while the others still have its files open, and so its folder locked.
+        return ") Z " not in Path(f"/proc/{pid}/stat").read_text() or len(os.listdir(f"/proc/{pid}/task")) > 1
     except OSError:
         return False
 
