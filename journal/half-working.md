@@ -66,6 +66,16 @@ Both hand-overs (seeds 484 and 514) came from the older rule that [a leader whos
 The three scripts that showed these bugs needed root, and are replaced by the simulation's `half-working`, three scenarios of the fault harness and a shard test. The harness's relay
 judges size by TLS records, because a relay that is late reads many small packets at once.
 
+## What repeating it found
+
+One run in 20 of `a_leader_that_loses_large_packets_is_replaced` took 10.4 s, at a load of about 130. Its logs showed two faults.
+
+- The older rule for [starved leaders](leaders.md#a-leader-that-is-starved) began three transfers in 6 s, since the nodes of an overloaded machine take turns at being starved. That is a chain from overload alone.
+  For its first minute, a leader that took over from another must now be starved for 10 s, not 1. One that really is throttled then leaves 9 s later.
+- The last of those transfers met the fault and failed, and the old leader was elected again. It then threw its evidence away because the term had changed, and began afresh. It now keeps that.
+
+Before those fixes, six nodes, twelve clients and 25 busy loops also shared one core for 90 s. All 320 jobs ended, no node was quarantined or lost, and no canary caused a hand-over. Both shards did change leaders, and why was not traced.
+
 ## Still open
 
 - A fault that only clients see is not found.

@@ -66,11 +66,11 @@ pub(super) async fn run(handle: &ReplicaHandle, running: &RunningReplica) -> Inf
     loop {
         sleep(CHECK_EVERY).await;
         turn += 1;
-        let term = running.led_term();
-        if term.is_some()
+        // The evidence outlives the term, since the fault may cost an election that this replica wins.
+        if running.raft.is_leader()
             && is_unfit(running, &pings, handle.peers.me.address, turn).await
             && let Some(successor) = choose_successor(running).await
-            && running.led_term() == term
+            && running.raft.is_leader()
         {
             tracing::warn!(
                 shard = %handle.shard(),
@@ -171,10 +171,6 @@ impl RunningReplica {
         let others = members.voter_ids().filter(|&id| id != subject);
         let others = others.filter_map(|id| Some((id, members.get_node(&id)?.address)));
         (others.collect(), members.voter_ids().count() / 2 + 1)
-    }
-
-    fn led_term(&self) -> Option<u64> {
-        self.raft.is_leader().then(|| self.metric(|it| it.current_term))
     }
 
     fn abstain(&self, abstains: bool) {

@@ -56,6 +56,33 @@ async fn a_starved_leader_hands_over_only_to_a_replica_that_is_much_better_off()
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_leader_that_has_just_taken_over_hands_on_only_if_it_stays_starved() {
+    let rig = Rig::with_followers(&["a", "b"]).await;
+    let nodes = [("host", &rig.host), ("a", &rig.followers[0])];
+    let [first, second] = nodes.map(|(_, node)| node.address());
+    let starve = async |leader, other| {
+        for (name, node) in nodes {
+            let mut session = Worker::connect(info(name, node), node, leader, &[]).await;
+            session.attach().await;
+            tokio::spawn(async move { session.stay_up_until_closed().await });
+        }
+        rig.submit(1, "waits for a slot").await;
+        rig.wake_delays.lock().extend([(leader, SECOND / 100), (other, Duration::ZERO)]);
+    };
+    let leader_after = async |time| {
+        sleep(time).await;
+        rig.peer.watch(SHARD).borrow().unwrap().address
+    };
+    // A real follower knows who led before it.
+    rig.peer.announce(second, SHARD, rig.peer.watch(SHARD).borrow().unwrap());
+    starve(first, second).await;
+    assert_eq!(leader_after(2 * SECOND).await, second);
+    starve(second, first).await;
+    assert_eq!(leader_after(9 * SECOND).await, second);
+    assert_eq!(leader_after(4 * SECOND).await, first);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_leadership_transfer_does_not_give_a_silent_node_its_time_afresh() {
     for starved_after_ms in (0..2_000).step_by(250) {
         let rig = Rig::with_followers(&["a", "b"]).await;

@@ -426,6 +426,14 @@ impl Worker {
         given
     }
 
+    pub async fn stay_up_until_closed(&self) {
+        let (sent, frames) = (Duration::ZERO, FRAMES_DELIVERED);
+        let renewal = vec![ControlRequest::Renew { sent, frames, received_bytes: 0 }];
+        while self.control.0.send(&renewal).is_ok() {
+            tokio::time::sleep(RENEW_EVERY).await;
+        }
+    }
+
     /// Skips orders until one is wanted.
     pub async fn next<T>(&mut self, wanted: impl Fn(Order) -> Option<T>) -> T {
         loop {

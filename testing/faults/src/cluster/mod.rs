@@ -192,6 +192,11 @@ impl Cluster {
         Ok(replicas)
     }
 
+    /// Where others reach the node.
+    pub fn address(&self, node: usize) -> std::net::SocketAddr {
+        self.nodes[node].front.into()
+    }
+
     pub async fn leader(&self, shard: u16) -> Result<usize> {
         Ok(self.replicas(shard).await?.first().context("the shard has no replicas")?.0)
     }

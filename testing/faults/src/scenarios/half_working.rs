@@ -28,7 +28,6 @@ async fn is_replaced(trial: &mut Trial, kind: Kind) -> Result<()> {
     trial.join_all(&trial.submit_each(&plans, 1).await).await?;
     let (victim, before) = (cluster.leader(0).await?, trial.submit_each(&plans, 4).await);
     let mut known = trial.load.caller.client.leaders().watch(kiln_types::ShardId(0));
-    let address = known.borrow().map(|it| it.address);
 
     let fault = cluster.inflict(kind, victim).await?;
     // The client looks for another leader only while it has a call to make.
@@ -38,7 +37,7 @@ async fn is_replaced(trial: &mut Trial, kind: Kind) -> Result<()> {
     };
     tokio::select! {
         failed = until("another node to lead", is_replaced) => failed?,
-        _ = known.wait_for(|it| it.map(|it| it.address) != address) => {}
+        _ = known.wait_for(|it| it.is_some_and(|it| it.address != cluster.address(victim))) => {}
     }
     let took_s = now_s() - fault.from_s;
     trial.join_all(&[before, trial.submit_each(&plans, 4).await].concat()).await?;

@@ -23,6 +23,8 @@ const SLOW_SPAN_PER_NODE: Duration = Duration::from_millis(3);
 /// A user's tasks can make any node look slow. So that this cannot keep a shard changing hands, a
 /// leader that took over from another stays for this long, however slow its tasks look.
 const LEAST_TENURE: Duration = Duration::from_secs(60);
+/// Overloaded nodes take turns at being starved. So during that tenure, starvation must last this long.
+const SUCCESSORS_STARVED_SPAN: Duration = Duration::from_secs(10);
 /// A transfer waits while some node is overdue, but only for as long as it takes to suspect that node.
 /// To a starved leader, some node may always look overdue.
 const MAX_POSTPONEMENT: Duration = Duration::from_millis(1_750);
@@ -39,7 +41,7 @@ pub(super) struct Transfer {
     slow_since: Option<Instant>,
     /// Since when this leader has been slow or starved, with another replica to take over.
     unfit_since: Option<Instant>,
-    ignores_slowness_until: Instant,
+    least_tenure_ends: Instant,
     starvation: Starvation,
 }
 
@@ -51,7 +53,7 @@ impl Transfer {
             leaders_changed_at: now,
             slow_since: None,
             unfit_since: None,
-            ignores_slowness_until: if has_predecessor { now + LEAST_TENURE } else { now },
+            least_tenure_ends: if has_predecessor { now + LEAST_TENURE } else { now },
             starvation: Starvation::default(),
         }
     }
@@ -76,7 +78,7 @@ impl Transfer {
         let Some(&me) = leading.iter().find(|it| it.node.id == io.leadership.node()) else {
             return;
         };
-        let is_slow = scheduler.is_slow(me.node.id) && now >= self.ignores_slowness_until;
+        let is_slow = scheduler.is_slow(me.node.id) && now >= self.least_tenure_ends;
         self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
         let slow_span = LEAST_SLOW_SPAN.max(SLOW_SPAN_PER_NODE * sessions.node_count() as u32);
         let stays_slow = self.slow_since.is_some_and(|since| since + slow_span <= now);
@@ -88,7 +90,10 @@ impl Transfer {
         let targets = targets.filter(|&node| scheduler.is_dependable(node, now.into_std()));
         let targets =
             Vec::from_iter(targets.filter_map(|it| Some(&ledger.roster().member(it)?.info)));
-        let better_off = self.starvation.better_off_for(slow_span);
+        let better_off = self.starvation.better_off_for(match now < self.least_tenure_ends {
+            true => slow_span.max(SUCCESSORS_STARVED_SPAN),
+            false => slow_span,
+        });
         let is_starved = targets.iter().any(|it| better_off.contains(&it.node));
         let fit = targets.iter().filter(|it| !is_starved || better_off.contains(&it.node));
         let Some(target) = fit.min_by_key(|it| (crowding(it, me, &leading), it.node.id)) else {
