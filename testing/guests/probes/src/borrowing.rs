@@ -325,11 +325,16 @@ async fn cached_noise(len_bytes: usize) -> Result<Blob> {
 #[kiln::task(caps(spawn, read, write), grants(clock, log, publish))]
 async fn mix_parts() -> Result<Tree> {
     let (small, large) = (cached_noise(8).await?, cached_noise(1_000_000).await?);
+    use_up(large.clone()).await?;
     let part = make_part(false).await?;
     pass_gate().await?;
     part.bytes().await?;
     Tree::from_paths([("small", small), ("large", large), ("part", part)])
 }
+
+/// A result that this has been given is computed again only once some task misses it.
+#[kiln::task]
+async fn use_up(_blob: Blob) {}
 
 /// Takes a second, and gives other bytes on each run.
 #[kiln::task(caps(write, clock))]
