@@ -20,6 +20,8 @@ The memory also keeps the verdict, so a nested `make` runs twice only in its fir
 
 Noting reads gives up the sharing of pages between commands, which matters most for headers. So a step with a depfile and `-MD` or `-MMD` is not checked.
 
+Nor is a command that only calls a compiler: 31 of QEMU's links name two empty response files, which cannot be seen to be read, and ran twice.
+
 **Why it waits.** A table of times is made when a job is sent. If an earlier step of that job rewrote a file, the table would have its old time. Rows could be added for declared outputs,
 but not for others. So the step waits until all that it follows is on the client's disk, and goes in a later job.
 

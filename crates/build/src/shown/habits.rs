@@ -21,6 +21,8 @@ use crate::{
     project::Step,
 };
 
+const COMPILERS: [&str; 6] = ["c++", "cc", "clang", "clang++", "g++", "gcc"];
+
 /// Each step is known by its first output.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Habits {
@@ -42,6 +44,14 @@ pub struct Conduct<'a> {
     pub has_listed_less: bool,
 }
 
+/// A link would otherwise seem to compare times if two of its response files were empty.
+fn only_calls_a_compiler(command: &str) -> bool {
+    command.split(['&', ';', '|', '(', '`', '\n']).all(|part| {
+        let program = paths::words(part).next().map(|it| paths::split(it).1);
+        program.is_none_or(|it| COMPILERS.contains(&it))
+    })
+}
+
 impl Build<'_> {
     pub(crate) fn goes_by_times(&self, step: Step) -> bool {
         self.memory.habits.goes_by_times.contains(step.name)
@@ -53,6 +63,7 @@ impl Build<'_> {
         match step.command.depfile {
             _ if self.goes_by_times(step) => Times::Real,
             Some(_) if is_compile() => Times::Derived,
+            _ if only_calls_a_compiler(&step.command.line) => Times::Derived,
             _ => Times::Checked,
         }
     }
@@ -113,4 +124,12 @@ impl Build<'_> {
             self.memory.steps.retain(|name, _| !habits.listed_less.contains(name));
         }
     }
+}
+
+#[test]
+fn a_link_is_not_checked_unless_its_command_does_more() {
+    assert!([": && /usr/bin/c++ a.o -o a && :", "cc @a @b"].into_iter().all(only_calls_a_compiler));
+    assert!(
+        !["cc a.o && cp -u a b", "cc `ls -t`", "./cc.sh"].into_iter().any(only_calls_a_compiler)
+    );
 }
