@@ -19,6 +19,7 @@ import hashlib
 import json
 import os
 import random
+import re
 import shutil
 import subprocess
 import sys
@@ -71,6 +72,9 @@ class Project:
         hosts = " ".join(f"{host}/{self.args.jobs_each}{options}" for host in self.args.hosts)
         variables = {f"CMAKE_{language}_COMPILER_LAUNCHER": LAUNCHERS[tool] for language in ("C", "CXX")}
         variables["DISTCC_HOSTS"] = f"--localslots={CORES} --localslots_cpp={4 * CORES} --randomize {hosts}"
+        variables["DISTCC_MAX_DISCREPANCY"] = "1000"
+        # Otherwise it compiles again here whatever gave a warning.
+        variables["ICECC_CARET_WORKAROUND"] = "0"
         variables["CCACHE_DIR"] = str(self.folder / "ccache")
         return variables | ({"CCACHE_PREFIX": "distcc", "CCACHE_DEPEND": "1"} if hosts else {})
 
@@ -83,16 +87,22 @@ class Project:
 
     def make(self, case: str, tool: str) -> None:
         start_s, start_busy_s = time.time(), busy_s()
+        # Pump's include server never looks again for a header that was missing.
+        if tool == "pump" and self.args.pump_first:
+            headers = [name for name in self.outputs() if re.search(self.args.pump_first, name)]
+            self.run(*self.command(case, tool), "-C", self.build, *headers, tool=tool)
         said = self.run(*self.command(case, tool), "-C", self.build, *self.args.target, tool=tool)
         row = {"row": f"{case}:{tool}", "s": round(time.time() - start_s, 2), "began": round(start_s)}
         row["processor_s"] = round(busy_s() - start_busy_s, 1)
         print(json.dumps(row | (json.loads(said) if tool.startswith("kiln") else {})), flush=True)
 
-    def made(self) -> list[str]:
-        """The files that steps other than the generator have made."""
+    def outputs(self) -> list[str]:
+        """Those of all steps but the generator."""
         rules = (line.rsplit(": ", 1) for line in self.run("ninja", "-C", self.build, "-t", "targets", "all").splitlines())
-        names = (name for name, rule in rules if rule not in ("phony", "RERUN_CMAKE", "REGENERATE_BUILD"))
-        return [name for name in names if (self.build / name).is_file()]
+        return [name for name, rule in rules if rule not in ("phony", "RERUN_CMAKE", "REGENERATE_BUILD")]
+
+    def made(self) -> list[str]:
+        return [name for name in self.outputs() if (self.build / name).is_file()]
 
     def compare(self, state: str, tool: str) -> None:
         """Compares the outputs with those that the first tool left from the same sources."""
@@ -183,6 +193,7 @@ def main() -> None:
     parser.add_argument("--hosts", type=str.split, default=[], help="the rivals' machines, with spaces between")
     parser.add_argument("--jobs-each", type=int, default=5, help="how many compiles the rivals send to each")
     parser.add_argument("--distcc-options", default=",lzo", help="what follows each host")
+    parser.add_argument("--pump-first", help="a pattern for the generated headers, which pump mode needs first")
     parser.add_argument("--sample-s", type=float, default=30, help="how long to sample each kind of step")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
