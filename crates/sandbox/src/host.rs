@@ -7,8 +7,8 @@ use bytes::Bytes;
 use kiln_command::KeptStreams;
 use kiln_observation::Recorder;
 use kiln_types::{
-    Ancestors, EmbeddedModule, Failure, Manifest, Object, Outcome, Refusal, Spec, Stopped, TaskId,
-    TreeEntry,
+    Ancestors, EmbeddedModule, Estimate, Failure, Manifest, Object, Outcome, Refusal, Spec,
+    Stopped, TaskId, TreeEntry,
 };
 
 /// Says whether an outcome is the one that the guest was given.
@@ -87,6 +87,9 @@ pub trait Host: Send + Sync + 'static {
     /// Starts a child without waiting for the ledger. The spec has passed [`Spec::check`].
     /// A refusal by the ledger is the child's outcome.
     async fn spawn(&self, spec: Spec) -> Result<TaskId, Stopped>;
+
+    /// Gives the estimate for the child that is spawned next.
+    fn estimate_next(&self, _: Estimate) {}
 
     /// Adds a task from the arguments to those that `wait` reports. Called once for each.
     fn watch(&self, task: TaskId);

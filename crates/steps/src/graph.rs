@@ -106,6 +106,10 @@ impl Graph {
         Ok(())
     }
 
+    pub(crate) fn rank_of(&self, step: usize) -> u64 {
+        self.vertices[step].rank
+    }
+
     pub(crate) fn state(&self, step: usize) -> State {
         self.vertices[step].state
     }

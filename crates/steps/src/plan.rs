@@ -54,7 +54,7 @@ pub struct Action {
     pub times: Times,
     /// The memory that an earlier build's [`Report`](crate::Report) said that it needs.
     pub memory_bytes: Option<u64>,
-    /// About how long it takes, in any unit. The longest path through the graph starts first.
+    /// About how many milliseconds it takes. The longest path through the graph starts first.
     pub cost: u64,
     /// A file with an [`Amendment`] for this step, made by a step that it comes after.
     pub amended_by: Option<String>,

@@ -39,6 +39,15 @@ pub struct LastRun {
     pub children: Option<ProfileId>,
 }
 
+/// What a parent says of a child's place in its job. Only it knows what waits for the child.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Estimate {
+    /// How long the child will take.
+    pub time: Span,
+    /// The longest path from its end to its job's.
+    pub after: Span,
+}
+
 /// A hint that a node holds some of a task's inputs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Near {
@@ -58,6 +67,12 @@ pub struct ProfileId {
 }
 
 impl Hint {
+    /// Takes the path from `estimate`, but the task's own time from its last run if it had one.
+    pub fn estimated(self, estimate: Estimate) -> Self {
+        let time = self.last_run.map_or(estimate.time, |run| run.span);
+        Self { path: time + estimate.after, ..self }
+    }
+
     /// Whether the task may be on its job's critical path, so that nothing should delay it.
     /// Durations vary from build to build, so this is true of any task whose path is at least a
     /// quarter of the longest.

@@ -20,7 +20,7 @@ mod tree;
 
 pub use caps::{Cap, Caps};
 pub use child_ids::{ChildIds, Disowned};
-pub use hint::{Hint, LastRun, Near, ProfileId};
+pub use hint::{Estimate, Hint, LastRun, Near, ProfileId};
 pub use ids::{
     AttemptId, FIRST_OPERATOR, Incarnation, JobId, JobKey, NodeId, ParseError, ShardId,
     ShardIdentity, SpecHash, TaskId,

@@ -20,6 +20,8 @@ use crate::{
 
 /// A guess at how much source a compiler gets through, for a step that has never run.
 const SOURCE_BYTES_PER_MS: u64 = 8;
+/// This is added, so that a chain of generators and links counts for more than one small compile.
+const UNKNOWN_STEP_MS: u64 = 4000;
 /// Clang refuses a precompiled header whose sources' times differ from those it records. A step sees
 /// other times than this machine has, so Ninja could not use one that recorded them.
 const WITHOUT_HEADER_TIMES: &str =
@@ -176,7 +178,7 @@ impl Build<'_> {
             let source =
                 step.edge.explicit_inputs().first().map(|&it| self.project.manifest.path(it));
             let metadata = source.and_then(|it| fs::metadata(self.project.absolute(it)).ok());
-            1 + metadata.map_or(0, |it| it.len() / SOURCE_BYTES_PER_MS)
+            UNKNOWN_STEP_MS + metadata.map_or(0, |it| it.len() / SOURCE_BYTES_PER_MS)
         })
     }
 }

@@ -94,7 +94,8 @@ impl Driver<'_> {
             command.times(table);
         }
         let call = command.detailed_call().memory_bytes(start.memory_bytes).time(STEP_TIME);
-        kiln::spawn(call.cache(start.may_reuse))
+        let [time, after] = [start.action.cost, start.cost_after].map(Duration::from_millis);
+        kiln::spawn(call.cache(start.may_reuse).estimate(time, after))
     }
 
     async fn ending(&self, step: usize, task: Task<Details>) -> Result<(usize, Ending)> {

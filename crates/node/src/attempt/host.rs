@@ -17,8 +17,8 @@ use kiln_store::{
     WriteTerms,
 };
 use kiln_types::{
-    Ancestors, Cap, EmbeddedModule, Failure, FailureKind, Item, Manifest, Object, Outcome,
-    Publication, Refusal, Spec, Stopped, TaskId, TreeEntry,
+    Ancestors, Cap, EmbeddedModule, Estimate, Failure, FailureKind, Item, Manifest, Object,
+    Outcome, Publication, Refusal, Spec, Stopped, TaskId, TreeEntry,
 };
 use kiln_worker::Attempt;
 use parking_lot::Mutex;
@@ -281,6 +281,10 @@ impl kiln_sandbox::Host for AttemptHost {
             self.node.trace.stopped(&self.attempt);
         }
         self.attempt.done_computing();
+    }
+
+    fn estimate_next(&self, estimate: Estimate) {
+        self.spawns.forecaster.estimate_next(estimate);
     }
 
     async fn spawn(&self, mut spec: Spec) -> Result<TaskId, Stopped> {

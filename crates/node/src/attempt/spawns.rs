@@ -53,7 +53,7 @@ pub(crate) struct Spawns {
     /// same packs.
     spilled: OnceLock<Scratch>,
     pub(crate) observer: Observer,
-    forecaster: Forecaster,
+    pub(super) forecaster: Forecaster,
     sent_count: AtomicU64,
     queue: Mutex<SpawnQueue>,
     changed: Notify,

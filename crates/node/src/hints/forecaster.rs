@@ -14,7 +14,7 @@ use futures::future::join_all;
 use kiln_hints::Matcher;
 use kiln_sandbox::Sandbox;
 use kiln_store::Store;
-use kiln_types::{Hint, Read, Spec, TaskId};
+use kiln_types::{Estimate, Hint, Read, Spec, TaskId};
 use kiln_worker::Attempt;
 use tokio::{
     sync::Mutex,
@@ -48,6 +48,9 @@ pub(crate) struct Forecaster {
     dry_runs: parking_lot::Mutex<DryRuns>,
     /// What dry runs have found for the children that are waiting for their hints.
     likely_reads: parking_lot::Mutex<HashMap<TaskId, Vec<Read>>>,
+    /// What the parent has said of the child that it is spawning, and of those that are waiting.
+    next_estimate: parking_lot::Mutex<Option<Estimate>>,
+    estimates: parking_lot::Mutex<HashMap<TaskId, Estimate>>,
 }
 
 /// What is expected of one child.
@@ -81,9 +84,14 @@ impl ParentProfile {
 }
 
 impl Forecaster {
+    pub(crate) fn estimate_next(&self, estimate: Estimate) {
+        *self.next_estimate.lock() = Some(estimate);
+    }
+
     /// Makes a dry run of the child, if that may be useful. Call this on the parent's own thread,
     /// as it spawns.
     pub(crate) fn preview(&self, sandbox: &Sandbox, child: TaskId, spec: &Spec) {
+        self.estimates.lock().extend(self.next_estimate.lock().take().map(|it| (child, it)));
         if !self.are_children_known.load(Relaxed) {
             let dry_run = || sandbox.dry_run(child, spec);
             let reads = self.dry_runs.lock().likely_reads(spec, dry_run);
@@ -128,6 +136,10 @@ impl Forecaster {
             let hint = Hint { path, job_path, largest_input_bytes, ..Hint::default() };
             Forecast { hint, likely_inputs }
         });
-        join_all(Vec::from_iter(forecasts)).await
+        let mut forecasts = join_all(Vec::from_iter(forecasts)).await;
+        for ((child, _), Forecast { hint, .. }) in children.iter().zip(&mut forecasts) {
+            *hint = self.estimates.lock().remove(child).map_or(*hint, |it| hint.estimated(it));
+        }
+        forecasts
     }
 }

@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kiln_types::{
-    Cap, Failure, HANDLE_BYTES, MAX_PAYLOAD_BYTES, MAX_SHOWN_PATH_BYTES, Manifest, NAMED_OBJECTS,
-    Object, ObjectKind, Options, Outcome, Payload, Read, Refusal, Spec,
+    Cap, Estimate, Failure, HANDLE_BYTES, MAX_PAYLOAD_BYTES, MAX_SHOWN_PATH_BYTES, Manifest,
+    NAMED_OBJECTS, Object, ObjectKind, Options, Outcome, Payload, Read, Refusal, Spec,
 };
 use wasmtime::Result;
 
@@ -19,6 +19,7 @@ use crate::{
     text::{shorten, truncate_middle},
 };
 
+const MAX_ESTIMATE: Duration = Duration::from_hours(24);
 const MAX_READ_HINTS: usize = 1024;
 /// One `wait` returns about this many bytes, so that a parent with many children takes their
 /// results in batches.
@@ -44,6 +45,7 @@ impl Guest {
     /// Builds the child's spec, and gives it to the host: `AttemptHost::spawn` in `node/attempt/host.rs`.
     pub(super) async fn spawn(&mut self, child: wit::Child) -> Result<Result<u32, wit::Failure>> {
         let passed = child.args.objects.clone();
+        let estimate = child.reads.iter().find_map(estimate_in);
         let spec = if self.has_room_for_child().await? {
             self.child_spec(child).await?
         } else {
@@ -52,6 +54,7 @@ impl Guest {
         match spec {
             Ok(spec) => {
                 let keeps_record = spec.options.cache;
+                estimate.inspect(|&it| self.host.estimate_next(it));
                 let child = self.host.spawn(spec).await?;
                 if keeps_record {
                     self.handles.objects.pass_to_child(child, &passed)
@@ -295,6 +298,13 @@ fn overridden(mut options: Options, child: &wit::Child) -> Result<Options, Failu
 
 /// Converts a guest's read hint. An empty range is kept, because it says that the child only passes
 /// the blob on.
+/// It has the form of a read hint, which nodes of format 9 ignore. They could not link a new import.
+fn estimate_in(hint: &wit::ReadHint) -> Option<Estimate> {
+    let span = |ms: u64| Duration::from_millis(ms).min(MAX_ESTIMATE).into();
+    let (time, after) = (span(hint.end.saturating_sub(hint.start)), span(hint.start));
+    (hint.index == u32::MAX).then_some(Estimate { time, after })
+}
+
 fn read_hint(spec: &Spec, hint: &wit::ReadHint) -> Option<Read> {
     let handle = spec.args.objects.get(hint.index as usize)?.handle;
     let end = hint.end.min(handle.len_bytes);

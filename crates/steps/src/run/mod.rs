@@ -82,6 +82,8 @@ pub struct Start<'a> {
     pub step: usize,
     /// What to run.
     pub action: &'a Action,
+    /// The cost of the longest path that follows it.
+    pub cost_after: u64,
     /// The absolute path of each folder, and what is to be mounted there.
     pub mounts: Vec<(String, TreeId)>,
     /// Its limit on memory.
@@ -200,7 +202,8 @@ impl<'a> Run<'a> {
     ) -> Result<Start<'a>> {
         let mounts = self.prepare(step, action, view)?;
         let Progress { memory, may_reuse, .. } = self.steps[step];
-        Ok(Start { step, action, mounts, memory_bytes: memory.bytes, may_reuse })
+        let cost_after = self.graph.rank_of(step).saturating_sub(action.cost);
+        Ok(Start { step, action, cost_after, mounts, memory_bytes: memory.bytes, may_reuse })
     }
 
     fn view(&mut self, mut after: Vec<usize>) -> Rc<Changes> {

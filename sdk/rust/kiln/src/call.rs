@@ -108,6 +108,15 @@ impl<T> Call<T> {
         self.with(|child| child.cache = Some(cache))
     }
 
+    /// Hints that it will take about `time`, and that the work which waits for it will take `after`
+    /// more. A job's tasks start in the order of those sums, the longest first. If it has run before,
+    /// its real time is used.
+    pub fn estimate(self, time: Duration, after: Duration) -> Self {
+        let [start, end] = [after, after.saturating_add(time)]
+            .map(|it| it.as_millis().try_into().unwrap_or(u64::MAX));
+        self.with(|child| child.reads.push(sys::ReadHint { index: u32::MAX, start, end }))
+    }
+
     /// Hints that it will read `range` of `blob`, so that it is placed near those bytes.
     /// Ignored unless `blob` is among its arguments. An empty range says that it reads none of it.
     pub fn reads(self, blob: &Blob, range: impl RangeBounds<u64>) -> Self {

@@ -3,6 +3,7 @@
 mod generators;
 mod hard_links;
 mod odd_files;
+mod order;
 mod shown;
 mod turns;
 
