@@ -8,7 +8,7 @@ use kiln_types::ShardId;
 use kiln_upgrade::{FORMAT_VERSION, ReadError};
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{Instant, MissedTickBehavior, interval},
+    time::{Instant, MissedTickBehavior, interval, sleep_until},
 };
 
 use crate::{
@@ -20,6 +20,9 @@ use crate::{
 };
 
 const TICK: Duration = Duration::from_millis(50);
+/// Under many small jobs, rounds begin at least this far apart, which Tokio's timer makes about twice as
+/// long. Each commit and each frame then serves many jobs, and costs hardly more than for one.
+const ROUND_GAP: Duration = Duration::from_millis(1);
 /// A full inbox slows down the sessions and clients that fill it.
 const INBOX_DEPTH: usize = 8192;
 /// The most events in one round.
@@ -66,7 +69,7 @@ impl Actor {
     ) {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut happened = Vec::new();
+        let (mut happened, mut next_round) = (Vec::new(), Instant::now());
         loop {
             let outcome = tokio::select! {
                 biased;
@@ -99,6 +102,12 @@ impl Actor {
             }
             // Lets what was just proposed or sent leave, before the next round begins.
             tokio::task::yield_now().await;
+            if self.leader.as_ref().is_some_and(Leader::has_many_small_jobs)
+                && Instant::now() < next_round
+            {
+                sleep_until(next_round).await;
+            }
+            next_round = Instant::now() + ROUND_GAP * kiln_types::knob!("pace", 1) as u32;
         }
         self.set_leader(None);
     }

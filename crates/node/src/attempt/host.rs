@@ -231,7 +231,7 @@ impl kiln_sandbox::Host for AttemptHost {
     }
 
     async fn checkpoint(&self) -> Result<(), Stopped> {
-        self.attempt.checkpoint().await
+        self.attempt.checkpoint_after_grace().await
     }
 
     fn task(&self) -> TaskId {

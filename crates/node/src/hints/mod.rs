@@ -8,6 +8,7 @@
 //! Keys include the user, so nobody can see or spoil another user's hints. Any failure here only
 //! leaves a task without a hint.
 
+mod absences;
 mod dry_runs;
 mod forecaster;
 mod locality;
@@ -52,6 +53,7 @@ pub(crate) struct Profiles {
     unsaved: MemoryBudget,
     profilers: Semaphore,
     open: MemoryBudget,
+    absences: absences::Absences,
     bulk: runtime::Handle,
 }
 
@@ -75,7 +77,14 @@ impl Profiles {
     pub(crate) fn new(kv: Kv, bulk: runtime::Handle) -> Arc<Self> {
         let (unsaved, open) =
             (MemoryBudget::new(UNSAVED_BYTES_PER_USER), MemoryBudget::new(OPEN_BYTES_PER_USER));
-        Arc::new(Self { kv, unsaved, profilers: Semaphore::new(PROFILERS), open, bulk })
+        Arc::new(Self {
+            kv,
+            unsaved,
+            profilers: Semaphore::new(PROFILERS),
+            open,
+            absences: Default::default(),
+            bulk,
+        })
     }
 
     /// Profiles a job that has ended, in the background.
@@ -109,7 +118,12 @@ impl Profiles {
 
     /// The last run of the earlier root that most resembles `spec`.
     async fn find_root(&self, user: &str, spec: &Spec) -> Option<LastRun> {
+        let Key(kind) = ProfileKey::Roots { user, entrypoint: &spec.entrypoint }.hash();
+        if self.absences.is_absent(&kind) && kiln_types::knob!("absent", 1) == 1 {
+            return None;
+        }
         let roots = self.roots(user, &spec.entrypoint).await;
+        self.absences.note(kind, !roots.is_empty());
         RootProfile::most_alike(roots.iter().map(|(_, root)| root), spec).map(|root| root.run)
     }
 

@@ -69,6 +69,10 @@ impl Admission {
         }
     }
 
+    pub(super) fn is_ending_jobs_quickly(&self) -> bool {
+        self.ends.len() == QUICK_ENDS
+    }
+
     pub(super) fn on_job_ended(&mut self) {
         if self.ends.len() == QUICK_ENDS {
             self.ends.pop_front();

@@ -289,6 +289,10 @@ impl Leader {
         self.sessions.flush(self.cancels.latest_fence());
     }
 
+    pub(crate) fn has_many_small_jobs(&self) -> bool {
+        self.admission.is_ending_jobs_quickly()
+    }
+
     /// Tells the ledger what the disks have room for, if that has changed by much.
     fn report_room(&mut self) {
         let Some(size_bytes) = self.io.leadership.room_bytes() else { return };

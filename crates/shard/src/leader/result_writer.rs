@@ -22,6 +22,9 @@ const QUEUE_BYTES: usize = 256 << 20;
 /// What a result counts for besides its size and its spec's.
 const ENTRY_BYTES: usize = 256;
 const JOIN_WAITS_AT_MOST: Duration = Duration::from_secs(1);
+/// Each write of a user's history rewrites their list of jobs. So after this many, jobs gather for longer.
+const MANY_JOBS: usize = 16;
+const GATHER_JOBS_FOR: Duration = Duration::from_millis(400);
 /// A new leader records again what its predecessor accepted in its last stretch of this length.
 const MAYBE_UNRECORDED: Duration = Duration::from_secs(10);
 
@@ -32,8 +35,9 @@ pub(super) struct ResultWriter {
     pending: BTreeSet<TaskId>,
     /// The clients who are not yet told that a job has ended, and since when.
     joins: BTreeMap<JobId, (Instant, Vec<oneshot::Sender<()>>)>,
-    /// The jobs that have ended since the last tick, for explaining the misses of later ones.
+    /// The jobs that have lately ended, for explaining the misses of later ones.
     ended_jobs: Vec<CachedCalls>,
+    gathers_jobs_until: Option<Instant>,
 }
 
 /// One user's results. One batch of them is on its way at a time.
@@ -103,7 +107,10 @@ impl ResultWriter {
         self.queues.values_mut().for_each(|queue| queue.is_due = true);
         let late = self.joins.extract_if(.., |_, (since, _)| *since + JOIN_WAITS_AT_MOST <= now);
         late.flat_map(|(_, (_, clients))| clients).for_each(|client| _ = client.send(()));
-        if !self.ended_jobs.is_empty() {
+        if !self.ended_jobs.is_empty() && self.gathers_jobs_until.is_none_or(|it| it <= now) {
+            self.gathers_jobs_until = (self.ended_jobs.len() > MANY_JOBS
+                && kiln_types::knob!("hist", 1) == 1)
+                .then(|| now + GATHER_JOBS_FOR);
             io.services.remember_calls(std::mem::take(&mut self.ended_jobs));
         }
     }

@@ -40,6 +40,7 @@ use crate::{
 
 /// A task is told that data is lost only once this many of its attempts have found it so.
 const MISSES_TO_CONFIRM_LOSS: u32 = 6;
+const PREEMPTION_GRACE: Duration = Duration::from_millis(2);
 
 /// One attempt on this node. If it is dropped before it has finished, it is released to its leader,
 /// which runs the task again.
@@ -226,7 +227,9 @@ impl Attempt {
         let lease = self.shared.lease(self.shard);
         self.reserve_memory().await?;
         loop {
-            self.take_slot().await?;
+            if !self.is_in_grace() {
+                self.take_slot().await?;
+            }
             let renewed = lease.renewed.notified();
             // The order matters: read the clock, check the permit, then check for a stop. Any stop
             // that was sent before the permit's grant has already arrived, and one that has not
@@ -249,6 +252,22 @@ impl Attempt {
     /// epoch and around every host call.
     pub async fn checkpoint(&self) -> Result<(), Stopped> {
         self.take_slot().await?;
+        self.check_lease()
+    }
+
+    /// Like [`Self::checkpoint`], but a guest that has only just got its slot keeps it. Many are done
+    /// sooner than they could be suspended and resumed.
+    pub async fn checkpoint_after_grace(&self) -> Result<(), Stopped> {
+        if self.is_in_grace() { self.check_lease() } else { self.checkpoint().await }
+    }
+
+    fn is_in_grace(&self) -> bool {
+        self.signal.is(SlotHold::YieldRequested)
+            && kiln_types::knob!("grace", 1) == 1
+            && self.held_time.lock().1.is_some_and(|it| it.elapsed() < PREEMPTION_GRACE)
+    }
+
+    fn check_lease(&self) -> Result<(), Stopped> {
         if !self.shared.lease(self.shard).lets_run(self.shared.config.clock.now()) {
             self.give_up();
         }
@@ -456,9 +475,9 @@ impl Attempt {
     /// guest releases its slot for every fetch, and that seldom changes the node's load.
     fn with_slots<T>(&self, change: impl FnOnce(&mut Slots) -> T) -> T {
         let mut state = self.shared.state.lock();
-        let before = state.slots.load(0);
+        let before = state.slots.rough_load();
         let value = change(&mut state.slots);
-        if before.is_outdated_by(&state.slots.load(0)) {
+        if before.is_outdated_by(&state.slots.rough_load()) {
             state.load_changed();
         }
         value

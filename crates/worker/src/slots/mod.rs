@@ -8,6 +8,7 @@ mod time_slicing;
 mod turns;
 
 use std::{
+    cell::OnceCell,
     collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
     time::Duration,
@@ -24,6 +25,8 @@ use self::{
     turns::{JobTurns, Turns},
 };
 use crate::signal::{AttemptSignal, SlotHold};
+
+const FEW_JOBS: usize = 8;
 
 pub(crate) struct Slots {
     count: usize,
@@ -42,6 +45,8 @@ pub(crate) struct Slots {
     /// The job of the attempt that last lowered the demand.
     pub(crate) last_to_leave: Option<JobId>,
     request_count: u64,
+    /// What [`Self::heaviest`] gives, until an attempt's status or a job's rank changes.
+    known_heaviest: OnceCell<Option<(FairShareRank, u32)>>,
     peak: u32,
     turns: Turns,
     pub(crate) queue_depth: QueueDepth,
@@ -71,6 +76,7 @@ impl Slots {
             extra_cores: 0,
             last_to_leave: None,
             request_count: 0,
+            known_heaviest: OnceCell::new(),
             peak: 0,
             turns: Turns::default(),
             queue_depth: QueueDepth::new(),
@@ -153,6 +159,7 @@ impl Slots {
     fn note_share_rank(&mut self, id: JobId, share_rank: FairShareRank) {
         let Some(job) = self.jobs.get_mut(&id) else { return };
         job.share_rank = share_rank;
+        self.known_heaviest.take();
         for job in self.jobs.values_mut().filter(|job| job.share_rank.user == share_rank.user) {
             job.share_rank.priority = share_rank.priority;
             job.share_rank.user_load = share_rank.user_load;
@@ -255,11 +262,35 @@ impl Slots {
         count > self.count as i32 / 2
     }
 
+    /// The load, for telling whether it has changed. Among many jobs the heaviest is costly to find, and
+    /// is left out. Those change the number of free slots often enough to have it reported.
+    pub(crate) fn rough_load(&self) -> NodeLoad {
+        match self.free() {
+            free if kiln_types::knob!("slots", 1) == 1
+                && (free > 0 || self.jobs.len() > FEW_JOBS) =>
+            {
+                NodeLoad {
+                    free,
+                    ahead: self.queue_depth.target(Instant::now()),
+                    ..NodeLoad::default()
+                }
+            }
+            _ => self.load(0),
+        }
+    }
+
     pub(crate) fn load(&self, starts_seen: u64) -> NodeLoad {
         if self.is_closed {
             return NodeLoad { starts_seen, ..NodeLoad::default() };
         }
-        let (free, heaviest) = (self.free(), self.heaviest());
+        let (free, heaviest) = (
+            self.free(),
+            if kiln_types::knob!("slots", 1) == 1 {
+                *self.known_heaviest.get_or_init(|| self.heaviest())
+            } else {
+                self.heaviest()
+            },
+        );
         let ahead = self.queue_depth.target(Instant::now());
         NodeLoad { starts_seen, free, ahead, heaviest, is_offer: false }
     }
@@ -302,10 +333,12 @@ impl Slots {
         {
             return Some(id);
         }
-        let heads =
-            self.queued_jobs.iter().filter_map(|job| self.jobs[job].queue.first_key_value());
-        let first = heads.min_by_key(|&(key, &(id, _))| (self.share_rank(id).sort_key(), key));
-        first.map(|(_, &(id, _))| self.next_in_rotation(id).unwrap_or(id))
+        let heads = self.queued_jobs.iter().map(|job| &self.jobs[job]).filter_map(|job| {
+            let (key, &(id, _)) = job.queue.first_key_value()?;
+            Some((job.share_rank, key, id))
+        });
+        let first = heads.min_by_key(|&(share_rank, key, _)| (share_rank.sort_key(), key));
+        first.map(|(.., id)| self.next_in_rotation(id).unwrap_or(id))
     }
 
     fn share_rank(&self, id: AttemptId) -> FairShareRank {
@@ -320,6 +353,7 @@ impl Slots {
             return;
         };
         let now = Instant::now();
+        self.known_heaviest.take();
         let change = i32::from(to.is_demand()) - i32::from(entry.status.is_demand());
         self.demand += change * (1 + entry.extra_cores as i32);
         if change < 0 {

@@ -73,6 +73,9 @@ impl Slots {
 
     /// Asks one holder to yield for each queued attempt that outranks it.
     pub(super) fn preempt(&mut self) {
+        if self.queued_jobs.is_empty() || self.preemptible().next().is_none() {
+            return;
+        }
         let mut jobs: Vec<_> = self.queued_jobs.iter().map(|job| &self.jobs[job]).collect();
         jobs.retain(|job| job.share_rank.entitled);
         jobs.sort_by_key(|job| job.share_rank.sort_key());
