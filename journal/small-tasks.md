@@ -1,7 +1,7 @@
 # What a small task costs
 
 **Problem.** A small task takes about 2.5 ms of processor time, and everyday jobs on `box` wait about 300 ms while a release spawns.
-**Nothing here is in the product.** The commit "Try six ways to make small tasks cheaper, each behind a switch" has the code, and `bench/try.sh` to run it. The next one removes it.
+**Only the last section has anything that is in the product.** For the others, the commit "Try six ways to make small tasks cheaper, each behind a switch" has the code, and `bench/try.sh` to run it. The next one removes it.
 
 ## A job's window does not bound its spawns
 
@@ -29,3 +29,24 @@ the everyday p99 was 1,044 to 2,579 ms with none of them, and 462 to 2,912 with 
 
 It was not reproduced: 2.23 and 2.34 ms a step, against 2.90 and 6.82 at b2310fb, at a load of 40. Two counts did differ, and are leads.
 The disk threads take 23.7 turns a step where they took 19.8. And in `tiny` the guests' threads ran for 2.3 and 2.4 s, where they ran for 1.3 and 1.4.
+
+## On a quiet machine
+
+Each row is one run of `bench/soak.py --seconds 6 --tasks-per-s 12000 --nodes 8 --slots 4 --shards 4` on 32 cores, with all the changes on but one. Every answer was right.
+The commit "Try credit for spawns and seven ways to make small jobs cheaper" has the switches. The limit is about 130 µs a task. A difference under 5% may be noise.
+
+| Left out | µs a task | Median, ms | p99, ms | Kept |
+|---|---|---|---|---|
+| All | 1,641 | 41 | 449 | |
+| None | 1,207 | 75 | 134 | |
+| A leader of many small jobs leaves a millisecond between rounds | 1,344 | 57 | 985 | From 250 jobs a second on a shard, where the trial had 50 |
+| A node remembers that a kind of job has no profile | 1,343 | 82 | 328 | Yes |
+| A guest is not preempted in its first 2 ms | 1,261 | 78 | 193 | Yes |
+| A busy user's history is written every 400 ms | 1,249 | 75 | 112 | Yes |
+| The heaviest job is not sought at every change of slots | 1,237 | 76 | 122 | Yes |
+| Lookups and claims gather for twice as long | 1,366 | 62 | 115 | No: it costs latency |
+| Only the top of a guest's stack is measured | 1,183 | 73 | 108 | No: it gains nothing |
+
+**Credit for spawns** was in the same trial, and is not kept yet. A job's credit on each node doubles while the log answers promptly, and otherwise halves.
+Beside a job of a million tasks the small jobs' p99 was 367 ms, against 927 on another machine without any of the trial. But that job took 64 s against 54, and `tiny` 0.95 s against 0.82.
+Its own test also shows that 30 nodes which begin together mistake their queue for the shortest round trip.

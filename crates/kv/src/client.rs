@@ -106,8 +106,8 @@ impl Kv {
         let turn = AtomicUsize::new(usize::from(rand::random::<u16>()));
         let background = Arc::new(Semaphore::new(BACKGROUND_BYTES));
         let batchers = ShardId::all(directory.shard_count()).map(|_| ShardBatchers {
-            lookups: Batcher::new(BATCH_LOOKUPS_FOR * kiln_types::knob!("gap", 2) as u32),
-            writes: Batcher::new(BATCH_WRITES_FOR * kiln_types::knob!("gap", 2) as u32),
+            lookups: Batcher::new(BATCH_LOOKUPS_FOR),
+            writes: Batcher::new(BATCH_WRITES_FOR),
         });
         Self(Arc::new(KvInner {
             network,

@@ -107,7 +107,7 @@ impl Actor {
             {
                 sleep_until(next_round).await;
             }
-            next_round = Instant::now() + ROUND_GAP * kiln_types::knob!("pace", 1) as u32;
+            next_round = Instant::now() + ROUND_GAP;
         }
         self.set_leader(None);
     }

@@ -1,11 +1,6 @@
 //! The ids of jobs, tasks, attempts, nodes and shards.
 
-use std::{
-    cmp::Ordering,
-    fmt,
-    hash::{Hash, Hasher},
-    str::FromStr,
-};
+use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
 
@@ -33,23 +28,8 @@ fn derive<const N: usize>(context: &str, parts: &[&[u8]]) -> [u8; N] {
 
 /// A job. The client chooses it, so that a submit that is retried makes one job.
 /// No two jobs have the same, even if they were submitted under the same [`JobKey`].
-#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct JobId(pub [u8; 16]);
-
-/// This is the order of the bytes, which would otherwise take a call to `memcmp`.
-impl Ord for JobId {
-    #[inline]
-    fn cmp(&self, other: &Self) -> Ordering {
-        u128::from_be_bytes(self.0).cmp(&u128::from_be_bytes(other.0))
-    }
-}
-
-impl PartialOrd for JobId {
-    #[inline]
-    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
 
 impl JobId {
     /// An id that follows from any text, and that `user` may submit under.
@@ -94,19 +74,11 @@ impl JobKey {
 }
 
 /// A task. A child's id follows from its parent's, so a restarted parent finds it again.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TaskId {
     /// The job that it belongs to.
     pub job: JobId,
     key: [u8; 16],
-}
-
-/// This gives a hasher a third as many bytes as the two arrays would.
-impl Hash for TaskId {
-    #[inline]
-    fn hash<H: Hasher>(&self, hasher: &mut H) {
-        hasher.write_u128(u128::from_ne_bytes(self.job.0) ^ u128::from_ne_bytes(self.key));
-    }
 }
 
 impl TaskId {

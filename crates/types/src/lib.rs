@@ -44,16 +44,3 @@ pub use spec::{
 };
 pub use timing::{Phase, Phases, Span};
 pub use tree::{Ancestors, Item, TreeEntry};
-
-/// A trial's setting.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            let all = std::env::var("KILN_X").unwrap_or_default();
-            let value = |it: &str| it.strip_prefix(concat!($name, "="))?.parse().ok();
-            all.split(',').find_map(value).unwrap_or($default)
-        });
-        *VALUE
-    }};
-}

@@ -178,12 +178,7 @@ impl Spawns {
         let mut batches = looked_up.try_buffered(MAX_BATCHES).boxed();
         while let Some((spawns, date)) = batches.try_next().await? {
             let held = self.renew_holds(&spawns, date).await?;
-            let mut credit = if kiln_types::knob!("credit", 1) == 1 { 0 } else { usize::MAX };
             for spawn in spawns {
-                if credit == 0 {
-                    credit = self.attempt.spawn_credit().await;
-                }
-                credit -= 1;
                 let child = spawn.child;
                 if self.attempt.spawn(Spawn { held, ..spawn }).is_ok() {
                     self.node.trace.spawned(&self.attempt, child);

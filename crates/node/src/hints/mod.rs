@@ -119,7 +119,7 @@ impl Profiles {
     /// The last run of the earlier root that most resembles `spec`.
     async fn find_root(&self, user: &str, spec: &Spec) -> Option<LastRun> {
         let Key(kind) = ProfileKey::Roots { user, entrypoint: &spec.entrypoint }.hash();
-        if self.absences.is_absent(&kind) && kiln_types::knob!("absent", 1) == 1 {
+        if self.absences.is_absent(&kind) {
             return None;
         }
         let roots = self.roots(user, &spec.entrypoint).await;

@@ -13,8 +13,6 @@ use crate::engine::NATIVE_STACK_BYTES;
 const LEAST_PAGE_BYTES: usize = 4096;
 /// The frames above a host function that is called directly take less than this.
 const ENTRY_BYTES: usize = 128 << 10;
-/// Nearly all guests use under half of this.
-const SHALLOW_BYTES: usize = 192 << 10;
 
 #[derive(Default)]
 pub(super) struct NativeStack {
@@ -36,21 +34,10 @@ impl NativeStack {
     }
 
     /// How much of it is in memory.
-    pub(super) fn resident_bytes(&self) -> Option<u64> {
-        // A stack is touched a page at a time, and to ask about all of it is slow.
-        match self.resident_bytes_within(SHALLOW_BYTES)? {
-            size_bytes
-                if size_bytes <= SHALLOW_BYTES as u64 / 2 && kiln_types::knob!("stack", 1) == 1 =>
-            {
-                Some(size_bytes)
-            }
-            _ => self.resident_bytes_within(NATIVE_STACK_BYTES - ENTRY_BYTES),
-        }
-    }
-
     #[allow(unsafe_code)]
-    fn resident_bytes_within(&self, len_bytes: usize) -> Option<u64> {
+    pub(super) fn resident_bytes(&self) -> Option<u64> {
         let page_bytes = rustix::param::page_size();
+        let len_bytes = NATIVE_STACK_BYTES - ENTRY_BYTES;
         let start = self.top.get()?.checked_sub(len_bytes)? / page_bytes * page_bytes;
         let mut pages = [0_u8; NATIVE_STACK_BYTES / LEAST_PAGE_BYTES];
         // SAFETY: this touches none of the range, and writes one byte for each of its pages to

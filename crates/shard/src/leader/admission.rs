@@ -34,6 +34,8 @@ const QUICK_ENDS: usize = 50;
 const QUICK_SPAN: Duration = Duration::from_secs(1);
 /// Such a shard may have this many more live jobs than its part of the slots that are in use.
 const QUICK_JOBS: u64 = 200;
+/// A shard is flooded with small jobs if [`QUICK_ENDS`] have ended within this long.
+const FLOOD_SPAN: Duration = Duration::from_millis(200);
 
 pub(super) struct Admission {
     shard_count: u16,
@@ -69,8 +71,8 @@ impl Admission {
         }
     }
 
-    pub(super) fn is_ending_jobs_quickly(&self) -> bool {
-        self.ends.len() == QUICK_ENDS
+    pub(super) fn is_flooded(&self) -> bool {
+        self.ends.len() == QUICK_ENDS && self.ends[0].elapsed() < FLOOD_SPAN
     }
 
     pub(super) fn on_job_ended(&mut self) {

@@ -290,7 +290,7 @@ impl Leader {
     }
 
     pub(crate) fn has_many_small_jobs(&self) -> bool {
-        self.admission.is_ending_jobs_quickly()
+        self.admission.is_flooded()
     }
 
     /// Tells the ledger what the disks have room for, if that has changed by much.

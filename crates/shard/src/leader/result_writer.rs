@@ -108,9 +108,8 @@ impl ResultWriter {
         let late = self.joins.extract_if(.., |_, (since, _)| *since + JOIN_WAITS_AT_MOST <= now);
         late.flat_map(|(_, (_, clients))| clients).for_each(|client| _ = client.send(()));
         if !self.ended_jobs.is_empty() && self.gathers_jobs_until.is_none_or(|it| it <= now) {
-            self.gathers_jobs_until = (self.ended_jobs.len() > MANY_JOBS
-                && kiln_types::knob!("hist", 1) == 1)
-                .then(|| now + GATHER_JOBS_FOR);
+            self.gathers_jobs_until =
+                (self.ended_jobs.len() > MANY_JOBS).then(|| now + GATHER_JOBS_FOR);
             io.services.remember_calls(std::mem::take(&mut self.ended_jobs));
         }
     }

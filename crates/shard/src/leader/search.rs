@@ -41,9 +41,7 @@ struct Stalled;
 
 impl ClaimBatchers {
     pub(super) fn new(shard_count: u16) -> Self {
-        let batchers = ShardId::all(shard_count)
-            .map(|_| Batcher::new(BATCH_CLAIMS_FOR * kiln_types::knob!("gap", 2) as u32))
-            .collect();
+        let batchers = ShardId::all(shard_count).map(|_| Batcher::new(BATCH_CLAIMS_FOR)).collect();
         Self { batchers, silent_since: Arc::default() }
     }
 

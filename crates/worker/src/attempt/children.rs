@@ -1,11 +1,6 @@
 //! An attempt as a parent: it spawns other tasks, waits for them and cancels them.
 
-use std::{
-    collections::BTreeMap,
-    pin::Pin,
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
-    time::Duration,
-};
+use std::{collections::BTreeMap, pin::Pin, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use kiln_protocol::{
     NoLeader,
@@ -17,10 +12,7 @@ use kiln_types::{ChildIds, Object, Outcome, PackId, Stopped, TaskId};
 use tokio::time::{Instant, timeout};
 
 use super::Attempt;
-use crate::{
-    slots::AwayReason,
-    state::{ShardOutbox, WorkerState},
-};
+use crate::{slots::AwayReason, state::WorkerState};
 
 /// A parent that polls for its children and never waits could hold the only slot for ever. So after
 /// each `POLLING_SLICE` of slot time, one of its polls becomes a wait of `POLLING_PAUSE`.
@@ -57,18 +49,6 @@ impl Attempt {
         }
         self.without_slot(room()).await?;
         self.check_live()
-    }
-
-    /// Waits until the job has credit for spawns, and returns for how many.
-    pub async fn spawn_credit(&self) -> usize {
-        let (job, child_count) = (self.id.task.job, self.child_count.load(Relaxed));
-        let credit = AtomicUsize::new(0);
-        let has_any = |outbox: &ShardOutbox| {
-            credit.store(outbox.spawn_credit(job, child_count), Relaxed);
-            credit.load(Relaxed) > 0
-        };
-        self.until_outbox(has_any).await;
-        credit.into_inner()
     }
 
     /// Queues a child for the ledger, which starts it or reattaches the parent to it.

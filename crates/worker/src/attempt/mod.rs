@@ -263,7 +263,6 @@ impl Attempt {
 
     fn is_in_grace(&self) -> bool {
         self.signal.is(SlotHold::YieldRequested)
-            && kiln_types::knob!("grace", 1) == 1
             && self.held_time.lock().1.is_some_and(|it| it.elapsed() < PREEMPTION_GRACE)
     }
 

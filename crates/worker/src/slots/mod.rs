@@ -265,32 +265,18 @@ impl Slots {
     /// The load, for telling whether it has changed. Among many jobs the heaviest is costly to find, and
     /// is left out. Those change the number of free slots often enough to have it reported.
     pub(crate) fn rough_load(&self) -> NodeLoad {
-        match self.free() {
-            free if kiln_types::knob!("slots", 1) == 1
-                && (free > 0 || self.jobs.len() > FEW_JOBS) =>
-            {
-                NodeLoad {
-                    free,
-                    ahead: self.queue_depth.target(Instant::now()),
-                    ..NodeLoad::default()
-                }
-            }
-            _ => self.load(0),
+        let free = self.free();
+        if free <= 0 && self.jobs.len() <= FEW_JOBS {
+            return self.load(0);
         }
+        NodeLoad { free, ahead: self.queue_depth.target(Instant::now()), ..NodeLoad::default() }
     }
 
     pub(crate) fn load(&self, starts_seen: u64) -> NodeLoad {
         if self.is_closed {
             return NodeLoad { starts_seen, ..NodeLoad::default() };
         }
-        let (free, heaviest) = (
-            self.free(),
-            if kiln_types::knob!("slots", 1) == 1 {
-                *self.known_heaviest.get_or_init(|| self.heaviest())
-            } else {
-                self.heaviest()
-            },
-        );
+        let (free, heaviest) = (self.free(), *self.known_heaviest.get_or_init(|| self.heaviest()));
         let ahead = self.queue_depth.target(Instant::now());
         NodeLoad { starts_seen, free, ahead, heaviest, is_offer: false }
     }

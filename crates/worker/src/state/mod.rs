@@ -8,7 +8,6 @@ mod memory;
 mod memory_turn;
 mod offers;
 mod outbox;
-mod spawn_credit;
 #[cfg(test)]
 mod tests;
 mod turn_gate;

@@ -17,10 +17,7 @@ use tokio::{
     time::Instant,
 };
 
-use super::{
-    bulk_window::{BulkWindow, ORDINARY_BYTES},
-    spawn_credit::SpawnCredit,
-};
+use super::bulk_window::{BulkWindow, ORDINARY_BYTES};
 
 /// The window of bytes in flight to the ledger, which is divided equally among users. A spawn or a
 /// large result waits while its own user's part is full, and never because of other users.
@@ -56,8 +53,6 @@ pub(crate) struct ShardOutbox {
     bytes_by_job: BTreeMap<JobId, usize>,
     bulk_bytes_by_user: BTreeMap<u64, usize>,
     bulk_window: BulkWindow,
-    spawns_by_job: BTreeMap<JobId, usize>,
-    credit: SpawnCredit,
     /// How many times the leader wants each user's part of the window halved.
     window_halvings: u8,
     pub(crate) applied: u64,
@@ -79,7 +74,6 @@ pub(crate) struct ShardOutbox {
 struct QueuedEvent {
     event: AttemptEvent,
     user: u64,
-    queued: Instant,
 }
 
 impl ShardOutbox {
@@ -88,14 +82,10 @@ impl ShardOutbox {
         *self.bytes_by_user.entry(user).or_default() += weight_bytes(&action);
         *self.bytes_by_job.entry(attempt.task.job).or_default() += weight_bytes(&action);
         *self.bulk_bytes_by_user.entry(user).or_default() += bulk_bytes(&action);
-        if matches!(action, Action::Spawn(_)) {
-            *self.spawns_by_job.entry(attempt.task.job).or_default() += 1;
-        }
-        let (event, queued) = (AttemptEvent { attempt, action }, Instant::now());
-        self.unapplied.push_back(QueuedEvent { event, user, queued });
+        self.unapplied.push_back(QueuedEvent { event: AttemptEvent { attempt, action }, user });
         self.needs_wake = true;
         let number = self.applied + self.unapplied.len() as u64;
-        self.timed.get_or_insert((number, queued));
+        self.timed.get_or_insert_with(|| (number, Instant::now()));
         number
     }
 
@@ -124,13 +114,6 @@ impl ShardOutbox {
         }
     }
 
-    /// How many more children such a parent may send now.
-    pub(crate) fn spawn_credit(&self, job: JobId, child_count: usize) -> usize {
-        self.credit
-            .spawns(child_count)
-            .saturating_sub(self.spawns_by_job.get(&job).copied().unwrap_or(0))
-    }
-
     /// The attempts that have events which are not applied yet.
     pub(crate) fn pending_attempts(&self) -> impl Iterator<Item = AttemptId> {
         self.unapplied.iter().map(|queued| queued.event.attempt)
@@ -141,11 +124,7 @@ impl ShardOutbox {
     pub(crate) fn on_applied(&mut self, through: u64) -> Option<Duration> {
         let count = (through.saturating_sub(self.applied) as usize).min(self.sent);
         let most_bulk_bytes = self.bulk_bytes_by_user.values().copied().max().unwrap_or(0);
-        for QueuedEvent { event, user, queued } in self.unapplied.drain(..count) {
-            if matches!(event.action, Action::Spawn(_)) {
-                self.credit.on_applied(queued, self.spawns_by_job[&event.attempt.task.job]);
-                subtract(&mut self.spawns_by_job, event.attempt.task.job, 1);
-            }
+        for QueuedEvent { event, user } in self.unapplied.drain(..count) {
             if matches!(event.action, Action::Finish(_)) {
                 self.offered.remove(&event.attempt);
             }
@@ -158,10 +137,7 @@ impl ShardOutbox {
         self.drained.notify_waiters();
         let round_trip = self.timed.take_if(|(number, _)| *number <= self.applied)?.1.elapsed();
         self.bulk_window.on_round_trip(round_trip, most_bulk_bytes);
-        // A deeper queue of attempts hides a long way to the leader, but only adds to a wait there.
-        let prompt_within =
-            self.credit.prompt_within().filter(|_| kiln_types::knob!("clamp", 1) == 1);
-        Some(round_trip.min(prompt_within.unwrap_or(round_trip)))
+        Some(round_trip)
     }
 
     /// Prepares for a new session, whose leader must be sent everything that is outstanding again.
