@@ -21,7 +21,7 @@ use crate::{
 /// A guess at how much source a compiler gets through, for a step that has never run.
 const SOURCE_BYTES_PER_MS: u64 = 8;
 /// This is added, so that a chain of generators and links counts for more than one small compile.
-const UNKNOWN_STEP_MS: u64 = 4000;
+const UNKNOWN_STEP_MS: u64 = 500;
 /// Clang refuses a precompiled header whose sources' times differ from those it records. A step sees
 /// other times than this machine has, so Ninja could not use one that recorded them.
 const WITHOUT_HEADER_TIMES: &str =
