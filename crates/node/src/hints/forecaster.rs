@@ -25,7 +25,7 @@ use tokio::{
 use super::{
     Profiles,
     dry_runs::DryRuns,
-    primary_input::{largest_input_bytes, named_file},
+    primary_input::{SiblingSizes, largest_input_bytes, named_file},
 };
 use crate::{
     budget::MemoryCharge,
@@ -66,6 +66,7 @@ struct ParentProfile {
     matcher: Option<(Matcher, MemoryCharge)>,
     /// The value of the arguments of its latest child.
     previous: Option<Bytes>,
+    sizes: SiblingSizes,
 }
 
 impl ParentProfile {
@@ -79,7 +80,7 @@ impl ParentProfile {
             profiles.open(user, hint.last_run?.children?).await
         };
         let matcher = timeout(OPEN_WITHIN, open).await.ok().flatten();
-        Self { hint, matcher, previous: None }
+        Self { hint, matcher, previous: None, sizes: SiblingSizes::default() }
     }
 }
 
@@ -138,6 +139,7 @@ impl Forecaster {
         });
         let mut forecasts = join_all(Vec::from_iter(forecasts)).await;
         for ((child, _), Forecast { hint, .. }) in children.iter().zip(&mut forecasts) {
+            hint.largest_input_bytes = parent.sizes.blend(hint.largest_input_bytes);
             *hint = self.estimates.lock().remove(child).map_or(*hint, |it| hint.estimated(it));
         }
         forecasts

@@ -55,6 +55,28 @@ pub(super) fn largest_input_bytes(spec: &Spec, likely_inputs: Option<&Inputs>) -
     largest_bytes.unwrap_or(0)
 }
 
+/// The sizes of the largest inputs of one parent's new children so far.
+#[derive(Default)]
+pub(super) struct SiblingSizes {
+    count: u32,
+    log_sum: f64,
+}
+
+impl SiblingSizes {
+    /// Adds a child's size, and returns the geometric mean of that and its siblings' usual size.
+    ///
+    /// Siblings tend to do one kind of work, and a small input of a slow kind may take as long as a
+    /// large one. By its own size alone it would start last, and hold up the job (`journal/siblings.md`).
+    pub(super) fn blend(&mut self, size_bytes: u64) -> u64 {
+        if size_bytes == 0 {
+            return 0;
+        }
+        let log = (size_bytes as f64).log2();
+        (self.count, self.log_sum) = (self.count + 1, self.log_sum + log);
+        log.midpoint(self.log_sum / f64::from(self.count)).exp2().round() as u64
+    }
+}
+
 async fn largest_named_file(store: &Store, spec: &Spec, sibling: Option<&[u8]>) -> Option<Object> {
     let trees = spec.args.objects.iter().filter(|it| it.handle.kind == ObjectKind::Tree);
     let trees = Vec::from_iter(trees.take(MAX_TREES));
@@ -104,6 +126,17 @@ fn file_names(mut value: &[u8]) -> Vec<&str> {
 fn file_name(text: &str) -> Option<&str> {
     let name = text.rsplit('=').next()?;
     (name.len() <= MAX_PATH_BYTES && name.contains(['.', '/'])).then_some(name)
+}
+
+#[test]
+fn a_small_input_among_large_ones_goes_before_a_larger_one_among_small_ones() {
+    let last_of = |sizes: [u64; 4]| {
+        let mut siblings = SiblingSizes::default();
+        sizes.map(|size_bytes| siblings.blend(size_bytes))[3]
+    };
+    assert!(last_of([9_000, 9_000, 9_000, 1_000]) > last_of([500, 500, 500, 2_000]));
+    assert!(last_of([500, 500, 500, 2_000]) > last_of([500, 500, 500, 1_000]));
+    assert_eq!(last_of([500, 500, 500, 0]), 0, "a task with no input goes first");
 }
 
 #[test]
