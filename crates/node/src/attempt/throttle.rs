@@ -18,7 +18,10 @@ use tokio::{
 const LARGE_JOB_ATTEMPTS: u32 = 256;
 /// A machine is overloaded when it has more runnable threads per core than this. Guests in their
 /// slots do not come near this on their own.
-const RUNNABLE_PER_CORE: usize = 3;
+const RUNNABLE_PER_CORE: usize = 2;
+/// An attempt puts up with as many again for each such time that it has waited. So those of all the
+/// machine's nodes go roughly in the order in which their leader chose them, and not by luck.
+const TOLERANCE_GROWS_IN: Duration = Duration::from_secs(3);
 /// Each node checks the load again after a random time in this range, so that they do not all
 /// resume together.
 const RECHECK_MS: std::ops::Range<u64> = 20..200;
@@ -63,10 +66,13 @@ impl LoadThrottle {
         if job_attempts < LARGE_JOB_ATTEMPTS {
             return;
         }
+        let began = Instant::now();
+        let tolerance = || 1.0 + began.elapsed().div_duration_f64(TOLERANCE_GROWS_IN);
+        let is_crowd = |count| count as f64 > self.max_runnable as f64 * tolerance();
         let mut wait_budget = self.wait_budget.lock().await;
         let left = (wait_budget.left + wait_budget.at.elapsed() / TIME_PER_WAIT).min(self.max_wait);
         *wait_budget = WaitBudget { left, at: Instant::now() };
-        while self.runnable().is_some_and(|count| count > self.max_runnable) {
+        while self.runnable().is_some_and(is_crowd) {
             let pause = Duration::from_millis(rand::random_range(RECHECK_MS));
             let Some(left) = wait_budget.left.checked_sub(pause) else { return };
             wait_budget.left = left;
