@@ -139,7 +139,7 @@ impl Forecaster {
         });
         let mut forecasts = join_all(Vec::from_iter(forecasts)).await;
         for ((child, _), Forecast { hint, .. }) in children.iter().zip(&mut forecasts) {
-            hint.largest_input_bytes = parent.sizes.blend(hint.largest_input_bytes);
+            hint.largest_input_bytes = parent.sizes.raise_to_usual(hint.largest_input_bytes);
             *hint = self.estimates.lock().remove(child).map_or(*hint, |it| hint.estimated(it));
         }
         forecasts

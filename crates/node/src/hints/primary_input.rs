@@ -63,17 +63,17 @@ pub(super) struct SiblingSizes {
 }
 
 impl SiblingSizes {
-    /// Adds a child's size, and returns the geometric mean of that and its siblings' usual size.
+    /// Adds a child's size, and returns it, or the geometric mean of them all if that is more.
     ///
     /// Siblings tend to do one kind of work, and a small input of a slow kind may take as long as a
     /// large one. By its own size alone it would start last, and hold up the job (`journal/siblings.md`).
-    pub(super) fn blend(&mut self, size_bytes: u64) -> u64 {
+    pub(super) fn raise_to_usual(&mut self, size_bytes: u64) -> u64 {
         if size_bytes == 0 {
             return 0;
         }
         let log = (size_bytes as f64).log2();
         (self.count, self.log_sum) = (self.count + 1, self.log_sum + log);
-        log.midpoint(self.log_sum / f64::from(self.count)).exp2().round() as u64
+        size_bytes.max((self.log_sum / f64::from(self.count)).exp2() as u64)
     }
 }
 
@@ -132,7 +132,7 @@ fn file_name(text: &str) -> Option<&str> {
 fn a_small_input_among_large_ones_goes_before_a_larger_one_among_small_ones() {
     let last_of = |sizes: [u64; 4]| {
         let mut siblings = SiblingSizes::default();
-        sizes.map(|size_bytes| siblings.blend(size_bytes))[3]
+        sizes.map(|size_bytes| siblings.raise_to_usual(size_bytes))[3]
     };
     assert!(last_of([9_000, 9_000, 9_000, 1_000]) > last_of([500, 500, 500, 2_000]));
     assert!(last_of([500, 500, 500, 2_000]) > last_of([500, 500, 500, 1_000]));
