@@ -35,6 +35,10 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [object-format](object-format.md) | Chunks, Merkle nodes and packs |
 | [spreading](spreading.md) | Where packs go, and how a hot chunk reaches many nodes |
 | [racks](racks.md) | Racks, and few groups of copies |
+| [lost-results](lost-results.md) | When a lost result is computed again |
+| [repeated-runs](repeated-runs.md) | What a run that changes nothing keeps |
+| [studio-data](studio-data.md) | A studio's data: limits and first figures |
+| [pools](pools.md) | Transient nodes and pools |
 | [collector](collector.md) | A pure planner of collection, in bounded memory |
 | [simulating-the-store](simulating-the-store.md) | The store and the catalog on simulated time, and which old losses that finds |
 | [locality](locality.md) | Running tasks near their inputs, waiting for the right node, and a cache that outlives a restart |
@@ -55,11 +59,17 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [sandbox](sandbox.md) | Starting, preempting and compiling guests |
 | [wasi](wasi.md) | One file system for existing programs and for Rust tasks, and the compilers for it |
 | [native-commands](native-commands.md) | Wiring native commands into nodes, with one result for both kinds |
+| [native-proc](native-proc.md) | What a command sees in /proc |
+| [native-cold](native-cold.md) | A node's first compile |
+| [native-costs](native-costs.md) | Where a native command's time goes |
 | [hard-links](hard-links.md) | Hard links, although trees have none |
 | [ninja-reader](ninja-reader.md) | Reading Ninja files, and how that was compared with Ninja |
 | [step-views](step-views.md) | What each step of a build sees |
 | [ninja-folders](ninja-folders.md) | Which folders a build sends |
 | [ninja-staleness](ninja-staleness.md) | Deciding here what is stale |
+| [ninja-times](ninja-times.md) | Steps that compare files' times |
+| [ninja-turns](ninja-turns.md) | Trusting what Ninja has built |
+| [ninja-on-a-farm](ninja-on-a-farm.md) | `kiln ninja` on a farm |
 | [file-times](file-times.md) | One rule for files' times |
 | [randomness](randomness.md) | Seeding a cached task from its inputs |
 | [values](values.md) | One rule for arguments and results |
@@ -92,6 +102,13 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [thousand](thousand.md) | 1,000 nodes, and 10,000 on paper |
 | [format-9-timings](format-9-timings.md) | `kiln ninja`, native commands and the main job, timed in turn |
 | [offers](offers.md) | Offering each free slot to one shard at a time |
+| [siblings](siblings.md) | What a cold release waits for |
+| [growth](growth.md) | A farm that begins small |
+| [million-tasks](million-tasks.md) | A job of millions of tasks |
+| [backpressure](backpressure.md) | Backpressure from a shard's log |
+| [half-working](half-working.md) | Faults that half work |
+| [tunnels](tunnels.md) | Sessions through another node |
+| [rolling-upgrades](rolling-upgrades.md) | Upgrading a farm while it builds |
 | [homes](homes.md) | Ways to make idle sessions cheaper, none yet built |
 | [small-tasks](small-tasks.md) | Six trials at making small tasks cheaper |
 | [six-thousand](six-thousand.md) | Starting 6,000 nodes, and bringing them to a new leader |
@@ -291,11 +308,11 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [k24-used-token-works-again](bugs/k24-used-token-works-again.md) | A used token worked again after shard 0's disks were restored from a backup (*partly*) |
 | [k25-wasi-call-trusts-wasmtime](bugs/k25-wasi-call-trusts-wasmtime.md) | The `wasi` call was sound only while Wasmtime did not copy a list (*partly*) |
 | [k26-flood-from-many-nodes](bugs/k26-flood-from-many-nodes.md) | One user delays everyone by flooding a shard's log from many nodes (*open*) |
-| [k27-huge-job-stalls-a-leader](bugs/k27-huge-job-stalls-a-leader.md) | One user's huge job stalls a leader (*open*) |
+| [k27-huge-job-stalls-a-leader](bugs/k27-huge-job-stalls-a-leader.md) | One user's huge job stalls a leader |
 | [k28-bursts-hide-long-tasks](bugs/k28-bursts-hide-long-tasks.md) | A user's bursts of short tasks hid up to half of their long ones from fair shares (*partly*) |
 | [k29-pin-others-first-beats-quota](bugs/k29-pin-others-first-beats-quota.md) | A user kept nearly twice their quota by pinning another's data first |
 | [k3-archive-has-two-copies](bugs/k3-archive-has-two-copies.md) | A job left the ledger when its archive had two copies, where three are promised |
-| [k30-large-guest-stops-late](bugs/k30-large-guest-stops-late.md) | A cancelled guest of 4 GiB missed its 2 s on a busy machine (*partly*) |
+| [k30-large-guest-stops-late](bugs/k30-large-guest-stops-late.md) | A cancelled guest of 4 GiB missed its 2 s on a busy machine |
 | [k31-node-that-comes-back-stops-late](bugs/k31-node-that-comes-back-stops-late.md) | A node that missed a probe and came straight back had 10 s to stop, not 2 |
 | [k32-task-ends-before-its-descendants](bugs/k32-task-ends-before-its-descendants.md) | In a large job, a cancelled task ended before its descendants, and its cancel waited for other sweeps |
 | [k33-slow-acknowledgements](bugs/k33-slow-acknowledgements.md) | One silent machine held up every cancel in its shard (*partly*) |
@@ -323,8 +340,8 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [late-drain-undoes-undrain](bugs/late-drain-undoes-undrain.md) | A late copy of a drain or an undrain could undo a later one |
 | [late-keyed-submit-starts-a-second-job](bugs/late-keyed-submit-starts-a-second-job.md) | A late copy of a submit with a key started a second job, once the first had been deleted |
 | [late-report-names-deleted-pack](bugs/late-report-names-deleted-pack.md) | A late report gave a name to a pack that had been deleted |
-| [leader-that-loses-large-packets-stops-its-shard](bugs/leader-that-loses-large-packets-stops-its-shard.md) | A leader whose link loses only full-sized packets, as with a wrong MTU, is never replaced (*open*) |
-| [leader-that-takes-no-new-connections-locks-users-out](bugs/leader-that-takes-no-new-connections-locks-users-out.md) | A leader whose port takes no new connections goes on leading, and users' commands fail (*open*) |
+| [leader-that-loses-large-packets-stops-its-shard](bugs/leader-that-loses-large-packets-stops-its-shard.md) | A leader whose link loses only full-sized packets, as with a wrong MTU, is never replaced |
+| [leader-that-takes-no-new-connections-locks-users-out](bugs/leader-that-takes-no-new-connections-locks-users-out.md) | A leader whose port takes no new connections goes on leading, and users' commands fail |
 | [ledger-equal-siblings-shift](bugs/ledger-equal-siblings-shift.md) | A restarted parent was reattached to the wrong ones of several equal children |
 | [ledger-key-refused-after-a-day](bugs/ledger-key-refused-after-a-day.md) | After a day, repeating a submit with its key was refused, although the job was still kept |
 | [ledger-recomputation-behind-readers](bugs/ledger-recomputation-behind-readers.md) | A lost result was not computed again while its readers filled the slots |
@@ -368,9 +385,10 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [nested-mount-overwrites-ignored-file](bugs/nested-mount-overwrites-ignored-file.md) | With one mount inside another, `kiln exec -o .` overwrote a file that `.kilnignore` hid |
 | [nested-recomputations-stall-for-minutes](bugs/nested-recomputations-stall-for-minutes.md) | Nested recomputations that read each other's packs stood still for a minute at a time |
 | [new-replica-votes-with-the-old-twin](bugs/new-replica-votes-with-the-old-twin.md) | A new replica knew no claims, led with an old twin of a moved node, and joined jobs were lost |
-| [ninja-computed-path-missed-silently](bugs/ninja-computed-path-missed-silently.md) | A step silently misses a file whose path its script puts together (*partly*) |
+| [ninja-computed-path-missed-silently](bugs/ninja-computed-path-missed-silently.md) | A step silently misses a file whose path its script puts together |
+| [ninja-keys-uploaded](bugs/ninja-keys-uploaded.md) | `kiln ninja` uploaded keys (*partly*) |
 | [ninja-order-and-times](bugs/ninja-order-and-times.md) | Where `kiln ninja` differs from Ninja: order and times (*partly*) |
-| [node-cut-from-a-leader-gets-no-work](bugs/node-cut-from-a-leader-gets-no-work.md) | A shard's jobs wait for a node that is cut from that shard's leader (*open*) |
+| [node-cut-from-a-leader-gets-no-work](bugs/node-cut-from-a-leader-gets-no-work.md) | A shard's jobs wait for a node that is cut from that shard's leader |
 | [node-never-finds-farm-although-dns-contacts-moved](bugs/node-never-finds-farm-although-dns-contacts-moved.md) | A node that missed the replacement of the first machines never found the farm again |
 | [node-that-loses-large-packets-keeps-its-task](bugs/node-that-loses-large-packets-keeps-its-task.md) | A node whose link to a leader lost only large packets kept its task for ever |
 | [node-waits-for-its-own-answer](bugs/node-waits-for-its-own-answer.md) | A node behind a forwarder waited two seconds for itself at each start |
@@ -554,7 +572,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [upgrade-unrevocable-credential](bugs/upgrade-unrevocable-credential.md) | An `add-user` beside a `revoke` made a credential that could never be revoked |
 | [upgrade-user-named-operator](bugs/upgrade-user-named-operator.md) | `add-user operator` made an ordinary user who owned the first operator's jobs |
 | [upgrade-waiting-client-says-no-quorum](bugs/upgrade-waiting-client-says-no-quorum.md) | A command that waited through an upgrade failed with `no_quorum` |
-| [user-gets-node-on-slow-link-quarantined](bugs/user-gets-node-on-slow-link-quarantined.md) | One user's large arguments can get a node on a very slow link quarantined, and others' tasks moved (*open*) |
+| [user-gets-node-on-slow-link-quarantined](bugs/user-gets-node-on-slow-link-quarantined.md) | One user's large arguments can get a node on a very slow link quarantined, and others' tasks moved |
 | [users-abandoned-submits-fill-leader](bugs/users-abandoned-submits-fill-leader.md) | Abandoned submits left lookups behind without bound |
 | [users-decode-stalls-control-thread](bugs/users-decode-stalls-control-thread.md) | Sixteen refused submits stalled every node for 30 s |
 | [users-later-copy-doubles-pin-cost](bugs/users-later-copy-doubles-pin-cost.md) | One user doubled what another's existing pin cost |
@@ -570,5 +588,5 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [wait-says-ready-beside-a-replica-that-cannot-catch-up](bugs/wait-says-ready-beside-a-replica-that-cannot-catch-up.md) | `cluster wait` said ready beside a replica that was far behind on a slow link |
 | [why-blames-a-task-that-has-ended](bugs/why-blames-a-task-that-has-ended.md) | `kiln why` said that a task waited for other tasks, when they had ended and it waited for a timer |
 | [woken-task-crawls-behind-a-parent](bugs/woken-task-crawls-behind-a-parent.md) | A task that woke behind a sibling that had once had a child ran at a twentieth of its speed |
-| [working-parent-hides-a-stuck-session](bugs/working-parent-hides-a-stuck-session.md) | While a parent computes on a node, large orders that do not reach it are not noticed (*open*) |
+| [working-parent-hides-a-stuck-session](bugs/working-parent-hides-a-stuck-session.md) | While a parent computes on a node, large orders that do not reach it are not noticed |
 | [wrong-task-is-recomputed](bugs/wrong-task-is-recomputed.md) | The wrong task was run again for a lost result |
