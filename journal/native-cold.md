@@ -16,12 +16,14 @@ one for each folder and header, and about 400 as `cc1plus` runs into its own pag
 `bench/native_cold.py` on 32 nodes, each behind its own link, on one machine of 32 cores whose host was busy. These are release builds, one run each, with no record to follow.
 The image has only g++ and the headers. Cells are the median cold time less the warm one, and the MB that a node fetched.
 
-| | 91f6ce3 | Guessing always (e489560) |
-|---|---|---|
-| 1 Gbit/s and 4 ms, one node | 4.9 s, 39 | **2.5**, 57 |
-| The same, 29 at once | 6.3, 36 | **3.2**, 52 |
-| 200 Mbit/s and no delay, one node | **1.8**, 34 | 2.9, 55 |
-| The same, 29 at once | **5.7**, 36 | 7.2, 52 |
+| | 91f6ce3 | Guessing always (e489560) | As it is (6aeda821) |
+|---|---|---|---|
+| 1 Gbit/s and 4 ms, one node | 4.9 s, 39 | 2.5, 57 | 2.2, 47 |
+| The same, 29 at once | 6.3, 36 | 3.2, 52 | 2.2, 50 |
+| 200 Mbit/s and no delay, one node | 1.8, 34 | 2.9, 55 | 1.6, 38 |
+| The same, 29 at once | 5.7, 36 | 7.2, 52 | 5.1, 37 |
+
+The last column had another machine, whose host was quiet, which flatters its times. Its bytes show that the rule below tells the two links apart.
 
 **So guessing halves the wait where round trips are long, and loses where bytes are dear.** A guess saves a round trip for about 35 KB, which pays from 0.3 ms at 1 Gbit/s, and from 1.4 ms at 200 Mbit/s.
 A command now guesses in its image only while its lookups wait at least half as long as its long reads.
@@ -34,7 +36,7 @@ A command now guesses in its image only while its lookups wait at least half as 
 | That, against the mean of long reads | It hardly guessed even at 4 ms: 1 to 2 MB went unread. |
 | **The same, of waits over 0.5 ms** | 5 to 8 MB unread at 200 Mbit/s, and 7 to 14 at 4 ms. |
 
-The last two rows are from 8 nodes on a machine at a load of 80 to 160, where times meant nothing. **The rule that is kept has not been timed on a quiet machine**, and nor has each of the three parts by itself.
+The last two rows are from 8 nodes on a machine at a load of 80 to 160, where times meant nothing. None of the three parts has been timed by itself.
 
 ## Still open
 

@@ -111,7 +111,7 @@ The paused owner's test failed when its launcher exited, since the kernel hangs 
 ## Still open
 
 - By reading, and not tried: `/dev/null` and the other devices are the host's inodes, so a lock on one is shared with other commands and the host. `getcpu` gives the host's number of a core.
-  Limits that process 1 does not set, such as `ulimit -f` and `-v`, are inherited from the owner.
+  The limits on processes and pending signals are inherited from the owner.
 - **Linux 6.6 is the oldest**, for attributes on tmpfs. Debian 12's own 6.1 is refused with that reason.
 - A process whose working folder is an input folder loses it when that is renamed. A signal whose handler lacks `SA_RESTART` can fail `rename`, `uname`, `sysinfo` or `sched_getaffinity` with `EINTR`.
   Both have tests in `tests/native/open.rs`. ptrace would not have the second fault, but would break LeakSanitizer and debuggers.
