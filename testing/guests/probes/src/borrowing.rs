@@ -325,7 +325,7 @@ async fn cached_noise(len_bytes: usize) -> Result<Blob> {
 #[kiln::task(caps(spawn, read, write), grants(clock, log, publish))]
 async fn mix_parts() -> Result<Tree> {
     let (small, large) = (cached_noise(8).await?, cached_noise(1_000_000).await?);
-    use_up(large.clone()).await?;
+    use_up(large).await?;
     let part = make_part(false).await?;
     pass_gate().await?;
     part.bytes().await?;
