@@ -91,3 +91,12 @@ fn a_get_that_is_told_to_stop_leaves_nothing() {
     assert!(!get.finish().0);
     assert_eq!(fs::read_dir(out).unwrap().count(), 0);
 }
+
+#[test]
+fn a_file_with_the_name_of_the_table_of_hard_links_is_refused_and_not_dropped() {
+    let cluster = Cluster::start();
+    fs::create_dir(cluster.path("folder")).unwrap();
+    fs::write(cluster.path("folder/.kiln-hard-links"), "mine").unwrap();
+    let mut put = cluster.kiln(&["put", &cluster.path("folder")]);
+    assert!(!put.finish().0 && put.stderr().contains("rename or remove"), "{}", put.stderr());
+}

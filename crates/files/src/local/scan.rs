@@ -140,10 +140,7 @@ impl Scan<'_> {
 
         let parent = Parent { folder, mount: self.local.mount_of(folder), rules: &rules };
         let earlier = previous.map_or(&[][..], ScannedEntry::children);
-        // A client of format 9 downloads a table of hard links as a folder.
-        let is_hidden = |name: &OsStr| {
-            is_temporary(name) || self.hides_marks && (name == MARK || name == TABLE)
-        };
+        let is_hidden = |name: &OsStr| is_temporary(name) || self.hides_marks && name == MARK;
         let names = names.into_par_iter().filter(|name| !is_hidden(name));
         let children = names.map(|name| {
             let previous = earlier.binary_search_by(|it| it.name.cmp(&name)).ok();
@@ -168,6 +165,10 @@ impl Scan<'_> {
         let filter = self.local.filter.as_ref().zip(stat.as_ref());
         if filter.map_or(is_ignored, |(keeps, stat)| !keeps(path, stat, is_ignored)) {
             return Ok(None);
+        }
+        if self.hides_marks && name == TABLE {
+            let advice = "Kiln keeps this name for its table of hard links; rename or remove it";
+            return Err(in_path(path, io::Error::other(advice)));
         }
         if path.as_os_str().len() - self.root.as_os_str().len() > MAX_PATH_BYTES + 1 {
             return Err(in_path(path, Errno::NAMETOOLONG.into()));
