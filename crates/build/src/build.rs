@@ -203,9 +203,6 @@ impl<'a> Build<'a> {
     ) -> Result<(), E> {
         let mut lock = self.lock().await?;
         let mut logs = Logs::load(&self.project.log_folder())?;
-        if !self.is_all_here && self.review_trust(&logs) && !self.options.is_dry_run {
-            self.save_memory();
-        }
         loop {
             let survey = self.survey(targets, &logs)?;
             self.take_stock(&survey, &mut logs)?;

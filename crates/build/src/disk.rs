@@ -139,12 +139,6 @@ pub fn changed_ns(metadata: &fs::Metadata) -> i64 {
     nanoseconds(metadata.ctime(), metadata.ctime_nsec())
 }
 
-/// How far apart two changes can be, and yet get the same time.
-pub fn tick_ns() -> i64 {
-    let tick = rustix::time::clock_getres(rustix::time::ClockId::RealtimeCoarse);
-    nanoseconds(tick.tv_sec, tick.tv_nsec)
-}
-
 pub fn nanoseconds(seconds: i64, nanoseconds: i64) -> i64 {
     seconds.saturating_mul(1_000_000_000).saturating_add(nanoseconds)
 }

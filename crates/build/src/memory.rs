@@ -18,11 +18,10 @@ use serde::{Deserialize, Serialize};
 use crate::{
     disk::{Disk, Hashes, State},
     shown::Habits,
-    stale::Trust,
 };
 
 /// The checksum depends on this, so raising the version makes older files count as damaged.
-const CHECKSUM_CONTEXT: &str = "kiln build memory, version 3";
+const CHECKSUM_CONTEXT: &str = "kiln build memory, version 4";
 const KEEP_UNUSED: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// Indexes [`Memory::facts`].
@@ -37,7 +36,6 @@ pub struct Memory {
     pub steps: HashMap<String, PastStep, RandomState>,
     /// How much memory a step turned out to need, if that was more than steps get at first.
     pub memory_bytes: HashMap<String, u64, RandomState>,
-    pub trust: Trust,
     pub habits: Habits,
     /// How many facts there were when the unused ones were last dropped.
     used_fact_count: usize,

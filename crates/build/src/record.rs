@@ -154,7 +154,6 @@ impl Build<'_> {
                 .chain(kept_depfile)
                 .any(|it| self.project.modified_ns(it).is_none()),
         };
-        self.memory.trust.steps.remove(step.name);
         self.memory.steps.insert(step.name.into(), past);
     }
 

@@ -19,7 +19,6 @@ use crate::{
     paths::{self, Resolver},
     record::Success,
     shown::{Conduct, Miss},
-    write::Old,
 };
 
 /// An input that is dated further ahead than this does not pull the time of an output after it.
@@ -116,10 +115,6 @@ impl Job<'_, '_> {
             None => left = self.write(id, changes, !failure.is_empty()).await?,
         }
         let replaced = std::mem::take(&mut self.writer.replaced);
-        // A step that Ninja ran may have read any of what was there.
-        if replaced.iter().any(|it| !matches!(it.1, Old::Nothing | Old::Mode(_))) {
-            self.build.memory.trust = Default::default();
-        }
         self.replaced.entry(id).or_default().extend(replaced);
         if failure.is_empty() {
             match self.succeed(id, &finished, (seen.facts, left), &mut messages) {

@@ -2,8 +2,7 @@
 
 use std::{path::PathBuf, process::Command, sync::LazyLock};
 
-use ahash::{AHashMap, RandomState};
-use indexmap::IndexSet;
+use ahash::AHashMap;
 
 use super::LogFile;
 use crate::error::Result;
@@ -38,10 +37,6 @@ pub struct CommandLog {
     file: LogFile,
     version: u32,
     entries: AHashMap<String, Entry>,
-    /// The outputs at the end of the log that seem to be of one build by Ninja, in order.
-    pub ninjas_last_run: IndexSet<String, RandomState>,
-    /// Whether it has no others.
-    pub has_one_run: bool,
 }
 
 impl CommandLog {
@@ -50,22 +45,11 @@ impl CommandLog {
         let whole_bytes = bytes.iter().rposition(|&it| it == b'\n').map_or(0, |it| it + 1);
         let text = String::from_utf8_lossy(&bytes[..whole_bytes]);
         let version = text.lines().next().and_then(|it| it.strip_prefix(SIGNATURE)?.parse().ok());
-        let version = version.filter(|it| VERSIONS.contains(it));
-        let text = if version.is_some() { &*text } else { "" };
-        file.valid_bytes = version.map_or(0, |_| whole_bytes as u64);
-        let ninjas_last_run = last_run(text);
-        Ok(Self {
-            file,
-            version: version.unwrap_or_else(|| *INSTALLED_VERSION),
-            entries: text.lines().filter_map(parse).collect(),
-            has_one_run: text.lines().nth(1 + ninjas_last_run.len()).is_none(),
-            ninjas_last_run,
-        })
-    }
-
-    /// Whether Ninja logs the time of a step's output. Later releases log when the step began.
-    pub fn has_outputs_times(&self) -> bool {
-        self.version == VERSIONS[0]
+        let Some(version) = version.filter(|it| VERSIONS.contains(it)) else {
+            return Ok(Self { file, version: *INSTALLED_VERSION, entries: AHashMap::new() });
+        };
+        file.valid_bytes = whole_bytes as u64;
+        Ok(Self { file, version, entries: text.lines().filter_map(parse).collect() })
     }
 
     pub fn get(&self, output: &str) -> Option<&Entry> {
@@ -106,22 +90,8 @@ impl CommandLog {
     }
 }
 
-/// Within one build, steps are logged in the order in which they end, and each only once.
-fn last_run(text: &str) -> IndexSet<String, RandomState> {
-    let is_ninjas = |line: &&str| !line.starts_with('0') || line.starts_with("0\t");
-    let (mut outputs, mut end_ms) = (IndexSet::default(), u64::MAX);
-    for (output, entry) in text.lines().rev().take_while(is_ninjas).map_while(parse) {
-        if entry.end_ms > std::mem::replace(&mut end_ms, entry.end_ms) || !outputs.insert(output) {
-            break;
-        }
-    }
-    outputs.reverse();
-    outputs
-}
-
-/// A leading zero tells Kiln's lines from Ninja's, and changes nothing for those who read them.
 fn line(output: &str, Entry { start_ms, end_ms, time_ns, command_hash }: &Entry) -> String {
-    format!("0{start_ms}\t{end_ms}\t{time_ns}\t{output}\t{command_hash:x}\n")
+    format!("{start_ms}\t{end_ms}\t{time_ns}\t{output}\t{command_hash:x}\n")
 }
 
 fn parse(line: &str) -> Option<(String, Entry)> {

@@ -3,7 +3,6 @@
 mod facts;
 mod links;
 mod times;
-mod trust;
 
 use std::collections::BTreeMap;
 
@@ -13,7 +12,6 @@ use kiln_ninja::{EdgeId, PathId};
 pub use links::LinkedFile;
 use rayon::prelude::*;
 use times::{Judgement, Times};
-pub use trust::Trust;
 
 use crate::{
     build::{Build, Fate},
@@ -189,8 +187,7 @@ impl Build<'_> {
         let Judgement { is_stale, generated_inputs } = times.judge(step)?;
         let past = self.past(step);
         // A generator's inputs are not observed, and its first run is not Kiln's.
-        let is_unobserved = step.command.generator || self.memory.trust.steps.contains(step.name);
-        let verdict = match (facts.filter(|_| !is_unobserved), past) {
+        let verdict = match (facts.filter(|_| !step.command.generator), past) {
             (None, _) => Verdict::Holds,
             (_, None) => Verdict::Broken,
             (Some(facts), Some(past)) => match facts.judge(id, past) {

@@ -150,29 +150,14 @@ fn a_folder_that_is_swapped_above_a_file_that_was_sent_alone_makes_its_readers_s
 }
 
 #[test]
-fn what_ninja_has_built_stands_until_anything_that_it_may_have_read_changes() {
+fn an_undeclared_input_behind_a_symlink_is_seen_to_have_changed_since_ninja_ran() {
     let site = Site::start();
-    let has_work = |args: &[&str]| {
-        let mut command =
-            site.cluster.command(&[&["ninja", "-C", &site.path("build")], args].concat());
-        !Running::start(site.surround(&mut command)).finish().1.contains("no work to do")
-    };
-    let changes: [&dyn Fn(); 5] = [
-        &|| site.write("src/b", "new"),
-        &|| site.write("src/c", "new"),
-        &|| site.write("build/out", "tampered"),
-        &|| site.write("build/side", "tampered"),
-        &|| fs::remove_file(site.path("src/b")).unwrap(),
-    ];
-    for (change, is_looked_at) in changes.iter().flat_map(|it| [(it, false), (it, true)]) {
-        site.write("src/a", "a");
-        site.write("src/b", "b");
-        site.describe("build out: do ../src/a\n  line = sleep 0.05; cat ../src/* >out; touch side; sleep 0.05");
-        // Changes within one tick of the clock cannot be put in order.
-        assert!(site.run("sh", &["-c", "sleep 0.05; ninja -C build"]).0);
-        assert!(!is_looked_at || !has_work(&["-n"]) && !has_work(&[]) && !has_work(&["-n"]));
-        change();
-        assert!(has_work(&["-n"]));
-        fs::remove_dir_all(site.path("")).unwrap();
-    }
+    site.write("src/a", "a");
+    site.write("../elsewhere/b", "old");
+    std::os::unix::fs::symlink("../../elsewhere", site.path("src/link")).unwrap();
+    site.describe("build out: do ../src/a\n  line = sleep 0.05; cat ../src/l*/b >out; sleep 0.05");
+    assert!(site.run("sh", &["-c", "sleep 0.05; ninja -C build"]).0);
+    site.write("../elsewhere/b", "new");
+    site.kiln(&[]);
+    assert_eq!(site.read("build/out"), "new");
 }
