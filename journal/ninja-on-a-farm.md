@@ -9,3 +9,79 @@
 - What does the loss of a whole machine cost?
 
 The targets are stated for 32 four-core machines and a four-core client, so no smaller farm will do.
+
+## Method
+
+33 virtual machines (AMD EPYC, four cores, 16 GiB), 2 ms apart, for 90 minutes. Their network is a tunnel that uses their own cores, and their speeds differ: one compile took from 62 to 77 s.
+Each of 32 ran one node with four slots, `distccd` and `iceccd`. Everything ran in turn through `bench/ninja_project.py`, with gcc 12 and Debian 12's sources. Every run is shown.
+
+- **A** is a release build of 6025bc03's changes, before they were rebased. It lacks hard links and native read-ahead.
+- **B** is one of 617d55c0's, likewise, on emptied nodes. It adds read-ahead and [estimates](ninja-start-order.md).
+
+Times leave out configuring, and a first capture of 6.7 GB, which took 54 s and 50 s. *Known* means `--no-cache` in a new folder after an earlier build: every step runs, but the farm knows their times and has their inputs.
+The bound is the larger of work per slot, by Kiln's own times, and the longest path. For the game that is its longest compile in that run, plus a plain link of 9 s.
+
+## Results
+
+| Seconds | The game, 4,685 steps | LLVM, clang and lld, 4,795 steps | Target |
+|---|---|---|---|
+| Cold, A | 113; bound 71: **1.59x** | **Hung.** The job took 349; bound 237 | 1.15x |
+| Cold, B | 132; bound 86: **1.54x** | 377; bound 240: **1.57x** | |
+| Known, B | 97; bound 81: **1.20x** | 287; bound 233: **1.23x** | |
+| distcc's pump mode | 113, so cold is **1.00x and 1.17x** | 484, so cold is **0.78x**, and known 0.59x | 0.5x, or 1.15x the bound |
+| Icecream | 135 | Stopped at 870, with 90% of compiles done at 565 | |
+| An empty folder, A | 11.8; ccache 18.0, or 16.7 with `-j 160`: **0.66x** | 25.0; ccache not run | 0.5x |
+| One source edited, A | 16.5, 15.1, 14.2; Ninja 9.5, 10.0, 9.9: **5.3 more** | 50.0, 55.1, 53.0; Ninja not run | 1 more |
+| Nothing changed, A | 0.15, 0.14, 0.13; Ninja 0.23, 0.26, 0.20 | 0.30, 0.28; `ninja -n` 0.45, 0.46, 0.35 | 0.3 more |
+| Known, B, with the root's machine cut off at the peak | 85, against 97 | Not run | 5 more, plus its longest step |
+
+The root restarted elsewhere about 4 s after the cut. The cut cost nothing because the longest compile was on another machine, so this is a mild test.
+
+With A, and no tuning, Blender's 4,830 steps took 333 s and QEMU's 10,098 took 178. One machine had been lost just before QEMU's run, and came back empty during it.
+Both have steps that always run, so building again took 27, 12 and 10 s for Blender, and 2.4, 2.3 and 2.6 for QEMU.
+
+### Outputs
+
+No whole local build was made, since LLVM's would take two hours on the client.
+
+| Kiln's against | Differ |
+|---|---|
+| Ninja with Icecream, LLVM, as far as it got | 0 of 5,233 |
+| The same, the game | 2 of 4,685: `version.cpp.o`, which has the date, and the program |
+| Ninja with pump mode | 15 of 4,685, and 12 of 5,394. Not traced. It moves the sources and drops `SOURCE_DATE_EPOCH`. |
+| Plain Ninja after the game's edits, in Kiln's folder | 0 |
+| Commands run again on the client: QEMU | 0 of 142 |
+| The same, Blender | 1 of 219: a `.gch`. Two local runs of it were not compared. |
+| Its own, between A, B, known, reused and cut off | 0 |
+
+### The rivals
+
+- Debian's pump mode fails on each file under Python 3.11. Its C extension was built again with `PY_SSIZE_T_CLEAN`.
+- On LLVM, one remote failure then demoted it to plain distcc. That run was stopped at 442 s, with 74% of the steps done and the client full. Plain distcc was not run by itself.
+- With generated headers first and no demotion, 160 generators at once ran the client out of memory. The third run added a pool of five for generators and links, and is the one above. A few files still compiled locally.
+- Icecream kept the client full of preprocessors. It also compiled some files there, one at a time, which made its last four minutes. That is probably its second compile of whatever warns, which the script now turns off. It was not run again.
+- ccache was filled in depend mode with objects from an earlier build.
+
+## Bottlenecks
+
+Processor time is not one: for LLVM, the 32 machines used 29,600 to 30,400 s under Kiln and 30,400 under pump mode. The nodes' own processes took 2 to 3% of that. Kiln's client averaged under 0.6 of a core.
+
+| Miss | Measured cause |
+|---|---|
+| The game, cold | All but three steps are done at 36 s. `ztriangle.cpp` takes 62 to 77 s, and first queued for 14, since its source is small. The link takes 29 to 30 s, against 10 on a node that has its 4,684 objects. **Read-ahead did not help it.** |
+| LLVM, cold | `Registry.cpp` has 29 KB, takes 90 to 105 s and started at 231 and 242 s. From 10 to 36 s the farm waits for one compile of TableGen. 16 s pass outside the job. |
+| LLVM, known | That wait for TableGen, and a last link of 19 s. A perfect order would take 258 to 267 s. |
+| An empty folder | The root: 4.9 s of fetching and 4.2 of computing for the game, and 5.6 and 6.2 for LLVM. LLVM's client also uses 65 s of its four cores. |
+| One edit | Of 14.2 s, 2.3 are outside the job, and 0.6 are the root's fetching. The two steps take 11.2, against Ninja's 9.9. In LLVM, a `restat` step splits the build into two jobs, of 19 and 27 s. |
+| Blender | Five compiles ran out of their first 2 GiB after 45 to 100 s, and began again. One then took 189 s. The nodes had 3.5 GiB a slot. |
+| QEMU | A chain of generators waited 75 s behind compiles, and a 56 s compile followed it. 31 links ran twice, [for their empty response files](ninja-times.md). Both have been changed since, but not timed. |
+
+## What broke
+
+**The client hung for ever when its shard changed leader.** The watcher polled its join of the root only between looks at the job. It could leave that future in the middle of a search for leaders, holding the lock, and its next call then had no way to find the new one.
+The join now has a task of its own. The cause was read from the code and the times of the logs; no test provokes it. It showed here because leaders on busy nodes hand over: four did in that one build.
+
+## Still open
+
+- Fetching a link's inputs at once would save the game 19 s.
+- A step that is sent back to the client voids all that follow it, but the job runs on to its end. With a `.git` or a `~/.gitconfig`, that is LLVM's version header. The client here had neither, so that cost is not in these figures.
