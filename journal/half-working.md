@@ -83,3 +83,11 @@ Before those fixes, six nodes, twelve clients and 25 busy loops also shared one 
 - A follower that loses large packets is quarantined as a worker, but its replica is not replaced. Its copies still count.
 - A node of the previous release sends no canaries, and reports no bytes.
 - None of this was run on thousands of nodes.
+
+## Checked independently
+
+Two runs of 300 s under mixed faults, at loads of 50 to 160, had no hand-over or quarantine by a canary. Nor had six nodes that all sent at 4 Mbit/s under load, for 40 s each with a short queue and with one of a second.
+Delay and random loss were not tried, since the kernel had no `netem`.
+
+The simulation's check is weaker since it allows one hand-over. It does not ask for the cause, so one false hand-over by a canary would pass as a slow leader's. The logs of seeds 484 and 514 do show the older rule.
+The check should name the cause, or the scenario should turn that rule off.

@@ -17,3 +17,8 @@ It begins a second after the last holder is declared lost. A result inside a tre
 No rule of the ledger changed: the leader proposes the same command as for a reader. The release on 300 nodes has not been run again.
 
 **Test.** `a_reusable_result_is_computed_again_when_its_holders_die_and_not_when_it_is_read` in `crates/cli/tests/cluster/borrowing.rs`.
+
+## Checked independently
+
+A parent wrote a blob, had a cached child transform it, read the result, and began a step of 70 s. Both blobs were then lost. 91f6ce3 finished the job undisturbed.
+This build recomputed the result, which nothing needed. That missed its input, so the parent made a fresh start, which cancelled the step and ran it again. The answer was right.

@@ -19,3 +19,9 @@ So such scans keep nothing, and each page has a summary that answers three of th
 A large state's log now grows to 96 MiB and a quarter of the snapshot. That costs up to four times as much writing of snapshots.
 
 **Still open.** Parking or evicting a parent unpacks all its children at once, and so does its first new child after a restart. Forgetting orphans decodes the whole job several times, in one command. A restart decodes the whole snapshot.
+
+## Checked independently
+
+A job of 200,401 tasks ran on six nodes, with one task in a hundred left waiting. Its leader was killed four times, once with its disk erased, and all nodes were restarted before and after its end.
+Early tasks were joined and cancelled meanwhile. Each leader listed the same finished tasks, and the result and the published names were right.
+So were those of a job of 150,301 tasks that 91f6ce3 began and this build finished. Neither is near the limit of four million.

@@ -27,3 +27,17 @@ in one of 10,000. A tunnel must then open twice in a row where the direct link d
 
 On six network namespaces, a node was cut from both shards' leaders with nftables. A job that only it could run ended 18 s after the cut. It was out of quarantine 0.5 s after the links returned.
 Large farms were not tried.
+
+## Checked independently
+
+Seven nodes ran in network namespaces, at a load of 105 to 130, and one was cut from the leader. Each case ran once. Times are from the node's trace, and nothing started after the command returned.
+
+| | Returned in | The last guest stopped |
+|---|---|---|
+| A cancel through the tunnel | 0.09 s | Before that |
+| The same, with the middle node paused | 2.3 s | 5.7 s later |
+| With it killed | 2.4 s | 5.2 s later |
+| With it revoked | 2.4 s | 6.0 s later |
+| A revoke of the node that is cut | 0.08 s | 7.8 s later |
+
+So the promise holds, with the node counted as out of reach. The death of the middle node restarted the cut node's other tasks, since a second tunnel takes longer to open than a leader waits.
