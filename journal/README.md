@@ -67,6 +67,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [step-views](step-views.md) | What each step of a build sees |
 | [ninja-folders](ninja-folders.md) | Which folders a build sends |
 | [ninja-staleness](ninja-staleness.md) | Deciding here what is stale |
+| [ninja-start-order](ninja-start-order.md) | Which of a build's steps starts first |
 | [ninja-times](ninja-times.md) | Steps that compare files' times |
 | [ninja-turns](ninja-turns.md) | Trusting what Ninja has built |
 | [ninja-on-a-farm](ninja-on-a-farm.md) | `kiln ninja` on a farm |
