@@ -158,6 +158,9 @@ fn an_undeclared_input_behind_a_symlink_is_seen_to_have_changed_since_ninja_ran(
     site.describe("build out: do ../src/a\n  line = sleep 0.05; cat ../src/l*/b >out; sleep 0.05");
     assert!(site.run("sh", &["-c", "sleep 0.05; ninja -C build"]).0);
     site.write("../elsewhere/b", "new");
-    site.kiln(&[]);
+    let mut unshown = site.start_kiln(&[]);
+    unshown.finish();
+    assert!(unshown.stderr().contains("elsewhere"), "{}", unshown.stderr());
+    site.kiln(&["--dir", &site.path("../elsewhere")]);
     assert_eq!(site.read("build/out"), "new");
 }
