@@ -1,0 +1,12 @@
+# A step that moves, removes or lists a folder passes over its private files
+
+**Found** independently, at f6924c37.
+
+**How it showed.** The build folder has `d/f` and `d/t.key`. After the step `mv d e; :>a`, `f` is in `e` and `t.key` is still in `d`. After `rm -rf d; mkdir d; :>a`, `t.key` remains.
+And `cat ../t.* >a` leaves out a `../t.key`. Each build warns, as the manual says, but succeeds with other files than Ninja leaves.
+
+**Cause.** A failed lookup of something unsent sends the step back to this machine. A listing that lacks it gives only a warning.
+
+## Still open
+
+All of it, with no test that expects Ninja's files. The warning names the `--dir` to add.
