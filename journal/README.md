@@ -243,6 +243,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [farm-begun-on-two-keeps-two-replicas](bugs/farm-begun-on-two-keeps-two-replicas.md) | A farm that was planned on two machines kept two replicas however far it grew, so one lost disk ended it |
 | [farm-of-two-cannot-give-back-a-third-node](bugs/farm-of-two-cannot-give-back-a-third-node.md) | A farm of two that has gained a third node cannot go back to two |
 | [file-called-dash-is-standard-input](bugs/file-called-dash-is-standard-input.md) | A file called `-` was replaced by standard input |
+| [file-named-like-the-table-is-dropped](bugs/file-named-like-the-table-is-dropped.md) | A file named `.kiln-hard-links` is dropped without a word (*partly*) |
 | [finished-change-after-cut-off-undo-loses-jobs](bugs/finished-change-after-cut-off-undo-loses-jobs.md) | A new leader finished a change that a cut-off leader had undone, and one old disk then lost jobs |
 | [firewalled-nodes-quarantine-the-healthy](bugs/firewalled-nodes-quarantine-the-healthy.md) | Two nodes that only the leader could dial put every healthy node in quarantine |
 | [force-recover-by-node-key-is-not-audited](bugs/force-recover-by-node-key-is-not-audited.md) | A `force-recover` with the node's own credential never reached the audit log |
@@ -387,8 +388,14 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [nested-recomputations-stall-for-minutes](bugs/nested-recomputations-stall-for-minutes.md) | Nested recomputations that read each other's packs stood still for a minute at a time |
 | [new-replica-votes-with-the-old-twin](bugs/new-replica-votes-with-the-old-twin.md) | A new replica knew no claims, led with an old twin of a moved node, and joined jobs were lost |
 | [ninja-computed-path-missed-silently](bugs/ninja-computed-path-missed-silently.md) | A step silently misses a file whose path its script puts together |
+| [ninja-drops-the-times-that-a-step-set](bugs/ninja-drops-the-times-that-a-step-set.md) | A step that goes by times sees wrong ones on an earlier step's files (*partly*) |
 | [ninja-keys-uploaded](bugs/ninja-keys-uploaded.md) | `kiln ninja` uploaded keys (*partly*) |
+| [ninja-leaves-private-files-in-a-moved-folder](bugs/ninja-leaves-private-files-in-a-moved-folder.md) | A step that moves, removes or lists a folder passes over its private files (*partly*) |
+| [ninja-misses-a-computed-path-in-dev-shm](bugs/ninja-misses-a-computed-path-in-dev-shm.md) | For a project in `/dev/shm`, a computed path beside it is missed silently (*partly*) |
+| [ninja-never-freshens-a-linked-output](bugs/ninja-never-freshens-a-linked-output.md) | A step that hard-links its own output can be stale for ever (*partly*) |
 | [ninja-order-and-times](bugs/ninja-order-and-times.md) | Where `kiln ninja` differs from Ninja: order and times (*partly*) |
+| [ninja-repeats-a-step-that-fell-back](bugs/ninja-repeats-a-step-that-fell-back.md) | A step that looked for something unsent runs in every build (*partly*) |
+| [ninja-trust-outlives-a-change](bugs/ninja-trust-outlives-a-change.md) | After plain Ninja, `kiln ninja` can keep a stale output |
 | [node-cut-from-a-leader-gets-no-work](bugs/node-cut-from-a-leader-gets-no-work.md) | A shard's jobs wait for a node that is cut from that shard's leader |
 | [node-never-finds-farm-although-dns-contacts-moved](bugs/node-never-finds-farm-although-dns-contacts-moved.md) | A node that missed the replacement of the first machines never found the farm again |
 | [node-that-loses-large-packets-keeps-its-task](bugs/node-that-loses-large-packets-keeps-its-task.md) | A node whose link to a leader lost only large packets kept its task for ever |
@@ -441,6 +448,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [polled-stream-of-tasks-never-ends](bugs/polled-stream-of-tasks-never-ends.md) | A parent that polls a `FuturesUnordered` in a loop with no `.await` never sees its children end (*open*) |
 | [printed-handle-in-a-tree-not-gettable](bugs/printed-handle-in-a-tree-not-gettable.md) | `kiln get` does not find the handle that a task printed for a file inside a tree |
 | [printed-map-loses-an-entry](bugs/printed-map-loses-an-entry.md) | A printed result lost an entry of a map whose keys print alike |
+| [proc-is-not-procfs](bugs/proc-is-not-procfs.md) | A program that checks the type of `/proc` takes it for unmounted (*partly*) |
 | [rebooting-machine-fails-task](bugs/rebooting-machine-fails-task.md) | A machine that kept rebooting could fail a task on each of its nodes in turn |
 | [recalls-wait-behind-siblings](bugs/recalls-wait-behind-siblings.md) | A parent took half a minute to join children that had all ended |
 | [recomputation-cuts-where-the-original-did-not](bugs/recomputation-cuts-where-the-original-did-not.md) | A parent still could not be computed again if its last spawns had been sent after their pack filled |

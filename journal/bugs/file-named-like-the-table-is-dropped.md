@@ -16,4 +16,4 @@ The documents reserve the name, and a native command that leaves it fails with a
 
 ## Still open
 
-All of it, with no test. A scan could refuse, and a listing could show, whatever is not a folder of rows.
+A scan now refuses the name. A listing still hides such a file that an earlier release stored, and could show whatever is not a folder of rows. That has no test.

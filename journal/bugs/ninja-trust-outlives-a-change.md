@@ -18,6 +18,4 @@ The first three changes are noticed once Kiln has run the step itself.
 
 **What held.** An edit to an undeclared source, to a file in a folder that the command names, or to an input while Ninja ran; and a tampered undeclared output.
 
-## Still open
-
-All of it, with no test. `kiln ninja --no-cache` takes nothing on trust.
+**Fixed** by [removing the trust](../ninja-turns.md#why-it-was-removed). The test is `an_outside_file_is_seen_to_have_gone_since_ninja_ran`.
