@@ -18,6 +18,9 @@ So such scans keep nothing, and each page has a summary that answers three of th
 
 A large state's log now grows to 96 MiB and a quarter of the snapshot. That costs up to four times as much writing of snapshots.
 
+**Measured.** One run of `bench/scale.py cook 1999`, which is 999,501 tasks beside 100 small jobs a second, on eight nodes and 32 quiet cores. It took 54 s, and every answer was right.
+The leader's memory peaked at 1.66 GB and the followers' at 1.3, and the small jobs' p99 was 927 ms. So both targets, 1 GB and 250 ms, are missed. What holds the rest of the memory was not measured, and no larger job has been run.
+
 **Still open.** Parking or evicting a parent unpacks all its children at once, and so does its first new child after a restart. Forgetting orphans decodes the whole job several times, in one command. A restart decodes the whole snapshot.
 
 ## Checked independently
