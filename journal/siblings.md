@@ -41,5 +41,9 @@ An attempt now puts up with more load the longer it has waited, from two runnabl
 
 Equal code has differed by 0.07 between runs, so the last step is within the noise. Seed 90431 took 1.165x with all three, and had taken 1.191x and 1.235x on another machine. Its p99 was 1,267 ms, half of which was storing.
 
+**The chosen rule with the throttle by age, and no resting, took 1.300x** in its one run, on a third machine. So without resting, no gain is shown. The critical task queued for 6.5 s and fetched for 3.0.
+The nodes took 514 s, and the everyday p99 was 2.1 s, of which three quarters was outside the ledger or on the way through a leader. All three runs without resting were like that.
+91f6ce3 with the same priorities had taken 426 and 420 s, with p99s of 0.45 and 0.56 s. Which later change costs the difference was not traced.
+
 **`rush` did not gain:** 1.12x the free farm before and after, with `--tasks 2500 --nodes 250 --shards 4 --seed 70813`. Its last task is a compile of 31 s with small inputs, which queued for 39 s.
 Nothing that a first build can see tells it from the others.
