@@ -22,6 +22,8 @@ use crate::{
 };
 
 const COMPILERS: [&str; 6] = ["c++", "cc", "clang", "clang++", "g++", "gcc"];
+/// How CMake makes an archive: each program, with the start of its arguments.
+const ARCHIVERS: [(&str, &str); 3] = [("cmake", "-E rm "), ("ar", "qc "), ("ranlib", "")];
 
 /// Each step is known by its first output.
 #[derive(Default, Serialize, Deserialize)]
@@ -45,10 +47,13 @@ pub struct Conduct<'a> {
 }
 
 /// A link would otherwise seem to compare times if two of its response files were empty.
-fn only_calls_a_compiler(command: &str) -> bool {
+/// So would an archive if CMake is outside the image, since it looks for its own files.
+fn only_links(command: &str) -> bool {
     command.split(['&', ';', '|', '(', '`', '\n']).all(|part| {
         let program = paths::words(part).next().map(|it| paths::split(it).1);
-        program.is_none_or(|it| COMPILERS.contains(&it))
+        let (_, args) = part.trim_start().split_once(' ').unwrap_or_default();
+        let archives = |name| ARCHIVERS.iter().any(|it| it.0 == name && args.starts_with(it.1));
+        program.is_none_or(|it| COMPILERS.contains(&it) || archives(it))
     })
 }
 
@@ -63,7 +68,7 @@ impl Build<'_> {
         match step.command.depfile {
             _ if self.goes_by_times(step) => Times::Real,
             Some(_) if is_compile() => Times::Derived,
-            _ if only_calls_a_compiler(&step.command.line) => Times::Derived,
+            _ if only_links(&step.command.line) => Times::Derived,
             _ => Times::Checked,
         }
     }
@@ -128,8 +133,12 @@ impl Build<'_> {
 
 #[test]
 fn a_link_is_not_checked_unless_its_command_does_more() {
-    assert!([": && /usr/bin/c++ a.o -o a && :", "cc @a @b"].into_iter().all(only_calls_a_compiler));
-    assert!(
-        !["cc a.o && cp -u a b", "cc `ls -t`", "./cc.sh"].into_iter().any(only_calls_a_compiler)
-    );
+    assert!([": && /usr/bin/c++ a.o -o a && :", "cc @a @b"].into_iter().all(only_links));
+    assert!(!["cc a.o && cp -u a b", "cc `ls -t`", "./cc.sh"].into_iter().any(only_links));
+}
+
+#[test]
+fn an_archive_is_checked_only_if_it_may_be_updated_by_times() {
+    assert!(only_links(": && /opt/cmake -E rm -f a.a && ar qc a.a a.o && ranlib a.a && :"));
+    assert!(!["ar ru a.a a.o", "cmake --build sub"].into_iter().any(only_links));
 }

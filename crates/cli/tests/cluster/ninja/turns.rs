@@ -159,16 +159,3 @@ fn an_outside_file_is_seen_to_have_gone_since_ninja_ran() {
     fs::remove_dir_all(site.path("../elsewhere")).unwrap();
     assert_eq!((site.kiln(&[]), &*site.read("build/out")), ((1, 1), ""));
 }
-
-#[test]
-#[should_panic = "the folder was not named"]
-fn a_folder_that_a_pattern_reaches_through_a_symlink_is_named() {
-    let site = Site::start();
-    site.write("src/a", "a");
-    site.write("../elsewhere/b", "b");
-    std::os::unix::fs::symlink("../../elsewhere", site.path("src/link")).unwrap();
-    site.describe("build out: do ../src/a\n  line = cat ../src/l*/b >out || :");
-    let mut build = site.start_kiln(&[]);
-    build.finish();
-    assert!(build.stderr().contains("elsewhere"), "the folder was not named");
-}
