@@ -103,6 +103,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [thousand](thousand.md) | 1,000 nodes, and 10,000 on paper |
 | [format-9-timings](format-9-timings.md) | `kiln ninja`, native commands and the main job, timed in turn |
 | [offers](offers.md) | Offering each free slot to one shard at a time |
+| [format-10-at-scale](format-10-at-scale.md) | Format 10 on 1,000 nodes and 25 machines |
 | [siblings](siblings.md) | What a cold release waits for |
 | [growth](growth.md) | A farm that begins small |
 | [million-tasks](million-tasks.md) | A job of millions of tasks |
