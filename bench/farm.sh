@@ -3,7 +3,8 @@
 #
 #   farm.sh plan PLAN NODES_EACH HOST... [-- FLAGS]   here; FLAGS go to `kiln cluster plan`
 #   farm.sh start PLAN HOST DATA LOGS                 on each machine; again to restart its nodes
-#   kiln cluster bootstrap --dir PLAN                     once, on any machine
+#   kiln cluster bootstrap --dir PLAN                 once, on any machine
+#   farm.sh join NODES HOST DATA LOGS                 on each machine of the pool that KILN_JOIN_TOKEN is for
 #   farm.sh stop DATA                                 on each machine
 #
 # KILN names the binary. With TRACE=1, each node records its attempts in LOGS.
@@ -35,6 +36,19 @@ start)
         echo $! >"$data/$name/pid"
     done
     ;;
+join)
+    count=$2 host=$3 data=$4 logs=$5
+    for port in $(seq 9000 $((9000 + count - 1))); do
+        name=$host-$port
+        flags=(--address "$host:$port" --set "listen=0.0.0.0:$port" --set "module_cache=$data/modules")
+        [ -z "${TRACE:-}" ] || flags+=(--set "attempt_trace=$logs/$name.trace")
+        mkdir -p "$data/$name" "$logs"
+        {
+            "$kiln" cluster join -o "$data/$name" "${flags[@]}" && exec "$kiln" node --config "$data/$name/node.toml"
+        } </dev/null >>"$logs/$name.log" 2>&1 &
+        echo $! >"$data/$name/pid"
+    done
+    ;;
 stop)
     for file in "$2"/*/pid; do
         pid=$(cat "$file")
@@ -42,7 +56,7 @@ stop)
     done
     ;;
 *)
-    sed -n '2,9s/^# \{0,1\}//p' "$0" >&2
+    sed -n '2,10s/^# \{0,1\}//p' "$0" >&2
     exit 2
     ;;
 esac

@@ -27,6 +27,8 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [faults](faults.md) | Testing real processes under faults, and what that found |
 | [fuzzing](fuzzing.md) | Coverage-guided fuzzing from ordinary tests |
 | [audit](audit.md) | Each independent check of the promises, with its counts and its failures |
+| [known-issues](known-issues.md) | Making the known issues the open bugs |
+| [final-check](final-check.md) | The check of d39fd43a |
 | [checks](checks.md) | Making the whole suite short and steady |
 | [same-verdict](same-verdict.md) | Six tests that came and went, and why weights did not hold across shards |
 
@@ -35,6 +37,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [object-format](object-format.md) | Chunks, Merkle nodes and packs |
 | [spreading](spreading.md) | Where packs go, and how a hot chunk reaches many nodes |
 | [racks](racks.md) | Racks, and few groups of copies |
+| [compression](compression.md) | Compression |
 | [lost-results](lost-results.md) | When a lost result is computed again |
 | [repeated-runs](repeated-runs.md) | What a run that changes nothing keeps |
 | [studio-data](studio-data.md) | A studio's data: limits and first figures |
@@ -67,6 +70,8 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [step-views](step-views.md) | What each step of a build sees |
 | [ninja-folders](ninja-folders.md) | Which folders a build sends |
 | [ninja-staleness](ninja-staleness.md) | Deciding here what is stale |
+| [ninja-unsent](ninja-unsent.md) | Steps that lack what was not sent |
+| [distant-clients](distant-clients.md) | A client that is 80 ms away |
 | [ninja-start-order](ninja-start-order.md) | Which of a build's steps starts first |
 | [ninja-times](ninja-times.md) | Steps that compare files' times |
 | [ninja-turns](ninja-turns.md) | Trusting what Ninja has built |
@@ -103,7 +108,12 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [thousand](thousand.md) | 1,000 nodes, and 10,000 on paper |
 | [format-9-timings](format-9-timings.md) | `kiln ninja`, native commands and the main job, timed in turn |
 | [offers](offers.md) | Offering each free slot to one shard at a time |
+| [resting](resting.md) | Idle sessions rest |
+| [spawn-credit](spawn-credit.md) | Credit for spawns |
 | [format-10-at-scale](format-10-at-scale.md) | Format 10 on 1,000 nodes and 25 machines |
+| [final-at-scale](final-at-scale.md) | The final code on 1,000 and 6,000 nodes |
+| [final-figures](final-figures.md) | The final code on one machine |
+| [figures-at-de893528](figures-at-de893528.md) | The figures up to de893528 |
 | [siblings](siblings.md) | What a cold release waits for |
 | [growth](growth.md) | A farm that begins small |
 | [million-tasks](million-tasks.md) | A job of millions of tasks |
@@ -230,6 +240,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [each-publisher-pays-for-the-same-data](bugs/each-publisher-pays-for-the-same-data.md) | Each task that published a part of one free result was charged for all of it |
 | [each-read-waits-for-dead-holders](bugs/each-read-waits-for-dead-holders.md) | After a lost input had been stored again, each read of it still waited for its dead holders |
 | [early-failures-fill-a-parents-memory](bugs/early-failures-fill-a-parents-memory.md) | One late child still filled the memory of a parent that joins in order, if the others failed |
+| [ended-tasks-count-as-waiting](bugs/ended-tasks-count-as-waiting.md) | Tasks that had ended were still counted as waiting |
 | [eviction-for-another-user-fails-a-quota](bugs/eviction-for-another-user-fails-a-quota.md) | Another user's use of memory made a task that fitted its quota fail with over_quota |
 | [exec-drops-a-variable-that-is-not-utf8](bugs/exec-drops-a-variable-that-is-not-utf8.md) | `kiln exec --env NAME` ran the program without a variable whose value was not UTF-8 |
 | [exec-eats-stdin](bugs/exec-eats-stdin.md) | `kiln exec` in a `while read` loop swallowed the list |
@@ -244,7 +255,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [farm-begun-on-two-keeps-two-replicas](bugs/farm-begun-on-two-keeps-two-replicas.md) | A farm that was planned on two machines kept two replicas however far it grew, so one lost disk ended it |
 | [farm-of-two-cannot-give-back-a-third-node](bugs/farm-of-two-cannot-give-back-a-third-node.md) | A farm of two that has gained a third node cannot go back to two |
 | [file-called-dash-is-standard-input](bugs/file-called-dash-is-standard-input.md) | A file called `-` was replaced by standard input |
-| [file-named-like-the-table-is-dropped](bugs/file-named-like-the-table-is-dropped.md) | A file named `.kiln-hard-links` is dropped without a word (*partly*) |
+| [file-named-like-the-table-is-dropped](bugs/file-named-like-the-table-is-dropped.md) | A file named `.kiln-hard-links` is dropped without a word |
 | [finished-change-after-cut-off-undo-loses-jobs](bugs/finished-change-after-cut-off-undo-loses-jobs.md) | A new leader finished a change that a cut-off leader had undone, and one old disk then lost jobs |
 | [firewalled-nodes-quarantine-the-healthy](bugs/firewalled-nodes-quarantine-the-healthy.md) | Two nodes that only the leader could dial put every healthy node in quarantine |
 | [force-recover-by-node-key-is-not-audited](bugs/force-recover-by-node-key-is-not-audited.md) | A `force-recover` with the node's own credential never reached the audit log |
@@ -391,11 +402,11 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [ninja-computed-path-missed-silently](bugs/ninja-computed-path-missed-silently.md) | A step silently misses a file whose path its script puts together |
 | [ninja-drops-the-times-that-a-step-set](bugs/ninja-drops-the-times-that-a-step-set.md) | A step that goes by times sees wrong ones on an earlier step's files (*partly*) |
 | [ninja-keys-uploaded](bugs/ninja-keys-uploaded.md) | `kiln ninja` uploaded keys (*partly*) |
-| [ninja-leaves-private-files-in-a-moved-folder](bugs/ninja-leaves-private-files-in-a-moved-folder.md) | A step that moves, removes or lists a folder passes over its private files (*partly*) |
-| [ninja-misses-a-computed-path-in-dev-shm](bugs/ninja-misses-a-computed-path-in-dev-shm.md) | For a project in `/dev/shm`, a computed path beside it is missed silently (*partly*) |
-| [ninja-never-freshens-a-linked-output](bugs/ninja-never-freshens-a-linked-output.md) | A step that hard-links its own output can be stale for ever (*partly*) |
+| [ninja-leaves-private-files-in-a-moved-folder](bugs/ninja-leaves-private-files-in-a-moved-folder.md) | A step that moves, removes or lists a folder passes over its private files |
+| [ninja-misses-a-computed-path-in-dev-shm](bugs/ninja-misses-a-computed-path-in-dev-shm.md) | For a project in `/dev/shm`, a computed path beside it is missed silently |
+| [ninja-never-freshens-a-linked-output](bugs/ninja-never-freshens-a-linked-output.md) | A step that hard-links its own output can be stale for ever |
 | [ninja-order-and-times](bugs/ninja-order-and-times.md) | Where `kiln ninja` differs from Ninja: order and times (*partly*) |
-| [ninja-repeats-a-step-that-fell-back](bugs/ninja-repeats-a-step-that-fell-back.md) | A step that looked for something unsent runs in every build (*partly*) |
+| [ninja-repeats-a-step-that-fell-back](bugs/ninja-repeats-a-step-that-fell-back.md) | A step that looked for something unsent runs in every build |
 | [ninja-trust-outlives-a-change](bugs/ninja-trust-outlives-a-change.md) | After plain Ninja, `kiln ninja` can keep a stale output |
 | [node-cut-from-a-leader-gets-no-work](bugs/node-cut-from-a-leader-gets-no-work.md) | A shard's jobs wait for a node that is cut from that shard's leader |
 | [node-never-finds-farm-although-dns-contacts-moved](bugs/node-never-finds-farm-although-dns-contacts-moved.md) | A node that missed the replacement of the first machines never found the farm again |
@@ -464,6 +475,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [record-unpinned-pin-returns](bugs/record-unpinned-pin-returns.md) | A pin that had been removed came back when a cut healed |
 | [reinstated-task-evicts-the-one-its-job-needs](bugs/reinstated-task-evicts-the-one-its-job-needs.md) | An endless task that had lost its node evicted the sibling that its job waited for, for good |
 | [rejected-packets-count-as-crashes](bugs/rejected-packets-count-as-crashes.md) | A firewall that rejected a leader's packets ten times failed a task with `kills_nodes` |
+| [renamed-working-folder-is-empty](bugs/renamed-working-folder-is-empty.md) | A native command saw an empty folder if it renamed the one that it worked in (*partly*) |
 | [renew-replaces-a-symlink](bugs/renew-replaces-a-symlink.md) | `kiln cluster renew FILE` replaced a symlink, and left the credential that it led to |
 | [renew-reports-a-node-it-never-reached](bugs/renew-reports-a-node-it-never-reached.md) | `cluster renew` listed a node that was down, if another had its address |
 | [repeated-spend-charged-twice](bugs/repeated-spend-charged-twice.md) | A task's write was charged twice, and could fail with `over_quota` |
@@ -594,6 +606,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [users-tiny-records-beat-quota](bugs/users-tiny-records-beat-quota.md) | A user filled every disk with a tenth of their quota |
 | [users-two-packs-one-id-hide-object](bugs/users-two-packs-one-id-hide-object.md) | A user hid another's pinned object, by storing two packs under one id |
 | [users-uploads-starve-repair](bugs/users-uploads-starve-repair.md) | One user's uploads kept another's object from being repaired |
+| [utf-16-ignore-file-excludes-nothing](bugs/utf-16-ignore-file-excludes-nothing.md) | A `.kilnignore` that was saved as UTF-16 excluded nothing |
 | [valid-arguments-refused](bugs/valid-arguments-refused.md) | `kiln run` refused four kinds of argument that the documents allow (*partly*) |
 | [wait-says-ready-beside-a-replica-that-cannot-catch-up](bugs/wait-says-ready-beside-a-replica-that-cannot-catch-up.md) | `cluster wait` said ready beside a replica that was far behind on a slow link |
 | [why-blames-a-task-that-has-ended](bugs/why-blames-a-task-that-has-ended.md) | `kiln why` said that a task waited for other tasks, when they had ended and it waited for a timer |

@@ -1,6 +1,6 @@
 # The audits
 
-Each was done by someone who had written none of the code. The newest comes first. [The guarantees](../docs/guarantees.md) say what they cannot check.
+Each was done by someone who had written none of the code. The newest comes first, after [the check of d39fd43a](final-check.md), which has its own file. [The table of tests](../testing/faults/coverage.md#what-the-fault-harness-cannot-check) says what they cannot check.
 
 ## Format 9: the recorded check
 
@@ -73,7 +73,7 @@ And the sabotage of observation no longer broke anything, since a command that a
 
 ## Found by reading since
 
-An independent reader went through the whole journal for [promises that are known to be broken](../docs/guarantees.md#known-broken-promises). Three remarks under "Left" or "Still open"
+An independent reader went through the whole journal for [promises that are known to be broken](../docs/known-issues.md). Three remarks under "Left" or "Still open"
 turned out to be wrong answers or lost data, and no checker looked for any of them. Each got a test that failed before its fix.
 
 | Bug | Test |
@@ -253,7 +253,7 @@ All three were [mended in eb34f87](leases.md#a-node-that-is-in-reach-and-has-no-
 
 ### What was not checked
 
-[The guarantees](../docs/guarantees.md#what-the-fault-harness-cannot-check) list the promises that no record can show. Besides those:
+[The table of tests](../testing/faults/coverage.md#what-the-fault-harness-cannot-check) lists the promises that no record can show. Besides those:
 
 - The run on 100 nodes had no hostile user, crash loop or half-connected node. Separate machines had no drain, crash loop or half-connected node.
 - The run on 1,001 nodes was on 91 machines, not 100. It had only cuts: no kill, power loss, damaged disk or hostile user.
@@ -511,4 +511,23 @@ started a cancelled task or lost a job. Runs of earlier code have missed deadlin
 
 **It is not complete.** Crash loops and half-connected nodes met this commit only in the scenarios and in one repeated seed.
 
-No audit has checked restart deadlines on separate machines, any fault but a cut on 1,000 nodes, or [the promises listed at the end](../docs/guarantees.md#what-the-fault-harness-cannot-check).
+No audit has checked restart deadlines on separate machines, any fault but a cut on 1,000 nodes, or [the promises listed at the end](../testing/faults/coverage.md#what-the-fault-harness-cannot-check).
+
+### What those fixes made Kiln refuse
+
+Each of these was allowed at bdb6977, where it could lose data, answer wrongly or let somebody in. They are what the fixes cost in availability and in limits.
+
+| Kiln refuses, or waits | Because otherwise |
+|---|---|
+| Users and operators, on a node that has just started or stood still for 8 s, [until it has heard of revocations](../docs/security.md#credentials). Other nodes' calls for its data too, until then or its first lease. Reads of objects, on one that has had no lease for 8 s. | The revoked were served. |
+| `revoke` and `remove` of a node, while a shard has no quorum. A person's `revoke` too, if any node is then silent or dead. | That shard served the node when it woke, or the person from behind a firewall. |
+| `cluster wait`, for as long as one machine has half of a shard's replicas | It said that another machine could go. |
+| A change of a shard's replicas, until three of its four answer | Accepted jobs were lost. |
+| A drain of a replica in a shard of three, while another is away | One old disk lost accepted jobs. |
+| A submit, while other users' jobs have [the ledger's disk](../docs/operating.md#the-ledgers-disk) | The disk filled, and the shard stopped. |
+| A task that makes a folder whose entries pass its limit on memory. A user's control request of over 2 MiB outside its strings. | One user took a node's memory. |
+| A put of a file that is overwritten three times while it is read, and `kiln exec -o` over a file that `.kilnignore` hid | Torn bytes were stored, and files overwritten unseen. |
+| `kiln rerun`, while a task that was given to that one has not ended | It gave another result than the first job's. |
+| A node's folder, to any other node or cluster | A shard could fork. |
+
+Modules that guests keep mapped now get 896 MiB a node, and what guests leave of its memory, where they had 2.25 GiB a user. [bounds.md](../docs/bounds.md) has every limit.

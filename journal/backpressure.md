@@ -25,7 +25,7 @@ In the same simulation, the slowest of eight small jobs in a row now takes 0.9 s
 
 ## Still open
 
-Nodes hear only with their next grant, so the first burst is still up to 1.3 MB from each. A flood that stops and starts could repeat that. The least window is 5 kB, which on 10,000 nodes is 50 MB. Neither has a test.
+Nodes hear only with their next grant, so the first burst is still up to 1.3 MB from each. A flood that stops and starts could repeat that. The least window is 5 kB, which on 10,000 nodes is 50 MB. Only the first burst has a test, which is expected to fail: `the_first_burst_of_a_flood_*`.
 The cost to an honest build whose log is 4 MiB behind was not measured. Its windows take up to 4 s to grow back.
 
 ## Checked independently
@@ -39,6 +39,6 @@ A job of 300 empty children ran beside each flood, on the same simulated disk.
 | Results of 15 kB on 4 nodes | 0.8 s | 6.1 s |
 | Submits of 60 kB from 96 clients | 23.7 s | 3.8 s |
 
-No window holds back a submit. So that backlog stayed, and left every parent five spawns for each round trip.
+No window holds back a submit. So that backlog stayed, and left every parent five spawns for each round trip. Only nodes' events count as backlog now, and `a_backlog_of_submits_does_not_shrink_a_wide_parents_window` holds that.
 
 Beside bursts of 800 spawns from each of 40 nodes, 12 s apart, the slowest of 24 small jobs took 2.0 s, against 2.2 s without.

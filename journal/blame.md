@@ -5,7 +5,7 @@ if another node existed, and at its twentieth beside anything. So ten other task
 
 | Option | Why not, or why |
 |---|---|
-| Never fail; hold the task and say why | It breaks the design's promise, and the job never ends. |
+| Never fail; hold the task and say why | It breaks promise 5, and the job never ends. |
 | Weigh the company, as before | Any weighing blames an innocent for some order of neighbours. |
 | Blame only a task that happens to be alone | On a busy farm none is, and a killer goes on for ever. |
 | Clear the node for every last trial | [Tried before](bugs/rev2core-suspects-run-one-at-a-time.md). Most suspects are innocent, and each cost others ten minutes. |

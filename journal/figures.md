@@ -252,7 +252,7 @@ of 6 slots. Each figure is one run, and every answer was right. `bench/table.py 
 spawned after 0.9 s, and then waited 1.2 s for a slot and 0.4 s for data. With a new salt, `sources` spawned its critical task after 1.7 s, and
 that waited 1.4 s for a slot. A task does not preempt its own job's shorter ones.
 
-[The game](../docs/performance.md#a-real-game), on the same machines with 48 slots, took **162 s** cold: 1.30x its work per slot, where the target is 1.20x.
+[The game](figures-at-de893528.md#a-real-game), on the same machines with 48 slots, took **162 s** cold: 1.30x its work per slot, where the target is 1.20x.
 Its slowest file is small, and started at 51 s. With a new flag for ScummVM's 4,684 files it took 113 s, of which that file computed for 111.
 [The journal](hints.md) has the rest.
 

@@ -112,3 +112,9 @@ Format 9 raised the number again. A command's stored result may say wrongly that
 
 Old observation records stay. A command's result has a new field, so no old record matches a new result's digest.
 A Rust task's could, if it asks for a time and gives the same result under both rules.
+
+## Checked independently
+
+At f1f9ceeb, `spells_a_comparison` was tried with eleven command lines, each on six pairs of files. `-nt` was always right, but the list of words was too short.
+`cmp -s a b || cp -u a b; cat b` printed the old file three times, and `find -cmin`, `-ctime`, `-newerct` and `tar -N` never found the new one.
+15b0a1e1 adds those and their relatives. A comparison inside a script's file is still not seen.

@@ -2,7 +2,7 @@
 
 **The problem.** Every figure so far came from replays of invented builds. [`examples/game`](../examples/game) is the
 same job with real tools and files, written as a user would write it: no hints and no prefetching. Whatever was slow or
-wrong in it was to be fixed in Kiln. [The figures](../docs/performance.md#a-real-game) say where it ended.
+wrong in it was to be fixed in Kiln. [The figures](figures-at-de893528.md#a-real-game) say where it ended.
 
 ## What it found
 

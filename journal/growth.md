@@ -35,3 +35,8 @@ So the first version, which gave every farm eight, was too much for small disks.
 Three machines would end up leading all eight shards, each on one thread. Draining them moves the replicas. That was tried on 43 processes: 40 nodes were added to a farm of three,
 and `kiln cluster drain a b c` took 30 s. Half a minute later seven nodes led the eight shards, and an object from before was still read.
 Moving replicas unasked was not built, since an operator may have chosen those machines.
+
+## Checked independently
+
+A new fourth node had been seen to lead seven of eight shards. At f1f9ceeb, joining alone gave it two, within 30 s.
+Restarting the other three in turn gave it six, which probably explains that. Each node led two again 50 s later, with no command given.

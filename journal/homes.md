@@ -1,7 +1,7 @@
 # Sessions are nodes times shards
 
 **Problem.** Every node keeps two connections with every shard's leader, and renews a lease with each once a second. An idle leader of 6,000 nodes took half a core,
-800 MB and 15,100 descriptors. **Nothing here is built.** It is what reading the code showed of each way out.
+800 MB and 15,100 descriptors. **Nothing here is in the product,** and only [resting](resting.md) was built. This is what reading the code showed of each way out.
 
 ## Closing idle sessions
 

@@ -22,3 +22,9 @@ No rule of the ledger changed: the leader proposes the same command as for a rea
 
 A parent wrote a blob, had a cached child transform it, read the result, and began a step of 70 s. Both blobs were then lost. 91f6ce3 finished the job undisturbed.
 This build recomputed the result, which nothing needed. That missed its input, so the parent made a fresh start, which cancelled the step and ran it again. The answer was right.
+
+Now a recomputation may cause a fresh start only once some task has missed its result. The leader keeps that in memory, since a task that is held up keeps asking, and so no rule of the ledger changed.
+To forbid it for every recomputation would have made a real reader wait for three of them to fail. The test is `an_early_recomputation_restarts_no_parent_until_a_task_misses_its_result`.
+
+At f1f9ceeb, four of eight nodes were killed for good while jobs waited with their children's results, in two runs. All 40 jobs succeeded and their results could be read, after 17 recomputations and no fresh start.
+Two recomputations were early ones. An early one whose own input is lost was only read, and no fault was seen.

@@ -1,6 +1,6 @@
 # 4 GiB, and speed against native
 
-[Performance](../docs/performance.md#speed-against-native) has today's table. The figures here are from a busy machine.
+[Performance](figures-at-de893528.md#speed-against-native) has today's table. The figures here are from a busy machine.
 
 ## 4 GiB, with cancel within 2 s
 

@@ -108,12 +108,18 @@ Go was not run. Python's handlers do lack the flag.
 The compiler peaks at 162 MiB. With the kernel's extra room taken away, it had not ended after 60 s in three runs at 80 MiB, and ran out of processor time or had not ended in three at 96. So either limit finds the thrashing.
 The paused owner's test failed when its launcher exited, since the kernel hangs up an orphaned group that has a stopped member. The owner now has a group of its own.
 
+At f1f9ceeb, 27 scripts that rename input folders were compared with local runs. They had nested and locked folders, hard links, open files, standard input and other processes. 23 matched, and the rest show three faults:
+
+- A run that has lost a folder goes on to its end. So `cd d; mv ../d ../z; until [ -e f ]; do sleep 1; done` reaches its time limit, and is never run again. Ending such a run soon after the loss would cure that.
+- Under `set -e`, each run finds only one more lost folder. A script with 80 of them passed a limit of 15 s on a busy machine.
+- A renamed input folder that was not in use gets another inode number.
+
 ## Still open
 
 - By reading, and not tried: `/dev/null` and the other devices are the host's inodes, so a lock on one is shared with other commands and the host. `getcpu` gives the host's number of a core.
   The limits on processes and pending signals are inherited from the owner.
 - **Linux 6.6 is the oldest**, for attributes on tmpfs. Debian 12's own 6.1 is refused with that reason.
-- A process whose working folder is an input folder loses it when that is renamed. A signal whose handler lacks `SA_RESTART` can fail `rename`, `uname`, `sysinfo` or `sched_getaffinity` with `EINTR`.
+- A command that renames an input folder in which it works [must run again](bugs/renamed-working-folder-is-empty.md). A signal whose handler lacks `SA_RESTART` can fail `rename`, `uname`, `sysinfo` or `sched_getaffinity` with `EINTR`.
   Both have tests in `tests/native/open.rs`. ptrace would not have the second fault, but would break LeakSanitizer and debuggers.
 - Not observed: the clock, randomness, scheduling, device numbers, and new files' times, inode numbers and order. The limit on memory is seen, and gcc sizes its heap by it.
 - Trees have no hard links or holes, so inputs have none. `Changes` reports both.

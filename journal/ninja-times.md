@@ -25,8 +25,52 @@ Nor is a command that only calls a compiler: 31 of QEMU's links name two empty r
 **Why it waits.** A table of times is made when a job is sent. If an earlier step of that job rewrote a file, the table would have its old time. Rows could be added for declared outputs,
 but not for others. So the step waits until all that it follows is on the client's disk, and goes in a later job.
 
+## The times that a step leaves
+
+**The problem.** A result had no times, so [all of a step's files got one](bugs/ninja-drops-the-times-that-a-step-set.md), and a file that came back with the same bytes kept its old one.
+The "real" times that a later step was given were then wrong.
+
+| Option | Why not |
+|---|---|
+| Run the producer on the client, once a step that compares has looked at its files | Under `--image` its tools are the wrong ones. Any `test -f` looks like a comparison, so many generators would leave the farm. A producer from an earlier build would have its effects twice. |
+| End each command with a `find` that prints the times | An image need not have one, and a command may `exit` or `exec`. |
+| Return each time as it is | A reused result would be older than its inputs, and `cp -p` would bring back a time that derives from bytes. |
+| Put a table among the files, as for hard links | It would be in later steps' views and in the digest by which trials are compared, and ties in it are a matter of chance. |
+| A new setting, and a new field in the result | Those are released types. |
+| **More rows in the list of what the step looked at, which a variable asks for** | Chosen. It costs no object and no call. The variable is in the key, so no earlier result without rows is reused, and compiles and links keep their keys. |
+
+Those were reasoned out; only the last was built. A row says one of three things (`native/view/left_times.rs`, `build/job/dates.rs`):
+
+| The time is | The row has | The client gives |
+|---|---|---|
+| A moment in the run | Its rank among those | Moments 1 µs apart, after every earlier step's and before any later write |
+| That of a file which the step was shown, as after `cp -p`, `mv`, `ln` or `chmod` | That file's path | That file's time here, so the result is still shared between checkouts |
+| Anything else | The time | The same. But if it is the derived time of a file that any step saw, it came through an archive, and stands for that file's |
+
+A declared output keeps a time that was set, even an old one. Both tools then take the step for stale in every build, as Ninja alone would.
+A file with the same bytes is dated anew too, unless it is a `restat` output, or Ninja would not have run the step and nothing differs.
+
+A clean build of 500 tiny steps and one that leaves 20,000 files cost the client 7.3 s of processor time, against 5.4 s before. That is one run each on a very busy machine, and a dev build against a release, so it shows only that nothing explodes.
+
+Still wrong, the first two with tests that are expected to fail:
+
+- Gaps are not kept. A program that compares whole seconds sees a tie where the step slept for one.
+- A `restat` step's declared output keeps its time with its bytes, while its other files move on.
+- A node of an earlier release gives no rows, so its steps' files get one time. The sandbox's version has been raised too, so the upgrade ends the reuse of those results.
+
+## Checked independently
+
+25 small builds ran under both tools, most of them again after a touch and an edit: `cp -p` with `restat` and `--map-path`, hard links to sources, side files, folders as inputs and outputs. No output was wrong, but for the time that a zip file embeds.
+
+Three left work for Ninja. `touch -r in -d '+1 sec' out` sets a time that no file was shown with, so it is kept, although it derives from bytes. Ninja then takes `out` for stale, and a test is expected to fail.
+The others were an output that was unpacked from that zip file, and one that a script gave the time of its newest input.
+
+In three builds of 301 steps that each write several files, one node of four was killed after 3 s. The files and copied times were Ninja's, and a clean build then reused all 301.
+When 20 such steps were run anew with `--no-cache`, their readers were reused if they had last run in a job of their own. If they had run in their makers' job they were not, as before this change.
+
 ## What cannot be seen
 
-A step that reads both of two sources or declared inputs, and compares them, looks just like a linker. So does one that compares a single source with the clock. The guarantees assume that there is none.
+A step that reads both of two sources or declared inputs, and compares them, looks just like a linker. So does one that compares a single source with the clock.
+Either gets real times only if its own command has a word such as `-nt`.
 
 A step that only tests that a file exists looks like one that compares, and is not reused in other checkouts.

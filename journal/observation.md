@@ -74,7 +74,7 @@ Those runs had different seeds, so they show little. The gain should be larger a
 
 ## First figures
 
-[Performance](../docs/performance.md#rebuilds) has today's. On a quiet 32-core machine, `box`, seeds 1 to 3: `bench/run.py sources sources-commit unread` and `bench/run.py release commit`,
+[Performance](figures-at-de893528.md#rebuilds) has today's. On a quiet 32-core machine, `box`, seeds 1 to 3: `bench/run.py sources sources-commit unread` and `bench/run.py release commit`,
 each also with `--replay-flag=--no-cache`. The host was contended during seed 3. Checks were bounded for each user only afterwards.
 
 | | Target | Runs |

@@ -90,3 +90,16 @@ restart, and a restart looks just like this for a moment.
 An upload that stalled before the catalog had confirmed its packs could not tell "collected" from "not reported yet", and in the end blamed
 the nodes. It now checks whether the nodes that gave it receipts are still up, as the same processes. It does not time the stall,
 because the monotonic clock stops while a laptop sleeps.
+
+## Following the manual as a new operator
+
+The manual had grown by a sentence for each fix, until its steps were buried in algorithms. Before it was rewritten, its procedures were followed on three to five nodes on loopback,
+with a build of f6924c3: planning, inviting, racks, a pool, metrics, quotas, renewing, revoking, moving, draining, forced recovery, lost disks and an upgrade from format 9.
+Nothing was lost, and no answer was wrong. Configurations and credentials with byte-order marks, Windows line ends and the like were read correctly, or refused with the cause.
+
+The faults were mostly in the manual:
+
+- It said to start a node whose disk was lost with an empty folder. But the credential is on that disk too, and `invite` refuses the name until it is revoked.
+- It did not say that an invited node inherits neither `native` nor `rack`, that a moved node keeps its old `machine`, or that a cluster of one node cannot grow.
+- A key that is added at the end of `node.toml` falls under `[history]`, and is refused.
+- It gave 29 GB for the collector's memory and 16,384 for nodes' connections, long after both had changed. So figures now stand only where they were measured, and bounds only in `docs/bounds.md`.

@@ -37,6 +37,8 @@ The first version kept a removed pool's last node in this way, so its tasks wait
 
 Their crashes count against no task. The price is that a task which does kill nodes is never stopped, if it runs only on transient ones.
 
+A node that has been forgotten is no longer draining when it returns, so only `remove` keeps it out. Nodes and clients of format 9 are told of no transient node, so their `kiln status` leaves those out.
+
 ## One token, without the authority's key
 
 Every node needs a certificate of its own, and nothing in the cluster could sign one.

@@ -84,7 +84,7 @@ The harness's checker, load and scenario are unchanged.
 held 55 MiB and a `put` added 46. The disks were 84% full, and the 15 MB job of a user who stored nothing failed with `over_quota`. An upload now meets the second bound too
 (`an_upload_waits_while_its_users_garbage_fills_the_quota_and_the_margin`). The price is that a `put` can be refused while its user's garbage is larger than the margin, since a client does not wait for a collection.
 
-**Still open**, each with a test that is expected to fail. The first design had neither.
+**Left open at first.** The first design had neither. Both have since been fixed, and their tests are now ordinary ones.
 
 | Fault | Why it is not a small fix |
 |---|---|
@@ -129,3 +129,14 @@ and then its small blobs stayed in its record for a week, in three copies. Large
 | **Archive a user's heavy jobs as soon as they submit another, and leave inner blobs out of records once the disks are half full** | Built. The folder peaked at 536 MiB of 600, and every job succeeded. The two were not measured apart. |
 
 It is half, and not the cache's 80%, because a record cannot be evicted later. **Live work is still not held to the budget.** To hold it would fail jobs that succeed today, on a disk that has room.
+
+## Corners that the manual leaves out
+
+- A client that makes more than three copies pays for them. Of what others wrote, a user pays only for the chunks that they need.
+- Pinning what another user keeps sets that much quota aside, unless it is under an eighth of what is left. `kiln usage` does not show it, but writes cannot use it.
+- What a user wrote must fit in their quota once it is pinned, returned by a job or published, even if it had become free as an inner result.
+- What a lost or speculative attempt wrote counts only if it was given to a child. A speculative attempt that would have to wait for garbage to be collected is given up.
+- A result takes its size from an allowance twice: to be written, and to be kept. Without shard 0, a task that needs more waits, and starts again after `store.patience_ms`.
+- An early recount takes about two seconds, or up to a period in a very large store. A `put` waits for a quarter of `store.patience_ms`, and is then refused.
+- What was stored during a recount may show twice in `RECENT`, until the next.
+- The margin beyond the quota is for recomputations, small blobs that are moved out of a task's memory, logs of over 1 MiB, and results that take over a second to commit.

@@ -34,7 +34,7 @@ results have arrived, those are from all over the list. Now nothing is fetched w
 A parent that joins everything first gives no sign that it will read. With a cache of 230 MB for 1.1 GB of results, so that nine tenths were fetched only once it
 began to read, `package` took 45.9 s. With room for all of them while it waited, it took 42.6 s. The target was 45.4 s.
 
-But the design's own example only passes its results on, and there fetching them is all waste.
+But a parent like the SDK reference's `shout_all` only passes its results on, and there fetching them is all waste.
 
 | Option | |
 |---|---|

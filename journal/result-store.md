@@ -118,3 +118,8 @@ when somebody asks. A parent that was reused hides its children from that job, s
 - An archive is not repaired. A result survives the loss of one of its holders, and not of both.
 - A node's archive holds a million packs at most, so a week of the studio's results needs a hundred nodes.
 - Until its first survey after a restart has ended, a host counts only what has been written since.
+
+## Sizing it
+
+A result with one blob takes about 200 bytes, so a week at 300,000 tasks an hour is 10 GB, divided among the shards. The observation record of a compile takes 5 to 30 KB.
+The database keeps a tenth of `reuse_bytes` and 384 MiB for its own use, or half of a small one. That is why the manual advises twice what a week adds.

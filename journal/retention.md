@@ -57,6 +57,9 @@ This runs the real collector and compactor together, over made-up pages of four 
 That is a third less, and not a bound: it still grows with the number of packs. Making the two take turns should nearly halve it again. It was not built, because
 a round of compaction waits for holders, and would then hold up collection and the quotas' recounts.
 
+The short hashes of the packs that finished jobs refer to add 50 MB to each replica, by calculation.
+The manual once advised 48 GB of spare memory for such a cluster, mostly for the collector. That no longer holds, since [its tables now have a bound](collector.md).
+
 ## What a second reading found
 
 Someone who had written none of this looked for ways to lose a result: collection racing with archiving, a leader that changes in the middle, an old
@@ -86,6 +89,9 @@ Two more runs of 60 days were of a release build of 6b6c07f, with `--seed 1`, ea
 |---|---|---|---|---|---|
 | As [plotted](../docs/month.svg) | 0.89 | 1.01 | 1.07, at 430 MB | 1.02, at 433 MB | 1.11, at about 20 ms |
 | With `--set reuse_bytes=128000000` | 1.05 | 1.01 | 1.06, at 554 MB | 1.06, at 554 MB | 1.07, having risen from 13 to 21 ms |
+
+In the plotted run, each day has a new snapshot, a build, 300 small jobs, and a node that is killed and restarted. Copies level off at about 290 MB once jobs begin to expire.
+All the folders together stay between 1.0 and 1.4 GB from day 15, when the caches have filled. The largest node had 400 MB of memory on day 35, and 433 MB on day 59.
 
 Memory still rises by 1 to 5 MB a day in both, which is under the script's limit and is not level. The second run's reuse store was still filling.
 

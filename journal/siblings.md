@@ -47,3 +47,7 @@ The nodes took 514 s, and the everyday p99 was 2.1 s, of which three quarters wa
 
 **`rush` did not gain:** 1.12x the free farm before and after, with `--tasks 2500 --nodes 250 --shards 4 --seed 70813`. Its last task is a compile of 31 s with small inputs, which queued for 39 s.
 Nothing that a first build can see tells it from the others.
+
+## Checked independently
+
+Siblings' sizes and a parent's estimates were read, and not measured again. Both reach only a task's hint, so neither can change a result. The throttle's wait is still bounded by its budget.

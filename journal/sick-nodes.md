@@ -104,3 +104,15 @@ an election during it, still costs that shard one crash more each time.
 In seed 19017 a put of 70 KB took 3.3 s, and its small job missed its deadline. A half-connected node had been quarantined for 6 s, but a client's upload
 chose among all nodes that were up, and allows a slow holder 3 s. That was read from the code, and not traced. An upload now offers its packs to quarantined nodes
 last, and asks them last to verify it. They are not left out, because they may be needed for a second copy. So does `kiln pin`.
+
+## How soon each check acts
+
+| Fault | Noticed within | The node returns within |
+|---|---|---|
+| Half of its partners do not answer. Of the two ends of a broken link, the one that reaches fewer nodes is blamed. | 13 s | 3 s |
+| Large packets to its partners are lost | 10 s | 5 s |
+| Large messages to one leader get stuck | 14 s | A minute |
+| It reaches a leader only through another node. It counts as down until this is noticed. | About 20 s | 5 s |
+| It has no file descriptors | 2 s | 6 s |
+| It cannot compile, or is refused memory | The first failure | 2 s |
+| Most replicas cannot dial their leader, or send it full packets | 10 s, and it hands over | |

@@ -50,6 +50,11 @@ The commit "Try credit for spawns and seven ways to make small jobs cheaper" has
 What was kept was then run on a contended host. At 20,000 tasks a second the p99 was 298 ms and a task took 1,063 µs: 415 on guests' threads, 241 on control threads, 171 on bulk threads and 134 on sessions'.
 No one function takes over 5% of it. Over 150 s at 10,000 a second, each tenth's p99 was 252 to 489 ms, with no trend. The largest node held about 440 MB until the last 45 s, and then grew to 770. That is unexplained, and ten minutes have not been run.
 
-**Credit for spawns** was in the same trial, and is not kept yet. A job's credit on each node doubles while the log answers promptly, and otherwise halves.
+**[Credit for spawns](spawn-credit.md)** was in the same trial, and is not kept. A job's credit on each node doubles while the log answers promptly, and otherwise halves.
 Beside a job of a million tasks the small jobs' p99 was 367 ms, against 927 on another machine without any of the trial. But that job took 64 s against 54, and `tiny` 0.95 s against 0.82.
 Its own test also shows that 30 nodes which begin together mistake their queue for the shortest round trip.
+
+## Checked independently
+
+The five savings were read. They change only hints, pacing and reports of load, and a guest's lease is still checked during its grace.
+At f1f9ceeb, `bench/soak.py` offered 800 jobs a second to three nodes with two shards on a busy machine, while one node was killed and restarted. All 9,600 answers were right, and the slowest took 17 s.

@@ -71,6 +71,18 @@ A job cannot order its steps after those that run locally, or that wait for real
 With one try for each gain in ended steps, two builds failed for want of a file. With more tries one never ended: a step's first run seemed to compare times and its last did not, so it was sent back in every job.
 That verdict now lasts for the build. Then 24 tries had no failure and no wrong output. Three, all with patterns in the build folder, still had a line twice.
 
+That left the files which nothing foretells, such as a later job's undeclared output in a first build. The step that lacked one was sent again with nothing undone.
+
+| Option | Verdict |
+|---|---|
+| Put off every step that lists a folder and has side effects | Python lists its folder, so most generators would wait for every local step. Two such steps can wait for each other. |
+| Leave it until the next build | Ninja could give that result, but `cat *.part` would lack a part. |
+| Keep the replaced files until the build ends, and put them back | That would drop the lines which later steps, perhaps local ones, added to the same log. |
+| Remember each change as an edit, and undo it just before the step is sent again | Built in eef11e5d, and [removed](#checked-independently). An addition is cut out of the middle, if its bytes are still there. Followers that wrote in the same files run again too, so the lines keep their order. |
+
+Those were reasoned out; only the last was built. A step is undone wholly or not at all, since after `mv big b` to remove `b` would lose it.
+A local step that follows such a step used to keep its old output until the next build. It now runs again if its input has changed.
+
 ## What follows a `restat` step
 
 It was sent with that step, and ran again unless it could be reused. Dropping its result in the client (a78c80a) would leave its line in a log that a later step appends to.
@@ -82,11 +94,28 @@ A step is not shown its old output, so writing the same bytes counts as no chang
 Published names appear only when a job succeeds. A child that carries a batch of results would cost commits, and wait for a slot behind compilers.
 So the root logs one line for each step, with a digest of the result that counts. The client reads that log from the root's node, and joins the matching child.
 
+## Checked independently
+
+Thirteen small builds, each with a step that a later job repeats, ran under Ninja and under Kiln with and without eef11e5d. Undoing mended two, and broke three:
+
+| The repeated step | Its follower | After a build that succeeded |
+|---|---|---|
+| `cp ../src/data kept` | `rm -f ../src/data` | **Neither file was left.** |
+| Fills `k`, unless that exists | Adds a file to `k` | The folder stayed, so the step's own files were not made again. |
+| Writes `t` | `chmod 600 t` | Anybody could read `t`. |
+
+The design took it that a step can make again whatever it has made once. That holds only if all that came after it is undone too, as it is within a job.
+
+A repair was built: undo those followers too, and undo nothing if a file that the step read has changed, or a folder that it made has other files. It broke an older test, and reading it showed
+another hole: a source that the step also links or touches is not among what it read. A doubled line does less harm than a lost file, so the mechanism was removed.
+`a_repeat_loses_no_file_that_it_cannot_make_again` has the three cases, for whoever tries next.
+
 ## Still open
 
 - The root's cost for each step on a cluster has not been measured. It reads every step's list of observations.
 - A changed folder is stored again whole, since no host call edits a tree. Many steps with different views of one wide folder cost the product of the two.
 - Two steps that only list names in one folder, each with its own pattern, may be put in the wrong order.
-- A step runs again with nothing undone if a later job makes a file that nothing foretold, or if each of two steps lists a folder that the other's followers add to.
+- Nothing observes a local step, so one that lacked its undeclared output runs again only in the next build. The first tests of undoing assumed otherwise, and failed.
+- A step that must run again after a later job has nothing undone, so what it appends appears twice. Three tests in `ninja/repeats.rs` are expected to fail. So it is if each of two steps lists a folder that the other's followers add to.
 - At the limit on failures, if over 64 steps are under way, they get 2 s and are then cancelled. A guest cannot tell which have started.
 - A step that takes turns at a file leaves its own pool meanwhile.

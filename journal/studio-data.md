@@ -29,3 +29,9 @@ So whatever the first build has not finished by then runs twice. Nothing has bee
 
 - Look again just before a task that has waited in the queue starts. It costs three lookups a task, and does nothing for builds that run in step.
 - Claim a task by its spec without its trees, and wait for another job's owner. That reaches 2%, but a leaf may wait for one that turns out not to match, and a parent must never wait.
+
+## Checked independently
+
+A repeated `kiln put` was compared, by handle, with a put that had no index, 2,643 times on ext4 at f6924c37. No handle differed.
+Between puts came up to three random changes: edits that kept size and time, modes, hard links inside and outside the tree, symlinks, ignore files, and folders that were renamed, swapped, or moved out and back.
+The index had a bit flipped or was cut short 209 times. Changes during a put were not tried.

@@ -54,3 +54,11 @@ already, but they multiplied by the number of connections, so the new ones are f
 of over 100 and in a debug build, both the flood of calls and the flood of submissions made leaders
 suspect their nodes. A leader that is slower than the pace builds a queue, and renewals wait in it. So a
 user may now have only 16 calls under way at a leader, which holds at any speed.
+
+## What the undefended stalls cost
+
+[security.md](../docs/security.md#what-is-not-defended) lists these without figures. They were measured on earlier releases.
+
+- Deleting a job of a million tasks held up another user's job for 0.7 s.
+- 20,000 equal tasks that waited for one took 30% of their leader's thread.
+- A leader that ran for 0.05 s in every 0.75 s stayed leader. No job failed, but small ones took 1.3 s instead of 0.04 s.

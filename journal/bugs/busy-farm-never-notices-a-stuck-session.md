@@ -1,6 +1,6 @@
 # On a farm in use, a node that lost large packets still kept its tasks
 
-**Found** independently. [A fix](node-that-loses-large-packets-keeps-its-task-for-ever.md) had left it.
+**Found** independently. [A fix](node-that-loses-large-packets-keeps-its-task.md) had left it.
 
 **How it showed.** After 75 s nothing was quarantined, `status` said healthy, and jobs of 4 s had not ended.
 

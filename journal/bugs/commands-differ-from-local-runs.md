@@ -18,7 +18,7 @@ Reporting such a command as a success with a flag was rejected: it would not hav
 **Tests.** `crates/wasi/tests/files/devices.rs`; `a_hole_takes_no_memory_on_the_node_and_no_disk_here` and `each_signal_that_ends_a_client_cancels_its_command` in `crates/cli/tests/cluster/tools.rs`.
 `every_way_of_hoarding_reaches_the_limit` now writes single bytes far apart, where it made one hole. The test of Ctrl-C now stops a long write and the storing of a hole, where it stopped the filling of one.
 
-**Still open.** The first has a test in that file, which is expected to fail.
+**Still open.**
 
-- Hard links are kept [only in mounts from the user's disk](../hard-links.md).
+- Trees now keep hard links, [with a few exceptions](../hard-links.md#still-open).
 - SIGKILL leaves the job running. That needs a lease between a client and its job.

@@ -14,6 +14,17 @@ The documents reserve the name, and a native command that leaves it fails with a
 
 **Cause.** `crates/files/src/local/scan.rs` hides the name, since a client of format 9 downloads a table as a folder. `Reader::list` hides it too. Neither asks whether it is a table.
 
-## Still open
+## The fix
 
-A scan now refuses the name. A listing still hides such a file that an earlier release stored, and could show whatever is not a folder of rows. That has no test.
+A scan refuses the name. A listing hides it only if it is a folder that begins with a row, which costs one more read in a folder that has links.
+Both sandboxes find the name exactly when a listing has it, so that rule is written once.
+
+Renaming the table would have been exact, but no name was forbidden before format 10, and the handles of stored trees with links would have changed.
+
+**Test.** `what_an_earlier_release_stored_under_the_name_of_the_table_is_whole` reads such a file through a download, a native command and a WASI one.
+
+## Checked independently
+
+b2310fb stored a tree with that name as a file, a symlink, an empty folder, folders of files and of symlinks, and one of 3,000 entries.
+After an upgrade to f1f9ceeb, `kiln get` and a native `find` gave the whole tree, and a WASI command read three of the files.
+A native command that edits, removes or moves such an entry fails, with a message that names it.

@@ -32,3 +32,8 @@ and 43.1 and 38.5 s without. The everyday p99s were 1,944 and 460 ms, against 45
 **Still open.** Beside 100 busy programs the restart is usually late, whatever the niceness. The likely cause is that the last thread to exit frees the process's memory before its sockets, which takes several turns.
 The node is then taken for silent, so the delay ends at about 3 s. [The script](../../testing/known-bugs/other/k34-killed-node-restarts-late) now has 300, so that it fails every time: 2.9 to 3.4 s in four runs.
 The seeds were not run again, so it is not shown that each had this cause, and nothing shows the small jobs.
+
+## Checked independently
+
+At f1f9ceeb a running node's control, session and ledger threads had niceness 0, its bulk threads 3 and its guests 5.
+Beside 24 spinning tasks on 12 slots, a small job took 0.3 s, and no attempt was live 1 s after they were cancelled.

@@ -13,6 +13,8 @@
 **Cause.** A step's result has no times. `crates/build/src/job/accept.rs` gives all of its files the time at which they come back, and the second step gets that as their real time.
 Files of different steps were in the right order.
 
+**Fix.** The sandbox [lists the times](../ninja-times.md#the-times-that-a-step-leaves), and the client sets them. The tests are cli `ninja::times::*`.
+
 ## Still open
 
-All of it, with no test. Do both in one step, or name the first with `--local`. Neither way round was tried.
+The three cases at the end of that section.

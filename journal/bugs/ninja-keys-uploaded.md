@@ -11,6 +11,8 @@ Adding a `--dir` makes the steps stale that had listed less.
 **Not chosen.** Running a step that failed for want of a key on the client would always build, but its output, which may hold the key, would go with the build folder.
 Sending what Git tracks fails for tarballs, and trusts that nobody commits a key.
 
+Such a step now does run on the client, and [what it writes is withheld](../ninja-unsent.md#what-the-step-then-makes).
+
 ## Still open
 
-A secret under an ordinary name is sent. A step that *succeeds* without a private file does run here with it, and what it writes to the build folder is then sent.
+A secret under an ordinary name is sent.

@@ -7,6 +7,4 @@ And `cat ../t.* >a` leaves out a `../t.key`. Each build warns, as the manual say
 
 **Cause.** A failed lookup of something unsent sends the step back to this machine. A listing that lacks it gives only a warning.
 
-## Still open
-
-All of it, with no test that expects Ninja's files. The warning names the `--dir` to add.
+**Fixed** by [one rule for lookups and listings](../ninja-unsent.md). The test is `a_step_that_moves_removes_or_lists_a_folder_takes_in_all_of_it`.

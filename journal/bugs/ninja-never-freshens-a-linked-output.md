@@ -9,6 +9,5 @@ A CMake program whose `POST_BUILD` commands included `cmake -E create_hardlink m
 
 **Cause.** The output comes back with the same bytes, so only its time is to be set. `Writer::touch` in `crates/build/src/write.rs` passes over every linked file, in case a source is among its names.
 
-## Still open
-
-All of it, with no test.
+**Fix.** The result now [says](../ninja-times.md#the-times-that-a-step-leaves) whether the step wrote the file or only linked a source, so it is dated under all of its names.
+The test is cli `a_linked_output_that_comes_back_the_same_leaves_no_work`.

@@ -14,4 +14,4 @@ Each of three nodes was killed in turn while 30 steps appended to one file: it h
 
 [Times](../ninja-times.md) and [private files](ninja-keys-uploaded.md) have their own files.
 
-- A step's side effects can happen twice if it looks at a later job's undeclared output, or lists a folder that such a job adds to. Its outputs are right. [This is now an assumption](../../docs/guarantees.md#what-all-of-them-assume).
+- A step that lacked a later job's undeclared output runs again with nothing undone. [A fix for that lost files](../step-views.md#checked-independently), and was removed.

@@ -10,4 +10,4 @@
 
 ## Still open
 
-All of it, with no test.
+All of it. `proc_has_the_wrong_type` in `crates/native/tests/native/open.rs` shows it.

@@ -1,6 +1,6 @@
 # One user's large arguments can get a node on a very slow link quarantined, and others' tasks moved
 
-**Found** independently. [A fix](node-that-loses-large-packets-keeps-its-task-for-ever.md) caused it, and is kept, since without it a job never ends.
+**Found** independently. [A fix](node-that-loses-large-packets-keeps-its-task.md) caused it, and is kept, since without it a job never ends.
 
 **How it showed.** On a link of 1 Mbit/s, another user's running tasks started again elsewhere. At 4 Mbit/s they did not.
 

@@ -17,4 +17,4 @@ number. [An earlier try](nan-text-becomes-null.md) took all such text for number
 `a_number_that_is_not_finite_is_read_inside_a_tagged_enum` in `crates/client/tests/values.rs`. Each fails without its fix.
 
 **Still open.** Text that is the handle of nothing stored. The command line cannot tell it from a handle, and [a fix](missing-blob-becomes-text.md) gave tasks
-wrong values. [Its script](../../testing/known-bugs/other/valid-arguments-refused) shows it.
+wrong values. `any_text_can_be_given_inside_an_argument` in `crates/cli/tests/cluster/open.rs` shows it, and has replaced its script.

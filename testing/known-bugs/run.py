@@ -2,11 +2,11 @@
 """Runs the scripts that show Kiln's open bugs. Each is a test that is expected to fail.
 
     run.py target/debug/kiln                     all of them
-    run.py target/debug/kiln progress '*/users-*' --jobs 4
-    run.py target/debug/kiln --fixed other/NAME  exits 0 only if the promise held
-    run.py target/debug/kiln --fixed --control   the same, with each trigger left out
+    run.py target/debug/kiln 'other/k34-*' -v    one, with all that it prints
+    run.py target/debug/kiln --fixed fixed       those of fixed bugs; exits 0 only if each promise held
+    run.py target/debug/kiln --fixed --control   the open ones, with each trigger left out
 
-Many are races, so one that does not show is reported and is no failure. Many need root, for network namespaces and mounts.
+The open bugs are races, so one that does not show is reported and is no failure. A script that proves nothing is one.
 """
 import argparse
 import collections
@@ -27,8 +27,9 @@ STOP_S = 60
 
 
 def show(script, kiln, flags):
-    """Returns the script's verdict and its last line."""
-    environment = {**os.environ, "PYTHONDONTWRITEBYTECODE": "1"}
+    """Returns the script's verdict and what it printed."""
+    modules = os.pathsep.join(filter(None, [str(HERE), os.environ.get("PYTHONPATH")]))
+    environment = {**os.environ, "PYTHONDONTWRITEBYTECODE": "1", "PYTHONPATH": modules}
     child = subprocess.Popen([sys.executable, script, kiln, *flags], env=environment, text=True, errors="replace",
                              stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
     try:
@@ -40,9 +41,11 @@ def show(script, kiln, flags):
         except subprocess.TimeoutExpired:
             child.kill()
         return UNCLEAR, f"no answer in {LIMIT_S} s"
-    has_crashed = child.returncode and ("Traceback (most recent call last)" in output or output.startswith("unshare:"))
-    verdict = UNCLEAR if has_crashed else {0: HELD, 1: SHOWN}.get(child.returncode, UNCLEAR)
-    return verdict, (output.strip().splitlines() or ["it printed nothing"])[-1]
+    # Python and `unshare` exit with 1 too, so a code counts only if the script's last line gives it as well.
+    rest, _, last = output.strip().rpartition("\n")
+    if last != f"verdict: {child.returncode}":
+        return UNCLEAR, output.strip() or "it printed nothing"
+    return {0: HELD, 1: SHOWN}.get(child.returncode, UNCLEAR), rest
 
 
 def main():
@@ -51,6 +54,7 @@ def main():
     parser.add_argument("names", nargs="*", default=KINDS, help="folders, or patterns for them")
     parser.add_argument("--fixed", action="store_true")
     parser.add_argument("--control", action="store_true")
+    parser.add_argument("-v", "--verbose", action="store_true")
     parser.add_argument("--jobs", type=int, default=max(1, os.cpu_count() // 3))
     args = parser.parse_intermixed_args()
 
@@ -59,18 +63,16 @@ def main():
 
     def run(name):
         began = time.monotonic()
-        verdict, line = show(HERE / name / "show.py", args.kiln, ["--control"] * args.control)
-        print(f"{name} {verdict} ({time.monotonic() - began:.0f} s): {line[:300]}", flush=True)
+        verdict, output = show(HERE / name / "show.py", args.kiln, ["--control"] * args.control)
+        said = output if args.verbose or verdict == UNCLEAR else output.splitlines()[-1][:300]
+        print(f"{name} {verdict} ({time.monotonic() - began:.0f} s): {said}", flush=True)
         return verdict
 
     names = sorted(filter(is_chosen, (str(it.parent.relative_to(HERE)) for it in HERE.rglob("show.py"))))
     with ThreadPoolExecutor(args.jobs) as pool:
         counts = collections.Counter(pool.map(run, names))
-    print(f"Of {len(names)} open bugs: " + "; ".join(f"{counts[it]} {it}" for it in (SHOWN, HELD, UNCLEAR)))
-    if args.fixed:
-        return 0 if names and counts[HELD] == len(names) else 1
-    # If none of them proves anything, the fault is in the set-up.
-    return 1 if names and counts[UNCLEAR] == len(names) else 0
+    print(f"Of {len(names)} scripts: " + "; ".join(f"{counts[it]} {it}" for it in (SHOWN, HELD, UNCLEAR)))
+    return int(not names or counts[UNCLEAR] > 0 or (args.fixed and counts[SHOWN] > 0))
 
 
 if __name__ == "__main__":

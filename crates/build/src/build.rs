@@ -1,6 +1,7 @@
 //! The loop of a build: see what is stale, run what can run, and look again.
 
 use std::{
+    collections::BTreeSet,
     fs::{File, TryLockError},
     sync::Arc,
     time::{Duration, Instant},
@@ -17,6 +18,7 @@ use crate::{
     disk::Disk,
     environment::{self, Variables},
     error::{At, Error, Result},
+    here::Returned,
     job::Delays,
     logs::Logs,
     memory::{Memory, MemoryFile, PastStep},
@@ -75,11 +77,12 @@ pub struct Build<'a> {
     /// Whether every step runs on this machine, and is judged only as Ninja would judge it.
     pub(crate) is_all_here: bool,
     pub(crate) fates: AHashMap<EdgeId, Fate>,
-    /// The steps that came back from the cluster to run here, each with the places that it is known
-    /// to depend on.
-    pub(crate) returned: AHashMap<EdgeId, Vec<String>>,
-    /// Those of them that read what was not sent. Nobody knows all that they depend on.
-    pub(crate) unfathomed: AHashSet<EdgeId>,
+    /// The steps that came back from the cluster to run here.
+    pub(crate) returned: AHashMap<EdgeId, Returned>,
+    /// Whether one of them had failed there. Thousands may, so later jobs do not stop at a failure.
+    pub(crate) doubts_failures: bool,
+    /// Those of the last job.
+    pub(crate) sent_folders: BTreeSet<String>,
     /// The steps that failed for want of an old output, and are sent once more.
     pub(crate) retried: AHashSet<EdgeId>,
     /// The steps that lacked a file which a later job may make.
@@ -129,7 +132,8 @@ impl<'a> Build<'a> {
             is_all_here: true,
             fates: AHashMap::new(),
             returned: AHashMap::new(),
-            unfathomed: AHashSet::new(),
+            doubts_failures: false,
+            sent_folders: BTreeSet::new(),
             retried: AHashSet::new(),
             end_counts: AHashMap::new(),
             put_off: AHashMap::new(),
@@ -240,7 +244,7 @@ impl<'a> Build<'a> {
             let (status, has_ended) = (survey.status(step.id), self.fates.contains_key(&step.id));
             steps += 1;
             stale_count += usize::from(status.is_stale && !has_ended);
-            if status.is_disproved && has_ended && !self.unfathomed.contains(&step.id) {
+            if status.is_disproved && has_ended {
                 logs.disown(step)?;
             }
         }

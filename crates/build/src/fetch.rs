@@ -96,7 +96,7 @@ impl Fetcher {
         }));
         let (mut changes, mut elsewhere) = (Vec::new(), None);
         for (path, mut change) in removed.chain(written).chain(modes) {
-            if path[1..].split('/').any(|it| matches!(it, "" | "." | "..")) {
+            if !is_plain(&path[1..]) {
                 return Err(Error::Refused(format!("a node sent the bad path {path:?}")));
             }
             let place = self.mapping.inward(&path);
@@ -168,6 +168,11 @@ impl Fetcher {
         }
         kiln_files::close(file).at(place).map(|()| path)
     }
+}
+
+/// Whether a path that a node gave, without its first `/`, has only names.
+pub fn is_plain(path: &str) -> bool {
+    !path.split('/').any(|it| matches!(it, "" | "." | ".."))
 }
 
 pub async fn list(client: &Client, tree: &Object) -> Result<Vec<TreeEntry>> {

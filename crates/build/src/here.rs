@@ -7,6 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use ahash::AHashSet;
 use futures::{StreamExt, stream::FuturesUnordered};
 use kiln_ninja::EdgeId;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
@@ -15,28 +16,62 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     build::{Build, Fate},
-    disk::{State, just_now_ns},
+    disk::{State, changed_ns, just_now_ns},
     error::{At, Error, Result},
     logs::Logs,
     paths::{self, Resolver},
     project::{Step, timed_inputs},
     record::{InputTimes, Success},
+    shown::Census,
 };
 
 /// How long a command has to end by itself once the build is interrupted.
 const GRACE: Duration = Duration::from_secs(2);
 
+/// What the cluster has shown of a step that must run here.
+#[derive(Default)]
+pub struct Returned {
+    /// The places that it is known to depend on.
+    pub seen: Vec<String>,
+    /// Those that it may read here, or else write.
+    pub guessed: Vec<String>,
+    /// Otherwise it is tried on the cluster whenever it is stale, to see what it needs by then.
+    pub is_for_good: bool,
+    pub reads_secrets: bool,
+}
+
+impl Returned {
+    pub fn for_good() -> Self {
+        Self { is_for_good: true, ..Self::default() }
+    }
+}
+
 /// A step that is running.
 struct Started {
     id: EdgeId,
     at: Instant,
+    time_ns: i64,
     /// An input that is newer than this was changed after the step began.
     limit_ns: i64,
 }
 
 impl Build<'_> {
-    /// Runs steps that do not depend on each other. Gives each that ended, and its success if any.
+    /// Runs some of these steps, which do not depend on each other. Gives each that ended, and its
+    /// success if any.
     pub(crate) async fn run_here(&mut self, ids: &[EdgeId]) -> Vec<(EdgeId, Option<Success>)> {
+        let secretive = Vec::from_iter(ids.iter().copied().filter(|&it| self.reads_secrets(it)));
+        if secretive.is_empty() {
+            return self.run_all(ids).await;
+        }
+        // These run apart from the others, so that all which changes meanwhile is theirs.
+        let before =
+            Census::of(self.sent_folders.iter().chain([&self.project.folder]).cloned().collect());
+        let ended = self.run_all(&secretive).await;
+        self.keep_private(&secretive, before);
+        ended
+    }
+
+    async fn run_all(&mut self, ids: &[EdgeId]) -> Vec<(EdgeId, Option<Success>)> {
         let pool_of = |it: &&EdgeId| self.project.manifest.edge(**it).pool();
         let (free, pooled): (Vec<EdgeId>, Vec<_>) =
             ids.iter().partition(|it| pool_of(it).is_none());
@@ -65,7 +100,8 @@ impl Build<'_> {
         }
         let step = self.project.step(id)?;
         let newest_ns = InputTimes::default().newest_ns(&self.project, step, &[]);
-        let started = Started { id, at: Instant::now(), limit_ns: newest_ns.max(just_now_ns()) };
+        let time_ns = just_now_ns();
+        let started = Started { id, at: Instant::now(), time_ns, limit_ns: newest_ns.max(time_ns) };
         let (command, interrupt) = (self.prepare(step), self.interrupt.clone());
         Some(async move { (started, async { run(command?, is_console, interrupt).await }.await) })
     }
@@ -95,6 +131,11 @@ impl Build<'_> {
     }
 
     fn end(&mut self, started: &Started, outcome: Outcome) -> Option<Success> {
+        // Two steps that add to one log would otherwise make each other stale for ever.
+        if let Some(returned) = self.returned.get_mut(&started.id) {
+            let is_written = |it: fs::Metadata| changed_ns(&it) > started.time_ns;
+            returned.guessed.retain(|it| !fs::metadata(it).is_ok_and(is_written));
+        }
         let (step, mut messages) = (self.project.step(started.id)?, Vec::new());
         let success = outcome.and_then(|output| {
             messages = [output.stdout, output.stderr].concat();
@@ -133,17 +174,18 @@ impl Build<'_> {
                 continue;
             };
             self.log_success(step, &success, logs)?;
-            if self.unfathomed.contains(&id) {
-                self.memory.steps.remove(step.name);
-            } else if !self.is_all_here {
+            if self.returned.get(&id).is_some_and(|it| !it.is_for_good) {
+                self.memory.habits.saw_less.insert(step.name.into());
+            }
+            if !self.is_all_here {
                 self.remember_unobserved(id, &success.discovered);
             }
         }
         Ok(())
     }
 
-    /// Nothing watches a step here, so it is taken to read what it declares, and what it was seen
-    /// to read on the cluster.
+    /// Nothing watches a step here, so it is taken to read what it declares, and what it read or
+    /// missed on the cluster.
     fn remember_unobserved(&mut self, id: EdgeId, discovered: &[String]) {
         let Some(step) = self.project.step(id) else { return };
         let seen_before = || {
@@ -151,20 +193,23 @@ impl Build<'_> {
                 self.past(step).filter(|it| it.runs_here).into_iter().flat_map(|it| it.saw.iter());
             facts.map(|it| self.memory.fact(it).0.to_owned()).collect()
         };
-        let seen = self.returned.get(&id).cloned().unwrap_or_else(seen_before);
+        let returned = self.returned.get(&id).map(|it| [&it.seen[..], &it.guessed].concat());
+        let seen = returned.unwrap_or_else(seen_before);
         let declared = timed_inputs(step.edge).map(|it| self.project.manifest.path(it));
         let inputs = declared.chain(discovered.iter().chain(&seen).map(String::as_str));
         let mut resolver = Resolver::new(&self.project.folder);
-        let mut fact = |path: &str, lists: bool| {
-            let place = resolver.route(path).end;
-            let state = match self.disk.state(&place) {
-                State::Folder if lists => self.disk.listing(&place),
+        let outputs = AHashSet::from_iter(step.outputs().map(|it| resolver.route(it).end));
+        let routes = inputs.map(|it| resolver.route(it));
+        let read = routes.flat_map(|it| it.links.into_iter().chain([it.end]));
+        let mut fact = |place: &str, lists: bool| {
+            let state = match self.disk.state(place) {
+                State::Folder if lists => self.disk.listing(place),
                 state => state,
             };
-            self.memory.add_fact(&place, state)
+            self.memory.add_fact(place, state)
         };
-        let saw = inputs.map(|it| fact(it, true)).collect();
-        let left = step.outputs().map(|it| fact(it, false)).collect();
+        let saw = read.filter(|it| !outputs.contains(it)).map(|it| fact(&it, true)).collect();
+        let left = outputs.iter().map(|it| fact(it, false)).collect();
         self.remember(id, saw, left);
     }
 }

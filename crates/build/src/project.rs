@@ -66,6 +66,15 @@ impl Project {
         self.manifest.edge(id).inputs().iter().filter_map(|&it| self.manifest.producer(it))
     }
 
+    /// An edge, and all that it follows.
+    pub fn with_ancestors(&self, id: EdgeId) -> AHashSet<EdgeId> {
+        let (mut found, mut unvisited) = (AHashSet::from([id]), vec![id]);
+        while let Some(id) = unvisited.pop() {
+            unvisited.extend(self.before(id).filter(|&it| found.insert(it)));
+        }
+        found
+    }
+
     pub fn targets(&self, names: &[String]) -> Result<Vec<PathId>> {
         if names.is_empty() {
             return Ok(self.manifest.defaults()?);

@@ -147,7 +147,7 @@ impl Build<'_> {
             saw: saw.into_iter().collect(),
             left: left.into_iter().collect(),
             links: None,
-            runs_here: self.returned.contains_key(&id)
+            runs_here: self.returned.get(&id).is_some_and(|it| it.is_for_good)
                 || self.past(step).is_some_and(|it| it.runs_here),
             is_endless: step
                 .outputs()

@@ -34,6 +34,10 @@ use crate::{
 pub const STAGING: &str = ".kiln-get-0000000000000000";
 /// A file server's clock may run this much faster than ours during a build.
 const DRIFT: Duration = Duration::from_secs(2);
+/// The gap between times that are to differ. A program that holds times as floats still sees it.
+pub const MOMENT_NS: i64 = 1000;
+/// Files are dated up to this long before the clock's last tick, so that many moments fit in a tick.
+const BACKDATING_NS: i64 = 900 * MOMENT_NS;
 
 /// What was at a place before a step changed it.
 pub enum Old {
@@ -52,6 +56,8 @@ pub struct Writer {
     shown: Arc<Shown>,
     /// When the folders were about to be read, by the file system's clock and by ours.
     began: (i64, Instant),
+    /// The last moment that a step has been given.
+    pub latest_ns: i64,
     /// The status change time of all that this has written, by device and inode.
     own_ns: AHashMap<(u64, u64), i64>,
     /// The places that steps have left as hard links.
@@ -78,11 +84,12 @@ impl Writer {
             ((changed_ns(&made), Instant::now()), Default::default());
         let loose = shown.choice.loose.iter();
         let loose = loose.filter_map(|it| Some((it.clone(), inode_at(it)?))).collect();
-        let writer = Self {
+        let mut writer = Self {
             staging,
             disk,
             shown,
             began,
+            latest_ns: 0,
             own_ns,
             linked,
             made_folders,
@@ -96,7 +103,25 @@ impl Writer {
         while just_now_ns() < now_ns as i64 && writer.began.1.elapsed() < DRIFT {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
+        writer.latest_ns = just_now_ns();
         Ok(writer)
+    }
+
+    /// Gives the first of `count` moments, which follow all earlier ones and precede any later write.
+    pub async fn take_moments(&mut self, count: i64) -> i64 {
+        loop {
+            // The clock may have been set back.
+            let now_ns = just_now_ns();
+            self.latest_ns =
+                self.latest_ns.clamp(now_ns - BACKDATING_NS - count * MOMENT_NS, now_ns);
+            let (first_ns, last_ns) =
+                (self.latest_ns + MOMENT_NS, self.latest_ns + count * MOMENT_NS);
+            if last_ns <= now_ns {
+                self.latest_ns = last_ns;
+                return first_ns;
+            }
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
     }
 
     /// Whether something other than the build has changed the file at `place` since it began.
@@ -256,6 +281,22 @@ impl Writer {
         let is_edited = self.is_edited(place);
         set_time(place.as_ref(), time_ns)?;
         if is_edited { Ok(()) } else { self.claim(place) }
+    }
+
+    /// Gives a file or a folder the time that a step left on it, under all of its names.
+    pub fn date(&mut self, place: &str, time_ns: i64) -> io::Result<()> {
+        let differs = |it: Metadata| nanoseconds(it.mtime(), it.mtime_nsec()) != time_ns;
+        if !fs::symlink_metadata(place).is_ok_and(differs)
+            || self.is_edited(place)
+            || Folder::open("/".as_ref())?.descend(paths::parent(place)[1..].as_ref()).is_err()
+        {
+            return Ok(());
+        }
+        match set_time(place.as_ref(), time_ns) {
+            // Others may write in a folder, but only its owner may date it.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+            set => set.and_then(|()| self.claim(place)),
+        }
     }
 
     /// Removes what steps were shown at and below `place`, unless the user has changed it since.

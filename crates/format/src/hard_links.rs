@@ -15,7 +15,8 @@ use kiln_types::{Item, TreeEntry};
 
 use crate::node::MAX_SYMLINK_BYTES;
 
-/// The name of a folder's table. A lookup finds it, but listings leave it out.
+/// The name of a folder's table. A lookup finds it, but listings leave it out. Trees from before
+/// format 10 can have a user's own entry of this name, which is listed.
 pub const TABLE: &str = ".kiln-hard-links";
 const PATH_ENDING: &str = ".path";
 
@@ -46,6 +47,11 @@ impl Row {
 /// The name of the row for a path from the table's folder.
 pub fn key(path: &str) -> String {
     blake3::hash(path.as_bytes()).to_hex()[..32].into()
+}
+
+/// Whether a folder that is named [`TABLE`], and whose first entry is this symlink, is a table.
+pub fn begins_table(name: &str, target: &str) -> bool {
+    is_key(name) && target.split(' ').nth(1).is_some_and(is_key)
 }
 
 fn is_key(text: &str) -> bool {

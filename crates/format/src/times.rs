@@ -131,6 +131,82 @@ pub fn time_in_row(target: &str) -> Option<u64> {
     target.parse().ok()
 }
 
+/// Whether a command line asks `test`, `find`, `cp`, `mv` or `tar` to go by times. Such a command may read
+/// every file that it compares, so that watching it would show nothing.
+pub fn spells_a_comparison(line: &str) -> bool {
+    line.split([';', '&', '|', '(', '`', '\n']).any(|command| {
+        let words = || command.split(|it: char| it.is_whitespace() || "\"'".contains(it));
+        // A flag of one letter means this only to some programs.
+        let gives = |program: &str, letter: char| {
+            let after = words().skip_while(|it| it.rsplit('/').next() != Some(program));
+            let mut flags = after.filter_map(|it| it.strip_prefix('-'));
+            flags.any(|it| !it.starts_with('-') && it.contains(letter))
+        };
+        words().any(tests_a_time) || gives("cp", 'u') || gives("mv", 'u') || gives("tar", 'N')
+    })
+}
+
+fn tests_a_time(word: &str) -> bool {
+    const TESTS: [&str; 10] = [
+        "-nt", "-ot", "-mtime", "-mmin", "-ctime", "-cmin", "-atime", "-amin", "-cnewer", "-anewer",
+    ];
+    const BEGINNINGS: [&str; 5] = ["-newer", "--newer", "--keep-newer", "--after-date", "--update"];
+    TESTS.contains(&word) || BEGINNINGS.iter().any(|it| word.starts_with(it))
+}
+
+/// If a native command has this variable, the list of what it looked at ends with a
+/// [`LeftTime::row`] for each file and folder that it left. Earlier releases pass over it.
+pub const LIST_TIMES: &str = "KILN_LIST_TIMES";
+
+/// The time that a command left on a file or a folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LeftTime<'a> {
+    /// That of a moment in its run.
+    Written {
+        /// How many earlier moments its other files have.
+        rank: u32,
+    },
+    /// Any other, as from `tar x`, `cp -p` or `mv`.
+    Set {
+        /// As the command saw it.
+        time_ns: i64,
+        /// The path of a file that was shown with this time, or nothing.
+        source: &'a str,
+    },
+}
+
+impl<'a> LeftTime<'a> {
+    /// The letter that each row begins with.
+    pub const LETTER: u8 = b't';
+
+    /// Says that `path` has this time.
+    pub fn row(self, path: &str) -> String {
+        match self {
+            Self::Written { rank } => format!("t{rank} {path}"),
+            Self::Set { time_ns, source } => format!("t{time_ns},{} {source}{path}", source.len()),
+        }
+    }
+
+    /// The path and the time in a [`Self::row`].
+    pub fn in_row(row: &'a [u8]) -> Option<(&'a str, Self)> {
+        let row = str::from_utf8(row.strip_prefix(&[Self::LETTER])?).ok()?;
+        let (numbers, paths) = row.split_once(' ')?;
+        let Some((time_ns, source_bytes)) = numbers.split_once(',') else {
+            return Some((paths, Self::Written { rank: numbers.parse().ok()? }));
+        };
+        let (source, path) = paths.split_at_checked(source_bytes.parse().ok()?)?;
+        Some((path, Self::Set { time_ns: time_ns.parse().ok()?, source }))
+    }
+}
+
+#[test]
+fn a_left_time_is_read_back_whatever_its_paths() {
+    for time in [LeftTime::Written { rank: 3 }, LeftTime::Set { time_ns: -5, source: "é, 1" }] {
+        assert_eq!(LeftTime::in_row(time.row("a 2,b").as_bytes()), Some(("a 2,b", time)));
+    }
+    assert_eq!(["f1 a", "t1,1 é", "t1,9 a"].map(|it| LeftTime::in_row(it.as_bytes())), [None; 3]);
+}
+
 #[test]
 fn times_never_change_since_stored_precompiled_headers_record_them() {
     let header = PathKey::root().child("rules.h");

@@ -21,7 +21,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     MAX_PATH_BYTES,
-    view::{Found, Halt, Index},
+    view::{Dated, Found, Halt, Index},
 };
 
 /// Roughly what the owner keeps for each change, beside its path.
@@ -37,6 +37,7 @@ pub struct Changes {
     upper: Option<OwnedFd>,
     list: Vec<Change>,
     modes: Vec<(usize, u32)>,
+    pub(crate) dated: Vec<Dated>,
     /// It is dropped after `upper`, and so says that the written files no longer take memory.
     pub(crate) freed: Option<oneshot::Sender<()>>,
 }
@@ -100,9 +101,17 @@ impl Changes {
     /// Walks the upper layer. The list may take `room_bytes` of memory.
     pub(crate) fn read(upper: OwnedFd, inputs: &Found, room_bytes: u64) -> Result<Self, Halt> {
         fchmod(&upper, Mode::RWXU)?;
-        let (list, modes, stack, first_names) = Default::default();
-        let mut walk =
-            Walk { upper: upper.as_fd(), inputs, room_bytes, list, modes, stack, first_names };
+        let (list, modes, dated, stack, first_names) = Default::default();
+        let mut walk = Walk {
+            upper: upper.as_fd(),
+            inputs,
+            room_bytes,
+            list,
+            modes,
+            dated,
+            stack,
+            first_names,
+        };
         walk.enter(open(upper.as_fd(), ".", OFlags::DIRECTORY)?, String::new(), inputs.root())?;
         while let Some(frame) = walk.stack.last_mut() {
             match frame.names.pop() {
@@ -110,8 +119,8 @@ impl Changes {
                 None => drop(walk.stack.pop()),
             }
         }
-        let Walk { list, modes, .. } = walk;
-        Ok(Self { upper: Some(upper), list, modes, freed: None })
+        let Walk { list, modes, dated, .. } = walk;
+        Ok(Self { upper: Some(upper), list, modes, dated, freed: None })
     }
 }
 
@@ -124,6 +133,7 @@ struct Walk<'a> {
     list: Vec<Change>,
     /// Each with the index of its change.
     modes: Vec<(usize, u32)>,
+    dated: Vec<Dated>,
     stack: Vec<Frame>,
     /// The first path of each inode that has several.
     first_names: HashMap<u64, String>,
@@ -189,7 +199,10 @@ impl Walk<'_> {
                 let inner = open(folder.as_fd(), name.unwrap_or_default(), OFlags::DIRECTORY)?;
                 return self.visit_folder(inner, path, input, &stat);
             }
-            FileType::RegularFile => Some(self.file(&path, &stat)),
+            FileType::RegularFile => {
+                self.note_time(&path, &stat, None)?;
+                Some(self.file(&path, &stat))
+            }
             FileType::Symlink => {
                 let target = readlinkat(folder, raw_name, Vec::new())?.into_string();
                 let why = |_| format!("the command left a symlink that is not UTF-8: /{path}");
@@ -222,6 +235,7 @@ impl Walk<'_> {
             self.push(&path, ChangeKind::Folder)?;
             self.note_mode(stat);
         }
+        self.note_time(&path, stat, merged)?;
         self.enter(it, path + "/", merged)
     }
 
@@ -242,13 +256,24 @@ impl Walk<'_> {
         }
     }
 
+    fn note_time(&mut self, path: &str, stat: &Stat, merged: Option<Index>) -> Result<(), Halt> {
+        let Some(dated) = self.inputs.dated(path, stat, merged) else { return Ok(()) };
+        self.dated.push(dated);
+        self.take_room(path.len())
+    }
+
+    fn take_room(&mut self, text_bytes: usize) -> Result<(), Halt> {
+        let size_bytes = CHANGE_BYTES + text_bytes as u64;
+        self.room_bytes = self.room_bytes.checked_sub(size_bytes).ok_or(Halt::Memory)?;
+        Ok(())
+    }
+
     fn push(&mut self, path: &str, kind: ChangeKind) -> Result<(), Halt> {
         let other_bytes = match &kind {
             ChangeKind::HardLink(other) | ChangeKind::Symlink(other) => other.len(),
             _ => 0,
         };
-        let size_bytes = CHANGE_BYTES + (path.len() + other_bytes) as u64;
-        self.room_bytes = self.room_bytes.checked_sub(size_bytes).ok_or(Halt::Memory)?;
+        self.take_room(path.len() + other_bytes)?;
         self.list.push(Change { path: path.into(), kind });
         Ok(())
     }

@@ -138,6 +138,8 @@ pub struct Output {
     pub(crate) time: Duration,
     /// The paths at which it found files that have several names.
     pub(crate) linked_names: Vec<(String, LinkedFile)>,
+    /// The input folders that were renamed while it was using them.
+    pub(crate) lost_folders: Vec<String>,
 }
 
 /// Why a [`Source`] did not answer. The command never learns of it, and has no result.

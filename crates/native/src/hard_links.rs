@@ -5,7 +5,7 @@
 //! them all, so a command runs again with those copied up that it turned out to change.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     fs,
     os::unix::fs::MetadataExt,
     path::Path,
@@ -30,16 +30,31 @@ pub(crate) struct LinkedFile {
     pub(crate) table: ObjectId,
 }
 
-/// The files that are copied up before a command starts, with their paths. They count as written.
+/// The files and folders that are copied up before a command starts. They count as written.
 #[derive(Default)]
 pub(crate) struct CopiedUp {
     files: BTreeMap<LinkedFile, Vec<String>>,
+    folders: BTreeSet<String>,
     size_bytes: u64,
 }
 
 impl CopiedUp {
     pub(crate) fn paths(&self) -> Vec<Vec<String>> {
         self.files.values().cloned().collect()
+    }
+
+    pub(crate) fn folders(&self) -> Vec<String> {
+        self.folders.iter().cloned().collect()
+    }
+
+    /// Adds the folders that a run lost in `helper/rename.rs`, and says whether it must be repeated.
+    pub(crate) fn add_lost_folders(&mut self, output: &Output, limit_bytes: u64) -> bool {
+        let known_count = self.folders.len();
+        for path in &output.lost_folders {
+            self.size_bytes += PATH_BYTES + path.len() as u64;
+            self.folders.insert(path.clone());
+        }
+        self.folders.len() > known_count && self.size_bytes <= limit_bytes
     }
 
     /// Adds the files whose names a run may have parted, and says whether it must be repeated.

@@ -98,6 +98,8 @@ pub(crate) struct Setup {
     pub(crate) stdin_offset: Option<u64>,
     /// The paths of each file that is to be copied up.
     pub(crate) hard_links: Vec<Vec<String>>,
+    /// The folders that are to be copied up whole.
+    pub(crate) folders: Vec<String>,
     pub(crate) cores: u32,
     pub(crate) memory_bytes: u64,
 }
@@ -112,6 +114,8 @@ pub(crate) enum Report {
     Exited(u8),
     Signalled(i32),
     WantedStdin,
+    /// These input folders were renamed while in use, so the run does not count.
+    LostFolders(Vec<String>),
     Misuse(String),
     Failed(String),
 }

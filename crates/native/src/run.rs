@@ -242,6 +242,10 @@ impl<'a> Run<'a> {
     /// counts only if there is no other.
     async fn conclude(mut self, stop: Stop) -> Result<Output, Error> {
         let stdin_offset = if let Stop::Reported((_, offset), _) = stop { offset } else { None };
+        let lost_folders = match &stop {
+            Stop::Reported((Report::LostFolders(paths), _), _) => paths.clone(),
+            _ => Vec::new(),
+        };
         let has_reported = matches!(stop, Stop::Reported(..));
         // This comes before the view is halted, so that no process runs on after a failed read.
         let killed = if has_reported { Ok(()) } else { self.kill() };
@@ -267,7 +271,7 @@ impl<'a> Run<'a> {
                 ending_of_report(report, upper)?
             }
         };
-        Ok(Output { stdin_offset, ..self.output(ending, upper).await? })
+        Ok(Output { stdin_offset, lost_folders, ..self.output(ending, upper).await? })
     }
 
     /// The watchdog is told too, since it may not have forked the command yet.
@@ -291,8 +295,9 @@ impl<'a> Run<'a> {
         let room_bytes = self.limits.memory_bytes;
         let lists_observed = self.view.view.lists_observed;
         let read = move || {
-            let observed = lists_observed.then(|| found.observed(room_bytes)).transpose();
             let changes = upper.map(|it| Changes::read(it, &found, room_bytes)).transpose();
+            let dated = changes.iter().flatten().next().map_or(&[][..], |it| &it.dated);
+            let observed = lists_observed.then(|| found.observed(dated, room_bytes)).transpose();
             (changes.and_then(|it| Ok((it, observed?))), found.compares_times(), found.recorder)
         };
         let (left, compares_times, recorder) =
@@ -322,6 +327,7 @@ impl<'a> Run<'a> {
             stdin_offset: None,
             time,
             linked_names,
+            lost_folders: Vec::new(),
         })
     }
 
@@ -358,6 +364,11 @@ fn ending_of_report(
         (Report::Failed(why), _) => Err(io::Error::other(why)),
         (Report::Processes, _) => Err(io::Error::other("its sandbox was killed")),
         (Report::Misuse(why), _) => Ok((Ending::Misuse(why), None)),
+        // This stands only if the command cannot be run again.
+        (Report::LostFolders(_), _) => Ok((
+            Ending::Misuse("the command renamed too many folders that it was using".into()),
+            None,
+        )),
         (Report::WantedStdin, _) => Ok((Ending::WantedStdin, None)),
         (_, None) => Err(io::Error::other("no descriptor is free")),
         (Report::Exited(code), upper) => Ok((Ending::Exited(code), upper)),
@@ -378,6 +389,7 @@ fn setup_file(
         env: command.env.clone(),
         cwd: command.cwd.clone(),
         hard_links: copied_up.paths(),
+        folders: copied_up.folders(),
         stdin_offset: command.stdin_offset,
         has_stdin: command.stdin.is_some(),
         withholds_stdin: command.withholds_stdin,

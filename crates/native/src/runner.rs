@@ -94,8 +94,10 @@ impl Runner {
                 control,
             )
             .await?;
-            let parted = copied_up.add_parted(&mut output, &*source, command.limits.memory_bytes);
-            if !parted.await.map_err(Error::Source)? {
+            let limit_bytes = command.limits.memory_bytes;
+            let has_lost_folders = copied_up.add_lost_folders(&output, limit_bytes);
+            let parted = copied_up.add_parted(&mut output, &*source, limit_bytes);
+            if !parted.await.map_err(Error::Source)? && !has_lost_folders {
                 return Ok(output);
             }
             // Each run may go on to change another file, so all but the first share one limit.

@@ -127,6 +127,17 @@ fn a_flood_of_shapes_costs_a_user_with_records_nothing_and_any_other_a_bounded_a
     assert!(matches!(index.search("bob"), (false, ..600_000)));
 }
 
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic = "her result is hidden"]
+fn a_flood_of_shapes_hides_no_result_from_a_user_who_has_no_records() {
+    let mut index = MeteredIndex::default();
+    index.add("ada", 0, (0..6_000).map(|number| format!("missing-{number}")));
+    assert!(index.search("bob").0);
+    index.flood(1..21, 5_000);
+    assert!(index.search("bob").0, "her result is hidden");
+}
+
 #[test]
 fn a_parent_folds_in_only_the_record_of_the_result_that_it_joined() {
     let mut index = MeteredIndex::default();

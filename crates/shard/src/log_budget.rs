@@ -22,25 +22,26 @@ const SMALL_BYTES: usize = 8 << 10;
 #[derive(Clone)]
 pub(crate) struct LogBudget {
     room: Arc<Semaphore>,
-    wanted_bytes: Arc<AtomicUsize>,
+    event_bytes: Arc<AtomicUsize>,
 }
 
 /// Room in the log. The leader keeps it until the proposal has committed.
 pub(crate) struct Reservation {
     permit: Option<OwnedSemaphorePermit>,
-    size_bytes: usize,
-    wanted_bytes: Arc<AtomicUsize>,
+    /// Its part of `event_bytes`.
+    counted_bytes: usize,
+    event_bytes: Arc<AtomicUsize>,
 }
 
 impl Drop for Reservation {
     fn drop(&mut self) {
-        self.wanted_bytes.fetch_sub(self.size_bytes, Relaxed);
+        self.event_bytes.fetch_sub(self.counted_bytes, Relaxed);
     }
 }
 
 impl Default for LogBudget {
     fn default() -> Self {
-        Self { room: Arc::new(Semaphore::new(BUDGET_BYTES)), wanted_bytes: Arc::default() }
+        Self { room: Arc::new(Semaphore::new(BUDGET_BYTES)), event_bytes: Arc::default() }
     }
 }
 
@@ -50,11 +51,28 @@ impl LogBudget {
         &self,
         proposal: &P,
     ) -> impl Future<Output = Reservation> + use<P> {
+        self.reserve_for(proposal, false)
+    }
+
+    /// The same, for what a node's session has sent.
+    pub(crate) fn reserve_for_events<P: Serialize>(
+        &self,
+        events: &P,
+    ) -> impl Future<Output = Reservation> + use<P> {
+        self.reserve_for(events, true)
+    }
+
+    fn reserve_for<P: Serialize>(
+        &self,
+        proposal: &P,
+        is_from_session: bool,
+    ) -> impl Future<Output = Reservation> + use<P> {
         let size_bytes = postcard::experimental::serialized_size(proposal).unwrap_or(BUDGET_BYTES);
-        let Self { room, wanted_bytes } = self.clone();
+        let Self { room, event_bytes } = self.clone();
         async move {
-            wanted_bytes.fetch_add(size_bytes, Relaxed);
-            let mut reservation = Reservation { permit: None, size_bytes, wanted_bytes };
+            let counted_bytes = if is_from_session { size_bytes } else { 0 };
+            event_bytes.fetch_add(counted_bytes, Relaxed);
+            let mut reservation = Reservation { permit: None, counted_bytes, event_bytes };
             if size_bytes > SMALL_BYTES {
                 let permit = room.acquire_many_owned(size_bytes.min(BUDGET_BYTES) as u32).await;
                 reservation.permit = permit.ok();
@@ -63,8 +81,8 @@ impl LogBudget {
         }
     }
 
-    /// The size of all the proposals that have room or wait for it, small ones included.
-    pub(crate) fn wanted_bytes(&self) -> usize {
-        self.wanted_bytes.load(Relaxed)
+    /// The size of all nodes' events that have room or wait for it, small ones included.
+    pub(crate) fn event_bytes(&self) -> usize {
+        self.event_bytes.load(Relaxed)
     }
 }

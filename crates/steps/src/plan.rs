@@ -40,6 +40,8 @@ pub struct Action {
     pub name: String,
     /// The program, and its arguments.
     pub args: Vec<String>,
+    /// Its variables, on top of [`Plan::env`].
+    pub env: Vec<(String, String)>,
     /// More paths whose folders are made for it. It need not leave them.
     pub side_outputs: Vec<String>,
     /// The files that it made last time, besides its outputs. Steps that look at one come after it.

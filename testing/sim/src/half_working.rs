@@ -178,3 +178,44 @@ fn quarantined(cluster: &mut SimCluster) -> Result<Vec<RosterEntry>, String> {
     let roster = asked.now_or_never().and_then(Result::ok).ok_or("the client has failed")?;
     Ok(roster.nodes.into_iter().filter(|it| it.quarantined).collect())
 }
+
+/// Open bugs, which `docs/known-issues.md` describes. Each test is expected to fail.
+#[cfg(test)]
+mod open {
+    use super::*;
+    use crate::{cluster::random_shape, node::Layers};
+
+    /// Four nodes with one shard, and its leader.
+    fn start(replica_count: usize) -> (SimCluster, Machine) {
+        let mut shape = random_shape(&mut Rng::seed_from_u64(0), Layers::All, 4);
+        (shape.shard_count, shape.replica_count) = (1, replica_count);
+        let mut cluster = SimCluster::new(0, shape, 0);
+        cluster.run_client("the cluster is bootstrapped", client::bootstrap).unwrap();
+        cluster.run_until("the shard is at full strength", SimCluster::is_healthy).unwrap();
+        cluster.run_for(Duration::from_secs(5));
+        let (victim, _) = leader(&cluster).unwrap();
+        (cluster, victim)
+    }
+
+    fn assert_replaced(mut cluster: SimCluster, victim: Machine) {
+        cluster.run_for(WATCHED_FOR);
+        assert_ne!(leader(&cluster).unwrap().0, victim, "it still leads");
+    }
+
+    #[test]
+    #[should_panic = "it still leads"]
+    fn a_leader_that_only_clients_cannot_dial_is_replaced() {
+        let (cluster, victim) = start(3);
+        cluster.network.drop_dials(cluster.nodes.len(), victim, now() + FOR_GOOD);
+        assert_replaced(cluster, victim);
+    }
+
+    #[test]
+    #[should_panic = "it still leads"]
+    fn a_leader_that_cannot_be_dialled_is_replaced_while_another_of_four_replicas_is_dead() {
+        let (mut cluster, victim) = start(4);
+        cluster.kill((victim + 1) % 4, FOR_GOOD);
+        Faults::drop_new_connections(&cluster, victim, FOR_GOOD);
+        assert_replaced(cluster, victim);
+    }
+}

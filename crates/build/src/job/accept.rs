@@ -8,17 +8,17 @@ use kiln_driver::Finished;
 use kiln_ninja::EdgeId;
 use kiln_steps::News;
 
-use super::{Job, observed::Seen};
+use super::{Job, dates::Dates, observed::Seen};
 use crate::{
     Event,
     build::Fate,
-    disk::{State, just_now_ns, modified_ns},
+    disk::{State, modified_ns},
     error::{At, Error, Result},
     fetch::{Change, Fetched},
     memory::FactId,
     paths::{self, Resolver},
     record::Success,
-    shown::{Conduct, Miss},
+    shown::Conduct,
 };
 
 /// An input that is dated further ahead than this does not pull the time of an output after it.
@@ -60,6 +60,7 @@ impl Job<'_, '_> {
     fn tell_of_wait(&mut self, id: EdgeId, name: &str) {
         self.held.insert(id);
         if let Some(step) = self.build.project.step(id)
+            && !self.fetcher.shown.leaves_out_any(name)
             && self.build.warned.insert(name.into())
         {
             (self.build.tell)(Event::Warning(format!(
@@ -94,6 +95,7 @@ impl Job<'_, '_> {
             self.build.ran_in_vain.extend((!finished.reused).then_some(id));
             return Ok(());
         }
+        let dates = self.dates(id, &fetched).await;
         self.build.forget(id, self.logs)?;
         self.new_links.add(&fetched.changes, &self.fetcher.shown.choice);
         let Fetched { mut messages, changes, .. } = fetched;
@@ -112,12 +114,13 @@ impl Job<'_, '_> {
             Some((place, _)) => failure.push(format!(
                 "{place} was changed during the build, and so was not overwritten; build again"
             )),
-            None => left = self.write(id, changes, !failure.is_empty()).await?,
+            None => left = self.write(id, changes, &dates, !failure.is_empty()).await?,
         }
+        left.keys().for_each(|it| _ = self.build.memory.habits.derived.remove(it));
         let replaced = std::mem::take(&mut self.writer.replaced);
         self.replaced.entry(id).or_default().extend(replaced);
         if failure.is_empty() {
-            match self.succeed(id, &finished, (seen.facts, left), &mut messages) {
+            match self.succeed(id, &finished, (seen.facts, left), &dates, &mut messages) {
                 Err(Error::Refused(why)) => failure.push(why),
                 other => other?,
             }
@@ -127,7 +130,6 @@ impl Job<'_, '_> {
             true if !self.build.ran_in_vain.contains(&id) => Fate::Reused,
             _ => Fate::Ran,
         };
-        failure.extend(seen.misses.iter().map(|miss| format!("it looked for {miss}")));
         self.build.report(id, fate, &messages, &failure);
         Ok(())
     }
@@ -139,7 +141,9 @@ impl Job<'_, '_> {
         seen: &mut Seen,
         fetched: &Fetched,
     ) -> bool {
+        let has_lacked_blanks = self.has_lacked_blanks(seen);
         if self.has_lacked_times(id, finished, seen, fetched)
+            || has_lacked_blanks
             || self.order.is_void(finished.step)
             || self.new_links.matter_to(&seen.facts, &fetched.changes, &self.build.memory)
         {
@@ -147,14 +151,11 @@ impl Job<'_, '_> {
         }
         let failure = failure_of(finished);
         let is_unstorable = failure.iter().any(|why| UNSTORABLE.iter().any(|it| why.contains(it)));
-        if is_unstorable || self.lacks_odd_name(&seen.facts) {
-            let facts = seen.facts.iter().map(|&it| self.build.memory.fact(it));
-            let read = facts.filter(|it| matches!(it.1, State::File { .. } | State::Listing(_)));
-            self.build.returned.insert(id, read.map(|it| it.0.into()).collect());
-            return true;
-        }
-        self.is_sent_back(id, seen, fetched, failure.is_some())
-            || failure.is_some() && self.is_put_off(id)
+        let is_unfit =
+            is_unstorable || self.lacks_odd_name(&seen.facts) || self.lacks_real_path(&seen.facts);
+        self.is_sent_back(id, (seen, fetched), failure.is_some(), is_unfit)
+            || failure.is_some()
+                && (self.wants_old_output(id, seen, fetched) || self.is_put_off(id))
     }
 
     fn has_lacked_times(
@@ -174,64 +175,31 @@ impl Job<'_, '_> {
             saw: &seen.facts,
             changes: &fetched.changes,
             has_run_before: step.is_some_and(|it| self.logs.commands.get(it.name).is_some()),
-            has_listed_less: !seen.unlisted.is_empty(),
         };
         self.build.learn_habits(id, conduct, &self.fetcher.shown)
+            || !finished.also_after.is_empty() && self.has_seen_old_times(id, seen, fetched)
     }
 
-    /// Whether the step must run again, on this machine or with more to see. It says why.
-    fn is_sent_back(
-        &mut self,
-        id: EdgeId,
-        seen: &mut Seen,
-        fetched: &Fetched,
-        has_failed: bool,
-    ) -> bool {
-        let in_scripts = self.paths_in_scripts(&seen.facts);
+    /// Whether a step that goes by times found a file that this job has made since they were sent.
+    /// Its own do not count, or steps that share a log would each need a job.
+    fn has_seen_old_times(&self, id: EdgeId, seen: &Seen, fetched: &Fetched) -> bool {
+        let own = AHashSet::from_iter(fetched.changes.iter().map(|it| it.0.as_str()));
+        let facts = seen.facts.iter().map(|&it| self.build.memory.fact(it));
+        let mut files = facts.filter(|it| matches!(it.1, State::File { .. })).map(|it| it.0);
+        self.build.project.step(id).is_some_and(|it| self.build.goes_by_times(it))
+            && files.any(|it| self.writer.changed.contains(it) && !own.contains(it))
+    }
+
+    /// Whether a step that failed gets another try, in which it sees its old outputs.
+    fn wants_old_output(&mut self, id: EdgeId, seen: &Seen, fetched: &Fetched) -> bool {
         let (build, shown) = (&mut *self.build, &self.fetcher.shown);
-        let Some(step) = build.project.step(id) else { return true };
-        let messages = String::from_utf8_lossy(if has_failed { &fetched.messages } else { &[] });
-        let words = [&*step.command.line, &messages].into_iter().flat_map(paths::words);
-        let words = words.chain(in_scripts.iter().map(String::as_str));
-        seen.misses = shown.sharpen(std::mem::take(&mut seen.misses), words);
-        let mut warn = |place: &str, text: String| {
-            if build.warned.insert(place.into()) {
-                (build.tell)(Event::Warning(format!("{} {text}", step.name)));
-            }
-        };
-        for miss in &seen.unlisted {
-            warn(&miss.place, format!("listed a folder without {miss}"));
-        }
-        let facts = || seen.facts.iter().map(|&it| build.memory.fact(it));
-        let files =
-            facts().filter(|it| matches!(it.1, State::File { .. })).map(|it| it.0.to_owned());
-        let repository = Vec::from_iter(seen.misses.iter().flat_map(Miss::repository_parts));
-        let installs =
-            !seen.misses.is_empty() && [step.rule(), step.name].concat().contains("install");
-        let uses_scratch = || {
-            seen.misses.is_empty()
-                && paths::words(&step.command.line).any(|it| shown.is_scratch(it))
-        };
-        if !repository.is_empty() {
-            build.returned.insert(id, files.chain(repository).collect());
-        } else if fetched.elsewhere.is_some() || installs || uses_scratch() {
-            build.returned.insert(id, files.chain(fetched.elsewhere.clone()).collect());
-        } else if !has_failed && !seen.misses.is_empty() {
-            for miss in &seen.misses {
-                warn(&miss.place, format!("runs on this machine, because it looked for {miss}"));
-            }
-            build.returned.insert(id, Vec::new());
-            build.unfathomed.insert(id);
-        } else {
-            let is_old = |place| shown.hidden.contains(place) && modified_ns(place).is_some();
-            let is_written = |place| fetched.changes.iter().any(|it| it.0 == place);
-            let is_wanted = |place| messages.contains(paths::split(place).1) && !is_written(place);
-            let mut missing = facts().filter(|it| *it.1 == State::Missing).map(|it| it.0);
-            return has_failed
-                && missing.any(|it| is_old(it) && is_wanted(it))
-                && build.retried.insert(id);
-        }
-        true
+        let messages = String::from_utf8_lossy(&fetched.messages);
+        let is_old = |place| shown.hidden.contains(place) && modified_ns(place).is_some();
+        let is_written = |place| fetched.changes.iter().any(|it| it.0 == place);
+        let is_wanted = |place| messages.contains(paths::split(place).1) && !is_written(place);
+        let facts = seen.facts.iter().map(|&it| build.memory.fact(it));
+        let mut missing = facts.filter(|it| *it.1 == State::Missing).map(|it| it.0);
+        missing.any(|it| is_old(it) && is_wanted(it)) && build.retried.insert(id)
     }
 
     /// Makes a step's changes, and those that Ninja makes before it runs one.
@@ -239,6 +207,7 @@ impl Job<'_, '_> {
         &mut self,
         id: EdgeId,
         changes: Vec<(String, Change)>,
+        dates: &Dates,
         has_failed: bool,
     ) -> Result<Left> {
         let (build, writer, mut left) = (&*self.build, &mut self.writer, Left::new());
@@ -284,14 +253,19 @@ impl Job<'_, '_> {
                     if staged.is_none() && (build.disk.state(&place) != state || is_parted()) {
                         staged = Some(self.fetcher.stage(&place, &object, executable).await?);
                     }
-                    let put =
-                        staged.map(|it| writer.put_file(&place, &it, object.handle, just_now_ns()));
+                    // Until links are joined, a new name must be newer than a source.
+                    let time_ns = dates.times_ns.get(&place).filter(|_| !linked.contains(&place));
+                    let time_ns = time_ns.copied().unwrap_or(writer.latest_ns);
+                    let put = staged.map(|it| writer.put_file(&place, &it, object.handle, time_ns));
                     put.transpose().map(|_| state)
                 }
             };
             self.sightings.forget(&build.mapping.outward(&place));
             let state = state.at(&place)?;
             left.insert(place, state);
+        }
+        for (place, &time_ns) in &dates.times_ns {
+            writer.date(place, time_ns).at(place)?;
         }
         for folder in writer.made_folders.drain(..) {
             left.insert(folder.clone(), build.disk.state(&folder));
@@ -306,6 +280,7 @@ impl Job<'_, '_> {
         id: EdgeId,
         finished: &Finished,
         (mut saw, mut left): (Vec<FactId>, Left),
+        dates: &Dates,
         messages: &mut Vec<u8>,
     ) -> Result<()> {
         let build = &mut *self.build;
@@ -313,10 +288,11 @@ impl Job<'_, '_> {
         let discovered = build.consume_lists(step, messages)?;
         let inputs_ns = self.input_times.newest_ns(&build.project, step, &discovered);
         let is_endless = self.survey.status(id).is_endless;
-        let now_ns = just_now_ns();
+        let now_ns = self.writer.latest_ns;
         let time_ns = if inputs_ns < now_ns + MAX_LEAD_NS { now_ns.max(inputs_ns) } else { now_ns };
         for place in step.files().map(|it| self.resolver.place(it)) {
-            let is_old = is_endless || modified_ns(&place).is_some_and(|it| it < inputs_ns);
+            let is_old = is_endless && !dates.times_ns.contains_key(&place)
+                || modified_ns(&place).is_some_and(|it| it < inputs_ns);
             let state = left.get(&place);
             let is_rewritten = matches!(state, Some(State::File { .. }));
             if modified_ns(&place).is_none() || state.is_none() {
@@ -325,7 +301,7 @@ impl Job<'_, '_> {
             // The sandbox does not say whether a step touched a folder.
             let is_touched =
                 left[&place] == State::Folder || is_rewritten && left[&place] != State::Missing;
-            if is_touched && is_old && !step.command.restat {
+            if is_touched && is_old && !step.command.restat && !dates.chosen.contains(&place) {
                 self.writer.touch(&place, time_ns).at(&place)?;
             }
         }

@@ -6,7 +6,7 @@ use ahash::{AHashMap, AHashSet};
 use kiln_ninja::EdgeId;
 
 use super::Job;
-use crate::{build::Fate, disk::State, error::Result, memory::FactId, paths, project::Project};
+use crate::{build::Fate, disk::State, error::Result, memory::FactId, paths};
 
 /// The names that are expected in each folder, with the steps that are to make them or something in them.
 type Expected = AHashMap<String, AHashMap<String, Vec<EdgeId>>>;
@@ -106,7 +106,7 @@ impl Job<'_, '_> {
             let saw = build.past(step).into_iter().flat_map(|it| it.saw.iter());
             for &maker in saw.flat_map(|it| &makers[it as usize]) {
                 let needs =
-                    needs.entry(maker).or_insert_with(|| with_ancestors(&build.project, maker));
+                    needs.entry(maker).or_insert_with(|| build.project.with_ancestors(maker));
                 if !needs.contains(&step.id) {
                     premature.insert(step.id);
                     if !awaited.contains(&maker) {
@@ -153,12 +153,4 @@ fn makers_of((place, state): (&str, &State), expected: &Expected) -> Vec<EdgeId>
         }
         _ => expected.get(folder).and_then(|it| it.get(name)).cloned().unwrap_or_default(),
     }
-}
-
-fn with_ancestors(project: &Project, id: EdgeId) -> AHashSet<EdgeId> {
-    let (mut found, mut unvisited) = (AHashSet::from([id]), vec![id]);
-    while let Some(id) = unvisited.pop() {
-        unvisited.extend(project.before(id).filter(|&it| found.insert(it)));
-    }
-    found
 }

@@ -1,6 +1,8 @@
 //! Sends the stale steps to the cluster as one job, and takes in their results as they end.
 
 mod accept;
+mod back;
+mod dates;
 mod guess;
 mod later;
 mod links;
@@ -18,6 +20,7 @@ use kiln_client::Client;
 use kiln_driver::{Finished, Follower};
 use kiln_ninja::{EdgeId, PathId};
 
+use dates::DerivedTimes;
 pub use later::Delays;
 use links::NewLinks;
 use observed::Sightings;
@@ -29,6 +32,7 @@ use crate::{
     build::Build,
     error::{At, Error, Result},
     fetch::{Fetched, Fetcher},
+    here::Returned,
     logs::Logs,
     memory::FactId,
     paths::Resolver,
@@ -64,6 +68,7 @@ struct Job<'a, 'b> {
     /// The paths that each file spells out, if it is one of the project's scripts.
     script_paths: AHashMap<FactId, Vec<String>>,
     input_times: InputTimes,
+    derived_times: DerivedTimes,
     resolver: Resolver,
     /// The steps that each dyndep file amends.
     dyndep_users: BTreeMap<PathId, Vec<EdgeId>>,
@@ -84,7 +89,7 @@ impl Build<'_> {
             choice.lacks_program_of(&step.command.line)
                 || !step.files().all(|it| choice.has(&resolver.place(it)))
         });
-        let staying = Vec::from_iter(staying.map(|it| (it.id, Vec::new())));
+        let staying = Vec::from_iter(staying.map(|it| (it.id, Returned::for_good())));
         let has_any = !staying.is_empty();
         self.returned.extend(staying);
         has_any
@@ -105,6 +110,7 @@ impl Build<'_> {
         if self.may_guess && self.image.is_none() && self.options.image.is_none() {
             (self.image, self.old_capture) = capture::recall(client).await.unzip();
         }
+        self.sent_folders.clone_from(&choice.folders);
         let shown = Arc::new(self.show(choice, survey, &edges));
         let plan = self.plan(survey, &edges, &shown, logs);
         let writer = Writer::begin(shown.clone(), self.disk.clone()).await?;
@@ -140,6 +146,7 @@ impl Build<'_> {
             sightings: Sightings::default(),
             script_paths: AHashMap::new(),
             input_times: InputTimes::default(),
+            derived_times: DerivedTimes::default(),
             resolver,
             is_outgrown: false,
             is_misguessed: false,
@@ -169,6 +176,7 @@ impl Job<'_, '_> {
     async fn follow(&mut self, mut follower: Follower) -> Result<bool> {
         let (mut fetches, mut has_ended) = (FuturesOrdered::new(), false);
         let (interrupt, mut has_any) = (self.build.interrupt.clone(), false);
+        let runs_on = self.build.doubts_failures;
         while !(has_ended && fetches.is_empty() || self.is_outgrown || self.is_misguessed) {
             tokio::select! {
                 biased;
@@ -181,6 +189,9 @@ impl Job<'_, '_> {
                     let (finished, fetched) = fetched.at(&self.build.project.folder)??;
                     self.take_in(finished, fetched).await?;
                     has_any = true;
+                    if runs_on && self.build.failures_left() == Some(0) {
+                        return Ok(false);
+                    }
                 }
             }
         }

@@ -3,6 +3,7 @@
 use std::{fs, path::Path};
 
 use ahash::AHashMap;
+use kiln_format::times::LeftTime;
 
 use super::Job;
 use crate::{
@@ -10,7 +11,7 @@ use crate::{
     environment::SEARCH_MARKER,
     memory::FactId,
     paths,
-    shown::{Miss, Misses, in_users_home, is_system, paths_in_script},
+    shown::{Miss, Misses, in_users_home, paths_in_script},
 };
 
 /// The letters with which the sandbox says what a step found.
@@ -23,7 +24,13 @@ const MISSING: u8 = b'm';
 
 /// What each row of the sandbox's lists means here. Most are common to many steps.
 #[derive(Default)]
-pub struct Sightings(AHashMap<Vec<u8>, (Option<FactId>, Option<Miss>)>);
+pub struct Sightings(AHashMap<Vec<u8>, Sighting>);
+
+#[derive(Clone, Default)]
+struct Sighting {
+    fact: Option<FactId>,
+    misses: Vec<Miss>,
+}
 
 impl Sightings {
     /// To be called when the build has changed what is at a step's `path`.
@@ -41,22 +48,26 @@ pub struct Seen {
     /// Those of files that it only came across in a listing.
     pub unread: Vec<FactId>,
     pub misses: Misses,
-    /// What was left out of the folders that it listed.
-    pub unlisted: Misses,
+    /// The folders that it listed, and from which something was left out.
+    pub incomplete: Vec<String>,
 }
 
 impl Job<'_, '_> {
     pub(super) fn read_observed(&mut self, rows: &[u8]) -> Seen {
         let mut seen = Seen::default();
-        for row in rows.split(|&it| it == 0).filter(|it| !it.is_empty()) {
-            let (fact, miss) = self.sightings.0.get(row).cloned().unwrap_or_else(|| {
-                let sighting = self.sight(row[0], &String::from_utf8_lossy(&row[1..]));
-                self.sightings.0.insert(row.into(), sighting.clone());
-                sighting
-            });
+        let is_sighting = |row: &&[u8]| row.first().is_some_and(|&it| it != LeftTime::LETTER);
+        for row in rows.split(|&it| it == 0).filter(is_sighting) {
+            let Sighting { fact, misses } =
+                self.sightings.0.get(row).cloned().unwrap_or_else(|| {
+                    let sighting = self.sight(row[0], &String::from_utf8_lossy(&row[1..]));
+                    self.sightings.0.insert(row.into(), sighting.clone());
+                    sighting
+                });
             seen.facts.extend(fact);
             seen.unread.extend(fact.filter(|_| row[0] == UNREAD));
-            if row[0] == LISTED { &mut seen.unlisted } else { &mut seen.misses }.extend(miss);
+            let incomplete = fact.filter(|_| row[0] == LISTED && !misses.is_empty());
+            seen.incomplete.extend(incomplete.map(|it| self.build.memory.fact(it).0.into()));
+            seen.misses.extend(misses);
         }
         seen
     }
@@ -90,6 +101,13 @@ impl Job<'_, '_> {
         })
     }
 
+    /// Whether a step looked for the folder of `--map-path` where this machine has it.
+    pub(super) fn lacks_real_path(&self, facts: &[FactId]) -> bool {
+        let Some((mapped, _)) = &self.build.mapping.0 else { return false };
+        let mut facts = facts.iter().map(|&it| self.build.memory.fact(it));
+        facts.any(|(place, state)| *state == State::Missing && paths::is_within(mapped, place))
+    }
+
     /// Whether something other than the build has replaced the folder at `place`, or one above it.
     pub(super) fn is_swapped(&self, place: &str) -> bool {
         let scanned = &self.fetcher.shown.scanned;
@@ -114,18 +132,20 @@ impl Job<'_, '_> {
         names
     }
 
-    fn sight(&mut self, kind: u8, path: &str) -> (Option<FactId>, Option<Miss>) {
+    fn sight(&mut self, kind: u8, path: &str) -> Sighting {
         let (build, shown) = (&*self.build, &self.fetcher.shown);
         let path = build.mapping.inward(&format!("/{path}"));
         let place = in_users_home(&path).unwrap_or_else(|| path.clone());
         let is_search = paths::parent(&place) == SEARCH_MARKER;
         let is_in_other_image =
-            ![MISSING, LISTED].contains(&kind) || is_system(&place) || is_search;
-        if !shown.has_own_image && is_in_other_image && !shown.choice.has(&place) {
-            return (None, None);
+            ![MISSING, LISTED].contains(&kind) || shown.is_other_images(&place) || is_search;
+        let is_sent = || shown.choice.has(&place) || shown.blank_at(&place).is_some();
+        if !shown.has_own_image && is_in_other_image && !is_sent() {
+            return Sighting::default();
         }
         self.is_outdated |= shown.is_outdated_at(&place);
         self.is_misguessed |= self.is_outdated || shown.is_unexpected(&place);
+        let mut misses = Vec::new();
         let (state, miss) = match kind {
             MISSING if is_search => (build.disk.state(&place), shown.miss_at(&place)),
             MISSING => (State::Missing, shown.miss_at(&path)),
@@ -135,8 +155,8 @@ impl Job<'_, '_> {
                     let names = self.as_sent(&place, names);
                     self.is_misguessed |=
                         names.iter().any(|it| shown.is_unexpected(&paths::join(&place, it)));
-                    let miss = shown.miss_in(&path, &names);
-                    (State::Listing(names), miss)
+                    misses = shown.misses_in(&path, &names);
+                    (State::Listing(names), None)
                 }
                 other => (other, None),
             },
@@ -150,8 +170,10 @@ impl Job<'_, '_> {
             },
         };
         // What was not sent would seem to have appeared, in every build.
-        let is_fact = kind != MISSING || miss.is_none() && !place.ends_with(PYTHON_CACHE);
-        let miss = miss.or_else(|| shown.missed_library(&place));
-        (is_fact.then(|| self.build.memory.add_fact(&place, state)), miss)
+        let is_unsent = kind == MISSING && (miss.is_some() || place.ends_with(PYTHON_CACHE));
+        misses.extend(miss.or_else(|| shown.missed_library(&place)));
+        misses.extend([FILE, LISTED].contains(&kind).then(|| shown.blank_opened(&path)).flatten());
+        let fact = (is_search || !is_unsent).then(|| self.build.memory.add_fact(&place, state));
+        Sighting { fact, misses }
     }
 }

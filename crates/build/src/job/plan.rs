@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, fs};
 
 use ahash::{AHashMap, AHashSet};
+use kiln_format::times::LIST_TIMES;
 use kiln_ninja::EdgeId;
 use kiln_steps::{Action, Plan};
 
@@ -58,6 +59,9 @@ impl Build<'_> {
             old_capture: self.old_capture,
             expected: self.guess(survey, edges),
             timed: timed.map(|it| it.id).collect(),
+            derived: memory.habits.derived.clone(),
+            listed: memory.habits.listed.clone(),
+            blanks: Default::default(),
             times_ns: Default::default(),
             fixtures: Default::default(),
             withheld: Default::default(),
@@ -107,7 +111,7 @@ impl Build<'_> {
                 .collect(),
             steps,
             pools: self.project.manifest.pools().iter().map(|it| it.depth).collect(),
-            max_failures: self.failures_left().unwrap_or(0),
+            max_failures: self.failures_left().filter(|_| !self.doubts_failures).unwrap_or(0),
         }
     }
 
@@ -150,6 +154,7 @@ impl Build<'_> {
         Action {
             name: outward(step.name),
             args: vec!["/bin/sh".into(), "-c".into(), with_one_stream(&line)],
+            env: Vec::from_iter(self.may_set_times(step).then(|| (LIST_TIMES.into(), "1".into()))),
             side_outputs: command.depfile.as_deref().map(outward).into_iter().collect(),
             past_outputs: self.past_outputs(step).map(outward).collect(),
             given_files: response.map(|(path, text)| (outward(path), outward(text))).collect(),

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use ahash::AHashSet;
+use kiln_format::times::spells_a_comparison;
 use kiln_ninja::EdgeId;
 use kiln_steps::Times;
 use serde::{Deserialize, Serialize};
@@ -29,8 +30,12 @@ const ARCHIVERS: [(&str, &str); 3] = [("cmake", "-E rm "), ("ar", "qc "), ("ranl
 #[derive(Default, Serialize, Deserialize)]
 pub struct Habits {
     goes_by_times: BTreeSet<String>,
-    /// The steps that listed a folder from which something was left out.
-    listed_less: BTreeSet<String>,
+    /// The folders that a step listed while something was left out of them. They get blanks.
+    pub listed: BTreeSet<String>,
+    /// The files that steps have made on this machine from something private.
+    pub derived: BTreeSet<String>,
+    /// The steps that ran on this machine for want of something that `--dir` can add.
+    pub saw_less: BTreeSet<String>,
     /// What `--dir` named then.
     dirs: Vec<String>,
 }
@@ -43,7 +48,6 @@ pub struct Conduct<'a> {
     pub changes: &'a [(String, Change)],
     /// Whether either tool has run it in this build folder.
     pub has_run_before: bool,
-    pub has_listed_less: bool,
 }
 
 /// A link would otherwise seem to compare times if two of its response files were empty.
@@ -60,6 +64,7 @@ fn only_links(command: &str) -> bool {
 impl Build<'_> {
     pub(crate) fn goes_by_times(&self, step: Step) -> bool {
         self.memory.habits.goes_by_times.contains(step.name)
+            || spells_a_comparison(&step.command.line)
     }
 
     /// A compiler is not checked, since its headers' pages would then not be shared between steps.
@@ -73,18 +78,19 @@ impl Build<'_> {
         }
     }
 
+    /// Whether it may do more than run a compiler, whose files might as well have one time.
+    pub(crate) fn may_set_times(&self, step: Step) -> bool {
+        let line = &step.command.line;
+        self.times_for(step) != Times::Derived || line.contains(['&', ';']) && !only_links(line)
+    }
+
     /// Notes a step's habits. Returns whether it must run again with real times.
     pub(crate) fn learn_habits(&mut self, id: EdgeId, conduct: Conduct, shown: &Shown) -> bool {
         let Some(step) = self.project.step(id) else { return false };
         let goes_by_times =
             conduct.compares_times || self.has_kept_an_output(step, &conduct, shown);
-        let habits = &mut self.memory.habits;
-        for (steps, is_one) in [
-            (&mut habits.goes_by_times, goes_by_times),
-            (&mut habits.listed_less, conduct.has_listed_less),
-        ] {
-            _ = if is_one { steps.insert(step.name.into()) } else { steps.remove(step.name) };
-        }
+        let steps = &mut self.memory.habits.goes_by_times;
+        _ = if goes_by_times { steps.insert(step.name.into()) } else { steps.remove(step.name) };
         goes_by_times && !shown.timed.contains(&id)
     }
 
@@ -121,12 +127,12 @@ impl Build<'_> {
         !kept.is_empty()
     }
 
-    /// Makes the steps that listed less than is here stale, if they may now be shown more.
+    /// Makes the steps that saw less than is here stale, if they may now be shown more.
     pub(crate) fn note_dirs(&mut self) {
         let habits = &mut self.memory.habits;
         if habits.dirs != self.options.dirs {
             habits.dirs.clone_from(&self.options.dirs);
-            self.memory.steps.retain(|name, _| !habits.listed_less.contains(name));
+            self.memory.steps.retain(|name, _| !habits.saw_less.remove(name));
         }
     }
 }

@@ -4,7 +4,7 @@
 //! below it that the step's command, a script that it read or its error message spells out take its
 //! place. What tools read in passing counts only if it is spelled out.
 
-use std::{collections::BTreeSet, fmt, fs, path::Path};
+use std::{collections::BTreeSet, fmt, fs, os::unix::fs::MetadataExt, path::Path};
 
 use rustix::fs::{Access, access};
 
@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     environment::{SEARCH_MARKER, find_program, local_libraries},
-    paths::{self, Resolver, has_any_within, is_within},
+    paths::{self, Resolver, is_within},
 };
 
 const SCRIPT_ENDINGS: [&str; 11] =
@@ -39,6 +39,8 @@ pub struct Miss {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
     Exact,
+    /// A program or a folder of libraries that a search path leads to.
+    Tool,
     /// The step wanted something in this folder, which holds much else.
     Broad,
     /// It counts only if the step names it, or something below it.
@@ -58,15 +60,53 @@ impl Miss {
             _ => Vec::new(),
         }
     }
+
+    /// Whether what a step makes with it may be private. The step spells out the files in `named`,
+    /// and may read those in `guessed`.
+    pub fn may_be_secret(&self, named: &BTreeSet<String>, guessed: &[String]) -> bool {
+        let is_inside = |it: &&String| is_within(it, &self.place);
+        let has_private_name = |place: &String| {
+            let mut below = paths::ancestors(place).take_while(|it| is_within(it, &self.place));
+            below.any(|it| is_private(it, is_folder(it)) && !it.ends_with("/.git"))
+        };
+        let is_program = |it| fs::metadata(it).is_ok_and(|it| it.mode() & 0o100 != 0);
+        let is_named = named.iter().any(|it| is_inside(&it));
+        let is_tool = self.kind == Kind::Tool || named.iter().filter(is_inside).any(is_program);
+        matches!(self.why, Some(Withheld::Private | Withheld::Derived | Withheld::Ignored))
+            || guessed.iter().filter(is_inside).any(has_private_name)
+            || self.why.is_none() && !is_tool && is_personal(&self.place, is_named)
+    }
 }
 
 impl Shown {
     /// What it means that a step found nothing at `path`.
     pub fn miss_at(&self, path: &str) -> Option<Miss> {
-        let (folder, name) = paths::split(path);
-        if folder == SEARCH_MARKER {
-            return self.missed_program(name);
+        match (paths::split(path), self.blank_at(path)) {
+            ((SEARCH_MARKER, name), _) => self.missed_program(name),
+            (_, Some(blank)) => fs::symlink_metadata(path).ok().and(self.lack_of(blank)),
+            _ => self.lack_of(path),
         }
+    }
+
+    /// What it means that a step read or listed `place`, if that is a blank.
+    pub fn blank_opened(&self, place: &str) -> Option<Miss> {
+        let miss = self.lack_of(self.blank_at(place)?)?;
+        // Git does not list its folder. A step that does may copy the tokens in it.
+        let is_copied = miss.why == Some(Withheld::Repository) && is_folder(place);
+        Some(Miss { why: if is_copied { Some(Withheld::Private) } else { miss.why }, ..miss })
+    }
+
+    /// The blanks that a change to `place` was made to, instead of the real things.
+    pub fn blanks_changed(&self, place: &str, is_removed: bool) -> Misses {
+        let blanks = self.blanks.read();
+        let below = blanks.range(paths::join(place, "")..);
+        let below = below.take_while(|it| is_removed && is_within(it, place));
+        blanks.get(place).into_iter().chain(below).filter_map(|it| self.lack_of(it)).collect()
+    }
+
+    /// What this machine has at `path`, if that was not sent.
+    fn lack_of(&self, path: &str) -> Option<Miss> {
+        let name = paths::split(path).1;
         let why = self.withheld.read().get(path).copied();
         if why.is_some() {
             return Some(Miss { place: path.into(), why, kind: Kind::Exact });
@@ -86,31 +126,32 @@ impl Shown {
         Some(Miss { place, why, kind })
     }
 
-    /// The first thing that a step did not see when it listed `folder`.
-    pub fn miss_in(&self, folder: &str, names: &[String]) -> Option<Miss> {
+    /// What a step did not see when it listed `folder`, which has these names here.
+    pub fn misses_in(&self, folder: &str, names: &[String]) -> Vec<Miss> {
+        let is_sent = self.choice.has(folder);
         // Compilers list these to find other tools.
-        if !self.choice.has(folder) && (folder == "/opt" || is_within(folder, "/usr")) {
-            return None;
-        }
-        let paths = names.iter().map(|name| paths::join(folder, name));
-        let paths = paths.filter(|it| self.choice.has(folder) || !is_captured(it));
-        let misses = paths.filter_map(|it| self.miss_at(&it));
-        let mut misses = misses.filter(|it| it.kind != Kind::InPassing);
-        misses.find(|it| matches!(it.why, None | Some(Withheld::Ignored | Withheld::Private)))
+        let has_tools = folder == "/opt" || is_within(folder, "/usr");
+        let counts = |it: &String| {
+            (is_sent || !is_captured(it) && (!has_tools || self.is_beside_project(it)))
+                && self.blank_at(it).is_none()
+        };
+        let paths = names.iter().map(|name| paths::join(folder, name)).filter(counts);
+        let misses = paths.filter_map(|it| self.lack_of(&it));
+        let misses = misses.filter(|it| it.kind != Kind::InPassing);
+        misses.map(|it| Miss { kind: Kind::Exact, ..it }).collect()
     }
 
     /// Replaces each vague miss with the paths below it that are among `words`.
     pub fn sharpen<'a>(&self, misses: Misses, words: impl Iterator<Item = &'a str>) -> Misses {
         let (mut sharp, vague): (Misses, Misses) =
-            misses.into_iter().partition(|it| it.kind == Kind::Exact);
+            misses.into_iter().partition(|it| matches!(it.kind, Kind::Exact | Kind::Tool));
         let mut resolver = Resolver::new(&self.build_folder);
         let is_missed = |place: &str| {
             self.is_scratch(place) || vague.iter().any(|it| is_within(place, &it.place))
         };
         for word in words {
-            let in_home = ["~/", "$HOME/", "${HOME}/"].iter().find_map(|it| word.strip_prefix(it));
-            let place = match HOME.as_ref().zip(in_home) {
-                Some((home, rest)) => paths::join(home, rest),
+            let place = match expand_home(word) {
+                Some(place) => place,
                 None if word.starts_with("../") && !vague.is_empty() => resolver.place(word),
                 None if is_missed(word) => word.into(),
                 None => continue,
@@ -138,12 +179,7 @@ impl Shown {
     }
 
     pub(super) fn is_shown(&self, place: &str) -> bool {
-        let leads_to_sent =
-            || [&self.choice.folders, &self.choice.loose].map(|it| has_any_within(it, place));
-        // Another image is meant to differ from this machine.
-        self.choice.has(place)
-            || !self.has_own_image && is_system(place)
-            || leads_to_sent().contains(&true)
+        self.choice.has(place) || self.is_other_images(place) || self.leads_to_sent(place)
     }
 
     /// The library that a program here would have loaded in place of the system's at `place`.
@@ -157,19 +193,23 @@ impl Shown {
             local_libraries().into_iter().map(|it| resolver.place(&paths::join(&it, name)));
         let place = places.find(|it| Path::new(it).exists());
         let place = place.filter(|it| !is_system(it) && !self.choice.has(it))?;
-        Some(Miss { place: paths::parent(&place).into(), why: None, kind: Kind::Exact })
+        Some(Miss { place: paths::parent(&place).into(), why: None, kind: Kind::Tool })
     }
 
     fn missed_program(&self, name: &str) -> Option<Miss> {
         let place = find_program(name).filter(|it| !is_system(it) && !self.choice.has(it))?;
-        self.has_own_image.then_some(Miss { place, why: None, kind: Kind::Exact })
+        self.has_own_image.then_some(Miss { place, why: None, kind: Kind::Tool })
     }
+}
+
+pub fn script_ending(place: &str) -> Option<&str> {
+    place.rsplit_once('.').map(|it| it.1).filter(|it| SCRIPT_ENDINGS.contains(it))
 }
 
 /// The words of a script that could lead out of the project. Other files have none.
 pub fn paths_in_script(place: &str, is_executable: bool) -> Vec<String> {
-    let ending = paths::split(place).1.rsplit_once('.').map(|it| it.1);
-    let is_script = (is_executable || ending.is_none_or(|it| SCRIPT_ENDINGS.contains(&it)))
+    let has_no_ending = !paths::split(place).1.contains('.');
+    let is_script = (is_executable || has_no_ending || script_ending(place).is_some())
         && fs::metadata(place).is_ok_and(|it| it.is_file() && it.len() <= MAX_SCRIPT_BYTES);
     let text = is_script.then(|| fs::read_to_string(place).ok()).flatten().unwrap_or_default();
     let code = text.lines().filter(|it| !it.trim_start().starts_with('#'));
@@ -178,6 +218,30 @@ pub fn paths_in_script(place: &str, is_executable: bool) -> Vec<String> {
         .filter(|it| it.starts_with(['/', '~', '$', '.']) && it.contains('/'))
         .map(String::from)
         .collect()
+}
+
+/// The files that these words name. A step that gave up early has not looked at them all.
+pub fn named_files<'a>(words: impl Iterator<Item = &'a str>, folder: &str) -> BTreeSet<String> {
+    let mut resolver = Resolver::new(folder);
+    let places = words.map(|it| resolver.place(expand_home(it).as_deref().unwrap_or(it)));
+    places.filter(|it| !is_system(it) && Path::new(it).is_file()).collect()
+}
+
+/// The path that a shell would make of a word, if that begins with the home folder.
+fn expand_home(word: &str) -> Option<String> {
+    let rest = ["~/", "$HOME/", "${HOME}/"].iter().find_map(|it| word.strip_prefix(it))?;
+    Some(paths::join(HOME.as_ref()?, rest))
+}
+
+/// Whether it is in the home folder. Tools find their own files in the hidden folders there, so most
+/// of those count only if the step names the place.
+fn is_personal(place: &str, is_named: bool) -> bool {
+    let top = paths::ancestors(place).find(|it| HOME.as_deref() == Some(paths::parent(it)));
+    top.is_some_and(|top| {
+        let name = paths::split(top).1;
+        let is_for_tools = name == ".config" || name.starts_with('.') && !is_private(top, true);
+        is_named || !is_for_tools || !is_folder(top)
+    })
 }
 
 fn is_captured(place: &str) -> bool {
@@ -200,6 +264,7 @@ impl fmt::Display for Miss {
             None | Some(Withheld::Unexpected) => "",
             Some(Withheld::Ignored) => ", because a .kilnignore names it",
             Some(Withheld::Private | Withheld::Repository) => ", because it may be private",
+            Some(Withheld::Derived) => ", because it was made from what may be private",
             Some(Withheld::OtherBuild) => ", because it is another build folder",
             Some(Withheld::Unreadable) => {
                 return write!(

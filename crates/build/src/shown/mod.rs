@@ -1,7 +1,9 @@
 //! What steps are shown of this machine, and what is kept from them.
 
+mod blanks;
 pub mod capture;
 mod choose;
+mod derived;
 mod habits;
 mod missed;
 mod outside;
@@ -16,9 +18,10 @@ use std::{
 
 use ahash::AHashSet;
 pub use choose::{Choice, is_system};
+pub use derived::Census;
 pub use habits::{Conduct, Habits};
 use kiln_ninja::EdgeId;
-pub use missed::{Miss, Misses, paths_in_script};
+pub use missed::{Miss, Misses, named_files, paths_in_script, script_ending};
 pub use outside::in_users_home;
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Access, FileType, Stat, access};
@@ -36,6 +39,8 @@ pub const REPOSITORIES: [&str; 4] = [".git", ".hg", ".jj", ".svn"];
 pub enum Withheld {
     Ignored,
     Private,
+    /// A step made it on this machine, from something private.
+    Derived,
     Repository,
     OtherBuild,
     Unreadable,
@@ -50,6 +55,12 @@ pub struct Shown {
     pub hidden: AHashSet<String>,
     /// What steps make, which no ignore file leaves out.
     pub made: BTreeSet<String>,
+    /// The files that are [`Withheld::Derived`].
+    pub derived: BTreeSet<String>,
+    /// The folders that get blanks.
+    pub listed: BTreeSet<String>,
+    /// The places of those blanks, once they are sent.
+    pub blanks: RwLock<BTreeSet<String>>,
     /// Kiln's own folders and credential.
     pub own: Vec<String>,
     /// Whether the image is a capture of this machine.
@@ -91,6 +102,10 @@ impl Shown {
         }
         if self.expected.as_ref().is_some_and(|it| !it.contains(place)) {
             self.withheld.write().insert(place.into(), Withheld::Unexpected);
+            return false;
+        }
+        if !is_folder && self.derived.contains(place) && !self.choice.requested.contains(place) {
+            self.withheld.write().insert(place.into(), Withheld::Derived);
             return false;
         }
         let inherited = || self.opened.read().get(folder).copied();
@@ -139,6 +154,21 @@ impl Shown {
     fn is_fixture(&self, place: &str) -> bool {
         let in_view = paths::ancestors(place).take_while(|it| !paths::split(it).1.starts_with('.'));
         in_view.map(paths::parent).any(|it| self.fixtures.read().contains(it))
+    }
+
+    /// Whether something that is sent is at `place`, or below it.
+    fn leads_to_sent(&self, place: &str) -> bool {
+        has_any_within(&self.choice.folders, place) || has_any_within(&self.choice.loose, place)
+    }
+
+    /// Whether something of this name is beside what was sent.
+    pub fn leaves_out_any(&self, name: &str) -> bool {
+        let (blanks, tops) =
+            (self.blanks.read(), self.choice.folders.iter().chain(&self.choice.loose));
+        let above = tops.flat_map(|it| paths::ancestors(it)).filter(|it| !self.choice.has(it));
+        let mut unsent = above.chain(blanks.iter().map(String::as_str));
+        unsent.any(|it| Path::new(it).join(name).exists())
+            || self.withheld.read().keys().any(|it| paths::split(it).1 == name)
     }
 
     /// Whether less, or something older, may have been sent than a step should see.

@@ -3,7 +3,11 @@
 //! The sandbox reports a failed lookup only as far as its first missing name. In a stand-in, that
 //! name says what the step wanted. Everybody gets the same ones, so results are still shared.
 
-use super::{Shown, choose::HOME};
+use super::{
+    Shown,
+    choose::{HOME, is_broad},
+    is_system,
+};
 use crate::{
     disk::PYTHON_CACHE,
     environment::{SCRATCH, SEARCH_MARKER, STEP_HOME},
@@ -91,13 +95,32 @@ impl Shown {
     /// Whether a failed lookup of `path` counts only if the step spells it out.
     pub(super) fn is_read_in_passing(&self, path: &str) -> bool {
         let is_images = !self.has_own_image && ["/opt", "/var"].contains(&path);
-        is_images || self.is_tools_own(path) || is_among(path, &READ_IN_PASSING)
+        is_images
+            || self.is_tools_own(path)
+            || is_among(path, &READ_IN_PASSING) && !self.is_beside_project(path)
     }
 
     /// The settings of another image's tools are not those of this machine's.
     fn is_tools_own(&self, path: &str) -> bool {
         let is_setting = path.strip_prefix(STEP_HOME).is_some_and(|it| it.starts_with("/."));
-        is_setting && !self.has_own_image || path.contains(PYTHON_CACHE) || is_among(path, &CACHES)
+        let is_usually = is_setting && !self.has_own_image || is_among(path, &CACHES);
+        is_usually && !self.is_beside_project(path) || path.contains(PYTHON_CACHE)
+    }
+
+    /// A project may be kept where there are usually only the system's files, as in `/dev/shm`. What
+    /// is beside it there is the user's.
+    pub(super) fn is_beside_project(&self, path: &str) -> bool {
+        let (folder, build) = (paths::parent(path), &self.build_folder);
+        if let Some(place) = in_users_home(path) {
+            return is_within(build, &place);
+        }
+        let is_passed = is_among(folder, &READ_IN_PASSING) || is_among(folder, &CACHES);
+        is_passed && self.leads_to_sent(folder) || is_within(build, folder) && !is_broad(folder)
+    }
+
+    /// Whether steps take `place` from an image that is meant to differ from this machine.
+    pub fn is_other_images(&self, place: &str) -> bool {
+        !self.has_own_image && is_system(place) && !self.is_beside_project(place)
     }
 
     /// Whether `path` is in the sandbox's own scratch folder, where nothing is observed or kept.

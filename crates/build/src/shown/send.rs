@@ -11,10 +11,13 @@ use kiln_format::{
     times::{PathKey, row},
 };
 use kiln_objects::Progress;
-use kiln_types::{Handle, Item, Object, ObjectKind, TreeEntry};
+use kiln_types::{Handle, Item, NATIVE_LABEL, Object, ObjectKind, TreeEntry};
 use rustix::fs::FileType;
 
-use super::{Shown, Withheld};
+use super::{
+    Shown, Withheld,
+    blanks::{Blanks, graft},
+};
 use crate::{
     disk::{modified_ns, nanoseconds},
     error::{At, Error, Result, from_cluster},
@@ -22,9 +25,11 @@ use crate::{
     stale::LinkedFile,
 };
 
-const UPLOADS_AT_ONCE: usize = 16;
+pub(super) const UPLOADS_AT_ONCE: usize = 16;
 /// No result that counts has seen this name, since listing its folder disproves the guess.
 const UNSENT: &str = ".kiln-unsent";
+const NOT_NATIVE: &str = "no node or pool of this cluster runs native programs; \
+    start one that does with `kiln cluster up --native`, or ask its operator";
 
 /// `image` is a handle or a folder. Without one, this machine is captured.
 pub async fn store_image(
@@ -34,12 +39,22 @@ pub async fn store_image(
 ) -> Result<Object> {
     let progress = |it: Progress| progress(it.read_bytes);
     let object = match image.map(|it| it.parse::<Handle>().or(Err(it))) {
+        None if lacks_native_nodes(client).await => return Err(Error::Refused(NOT_NATIVE.into())),
         None => client.capture_image(progress).await?.object,
         Some(Ok(handle)) => client.resolve(handle).await?,
         Some(Err(path)) => client.put_image(path.as_ref(), progress).await?.object,
     };
     let is_folder = object.handle.kind == ObjectKind::Tree;
     is_folder.then_some(object).ok_or(Error::Refused("an image must be a folder or a tree".into()))
+}
+
+/// A capture takes minutes, and the job would be refused only then.
+async fn lacks_native_nodes(client: &Client) -> bool {
+    client.status().await.is_ok_and(|status| {
+        let pools = status.pools.iter().map(|it| &it.labels);
+        !status.nodes.iter().map(|it| &it.labels).chain(pools).any(|it| it.contains(NATIVE_LABEL))
+            && status.nodes.iter().all(|it| it.wire_version.is_some())
+    })
 }
 
 impl Shown {
@@ -59,6 +74,8 @@ impl Shown {
             .try_collect::<Vec<_>>();
         let (image, mut folders, loose, nothing) =
             tokio::try_join!(image, send_folders, send_loose, put_tree(client, BTreeMap::new()))?;
+        let blanks = self.send_blanks(client).await?;
+        let loose = loose.into_iter().chain(self.add_blanks(client, &blanks, &mut folders).await?);
         // Which of a step's trees are equal is part of its key, so a guess must not make any so.
         for (place, tree) in folders.iter_mut().filter(|it| it.1.handle == nothing.handle) {
             if self
@@ -76,7 +93,7 @@ impl Shown {
         let links =
             links.iter().map(|it| (paths::split(&it.0), Item::Symlink(mapping.outward(it.1))));
         let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for ((folder, name), item) in loose.into_iter().chain(links) {
+        for ((folder, name), item) in loose.chain(links) {
             groups.entry(folder).or_default().push((name.to_owned(), item));
         }
         for (folder, entries) in groups {
@@ -93,6 +110,32 @@ impl Shown {
             BTreeMap::from_iter(folders.into_iter().map(|it| (mapping.outward(&it.0), it.1)));
         let times = self.send_times(client, mapping).await?;
         Ok(Inputs { image, folders: folders.into_iter().collect(), times })
+    }
+
+    /// Puts blanks in the trees of the folders that are sent. Returns the others, with their folders
+    /// and names.
+    async fn add_blanks<'a>(
+        &self,
+        client: &Client,
+        blanks: &'a Blanks,
+        trees: &mut BTreeMap<String, Object>,
+    ) -> Result<Vec<((&'a str, &'a str), Item)>> {
+        let (mut inner, mut loose) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for (place, item) in blanks {
+            match paths::ancestors(place).find(|it| trees.contains_key(*it)) {
+                Some(top) => {
+                    let path = place[top.len()..].trim_start_matches('/');
+                    inner.entry(top).or_default().push((path, item));
+                }
+                None => loose.push((paths::split(place), item.clone())),
+            }
+        }
+        for (top, tree) in trees {
+            if let Some(items) = inner.remove(&**top) {
+                *tree = graft(client, tree, items).await?;
+            }
+        }
+        Ok(loose)
     }
 
     /// The rows for the files that have names in several trees, none of which can say so.
@@ -172,7 +215,7 @@ async fn send_loose(client: &Client, place: &str) -> Result<Item> {
     Ok(Item::File { object: put(client, client.local_path(place.as_ref())).await?, executable })
 }
 
-async fn put_tree(client: &Client, entries: BTreeMap<String, Item>) -> Result<Object> {
+pub(super) async fn put_tree(client: &Client, entries: BTreeMap<String, Item>) -> Result<Object> {
     let entries = entries.into_iter().map(|(name, item)| TreeEntry { name, item }).collect();
     let store = client.store().labelled("a build's single files");
     Ok(store.put_tree(entries).await.map_err(from_cluster)?.object)

@@ -54,6 +54,8 @@ pub struct Status {
     may_change_nothing: bool,
     /// It comes after a stale step, if only in order.
     pub waits: bool,
+    /// Ninja would run it, even if nothing before it ran.
+    pub is_due: bool,
     /// Ninja would run it in every build.
     pub is_endless: bool,
     /// Something that it saw or left has changed.
@@ -185,7 +187,7 @@ impl Build<'_> {
             return Ok(Status { is_stale: lacks_source, is_endless, ..Status::default() });
         };
         let Judgement { is_stale, generated_inputs } = times.judge(step)?;
-        let past = self.past(step);
+        let (past, is_due) = (self.past(step), is_stale);
         // A generator's inputs are not observed, and its first run is not Kiln's.
         let verdict = match (facts.filter(|_| !step.command.generator), past) {
             (None, _) => Verdict::Holds,
@@ -206,19 +208,25 @@ impl Build<'_> {
             Some(_) => {
                 matches!(verdict, Verdict::AddedTo | Verdict::Replaced)
                     && self.end_counts.get(&id) < Some(&MAX_ENDS)
-                    && !self.runs_here(step)
+                    && (!self.runs_here(step) || self.follows_a_repeat(id))
             }
         };
         let is_endless =
             (is_stale || self.fates.contains_key(&id)) && past.is_some_and(|it| it.is_endless);
         Ok(Status {
             is_stale,
+            is_due,
             is_endless,
             is_disproved,
             may_change_nothing,
             generated_inputs,
             ..Status::default()
         })
+    }
+
+    fn follows_a_repeat(&self, id: EdgeId) -> bool {
+        let is_repeated = |it: &EdgeId| *it != id && self.end_counts.get(it) > Some(&1);
+        self.project.with_ancestors(id).iter().any(is_repeated)
     }
 
     /// Marks the steps that use what stale steps make.

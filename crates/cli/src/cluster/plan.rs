@@ -57,6 +57,13 @@ pub struct ClusterShape {
     set: Vec<ConfigOverride>,
 }
 
+impl ClusterShape {
+    /// Whether any flag but `--native` was given.
+    pub(super) fn has_settings(&self) -> bool {
+        self.shards.is_some() || self.replicas.is_some() || !self.set.is_empty()
+    }
+}
+
 pub fn run(context: &Context, folder: &ClusterFolder, args: PlanArgs) -> Result<()> {
     let dir = folder.path().display();
     ensure!(

@@ -286,6 +286,12 @@ fn reopen(folder: &ClusterFolder, args: &UpArgs) -> Result<ClusterFile> {
             last.name
         ));
     }
+    if args.shape.has_settings() || args.transient > 0 || args.disk_budget.or(args.memory).is_some()
+    {
+        note(format!(
+            "this cluster exists, and keeps its settings; to change a node, edit its file in {dir}/config"
+        ));
+    }
     Ok(file)
 }
 

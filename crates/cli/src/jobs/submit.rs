@@ -35,7 +35,7 @@ pub struct JobArgs {
     /// Runs the root task only on a node with this label. May be repeated.
     #[arg(long)]
     label: Vec<String>,
-    /// The root task's memory limit, such as 256MiB. No task gets over 4GiB.
+    /// The root task's memory limit, such as 256MiB. Only a native program can use over 4GiB.
     #[arg(long, value_parser = units::bytes, value_name = "SIZE")]
     memory: Option<u64>,
     /// The root task's limit on compute time, such as 30s.

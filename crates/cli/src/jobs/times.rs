@@ -3,7 +3,7 @@
 //! Real times are always right, but keep other checkouts from reusing a result. So a result under
 //! derived times stands if their order cannot have mattered. `journal/file-times.md` has the alternatives.
 
-use kiln_client::times::Variant;
+use kiln_client::times::{Variant, spells_a_comparison};
 
 /// Programs that always go by files' order. Naming them only saves the runs that would show it.
 const COMPARERS: [&str; 6] = ["make", "gmake", "ninja", "cmake", "meson", "rsync"];
@@ -60,7 +60,7 @@ impl TimesChoice {
         let line = || std::iter::once(name).chain(words.iter().map(String::as_str));
         let times = match times {
             Times::Auto if is_compiler(name) => Times::Content,
-            Times::Auto if line().any(names_comparer) => Times::Real,
+            Times::Auto if names_comparer(&Vec::from_iter(line()).join(" ")) => Times::Real,
             // The first word counts too, for a program that holds several tools.
             Times::Auto if line().take(2).any(is_compiler) => Times::Content,
             times => times,
@@ -85,10 +85,10 @@ impl TimesChoice {
     }
 }
 
-/// A word may be a shell's script.
-fn names_comparer(word: &str) -> bool {
-    let mut parts = word.split(|it: char| it.is_whitespace() || ";&|()".contains(it));
-    parts.any(|part| COMPARERS.contains(&program_of(part)))
+/// The line may hold a shell's script.
+fn names_comparer(line: &str) -> bool {
+    let mut parts = line.split(|it: char| it.is_whitespace() || ";&|()".contains(it));
+    spells_a_comparison(line) || parts.any(|part| COMPARERS.contains(&program_of(part)))
 }
 
 /// A compiler's name may have a target before it and a version after it.
@@ -110,6 +110,14 @@ fn only_well_known_programs_are_judged_by_their_names() {
         (&["llvm.wasm", "clang", "a.c"], content),
         (&["make", "gcc"], real),
         (&["sh", "-c", "cd a&&/usr/bin/make -j4"], real),
+        (&["sh", "-c", "cmp a b || [ a -nt b ]"], real),
+        (&["find", "/in", "-mtime", "-1"], real),
+        (&["find", "/in", "-cmin", "-60"], real),
+        (&["find", "a", "-newermm", "b"], real),
+        (&["cp", "-u", "a", "b"], real),
+        (&["sh", "-c", "cd a&&/bin/cp -ru a b"], real),
+        (&["tar", "c", "-N", "2020-06-01", "a"], real),
+        (&["sh", "-c", "cp --recursive a b; sort -u b"], auto),
         (&["sh", "-c", "gcc a.c"], auto),
         (&["./build-gcc", "a.cc"], auto),
     ] {

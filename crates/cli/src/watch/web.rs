@@ -124,7 +124,8 @@ fn answer(report: Result<Value>) -> Result<Json<Value>, (StatusCode, String)> {
 }
 
 fn read_token(path: &Path) -> Result<AccessToken> {
-    let read = || anyhow::Ok(fs::read_to_string(path)?.trim().parse()?);
+    let read =
+        || anyhow::Ok(fs::read_to_string(path)?.trim_start_matches('\u{feff}').trim().parse()?);
     read().with_context(|| format!("cannot use the token in {}", path.display()))
 }
 

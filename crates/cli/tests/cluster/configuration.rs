@@ -132,3 +132,13 @@ fn a_json_log_has_one_object_on_every_line() {
     assert!(events.iter().all(|it| it["timestamp"].is_string() && it["level"].is_string()));
     assert!(events.iter().any(|it| it["message"] == "started" && it["name"] == "n0"), "{log}");
 }
+
+#[test]
+fn a_cluster_that_exists_says_that_it_takes_no_new_settings() {
+    let cluster = Cluster::start_with("--nodes 1");
+    for (command, is_noted) in [("cluster up --set native=true", true), ("cluster up", false)] {
+        let mut up = cluster.kiln(&words(command));
+        assert!(up.finish().0);
+        assert_eq!(up.stderr().contains("keeps its settings"), is_noted, "{}", up.stderr());
+    }
+}

@@ -36,6 +36,7 @@ mod nesting;
 mod ninja;
 mod objects;
 mod observation;
+mod open;
 mod operating;
 mod order;
 mod pools;

@@ -106,7 +106,9 @@ fn the_dashboard_and_the_alerts_use_only_metrics_that_exist() {
 fn metrics_are_served_only_to_a_request_that_has_the_token() {
     const TOKEN: &str = "0123456789abcdef0123456789abcdef";
     let cluster = Cluster::start();
-    let (user, token) = (cluster.path("prometheus"), cluster.write("token", TOKEN));
+    let user = cluster.path("prometheus");
+    // This is how some editors on Windows save it.
+    let token = cluster.write("token", format!("\u{feff}{TOKEN}\r\n"));
     cluster.kiln(&["cluster", "add-user", "prometheus", "-o", &user]).ok();
     let web = cluster.kiln(&["web", "--cluster", &user, "--token-file", &token]);
     wait_until("it has printed its link", || web.stdout().ends_with('\n'));

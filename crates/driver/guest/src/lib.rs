@@ -85,7 +85,8 @@ impl Driver<'_> {
         let mut args = start.action.args.iter();
         let mut command = Command::native(self.image, args.next().map_or("", |program| program));
         command.arg0(start.action.task_name()).args(args).current_dir(&self.plan.cwd).observe(true);
-        command.envs(self.plan.env.iter().map(|(name, value)| (name, value)));
+        let env = self.plan.env.iter().chain(&start.action.env);
+        command.envs(env.map(|(name, value)| (name, value)));
         for (path, tree) in &start.mounts {
             command.mount(path, self.objects.tree(*tree));
         }

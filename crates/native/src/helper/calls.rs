@@ -27,7 +27,11 @@ pub(super) enum Answer {
 }
 
 /// An error ends the command.
-pub(super) fn answer_next(listener: &Listener, setup: &Setup) -> Result<(), Report> {
+pub(super) fn answer_next(
+    listener: &Listener,
+    setup: &Setup,
+    lost_folders: &mut Vec<String>,
+) -> Result<(), Report> {
     let Ok(call) = listener.receive() else { return Ok(()) };
     let [a, b, c, d, e, _] = call.data.args;
     let give = |address, bytes: &[u8], result| {
@@ -35,6 +39,7 @@ pub(super) fn answer_next(listener: &Listener, setup: &Setup) -> Result<(), Repo
             sys::write_memory(call.pid, address, bytes).is_ok_and(|it| it == bytes.len());
         Answer::Return(if is_written { Ok(result) } else { Err(Errno::FAULT) })
     };
+    let mut rename = |from, to, flags| rename::answer(call.pid, from, to, flags, lost_folders);
     let answer = match call.data.nr.into() {
         libc::SYS_uname => give(a, &uname(), 0),
         libc::SYS_sysinfo => give(a, &sysinfo(setup.memory_bytes), 0),
@@ -47,10 +52,10 @@ pub(super) fn answer_next(listener: &Listener, setup: &Setup) -> Result<(), Repo
             _ = fs::metadata(format!("/proc/{PROCESSES}/{}/fd/{}", call.pid, a as i32));
             Answer::Proceed
         }
-        libc::SYS_renameat2 => rename::answer(call.pid, (a as i32, b), (c as i32, d), e as u32)?,
-        SYS_RENAMEAT => rename::answer(call.pid, (a as i32, b), (c as i32, d), 0)?,
+        libc::SYS_renameat2 => rename((a as i32, b), (c as i32, d), e as u32)?,
+        SYS_RENAMEAT => rename((a as i32, b), (c as i32, d), 0)?,
         // All that is left is `rename`, which not every architecture has.
-        _ => rename::answer(call.pid, (libc::AT_FDCWD, a), (libc::AT_FDCWD, b), 0)?,
+        _ => rename((libc::AT_FDCWD, a), (libc::AT_FDCWD, b), 0)?,
     };
     let (val, error, flags) = match answer {
         Answer::Return(Ok(value)) => (value, 0, 0),

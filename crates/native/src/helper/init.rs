@@ -29,7 +29,7 @@ use rustix::{
     },
 };
 
-use super::{calls, filter, mounts, proc::Processes, stdin::StdinPipe};
+use super::{calls, filter, mounts, proc::Processes, rename, stdin::StdinPipe};
 use crate::{
     error::Doing,
     platform,
@@ -101,6 +101,9 @@ fn supervise(
     };
     let listener = confine(file.is_some() && !setup.has_stdin)?;
     setup.hard_links.iter().for_each(|paths| crate::hard_links::copy_up(paths));
+    if let Err(report) = setup.folders.iter().try_for_each(|it| rename::copy_up(it)) {
+        return Ok(((report, None), outside.upper));
+    }
     let started = start(&setup, stdin, writers)?;
     started.map_or(Ok(()), |first| finish_start(first, outside.processes))?;
     for view in &setup.retired_views {
@@ -108,12 +111,16 @@ fn supervise(
         _ = statat(&outside.views, view.to_string(), AtFlags::empty());
     }
     drop(outside.views);
+    let mut lost_folders = Vec::new();
     let report = match started {
-        Ok(first) => serve(&setup, &listener, first, readers, pipe)?,
+        Ok(first) => serve(&setup, &listener, first, readers, pipe, &mut lost_folders)?,
         Err(code) => Report::Exited(code),
     };
     sys::kill_all_others();
     while !matches!(wait(WaitOptions::empty()), Err(Errno::CHILD)) {}
+    if !lost_folders.is_empty() {
+        return Ok(((Report::LostFolders(lost_folders), None), outside.upper));
+    }
     let offset = file.map(|mut it| it.stream_position()).transpose()?;
     // The view is not told of a seek.
     let is_wanted = !setup.has_stdin && offset != setup.stdin_offset;
@@ -187,6 +194,7 @@ fn serve(
     first: Pid,
     readers: &[OwnedFd; 2],
     mut stdin: Option<StdinPipe>,
+    lost_folders: &mut Vec<String>,
 ) -> io::Result<Report> {
     let mut signals = File::from(sys::child_signals()?);
     let mut open_streams = Vec::from_iter(readers);
@@ -213,7 +221,7 @@ fn serve(
         let mut still_open = fds[2..].iter().map(|it| it.revents().is_empty());
         open_streams.retain(|_| still_open.next() == Some(true));
         if !fds[0].revents().is_empty()
-            && let Err(report) = calls::answer_next(listener, setup)
+            && let Err(report) = calls::answer_next(listener, setup, lost_folders)
         {
             return Ok(report);
         }

@@ -2,11 +2,14 @@
 //!
 //! An overlay that is mounted without privilege refuses to, with `EXDEV`. So process 1 first
 //! replaces such a folder with a new one that has the same contents. A process that has the old
-//! folder open, or works in it, is left with one that has been removed.
+//! folder open, or works in it, is left with one that has been removed. Such a command runs again, with
+//! the folder replaced before it starts.
 
 use std::{
     ffi::{CStr, CString},
+    fs,
     os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
+    path::{Path, PathBuf},
 };
 
 use rustix::{
@@ -24,6 +27,9 @@ const FOLDER: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 /// The new folder's name until it is full. It is not random, since looking it up is recorded.
 const SPARE_NAME: &CStr = c".kiln-3f1c9a7e52d448b6";
 
+/// The paths must fit in one report. A later run finds the rest.
+const MAX_LOST_BYTES: usize = 16 << 10;
+
 /// A name in a folder.
 struct Place {
     folder: OwnedFd,
@@ -31,11 +37,13 @@ struct Place {
 }
 
 /// Each path is given as in `renameat`: a descriptor, and an address in the memory of `pid`.
+/// `lost_folders` gets the path of each folder that this takes from a process.
 pub(super) fn answer(
     pid: u32,
     from: (i32, u64),
     to: (i32, u64),
     flags: u32,
+    lost_folders: &mut Vec<String>,
 ) -> std::result::Result<Answer, Report> {
     let is_exchange = flags & libc::RENAME_EXCHANGE != 0;
     let from = Place::find(pid, from).filter(|it| is_exchange || it.is_folder());
@@ -46,15 +54,45 @@ pub(super) fn answer(
     let mut renamed = rename();
     for place in [Some(&from), is_exchange.then_some(&to)].into_iter().flatten() {
         if renamed == Err(Errno::XDEV) && place.is_folder() && !place.is_mount() {
-            // Half of the folder may have moved by now, so the command cannot go on.
-            remake(place.folder.as_fd(), &place.name).map_err(|error| {
-                let why = format!("the folder {:?} could not be renamed: {error}", place.name);
-                if is_shortage(&error.into()) { Report::Failed(why) } else { Report::Misuse(why) }
-            })?;
+            if lost_folders.iter().map(|it| it.len() + 2).sum::<usize>() < MAX_LOST_BYTES
+                && let Some(path) = place.path().filter(|it| is_in_use(it))
+            {
+                lost_folders.push(path.to_string_lossy().into());
+            }
+            remake(place.folder.as_fd(), &place.name).map_err(|it| give_up(&place.name, it))?;
             renamed = rename();
         }
     }
     Ok(Answer::Return(renamed.map(|()| 0)))
+}
+
+/// Replaces an input folder before the command starts, so that the kernel can later rename it.
+pub(super) fn copy_up(path: &str) -> std::result::Result<(), Report> {
+    let (parent, name) = path.rsplit_once('/').unwrap_or_default();
+    let name = CString::new(name).unwrap_or_default();
+    let replace = || {
+        let parent = open(format!("{parent}/"), FOLDER, Mode::empty())?;
+        let before = fstat(&parent)?;
+        remake(parent.as_fd(), &name)?;
+        restore(parent, &before)
+    };
+    replace().map_err(|it| give_up(&name, it))
+}
+
+/// Half of the folder may have moved by now, so the command cannot go on.
+fn give_up(name: &CStr, error: Errno) -> Report {
+    let why = format!("the folder {name:?} could not be renamed: {error}");
+    if is_shortage(&error.into()) { Report::Failed(why) } else { Report::Misuse(why) }
+}
+
+/// Whether any of the command's processes works in this folder or one below it, or has that open.
+fn is_in_use(folder: &Path) -> bool {
+    let list = |it: PathBuf| fs::read_dir(it).into_iter().flatten().flatten().map(|it| it.path());
+    let is_own = |it: &PathBuf| ["1", "self", "thread-self"].iter().any(|name| it.ends_with(name));
+    list(format!("/proc/{PROCESSES}").into())
+        .filter(|process| !is_own(process))
+        .flat_map(|process| list(process.join("fd")).chain([process.join("cwd")]))
+        .any(|link| link.read_link().is_ok_and(|it| it.starts_with(folder)) && link.is_dir())
 }
 
 impl Place {
@@ -82,6 +120,11 @@ impl Place {
 
     fn at(&self) -> (BorrowedFd<'_>, &CStr) {
         (self.folder.as_fd(), &self.name)
+    }
+
+    fn path(&self) -> Option<PathBuf> {
+        let link = format!("/proc/{PROCESSES}/self/fd/{}", self.folder.as_raw_fd());
+        Some(fs::read_link(link).ok()?.join(self.name.to_str().ok()?))
     }
 
     fn is_folder(&self) -> bool {
@@ -136,7 +179,10 @@ fn unlock(parent: BorrowedFd, name: &CStr) -> Result<Stat> {
     // It may not be readable yet, and `fchmod` refuses a descriptor that is only a path.
     let folder = open_folder(parent, name, FOLDER | OFlags::PATH)?;
     let before = fstat(&folder)?;
-    chmod(format!("/proc/{PROCESSES}/self/fd/{}", folder.as_raw_fd()), Mode::RWXU)?;
+    // No folder is locked before the command starts, when there is no /proc yet.
+    if !Mode::from_raw_mode(before.st_mode).contains(Mode::RWXU) {
+        chmod(format!("/proc/{PROCESSES}/self/fd/{}", folder.as_raw_fd()), Mode::RWXU)?;
+    }
     Ok(before)
 }
 

@@ -34,6 +34,8 @@ pub(crate) struct Found {
     /// Whether process 1 has finished opening a standard input that is withheld.
     pub(super) is_stdin_open: bool,
     pub(super) own_bytes: u64,
+    /// When it began, if the times that it leaves are to be listed.
+    pub(super) lists_times_since_ns: Option<i64>,
 }
 
 pub(super) struct Node {
@@ -113,6 +115,7 @@ impl Found {
             linked_names: Vec::new(),
             is_stdin_open: false,
             own_bytes: 0,
+            lists_times_since_ns: None,
         }
     }
 

@@ -13,6 +13,7 @@ mod files;
 mod found;
 mod hard_links;
 mod layout;
+mod left_times;
 mod observed;
 mod proc;
 mod server;
@@ -31,7 +32,7 @@ use std::{
 use bytes::Bytes;
 use kiln_format::{
     hard_links::TABLE,
-    times::{PathKey, UNDATED_NS, Variant, time_in_row},
+    times::{LIST_TIMES, PathKey, UNDATED_NS, Variant, time_in_row},
 };
 use kiln_observation::{ObjectId, PAGE_LEN, Recorder};
 use kiln_types::{Item, Object};
@@ -49,6 +50,7 @@ use self::{
 };
 pub(crate) use self::{
     found::{Found, Index},
+    left_times::Dated,
     proc::{OWN_LINKS, PROCESSES},
     server::{OpenView, Server},
 };
@@ -116,7 +118,10 @@ impl View {
             prefix: "".into(),
             tables: Vec::new(),
         };
-        let top = Node::folder(TOP, top);
+        let mut found = Found::new(recorder, Node::folder(TOP, top));
+        if command.lists_observed && command.env.iter().any(|it| it.0 == LIST_TIMES) {
+            found.list_times();
+        }
         Ok(Self {
             source,
             runtime: Handle::current(),
@@ -124,7 +129,7 @@ impl View {
             proc: Proc::new(processor, command.limits),
             lists_observed: command.lists_observed,
             between_mounts,
-            found: Mutex::new(Some(Found::new(recorder, top))),
+            found: Mutex::new(Some(found)),
             halt: Mutex::default(),
             halted: CancellationToken::new(),
             reads: Semaphore::new(READS_AT_ONCE),
@@ -176,7 +181,12 @@ impl View {
             (Content::Inherited, _) if parent == 0 && name != ROOT => {
                 return self.look_up_withheld(name);
             }
-            (Content::Inherited, _) if name == TABLE => return Ok(None),
+            // Only a listing tells a user's entry from a table.
+            (Content::Inherited, Some(tree))
+                if name == TABLE && !self.observe_listing(tree).await?.contains_key(TABLE) =>
+            {
+                return Ok(None);
+            }
             (Content::Inherited, Some(tree)) => {
                 (Some(self.observe(tree, name).await?), folder.terms, false)
             }

@@ -3,14 +3,14 @@
 use bytes::Bytes;
 
 use super::{
-    Found, Halt,
+    Dated, Found, Halt,
     found::{Body, Index},
 };
 
 impl Found {
     /// A letter, a path and a NUL for each name that was looked up, as `docs/tools.md`
-    /// describes. The list may take `room_bytes`.
-    pub(crate) fn observed(&self, room_bytes: u64) -> Result<Bytes, Halt> {
+    /// describes, and then the times of `dated`. The list may take `room_bytes`.
+    pub(crate) fn observed(&self, dated: &[Dated], room_bytes: u64) -> Result<Bytes, Halt> {
         let (mut rows, mut size_bytes) = (Vec::new(), 0);
         let mut add = |letter: char, path: &str| {
             rows.push(format!("{letter}{path}\0"));
@@ -34,6 +34,13 @@ impl Found {
             }
         }
         rows.sort_unstable_by(|a, b| a[1..].cmp(&b[1..]));
+        for row in self.time_rows(dated) {
+            size_bytes += (size_of::<String>() + 2 * row.len()) as u64;
+            if size_bytes > room_bytes {
+                return Err(Halt::Memory);
+            }
+            rows.push(row + "\0");
+        }
         Ok(rows.concat().into())
     }
 

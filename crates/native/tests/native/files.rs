@@ -10,6 +10,7 @@ tests![
     all_that_a_command_does_to_its_files_comes_back,
     a_folder_of_the_inputs_can_be_renamed,
     a_renamed_folder_keeps_the_modes_and_times_of_all_that_is_in_it,
+    a_process_keeps_an_input_folder_that_is_renamed_while_it_is_in_use,
     the_root_has_the_time_of_any_other_mounted_folder,
     holes_take_no_memory_and_are_reported,
     mounts_nest_and_only_what_leads_to_them_is_kept_under_tmp,
@@ -79,6 +80,23 @@ async fn a_renamed_folder_keeps_the_modes_and_times_of_all_that_is_in_it() {
     let expected = "src/a removed|src/z/|src/z/b/|src/z/b/c: 1|src/z/e/|src/z/e/f: 3|src/z/new/|\
                     src/z/shut/|src/z/shut/d: 2";
     assert_eq!(changes(&job.sh(script).succeed().await).join("|"), expected);
+}
+
+async fn a_process_keeps_an_input_folder_that_is_renamed_while_it_is_in_use() {
+    let job = async || Job::start().await.files(&[("a/b/c", "1"), ("d/e", "2")]);
+    let cases = [
+        ("cd d; mv ../d ../z; ls", "e\n"),
+        ("cd a/b; mv /src/a /src/z; ls; pwd -P", "c\n/src/z/b\n"),
+        ("exec 3<d; mv d z; ls /dev/fd/3/", "e\n"),
+        ("stat -c %Y /; mv /src /z; ls", "946684800\na\nd\n"),
+        // Only the second run gets as far as the second folder.
+        ("cd d; mv ../d ../z; cat e && cd ../a && mv ../a ../y && ls", "2b\n"),
+    ];
+    for (script, expected) in cases {
+        assert_eq!(printed(job().await.sh(script)).await, expected, "{script}");
+    }
+    let output = job().await.sh("cd d; mv ../d ../z; printf 3 >new").succeed().await;
+    assert_eq!(changes(&output).join("|"), "src/d removed|src/z/|src/z/e: 2|src/z/new: 3");
 }
 
 async fn the_root_has_the_time_of_any_other_mounted_folder() {

@@ -1,13 +1,15 @@
-//! Known faults. Each test passes only while its fault is there.
+//! Open bugs, which `docs/known-issues.md` describes. Each test passes only while its bug is there.
 
-use kiln_native::Ending;
+use kiln_native::{Ending, Limit};
 
-use crate::Job;
+use crate::{Job, printed};
 
 tests![
     a_killed_process_stays_until_its_paused_owner_answers_it,
-    a_process_loses_its_working_folder_if_that_was_an_input_and_is_renamed,
-    a_signal_can_interrupt_a_call_that_process_1_answers
+    a_signal_can_interrupt_a_call_that_process_1_answers,
+    proc_has_the_wrong_type,
+    a_process_that_waits_in_a_renamed_input_folder_never_ends,
+    a_renamed_input_folder_has_another_inode_number
 ];
 
 /// It can never run again, but it keeps its memory.
@@ -17,19 +19,6 @@ async fn a_killed_process_stays_until_its_paused_owner_answers_it() {
     assert!(status.contains("SigPnd:\t0000000000000100"), "it has not been killed: {status}");
 }
 
-/// The script succeeds outside the sandbox.
-async fn still_fails(script: &str, error: &str) {
-    let job = Job::start().await.files(&[("d/f", "")]).with_python();
-    let output = job.program(&["python3", "-SBc", script]).run().await;
-    assert_eq!(output.ending, Ending::Exited(1), "if this is fixed, make it an ordinary test");
-    assert!(String::from_utf8_lossy(&output.stderr).contains(error), "{:?}", output.stderr);
-}
-
-async fn a_process_loses_its_working_folder_if_that_was_an_input_and_is_renamed() {
-    let script = "import os; os.chdir('d'); os.rename('../d', '../e'); open('f')";
-    still_fails(script, "FileNotFoundError").await;
-}
-
 /// This takes a handler without `SA_RESTART`, and a signal before process 1 has taken the call.
 async fn a_signal_can_interrupt_a_call_that_process_1_answers() {
     let script = "import os, signal\n\
@@ -37,5 +26,28 @@ async fn a_signal_can_interrupt_a_call_that_process_1_answers() {
                   signal.setitimer(signal.ITIMER_REAL, 2e-4, 2e-4)\n\
                   try: [os.rename('d/f', 'd/f') for _ in range(1000000)]\n\
                   finally: signal.setitimer(signal.ITIMER_REAL, 0)";
-    still_fails(script, "InterruptedError").await;
+    let job = Job::start().await.files(&[("d/f", "")]).with_python();
+    let output = job.program(&["python3", "-SBc", script]).run().await;
+    assert_eq!(output.ending, Ending::Exited(1), "if this is fixed, make it an ordinary test");
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    assert!(stderr.contains("InterruptedError"), "{stderr}");
+}
+
+async fn proc_has_the_wrong_type() {
+    let kind = printed(Job::start().await.sh("stat -fc %T /proc")).await;
+    assert!(kind.starts_with("fuse"), "if this is fixed, make it an ordinary test");
+}
+
+async fn a_process_that_waits_in_a_renamed_input_folder_never_ends() {
+    let script = "cd d; mv ../d ../z; until [ -e f ]; do sleep .1; done";
+    let mut job = Job::start().await.files(&[("d/f", "")]).sh(script);
+    job.command.limits.time = std::time::Duration::from_secs(2);
+    let ending = job.run().await.ending;
+    assert_eq!(ending, Ending::Exceeded(Limit::Time), "if this is fixed, make it an ordinary test");
+}
+
+async fn a_renamed_input_folder_has_another_inode_number() {
+    let script = "before=$(stat -c %i d); mv d z; [ $(stat -c %i z) = $before ] || printf other";
+    let said = printed(Job::start().await.files(&[("d/f", "")]).sh(script)).await;
+    assert_eq!(said, "other", "if this is fixed, make it an ordinary test");
 }

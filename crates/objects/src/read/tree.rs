@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use kiln_format::{
-    EntryTarget, FolderEntry, FormatError, Link, LinkedNode, MerkleNode, hard_links::TABLE,
+    EntryTarget, FolderEntry, FormatError, Link, LinkedNode, MerkleNode,
+    hard_links::{TABLE, begins_table},
 };
 use kiln_types::{Item, Object, ObjectKind, TreeEntry};
 
@@ -109,12 +110,35 @@ impl Reader {
             {
                 return Err(DISORDER.into());
             }
-            let later =
-                entries.iter().enumerate().filter(|(_, it)| *it.name > *after && it.name != TABLE);
+            let table = match position(entries, TABLE) {
+                Some(at) if self.is_table(node.child(at), &mut read_count).await? => Some(at),
+                _ => None,
+            };
+            let later = entries
+                .iter()
+                .enumerate()
+                .filter(|(at, it)| *it.name > *after && Some(*at) != table);
             let later = later.filter_map(|(index, listed)| self.entry(&node, index, listed));
             page.extend(later.take(limit - page.len()));
         }
         Ok(page)
+    }
+
+    async fn is_table(
+        &self,
+        mut next: Option<Link>,
+        read_count: &mut usize,
+    ) -> Result<bool, FetchFailure> {
+        while let Some(link) = next.filter(|it| it.shape.kind == ObjectKind::Tree) {
+            let node = self.node(link, read_count).await?;
+            if let MerkleNode::Leaf(entries) = node.node() {
+                return Ok(entries.first().is_some_and(
+                    |it| matches!(&it.target, EntryTarget::Symlink(to) if begins_table(&it.name, to)),
+                ));
+            }
+            next = node.child(0);
+        }
+        Ok(false)
     }
 
     async fn node(

@@ -287,11 +287,11 @@ impl Shares {
 
     fn remove(&mut self, task: TaskId) -> Option<(WaitingTask, QueuePosition)> {
         let (user, class, place) = self.places.remove(&task)?;
-        match self.waiting_by_needs.get_mut(&class.needs) {
-            Some(count) if *count > 1 => *count -= 1,
-            _ => _ = self.waiting_by_needs.remove(&class.needs),
-        }
         let waiting = self.update(&user, task.job, (0, -1), |job| job.remove(&class, place))?;
+        match self.waiting_by_needs.get_mut(&waiting.needs) {
+            Some(count) if *count > 1 => *count -= 1,
+            _ => _ = self.waiting_by_needs.remove(&waiting.needs),
+        }
         if class.is_delayed {
             delay::entries(&waiting, place).for_each(|(key, _)| _ = self.delayed.remove(&key));
         }

@@ -95,6 +95,16 @@ fn an_idle_farm_gives_one_job_everything_and_the_rest_waits() {
 }
 
 #[test]
+fn a_task_no_longer_counts_as_waiting_once_it_has_left_whatever_its_memory_limit() {
+    let mut rig = Rig::new(&[1], Policy::new());
+    rig.enqueue("ada", 1, 1, |it| it.needs.memory_bytes = 1_000_000);
+    let shares = &mut rig.placement.shares;
+    assert_eq!(shares.waiting_if(|needs| needs.memory_bytes == 1_000_000), 1);
+    assert!(shares.withdraw(JobId([1; 16]).root().child(SpecHash([0; 32]), 1)));
+    assert_eq!(shares.waiting_by_labels(), BTreeMap::new());
+}
+
+#[test]
 fn a_user_gains_nothing_by_splitting_work_into_jobs() {
     let mut rig = Rig::new(&[12], Policy::new());
     (1..4).for_each(|job| rig.enqueue("ada", job, 100, |_| ()));

@@ -105,4 +105,8 @@ impl BlobStore for MemoryBlobs {
     async fn is_stranded(&self, _blob: &Object) -> bool {
         self.1.load(Relaxed)
     }
+
+    async fn stranded_among(&self, packs: Vec<PackId>) -> BTreeSet<PackId> {
+        packs.into_iter().filter(|_| self.1.load(Relaxed)).collect()
+    }
 }

@@ -1,4 +1,4 @@
-//! Shrinks every node's windows while the log has a backlog.
+//! Shrinks every node's windows while the log has a backlog of their events.
 //!
 //! Each user has a window of events on each node, and all of those together may be far more than the
 //! log can commit promptly. Only the leader sees their sum. A user who sends little never fills even a

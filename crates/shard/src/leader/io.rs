@@ -51,9 +51,9 @@ impl LeaderIo {
         tokio::spawn(async move { inbox.tell(Message::Finished { term, work: work.await }).await });
     }
 
-    /// How much waits to be committed.
+    /// How much of nodes' events waits to be committed. Smaller windows would shrink no other backlog.
     pub(super) fn backlog_bytes(&self) -> usize {
-        self.inbox.log_budget.wanted_bytes()
+        self.inbox.log_budget.event_bytes()
     }
 
     /// Makes a call to another shard, without caring whether it arrives.

@@ -14,14 +14,17 @@ use kiln_protocol::{Liveness, NotLeader};
 use kiln_types::{Home, JobId, NodeId, Object, Outcome, PackId, WriterId};
 use tokio::{sync::watch, time::sleep};
 
-use super::{Inbox, LeaderCall};
+use super::{Inbox, LeaderCall, recompute::MissedWriters};
 use crate::{ShardServices, archive::off_thread};
 
 /// Nodes that are lost together are looked at together, and those that only restart are back by then.
 const GATHER_FOR: Duration = Duration::from_secs(1);
 
-/// Tells a background task which nodes are down. The task ends when this is dropped.
-pub(super) struct LostResults(watch::Sender<Arc<BTreeSet<NodeId>>>);
+pub(super) struct LostResults {
+    /// Tells a background task which nodes are down. The task ends when this is dropped.
+    down: watch::Sender<Arc<BTreeSet<NodeId>>>,
+    pub(super) missed: MissedWriters,
+}
 
 impl LostResults {
     pub(super) fn start(inbox: Inbox, services: Arc<dyn ShardServices>) -> Self {
@@ -33,14 +36,14 @@ impl LostResults {
                 _ = recompute_lost(&inbox, &services, down).await;
             }
         });
-        Self(sender)
+        Self { down: sender, missed: MissedWriters::default() }
     }
 
     pub(super) fn on_roster(&self, roster: &Roster) {
         let lost = roster.members().filter(|it| it.liveness != Liveness::Up);
         let lost = lost.filter(|it| it.info.disk_bytes > 0);
         let now = BTreeSet::from_iter(lost.map(|it| it.info.node.id));
-        self.0.send_if_modified(|down| {
+        self.down.send_if_modified(|down| {
             // Every result has two holders.
             let may_have_lost = now.len() > 1 && !now.is_subset(down);
             *down = Arc::new(now);

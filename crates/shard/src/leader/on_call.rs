@@ -73,7 +73,8 @@ impl Leader {
             }
             LeaderCall::GetProgress { call, reply } => _ = reply.send(self.follow(state, &call)),
             LeaderCall::Recompute { call, reply } => {
-                _ = reply.send(recompute::recover_all(ledger, &mut self.proposals, &call));
+                let missed = &mut self.lost_results.missed;
+                _ = reply.send(recompute::recover_all(ledger, &mut self.proposals, missed, &call));
             }
             LeaderCall::Gossip { gossip, reply } => {
                 self.tell_scheduler(state, SchedulerEvent::Gossip(gossip));

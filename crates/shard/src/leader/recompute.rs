@@ -1,11 +1,14 @@
 //! Has lost results computed again, as soon as a task that needs one finds it missing. If that cannot
 //! bring them back, it has an ancestor make a fresh start.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use kiln_ledger::{Job, Ledger, LedgerCommand, Recomputations};
 use kiln_protocol::{Liveness, MAX_MISSING, MissingPacks, Recompute, Recovery};
-use kiln_types::{AttemptId, NodeId, Outcome, TaskId, WriterId};
+use kiln_types::{AttemptId, JobId, NodeId, Outcome, TaskId, WriterId};
 
 use super::{AfterCommit, Proposals};
 
@@ -14,12 +17,38 @@ const STALE_REPORTS_LAST: Duration = Duration::from_secs(10);
 /// How many attempts, of a minute each, a recomputation may spend waiting for that of an ancestor.
 const MAX_WAITS_FOR_ANCESTOR: u32 = 6;
 
+/// For each live job, the writers whose packs it has been held up for under this leader. A task that
+/// is held up keeps asking, so a new leader soon knows them again.
+#[derive(Default)]
+pub(super) struct MissedWriters(BTreeMap<JobId, BTreeSet<WriterId>>);
+
+impl MissedWriters {
+    /// Notes what the call misses, and returns whether its job is held up. It is not if the asker
+    /// belongs to a recomputation that `lost_results.rs` began, and whose result no task has missed.
+    fn note(&mut self, ledger: &Ledger, call: &Recompute) -> bool {
+        let Some(job) = ledger.job(call.asker.job) else { return false };
+        if !self.0.contains_key(&call.asker.job) {
+            self.0.retain(|&id, _| ledger.job(id).is_some_and(|it| it.outcome().is_none()));
+        }
+        let missed = self.0.entry(call.asker.job).or_default();
+        let repeated = job.lineage(call.asker).find_map(|it| job.tasks[&it].recomputes.as_ref());
+        let is_held_up = repeated.is_none_or(|it| missed.contains(&it.writer));
+        if is_held_up {
+            let writers = call.missing.iter().take(MAX_MISSING).map(|it| it.writer);
+            missed.extend(writers.filter(|&it| job.recomputations(it).is_some()));
+        }
+        is_held_up
+    }
+}
+
 /// Says what is being done about each lost result, and starts to compute it again if need be.
 pub(super) fn recover_all(
     ledger: &Ledger,
     proposals: &mut Proposals,
+    missed: &mut MissedWriters,
     call: &Recompute,
 ) -> Vec<Recovery> {
+    let is_held_up = missed.note(ledger, call);
     let recover = |missing: &MissingPacks| {
         let Some(job) = ledger.job(call.asker.job) else { return Recovery::None };
         // If a holder of the packs is up, they are not lost. It is only slow, or the asker is at fault.
@@ -30,7 +59,7 @@ pub(super) fn recover_all(
         match (recompute(job, proposals, call.asker, writer, is_due), call.stuck_attempt) {
             // This repeats much more work, so it waits until the holders have had time to reboot.
             (None | Some(Recovery::Failed(_)), Some(number))
-                if is_lost && job.fresh_start_for(call.asker, writer).is_some() =>
+                if is_lost && is_held_up && job.fresh_start_for(call.asker, writer).is_some() =>
             {
                 let needer = AttemptId { task: call.asker, number };
                 tracing::warn!(%needer, "lost data cannot be put back; making a fresh start");

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kiln_net::{Peer, Receiver, Sender};
+use kiln_net::{Peer, Receiver, Sender, pool_of};
 use kiln_protocol::{
     control::{ControlOrder, ControlRequest},
     session::{Hello, NodeRequest, Order, SUSPECT_AFTER},
@@ -28,6 +28,10 @@ impl LocalShards {
                 "a node used another's name"
             );
         }
+        // A pool's machines may all go at once, so none may be counted on for copies or replicas.
+        if pool_of(&peer.name).is_some() && !hello.info.is_transient {
+            return tracing::warn!(peer.name, "a pool's node did not say that it is transient");
+        }
         // A node with the wrong shard count would send events to the wrong shards. It logs the
         // mismatch itself when it next looks for a leader.
         if hello.shard_count != self.context().leaders.shard_count() {
@@ -44,7 +48,7 @@ impl LocalShards {
         let welcome = inbox.call(|reply| FromNode::Hello { hello, outlived: known, orders, reply });
         let Ok(session) = welcome.await else { return };
         while let Some(batch) = requests.recv().await {
-            let room = inbox.log_budget.reserve(&batch).await;
+            let room = inbox.log_budget.reserve_for_events(&batch).await;
             inbox.tell(FromNode::Requests { node, session, requests: batch, room }).await;
         }
         inbox.tell(FromNode::HangUp { node, session }).await;

@@ -13,6 +13,7 @@ mod links;
 mod memory;
 mod memory_turns;
 mod node;
+mod open;
 mod operating;
 mod order;
 mod overload;

@@ -174,3 +174,39 @@ fn a_flood_of_the_log_holds_up_no_small_job_for_five_seconds_however_large_the_f
     assert!(few < Duration::from_secs(5), "it took {few:?}");
     assert!(many < Duration::from_secs(5), "it took {many:?} on the larger farm, and {few:?}");
 }
+
+/// These clients keep 6 MB waiting for the log, and no node's window holds them back.
+#[tokio::test(start_paused = true)]
+async fn a_backlog_of_submits_does_not_shrink_a_wide_parents_window() {
+    let guest: Guest = |attempt| {
+        async move {
+            if attempt.spec().entrypoint == "wide" {
+                spawn(attempt, "leaf", payload(0), 300).await?;
+                join(attempt, 300).await?;
+            }
+            Ok(success(0))
+        }
+        .boxed()
+    };
+    let rig = Rig::start().await;
+    rig.disk.set_time_per_kib(Duration::from_micros(100));
+    let _node = Node::with_slots(&rig, guest, 512).await;
+    let submit_for_ever = async |client: usize| {
+        for number in (client..).step_by(96) {
+            let job = job_of(&format!("user{}", client % 8), number);
+            _ = rig.peer.call(&Submit { args: payload(60_000), ..job }).await;
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let time_the_parent = async {
+        sleep(Duration::from_secs(5)).await;
+        let began = Instant::now();
+        assert_eq!(rig.finish(rig.submit(1, "wide").await).await.outcome, success(0));
+        began.elapsed()
+    };
+    tokio::select! {
+        biased;
+        _ = join_all((0..96).map(submit_for_ever)) => unreachable!(),
+        took = time_the_parent => assert!(took < Duration::from_secs(8), "it took {took:?}"),
+    }
+}

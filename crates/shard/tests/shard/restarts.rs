@@ -7,7 +7,9 @@ use kiln_protocol::{
     MissingPacks, Recompute,
     events::{Action, AttemptReport, Spawn},
 };
-use kiln_types::{FailureKind, Outcome, Payload, Receipt, Stopped, WriterId};
+use kiln_types::{
+    AttemptId, FailureKind, Home, Object, Outcome, PackId, Payload, Receipt, Stopped, WriterId,
+};
 use kiln_worker::Attempt;
 use tokio::time::{Instant, sleep};
 
@@ -132,4 +134,36 @@ async fn a_recomputation_hears_of_the_end_of_a_child_that_another_task_has_under
     sleep(SECOND).await;
     worker.send_event(shared, Action::Finish(value("shared").into()));
     assert_eq!(worker.next_outcome(&rig, asker.job).await, value("shared"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_early_recomputation_restarts_no_parent_until_a_task_misses_its_result() {
+    let (rig, input, pack) = (Rig::start().await, WriterId([6; 12]), PackId([7; 16]));
+    let holders = [Node::storing("a", &rig, guest).await, Node::storing("b", &rig, guest).await];
+    let mut worker = rig.worker().await;
+    let job = rig.submit(1, "root").await.job;
+    let root = worker.next_start().await;
+    let child = Spawn::of(root.task.child(spec("cached").hash(), 0), spec("cached").into());
+    worker.send_event(root, Action::Spawn(Spawn { writers: vec![input], ..child }));
+    let maker = worker.next_start().await;
+    let made = Object { home: Home::Pack { pack, holders: Vec::new() }, ..spec("any").module };
+    let outcome = Outcome::Succeeded(Payload { objects: vec![made], ..payload(0) }.into());
+    let report = AttemptReport { writer: Some(pack.writer()), ..outcome.into() };
+    worker.send_event(maker, Action::Finish(report));
+    worker.next_outcome(&rig, job).await;
+
+    rig.blobs.strand();
+    holders.iter().for_each(Node::cut);
+    let [again] = worker.stay_up(6 * SECOND).await[..] else { panic!("it was not recomputed") };
+    let is_stuck = async |attempt: AttemptId, writer| {
+        let missing = vec![MissingPacks { writer, silent: Vec::new() }];
+        let (asker, stuck_attempt) = (attempt.task, Some(attempt.number));
+        rig.peer.call(&Recompute { asker, missing, stuck_attempt }).await.unwrap();
+    };
+    is_stuck(again, input).await;
+    assert_eq!(worker.stay_up(SECOND).await, []);
+
+    is_stuck(root, pack.writer()).await;
+    is_stuck(again, input).await;
+    assert_eq!(worker.stay_up(SECOND).await, [AttemptId { number: 2, ..root }]);
 }

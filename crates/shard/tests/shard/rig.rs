@@ -36,14 +36,14 @@ pub const SHARD: ShardId = ShardId(0);
 const FRAMES_DELIVERED: Frames = Frames { sent: 0, received: u64::MAX };
 const ANY_HANDLE: Handle = Handle { kind: ObjectKind::Blob, len_bytes: 0, hash: [0; 32] };
 
-/// It is marked `cache` if its name says so.
+/// It is marked `cache`, or may run native commands, if its name says so.
 pub fn spec(entrypoint: &str) -> Spec {
     let options = Options { cache: entrypoint.starts_with("cached"), ..Options::default() };
     Entrypoint {
         name: entrypoint.into(),
         params: Vec::new(),
         caps: Default::default(),
-        grants: Default::default(),
+        grants: (entrypoint == "native").then_some(Cap::Native).into_iter().collect(),
         options,
     }
     .spec(ANY_HANDLE.into(), Payload::default())

@@ -9,10 +9,10 @@ use kiln_protocol::{
     session::{Order, RENEW_EVERY, RUN_LEASE, SUSPECT_AFTER},
     watch::{self, GetTasks, Select},
 };
-use kiln_types::Outcome;
+use kiln_types::{NodeInfo, Outcome};
 use tokio::time::{Instant, sleep};
 
-use crate::rig::{Rig, SHARD};
+use crate::rig::{Rig, SHARD, Worker, info};
 
 /// Otherwise the node would hold an attempt that the ledger has not, and no cancel would reach it.
 #[tokio::test(start_paused = true)]
@@ -51,6 +51,19 @@ async fn a_delayed_answer_to_a_challenge_does_not_displace_a_successor_either() 
     dead.say_hello();
     sleep(Duration::from_secs(1)).await;
     assert!(successor.is_granted().await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pools_node_joins_only_as_a_transient_one() {
+    let rig = Rig::start().await;
+    for (name, is_transient) in [("spot+1", false), ("spot+2", true)] {
+        let endpoint = rig.new_node(name);
+        let info = NodeInfo { is_transient, ..info(name, &endpoint) };
+        let _session = Worker::connect(info, &endpoint, rig.host.address(), &[]).await;
+        sleep(Duration::from_secs(1)).await;
+        let roster = rig.call(&GetRoster { shard: SHARD }).await;
+        assert_eq!(roster.nodes.iter().any(|it| it.info.name == name), is_transient);
+    }
 }
 
 /// A successor waits out only the permits that were asked for before its leadership.

@@ -201,7 +201,7 @@ fn remove(disk: &mut Disk, path: &str) {
 /// `=TEXT` adds to that, `<PATH` adds a file or fails, and `?PATH` adds it if it exists. `>PATH`
 /// writes the text, and `+PATH` appends it. `-PATH` removes, and `*N` takes N GiB of memory.
 /// `@PREFIX` adds the files of the working folder whose names begin so, and `%PREFIX` fails
-/// without any. `!` fails.
+/// without any. `#PREFIX` adds only their names. `!` fails.
 pub(super) fn interpret(script: &str, disk: &mut Disk) -> Effects {
     let (mut effects, mut text) = (Effects::default(), String::new());
     for (sign, operand) in script.split_whitespace().map(|word| word.split_at(1)) {
@@ -213,7 +213,7 @@ pub(super) fn interpret(script: &str, disk: &mut Disk) -> Effects {
                 effects.observed += &format!("fb/{operand}\0");
             }
             "!" => return Effects { complaint: Some("error".into()), ..effects },
-            "@" | "%" => {
+            "@" | "%" | "#" => {
                 effects.observed += "lb\0";
                 effects.observed.extend(disk.keys().map(|name| format!("ub/{name}\0")));
                 if sign == "%" && !disk.keys().any(|it| it.starts_with(operand)) {
@@ -221,6 +221,10 @@ pub(super) fn interpret(script: &str, disk: &mut Disk) -> Effects {
                     return Effects { complaint: Some(format!("no {operand}*")), ..effects };
                 }
                 for (name, content) in disk.iter().filter(|it| it.0.starts_with(operand)) {
+                    if sign == "#" {
+                        text += name;
+                        continue;
+                    }
                     text += content.as_deref().unwrap_or_default();
                     effects.observed += &format!("fb/{name}\0");
                 }

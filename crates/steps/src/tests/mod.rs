@@ -92,6 +92,18 @@ fn a_step_that_lists_a_folder_in_passing_costs_only_one_more_run_of_itself() {
     assert!(builds(&plan(steps), "").all(|it| it.runs.len() == 4 && it.runs[3].0 == 0));
 }
 
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic = "it missed the name"]
+fn of_two_steps_that_only_list_a_folder_the_one_that_finds_the_others_file_goes_last() {
+    let steps = [("a", "#s >a"), ("b", "#t >b >s2"), ("c", ">c >s1 >t1")];
+    for order in [[0, 1, 2], [1, 0, 2]] {
+        for built in builds(&plan(order.map(|at| (steps[at].0, vec![], steps[at].1))), "") {
+            assert_eq!(built.disk["a"].as_deref(), Some("s1s2"), "it missed the name");
+        }
+    }
+}
+
 #[test]
 fn a_step_s_past_outputs_order_their_readers_before_any_result_counts() {
     let steps = [("a", vec![], "<side >a"), ("b", vec![0], "<a >b"), ("c", vec![], ">c =1 >side")];

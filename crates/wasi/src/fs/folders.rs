@@ -40,11 +40,15 @@ impl FileSystem {
         id: FsNodeId,
         name: &str,
     ) -> Result<Option<FsNodeId>> {
+        if name == TABLE {
+            // Only a listing tells a user's entry from a table.
+            Box::pin(self.load(host, id)).await?;
+        }
         let folder = self.folder(id)?;
         if let Some(known) = folder.names.get(name) {
             return Ok(known.node());
         }
-        let Some(tree) = folder.tree.filter(|_| !folder.is_listed && name != TABLE) else {
+        let Some(tree) = folder.tree.filter(|_| !folder.is_listed) else {
             return Ok(None);
         };
         let Some(item) = host.lookup(tree, name).await? else { return Ok(None) };

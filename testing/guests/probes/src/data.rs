@@ -203,7 +203,7 @@ async fn link(parts: Vec<Blob>) -> Result<Blob> {
     writer.finish()
 }
 
-/// The design's example: publishes all the files, in capitals, as `game.pak`.
+/// Publishes all the files, in capitals, as `game.pak`.
 #[kiln::task(caps(spawn, read, write, publish))]
 async fn release(snapshot: Tree) -> Result<Blob> {
     let sources = snapshot.files().await?;

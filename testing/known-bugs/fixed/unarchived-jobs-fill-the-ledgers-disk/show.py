@@ -1,47 +1,26 @@
-#!/usr/bin/env python3
 """While one of three nodes' stores is full, finished jobs of a dozen users fill the ledger's disks, and the shard stops for good.
-
-    show.py KILN [--control]     Exit: 1 the bug shows, 0 the promise held, 2 the run proved nothing.
 
 It needs root, to mount small disks in a namespace of its own. In the control, that node has room.
 """
-import json, os, shutil, signal, subprocess, sys, tempfile, time
+
+import json
+import os
+import shutil
+import subprocess
+import time
+
+from harness.base import Inconclusive
+from harness.local import LocalCluster
 
 
-class Inconclusive(Exception):
-    pass
-
-
-class Cluster:
-    """A cluster on this machine, in a temporary folder of its own."""
-
-    def __init__(self, kiln):
-        self.kiln, self.tmp = os.path.abspath(kiln), tempfile.mkdtemp(prefix="kiln-show-")
-        self.dir, self.module = os.path.join(self.tmp, "cluster"), os.path.join(self.tmp, "guest.wasm")
-
-    def tool(self, *args):
-        done = subprocess.run([self.kiln, *map(str, args)], capture_output=True, text=True, timeout=900)
-        if done.returncode:
-            raise Inconclusive(f"kiln {args[0]} failed: {done.stderr.strip()[-300:]!r}")
-
-    def build(self, source):
-        project = os.path.join(self.tmp, "guest")
-        self.tool("new", project)
-        shutil.copy(os.path.join(os.path.dirname(os.path.abspath(__file__)), source), os.path.join(project, "src", "lib.rs"))
-        self.tool("build", project, "-o", self.module)
-
-    def up(self, *args):
-        self.tool("cluster", "up", "--dir", self.dir, *args)
+class SmallDisks(LocalCluster):
+    namespaces = ("--mount",)
 
     def ask(self, *args, limit=60):
         """The command's JSON, or None if it was still waiting after `limit` seconds."""
-        command = [self.kiln, "--cluster", self.dir, "--json", *map(str, args)]
+        done = self.kiln("--json", *args, check=False, limit=limit)
         try:
-            done = subprocess.run(command, capture_output=True, text=True, timeout=limit)
-        except subprocess.TimeoutExpired:
-            return None
-        try:
-            return json.loads(done.stdout)
+            return None if done.returncode == 124 else json.loads(done.stdout)
         except ValueError:
             return {"error": {"code": "not_json", "message": (done.stdout + done.stderr)[-300:]}}
 
@@ -51,62 +30,9 @@ class Cluster:
             raise Inconclusive(f"the submit failed: {answer}")
         return answer["job"]
 
-    def tasks(self, job):
-        answer = self.ask("tasks", job)
-        if not answer or "tasks" not in answer:
-            raise Inconclusive(f"the tasks could not be listed: {answer}")
-        return answer["tasks"]
 
-    def until(self, what, holds, limit=60):
-        deadline = time.monotonic() + limit
-        while time.monotonic() < deadline:
-            if found := holds():
-                return found
-            time.sleep(0.2)
-        raise Inconclusive(f"gave up waiting until {what}")
-
-    def pids(self, node=""):
-        """The processes of this cluster's nodes, or of one of them."""
-        config = os.path.join(os.path.realpath(self.dir), "config", node, "").encode()
-        for pid in filter(str.isdigit, os.listdir("/proc")):
-            try:
-                with open(f"/proc/{pid}/cmdline", "rb") as file:
-                    words = file.read().split(b"\0")
-            except OSError:
-                continue
-            if b"node" in words and any(word.startswith(config) for word in words):
-                yield int(pid)
-
-    def kill(self, node="", how=signal.SIGKILL):
-        for pid in list(self.pids(node)):
-            try:
-                os.kill(pid, how)
-            except ProcessLookupError:
-                pass
-
-    def close(self):
-        self.kill()
-        time.sleep(0.5)
-        shutil.rmtree(self.tmp, ignore_errors=True)
-
-
-def run(show):
-    if len(sys.argv) < 2:
-        sys.exit("usage: show.py KILN [--control]")
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    cluster = Cluster(sys.argv[1])
-    try:
-        code, line = show(cluster, "--control" in sys.argv[2:])
-    except (Inconclusive, subprocess.TimeoutExpired) as reason:
-        code, line = 2, f"INCONCLUSIVE: {reason}"
-    finally:
-        cluster.close()
-    print(line)
-    sys.exit(code)
-
-
-def show(cluster, is_control):
-    cluster.build("guest.rs")
+def run(cluster, is_control):
+    cluster.module = cluster.build()
     disks = [os.path.join(cluster.tmp, f"disk{i}") for i in range(3)]
     try:
         for disk in disks:
@@ -114,6 +40,7 @@ def show(cluster, is_control):
             subprocess.run(["mount", "-t", "tmpfs", "-o", "size=280m", "none", disk], check=True)
         return on_disks(cluster, disks, is_control)
     finally:
+        cluster.kill()
         for disk in disks:
             subprocess.run(["umount", "-l", disk])
 
@@ -137,7 +64,7 @@ def on_disks(cluster, disks, is_control):
         if min(free_mib()) <= 5:
             break
         if job and not is_control and "other users' jobs" in str(job.get("error")):
-            refused.append(user)  # An open bug, with a test of its own. The job must succeed later.
+            refused.append(user)  # This must succeed later.
             continue
         if job and job.get("error"):
             return 1, f"BUG: a user who has no other job was refused: {str(job)[:200]}"
@@ -162,6 +89,7 @@ def on_disks(cluster, disks, is_control):
 
 def once_there_is_room(cluster, pins, waiting, refused, free_mib):
     """Unpins and deletes what is in the way. Each command must work, and each job that waited or was refused must then succeed."""
+
     def failure(*args):
         answer = cluster.ask(*args)
         return (answer is None or answer.get("error")) and f"BUG: `{args[0]}` does not work: {str(answer)[:200]}"
@@ -189,7 +117,4 @@ def once_there_is_room(cluster, pins, waiting, refused, free_mib):
     return 0, f"HELD: no disk was filled and every job succeeded, {count} of them only once others had been deleted"
 
 
-if __name__ == "__main__":
-    if "KILN_SHOW_UNSHARED" not in os.environ:
-        os.execvpe("unshare", ["unshare", "-m", sys.executable, *sys.argv], {**os.environ, "KILN_SHOW_UNSHARED": "1"})
-    run(show)
+SmallDisks.show(run)

@@ -1,106 +1,27 @@
-#!/usr/bin/env python3
 """On a busy machine, the tasks of a killed node restart later than 2 s.
 
-Usage: show.py KILN [--control]. Exits 1 if the bug shows, 0 if the promise held, 2 if the run proved nothing.
 The control has no rivals for the processor.
 """
-import contextlib
-import json
-import os
-import shutil
-import signal
-import subprocess
-import sys
-import tempfile
+
 import time
 
-KILN = os.path.abspath(sys.argv[1])
-RIVAL_COUNT = 0 if "--control" in sys.argv[2:] else 300
-WORK = os.path.realpath(tempfile.mkdtemp(prefix="kiln-show-"))
-ENV = dict(os.environ, KILN_CLUSTER=f"{WORK}/cluster", XDG_STATE_HOME=f"{WORK}/state", KILN_WEB="off")
-ENV.pop("KILN_CREDENTIAL", None)
-CHILDREN = []
-# A WASI command that loops for ever.
-SPIN = bytes.fromhex("0061736d01000000010401600000030201000503010001071302066d656d6f72790200065f737461727400000a0901070003400c000b0b")
+from harness.base import Inconclusive
+from harness.crowded import CrowdedCluster
 
 
-def kiln(*args):
-    return subprocess.run([KILN, *map(str, args)], env=ENV, cwd=WORK, capture_output=True, text=True, timeout=200, check=True).stdout
-
-
-def start(*command):
-    CHILDREN.append(subprocess.Popen(command, env=ENV, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL))
-    return CHILDREN[-1]
-
-
-def set_up(flags, names):
-    """Gives the nodes `names`, as children of this script: Linux may compare priorities only within a session."""
-    with open(f"{WORK}/spin.wasm", "wb") as file:
-        file.write(SPIN)
-    kiln("cluster", "up", "--dir", "cluster", "--set", f'attempt_trace="{WORK}/trace"', *flags.split())
-    kiln("cluster", "down", "--dir", "cluster")
-    nodes = {it: start(KILN, "node", "--config", f"{WORK}/cluster/config/{it}/node.toml") for it in names}
-    time.sleep(3)
-    kiln("cluster", "up", "--dir", "cluster")
-    return nodes
-
-
-def events(kind, count):
-    """Waits for this many lines of one kind in the nodes' trace."""
-    for _ in range(600):
-        with open(f"{WORK}/trace") as file:
-            lines = [it for it in (json.loads(it) for it in file if it.endswith("\n")) if it["event"] == kind]
-        if len(lines) >= count:
-            return lines
-        time.sleep(0.1)
-    raise TimeoutError(f"no {kind}")
-
-
-def crowd(node):
-    """Has the node's guests share one processor with busy programs of the usual priority. Its other threads keep the rest."""
-    everywhere = os.sched_getaffinity(0)
-    processor = {sorted(everywhere)[os.getpid() % len(everywhere)]}
-    crowded = []
-    for thread in map(int, os.listdir(f"/proc/{node.pid}/task")):
-        with contextlib.suppress(OSError), open(f"/proc/{node.pid}/task/{thread}/comm") as name:
-            if name.read() == "kiln-guest\n":
-                os.sched_setaffinity(thread, processor)
-                crowded.append(thread)
-    assert crowded, "no thread runs guests"
-    for _ in range(RIVAL_COUNT):
-        # Each ends by itself if this script is killed.
-        os.sched_setaffinity(start("sh", "-c", f"while kill -0 {os.getpid()}; do :; done").pid, processor)
-    time.sleep(2)
-
-
-def main():
-    nodes = set_up("--nodes 8 --slots 0 --set n6:slots=4 --set n7:slots=4", ["n6", "n7"])
-    for _ in range(4):
-        start(KILN, "exec", "--no-cache", f"{WORK}/spin.wasm")
-    names = [it["node"] for it in events("start", 4)]
+def run(farm, control):
+    nodes = farm.set_up("--nodes 8 --slots 0 --set n6:slots=4 --set n7:slots=4", ["n6", "n7"])
+    names = farm.spin(4)
     victim = max(names, key=names.count)
-    crowd(nodes[victim])
+    farm.crowd(nodes[victim], 0 if control else 300)
     killed = time.time()
     nodes[victim].kill()
-    took_s = max(it["unix_ns"] for it in events("start", 4 + names.count(victim))) / 1e9 - killed
-    return took_s, f"its tasks had restarted {took_s:.1f} s after the kill"
+    try:
+        starts = farm.events("start", 4 + names.count(victim))
+    except Inconclusive:
+        return 1, "its tasks had not restarted a minute after the kill"
+    took_s = max(it["unix_ns"] for it in starts) / 1e9 - killed
+    return int(took_s > 2), f"its tasks had restarted {took_s:.1f} s after the kill"
 
 
-signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-with contextlib.suppress(PermissionError):
-    os.setsid()
-try:
-    took_s, line = main()
-    code = int(took_s > 2)
-except Exception as error:
-    code, line = 2, f"proved nothing: {error!r} {getattr(error, 'stderr', '')}"
-finally:
-    for child in CHILDREN:
-        child.kill()
-    for child in CHILDREN:
-        child.wait()
-    with contextlib.suppress(subprocess.SubprocessError):
-        kiln("cluster", "down", "--dir", "cluster")
-    shutil.rmtree(WORK, ignore_errors=True)
-print(["held: ", "BUG: ", ""][code] + line)
-sys.exit(code)
+CrowdedCluster.show(run)

@@ -5,6 +5,7 @@ use std::{fs, os::unix::fs::MetadataExt};
 use kiln_client::{Blob, JobRequest, Tree};
 use kiln_command::{CommandResult, Settings};
 use kiln_format::hard_links::TABLE;
+use kiln_types::{Item, TreeEntry};
 
 use super::Farm;
 use crate::{formats::submit_as_old_client, harness::wait_until};
@@ -152,4 +153,29 @@ async fn a_client_of_format_9_gets_a_list_of_the_links_that_a_command_made_and_n
             assert_eq!(client.read(blob.object()).await.unwrap(), list);
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_an_earlier_release_stored_under_the_name_of_the_table_is_whole() {
+    let farm = Farm::start("--nodes 1");
+    let (cluster, client) = (&farm.cluster, farm.cluster.client().await);
+    let folder = async |entries: &[(&str, &Item)]| {
+        let entries = entries.iter().map(|it| TreeEntry { name: it.0.into(), item: it.1.clone() });
+        client.store().put_tree(entries.collect()).await.unwrap().object
+    };
+    let object = client.put_bytes("mine").await.unwrap().object().clone();
+    let file = Item::File { object, executable: false };
+    let inner = Item::Folder(folder(&[(TABLE, &file)]).await);
+    let tree = folder(&[(TABLE, &inner)]).await.handle.to_string();
+    let (mount, path) = (format!("--dir={tree}::/in"), format!("in/{TABLE}/{TABLE}"));
+
+    cluster.kiln(&["get", &tree, "-o", &cluster.path("in")]).ok();
+    assert_eq!(fs::read_to_string(cluster.path(&path)).unwrap(), "mine");
+    let cat = format!("cat /{path}");
+    assert_eq!(farm.printed(&[&mount], &cat), "mine");
+    let wasi = cluster.command(&["exec", &mount, kiln_test_modules::FILES_TOOL, &cat]).output();
+    assert_eq!(wasi.unwrap().stdout, b"mine\n");
+
+    fs::hard_link(cluster.write("src/a", ""), cluster.path("src/b")).unwrap();
+    assert_eq!(farm.printed(&[], &format!("test -e {TABLE} || ls -A")), "a\nb\n");
 }

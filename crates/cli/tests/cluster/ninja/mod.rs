@@ -3,9 +3,13 @@
 mod generators;
 mod hard_links;
 mod odd_files;
+mod open;
 mod order;
+mod repeats;
 mod shown;
+mod times;
 mod turns;
+mod unsent;
 
 use std::{
     collections::BTreeMap,
@@ -19,8 +23,8 @@ use serde_json::Value;
 
 use crate::harness::{Cluster, Running};
 
-const PROGRAMS: [&str; 12] =
-    ["sh", "cat", "chmod", "cmp", "cp", "dd", "ln", "ls", "mkdir", "rm", "sleep", "touch"];
+const PROGRAMS: [&str; 13] =
+    ["sh", "cat", "chmod", "cmp", "cp", "dd", "ln", "ls", "mkdir", "mv", "rm", "sleep", "touch"];
 /// Each edge of a test's build file gives its own command.
 const RULE: &str = "rule do\n  command = $line\n";
 
@@ -28,6 +32,7 @@ const RULE: &str = "rule do\n  command = $line\n";
 struct Site {
     cluster: Cluster,
     image: String,
+    project: String,
 }
 
 impl Site {
@@ -41,15 +46,15 @@ impl Site {
         let image = cluster.path("image");
         kiln_test_modules::write_image(image.as_ref(), &PROGRAMS).unwrap();
         add(image.as_ref());
-        Self { image: cluster.put(&image), cluster }
+        Self { image: cluster.put(&image), project: cluster.path("home/project"), cluster }
     }
 
     fn path(&self, name: &str) -> String {
-        self.cluster.path(&format!("home/project/{name}"))
+        format!("{}/{name}", self.project)
     }
 
     fn write(&self, name: &str, text: &str) {
-        self.cluster.write(&format!("home/project/{name}"), text);
+        self.cluster.write(&self.path(name), text);
     }
 
     fn read(&self, name: &str) -> String {
@@ -94,7 +99,7 @@ impl Site {
         let mut command = Command::new(program);
         command.args(args).current_dir(self.path("")).env("KILN_NINJA_IMAGE", &self.image);
         // Otherwise Meson would put ccache in its commands, if this machine has that.
-        command.env("CC", "cc");
+        command.env("CC", "cc").env("LC_ALL", "C.UTF-8");
         let mut running = Running::start(self.surround(&mut command));
         let (succeeded, stdout) = running.finish();
         (succeeded, stdout + &running.stderr())
@@ -116,21 +121,29 @@ impl Site {
         assert_eq!((counts(&running.ok()).0, times()), (0, before));
     }
 
-    /// From the project as it is now, both tools end alike and leave the same files.
+    /// From the project as it is now, both tools end alike and leave the same files, with no warning.
     #[track_caller]
     fn assert_same_as_ninja(&self, args: &[&str]) -> bool {
-        let (project, copy) = (self.cluster.path("home/project"), self.cluster.path("copy"));
-        assert!(self.run("cp", &["-a", &project, &copy]).0);
+        let (succeeded, said) = self.compare_with_ninja(args);
+        assert!(!said.contains("warning"), "{said}");
+        succeeded
+    }
+
+    /// Checks that both tools end alike and leave the same files. Also gives what Kiln said.
+    #[track_caller]
+    fn compare_with_ninja(&self, args: &[&str]) -> (bool, String) {
+        let (project, copy) = (&self.project, self.cluster.path("copy"));
+        assert!(self.run("cp", &["-a", project, &copy]).0);
         let ((succeeded, said), expected) = (self.ninja(args), self.contents());
-        fs::remove_dir_all(&project).and_then(|()| fs::rename(copy, project)).unwrap();
+        fs::remove_dir_all(project).unwrap();
+        assert!(Command::new("mv").args([&copy, project]).status().unwrap().success());
         let mut running = self.start_kiln(args);
         assert_eq!(running.finish().0, succeeded, "{said}{}", running.stderr());
         let found = self.contents();
         let paths = found.keys().chain(expected.keys());
         let differ = Vec::from_iter(paths.filter(|it| found.get(*it) != expected.get(*it)));
         assert!(differ.is_empty(), "{differ:?} differ: {}", running.stderr());
-        assert!(!running.stderr().contains("warning"), "{}", running.stderr());
-        succeeded
+        (succeeded, running.stderr())
     }
 
     fn contents(&self) -> BTreeMap<PathBuf, (u32, Vec<u8>)> {

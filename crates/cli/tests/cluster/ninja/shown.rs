@@ -19,8 +19,8 @@ fn what_a_step_missed_is_named_with_the_way_to_add_it() {
         [(diary.clone(), diary.clone()), (site.path("src/big/data"), site.path("src/big"))]
     {
         site.describe(&format!("build out: do ../src/a\n  line = cp {path} out"));
-        let said = site.kiln_fails(&[]);
-        assert!(said.contains(&format!("add it with `--dir {missed}`")), "{said}");
+        let (succeeded, said) = site.compare_with_ninja(&[]);
+        assert!(succeeded && said.contains(&format!("add it with `--dir {missed}`")), "{said}");
         assert_eq!(site.kiln(&["--dir", &missed]), (1, 1));
         assert_eq!(site.read("build/out"), fs::read_to_string(path).unwrap());
     }
@@ -68,10 +68,14 @@ fn a_source_is_found_through_symlinks_and_without_its_private_neighbours() {
     symlink("../disk", format!("{home}/link")).unwrap();
     site.describe(&format!(
         "build out: do {home}/logo {home}/link/art/map\n\
-         \x20 line = cd {home}; (cat logo link/art/map; echo * $$GIVEN $$KILN_CLUSTER) >project/build/out"
+         \x20 line = cd {home}; (cat logo link/art/map; echo $$GIVEN $$KILN_CLUSTER) >project/build/out"
     ));
     assert_eq!(site.kiln(&["--env", "GIVEN=1"]), (1, 1));
-    assert_eq!(site.read("build/out"), "logo map link logo project 1\n");
+    assert_eq!(site.read("build/out"), "logo map 1\n");
+
+    site.describe(&format!("build out: do {home}/logo\n  line = ls {home} >out"));
+    let said = site.compare_with_ninja(&[]).1;
+    assert!(said.contains("diary, which exists here but was not sent"), "{said}");
 }
 
 #[test]
@@ -89,6 +93,17 @@ fn a_checkout_elsewhere_shares_results_only_if_asked_to() {
     assert_eq!(build("ada", true), (1, "/game/src/a\n".into()));
     assert_eq!(build("bob", true), (0, "/game/src/a\n".into()));
     assert_eq!(build("bob", false), (1, site.path("bob/src/a\n")));
+}
+
+#[test]
+fn a_step_finds_a_mapped_file_by_the_real_path_that_a_generator_wrote() {
+    let site = Site::start();
+    site.write("src/a", "a");
+    site.write("build/list", &site.path("src/a"));
+    site.describe("build out: do ../src/a\n  line = cat `cat list` >out || echo default >out");
+    let mapping = ["--map-path", &format!("{}::/game", site.project)];
+    assert_eq!((site.kiln(&mapping), &*site.read("build/out")), ((1, 1), "a"));
+    assert_eq!(site.kiln(&mapping), (0, 1));
 }
 
 /// Builds with a script that prints `~/settings`, if it finds that at `path`.
@@ -214,47 +229,23 @@ fn clang_is_told_to_leave_times_out_of_precompiled_headers_only() {
 }
 
 #[test]
-fn settings_and_keys_beside_a_source_are_not_sent() {
-    let site = Site::start();
-    for name in
-        ["a", ".env.local", ".envrc", "id_rsa", "server.pem", "credentials.json", "tls.KEY~"]
-    {
-        site.write(&format!("src/{name}"), "text");
-    }
-    site.describe("build out: do ../src/a\n  line = ls -A ../src >out");
-    site.kiln(&[]);
-    assert_eq!(site.read("build/out"), "a\n");
-}
-
-#[test]
-fn a_key_is_not_sent_even_if_the_build_file_names_it() {
-    let site = Site::start();
-    for name in ["home/signing.pem", "home/.ssh/deploy", "home/project/keys/signing.key"] {
-        let key = site.cluster.write(name, "private");
-        site.describe(&format!("build out: do {key}\n  line = cp {key} out"));
-        let said = site.kiln_fails(&[]);
-        assert!(said.contains(&format!("add it with `--dir {key}`")), "{said}");
-        assert_eq!(site.kiln(&["--dir", &key]), (1, 1));
-    }
-}
-
-#[test]
-fn a_copy_of_a_folder_is_said_to_lack_what_is_private_until_that_is_added() {
+fn a_copy_of_a_folder_is_made_here_until_all_that_is_private_in_it_is_added() {
     let site = Site::start();
     let block = |label| format!("-----BEGIN {label}-----\nAAAA\n-----END {label}-----\n");
     site.write("src/a", "a");
     site.write("src/data/ca.pem", &block("CERTIFICATE"));
     site.write("src/data/pair.pem", &["CERTIFICATE", "PRIVATE KEY"].map(block).concat());
     site.write("src/data/.env", "private");
-    site.describe("build out: do ../src/a\n  line = ls -A ../src/data >out");
+    site.describe(
+        "build out: do ../src/a\n  line = cp -r ../src/data .; ls -A data >out; rm -r data",
+    );
     let (data, settings) = (site.path("src/data"), site.path("src/data/.env"));
     let options = ["--dir", &data, "--dir", &settings];
-    for (count, names) in
-        [(0, "ca.pem\n"), (2, "ca.pem\npair.pem\n"), (4, ".env\nca.pem\npair.pem\n")]
-    {
+    for (count, unsent) in [(0, [false, true, true]), (2, [false, false, true]), (4, [false; 3])] {
         let mut running = site.start_kiln(&options[..count]);
-        assert!(running.finish().0, "{}", running.stderr());
-        let is_warned = running.stderr().contains(&format!("`--dir {settings}`"));
-        assert_eq!((&*site.read("build/out"), is_warned), (names, count < 4));
+        assert!(running.finish().1.contains(r#""ran":1"#), "{}", running.stderr());
+        let is_named = |name| running.stderr().contains(&format!("`--dir {data}/{name}`"));
+        assert_eq!(["ca.pem", "pair.pem", ".env"].map(is_named), unsent);
+        assert_eq!(site.read("build/out").lines().count(), 3);
     }
 }

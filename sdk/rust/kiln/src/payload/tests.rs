@@ -283,6 +283,43 @@ fn equal_hash_maps_encode_equally_when_they_are_flattened() {
     assert!(sent() == sent(), "its order shows");
 }
 
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic = "their order shows"]
+fn many_equal_small_hash_maps_encode_equally_when_they_are_flattened() {
+    #[derive(Serialize, Deserialize)]
+    struct Item {
+        #[serde(flatten)]
+        flags: std::collections::HashMap<String, bool>,
+    }
+    let item = |_| Item { flags: [("a".into(), true), ("b".into(), false)].into() };
+    let sent = || encode_arguments(&Vec::from_iter((0..100).map(item))).unwrap().value;
+    assert!(sent() == sent(), "their order shows");
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic = "would arrive changed"]
+fn a_type_that_normalises_its_text_can_be_sent_in_a_tagged_enum() {
+    #[derive(Serialize, Deserialize)]
+    #[serde(from = "String")]
+    struct Lower(String);
+    impl From<String> for Lower {
+        fn from(text: String) -> Self {
+            Self(text.to_lowercase())
+        }
+    }
+    #[derive(Serialize, Deserialize)]
+    #[serde(tag = "kind")]
+    enum Place {
+        Host { name: Lower },
+    }
+    assert!(encode_arguments(&Lower("A".into())).is_ok());
+    encode_arguments(&Place::Host { name: Lower("A".into()) })
+        .map_err(|it| it.to_string())
+        .unwrap();
+}
+
 #[test]
 fn a_value_that_would_change_is_refused_with_the_field_that_has_it() {
     let value = (1, Field { file: Either::<f32, f64>::Second(1e39) });

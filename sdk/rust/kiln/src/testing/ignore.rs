@@ -40,6 +40,11 @@ enum ByteSet {
 impl IgnoreFile {
     /// A line that is not a pattern is an error, since the files that it means would be sent.
     pub fn parse(folder: &Path, text: &[u8]) -> io::Result<Self> {
+        if text.contains(&0) {
+            return Err(io::Error::other("it has a NUL, as UTF-16 does; save it as UTF-8"));
+        } else if !text.contains(&b'\n') && text.trim_ascii_end().contains(&b'\r') {
+            return Err(io::Error::other("its lines end in carriage returns; use line feeds"));
+        }
         let lines =
             text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text).split(|it| *it == b'\n');
         let lines = lines.map(|line| trim(line.strip_suffix(b"\r").unwrap_or(line))).zip(1..);

@@ -1,0 +1,144 @@
+//! Sends a step back to this machine if its view lacked something that exists here.
+
+use std::{collections::BTreeSet, fs, path::Path};
+
+use ahash::AHashSet;
+use kiln_ninja::EdgeId;
+
+use super::{Job, observed::Seen};
+use crate::{
+    Event,
+    disk::State,
+    fetch::{Change, Fetched},
+    here::Returned,
+    paths::{self, Resolver},
+    shown::{Miss, Withheld, named_files, paths_in_script, script_ending},
+};
+
+/// Every build checks what a step missed, so only this many files and folders of it are followed.
+const MAX_FOLLOWED: usize = 1000;
+const MAX_FOLLOWED_BYTES: u64 = 256 << 20;
+/// A listing can lack thousands of names.
+const MAX_WARNINGS: usize = 5;
+
+impl Job<'_, '_> {
+    /// Whether a step listed a folder that the next job will show more of.
+    pub(super) fn has_lacked_blanks(&mut self, seen: &Seen) -> bool {
+        let shown = &self.fetcher.shown;
+        let folders = Vec::from_iter(seen.incomplete.iter().filter(|it| shown.could_complete(it)));
+        self.build.memory.habits.listed.extend(folders.iter().copied().cloned());
+        !folders.is_empty()
+    }
+
+    /// Whether the step must run again on this machine. With `is_unfit`, that is known already.
+    pub(super) fn is_sent_back(
+        &mut self,
+        id: EdgeId,
+        (seen, fetched): (&mut Seen, &Fetched),
+        has_failed: bool,
+        is_unfit: bool,
+    ) -> bool {
+        let in_scripts = self.paths_in_scripts(&seen.facts);
+        let shown = &self.fetcher.shown;
+        let Some(step) = self.build.project.step(id) else { return true };
+        let messages = String::from_utf8_lossy(if has_failed { &fetched.messages } else { &[] });
+        let words = || {
+            let words = [&*step.command.line, &messages].into_iter().flat_map(paths::words);
+            words.chain(in_scripts.iter().map(String::as_str))
+        };
+        for (place, change) in &fetched.changes {
+            seen.misses.extend(shown.blanks_changed(place, matches!(change, Change::Removed)));
+        }
+        seen.misses = shown.sharpen(std::mem::take(&mut seen.misses), words());
+        let uses_scratch = || paths::words(&step.command.line).any(|it| shown.is_scratch(it));
+        if !is_unfit && seen.misses.is_empty() && fetched.elsewhere.is_none() && !uses_scratch() {
+            return false;
+        }
+        let (repositories, unsent): (Vec<_>, Vec<_>) =
+            seen.misses.iter().partition(|it| it.why == Some(Withheld::Repository));
+        let named = named_files(words(), &shown.build_folder);
+        let mut guessed = Vec::from_iter(named.iter().cloned().chain(all_within(&unsent)));
+        if has_failed {
+            guessed.extend(named.iter().flat_map(|it| used_by_script(it, &shown.build_folder)));
+        }
+        let parts = repositories.iter().flat_map(|it| it.repository_parts());
+        let is_ignored = |it| shown.withheld.read().get(it) == Some(&Withheld::Ignored);
+        let names_ignored = named.iter().flat_map(|it| paths::ancestors(it)).any(is_ignored);
+        let returned = Returned {
+            seen: self.places_read(seen, fetched).into_iter().chain(parts).collect(),
+            is_for_good: unsent.is_empty(),
+            reads_secrets: names_ignored
+                || unsent.iter().any(|it| it.may_be_secret(&named, &guessed)),
+            guessed,
+        };
+        // These would run here whatever was sent.
+        let installs = [step.rule(), step.name].concat().contains("install");
+        let is_expected = installs || fetched.elsewhere.is_some() || !repositories.is_empty();
+        if returned.reads_secrets || !is_expected {
+            self.tell_of_misses(id, &unsent);
+        }
+        self.build.doubts_failures |= has_failed;
+        self.build.returned.insert(id, returned);
+        true
+    }
+
+    fn tell_of_misses(&mut self, id: EdgeId, misses: &[&Miss]) {
+        let build = &mut *self.build;
+        let Some(step) = build.project.step(id) else { return };
+        for miss in misses.iter().take(MAX_WARNINGS) {
+            // Thousands of files can derive from one secret, so they share a warning.
+            let subject = if miss.why == Some(Withheld::Derived) { "" } else { &miss.place };
+            if build.warned.insert(subject.into()) {
+                let name = step.name;
+                let text = format!("{name} runs on this machine, because it looked for {miss}");
+                (build.tell)(Event::Warning(text));
+            }
+        }
+    }
+
+    /// What a step looked at on the cluster, and did not change in the folders that were sent.
+    fn places_read(&self, seen: &Seen, fetched: &Fetched) -> Vec<String> {
+        let changed = AHashSet::from_iter(fetched.changes.iter().map(|it| &*it.0));
+        let facts = seen.facts.iter().map(|&it| self.build.memory.fact(it));
+        let read = facts.filter(|it| *it.1 != State::Folder && !changed.contains(it.0));
+        read.map(|it| it.0.into()).chain(fetched.elsewhere.clone()).collect()
+    }
+}
+
+/// What a script that did not get far may go on to read: the files that it names, and the scripts
+/// beside it, which it may import.
+fn used_by_script(place: &str, folder: &str) -> BTreeSet<String> {
+    let Some(ending) = script_ending(place) else { return BTreeSet::new() };
+    let mut used = named_files(paths_in_script(place, false).iter().map(String::as_str), folder);
+    let beside = fs::read_dir(paths::parent(place)).into_iter().flatten().flatten();
+    let beside = beside.filter_map(|it| it.path().to_str().map(String::from));
+    used.extend(beside.filter(|it| script_ending(it) == Some(ending)));
+    used
+}
+
+/// The places that were missed, and all that is in them. It passes over those that hold too much.
+fn all_within(misses: &[&Miss]) -> Vec<String> {
+    let (mut places, mut size_bytes, mut count) = (Vec::new(), 0, 0);
+    let (files, folders): (Vec<_>, Vec<_>) =
+        misses.iter().map(|it| &it.place).partition(|it| !Path::new(it).is_dir());
+    for top in folders {
+        let (mut found, mut unvisited) = (Vec::new(), vec![Resolver::new("/").route(top).end]);
+        while let Some(place) = unvisited.pop() {
+            match fs::symlink_metadata(&place) {
+                Ok(it) if it.is_dir() => {
+                    let entries = fs::read_dir(&place).into_iter().flatten().flatten();
+                    unvisited.extend(entries.filter_map(|it| it.path().to_str().map(String::from)));
+                }
+                other => size_bytes += other.map_or(0, |it| it.len()),
+            }
+            found.push(place);
+            count += 1;
+            if count + unvisited.len() > MAX_FOLLOWED || size_bytes > MAX_FOLLOWED_BYTES {
+                found.clear();
+                break;
+            }
+        }
+        places.append(&mut found);
+    }
+    files.into_iter().take(MAX_FOLLOWED).cloned().chain(places).collect()
+}

@@ -1,0 +1,112 @@
+//! Chooses the times of a step's files, so that a later step compares them as it would under Ninja.
+//!
+//! What the step wrote is dated now, in the order of writing. A time that it set is kept, and one
+//! that it copied is that of the same file here. `journal/ninja-times.md` has the other designs.
+
+use std::fs;
+
+use ahash::{AHashMap, AHashSet};
+use kiln_format::times::{LeftTime, PathKey};
+use kiln_ninja::EdgeId;
+
+use super::Job;
+use crate::{
+    build::Build,
+    disk::{State, modified_ns},
+    fetch::{Change, Fetched, is_plain},
+    memory::FactId,
+    write::MOMENT_NS,
+};
+
+/// The times that a step's files and folders are to have.
+#[derive(Default)]
+pub struct Dates {
+    pub times_ns: AHashMap<String, i64>,
+    /// The places whose times the step chose, however old those are.
+    pub chosen: AHashSet<String>,
+}
+
+/// The file that each derived time stands for, among those that steps have seen. One step may pack
+/// such a time into an archive, and another set it.
+#[derive(Default)]
+pub struct DerivedTimes {
+    facts: AHashMap<i64, FactId>,
+    known_count: FactId,
+}
+
+impl DerivedTimes {
+    fn source<'a>(&mut self, time_ns: i64, build: &'a Build) -> Option<&'a str> {
+        let count = build.memory.facts.len() as FactId;
+        for id in std::mem::replace(&mut self.known_count, count)..count {
+            if let (place, State::File { handle, .. }) = build.memory.fact(id) {
+                let path = build.mapping.outward(place);
+                let key = path[1..].split('/').fold(PathKey::root(), PathKey::child);
+                self.facts.insert(key.time_of(*handle) as i64, id);
+            }
+        }
+        self.facts.get(&time_ns).map(|&it| build.memory.fact(it).0)
+    }
+}
+
+impl Job<'_, '_> {
+    /// To be called before the step's changes are made, and while Ninja's log has its last run.
+    pub(super) async fn dates(&mut self, id: EdgeId, fetched: &Fetched) -> Dates {
+        let rows =
+            Vec::from_iter(fetched.observed.split(|&it| it == 0).filter_map(LeftTime::in_row));
+        let moment = |rank: u32| i64::from(rank).min(rows.len() as i64);
+        let moments = rows.iter().filter_map(|it| match it.1 {
+            LeftTime::Written { rank } => Some(moment(rank)),
+            LeftTime::Set { .. } => None,
+        });
+        let first_ns = self.writer.take_moments(moments.max().unwrap_or(0) + 1).await;
+        let mut dates = Dates::default();
+        if rows.is_empty() {
+            return dates;
+        }
+        let is_new = |it: &Change| matches!(it, Change::File { staged: Some(_), .. });
+        let new = fetched.changes.iter().filter(|it| is_new(&it.1)).map(|it| it.0.as_str());
+        let new = AHashSet::from_iter(new);
+        let (is_repeat, steady) = (new.is_empty() && !self.is_due(id), self.steady_outputs(id));
+        let (build, choice) = (&*self.build, &self.fetcher.shown.choice);
+        let sent = |path: &str| {
+            let place = build.mapping.inward(&format!("/{path}"));
+            (is_plain(path) && choice.has(&place)).then_some(place)
+        };
+        for (path, time) in &rows {
+            let Some(place) = sent(path).filter(|it| *it != build.project.folder) else { continue };
+            let is_same = || !new.contains(&*place) && fs::exists(&place).unwrap_or(false);
+            let is_literal = matches!(time, LeftTime::Set { source: "", .. });
+            let time_ns = match *time {
+                _ if !is_literal && steady.contains(&place) && is_same() => continue,
+                LeftTime::Written { .. } if is_repeat => continue,
+                LeftTime::Written { rank } => first_ns + moment(rank) * MOMENT_NS,
+                LeftTime::Set { time_ns, source } => {
+                    dates.chosen.insert(place.clone());
+                    let packed = || self.derived_times.source(time_ns, build).map(String::from);
+                    sent(source).or_else(packed).and_then(modified_ns).unwrap_or(time_ns)
+                }
+            };
+            dates.times_ns.insert(place, time_ns);
+        }
+        dates
+    }
+
+    /// Whether Ninja would have run the step too.
+    fn is_due(&mut self, id: EdgeId) -> bool {
+        let (project, status) = (&self.build.project, self.survey.status(id));
+        let Some(step) = project.step(id) else { return false };
+        let logged_ns = self.logs.commands.get(step.name).map(|it| it.time_ns);
+        status.is_due
+            || status.is_endless
+            || logged_ns < Some(self.input_times.newest_ns(project, step, &[]))
+    }
+
+    /// The outputs that keep their times along with their bytes. A `restat` step is not shown its old
+    /// ones, and so writes what it might have left alone. What follows a step's first run must not
+    /// be made stale by its second.
+    fn steady_outputs(&mut self, id: EdgeId) -> AHashSet<String> {
+        let has_ended = self.build.fates.contains_key(&id);
+        let step = self.build.project.step(id).filter(|it| it.command.restat || has_ended);
+        step.into_iter().flat_map(|it| it.outputs()).map(|it| self.resolver.place(it)).collect()
+    }
+}

@@ -1,0 +1,47 @@
+//! Open bugs, which `docs/known-issues.md` describes. Each test is expected to fail.
+
+use std::{fs, os::unix::fs::PermissionsExt};
+
+use super::Site;
+
+#[test]
+#[should_panic = "the file was missed"]
+fn a_computed_path_is_found_where_tools_look_in_passing() {
+    let site = Site::start();
+    site.cluster.write("home/.cache/settings", "mine");
+    site.describe("build out: do\n  line = top=cache; cat ~/.$$top/settings >out || : >out");
+    site.kiln(&[]);
+    assert_eq!(site.read("build/out"), "mine", "the file was missed");
+}
+
+#[test]
+#[should_panic = "it ran too soon"]
+fn a_step_comes_after_a_local_one_whose_undeclared_output_it_reads() {
+    let site = Site::start();
+    site.describe(
+        "build out: do\n  line = cat side >out || : >out\n\
+         build first: do\n  line = : >first\n\
+         build local: do first\n  line = echo made >side; : >local",
+    );
+    site.kiln(&["--local", "local"]);
+    assert_eq!(site.read("build/out"), "made\n", "it ran too soon");
+}
+
+#[test]
+#[should_panic = "out\"] differ"]
+fn a_copy_has_the_permissions_of_its_source() {
+    let site = Site::start();
+    site.write("src/a", "text");
+    fs::set_permissions(site.path("src/a"), fs::Permissions::from_mode(0o400)).unwrap();
+    site.describe("build out: do ../src/a\n  line = cp ../src/a out");
+    site.assert_same_as_ninja(&[]);
+}
+
+#[test]
+#[should_panic = "out\"] differ"]
+fn a_listing_has_pythons_cache() {
+    let site = Site::start();
+    ["src/a", "src/__pycache__/a.pyc"].iter().for_each(|it| site.write(it, "text"));
+    site.describe("build out: do ../src/a\n  line = ls ../src >out");
+    site.assert_same_as_ninja(&[]);
+}

@@ -1,0 +1,208 @@
+//! Steps that need what Kiln does not send.
+
+use std::{fs, process::Command};
+
+use super::{RULE, Site};
+use crate::harness::{Cluster, Running, noise};
+
+/// Prints `place=1` only on the cluster.
+const WHERE: &str = "echo place=$$CCACHE_DISABLE";
+
+/// A store cannot compress these, so they would be in its files as they are.
+fn secret() -> Vec<u8> {
+    noise(4096).into_iter().filter(|it| !b"\0\n".contains(it)).collect()
+}
+
+impl Site {
+    fn write_secret(&self, name: &str) -> String {
+        self.cluster.write(&self.path(name), secret())
+    }
+
+    fn has_sent_secret(&self) -> bool {
+        let pattern = self.cluster.write("pattern", &secret()[100..132]);
+        let mut grep = Command::new("grep");
+        grep.env("LC_ALL", "C").args(["-rqsFf", &pattern]).arg(&self.cluster.dir);
+        grep.status().unwrap().success()
+    }
+}
+
+#[test]
+fn a_step_that_moves_removes_or_lists_a_folder_takes_in_all_of_it() {
+    let site = Site::start();
+    let lines = [
+        "mv d0 e",
+        "rm -rf d1; mkdir d1",
+        "cat d2/t.* >out2",
+        "ls -A d3 >out3",
+        "cp -r d4 copy",
+        "ls -AR d5 >out5",
+        "rm d6/*.log",
+        "for f in d7/*; do test ! -s $$f || echo $$f; done >out7",
+    ];
+    let mut edges = String::new();
+    for (index, line) in lines.iter().enumerate() {
+        site.write(&format!("build/d{index}/f"), "text");
+        site.write(&format!("build/d{index}/empty.key"), "");
+        for name in ["t.key", ".git/config", "run.log"] {
+            site.write_secret(&format!("build/d{index}/{name}"));
+        }
+        edges += &format!("build out{index}: do\n  line = {line}; touch out{index}\n");
+    }
+    site.write("build/.kilnignore", "*.log\n");
+    site.describe(&(edges + "build last: do out0 out2 out4\n  line = touch last"));
+    assert!(site.compare_with_ninja(&[]).0);
+    site.assert_settled();
+    assert!(!site.has_sent_secret());
+}
+
+#[test]
+fn a_step_that_lists_a_folder_and_leaves_the_unsent_alone_stays_on_the_cluster() {
+    let site = Site::start();
+    for name in [".git/config", ".env", "src/.git/config", "src/.env", "src/tls.key"] {
+        site.write_secret(name);
+    }
+    site.write("src/other/.ninja_log", "");
+    site.write("src/a.txt", "a");
+    fs::hard_link(site.path("src/a.txt"), site.path("src/b.txt")).unwrap();
+    site.describe(&format!(
+        "build out: do ../src/a.txt\n  line = cd ../src; test a.txt -ef b.txt && \
+           (cat *.txt; ls -A . ..) >../build/out; {WHERE}"
+    ));
+    let (succeeded, said) = site.compare_with_ninja(&[]);
+    assert!(succeeded && said.contains("place=1") && !said.contains("warning"), "{said}");
+    site.assert_settled();
+    assert!(!site.has_sent_secret());
+}
+
+#[test]
+fn nothing_private_is_sent_even_if_it_is_named_or_copied_until_it_is_added() {
+    let site = Site::start();
+    let beside = [".env.local", ".envrc", "id_rsa", "server.pem", "credentials.json", "tls.KEY~"];
+    let beside = beside.map(|it| format!("project/src/{it}"));
+    let apart = ["signing.pem", ".ssh/deploy", "project/keys/signing.key"].map(String::from);
+    let keys =
+        apart.iter().chain(&beside).map(|it| site.cluster.write(&format!("home/{it}"), secret()));
+    let (keys, diary) = (Vec::from_iter(keys), site.cluster.write("home/diary", secret()));
+    let mut edges = format!(
+        "build read: do\n  line = cp {diary} read\nbuild here: do read\n  line = cp read here\n  pool = console\n"
+    );
+    for (index, key) in keys.iter().enumerate() {
+        edges += &format!(
+            "build a{index}: do {key}\n  line = cp {key} a{index} && cp a{index} side{index}\n\
+             build b{index}: do a{index}\n  line = cp side{index} b{index}\n"
+        );
+    }
+    site.describe(&format!("{edges}build last: do b0 here\n  line = touch last; {WHERE}"));
+    let (succeeded, said) = site.compare_with_ninja(&[]);
+    assert!(succeeded && said.contains("place=1"), "{said}");
+    assert!(keys.iter().all(|it| said.contains(&format!("looked for {it}"))), "{said}");
+    site.assert_settled();
+    assert!(!site.has_sent_secret());
+
+    site.kiln(&["--dir", &keys[1], "a1"]);
+    assert!(site.has_sent_secret());
+}
+
+/// Whether a second job sends the secret, once these edges have put it in `out`.
+#[track_caller]
+fn leaks(site: &Site, edges: &str) -> bool {
+    _ = fs::remove_dir_all(site.path(""));
+    site.write("build/.git/HEAD", "");
+    site.write("build/.kilnignore", "notes");
+    for name in ["a.key", ".ssh/deploy", "notes"] {
+        site.write_secret(&format!("build/{name}"));
+    }
+    site.describe(&format!("{edges}\nbuild last: do || out\n  line = touch last"));
+    site.kiln(&[]);
+    assert_eq!(fs::read(site.path("build/out")).unwrap(), secret());
+    site.has_sent_secret()
+}
+
+#[test]
+fn a_private_file_that_a_command_names_is_not_sent_although_only_this_machine_reached_it() {
+    let site = Site::start();
+    for edges in [
+        "build out: do\n  line = cat .git/HEAD && cp a.key out",
+        "build out: do\n  line = cat .git/HEAD && cp notes out",
+        "build out: do\n  line = cp .ssh/deploy out\n  pool = console",
+        "build a: do\n  line = cp a.key side; touch a\n\
+         build out: do || a\n  line = cp side out\n  pool = console",
+    ] {
+        assert!(!leaks(&site, edges), "{edges}");
+    }
+}
+
+#[test]
+#[should_panic = "it was sent"]
+fn a_private_file_that_only_this_machine_reached_is_not_sent_although_nothing_names_it() {
+    let edges = "build out: do\n  line = cat .git/HEAD && cp *.key out";
+    assert!(!leaks(&Site::start(), edges), "it was sent");
+}
+
+#[test]
+fn a_step_that_ran_here_for_want_of_a_file_runs_again_only_if_what_it_reads_changes() {
+    let site = Site::start();
+    site.write(
+        "src/make.sh",
+        "set -e; top=..; cat $top/src/.env $top/ext/deep/u; cat ../src/more $top/src/lib.sh",
+    );
+    site.describe(
+        "build a: do ../src/make.sh\n  line = sh ../src/make.sh >a && echo a >>log\n\
+         build c: do a\n  line = cat a >c && echo c >>log",
+    );
+    let names = ["src/.env", "ext/deep/u", "src/more", "src/lib.sh"];
+    names.iter().for_each(|it| site.write(it, "0"));
+    assert!(site.compare_with_ninja(&[]).0);
+    for (name, text) in names.into_iter().zip(["1000", "1100", "1110", "1111"]) {
+        site.assert_settled();
+        site.write(name, "1");
+        assert_eq!((site.kiln(&[]), &*site.read("build/c")), ((2, 2), text));
+    }
+    assert_eq!(site.read("build/log"), "a\nc\n".repeat(1 + names.len()));
+}
+
+#[test]
+#[should_panic = "the output is stale"]
+fn a_step_that_gave_up_on_the_cluster_follows_a_file_whose_path_it_computes_later() {
+    let site = Site::start();
+    site.write("build/.env", "data");
+    site.describe("build out: do\n  line = name=`cat .env` && cp $$name out");
+    for text in ["one", "two"] {
+        site.write("build/data", text);
+        site.kiln(&[]);
+        assert_eq!(site.read("build/out"), text, "the output is stale, as under Ninja");
+    }
+}
+
+#[test]
+fn this_machine_is_not_captured_for_a_cluster_that_cannot_run_it() {
+    let cluster = Cluster::start_with("--nodes 1");
+    cluster.write("build/build.ninja", [RULE, "build out: do\n  line = touch out\n"].concat());
+    let mut command = cluster.command(&["ninja", "-C", &cluster.path("build")]);
+    let mut running = Running::start(command.env("XDG_CACHE_HOME", cluster.path("cache")));
+    assert!(!running.finish().0 && running.stderr().contains("no node or pool"));
+}
+
+#[test]
+fn a_real_failure_stops_a_build_in_which_another_was_only_for_want_of_a_file() {
+    let site = Site::start();
+    site.write("build/.env", "private");
+    site.describe(
+        "build a: do\n  line = cp .env a\n\
+         build bad: do a\n  line = exit 3\n\
+         build slow: do a\n  line = sleep 600",
+    );
+    assert!(site.kiln_fails(&[]).contains("FAILED: bad\n"));
+}
+
+#[test]
+fn a_computed_path_is_found_beside_a_project_that_is_where_tools_look_in_passing() {
+    let (mut site, top) = (Site::start(), tempfile::tempdir_in("/dev/shm").unwrap());
+    site.project = format!("{}/project", top.path().display());
+    site.write("src/make.sh", "up=..; cat $up/$up/ext/u || echo default");
+    site.write("../ext/u", "mine");
+    site.describe("build out: do ../src/make.sh\n  line = sh ../src/make.sh >out");
+    assert!(site.compare_with_ninja(&[]).0);
+    assert_eq!(site.read("build/out"), "mine");
+    site.assert_settled();
+}

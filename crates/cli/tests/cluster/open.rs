@@ -1,0 +1,47 @@
+//! Open bugs, which `docs/known-issues.md` describes. Each test is expected to fail.
+
+use std::{
+    fs,
+    os::unix::fs::{MetadataExt, symlink},
+};
+
+use crate::harness::{Cluster, PROBES};
+
+#[test]
+#[should_panic = "unknown_object"]
+fn any_text_can_be_given_inside_an_argument() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let text = format!("blob-{}-3", "ab".repeat(32));
+    let (succeeded, stdout) =
+        cluster.run(&format!(r#"buffered {{"kind":"Note","text":"{text}"}}"#)).finish();
+    assert!(succeeded, "{stdout}");
+}
+
+#[test]
+#[should_panic = "they are two symlinks"]
+fn a_symlink_with_two_names_is_fetched_as_one() {
+    let cluster = Cluster::start_with("--nodes 1");
+    cluster.write("in/file", "text");
+    symlink("file", cluster.path("in/a")).unwrap();
+    fs::hard_link(cluster.path("in/a"), cluster.path("in/b")).unwrap();
+    cluster.kiln(&["get", &cluster.put(&cluster.path("in")), "-o", &cluster.path("out")]).ok();
+    let name_count = |path| fs::symlink_metadata(cluster.path(path)).unwrap().nlink();
+    assert_eq!(name_count("out/a"), name_count("in/a"), "they are two symlinks");
+}
+
+#[test]
+#[should_panic = "all were accepted"]
+fn live_jobs_take_no_more_than_a_tenth_of_the_disk_budget() {
+    let cluster = Cluster::unmade();
+    cluster.kiln(&["cluster", "up", "--nodes=1", "--slots=1", "--disk-budget=20MiB"]).ok();
+    cluster.write("in/ms", "600000");
+    let (module, tree) = (cluster.put(&PROBES), cluster.put(&cluster.path("in")));
+    let submit = |number: u32| {
+        let text = format!("{number}").repeat(30_000);
+        cluster.kiln(&["submit", &module, "sleep_for", &text, "ms", &tree])
+    };
+    let accepts_four = |first: u32| {
+        [0, 10, 20, 30].map(|it| submit(first + it)).map(|mut it| it.finish().0) == [true; 4]
+    };
+    assert!(!(10..20).all(accepts_four), "all were accepted");
+}

@@ -1,0 +1,60 @@
+# A client that is 80 ms away
+
+**This is not in the product.** A skipped upload can leave a job waiting for a holder, and it has not been checked independently.
+Its code is `journal/patches/distant-clients.patch` in cf5d1c94, which applies to 617d55c0.
+
+## The problem, and the roofline
+
+A cached `kiln exec` took 2.1 s, which is 26 round trips. The target is 0.5 s. The least is five: TCP, TLS, finding the leader, the submit and the join.
+Reading an output that is not in the join's reply takes three more, since it needs a connection to a holder.
+
+Most of the rest went on storing what the cluster had. An upload that sends nothing still asks for the roster, finds and holds its packs, dials a node and has it check and pin the object. An empty standard input was a second upload, after the first.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Let a node do all of an upload's calls | It helps new data too, but needs a new call, and still a round trip or three. Not built. |
+| A daemon that keeps connections open | It would save three. Not built. |
+| Skip an upload if the folder's index says that nothing changed | Built first. A folder under 1 MiB has no index, so it gained nothing here. |
+| **Keep a receipt for 15 minutes, under a handle that is worked out locally** | Chosen (`client/recent.rs`). If the job is refused or fails, the client uploads after all and tries again. |
+
+## Figures
+
+These are medians from `bench/distance.py`, with development builds and three nodes on a 32-core machine whose load was 150 to 190.
+
+| Seconds | Before | With small blobs inline, leaders learnt in the probe, and receipts for the driver and made-up trees | And for small folders |
+|---|---|---|---|
+| `exec`, printing | 2.11 | 1.43 | 0.73 |
+| `exec`, with a file | 2.56 | 1.71 | 1.04 |
+| `ninja`, one output gone | 3.69 | 2.10 | 1.37 |
+| `ninja`, all 11 gone | 3.19 | 2.29 | 1.41 |
+| `ninja`, one edit | 3.29 | 2.32 | 2.14 |
+
+The changes of the middle column were not timed apart.
+
+## Still open
+
+- The target is missed. What a command prints is fetched from a holder, however short it is.
+- `kiln ninja` lists and joins its steps after the job has ended, and a changed folder costs a whole upload.
+- A leader that is not among the first three contacts costs two more round trips.
+- If every holder of a part of a skipped upload is down, the job waits for one, where an upload would have replaced it. Ctrl-C drops the receipts.
+
+## Wide folders
+
+A changed folder is stored whole, so 3,000 views of a folder of 3,000 files stored 9 million entries, where the steps use a few each.
+A call that edits a tree would be the cure, but nodes of format 9 could not run a driver that imports it. Mounting each change by itself would make a step's key depend on what else is stale.
+So past a million entries, a step is shown only the names that it is likely to use, and runs again if it looks for another (`steps/run/narrow.rs`). Folders of up to 1,024 entries are never narrowed.
+
+| `bench/steps.py wide 9000`, one run each, at a load of 150 to 190 | Whole | Narrowed |
+|---|---|---|
+| Cold, on 12 slots | 136 s | 72 s |
+| All reused | 62 s | 18 s |
+| The root's computing then | 56 s | 14 s |
+
+On a graph like LLVM's, 2,000 and 20,000 cold steps took the client 1.9 and 18 s of processor time, and 72 and 190 MiB. Reused, they took 2 and 62 s in all, but the load doubled between them, so whether the root is linear is not known.
+
+## Memory
+
+A real `dd` of 2.5 GiB failed at 2 GiB, passed with more, and began with that in the next build. On a farm, five of Blender's compiles passed 2 GiB after 45 to 100 s, and started again.
+A limit reserves nothing, so a build of 64 steps or more now begins with two slots' share of the poorest node. The gain has not been measured.
