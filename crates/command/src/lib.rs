@@ -4,12 +4,16 @@
 //! `docs/tools.md` describes them for those who write clients.
 
 mod invocation;
+mod known;
 mod result;
+mod shell;
 mod streams;
 
 pub use invocation::{Invocation, MAX_CORES, MAX_LIST_BYTES, Settings, cores_of, strings_in};
+pub use known::Known;
 pub use result::CommandResult;
 use serde::{Deserialize, Serialize};
+pub use shell::commands_in;
 pub use streams::{KEPT_STREAM_BYTES, KeptStreams, without_quote};
 
 /// An index into a payload's objects.

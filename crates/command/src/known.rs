@@ -1,0 +1,163 @@
+//! The one list of programs that are known to bear Kiln's short cuts.
+//!
+//! None of them goes by files' times, so they may be shown times that derive from bytes, and share
+//! results between checkouts. Any other program is shown the real ones. To leave a program out costs
+//! only reuse. `journal/file-times.md` has the designs that guessed instead.
+
+use crate::commands_in;
+
+/// Compilers, assemblers, linkers and their helpers. A target may come before the name, and a version after.
+const COMPILERS: &str = "as c++ cc clang clang++ clang-cl clang-scan-deps cpp f95 flang flang-new \
+    g++ gcc gdc gfortran icc icpc icpx icx ifort ifx ld ld.bfd ld.gold ld.lld ldc2 lld mold nasm \
+    nvcc ranlib rustc tcc wasm-ld yasm";
+/// Any other target has at least two parts, as `arm-none-eabi` has.
+const SHORT_TARGETS: &str = "avr gcc llvm musl";
+/// Each runs the rest of its arguments.
+const LAUNCHERS: &str = "ccache env exec";
+const SHELLS: &str = "bash dash sh";
+/// What generators put around a compiler. These read no file's bytes.
+const CHORES: &str = ": cd exit mkdir rm set true";
+const CMAKE_CHORES: &str = "cmake_ninja_depends cmake_symlink_executable cmake_symlink_library \
+    make_directory remove rm";
+const PLAIN: &str = "cat chmod cmp dd echo false head ln printf sleep tail tee tr wc";
+/// These are plain with no other flags than those given here.
+const PLAIN_WITH: [(&str, &str); 4] =
+    [("cp", "LPRTfr"), ("ls", "1ARad"), ("mv", "Tf"), ("touch", "c")];
+const CMAKE_PLAIN: &str = "cmake_ninja_dyndep cmake_transform_depfile copy copy_if_different touch";
+/// A shell looks for no file of these names.
+const BUILT_IN: &str = ": cd echo exec exit false printf set true";
+
+/// A command that runs only known programs, to judge by their names.
+#[derive(Debug, Default)]
+pub struct Known {
+    /// As the command names them. The caller should see to it that none is a script.
+    pub programs: Vec<String>,
+    has_compiler: bool,
+    has_plain_tool: bool,
+    has_changed_folder: bool,
+    is_in_shell: bool,
+}
+
+impl Known {
+    /// Judges a program and its arguments.
+    pub fn command(words: &[String]) -> Option<Self> {
+        let mut known = Self::default();
+        known.add(words).map(|()| known)
+    }
+
+    /// Judges a shell's command line.
+    pub fn line(line: &str) -> Option<Self> {
+        let mut known = Self::default();
+        known.add_line(line).map(|()| known)
+    }
+
+    /// Whether it does nothing but compile, link or archive. What it makes then owes nothing that
+    /// matters to the clock, to chance or to a cache.
+    pub fn is_compile(&self) -> bool {
+        self.has_compiler && !self.has_plain_tool
+    }
+
+    fn add_line(&mut self, line: &str) -> Option<()> {
+        self.is_in_shell = true;
+        commands_in(line)?.iter().try_for_each(|words| self.add(words))
+    }
+
+    fn add(&mut self, mut words: &[String]) -> Option<()> {
+        while let Some(program) = words.split_off_first() {
+            if let Some((variable, _)) = program.split_once('=').filter(|it| !it.0.contains('/')) {
+                // These would change which programs run.
+                (variable != "PATH" && !variable.starts_with("LD_")).then_some(())?;
+                continue;
+            }
+            let is_relative = program.contains('/') && !program.starts_with('/');
+            if program.contains(['$', '*', '?', '~']) || is_relative && self.has_changed_folder {
+                return None;
+            }
+            self.programs.extend((!has(BUILT_IN, program)).then(|| program.clone()));
+            let name = program.rsplit('/').next()?;
+            if !has(LAUNCHERS, name) {
+                return self.add_program(name, words);
+            }
+        }
+        Some(())
+    }
+
+    fn add_program(&mut self, name: &str, args: &[String]) -> Option<()> {
+        let after = |flag| args.get(1).filter(|_| args[0] == flag);
+        let cmake_has = |list| name == "cmake" && after("-E").is_some_and(|it| has(list, it));
+        let is_plain = |it: &(&str, &str)| it.0 == name && has_only_flags(args, it.1);
+        self.has_changed_folder |= name == "cd";
+        if has(SHELLS, name) {
+            // An outer shell would have put anything in place of a variable.
+            let line = after("-c").filter(|it| !(self.is_in_shell && it.contains('$')))?;
+            return self.add_line(line);
+        } else if is_tool(name, COMPILERS) || is_tool(name, "ar") && only_archives(args) {
+            self.has_compiler = true;
+        } else if has(PLAIN, name) || cmake_has(CMAKE_PLAIN) || PLAIN_WITH.iter().any(is_plain) {
+            self.has_plain_tool = true;
+        } else if !has(CHORES, name) && !cmake_has(CMAKE_CHORES) {
+            return None;
+        }
+        Some(())
+    }
+}
+
+fn has(list: &str, name: &str) -> bool {
+    list.split(' ').any(|it| it == name)
+}
+
+fn is_tool(name: &str, list: &str) -> bool {
+    let is_version = |it: &str| it.starts_with(|it: char| it.is_ascii_digit());
+    let name = name.rsplit_once('-').filter(|it| is_version(it.1)).map_or(name, |it| it.0);
+    let is_target = |it: &str| it.contains('-') || has(SHORT_TARGETS, it);
+    let mut prefixes = list.split(' ').filter_map(|it| name.strip_suffix(it));
+    prefixes.any(|it| it.is_empty() || it.strip_suffix('-').is_some_and(is_target))
+}
+
+/// With other letters, `ar` compares times, prints them or unpacks them.
+fn only_archives(args: &[String]) -> bool {
+    let is_plain = |letters: &str| letters.chars().all(|it| "-DSTcqrs".contains(it));
+    args.first().is_some_and(|it| is_plain(it)) && has_only_flags(args, "DSTcqrs")
+}
+
+/// A variable may stand for any flag.
+fn has_only_flags(args: &[String], letters: &str) -> bool {
+    let mut flags = args.iter().filter_map(|it| it.strip_prefix('-')).flat_map(str::chars);
+    flags.all(|it| letters.contains(it)) && !args.iter().any(|it| it.contains('$'))
+}
+
+#[test]
+fn a_line_is_known_only_if_each_of_its_programs_is() {
+    let compiles = [
+        r#": && /usr/bin/c++ a.o -o make -Wl,-rpath,"\$ORIGIN" && :"#,
+        "A=1 /usr/bin/ccache x86_64-linux-gnu-g++-12 '-DX=f(a;b)' -c a.c",
+        ": && /opt/cmake -E rm -f a.a && ar qc a.a a.o && ranlib a.a && :",
+        "rm -f a.a && gcc-ar csrDT a.a a.o",
+        "sh -c 'cd a && cc b.c'",
+    ];
+    let plain = ["cat a b >c; touch d", "cp -r a b", "cc a.c && head /dev/urandom", ":"];
+    let unknown = [
+        "./build.sh gcc",
+        "./build-gcc a.c",
+        "env CC=/usr/bin/gcc ./build.sh",
+        "PATH=. cc a.c",
+        "cc a.o && cp -ru a b",
+        "cp -p a b",
+        "cp $flags a b",
+        "touch -r a b",
+        "ar ru a.a a.o",
+        "ar -r -u a.a a.o",
+        "cc `ls -t`",
+        "cd a && ./cc b.c",
+        "cmake --build sub",
+        "gen -MD -MF a.d",
+        "sh script",
+        r#"a='; make'; sh -c "cat $a""#,
+    ];
+    for (lines, expected) in [(&compiles[..], Some(true)), (&plain, Some(false)), (&unknown, None)]
+    {
+        for line in lines {
+            assert_eq!(Known::line(line).map(|it| it.is_compile()), expected, "{line}");
+        }
+    }
+}
