@@ -4,6 +4,7 @@ mod accept;
 mod back;
 mod dates;
 mod guess;
+mod hide;
 mod later;
 mod links;
 mod observed;

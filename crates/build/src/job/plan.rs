@@ -13,7 +13,6 @@ use crate::{
     environment,
     here::with_one_stream,
     logs::Logs,
-    paths::{Resolver, is_within},
     project::Step,
     shown::{Choice, Shown},
     stale::Survey,
@@ -42,17 +41,13 @@ impl Build<'_> {
 
     pub(super) fn show(&self, choice: Choice, survey: &Survey, edges: &[EdgeId]) -> Shown {
         let (build_folder, memory) = (self.project.folder.clone(), &self.memory);
-        let mut resolver = Resolver::new(&build_folder);
-        let steps = self.stale_steps(survey, edges).filter(|it| !self.retried.contains(&it.id));
-        let files = steps.flat_map(Step::files).map(|it| resolver.place(it));
         let left = memory.steps.values().flat_map(|it| it.left.iter());
         let made =
             left.map(|it| memory.fact(it).0).chain(choice.outputs.iter().map(String::as_str));
         let own = self.options.private.iter().cloned().chain(kiln_client::cache_dir());
         let timed = self.stale_steps(survey, edges).filter(|it| self.goes_by_times(*it));
         Shown {
-            // An output among the sources may be a file that people edit too.
-            hidden: files.filter(|it| is_within(it, &build_folder)).collect(),
+            hidden: self.outputs_to_hide(survey, edges),
             made: BTreeSet::from_iter(made.map(String::from)),
             own: own.filter_map(|it| Some(it.canonicalize().ok()?.to_str()?.into())).collect(),
             has_own_image: self.options.image.is_none(),

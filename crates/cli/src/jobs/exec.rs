@@ -4,9 +4,7 @@
 //! unless it fails, or standard error is a terminal.
 
 use std::{
-    ffi::OsStr,
     io::{self, IsTerminal, Write},
-    os::unix::ffi::OsStrExt,
     path::{Component, Path, PathBuf},
     process::ExitCode,
 };
@@ -15,7 +13,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use kiln_client::{Blob, Client, Error, JobRequest, Joined, Tree, times::Variant};
 use kiln_command::{KeptStreams, Settings, without_quote};
-use kiln_files::{LinkedName, LocalFiles, Original, Originals};
+use kiln_files::{LinkedName, LocalFiles, Original};
 use kiln_format::hard_links::{TABLE, entries};
 use kiln_protocol::SubmitError;
 use kiln_types::{Failure, Handle, MAX_ENTRYPOINT_BYTES, Object, ObjectKind, Outcome, TaskId};
@@ -28,13 +26,11 @@ use super::{
     stdin::{self, StdinKind, StoredStdin},
     submit::{JobArgs, submit_job},
     times::{Shown, Times, TimesChoice, Verdict},
+    write_back::write_back,
 };
 use crate::{
     Context, cluster,
-    objects::{
-        ensure_nodes_know_hard_links, fetch, fetch_progress, upload, upload_noting_links,
-        upload_progress,
-    },
+    objects::{ensure_nodes_know_hard_links, upload, upload_noting_links, upload_progress},
     output::{self, Blocking, note},
     watch::live,
 };
@@ -84,7 +80,7 @@ enum Mount {
     Folder(Tree),
 }
 
-type CommandResult = kiln_command::CommandResult<Blob, Tree>;
+pub(super) type CommandResult = kiln_command::CommandResult<Blob, Tree>;
 
 pub async fn exec(context: &Context, args: ExecArgs) -> Result<ExitCode> {
     let command = run_and_deliver(context, args);
@@ -483,20 +479,10 @@ async fn deliver(
         }
         return Ok(());
     };
-    let unwritable = || format!("cannot write the program's files in {}", folder.display());
-    let mut moves = Vec::new();
-    if let Some(blob) = &output.moves {
-        copy(client, blob, &mut moves).await?;
-    }
-    let mut paths = moves.split(|&byte| byte == 0).map(|it| OsStr::from_bytes(it).into());
-    let moves = std::iter::from_fn(|| paths.next().zip(paths.next())).collect();
-    let (files, originals) = (output.files.object(), Originals { mounts: args.originals(), moves });
-    let local = client.files();
-    let stage = local.stage_merge(files, folder, originals, fetch_progress());
-    fetch(stage).await.map(drop).with_context(unwritable)
+    write_back(client, output, folder, args.originals()).await
 }
 
-async fn copy(client: &Client, blob: &Blob, mut stream: impl Write) -> Result<()> {
+pub(super) async fn copy(client: &Client, blob: &Blob, mut stream: impl Write) -> Result<()> {
     let len_bytes = blob.handle().len_bytes;
     let read = |start| client.store().read(blob.object(), start..len_bytes.min(start + READ_BYTES));
     let mut pieces =

@@ -11,5 +11,6 @@ pub mod run;
 mod stdin;
 pub mod submit;
 mod times;
+mod write_back;
 
 pub use arguments::parse_with_numbers;
