@@ -57,16 +57,6 @@ impl Router {
     ) where
         F: Future<Output = C::Reply> + Send + 'static,
     {
-        self.on_call_in_dialect(move |peer, _, request| handler(peer, request));
-    }
-
-    /// The same, for a handler that must answer a caller of the previous release differently.
-    pub fn on_call_in_dialect<C: Call, F>(
-        &mut self,
-        handler: impl Fn(Arc<Peer>, Dialect, C) -> F + Send + Sync + 'static,
-    ) where
-        F: Future<Output = C::Reply> + Send + 'static,
-    {
         let (up, down) = (Message::up::<C>(C::METHOD), Message::down::<C::Reply>(C::METHOD));
         self.messages.extend([up, down]);
         let handler = move |peer: Arc<Peer>, dialect: Dialect, request| {
@@ -81,7 +71,7 @@ impl Router {
                 Err(NetError::Version { .. }) => Err(BEHIND),
                 frame => frame,
             };
-            Ok(handler(peer, dialect, request).map(encode).boxed())
+            Ok(handler(peer, request).map(encode).boxed())
         };
         let earlier = self.calls.insert(C::METHOD, (C::LANE, C::ACCESS, Box::new(handler)));
         assert!(earlier.is_none(), "`{}` has two handlers", C::METHOD);

@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 pub enum Rules {
     Format8,
     Format9,
-    #[default]
     Format10,
+    #[default]
+    Format11,
 }
 
 impl Rules {
@@ -19,7 +20,8 @@ impl Rules {
         match format {
             ..=8 => Self::Format8,
             9 => Self::Format9,
-            10.. => Self::Format10,
+            10 => Self::Format10,
+            11.. => Self::Format11,
         }
     }
 
@@ -28,7 +30,7 @@ impl Rules {
     pub fn for_guests(self) -> Self {
         match self {
             Self::Format8 => Self::Format8,
-            Self::Format9 | Self::Format10 => Self::Format9,
+            Self::Format9 | Self::Format10 | Self::Format11 => Self::Format9,
         }
     }
 

@@ -30,7 +30,7 @@ pub use crate::{
 
 /// The format that this release writes: how a node's folder and a shard's data are encoded, and the
 /// rules by which a shard applies its log. CONTRIBUTING.md says when and how to raise it.
-pub const FORMAT_VERSION: u32 = 10;
+pub const FORMAT_VERSION: u32 = 11;
 
 /// The oldest format that this release reads. Its values have no mark.
 pub const OLDEST_FORMAT: u32 = 7;

@@ -19,7 +19,7 @@ use crate::{
 };
 
 static PREVIOUS: LazyLock<Schema> =
-    LazyLock::new(|| include_str!("../messages/9.json").parse().expect("a test reads it"));
+    LazyLock::new(|| include_str!("../messages/10.json").parse().expect("a test reads it"));
 
 /// The plans that read the other release's encoding, and that write it.
 struct Plans {

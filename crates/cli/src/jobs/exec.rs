@@ -30,7 +30,7 @@ use super::{
 };
 use crate::{
     Context, cluster,
-    objects::{ensure_nodes_know_hard_links, upload, upload_noting_links, upload_progress},
+    objects::{upload, upload_noting_links, upload_progress},
     output::{self, Blocking, note},
     watch::live,
 };
@@ -191,7 +191,6 @@ impl StoredCommand {
         let (mut mounts, linked): (Vec<_>, Vec<_>) = mounts.into_iter().unzip();
         let table = hard_links::between(&linked);
         if !table.is_empty() {
-            ensure_nodes_know_hard_links(client).await?;
             let table = client.store().labelled("hard links").put_tree(entries(table)).await?;
             mounts.push((format!("/{TABLE}"), Mount::Folder(table.object.try_into()?)));
         }

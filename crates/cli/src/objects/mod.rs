@@ -4,24 +4,16 @@ pub mod image;
 pub mod pins;
 pub mod quota;
 
-use std::{
-    collections::BTreeSet,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use kiln_client::{Client, Error, path_label};
 use kiln_files::{LinkedName, LocalFiles, LocalPath, Staged};
-use kiln_net::{NetError, WIRE_VERSION};
-use kiln_protocol::GetRoster;
 use kiln_store::{Progress, StoreError, Stored};
-use kiln_types::{Handle, Object, ShardId};
+use kiln_types::{Handle, Object};
 use serde_json::json;
 
 use crate::{Context, output, signals::Signals, watch::TaskSelector};
-
-/// The first wire version whose nodes read the tables of hard links in trees.
-const HARD_LINKS_SINCE: u16 = 10;
 
 #[derive(clap::Args)]
 pub struct PutArgs {
@@ -100,28 +92,7 @@ async fn upload_local(
     let path = local.path.clone();
     let store = client.store().labelled(&label.unwrap_or_else(|| path_label(&path)));
     let stored = LocalFiles::new(&store).put_path_noting_links(local, upload_progress()).await;
-    let (stored, linked) =
-        stored.map_err(Error::from).with_context(|| format!("cannot store {}", path.display()))?;
-    if BTreeSet::from_iter(linked.iter().map(|it| it.file)).len() < linked.len() {
-        ensure_nodes_know_hard_links(client).await?;
-    }
-    Ok((stored, linked))
-}
-
-/// A node of the last release would show a task copies, and a folder that the user does not have.
-pub async fn ensure_nodes_know_hard_links(client: &Client) -> Result<()> {
-    let roster =
-        client.leaders().call(&GetRoster { shard: ShardId(0) }).await.map_err(Error::from)?;
-    for node in roster.nodes.iter().filter(|it| it.is_up() && !it.draining && it.info.slots > 0) {
-        if let Some(theirs) = node.wire_version.filter(|&it| it < HARD_LINKS_SINCE) {
-            return Err(Error::Net(NetError::Version { ours: WIRE_VERSION, theirs })).context(format!(
-                "the files have hard links, which {} would take for copies; use the older client \
-                 until every node is upgraded",
-                node.info.name
-            ));
-        }
-    }
-    Ok(())
+    stored.map_err(Error::from).with_context(|| format!("cannot store {}", path.display()))
 }
 
 pub async fn get(context: &Context, args: GetArgs) -> Result<()> {

@@ -2,20 +2,15 @@
 
 use std::{collections::BTreeSet, env, fs, net::SocketAddr, sync::Arc};
 
-use kiln_client::{Client, JobRequest};
 use kiln_net::{
     Access, Call, Dialect, Lane, NetError, Network, Pipe, Runtimes, Tls, Transport, WIRE_VERSION,
 };
-use kiln_protocol::{
-    GetConfig, GetRoster, Submit,
-    session::{Hello, NodeRequest, SessionStream},
-    trust::DescribeMessages,
-};
-use kiln_types::{JobId, ShardId};
+use kiln_protocol::{GetRoster, trust::DescribeMessages};
+use kiln_types::ShardId;
 use kiln_upgrade::{Schema, TranslateError};
 use serde::{Deserialize, Serialize};
 
-use crate::harness::{Cluster, wait_until};
+use crate::harness::Cluster;
 
 const UPGRADE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../upgrade");
 
@@ -85,69 +80,7 @@ macro_rules! old_call {
 }
 
 old_call!(OldRoster(GetRoster) -> <GetRoster as Call>::Reply, GetRoster::METHOD);
-old_call!(OldSubmit(Submit) -> <Submit as Call>::Reply, Submit::METHOD);
 old_call!(OldRoom(ShardId) -> Option<u64>, "consensus.room");
-
-async fn call_as_old_client<C: Call>(client: &Client, shard: ShardId, call: &C) -> C::Reply {
-    client.leaders().call(&GetRoster { shard }).await.unwrap();
-    let leader = client.leaders().watch(shard).borrow().unwrap().address;
-    let old = Network::new(Arc::new(OldTls(Tls::new(client.credential(), Runtimes::current()))));
-    old.call(leader, call).await.unwrap()
-}
-
-pub async fn submit_as_old_client(client: &Client, job: &JobRequest) -> JobId {
-    let id = client.new_id(job);
-    let shard = id.shard(client.leaders().shard_count());
-    call_as_old_client(client, shard, &OldSubmit(job.request(id))).await.unwrap().unwrap()
-}
-
-#[tokio::test]
-async fn the_previous_release_is_told_of_no_transient_node_and_no_unused_setting() {
-    let cluster = Cluster::start_with("--nodes 4 --transient 1 --slots 1");
-    let (client, call) = (cluster.client().await, OldRoster(GetRoster { shard: ShardId(0) }));
-    let roster = call_as_old_client(&client, ShardId(0), &call).await.unwrap();
-    let names = BTreeSet::from_iter(roster.nodes.iter().map(|it| &it.info.name[..]));
-    assert_eq!(names, ["n0", "n1", "n2"].into());
-    let config = call_as_old_client(&client, ShardId(0), &GetConfig).await;
-    assert!(!config.contains("transient") && !config.contains("finish_tasks_ms"), "{config}");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn hard_links_are_refused_while_a_node_of_the_previous_release_could_be_given_them() {
-    let cluster = Cluster::start_with("--nodes 4 --transient 1 --slots 1");
-    let (client, shard) = (cluster.client().await, ShardId(0));
-    let roster = client.leaders().call(&GetRoster { shard }).await.unwrap();
-    let leader = client.leaders().watch(shard).borrow().unwrap().address;
-    let info = roster.nodes.into_iter().find(|it| it.info.name == "n3").unwrap().info;
-    let own = cluster.node("n3").config.with_file_name("credential.pem");
-    let network = Tls::network(&kiln_net::Credential::load(&own).unwrap(), Runtimes::current());
-    cluster.kill("n3");
-    let (uptime, attempts, retention, settings, is_arriving, wire_version) = Default::default();
-    let hello = Hello {
-        shard,
-        shard_count: 2,
-        info,
-        uptime,
-        attempts,
-        retention,
-        settings,
-        is_arriving,
-        wire_version,
-    };
-    let hello = vec![NodeRequest::Hello(Box::new(hello))];
-    // It does nothing else, so the leader keeps giving up on it.
-    tokio::spawn(async move {
-        while let Ok((requests, mut orders)) = network.open::<SessionStream>(leader).await {
-            _ = requests.send(&hello);
-            while orders.recv().await.is_some() {}
-        }
-    });
-    fs::hard_link(cluster.write("linked/alone/a", "1"), cluster.path("linked/b")).unwrap();
-    wait_until("the folder is refused", || {
-        cluster.kiln(&["put", &cluster.path("linked")]).finish().1.contains("version_mismatch")
-    });
-    cluster.put(&cluster.path("linked/alone"));
-}
 
 #[tokio::test]
 async fn a_node_of_the_previous_release_is_answered_by_a_leader_and_not_by_a_replica() {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kiln_ledger::{Job, LedgerCommand, Submission};
-use kiln_net::{Dialect, Peer, Role};
+use kiln_net::{Peer, Role};
 use kiln_protocol::{
     CancelReply, DeleteReply, Ended, JOIN_POLL, JobGone, Join, JoinReply, NotLeader, ShardCall,
     Submit, SubmitError,
@@ -36,7 +36,6 @@ const UNKNOWN_OWNER: &str = "(unknown)";
 pub(super) async fn submit(
     shards: LocalShards,
     peer: Arc<Peer>,
-    dialect: Dialect,
     submit: Submit,
 ) -> Result<Result<JobId, SubmitError>, NotLeader> {
     let inbox = shards.inbox(submit.shard(shards.context().leaders.shard_count()))?;
@@ -56,7 +55,7 @@ pub(super) async fn submit(
     let services = inbox.archive.services();
     let held = services.hold_epoch().await;
     let spec = match services.admit(&user, &submit).await {
-        Ok(spec) if dialect == Dialect::Current && spec.grantable().allows(Cap::Native) => {
+        Ok(spec) if spec.grantable().allows(Cap::Native) => {
             Arc::new(Spec { platforms: vec![Platform::WITH_LINK_TABLES], ..spec })
         }
         Ok(spec) => Arc::new(spec),

@@ -16,7 +16,7 @@ mod watch;
 
 use std::sync::Arc;
 
-use kiln_net::{Dialect, Peer, Role, Router};
+use kiln_net::{Peer, Role, Router};
 use kiln_protocol::{
     Cancel, CatalogRead, CatalogWrite, ClaimKeys, Delete, GetProgress, GetRoster, Gossip,
     Recompute, ShardCall,
@@ -51,17 +51,13 @@ impl LocalShards {
         pools::add_routes(self, router);
         audit_log::add_routes(self, router);
         let this = self.clone();
-        router.on_call_in_dialect(move |peer, dialect, call| {
-            jobs::submit(this.clone(), peer, dialect, call)
-        });
+        router.on_call(move |peer, call| jobs::submit(this.clone(), peer, call));
         let this = self.clone();
         router.on_call(move |peer, call| jobs::join(this.clone(), peer, call));
         self.route(router, |inbox, peer, Cancel { task }| jobs::cancel(inbox, peer, task));
         self.route(router, |inbox, peer, Delete { job }| jobs::delete(inbox, peer, job));
-        self.route_in_dialect(router, |inbox, peer, dialect, GetRoster { .. }| async move {
-            let mut roster = inbox.ask_confirmed(|leader, state| leader.roster_view(state)).await?;
-            // The last release would count on a transient node for copies.
-            roster.nodes.retain(|it| dialect == Dialect::Current || !it.info.is_transient);
+        self.route(router, |inbox, peer, GetRoster { .. }| async move {
+            let roster = inbox.ask_confirmed(|leader, state| leader.roster_view(state)).await?;
             Ok(if peer.role == Role::User { roster.redacted() } else { roster })
         });
         self.route(router, |inbox, peer, GetMeters { .. }| async move {
@@ -113,22 +109,11 @@ impl LocalShards {
         C: ShardCall,
         F: Future<Output = C::Reply> + Send + 'static,
     {
-        self.route_in_dialect(router, move |inbox, peer, _, call| handler(inbox, peer, call));
-    }
-
-    fn route_in_dialect<C, F>(
-        &self,
-        router: &mut Router,
-        handler: impl Fn(Inbox, Arc<Peer>, Dialect, C) -> F + Send + Sync + 'static,
-    ) where
-        C: ShardCall,
-        F: Future<Output = C::Reply> + Send + 'static,
-    {
         let this = self.clone();
-        router.on_call_in_dialect(move |peer: Arc<Peer>, dialect, call: C| {
+        router.on_call(move |peer: Arc<Peer>, call: C| {
             let inbox = this.inbox_for(&peer, call.shard(this.context().leaders.shard_count()));
             let (answer, this) =
-                (inbox.map(|inbox| handler(inbox, peer.clone(), dialect, call)), this.clone());
+                (inbox.map(|inbox| handler(inbox, peer.clone(), call)), this.clone());
             async move {
                 let (answer, _turn) = (answer?, this.context().limiter.take(&peer).await);
                 answer.await

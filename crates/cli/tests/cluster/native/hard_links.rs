@@ -8,7 +8,7 @@ use kiln_format::hard_links::TABLE;
 use kiln_types::{Item, TreeEntry};
 
 use super::Farm;
-use crate::{formats::submit_as_old_client, harness::wait_until};
+use crate::harness::wait_until;
 
 #[test]
 fn hard_links_are_one_file_to_a_native_command_and_in_what_it_leaves() {
@@ -129,29 +129,6 @@ async fn commands_of_both_kinds_honour_the_list_from_a_client_of_format_9() {
         let job = JobRequest::new(module, "tool", &args).unwrap();
         let result: CommandResult<Blob, Tree> = client.run(&job).await.unwrap();
         assert_eq!(client.read(result.stdout.object()).await.unwrap(), "12\n");
-    }
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_client_of_format_9_gets_a_list_of_the_links_that_a_command_made_and_no_table() {
-    let farm = Farm::start("--nodes 1");
-    let client = farm.cluster.client().await;
-    let image = client.put_path(farm.cluster.path("image").as_ref()).await.unwrap();
-    let (args, mounts) =
-        (["sh", "-c", "echo 1 > a; ln a b"], [("/", Tree::try_from(image).unwrap())]);
-    let args = (&args[..], [""; 0].as_slice(), None::<Blob>, &mounts[..]);
-    for list in [Some("a\0b\0\0"), None, Some("a\0b\0\0")] {
-        let job = JobRequest::new(mounts[0].1.handle(), "sh", &args).unwrap();
-        if list.is_some() {
-            submit_as_old_client(&client, &job).await;
-        }
-        // The job's key finds the one that the old client has submitted.
-        let result: CommandResult<Blob, Tree> = client.run(&job).await.unwrap();
-        let table = client.store().lookup(result.files.object(), TABLE).await.unwrap();
-        assert_eq!([table.is_none(), result.hard_links.is_some()], [list.is_some(); 2]);
-        if let Some((blob, list)) = result.hard_links.zip(list) {
-            assert_eq!(client.read(blob.object()).await.unwrap(), list);
-        }
     }
 }
 
