@@ -79,6 +79,38 @@ Serde casts it, so `1e39` became infinity in a join, and `7.038531e-26` from JSO
 Only a number that overflows, or that lies just halfway between two `f32`s, costs a reading, and past 512 of them only one for each path does. An untagged enum's variants all see the probe. Arguments
 are then written again, to see which took the number. A join cannot, so it refuses a large number that any variant would take as an `f32`.
 
+## Always comparing
+
+Three of the excuses in "Checked independently" each let a wrong value through: [typed values](bugs/plain-struct-arrives-changed.md) were not compared,
+floats had no bits, and [an unread flattened field](bugs/flattened-enum-loses-fields.md) left no trace. Now every value is compared, bits and all, and each
+difference must be shown to be the type's wish by reading a changed copy.
+
+| Question | The copy | The answer |
+|---|---|---|
+| Is the field never read? | It holds bytes that no type takes. | The value reads the same. |
+| Or is it read by another name? | It has each name that its struct reads, and each spelling of `rename_all`. | The field's value changes, so it is refused. |
+| Could a tuple's fields have shifted? | Its last field is dropped, and then repeated. | Both arrive at those lengths, so it is refused. |
+
+| Not built | Why |
+|---|---|
+| Refuse every key that the reader ignores | `skip_deserializing` is documented to work. |
+| Refuse if one name is ignored and another is never written | A `skip_deserializing` field beside a `skip_serializing` one looks just like that. |
+| Refuse every short tuple | `Size(u32, Option<u32>)` is ordinary, and never shifts. |
+| Tell a tuple's fields apart by their addresses | The serializer never sees the address of a value behind a reference or a `Box`. |
+
+It costs a third pass over every typed value, which was not timed. `Resize(Some(1), None)` is refused with `Resize(None, Some(1))`, since they write the same.
+
+## Variants that write the same
+
+`Pixels(u32)` and `Percent(u32)` of an untagged enum are still open. These were thought through, and none was built.
+
+| Option | Why it is not enough |
+|---|---|
+| `mem::discriminant` in the serializer | It needs `Sized`, and Serde passes every field as `?Sized`. |
+| The same in `#[kiln::task]`, which knows each argument's type | It sees only an enum that is a whole argument, and none inside a struct or a list. |
+| Count the variants that refuse a poisoned value with the same words | That finds the ambiguous type but not which variant was sent, so it would refuse the first as well. |
+| `PartialEq` or `Debug`, where the macro finds one | Both see `skip` fields and conversions, so they would refuse values that are documented to work. Comparing only variants' names in `Debug` is the one left to try. |
+
 ## What is left
 
 - A type that normalises text or integers is still refused if any part of the value is buffered or untyped. So is a flattened `skip_deserializing` field whose name another flattened field has.

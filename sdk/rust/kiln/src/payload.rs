@@ -359,6 +359,8 @@ macro_rules! object {
 pub(crate) use object;
 
 #[cfg(test)]
+mod lost_fields;
+#[cfg(test)]
 mod properties;
 #[cfg(test)]
 mod tests;

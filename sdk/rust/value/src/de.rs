@@ -110,8 +110,13 @@ pub(crate) struct Decoder<'de, 'a> {
     receiver: &'a dyn Receiver,
     reading: &'a Reading,
     pub(crate) doubts: Doubts,
-    /// Whether anything was read by a type that did not say what it wants, as Serde's buffers do not.
-    pub(crate) has_read_untyped: bool,
+    /// Whether Serde chose what to make of anything. It does for what it has buffered, and for a variant
+    /// whose name the type does not read.
+    pub(crate) has_serde_chosen: bool,
+    /// The names that are read by each struct that has passed over a field.
+    pub(crate) other_names: BTreeSet<&'static str>,
+    /// Those of the innermost struct that is being read.
+    names: &'static [&'static str],
     /// The path to the next value.
     place: Digest,
     depth_left: u32,
@@ -149,10 +154,18 @@ fn parse<T: FromStr>(text: &str) -> Result<T> {
 
 impl<'de, 'a> Decoder<'de, 'a> {
     pub(crate) fn new(bytes: &'de [u8], receiver: &'a dyn Receiver, reading: &'a Reading) -> Self {
-        let (doubts, place, depth_left) =
-            (Doubts::default(), Digest::default(), receiver.max_depth());
-        let (has_read_untyped, is_key) = (false, false);
-        Self { rest: bytes, receiver, reading, doubts, has_read_untyped, place, depth_left, is_key }
+        Self {
+            rest: bytes,
+            receiver,
+            reading,
+            doubts: Doubts::default(),
+            has_serde_chosen: false,
+            other_names: BTreeSet::new(),
+            names: &[],
+            place: Digest::default(),
+            depth_left: receiver.max_depth(),
+            is_key: false,
+        }
     }
 
     fn marker(&self) -> Result<Marker> {
@@ -378,11 +391,12 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de, '_> {
     type Error = Error;
 
     fn deserialize_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
-        self.has_read_untyped = true;
+        self.has_serde_chosen = true;
         self.visit(false, visitor)
     }
 
     fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
+        self.other_names.extend(self.names);
         self.skip().and_then(|()| visitor.visit_unit())
     }
 
@@ -433,15 +447,29 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de, '_> {
         }
     }
 
+    fn deserialize_struct<V: Visitor<'de>>(
+        self,
+        _: &str,
+        names: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value> {
+        let outer = std::mem::replace(&mut self.names, names);
+        let value = self.visit(true, visitor);
+        self.names = outer;
+        value
+    }
+
     fn deserialize_enum<V: Visitor<'de>>(
         self,
         _: &str,
-        _: &[&str],
+        variants: &[&str],
         visitor: V,
     ) -> Result<V::Value> {
         self.enter(MAP);
         let has_content = self.marker()? == Marker::FixMap(1);
         self.take(has_content.into())?;
+        let name = self.peek_text();
+        self.has_serde_chosen |= !variants.iter().any(|it| it.as_bytes() == name);
         self.is_key = false;
         self.nested(|decoder| visitor.visit_enum(Variant { decoder, has_content }))
     }
@@ -463,7 +491,6 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de, '_> {
         deserialize_char() deserialize_str() deserialize_string() deserialize_bytes()
         deserialize_byte_buf() deserialize_unit() deserialize_unit_struct(&str) deserialize_seq()
         deserialize_tuple(usize) deserialize_tuple_struct(&str, usize) deserialize_map()
-        deserialize_struct(&str, &[&str])
     }
 }
 
@@ -551,7 +578,11 @@ impl<'de> de::VariantAccess<'de> for Variant<'_, 'de, '_> {
         self.content()?.visit(true, visitor)
     }
 
-    fn struct_variant<V: Visitor<'de>>(self, _: &[&str], visitor: V) -> Result<V::Value> {
-        self.content()?.visit(true, visitor)
+    fn struct_variant<V: Visitor<'de>>(
+        self,
+        names: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value> {
+        self.content()?.deserialize_struct("", names, visitor)
     }
 }

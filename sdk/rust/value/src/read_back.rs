@@ -2,8 +2,8 @@
 //! it has. Serde does not say which variant of an untagged enum it picks, nor what it drops, but
 //! writing the value again shows both.
 //!
-//! A type that says what it wants of every part gets just what it wrote. What it then makes of that, as
-//! with `deserialize_with`, is its owner's choice, and is not refused.
+//! Only two differences are the type's own wish. It may decline to read a field, under any name. And
+//! if it gets each part where it wrote it, it may convert that, as with `deserialize_with`.
 
 use std::collections::BTreeSet;
 
@@ -13,7 +13,7 @@ use crate::{
     Error, Receiver, Result, Sender,
     de::{Decoder, Reading},
     ser::{Encoder, Plan, Source, write},
-    summary::{Digest, Summary},
+    summary::{Digest, Field, Summary, Tuple},
 };
 
 /// A larger value is refused for its size, so it is not worth the memory of a second copy.
@@ -75,7 +75,7 @@ pub fn encode_checked<T: Serialize + DeserializeOwned>(
     receiver: &dyn Receiver,
 ) -> Result<Checked> {
     let value: &Source = &|encoder| value.serialize(encoder);
-    ReadBack { value, slot: &mut None::<T>, sender, receiver }.check()
+    ReadBack { value, slot: &mut None::<T>, sender, receiver, other_names: BTreeSet::new() }.check()
 }
 
 struct ReadBack<'a> {
@@ -83,86 +83,119 @@ struct ReadBack<'a> {
     slot: &'a mut dyn Slot,
     sender: &'a dyn Sender,
     receiver: &'a dyn Receiver,
+    /// The names by which the type may want a field that it has passed over.
+    other_names: BTreeSet<&'static str>,
 }
 
 impl ReadBack<'_> {
     fn check(mut self) -> Result<Checked> {
         let mut plan = Plan::default();
-        let Encoder { out: bytes, summary: mut sent, .. } =
+        let Encoder { out: bytes, summary: sent, .. } =
             write(self.value, Some(self.sender), &plan)?;
-        let is_typed = (bytes.len() <= MAX_CHECKED_BYTES).then(|| self.fill_slot(&bytes));
-        let Some(Ok(is_typed)) = is_typed else { return Ok(Checked { bytes, change: None }) };
+        let (reading, receiver) = (Reading::default(), self.receiver);
+        let mut decoder = Decoder::new(&bytes, receiver, &reading);
+        let read = || self.slot.read(&mut decoder).and_then(|()| summarize(self.slot, &plan));
+        let Some(Ok(back)) = (bytes.len() <= MAX_CHECKED_BYTES).then(read) else {
+            return Ok(Checked { bytes, change: None });
+        };
         // Serde decides what a flattened field is even if it has nothing to buffer for it.
-        let is_typed = is_typed && !sent.may_be_flattened;
-        let is_in_doubt = !is_typed || sent.skipped > 0 || !sent.runs.is_empty();
-        let back = is_in_doubt.then(|| summarize(self.slot, &plan));
-        let Some(Ok(mut back)) = back else { return Ok(Checked { bytes, change: None }) };
-        if back.digest != sent.digest {
-            // A field that was skipped must not come back with some other default.
-            let is_by_choice = is_typed && back.skipped >= sent.skipped;
-            (sent, back) = match self.explain(&bytes, back.digest, &mut plan) {
-                Ok(summaries) => summaries,
-                Err(change) => {
-                    return Ok(Checked { bytes, change: (!is_by_choice).then_some(change) });
-                }
-            };
-        }
+        let may_convert = !decoder.has_serde_chosen && !sent.may_be_flattened;
+        self.other_names = decoder.other_names;
+        let compared = match sent.tuples.keys().find(|it| self.may_have_shifted(it, &sent)) {
+            Some(tuple) => Err(shifted(tuple)),
+            None if back.digest == sent.digest => Ok(Some((sent, back))),
+            None => self.explain(&bytes, back.digest, may_convert, &mut plan),
+        };
+        let Ok(Some((sent, back))) = compared else {
+            return Ok(Checked { bytes, change: compared.err() });
+        };
         plan.unordered = self.unordered_runs(&bytes, &plan, sent, back);
         let bytes = if plan.unordered.is_empty() { bytes } else { self.write_sorted(&plan)? };
         Ok(Checked { bytes, change: None })
     }
 
-    /// Returns whether the type said what it wants of every part.
-    fn fill_slot(&mut self, bytes: &[u8]) -> Result<bool> {
-        let reading = Reading::default();
-        let mut decoder = Decoder::new(bytes, self.receiver, &reading);
-        self.slot.read(&mut decoder)?;
-        Ok(!decoder.has_read_untyped)
-    }
-
     fn read(&mut self, bytes: &[u8], plan: &Plan) -> Result<Summary> {
-        self.fill_slot(bytes)?;
+        self.slot.read(&mut Decoder::new(bytes, self.receiver, &Reading::default()))?;
         summarize(self.slot, plan)
     }
 
-    /// Succeeds if the value differs only in fields that its type has but declines to read, as with
-    /// `skip_deserializing`. It adds those to `plan`, and sums up the value and its copy without them.
+    /// What the type makes of the value if it is written by `plan`.
+    fn probe(&mut self, plan: &Plan) -> Result<Summary> {
+        let bytes = write(self.value, Some(self.sender), plan)?.out;
+        self.read(&bytes, &Plan { lists_fields: true, ..Plan::default() })
+    }
+
+    /// Serde does not say which field of a tuple it has left out. So if the last that it wrote would do for
+    /// the next place too, and its own place may be empty, it could have come from either.
+    fn may_have_shifted(&mut self, tuple: &Tuple, sent: &Summary) -> bool {
+        let mut arrives_with = |len| {
+            let back = self.probe(&Plan { resized: Some((*tuple, len)), ..Plan::default() });
+            back.is_ok_and(|back| back.has_more(&Tuple { len, ..*tuple }, sent))
+        };
+        tuple.len > 0 && arrives_with(tuple.len - 1) && arrives_with(tuple.len + 1)
+    }
+
+    /// Succeeds if the type wished for each difference. It adds those to `plan`, and sums up the value
+    /// and its copy without them, unless the type has converted more than floats.
     fn explain(
         &mut self,
         bytes: &[u8],
         whole: Digest,
+        may_convert: bool,
         plan: &mut Plan,
-    ) -> Result<(Summary, Summary)> {
+    ) -> Result<Option<(Summary, Summary)>> {
         plan.lists_fields = true;
         let mut read_fields = BTreeSet::new();
         loop {
             let (sent, back) = (write(self.value, None, plan)?.summary, self.read(bytes, plan)?);
             if sent.digest == back.digest {
-                return Ok((sent, back));
+                return Ok(Some((sent, back)));
             }
-            let changed = sent.fields.iter().filter(|(id, field)| {
-                back.fields.get(id).is_none_or(|other| other.values != field.values)
-            });
+            let changed =
+                sent.fields.iter().filter(|it| back.values_of(*it.0) != Some(it.1.values));
             let untried = changed.clone().filter(|(id, _)| !read_fields.contains(*id));
-            let outermost = untried.max_by_key(|(_, field)| field.position);
-            let Some((&id, _)) = outermost.filter(|_| read_fields.len() < MAX_SUSPECTS) else {
-                return Err(changed_in(
-                    changed.min_by_key(|it| it.1.position).and_then(|it| it.1.names),
-                ));
-            };
-            match self.is_unread(id, whole) {
-                true => plan.unread.insert(id),
-                false => read_fields.insert(id),
-            };
+            match untried.max_by_key(|(_, field)| field.position) {
+                Some((&id, field)) if read_fields.len() < MAX_SUSPECTS => {
+                    let poisoned = self.probe(&Plan { poisoned: Some(id), ..Plan::default() });
+                    let unread_in = poisoned.ok().filter(|it| it.digest == whole);
+                    self.check_name((id, field), unread_in.as_ref())?;
+                    if unread_in.is_some() { &mut plan.unread } else { &mut read_fields }
+                        .insert(id);
+                }
+                // A type's own arithmetic, as for a duration in seconds, changes some floats and not others.
+                None if !plan.blurs_floats => plan.blurs_floats = true,
+                None if let Some(field) = back.filled_field(&sent) => return Err(filled(field)),
+                None if let Some(tuple) = back.resized_tuple(&sent) => return Err(shifted(&tuple)),
+                None if may_convert => return Ok(None),
+                _ => return Err(changed_in(changed.map(|it| it.1).min_by_key(|it| it.position))),
+            }
         }
     }
 
-    /// Whether the type reads the same value, of the digest `whole`, with anything in that field.
-    fn is_unread(&mut self, field: Digest, whole: Digest) -> bool {
-        let plan = Plan { poisoned: Some(field), ..Plan::default() };
-        let back = write(self.value, Some(self.sender), &plan)
-            .and_then(|poisoned| self.read(&poisoned.out, &Plan::default()));
-        back.is_ok_and(|back| back.digest == whole)
+    /// Fails if the type reads the field by another name than it writes. `unread_in` is the value's
+    /// copy, if the field is known to have been left out of that.
+    fn check_name(
+        &mut self,
+        (id, field): (Digest, &Field),
+        unread_in: Option<&Summary>,
+    ) -> Result<()> {
+        let mut names = BTreeSet::from_iter(self.other_names.iter().map(|it| it.to_string()));
+        // Serde does not list the names of a struct that it reads from a buffer.
+        names.extend(unread_in.into_iter().flat_map(|_| in_every_case(&field.name)));
+        for name in names.into_iter().filter(|it| *it != field.name) {
+            let plan = Plan { renamed: Some((id, name.clone())), ..Plan::default() };
+            let Ok(values) = self.probe(&plan).map(|it| it.values_of(id)) else { continue };
+            if values == Some(field.values)
+                || unread_in.is_some_and(|it| it.values_of(id) != values)
+            {
+                return Err(Error::new(format_args!(
+                    "{} would arrive changed, since its type reads it only as `{name}`; \
+                     give it one name for both",
+                    describe(Some(field))
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// The runs whose order does not survive being read, and so is no part of the value.
@@ -194,10 +227,49 @@ impl ReadBack<'_> {
     }
 }
 
-fn changed_in(names: Option<(&str, &str)>) -> Error {
-    let part = names.map_or("it".into(), |(owner, field)| format!("`{field}` in `{owner}`"));
+/// A name as each rule of `rename_all` would spell it.
+fn in_every_case(name: &str) -> [String; 6] {
+    let (mut snake, mut pascal) = (String::new(), String::new());
+    let is_mixed = name.contains(|it: char| it.is_ascii_lowercase());
+    for (at, letter) in name.replace('-', "_").char_indices() {
+        snake.extend((at > 0 && is_mixed && letter.is_ascii_uppercase()).then_some('_'));
+        snake.push(letter.to_ascii_lowercase());
+    }
+    for mut letters in snake.split('_').map(str::chars) {
+        pascal.extend(letters.next().map(|it| it.to_ascii_uppercase()).into_iter().chain(letters));
+    }
+    let (kebab, mut camel) = (snake.replace('_', "-"), pascal.clone());
+    camel.get_mut(..1).into_iter().for_each(str::make_ascii_lowercase);
+    [snake.to_ascii_uppercase(), kebab.to_ascii_uppercase(), snake, kebab, camel, pascal]
+}
+
+fn describe(field: Option<&Field>) -> String {
+    match field {
+        Some(Field { name, owner: Some((owner, _)), .. }) => format!("`{name}` in `{owner}`"),
+        Some(Field { name, .. }) => format!("`{name}`"),
+        None => "it".into(),
+    }
+}
+
+fn changed_in(field: Option<&Field>) -> Error {
     Error::new(format_args!(
-        "{part} would arrive changed, since its type reads it back as another value; \
-         if an earlier variant of an untagged enum takes it, reorder the variants or add a tag"
+        "{} would arrive changed, since its type reads it back as another value; \
+         if an earlier variant of an untagged enum takes it, reorder the variants or add a tag",
+        describe(field)
+    ))
+}
+
+fn filled(field: &Field) -> Error {
+    Error::new(format_args!(
+        "{} would arrive changed, since it is left out and has another default; always write it",
+        describe(Some(field))
+    ))
+}
+
+fn shifted(tuple: &Tuple) -> Error {
+    Error::new(format_args!(
+        "`{}` could arrive changed, since a tuple cannot say which of its fields it has left out; \
+         name its fields, or write them all",
+        tuple.name
     ))
 }

@@ -10,7 +10,7 @@ use crate::{
     handle::TYPED_HANDLE,
     inside,
     order::{is_unordered, sorted},
-    summary::{Digest, Field, NonFinite, Run, Summary},
+    summary::{Digest, Field, NonFinite, Run, Summary, Tuple},
 };
 
 const NIL: u8 = 0xc0;
@@ -58,6 +58,12 @@ pub(crate) struct Plan {
     pub(crate) unread: BTreeSet<Digest>,
     /// The field that is written as [`POISON`].
     pub(crate) poisoned: Option<Digest>,
+    /// The field that is written under this other name.
+    pub(crate) renamed: Option<(Digest, String)>,
+    /// The tuples that are written at this other length, by leaving out or repeating their last field.
+    pub(crate) resized: Option<(Tuple, u32)>,
+    /// Whether a finite float's value counts for nothing in the digest.
+    pub(crate) blurs_floats: bool,
     pub(crate) lists_fields: bool,
 }
 
@@ -98,11 +104,11 @@ impl<'a> Encoder<'a> {
         Ok(Digest::of(text))
     }
 
-    /// Serde changes a float only with its width. Its bits are left out of the digest, since a type's
-    /// own arithmetic, as for a duration in seconds, changes those of some values and not of others.
     fn float(&mut self, width_bits: u64, number: f64) -> Digest {
         self.summary.non_finite.floats += usize::from(!number.is_finite());
-        Digest::default().number(width_bits).number(number.is_finite().into())
+        let value =
+            if self.plan.blurs_floats { number.is_finite().into() } else { number.to_bits() };
+        Digest::default().number(width_bits).number(value)
     }
 
     /// Makes all from `start` the value of a map whose only key is the reserved `key`.
@@ -181,6 +187,7 @@ impl<'a> Encoder<'a> {
             start,
             count: 0,
             variant_start: None,
+            last_start: start,
             key: Entry::default(),
             run: Vec::new(),
             has_handle: false,
@@ -201,25 +208,33 @@ impl<'a> Encoder<'a> {
         Ok(Compound { variant_start, kind: content.kind.then(variant), ..content })
     }
 
-    /// Notes the value that was just written from `start`, and gives its digest.
+    /// Notes the value that was just written after `key`, and gives its digest.
     fn field(
         &mut self,
         id: Digest,
-        names: Option<(&'static str, &'static str)>,
-        start: usize,
+        owner: Option<(&'static str, Digest)>,
+        key: Range<usize>,
         value: Digest,
     ) -> Digest {
-        if self.plan.poisoned == Some(id) {
-            self.out.truncate(start);
-            self.out.extend(POISON);
-        }
         if self.plan.unread.contains(&id) {
             return Digest::default();
         }
         if self.plan.lists_fields {
-            let (values, position) = (Digest::default(), self.summary.fields.len());
-            let field = self.summary.fields.entry(id).or_insert(Field { values, names, position });
-            field.values = field.values.with(value);
+            let position = self.summary.fields.len();
+            let field = self.summary.fields.entry(id).or_insert_with(|| {
+                let name = String::from_utf8_lossy(sort_key(&self.out[key.clone()]).0).into();
+                Field { name, owner, position, ..Field::default() }
+            });
+            (field.values, field.count) = (field.values.with(value), field.count + 1);
+        }
+        if self.plan.poisoned == Some(id) {
+            self.out.truncate(key.end);
+            self.out.extend(POISON);
+        } else if let Some((_, name)) = self.plan.renamed.as_ref().filter(|it| it.0 == id) {
+            let value = self.out.split_off(key.end);
+            self.out.truncate(key.start);
+            _ = encode::write_str(&mut self.out, name);
+            self.out.extend(value);
         }
         value
     }
@@ -275,6 +290,8 @@ pub(crate) struct Compound<'e, 'a> {
     count: u32,
     /// Where the variant that it is the content of begins.
     variant_start: Option<usize>,
+    /// Where its latest item begins.
+    last_start: usize,
     /// A map's latest entry, which has no value yet.
     key: Entry,
     run: Vec<Entry>,
@@ -285,28 +302,19 @@ pub(crate) struct Compound<'e, 'a> {
 impl Compound<'_, '_> {
     #[inline]
     fn push<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<Digest> {
-        self.count += 1;
+        (self.count, self.last_start) = (self.count + 1, self.encoder.out.len());
         value.serialize(&mut *self.encoder)
-    }
-
-    fn end_field(&mut self, key: &'static str, id: Digest, start: usize, value: Digest) {
-        let value = self.encoder.field(id, Some((self.name, key)), start, value);
-        self.parts = self.parts.with(id.then(value));
     }
 
     fn end_entry(&mut self, value: Digest) {
         let Self { encoder, key: entry, .. } = self;
-        let is_unread = !entry.is_collected && encoder.plan.unread.contains(&entry.digest);
         let value = match entry.is_collected {
             true => value,
-            false => encoder.field(entry.digest, None, entry.key.end, value),
+            false => encoder.field(entry.digest, None, entry.key.clone(), value),
         };
         (entry.end, entry.mentions.end) = (encoder.out.len(), encoder.mentions.len());
         entry.digest = entry.digest.then(value);
-        // Serde does not tell of a flattened field that it skips, so an unread one must leave no trace.
-        if !is_unread {
-            self.parts = self.parts.with(entry.digest);
-        }
+        self.parts = self.parts.with(entry.digest);
         self.has_handle |= encoder.index_of_entry(&encoder.out[entry.key.start..]).is_some();
         if entry.is_collected && self.name.is_empty() {
             self.run.push(entry.clone());
@@ -324,6 +332,19 @@ impl Compound<'_, '_> {
     fn end_array(self) -> Result<Digest> {
         self.encoder.header(self.start, self.count)?;
         self.end_variant()
+    }
+
+    fn end_tuple(mut self) -> Result<Digest> {
+        let tuple = Tuple { kind: self.kind, len: self.count, name: self.name };
+        *self.encoder.summary.tuples.entry(tuple).or_default() += 1;
+        if let Some((_, len)) = self.encoder.plan.resized.filter(|it| it.0 == tuple) {
+            match len < self.count {
+                true => self.encoder.out.truncate(self.last_start),
+                false => self.encoder.out.extend_from_within(self.last_start..),
+            }
+            self.count = len;
+        }
+        self.end_array()
     }
 
     fn end_map(mut self) -> Result<Digest> {
@@ -546,7 +567,7 @@ impl<'e, 'a> ser::Serializer for &'e mut Encoder<'a> {
 }
 
 macro_rules! arrays {
-    ($($trait:ident::$method:ident => $add:ident,)*) => {$(
+    ($($trait:ident::$method:ident => $add:ident, $end:ident;)*) => {$(
         impl ser::$trait for Compound<'_, '_> {
             type Ok = Digest;
             type Error = Error;
@@ -558,17 +579,17 @@ macro_rules! arrays {
             }
 
             fn end(self) -> Result<Digest> {
-                self.end_array()
+                self.$end()
             }
         }
     )*};
 }
 
 arrays! {
-    SerializeSeq::serialize_element => with,
-    SerializeTuple::serialize_element => then,
-    SerializeTupleStruct::serialize_field => then,
-    SerializeTupleVariant::serialize_field => then,
+    SerializeSeq::serialize_element => with, end_array;
+    SerializeTuple::serialize_element => then, end_array;
+    SerializeTupleStruct::serialize_field => then, end_tuple;
+    SerializeTupleVariant::serialize_field => then, end_tuple;
 }
 
 macro_rules! structs {
@@ -578,21 +599,24 @@ macro_rules! structs {
             type Error = Error;
 
             fn serialize_field<T: Serialize + ?Sized>(&mut self, key: &'static str, value: &T) -> Result<()> {
-                let id = self.kind.then(self.encoder.text(key)?);
                 let start = self.encoder.out.len();
-                let value = self.push(value)?;
-                self.end_field(key, id, start, value);
+                let id = self.kind.then(self.encoder.text(key)?);
+                let (value, owner) = (self.push(value)?, Some((self.name, self.kind)));
+                let value = self.encoder.field(id, owner, start..self.last_start, value);
+                self.parts = self.parts.with(id.then(value));
                 Ok(())
             }
 
             /// The type has the field all the same, which tells it from a type that lacks it.
             fn skip_field(&mut self, key: &'static str) -> Result<()> {
-                self.encoder.summary.skipped += 1;
                 self.parts = self.parts.with(self.kind.then(Digest::of(key)).then(Digest::default()));
                 Ok(())
             }
 
             fn end(self) -> Result<Digest> {
+                if self.encoder.plan.lists_fields {
+                    *self.encoder.summary.structs.entry(self.kind).or_default() += 1;
+                }
                 self.end_map()
             }
         }

@@ -396,7 +396,7 @@ fn a_value_that_no_reader_could_take_for_its_depth_is_refused_by_its_sender() {
 }
 
 /// What arrives of `value` as an argument. A result must fare alike.
-fn passed<T: Serialize + DeserializeOwned>(value: T) -> Result<T> {
+pub(super) fn passed<T: Serialize + DeserializeOwned>(value: T) -> Result<T> {
     let as_result = received::<T>(encode_result(&value)?);
     let as_argument = encode_arguments(&value).and_then(|it| decode_arguments(&delivered(it)));
     assert_eq!(as_result.is_ok(), as_argument.is_ok());
@@ -456,16 +456,6 @@ fn a_float_that_its_type_converts_inexactly_is_not_refused() {
         let flat = passed(Flat { inner: Field { file: Nanos(nanos) } }).unwrap();
         assert!(flat.inner.file.0.abs_diff(nanos) <= 1);
     }
-}
-
-#[test]
-fn a_flattened_field_that_is_never_read_may_be_skipped_once_it_is_empty() {
-    #[derive(Serialize, Deserialize)]
-    struct Report {
-        #[serde(skip_deserializing, skip_serializing_if = "Option::is_none")]
-        note: Option<u8>,
-    }
-    assert_eq!(passed(Flat { inner: Report { note: Some(1) } }).unwrap().inner.note, None);
 }
 
 #[test]
