@@ -6,6 +6,7 @@ mod dist;
 mod fuzz;
 mod harness;
 mod nextest;
+mod room;
 mod step;
 mod suite;
 mod tools;

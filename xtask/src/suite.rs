@@ -5,18 +5,19 @@
 
 use std::{
     env, fs,
-    os::unix::fs::MetadataExt,
+    os::unix::{fs::MetadataExt, process::CommandExt},
     path::{Path, PathBuf},
     process::Command,
     thread,
 };
 
 use crate::{
-    Result, cargo, harness, nextest, python, root,
+    Result, cargo, harness, nextest, python, room, root,
     step::{run, run_aside},
     tools,
 };
 
+const INCREMENTAL: &str = "CARGO_INCREMENTAL";
 const FORMAT: &str = "fmt --all --check";
 const CLIPPY: &str = "--workspace --all-targets -- -D warnings";
 /// Guests are compiled to WebAssembly, so they are outside Kiln's own workspace.
@@ -29,6 +30,12 @@ type Lane<'a> = Box<dyn FnOnce() -> Failures + Send + 'a>;
 /// Goes on after a step fails, so that one run shows all that is wrong. It ends with the
 /// message of each failure.
 pub fn test() -> Result {
+    // Incremental builds would take more room than all the rest. The variable reaches every build below.
+    if env::var_os(INCREMENTAL).is_none() {
+        let this = env::current_exe().map_err(|error| error.to_string())?;
+        return Err(Command::new(this).arg("test").env(INCREMENTAL, "0").exec().to_string());
+    }
+    room::require()?;
     tools::require_pinned_rust()?;
     let install_browser = tools::plan_browser()?;
     tools::set_up_python()?;

@@ -309,7 +309,7 @@ impl Owner {
 
 impl Drop for Owner {
     fn drop(&mut self) {
-        self.child.kill().and_then(|()| self.child.wait()).unwrap();
+        _ = self.child.kill().and_then(|()| self.child.wait());
     }
 }
 

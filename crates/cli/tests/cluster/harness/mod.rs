@@ -224,8 +224,11 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         if std::thread::panicking() {
-            postmortem::print_logs(self);
-            postmortem::print_attempts(self);
+            // On a full disk these panic too, which would abort the test and leave its nodes running.
+            _ = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+                postmortem::print_logs(self);
+                postmortem::print_attempts(self);
+            }));
         }
         let _ = self.command(&["cluster", "down"]).output();
     }
