@@ -109,6 +109,7 @@ impl Shard {
             reuse: true,
             default_quota_bytes: 0,
             stand_ins,
+            secret: Default::default(),
         }));
         self.apply(LedgerCommand::Cancel { task: job.root() });
     }

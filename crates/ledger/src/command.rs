@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use kiln_protocol::{Liveness, events::AttemptEvent};
 use kiln_types::{
-    AttemptId, Incarnation, JobId, JobKey, NodeId, NodeInfo, NodeRef, Payload, PoolShape, Spec,
-    TaskId, WriterId,
+    AttemptId, Incarnation, JobId, JobKey, JobSecret, NodeId, NodeInfo, NodeRef, Payload,
+    PoolShape, Spec, TaskId, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -83,6 +83,9 @@ pub struct Submission {
     /// If the job reruns one task of another job, these replace the tasks whose handles that task
     /// was given.
     pub stand_ins: Vec<StandIn>,
+    /// Drawn by the node that took the submit.
+    #[serde(default)]
+    pub secret: JobSecret,
 }
 
 /// A consequence of a command that the leader must act on. Followers discard effects.

@@ -7,8 +7,8 @@ use std::{
 
 use kiln_protocol::{Counts, session::RecomputeTarget, watch::TaskHistory};
 use kiln_types::{
-    Disowned, Equivalent, Hint, JobKey, Near, NodeRef, Object, Outcome, Payload, Publication, Spec,
-    TaskId, WriterId,
+    Disowned, Equivalent, Hint, JobKey, JobSecret, Near, NodeRef, Object, Outcome, Payload,
+    Publication, Spec, TaskId, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,9 @@ pub struct Job {
     /// The rules under which it began, which its guests keep.
     #[serde(default = "kiln_types::Rules::unstated")]
     pub rules: kiln_types::Rules,
+    /// It is erased when the job ends, so that no archive has it.
+    #[serde(default)]
+    pub secret: JobSecret,
     /// Its user's default storage quota when it was accepted. Its writes are held to no less.
     pub default_quota_bytes: u64,
     /// In the order that they were spawned, so the root is first.

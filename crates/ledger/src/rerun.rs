@@ -61,6 +61,7 @@ impl Submission {
             reuse: false,
             default_quota_bytes: 0,
             stand_ins,
+            secret: Default::default(),
         }))
     }
 

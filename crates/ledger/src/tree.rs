@@ -38,12 +38,13 @@ impl Ledger {
         if !self.would_accept(&submission) {
             return self.note_repeat(submission.job, submission.key, submission.user);
         }
-        let Submission { job: id, key, user, spec, reuse, default_quota_bytes, stand_ins } =
+        let Submission { job: id, key, user, spec, reuse, default_quota_bytes, stand_ins, secret } =
             submission;
         let mut job = Job {
             user,
             reuse,
             rules: self.rules,
+            secret,
             default_quota_bytes,
             size_bytes: 0,
             tasks: Default::default(),
@@ -278,6 +279,7 @@ impl Ledger {
             debug_assert_eq!(job.counts.ended, job.counts.tasks, "a root must be the last to end");
             job.reveal_publications();
             job.writers.clear();
+            job.secret = Default::default();
             job.renewals.close();
             job.fresh_starts.close();
             self.quotas.close(job);

@@ -243,6 +243,8 @@ pub struct Start {
     pub job_reuses: bool,
     /// The rules under which its job began, which decide its random bytes.
     pub job_rules: kiln_types::Rules,
+    /// What makes its random bytes unpredictable.
+    pub job_secret: kiln_types::JobSecret,
     /// How its writes count against its owner's quota.
     pub quota: QuotaTerms,
     /// Children that earlier attempts cancelled, which this one must start afresh.

@@ -46,6 +46,11 @@ pub trait Host: Send + Sync + 'static {
     /// The task that this is an attempt at.
     fn task(&self) -> TaskId;
 
+    /// The same for every attempt in the job, and unknown to any client.
+    fn job_secret(&self) -> kiln_types::JobSecret {
+        kiln_types::JobSecret::default()
+    }
+
     /// How long the attempt has held a slot. Read at every checkpoint, for the limit on time.
     fn slot_time(&self) -> Duration;
 

@@ -141,6 +141,7 @@ impl Scheduler {
             recomputes: task.recomputes.clone(),
             job_reuses: job.reuse,
             job_rules: job.rules.for_guests(),
+            job_secret: job.secret,
             quota: kiln_protocol::session::QuotaTerms {
                 default_bytes: job.default_quota_bytes,
                 is_speculative: task.live().iter().any(|it| it.number < attempt.number),

@@ -35,7 +35,7 @@ use kiln_net::{Peer, Revoked};
 use kiln_protocol::{Leaders, Misses, NotLeader, Submit};
 use kiln_scheduler::Policy;
 pub use kiln_scheduler::ReuseRequest;
-use kiln_types::{HoldEpoch, NodeRef, Object, Refusal, ShardId, Spec};
+use kiln_types::{HoldEpoch, JobSecret, NodeRef, Object, Refusal, ShardId, Spec};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 
@@ -77,6 +77,11 @@ pub trait ShardServices: Send + Sync + 'static {
     /// The epoch that dates whatever these services hold from now on.
     async fn hold_epoch(&self) -> HoldEpoch {
         HoldEpoch::default()
+    }
+
+    /// Draws the secret of a new job.
+    fn new_secret(&self) -> JobSecret {
+        JobSecret(rand::random())
     }
 
     /// Where reusable results are kept.

@@ -57,6 +57,17 @@ impl JobId {
     }
 }
 
+/// Random bytes that only a job's nodes know, so that nobody can predict what its tasks draw.
+/// They are zero for a job that was submitted before format 11.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct JobSecret(pub [u8; 32]);
+
+impl fmt::Debug for JobSecret {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str("JobSecret")
+    }
+}
+
 /// What a user calls a job, so as to find it again from another process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct JobKey([u8; 16]);

@@ -22,7 +22,7 @@ pub use caps::{Cap, Caps};
 pub use child_ids::{ChildIds, Disowned};
 pub use hint::{Estimate, Hint, LastRun, Near, ProfileId};
 pub use ids::{
-    AttemptId, FIRST_OPERATOR, Incarnation, JobId, JobKey, NodeId, ParseError, ShardId,
+    AttemptId, FIRST_OPERATOR, Incarnation, JobId, JobKey, JobSecret, NodeId, ParseError, ShardId,
     ShardIdentity, SpecHash, TaskId,
 };
 pub use manifest::{EmbeddedModule, Entrypoint, MAX_ENTRYPOINT_BYTES, Manifest, Param};

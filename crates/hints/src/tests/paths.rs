@@ -48,6 +48,7 @@ impl Rig {
             reuse: true,
             default_quota_bytes: 0,
             stand_ins,
+            secret: Default::default(),
         }));
         rig.apply(LedgerCommand::Assign { task: JOB.root(), node });
         rig

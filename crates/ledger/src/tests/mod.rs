@@ -78,6 +78,7 @@ fn submission(job: JobId, spec: Spec) -> Submission {
         reuse: true,
         default_quota_bytes: 0,
         stand_ins: Vec::new(),
+        secret: Default::default(),
     }
 }
 

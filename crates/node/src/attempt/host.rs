@@ -264,6 +264,10 @@ impl kiln_sandbox::Host for AttemptHost {
         self.attempt.job_rules()
     }
 
+    fn job_secret(&self) -> kiln_types::JobSecret {
+        self.attempt.job_secret()
+    }
+
     fn repeats_format_7(&self) -> bool {
         self.attempt.recomputes().is_some_and(|it| it.ran_in_format_7)
     }

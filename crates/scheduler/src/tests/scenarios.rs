@@ -327,6 +327,7 @@ impl Shard {
             reuse: true,
             default_quota_bytes: 0,
             stand_ins: Vec::new(),
+            secret: Default::default(),
         }
     }
 

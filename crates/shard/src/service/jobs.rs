@@ -76,6 +76,7 @@ pub(super) async fn submit(
         reuse: submit.reuse,
         default_quota_bytes: 0,
         stand_ins: Vec::new(),
+        secret: Default::default(),
     };
     if let Some(size_bytes) = too_large_to_log(&job) {
         return Ok(Err(Refusal::OversizedArguments { size_bytes: size_bytes as u64 }.into()));
@@ -121,6 +122,7 @@ pub(crate) async fn commit_submission(
     held: HoldEpoch,
     event: Option<AuditEvent>,
 ) -> Result<Result<JobId, SubmitError>, NotLeader> {
+    job.secret = inbox.archive.services().new_secret();
     job.default_quota_bytes = inbox.archive.services().default_quota_bytes(&job.user).await;
     if job.spec.grantable().allows(Cap::Native) {
         let platforms = inbox.ask(|_, state| {

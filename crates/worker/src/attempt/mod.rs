@@ -64,6 +64,7 @@ pub struct Attempt {
     user: u64,
     job_reuses: bool,
     job_rules: kiln_types::Rules,
+    job_secret: kiln_types::JobSecret,
     child_count: AtomicUsize,
     /// A cached copy of [`Slots::held_time`]. Only this attempt's own calls change that.
     /// Whether it has left the worker's state already, so that dropping it needs no lock.
@@ -104,6 +105,7 @@ impl Attempt {
             user: start.share_rank.user,
             job_reuses: start.job_reuses,
             job_rules: start.job_rules,
+            job_secret: start.job_secret,
             earlier_misses: start.misses,
             first_miss: std::sync::OnceLock::new(),
             quota: start.quota,
@@ -195,6 +197,11 @@ impl Attempt {
     /// The rules under which its job began.
     pub fn job_rules(&self) -> kiln_types::Rules {
         self.job_rules
+    }
+
+    /// What makes its random bytes unpredictable.
+    pub fn job_secret(&self) -> kiln_types::JobSecret {
+        self.job_secret
     }
 
     /// Returns when the attempt is stopped. A runner races this against all its own work.

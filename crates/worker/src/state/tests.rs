@@ -49,6 +49,7 @@ fn start_of(user: u8) -> Start {
         recomputes: None,
         job_reuses: false,
         job_rules: kiln_types::Rules::default(),
+        job_secret: Default::default(),
         quota: Default::default(),
         disowned: Disowned::default(),
         misses: 0,

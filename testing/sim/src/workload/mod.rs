@@ -9,7 +9,9 @@ use kiln_protocol::Submit;
 use kiln_shard::{
     BlobStore, HistorySettings, MemoryBlobs, MemoryResults, NotAdmitted, ResultStore, ShardServices,
 };
-use kiln_types::{Caps, Handle, Home, Object, ObjectKind, Options, Payload, Spec, TaskId};
+use kiln_types::{
+    Caps, Handle, Home, JobSecret, Object, ObjectKind, Options, Payload, Spec, TaskId,
+};
 use serde::{Deserialize, Serialize};
 
 const COMMON_PLANS: u64 = 12;
@@ -80,6 +82,11 @@ pub(crate) struct AdmitAll(pub MemoryResults, pub MemoryBlobs);
 impl ShardServices for AdmitAll {
     async fn admit(&self, _user: &str, submit: &Submit) -> Result<Spec, NotAdmitted> {
         Ok(Spec { entrypoint: submit.entrypoint.clone(), ..spec(submit.args.clone()) })
+    }
+
+    /// The seed must decide every byte.
+    fn new_secret(&self) -> JobSecret {
+        JobSecret([1; 32])
     }
 
     fn results(&self) -> &dyn ResultStore {
