@@ -287,6 +287,7 @@ impl Ledger {
         debug_assert!(task.accepted.is_none(), "promise 2: {attempt} is the second to be accepted");
         task.accepted = Some(attempt.number);
         task.is_tainted = report.is_tainted;
+        task.is_private |= report.is_private;
         task.log = report.log.map(Box::new);
         job.note_watched(attempt.task, &report.watched);
         if let Some(writer) = report.writer.filter(|_| succeeded) {

@@ -27,8 +27,13 @@ pub enum LedgerCommand {
     Speculate { of: AttemptId, node: NodeRef },
     /// Applies an attempt's spawn, cancel, result or other event, if that attempt is still live.
     Attempt(AttemptEvent),
-    /// Ends a waiting task with the result of an equal one.
-    Reuse { task: TaskId, result: Arc<Payload> },
+    /// Ends a waiting task with the result of an equal one, which may be [private](crate::Task::is_private).
+    Reuse {
+        task: TaskId,
+        result: Arc<Payload>,
+        #[serde(default)]
+        is_private: bool,
+    },
     /// Starts `task`, which repeats the task that wrote `writer`'s packs, because those are lost.
     Recompute { task: TaskId, writer: WriterId },
     /// A client cancels a task and all below it.

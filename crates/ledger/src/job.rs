@@ -103,6 +103,9 @@ pub struct Task {
     /// Whether its outcome may depend on circumstances, and not on its spec alone. Such an outcome
     /// is never reused, and taints each task that joins it.
     pub is_tainted: bool,
+    /// Whether its result may hold random bytes, so that only its own user may reuse it.
+    #[serde(default)]
+    pub is_private: bool,
     /// What has happened to it, for people who watch.
     pub history: TaskHistory,
     pub(crate) children: Vec<TaskId>,
@@ -188,6 +191,7 @@ impl Task {
             attempts: 0,
             log: None,
             is_tainted: false,
+            is_private: false,
             history: TaskHistory::default(),
             children: Vec::new(),
             open_children: 0,

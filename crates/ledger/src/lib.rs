@@ -91,7 +91,9 @@ impl Ledger {
             LedgerCommand::Assign { task, node } => self.assign(task, node),
             LedgerCommand::Speculate { of, node } => self.speculate(of, node),
             LedgerCommand::Attempt(event) => self.apply_event(event),
-            LedgerCommand::Reuse { task, result } => self.reuse(task, result),
+            LedgerCommand::Reuse { task, result, is_private } => {
+                self.reuse(task, result, is_private)
+            }
             LedgerCommand::Recompute { task, writer } => _ = self.recompute(task, writer),
             LedgerCommand::StartAfresh { needer, writer } => _ = self.start_afresh(needer, writer),
             LedgerCommand::Cancel { task } => _ = self.cancel(task),

@@ -183,7 +183,7 @@ impl Ledger {
         self.end(id, Outcome::Cancelled);
     }
 
-    pub(crate) fn reuse(&mut self, id: TaskId, result: Arc<Payload>) {
+    pub(crate) fn reuse(&mut self, id: TaskId, result: Arc<Payload>, is_private: bool) {
         if self.task(id).is_none_or(|task| task.state != TaskState::Waiting) {
             return;
         }
@@ -194,6 +194,7 @@ impl Ledger {
         }
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
         job.counts.reused += 1;
+        job.tasks[&id].is_private |= is_private;
         for object in outcome.objects() {
             if let Home::Pack { pack, .. } = object.home {
                 job.note_likely_writer(pack.writer(), id);
@@ -262,9 +263,10 @@ impl Ledger {
         let sharers = job.sharers.remove(&id).unwrap_or_default();
         let mut to_wake = Vec::from_iter(job.parked_on.remove(&id).unwrap_or_default());
         if let (Some(parent_id), spawned_by) = (task.parent, task.spawned_by) {
-            let restarts = task.restarts;
+            let (restarts, is_private) = (task.restarts, task.is_private);
             let parent = &mut job.tasks[&parent_id];
             parent.open_children -= 1;
+            parent.is_private |= is_private;
             parent.restarts.note_end_of(restarts);
             if restarts.is_progress() {
                 parent.note_progress();

@@ -147,6 +147,9 @@ pub struct AttemptReport {
     pub outcome: Outcome,
     /// Whether it met a refusal, a store error, a fired timeout or a tainted task's outcome.
     pub is_tainted: bool,
+    /// Whether its result may hold random bytes, so that only its own user may reuse it.
+    #[serde(default)]
+    pub is_private: bool,
     /// Those of the tasks in its arguments that it has waited for.
     pub watched: Vec<TaskId>,
     /// Whether its node waits for [`Order::Accepted`](crate::session::Order::Accepted).
@@ -192,6 +195,7 @@ impl From<Outcome> for AttemptReport {
         Self {
             outcome,
             is_tainted: false,
+            is_private: false,
             watched: Vec::new(),
             awaits_acceptance: false,
             writer: None,

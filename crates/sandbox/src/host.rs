@@ -66,6 +66,9 @@ pub trait Host: Send + Sync + 'static {
     /// outcomes that it reports.
     fn taint(&self);
 
+    /// Reports that the result may hold random bytes, so that only its own user may reuse it.
+    fn keep_private(&self) {}
+
     /// Whether the job reuses and records results at all.
     fn job_reuses(&self) -> bool;
 

@@ -75,7 +75,8 @@ pub enum Decision {
     /// Propose a speculative attempt beside a straggler, then send [`SchedulerEvent::SpeculateCommitted`].
     Speculate { of: AttemptId, node: NodeRef },
     /// Propose ending each task with an earlier result, then send [`SchedulerEvent::ReuseCommitted`].
-    Reuse(Vec<(TaskId, Arc<Payload>)>),
+    /// The flag says whether that result is [private](kiln_ledger::Task::is_private).
+    Reuse(Vec<(TaskId, Arc<Payload>, bool)>),
     /// Take these attempts away from their node, so that their tasks wait again.
     Release { node: NodeRef, attempts: Vec<AttemptId> },
     /// Propose forgetting the restarts of a node that has since stayed up for long.

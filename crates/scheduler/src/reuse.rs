@@ -73,8 +73,8 @@ pub struct SearchQuery {
 
 /// What a search found for one task.
 pub enum SearchResult {
-    /// There is an earlier result.
-    Result(Arc<Payload>),
+    /// There is an earlier result, which may be [private](Task::is_private).
+    Result(Arc<Payload>, bool),
     /// There is no result, and this other task owns the key.
     Owner(TaskId, TaskProgress),
     /// There is neither a result nor another owner, so the task should run.
@@ -342,7 +342,9 @@ impl ReuseLookups {
             let Some(lookup) = lookup else { continue };
             lookup.has_answer = true;
             match found {
-                SearchResult::Result(result) => hits.push_back((task, result)),
+                SearchResult::Result(result, is_private) => {
+                    hits.push_back((task, result, is_private))
+                }
                 SearchResult::Unknown => self.queue(task, LookupStep::LookUp { displaces }),
                 // The owner may have stored its result since this task last looked.
                 SearchResult::Owner(owner, TaskProgress::Gone) if displaces.is_none() => {

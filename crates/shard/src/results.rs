@@ -26,7 +26,8 @@ pub trait ResultStore: Send + Sync + 'static {
 pub enum StoredResult {
     /// A result. Its objects are on two nodes now, and are held for long enough to commit a
     /// reference to them. If the task is a root, each can be found by its handle alone.
-    Hit(Arc<Payload>),
+    /// The flag is its [`AcceptedResult::is_private`].
+    Hit(Arc<Payload>, bool),
     /// Nothing that can be used.
     Miss,
     /// The answer had reached [`LOOKUP_BYTES`]. The task must be looked up again.
@@ -40,6 +41,8 @@ pub struct AcceptedResult {
     pub spec: Arc<Spec>,
     /// What it gave.
     pub result: Arc<Payload>,
+    /// Whether that may hold random bytes, so that only its own user may reuse it.
+    pub is_private: bool,
 }
 
 /// A [`ResultStore`] for tests and simulations, where objects are never lost. Clones share it.
@@ -62,7 +65,7 @@ impl ResultStore for MemoryResults {
             Some(_) if found_bytes > LOOKUP_BYTES => StoredResult::Deferred,
             Some(result) => {
                 found_bytes += postcard::experimental::serialized_size(result).unwrap_or(0);
-                StoredResult::Hit(result.clone())
+                StoredResult::Hit(result.clone(), false)
             }
         };
         wanted.into_iter().map(find).collect()

@@ -134,7 +134,7 @@ fn earlier_library() -> LastRun {
 fn a_task_that_was_reused_keeps_what_was_known_of_it_and_of_its_children() {
     let mut rig = Rig::new();
     let task = rig.spawn("root", "library", None, earlier_library().into());
-    rig.apply(LedgerCommand::Reuse { task, result: Arc::default() });
+    rig.apply(LedgerCommand::Reuse { task, result: Arc::default(), is_private: false });
     rig.finish("root", 1, 1);
     assert_eq!(rig.profile().unwrap().profiles[0].1.children[0].run, Some(earlier_library()));
 }

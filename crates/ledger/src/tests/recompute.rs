@@ -108,7 +108,7 @@ fn a_writers_own_report_outweighs_a_reused_result_in_its_packs() {
     let child = rig.spawn(attempt, "child");
     let home = Home::Pack { pack: PackId([0; 16]).with_writer(WRITER), holders: Vec::new() };
     let result = Payload { objects: vec![Object { home, ..object(1) }], ..Payload::default() };
-    rig.apply(LedgerCommand::Reuse { task: child, result: result.into() });
+    rig.apply(LedgerCommand::Reuse { task: child, result: result.into(), is_private: false });
     finish_publishing(&mut rig, attempt, "name");
     assert_eq!(rig.ledger.recomputations(JOB, WRITER).unwrap().spec.entrypoint, "parent");
 }

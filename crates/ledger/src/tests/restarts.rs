@@ -285,7 +285,7 @@ fn recomputations_of_a_reused_result_share_children_but_not_cancels() {
         let packs = [1, 2].map(|byte| PackId([byte; 16]));
         let in_pack = |pack| Object { home: Home::Pack { pack, holders: Vec::new() }, ..object(1) };
         let result = Arc::new(Payload { objects: packs.map(in_pack).into(), ..Payload::default() });
-        rig.apply(LedgerCommand::Reuse { task: reused, result });
+        rig.apply(LedgerCommand::Reuse { task: reused, result, is_private: false });
         let [mut first, mut second] = packs.map(|pack| {
             let writer = pack.writer();
             let task = rig.ledger.recomputations(JOB, writer).unwrap().next.unwrap();

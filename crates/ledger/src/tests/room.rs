@@ -177,7 +177,10 @@ fn held_tasks_are_all_let_go_once_there_is_room_but_a_few_at_a_time() {
     hoard(&mut rig, "eve", eve, 40, MIB);
     let children = hoard(&mut rig, "bob", bob, 100, 1);
     let result = Arc::new(Payload { value: vec![0; 10 * MIB].into(), ..Payload::default() });
-    assert_eq!(rig.apply(LedgerCommand::Reuse { task: children[0], result }), []);
+    assert_eq!(
+        rig.apply(LedgerCommand::Reuse { task: children[0], result, is_private: false }),
+        []
+    );
     assert!(children.iter().all(|&child| Build::attempt(&mut rig, child).is_none()));
     let mut first = rig.apply(LedgerCommand::Cancel { task: eve.root() });
     first.retain(|it| matches!(it, Effect::Ready(_)));

@@ -55,6 +55,7 @@ pub(crate) struct AttemptHost {
     has_dropped_hints: OnceLock<()>,
     started: OnceLock<()>,
     pub(crate) was_refused_memory: OnceLock<()>,
+    pub(crate) is_private: OnceLock<()>,
     _nan_mismatch_problem: Option<kiln_net::Problem>,
 }
 
@@ -91,6 +92,7 @@ impl AttemptHost {
             has_dropped_hints: OnceLock::new(),
             started: OnceLock::new(),
             was_refused_memory: OnceLock::new(),
+            is_private: OnceLock::new(),
         }
     }
 
@@ -254,6 +256,10 @@ impl kiln_sandbox::Host for AttemptHost {
 
     fn taint(&self) {
         self.attempt.taint();
+    }
+
+    fn keep_private(&self) {
+        self.is_private.get_or_init(|| ());
     }
 
     fn job_reuses(&self) -> bool {

@@ -187,7 +187,8 @@ async fn report(host: Arc<AttemptHost>, outcome: Outcome) {
         }
     });
     match stored.await {
-        Ok(report) => {
+        Ok(mut report) => {
+            report.is_private = host.is_private.get().is_some();
             host.spawns.observer.save(&report.outcome);
             host.node.trace.offered(&host.attempt);
             host.attempt.finish(report);

@@ -53,7 +53,7 @@ impl Candidate {
 
     fn accept(self, stored: StoredResult) -> StoredResult {
         match stored {
-            StoredResult::Hit(it) if self.only.is_some_and(|only| only != it.digest()) => {
+            StoredResult::Hit(it, _) if self.only.is_some_and(|only| only != it.digest()) => {
                 StoredResult::Miss
             }
             stored => stored,
@@ -138,7 +138,7 @@ impl ReusableResults {
         if entry.has_current_rules()
             || manifest().await.is_ok_and(|it| entry.outlives_its_rules(spec, &it))
         {
-            StoredResult::Hit(entry.result)
+            StoredResult::Hit(entry.result, false)
         } else {
             StoredResult::Miss
         }
@@ -169,14 +169,14 @@ impl ReusableResults {
     /// Promise 1 holds for a hit too: a result whose bytes are not on two nodes now is a miss.
     async fn adopt(&self, user: &str, stored: &mut [StoredResult], specs: &[&Spec]) {
         let results = stored.iter().filter_map(|stored| match stored {
-            StoredResult::Hit(result) => Some(&result.objects),
+            StoredResult::Hit(result, _) => Some(&result.objects),
             StoredResult::Miss | StoredResult::Deferred => None,
         });
         let objects = Vec::from_iter(results.flatten().cloned());
         let mut taken = self.store.adopt(user, &objects).await.into_iter();
         let mut incomplete = Vec::new();
         for (stored, &spec) in stored.iter_mut().zip(specs) {
-            let StoredResult::Hit(result) = stored.clone() else { continue };
+            let StoredResult::Hit(result, _) = stored.clone() else { continue };
             let own = Vec::from_iter(result.objects.iter().map(|_| taken.next().flatten()));
             *stored = with_objects(&result, own.iter().cloned().collect());
             if matches!(stored, StoredResult::Miss) {
@@ -195,7 +195,7 @@ impl ReusableResults {
     /// Makes a reused root's objects into outputs. Users fetch a job's result by handle alone,
     /// which need not be possible for an inner task's result.
     async fn make_outputs(&self, user: &str, stored: &mut StoredResult, held: HoldEpoch) {
-        let StoredResult::Hit(result) = stored else { return };
+        let StoredResult::Hit(result, _) = stored else { return };
         let scratch = self.store.scratch();
         scratch.set_lender(Lender::Holds(held));
         let make = async {
@@ -211,7 +211,7 @@ impl ReusableResults {
 fn with_objects(result: &Payload, objects: Option<Vec<kiln_types::Object>>) -> StoredResult {
     objects.map_or(StoredResult::Miss, |objects| {
         let value = result.value.clone();
-        StoredResult::Hit(Arc::new(Payload { value, objects, tasks: Vec::new() }))
+        StoredResult::Hit(Arc::new(Payload { value, objects, tasks: Vec::new() }), false)
     })
 }
 
@@ -228,7 +228,8 @@ fn entry(spec: SpecHash, result: &Payload) -> KvEntry {
 fn another_tasks_result_is_taken_only_if_it_is_the_one_that_was_made_from_the_matching_reads() {
     let result = |byte| Arc::new(Payload { value: vec![byte].into(), ..Payload::default() });
     let other = Candidate { key: SpecHash([0; 32]), only: Some(result(1).digest()) };
-    let is_hit =
-        |byte| matches!(other.accept(StoredResult::Hit(result(byte))), StoredResult::Hit(_));
+    let is_hit = |byte| {
+        matches!(other.accept(StoredResult::Hit(result(byte), false)), StoredResult::Hit(..))
+    };
     assert_eq!([1, 2].map(is_hit), [true, false]);
 }

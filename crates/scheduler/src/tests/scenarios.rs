@@ -306,7 +306,7 @@ impl Shard {
             Cancel(name) => self.apply(LedgerCommand::Cancel { task: self.tasks[name] }),
             Schedule => self.handle(SchedulerEvent::Schedule),
             Commit => mem::take(&mut self.uncommitted).into_iter().for_each(|it| self.commit(it)),
-            Hit => self.end_search(|| SearchResult::Result(Arc::default())),
+            Hit => self.end_search(|| SearchResult::Result(Arc::default(), false)),
             Miss => self.end_search(|| SearchResult::Nothing),
             NewLeader => {
                 self.scheduler = scheduler(&self.ledger, self.now);
@@ -352,9 +352,9 @@ impl Shard {
                 self.handle(SchedulerEvent::AssignCommitted(placed));
             }
             Decision::Reuse(hits) => {
-                let tasks = hits.iter().map(|&(task, _)| task).collect();
-                for (task, result) in hits {
-                    self.apply(LedgerCommand::Reuse { task, result });
+                let tasks = hits.iter().map(|&(task, ..)| task).collect();
+                for (task, result, is_private) in hits {
+                    self.apply(LedgerCommand::Reuse { task, result, is_private });
                 }
                 self.handle(SchedulerEvent::ReuseCommitted(tasks));
             }
@@ -395,7 +395,7 @@ impl Shard {
                 queries.iter().map(|it| format!("search for {}", task(it.claim.task))).collect()
             }
             Decision::Reuse(hits) => {
-                hits.iter().map(|(id, _)| format!("reuse for {}", task(*id))).collect()
+                hits.iter().map(|(id, ..)| format!("reuse for {}", task(*id))).collect()
             }
             Decision::Claim(claim) => vec![format!("claim for {}", task(claim.task))],
             Decision::Bid { node: on, rank: Some(_) } => vec![format!("bid on {}", node(*on))],

@@ -70,7 +70,7 @@ impl LeaderIo {
             let held = services.hold_epoch().await;
             let found = search(&leaders, &batchers, services.results(), &user, queries).await;
             let results = found.iter().filter_map(|(_, found)| match found {
-                SearchResult::Result(result) => Some(result.clone()),
+                SearchResult::Result(result, _) => Some(result.clone()),
                 _ => None,
             });
             let room = log_budget.reserve(&Vec::from_iter(results)).await;

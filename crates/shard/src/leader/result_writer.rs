@@ -84,7 +84,11 @@ impl ResultWriter {
         let Some(job) = ledger.job(id.job).filter(|job| job.reuse) else { return };
         let Some(task) = job.tasks.get(&id) else { return };
         let Some(result) = task.reusable_result() else { return };
-        let accepted = AcceptedResult { spec: task.spec.clone(), result: result.clone() };
+        let accepted = AcceptedResult {
+            spec: task.spec.clone(),
+            result: result.clone(),
+            is_private: task.is_private,
+        };
         let queue = self.queues.entry(job.user.clone()).or_default();
         if queue.unsent_bytes < QUEUE_BYTES && self.pending.insert(id) {
             queue.unsent_bytes += size_bytes(&accepted);

@@ -103,8 +103,8 @@ pub(super) async fn search(
     for SearchQuery { claim, wanted, recalls } in queries {
         let stored = wanted.map(|_| stored.next().unwrap_or(StoredResult::Miss));
         match (stored, owners.remove(&claim.task)) {
-            (Some(StoredResult::Hit(result)), _) => {
-                found.push((claim, SearchResult::Result(result)))
+            (Some(StoredResult::Hit(result, is_private)), _) => {
+                found.push((claim, SearchResult::Result(result, is_private)))
             }
             (Some(StoredResult::Deferred), _) | (None, None) | (_, Some(Err(Stalled))) => {
                 found.push((claim, SearchResult::Unknown))
@@ -121,7 +121,7 @@ pub(super) async fn search(
 
 /// Has the tasks that found a result look again, because the holds on those results have lapsed.
 pub(super) fn forget_hits(found: &mut [(KeyClaim, SearchResult)]) {
-    let hits = found.iter_mut().filter(|it| matches!(it.1, SearchResult::Result(_)));
+    let hits = found.iter_mut().filter(|it| matches!(it.1, SearchResult::Result(..)));
     hits.for_each(|(_, hit)| *hit = SearchResult::Unknown);
 }
 

@@ -144,9 +144,10 @@ impl Leader {
                 self.proposals.propose(vec![command], AfterCommit::Speculated(node.id));
             }
             Decision::Reuse(hits) => {
-                let tasks = hits.iter().map(|&(task, _)| task).collect();
-                let commands =
-                    hits.into_iter().map(|(task, result)| LedgerCommand::Reuse { task, result });
+                let tasks = hits.iter().map(|&(task, ..)| task).collect();
+                let commands = hits.into_iter().map(|(task, result, is_private)| {
+                    LedgerCommand::Reuse { task, result, is_private }
+                });
                 self.proposals.propose(commands.collect(), AfterCommit::Reused(tasks));
             }
             Decision::Release { node, attempts } => self.proposals.propose_release(node, attempts),
