@@ -1,7 +1,6 @@
 //! The loop of a build: see what is stale, run what can run, and look again.
 
 use std::{
-    collections::BTreeSet,
     fs::{File, TryLockError},
     sync::Arc,
     time::{Duration, Instant},
@@ -81,8 +80,6 @@ pub struct Build<'a> {
     pub(crate) returned: AHashMap<EdgeId, Returned>,
     /// Whether one of them had failed there. Thousands may, so later jobs do not stop at a failure.
     pub(crate) doubts_failures: bool,
-    /// Those of the last job.
-    pub(crate) sent_folders: BTreeSet<String>,
     /// The steps that failed for want of an old output, and are sent once more.
     pub(crate) retried: AHashSet<EdgeId>,
     /// The steps that lacked a file which a later job may make.
@@ -133,7 +130,6 @@ impl<'a> Build<'a> {
             fates: AHashMap::new(),
             returned: AHashMap::new(),
             doubts_failures: false,
-            sent_folders: BTreeSet::new(),
             retried: AHashSet::new(),
             end_counts: AHashMap::new(),
             put_off: AHashMap::new(),

@@ -22,7 +22,6 @@ use crate::{
     paths::{self, Resolver},
     project::{Step, timed_inputs},
     record::{InputTimes, Success},
-    shown::Census,
 };
 
 /// How long a command has to end by itself once the build is interrupted.
@@ -59,15 +58,9 @@ impl Build<'_> {
     /// Runs some of these steps, which do not depend on each other. Gives each that ended, and its
     /// success if any.
     pub(crate) async fn run_here(&mut self, ids: &[EdgeId]) -> Vec<(EdgeId, Option<Success>)> {
-        let secretive = Vec::from_iter(ids.iter().copied().filter(|&it| self.reads_secrets(it)));
-        if secretive.is_empty() {
-            return self.run_all(ids).await;
-        }
-        // These run apart from the others, so that all which changes meanwhile is theirs.
-        let before =
-            Census::of(self.sent_folders.iter().chain([&self.project.folder]).cloned().collect());
-        let ended = self.run_all(&secretive).await;
-        self.keep_private(&secretive, before);
+        let watch = self.watch_secrets(ids);
+        let ended = self.run_all(&watch.steps).await;
+        self.keep_private(watch);
         ended
     }
 

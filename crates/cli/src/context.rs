@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::Result;
+pub use kiln_client::state_dir;
 use kiln_client::{CLUSTER_VARIABLE, CREDENTIAL_VARIABLE, Client, ClusterFile, Error, Settings};
 use kiln_protocol::Leaders;
 use serde_json::Value;
@@ -43,12 +44,6 @@ pub struct Connected {
     /// The names of the nodes in the folder. They label replicas when no leader can supply the
     /// roster.
     pub node_names: Vec<String>,
-}
-
-/// The folder in which Kiln keeps this user's local cluster and web servers.
-pub fn state_dir() -> Option<PathBuf> {
-    let state = std::env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
-    Some(state.or_else(|| Some(std::env::home_dir()?.join(".local/state")))?.join("kiln"))
 }
 
 /// Whether the cluster is entirely local and none of its nodes is running. Waiting for such a

@@ -25,6 +25,7 @@ impl Client {
         let filter: Filter = Arc::new(move |path, stat, _| {
             let inside = path.strip_prefix(&real_root);
             inside.is_ok_and(|it| capture::includes_by_mode(it, stat.st_mode))
+                && !capture::holds_private_key(path, stat.st_mode, stat.st_size as u64)
         });
         let local = LocalPath { filter: Some(filter), ..self.image_folder(root) };
         let files = capture::MADE_UP_FILES.map(|(path, text)| (path.into(), text.into())).into();

@@ -41,7 +41,7 @@ pub use kiln_protocol::{
     Counts, DrainStep, NodeStats, Overrides, ShardCounters,
     audit::{AuditAction, AuditRecord},
 };
-pub use objects::{cache_dir, path_label};
+pub use objects::{cache_dir, path_label, state_dir};
 pub use pools::PoolStatus;
 pub use status::{ClusterStatus, Demand, NodeStatus, ShardStatus};
 pub use trust::JoinToken;

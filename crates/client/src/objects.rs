@@ -17,6 +17,12 @@ pub fn cache_dir() -> Option<PathBuf> {
     Some(named.map(PathBuf::from).or_else(|| Some(env::home_dir()?.join(".cache")))?.join("kiln"))
 }
 
+/// The folder in which Kiln keeps this user's local cluster and web servers.
+pub fn state_dir() -> Option<PathBuf> {
+    let state = env::var_os("XDG_STATE_HOME").map(PathBuf::from).filter(|it| it.is_absolute());
+    Some(state.or_else(|| Some(env::home_dir()?.join(".local/state")))?.join("kiln"))
+}
+
 /// The label under which an uploaded file or folder appears in the list of pins.
 pub fn path_label(path: &Path) -> String {
     path.canonicalize().as_deref().unwrap_or(path).display().to_string()

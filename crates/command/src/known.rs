@@ -27,6 +27,11 @@ const CMAKE_PLAIN: &str = "cmake_ninja_dyndep cmake_transform_depfile copy copy_
 /// A shell looks for no file of these names.
 const BUILT_IN: &str = ": cd echo exec exit false printf set true";
 
+/// The tools of a WASI build of LLVM, which takes one's name as its first argument.
+const LLVM_TOOLS: &str = "ar clang clang++ ranlib wasm-ld";
+/// These give the same bytes in every run.
+const STEADY_DEVICES: &str = "null shm stderr stdin stdout zero";
+
 /// A command that runs only known programs, to judge by their names.
 #[derive(Debug, Default)]
 pub struct Known {
@@ -36,13 +41,27 @@ pub struct Known {
     has_plain_tool: bool,
     has_changed_folder: bool,
     is_in_shell: bool,
+    names_a_device: bool,
+    has_variable: bool,
 }
 
 impl Known {
+    /// How a native program begins, unless it is a script.
+    pub const PROGRAM_START: &[u8] = b"\x7fELF";
+
     /// Judges a program and its arguments.
     pub fn command(words: &[String]) -> Option<Self> {
         let mut known = Self::default();
         known.add(words).map(|()| known)
+    }
+
+    /// Judges a WASI program by its name, which is `command` if `kiln exec` was given its handle.
+    pub fn wasi_command(name: &str, args: &[String]) -> Option<Self> {
+        let has_tools = name == "command" || name.starts_with("llvm");
+        match args.first() {
+            Some(tool) if has_tools && has(LLVM_TOOLS, tool) => Self::command(args),
+            _ => Self::command(&[&[name.trim_end_matches(".wasm").into()], args].concat()),
+        }
     }
 
     /// Judges a shell's command line.
@@ -57,12 +76,26 @@ impl Known {
         self.has_compiler && !self.has_plain_tool
     }
 
+    /// Whether it can see neither the clock nor chance, so that anybody's result for it will do.
+    pub fn is_repeatable(&self) -> bool {
+        // A shell has variables such as `$RANDOM` and `$$`.
+        !self.names_a_device && (self.is_compile() || !self.has_variable)
+    }
+
+    fn note_text(&mut self, text: &str) {
+        let mut paths = text.split(|it: char| it.is_whitespace() || "\"'=<>;&|()".contains(it));
+        self.names_a_device |= paths.any(is_unsteady);
+        self.has_variable |= text.contains('$');
+    }
+
     fn add_line(&mut self, line: &str) -> Option<()> {
         self.is_in_shell = true;
+        self.note_text(line);
         commands_in(line)?.iter().try_for_each(|words| self.add(words))
     }
 
     fn add(&mut self, mut words: &[String]) -> Option<()> {
+        words.iter().for_each(|it| self.note_text(it));
         while let Some(program) = words.split_off_first() {
             if let Some((variable, _)) = program.split_once('=').filter(|it| !it.0.contains('/')) {
                 // These would change which programs run.
@@ -104,6 +137,15 @@ impl Known {
 
 fn has(list: &str, name: &str) -> bool {
     list.split(' ').any(|it| it == name)
+}
+
+fn is_unsteady(path: &str) -> bool {
+    let mut names = path.split('/').filter(|it| !["", ".", ".."].contains(it));
+    match (names.next(), names.next()) {
+        (Some("dev"), Some("random" | "urandom")) => true,
+        (Some("dev"), Some(name)) if has(STEADY_DEVICES, name) => false,
+        (top, _) => path.starts_with('/') && matches!(top, Some("dev" | "proc")),
+    }
 }
 
 fn is_tool(name: &str, list: &str) -> bool {
@@ -160,4 +202,12 @@ fn a_line_is_known_only_if_each_of_its_programs_is() {
             assert_eq!(Known::line(line).map(|it| it.is_compile()), expected, "{line}");
         }
     }
+}
+
+#[test]
+fn a_line_that_can_see_chance_or_the_clock_is_not_repeatable() {
+    let is_repeatable = |line| Known::line(line).unwrap().is_repeatable();
+    let steady = ["cc -I/a/dev/b -I../proc '-Wl,$ORIGIN' /dev/shm/a.c", "cat a >/dev/null"];
+    let unsteady = ["head </dev/urandom", "dd if=/proc/uptime", "cd /dev; head random", "echo $$"];
+    assert!(steady.into_iter().all(is_repeatable) && !unsteady.into_iter().any(is_repeatable));
 }

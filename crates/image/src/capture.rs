@@ -2,13 +2,14 @@
 //!
 //! An image is stored on a farm that others use, so three rules keep secrets out. Only the system's
 //! folders of programs are taken, with a few named parts of `/etc`. Of those, only what every user
-//! of the machine may read is taken. And what is named as keys and credentials are is left out even
-//! so. No file is opened, so a scan that has an index is quick when nothing has changed.
+//! of the machine may read is taken. And what is named as keys and credentials are, or holds a
+//! private key, is left out even so.
 
 use std::{
     ffi::OsStr,
     fs::{self, Metadata},
     io,
+    ops::RangeInclusive,
     os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
@@ -119,6 +120,14 @@ const PUBLIC_ENDINGS: [&str; 9] =
 /// A copy of a secret is one too.
 const BACKUP_ENDINGS: [&str; 5] = ["~", ".bak", ".backup", ".old", ".orig"];
 
+/// The sizes of a file that is a private key, perhaps with its certificates.
+const KEY_BYTES: RangeInclusive<u64> = 32..=32 << 10;
+/// Most files are of these kinds, and are not searched. A key in one is an example that tools need.
+const CODE_ENDINGS: [&str; 22] = [
+    "a", "c", "cc", "cmake", "cpp", "d", "go", "gz", "h", "hpp", "html", "js", "mo", "o", "pm",
+    "png", "py", "pyc", "rb", "rs", "so", "ts",
+];
+
 /// Files to add, with their texts. Tools look up their own user and host, and the machine's own
 /// lists of those would name its people. They agree with what the sandbox shows a command.
 pub const MADE_UP_FILES: [(&str, &str); 4] = [
@@ -174,6 +183,27 @@ pub fn is_named_like_a_secret(name: &str, is_folder: bool) -> bool {
     SECRET_NAMES.iter().any(applies) || is_folder && name == SETTINGS_FOLDER
 }
 
+/// Whether a file has a private key in one of the usual forms of text, given what `stat` says of it.
+pub fn holds_private_key(path: &Path, mode: u32, len_bytes: u64) -> bool {
+    let is_code = path.extension().is_some_and(|it| CODE_ENDINGS.iter().any(|code| it == *code));
+    let may_be_key =
+        FileType::from_raw_mode(mode).is_file() && KEY_BYTES.contains(&len_bytes) && !is_code;
+    may_be_key && fs::read(path).is_ok_and(|it| has_private_key(&String::from_utf8_lossy(&it)))
+}
+
+fn has_private_key(text: &str) -> bool {
+    // In JSON, as a service account's key is, the line ends in an escape.
+    let begins_key = |block: &str| {
+        block.split_once("-----").is_some_and(|(label, rest)| {
+            label.contains("PRIVATE KEY") && rest.starts_with(['\r', '\n', '\\'])
+        })
+    };
+    let is_key = |line: &str| {
+        ["PuTTY-User-Key-File-", "AGE-SECRET-KEY-1"].iter().any(|it| line.starts_with(it))
+    };
+    text.split("-----BEGIN ").skip(1).any(begins_key) || text.lines().any(is_key)
+}
+
 /// All that belongs in the image of the machine whose root this is, in order, and relative to that.
 pub fn paths(root: &Path) -> io::Result<Vec<PathBuf>> {
     let (mut paths, mut folders) = (Vec::new(), vec![PathBuf::new()]);
@@ -181,7 +211,9 @@ pub fn paths(root: &Path) -> io::Result<Vec<PathBuf>> {
         for entry in fs::read_dir(root.join(&folder))? {
             let entry = entry?;
             let (path, metadata) = (folder.join(entry.file_name()), entry.metadata()?);
-            if includes(&path, &metadata) {
+            if includes(&path, &metadata)
+                && !holds_private_key(&entry.path(), metadata.mode(), metadata.len())
+            {
                 folders.extend(metadata.is_dir().then(|| path.clone()));
                 paths.push(path);
             }
@@ -235,6 +267,7 @@ mod tests {
             "usr/local/share/server.key.bak",
             "usr/local/share/server.pem~",
             "usr/local/share/ssh_host_rsa_key",
+            "usr/local/sdk/signing",
             "usr/local/src/.git/config",
             "usr/local/tool/.config/gh/hosts.yml",
             "usr/local/tool/.htpasswd",
@@ -248,7 +281,8 @@ mod tests {
             |path: &Path, mode| fs::set_permissions(path, PermissionsExt::from_mode(mode));
         for path in taken.iter().chain(&secret).map(|it| root.path().join(it)) {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
-            fs::write(&path, "").unwrap();
+            let key = "-----BEGIN EC PRIVATE KEY-----\nAAAA\n";
+            fs::write(&path, if path.ends_with("signing") { key } else { "" }).unwrap();
             let made = path.ancestors().take_while(|it| *it != root.path());
             made.for_each(|it| {
                 set_mode(it, if it.ends_with("private") { 0o750 } else { 0o755 }).unwrap()

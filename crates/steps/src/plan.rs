@@ -68,7 +68,7 @@ pub enum Times {
     /// Those that derive from their bytes.
     #[default]
     Derived,
-    /// Likewise, and its result says whether it seemed to compare them.
+    /// Likewise, and its result says which of the files that it listed it left unread.
     Checked,
     /// Those that they have on the client. It is checked too.
     Real,

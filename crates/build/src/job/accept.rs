@@ -18,7 +18,6 @@ use crate::{
     memory::FactId,
     paths::{self, Resolver},
     record::Success,
-    shown::Conduct,
 };
 
 /// An input that is dated further ahead than this does not pull the time of an output after it.
@@ -156,38 +155,6 @@ impl Job<'_, '_> {
         self.is_sent_back(id, (seen, fetched), failure.is_some(), is_unfit)
             || failure.is_some()
                 && (self.wants_old_output(id, seen, fetched) || self.is_put_off(id))
-    }
-
-    fn has_lacked_times(
-        &mut self,
-        id: EdgeId,
-        finished: &Finished,
-        seen: &Seen,
-        fetched: &Fetched,
-    ) -> bool {
-        let step = self.build.project.step(id);
-        // Its runs may differ in this, and a build that kept changing its mind would never end.
-        let has_compared = self.build.ran_in_vain.contains(&id)
-            && step.is_some_and(|it| self.build.goes_by_times(it));
-        let conduct = Conduct {
-            compares_times: has_compared
-                || finished.outcome.as_ref().is_ok_and(|it| it.compares_times),
-            saw: &seen.facts,
-            changes: &fetched.changes,
-            has_run_before: step.is_some_and(|it| self.logs.commands.get(it.name).is_some()),
-        };
-        self.build.learn_habits(id, conduct, &self.fetcher.shown)
-            || !finished.also_after.is_empty() && self.has_seen_old_times(id, seen, fetched)
-    }
-
-    /// Whether a step that goes by times found a file that this job has made since they were sent.
-    /// Its own do not count, or steps that share a log would each need a job.
-    fn has_seen_old_times(&self, id: EdgeId, seen: &Seen, fetched: &Fetched) -> bool {
-        let own = AHashSet::from_iter(fetched.changes.iter().map(|it| it.0.as_str()));
-        let facts = seen.facts.iter().map(|&it| self.build.memory.fact(it));
-        let mut files = facts.filter(|it| matches!(it.1, State::File { .. })).map(|it| it.0);
-        self.build.project.step(id).is_some_and(|it| self.build.goes_by_times(it))
-            && files.any(|it| self.writer.changed.contains(it) && !own.contains(it))
     }
 
     /// Whether a step that failed gets another try, in which it sees its old outputs.

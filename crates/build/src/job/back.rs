@@ -3,12 +3,13 @@
 use std::{collections::BTreeSet, fs, path::Path};
 
 use ahash::AHashSet;
+use kiln_driver::Finished;
 use kiln_ninja::EdgeId;
 
 use super::{Job, observed::Seen};
 use crate::{
     Event,
-    disk::State,
+    disk::{State, modified_ns},
     fetch::{Change, Fetched},
     here::Returned,
     paths::{self, Resolver},
@@ -28,6 +29,47 @@ impl Job<'_, '_> {
         let folders = Vec::from_iter(seen.incomplete.iter().filter(|it| shown.could_complete(it)));
         self.build.memory.habits.listed.extend(folders.iter().copied().cloned());
         !folders.is_empty()
+    }
+
+    /// Whether a step must run again, since it saw a made-up time where the real one matters.
+    pub(super) fn has_lacked_times(
+        &mut self,
+        id: EdgeId,
+        finished: &Finished,
+        seen: &Seen,
+        fetched: &Fetched,
+    ) -> bool {
+        let Some(step) = self.build.project.step(id) else { return false };
+        if self.fetcher.shown.timed.contains(&id) {
+            return !finished.also_after.is_empty() && self.has_seen_old_times(seen, fetched);
+        }
+        let has_lacked =
+            finished.outcome.as_ref().is_ok_and(|it| it.code != 0) && self.has_seen_twins(seen);
+        if has_lacked {
+            self.build.memory.habits.needs_real_times.insert(step.name.into());
+            self.build.doubts_failures = true;
+        }
+        has_lacked
+    }
+
+    /// Whether a step found a file that this job has made since the times were sent. Its own do not
+    /// count, or steps that share a log would each need a job.
+    fn has_seen_old_times(&self, seen: &Seen, fetched: &Fetched) -> bool {
+        let own = AHashSet::from_iter(fetched.changes.iter().map(|it| it.0.as_str()));
+        let facts = seen.facts.iter().map(|&it| self.build.memory.fact(it));
+        let mut files = facts.filter(|it| matches!(it.1, State::File { .. } | State::Symlink(_)));
+        files.any(|(place, _)| self.writer.changed.contains(place) && !own.contains(place))
+    }
+
+    /// Whether a step found two files that GCC would here take for one, under `#pragma once`.
+    fn has_seen_twins(&self, seen: &Seen) -> bool {
+        let mut files = AHashSet::new();
+        seen.facts.iter().any(|&it| match self.build.memory.fact(it) {
+            (place, State::File { handle, .. }) if handle.len_bytes > 0 => {
+                !files.insert((*handle, modified_ns(place).map(|it| it / 1_000_000_000)))
+            }
+            _ => false,
+        })
     }
 
     /// Whether the step must run again on this machine. With `is_unfit`, that is known already.
@@ -64,10 +106,16 @@ impl Job<'_, '_> {
         let parts = repositories.iter().flat_map(|it| it.repository_parts());
         let is_ignored = |it| shown.withheld.read().get(it) == Some(&Withheld::Ignored);
         let names_ignored = named.iter().flat_map(|it| paths::ancestors(it)).any(is_ignored);
+        let mut resolver = Resolver::new(&shown.build_folder);
+        let is_anothers_unwatched = |miss: &&Miss| {
+            miss.why == Some(Withheld::Unwatched)
+                && step.outputs().all(|it| resolver.place(it) != miss.place)
+        };
         let returned = Returned {
             seen: self.places_read(seen, fetched).into_iter().chain(parts).collect(),
             is_for_good: unsent.is_empty(),
             reads_secrets: names_ignored
+                || unsent.iter().any(is_anothers_unwatched)
                 || unsent.iter().any(|it| it.may_be_secret(&named, &guessed)),
             guessed,
         };
@@ -87,7 +135,8 @@ impl Job<'_, '_> {
         let Some(step) = build.project.step(id) else { return };
         for miss in misses.iter().take(MAX_WARNINGS) {
             // Thousands of files can derive from one secret, so they share a warning.
-            let subject = if miss.why == Some(Withheld::Derived) { "" } else { &miss.place };
+            let is_derived = matches!(miss.why, Some(Withheld::Derived | Withheld::Unwatched));
+            let subject = if is_derived { "" } else { &miss.place };
             if build.warned.insert(subject.into()) {
                 let name = step.name;
                 let text = format!("{name} runs on this machine, because it looked for {miss}");

@@ -111,8 +111,7 @@ impl Build<'_> {
         if self.may_guess && self.image.is_none() && self.options.image.is_none() {
             (self.image, self.old_capture) = capture::recall(client).await.unzip();
         }
-        self.sent_folders.clone_from(&choice.folders);
-        let shown = Arc::new(self.show(choice, survey, &edges));
+        let shown = Arc::new(self.show(choice, survey, &edges, logs));
         let plan = self.plan(survey, &edges, &shown, logs);
         let writer = Writer::begin(shown.clone(), self.disk.clone()).await?;
         (self.tell)(Event::Sending { read_bytes: 0 });

@@ -39,31 +39,23 @@ impl Build<'_> {
             .filter_map(|&it| self.project.step(it))
     }
 
-    pub(super) fn show(&self, choice: Choice, survey: &Survey, edges: &[EdgeId]) -> Shown {
-        let (build_folder, memory) = (self.project.folder.clone(), &self.memory);
-        let left = memory.steps.values().flat_map(|it| it.left.iter());
-        let made =
-            left.map(|it| memory.fact(it).0).chain(choice.outputs.iter().map(String::as_str));
-        let own = self.options.private.iter().cloned().chain(kiln_client::cache_dir());
+    pub(super) fn show(
+        &mut self,
+        choice: Choice,
+        survey: &Survey,
+        edges: &[EdgeId],
+        logs: &Logs,
+    ) -> Shown {
+        let expected = self.guess(survey, edges);
+        self.find_secrets(&choice, expected.is_some());
+        let shown = self.shown(choice);
         let timed = self.stale_steps(survey, edges).filter(|it| self.goes_by_times(*it));
         Shown {
             hidden: self.outputs_to_hide(survey, edges),
-            made: BTreeSet::from_iter(made.map(String::from)),
-            own: own.filter_map(|it| Some(it.canonicalize().ok()?.to_str()?.into())).collect(),
-            has_own_image: self.options.image.is_none(),
-            old_capture: self.old_capture,
-            expected: self.guess(survey, edges),
+            unwatched: self.unwatched_outputs(survey, logs),
+            expected,
             timed: timed.map(|it| it.id).collect(),
-            derived: memory.habits.derived.clone(),
-            listed: memory.habits.listed.clone(),
-            blanks: Default::default(),
-            times_ns: Default::default(),
-            fixtures: Default::default(),
-            withheld: Default::default(),
-            opened: Default::default(),
-            scanned: Default::default(),
-            choice,
-            build_folder,
+            ..shown
         }
     }
 

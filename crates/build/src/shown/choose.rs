@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fs, path::Path, sync::LazyLock};
 
 use ahash::AHashSet;
 
-use super::private::is_private;
+use super::private::{is_private, is_private_file};
 use crate::{
     error::{At, Error, Result},
     paths::{self, Resolver, is_within, parent},
@@ -45,7 +45,7 @@ pub fn is_broad(folder: &str) -> bool {
         || is_home(above) && (name.starts_with('.') || PERSONAL.contains(&name))
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Choice {
     /// Folders that are sent whole. Only the build folder may be inside another.
     pub folders: BTreeSet<String>,
@@ -234,7 +234,9 @@ impl Chooser<'_> {
             !unvouched.any(|it| is_private(it, it != place || Path::new(it).is_dir()))
         };
         choice.folders.retain(is_open);
-        choice.loose.retain(is_open);
+        choice
+            .loose
+            .retain(|it| is_open(it) && (choice.requested.contains(it) || !is_private_file(it)));
         for route in detours {
             if choice.has(&route.end) || is_system(&route.end) {
                 choice.loose.extend(route.links.into_iter().filter(|it| !is_system(it)));

@@ -12,7 +12,7 @@ use super::{
     REPOSITORIES, Shown, Withheld,
     choose::{HOME, is_broad, is_system},
     in_users_home,
-    private::is_private,
+    private::{is_private, is_private_file},
 };
 use crate::{
     environment::{SEARCH_MARKER, find_program, local_libraries},
@@ -65,15 +65,16 @@ impl Miss {
     /// and may read those in `guessed`.
     pub fn may_be_secret(&self, named: &BTreeSet<String>, guessed: &[String]) -> bool {
         let is_inside = |it: &&String| is_within(it, &self.place);
-        let has_private_name = |place: &String| {
+        let is_secret = |place: &String| {
             let mut below = paths::ancestors(place).take_while(|it| is_within(it, &self.place));
             below.any(|it| is_private(it, is_folder(it)) && !it.ends_with("/.git"))
+                || is_private_file(place)
         };
         let is_program = |it| fs::metadata(it).is_ok_and(|it| it.mode() & 0o100 != 0);
         let is_named = named.iter().any(|it| is_inside(&it));
         let is_tool = self.kind == Kind::Tool || named.iter().filter(is_inside).any(is_program);
-        matches!(self.why, Some(Withheld::Private | Withheld::Derived | Withheld::Ignored))
-            || guessed.iter().filter(is_inside).any(has_private_name)
+        self.why.is_some_and(Withheld::is_secret)
+            || guessed.iter().filter(is_inside).any(is_secret)
             || self.why.is_none() && !is_tool && is_personal(&self.place, is_named)
     }
 }
@@ -122,7 +123,9 @@ impl Shown {
         };
         let is_gits = GIT_SETTINGS.iter().any(|it| place.ends_with(it));
         let why = (is_gits || REPOSITORIES.contains(&name)).then_some(Withheld::Repository);
-        let why = why.or(is_private(&place, is_folder).then_some(Withheld::Private));
+        let why = why
+            .or((is_private(&place, is_folder) || is_private_file(&place))
+                .then_some(Withheld::Private));
         Some(Miss { place, why, kind })
     }
 
@@ -265,6 +268,7 @@ impl fmt::Display for Miss {
             Some(Withheld::Ignored) => ", because a .kilnignore names it",
             Some(Withheld::Private | Withheld::Repository) => ", because it may be private",
             Some(Withheld::Derived) => ", because it was made from what may be private",
+            Some(Withheld::Unwatched) => ", because Ninja may have made it from what is private",
             Some(Withheld::OtherBuild) => ", because it is another build folder",
             Some(Withheld::Unreadable) => {
                 return write!(

@@ -2,7 +2,9 @@
 
 mod blanks;
 pub mod capture;
+mod census;
 mod choose;
+mod copies;
 mod derived;
 mod habits;
 mod missed;
@@ -10,6 +12,7 @@ mod outside;
 mod private;
 mod scanned;
 mod send;
+mod times;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,16 +21,17 @@ use std::{
 
 use ahash::AHashSet;
 pub use choose::{Choice, is_system};
-pub use derived::Census;
-pub use habits::{Conduct, Habits};
+pub use habits::Habits;
 use kiln_ninja::EdgeId;
 pub use missed::{Miss, Misses, named_files, paths_in_script, script_ending};
 pub use outside::in_users_home;
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Access, FileType, Stat, access};
 pub use send::store_image;
+use serde::{Deserialize, Serialize};
 
 use crate::{
+    build::Build,
     disk::{PYTHON_CACHE, is_bookkeeping},
     paths::{self, has_any_within},
 };
@@ -35,12 +39,14 @@ use crate::{
 pub const REPOSITORIES: [&str; 4] = [".git", ".hg", ".jj", ".svn"];
 
 /// Why something in a folder that was sent was left out.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Withheld {
     Ignored,
     Private,
     /// A step made it on this machine, from something private.
     Derived,
+    /// Ninja made it, and may have read something private.
+    Unwatched,
     Repository,
     OtherBuild,
     Unreadable,
@@ -48,6 +54,14 @@ pub enum Withheld {
     Unexpected,
 }
 
+impl Withheld {
+    /// Whether what is made from it must be withheld too.
+    fn is_secret(self) -> bool {
+        matches!(self, Self::Ignored | Self::Private | Self::Derived)
+    }
+}
+
+#[derive(Default)]
 pub struct Shown {
     pub choice: Choice,
     pub build_folder: String,
@@ -57,6 +71,11 @@ pub struct Shown {
     pub made: BTreeSet<String>,
     /// The files that are [`Withheld::Derived`].
     pub derived: BTreeSet<String>,
+    /// So is a file of the build folder that has one of these.
+    pub traces: copies::Traces,
+    /// The files that are [`Withheld::Unwatched`].
+    pub unwatched: AHashSet<String>,
+    pub modes: private::Modes,
     /// The folders that get blanks.
     pub listed: BTreeSet<String>,
     /// The places of those blanks, once they are sent.
@@ -82,6 +101,30 @@ pub struct Shown {
     pub scanned: scanned::Scanned,
 }
 
+impl Build<'_> {
+    /// What any step would be shown.
+    pub(crate) fn shown(&mut self, choice: Choice) -> Shown {
+        self.recall_derived();
+        let memory = &self.memory;
+        let left = memory.steps.values().flat_map(|it| it.left.iter());
+        let made =
+            left.map(|it| memory.fact(it).0).chain(choice.outputs.iter().map(String::as_str));
+        let own = self.options.private.iter().cloned().chain(kiln_client::cache_dir());
+        Shown {
+            build_folder: self.project.folder.clone(),
+            made: BTreeSet::from_iter(made.map(String::from)),
+            own: own.filter_map(|it| Some(it.canonicalize().ok()?.to_str()?.into())).collect(),
+            has_own_image: self.options.image.is_none(),
+            old_capture: self.old_capture,
+            derived: memory.habits.derived.clone(),
+            traces: copies::Traces::of(&memory.habits.secrets),
+            listed: memory.habits.listed.clone(),
+            choice,
+            ..Shown::default()
+        }
+    }
+}
+
 impl Shown {
     /// Whether a scan takes this entry of a folder that it has taken.
     fn takes(&self, place: &str, stat: &Stat, is_ignored: bool) -> bool {
@@ -104,28 +147,35 @@ impl Shown {
             self.withheld.write().insert(place.into(), Withheld::Unexpected);
             return false;
         }
-        if !is_folder && self.derived.contains(place) && !self.choice.requested.contains(place) {
-            self.withheld.write().insert(place.into(), Withheld::Derived);
-            return false;
-        }
         let inherited = || self.opened.read().get(folder).copied();
         let why = self.why_withheld(place, stat).or_else(inherited);
-        let Some(why) = why.or(is_ignored.then_some(Withheld::Ignored)) else {
-            if is_folder && self.choice.requested.contains(place) {
-                self.fixtures.write().insert(place.into());
-            }
-            return true;
-        };
+        let why = why.or(is_ignored.then_some(Withheld::Ignored));
         let is_wanted =
-            has_any_within(&self.choice.requested, place) || has_any_within(&self.made, place);
-        if !is_wanted || why == Withheld::Unreadable {
+            || has_any_within(&self.choice.requested, place) || has_any_within(&self.made, place);
+        let is_requested = self.choice.requested.contains(place);
+        let by_origin = || (!is_folder && !is_requested).then(|| self.why_tainted(place)).flatten();
+        let withheld = why.filter(|&it| it == Withheld::Unreadable || !is_wanted());
+        if let Some(why) = withheld.or_else(by_origin) {
             self.withheld.write().insert(place.into(), why);
             return false;
         }
-        if is_folder && !self.choice.requested.contains(place) {
-            self.opened.write().insert(place.into(), why);
+        match why {
+            None if is_folder && is_requested => _ = self.fixtures.write().insert(place.into()),
+            Some(why) if is_folder && !is_requested => {
+                self.opened.write().insert(place.into(), why);
+            }
+            _ => {}
         }
         true
+    }
+
+    /// Why a file may hold a secret, although it is none itself.
+    fn why_tainted(&self, place: &str) -> Option<Withheld> {
+        let is_made = || paths::is_within(place, &self.build_folder) || self.made.contains(place);
+        if self.derived.contains(place) || is_made() && self.traces.are_in(place) {
+            return Some(Withheld::Derived);
+        }
+        self.unwatched.contains(place).then_some(Withheld::Unwatched)
     }
 
     fn why_withheld(&self, place: &str, stat: &Stat) -> Option<Withheld> {
@@ -134,13 +184,16 @@ impl Shown {
             || stat.st_mode & 0o444 == 0o444 || access(place, Access::READ_OK).is_ok();
         let has = |name| kind.is_dir() && Path::new(place).join(name).exists();
         let is_named = || has_any_within(&self.choice.named, place);
+        let is_private = || {
+            private::is_private(place, kind.is_dir())
+                || private::holds_key(place, stat)
+                || self.modes.is_closed(place, stat) && !(kind.is_dir() && is_named())
+        };
         if !(kind.is_symlink() || (kind.is_file() || kind.is_dir()) && is_readable()) {
             Some(Withheld::Unreadable)
         } else if REPOSITORIES.contains(&name) {
             Some(Withheld::Repository)
-        } else if self.own.iter().any(|it| it == place)
-            || private::is_private(place, kind.is_dir()) && !self.is_fixture(place)
-        {
+        } else if self.own.iter().any(|it| it == place) || is_private() && !self.is_fixture(place) {
             Some(Withheld::Private)
         } else if !paths::is_within(place, &self.build_folder) && has(".ninja_log") && !is_named() {
             Some(Withheld::OtherBuild)

@@ -12,7 +12,7 @@ use kiln_format::{
 };
 use kiln_objects::Progress;
 use kiln_types::{Handle, Item, NATIVE_LABEL, Object, ObjectKind, TreeEntry};
-use rustix::fs::FileType;
+use rustix::fs::{FileType, Stat};
 
 use super::{
     Shown, Withheld,
@@ -178,27 +178,39 @@ impl Shown {
             return put_tree(client, BTreeMap::new()).await;
         };
         self.scanned.add_folder(place, stat);
-        let (mut local, shown) = (client.local_path(place.as_ref()), self.clone());
-        // The rules of a source folder are not meant for a build folder inside it.
-        local.honours_ignore_files =
-            place != self.build_folder || local.path.join(IGNORE_FILE).exists();
+        let shown = self.clone();
+        let note = move |place: &str, stat: &Stat| {
+            if !shown.timed.is_empty() {
+                let time_ns = nanoseconds(stat.st_mtime, stat.st_mtime_nsec as i64);
+                shown.times_ns.lock().insert(place.into(), time_ns);
+            }
+            if stat.st_nlink > 1 && FileType::from_raw_mode(stat.st_mode).is_file() {
+                shown.scanned.linked.lock().push(place.into());
+            }
+        };
+        let mut local = self.filtered(client.local_path(place.as_ref()), note);
         // A scan replaces its index, so that of the whole folder is kept apart.
         if self.expected.is_some() {
             local.index_prefix.iter_mut().for_each(|it| it.as_mut_os_string().push("part-"));
         }
-        local.filter = Some(Arc::new(move |path: &Path, stat: &rustix::fs::Stat, is_ignored| {
-            let taken = path.to_str().filter(|it| shown.takes(it, stat, is_ignored));
-            if let Some(place) = taken.filter(|_| !shown.timed.is_empty()) {
-                let time_ns = nanoseconds(stat.st_mtime, stat.st_mtime_nsec as i64);
-                shown.times_ns.lock().insert(place.into(), time_ns);
-            }
-            let is_linked = stat.st_nlink > 1 && FileType::from_raw_mode(stat.st_mode).is_file();
-            if let Some(place) = taken.filter(|_| is_linked) {
-                shown.scanned.linked.lock().push(place.into());
-            }
-            taken.is_some()
-        }));
         put(client, local).await
+    }
+
+    /// Has a scan of a folder leave out what is withheld, and `note` all else.
+    pub(super) fn filtered(
+        self: &Arc<Self>,
+        mut local: LocalPath,
+        note: impl Fn(&str, &Stat) + Send + Sync + 'static,
+    ) -> LocalPath {
+        // The rules of a source folder are not meant for a build folder inside it.
+        local.honours_ignore_files =
+            local.path != Path::new(&self.build_folder) || local.path.join(IGNORE_FILE).exists();
+        let shown = self.clone();
+        local.filter = Some(Arc::new(move |path: &Path, stat: &Stat, is_ignored| {
+            let taken = path.to_str().filter(|it| shown.takes(it, stat, is_ignored));
+            taken.inspect(|place| note(place, stat)).is_some()
+        }));
+        local
     }
 }
 

@@ -138,6 +138,11 @@ impl LocalPath {
         scan::scan(self, detail)
     }
 
+    /// Shows the filter all that storing the path would, and stores nothing. Blocks.
+    pub fn walk(&self) -> io::Result<()> {
+        self.scan(Detail::Changes).map(drop)
+    }
+
     /// Looks at everything under these names in `folder`, which is this path, opened. Blocks.
     pub(super) fn scan_entries(
         &self,

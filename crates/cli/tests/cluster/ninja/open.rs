@@ -32,7 +32,7 @@ fn a_step_comes_after_a_local_one_whose_undeclared_output_it_reads() {
 fn a_copy_has_the_permissions_of_its_source() {
     let site = Site::start();
     site.write("src/a", "text");
-    fs::set_permissions(site.path("src/a"), fs::Permissions::from_mode(0o400)).unwrap();
+    fs::set_permissions(site.path("src/a"), fs::Permissions::from_mode(0o440)).unwrap();
     site.describe("build out: do ../src/a\n  line = cp ../src/a out");
     site.assert_same_as_ninja(&[]);
 }

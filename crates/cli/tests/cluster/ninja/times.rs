@@ -45,7 +45,7 @@ fn a_copied_time_is_that_of_the_file_here_even_if_the_step_is_reused() {
     assert!(site.assert_same_as_ninja(&[]));
     site.assert_settled();
     shell(&site, "touch -d @3000 src/a; cd build; rm b c x y out");
-    assert_eq!((site.kiln(&[]), &*site.read("build/out")), ((1, 3), "3000\n2000\n"));
+    assert_eq!((site.kiln(&[]), &*site.read("build/out")), ((2, 3), "3000\n2000\n"));
 }
 
 #[test]
@@ -142,7 +142,6 @@ fn a_restat_output_that_is_written_again_is_newer_than_what_preceded_it() {
 }
 
 #[test]
-#[should_panic = "older than"]
 fn a_time_that_is_computed_from_a_sources_leaves_no_work() {
     let site = site();
     site.write("src/a", "text");

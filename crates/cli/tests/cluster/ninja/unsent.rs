@@ -133,10 +133,48 @@ fn a_private_file_that_a_command_names_is_not_sent_although_only_this_machine_re
 }
 
 #[test]
-#[should_panic = "it was sent"]
 fn a_private_file_that_only_this_machine_reached_is_not_sent_although_nothing_names_it() {
-    let edges = "build out: do\n  line = cat .git/HEAD && cp *.key out";
-    assert!(!leaks(&Site::start(), edges), "it was sent");
+    let site = Site::start();
+    site.cluster.write("home/.aws/token", secret());
+    for pattern in ["*.key", "not*", ".s*/*", "~/.aw*/*"] {
+        let edges = format!("build out: do\n  line = cat .git/HEAD && cp {pattern} out");
+        assert!(!leaks(&site, &edges), "{pattern}");
+    }
+}
+
+#[test]
+fn what_is_made_from_a_secret_is_not_sent_after_ninja_or_the_loss_of_the_cache() {
+    let site = Site::start();
+    // Swapping bytes twice stands for an encoding that no search sees through.
+    let swapped = Vec::from_iter(secret().chunks_exact(2).flat_map(|it| [it[1], it[0]]));
+    site.cluster.write(&site.path("build/a.key"), swapped);
+    site.write_secret(".env");
+    site.describe(
+        "build by_ninja: do\n  line = cat ../.e* >copy; cat *.key | dd conv=swab >by_ninja\n\
+         build by_kiln: do\n  line = cat *.key | dd conv=swab >side; touch by_kiln\n\
+         build other: do\n  line = touch other",
+    );
+    assert!(site.ninja(&["by_ninja"]).0);
+    site.kiln(&["by_kiln", "--local", "by_kiln"]);
+    fs::remove_dir_all(site.cluster.path("cache")).unwrap();
+    site.kiln(&["other"]);
+    assert!(!site.has_sent_secret());
+}
+
+#[test]
+fn a_secret_with_an_ordinary_name_is_known_by_its_mode_or_its_contents() {
+    let site = Site::start();
+    let key = [b"-----BEGIN OPENSSH PRIVATE KEY-----\n", &secret()[..]].concat();
+    site.cluster.write(&site.path("src/deploy"), key);
+    ["src/token", "src/vault/notes"].iter().for_each(|it| _ = site.write_secret(it));
+    ["src/a", "strict/b"].iter().for_each(|it| site.write(it, it));
+    assert!(site.run("chmod", &["go=", "src/token", "src/vault", "strict", "strict/b"]).0);
+    site.describe(&format!(
+        "build out: do ../src/a ../strict/b\n  line = cat ../src/a ../strict/b >out; {WHERE}"
+    ));
+    let (succeeded, said) = site.compare_with_ninja(&[]);
+    assert!(succeeded && said.contains("place=1"), "{said}");
+    assert!(!site.has_sent_secret());
 }
 
 #[test]
