@@ -527,8 +527,13 @@ pub struct LiveNodes {
 }
 
 impl LiveNodes {
-    /// Builds the set from the nodes that are up.
+    /// The keepers among the nodes that are up.
     pub fn of<'a>(up: impl IntoIterator<Item = &'a NodeInfo>) -> Self {
+        Self::readable(up.into_iter().filter(|it| it.keeps_copies()))
+    }
+
+    /// All of them, since one that no longer keeps copies still serves those that it has.
+    pub fn readable<'a>(up: impl IntoIterator<Item = &'a NodeInfo>) -> Self {
         let mut numbers = BTreeMap::new();
         let mut number = |name| {
             let next = numbers.len() as u32;
@@ -568,7 +573,7 @@ impl LiveNodes {
     fn covers(&self, holders: &[Holder], copies: u8, possible: Spread) -> bool {
         let sites = Vec::from_iter(holders.iter().filter_map(|it| self.site_of(it)));
         let copies = usize::from(copies);
-        sites.len() >= copies.min(self.nodes.len())
+        sites.len() >= copies.min(self.nodes.len().max(1))
             && Spread::of_keys(sites).covers(possible.needed_for(copies))
     }
 

@@ -19,7 +19,7 @@ fn node(name: &str, machine: &str, incarnation: u64) -> NodeInfo {
         is_transient: false,
         slots: 1,
         memory_bytes: 0,
-        disk_bytes: 0,
+        disk_bytes: 1,
         labels: Default::default(),
     }
 }

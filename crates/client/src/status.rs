@@ -77,6 +77,9 @@ pub struct NodeStatus {
     /// Whether it may vanish at any moment, and so has no replica and no copy that counts.
     #[serde(default)]
     pub transient: bool,
+    /// Whether it keeps copies of objects: it is steady, and has `disk_bytes`.
+    #[serde(default)]
+    pub keeps_copies: bool,
     /// Where it is reached.
     pub address: SocketAddr,
     /// Its current problems, such as a retry that keeps failing. Each disappears once it is
@@ -213,6 +216,7 @@ impl NodeStatus {
             machine,
             rack,
             transient: info.is_transient,
+            keeps_copies: info.keeps_copies(),
             address: node.address,
             problems: Vec::new(),
         }

@@ -151,6 +151,7 @@ impl Disk {
             }
             appended = self.health.watch(|| self.append(appender, batch));
         }
+        self.health.note_write(appended.is_ok());
         appended.map(|copies| self.announce(copies, batch)).map_err(|error| {
             tracing::warn!(%error, "could not write packs");
             if is_full(&error) { WriteError::Full } else { WriteError::Failed(error.to_string()) }

@@ -13,7 +13,11 @@ use std::{
 
 use parking_lot::Mutex;
 use rustix::io::Errno;
-use tokio::{sync::Notify, task::spawn_blocking, time::sleep};
+use tokio::{
+    sync::{Notify, watch},
+    task::spawn_blocking,
+    time::sleep,
+};
 
 use super::{
     Disk,
@@ -28,6 +32,8 @@ const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 /// Reads and the cache's writes have a low priority, so a busy machine alone may delay them for seconds.
 const LEAST_PATIENCE_FOR_OTHERS: Duration = Duration::from_secs(15);
 const TRIAL_EVERY: Duration = Duration::from_secs(1);
+/// After this many failed writes in a row, the next is expected to fail too.
+const FAILURES_TO_REFUSE: u32 = 3;
 /// The errors that mean a broken disk or file system. A disk that is merely full is not broken.
 const BROKEN: [Errno; 4] = [Errno::IO, Errno::ROFS, Errno::UCLEAN, Errno::NXIO];
 
@@ -44,6 +50,8 @@ pub struct DiskHealth {
     /// The callers of [`Disk::test_during`].
     outside: Operations,
     has_failed: AtomicBool,
+    /// How many of the latest writes of packs have failed, for whatever reason.
+    failures_in_a_row: watch::Sender<u32>,
     failed: Notify,
 }
 
@@ -131,6 +139,24 @@ impl DiskHealth {
         }
     }
 
+    /// Whether a write may succeed. It may not on a sound disk either, if that is out of inodes or
+    /// over a quota, or its folder cannot be written.
+    pub fn takes_writes(&self) -> bool {
+        !self.has_failed() && *self.failures_in_a_row.borrow() < FAILURES_TO_REFUSE
+    }
+
+    /// Returns once writes keep failing. A write or a [probe](Disk::probe) that succeeds ends that.
+    pub async fn until_writes_fail(&self) {
+        _ = self.failures_in_a_row.subscribe().wait_for(|&it| it >= FAILURES_TO_REFUSE).await;
+    }
+
+    pub(super) fn note_write(&self, has_succeeded: bool) {
+        self.failures_in_a_row.send_if_modified(|count| {
+            *count = if has_succeeded { 0 } else { count.saturating_add(1) };
+            !has_succeeded
+        });
+    }
+
     fn fail(&self) {
         self.has_failed.store(true, SeqCst);
         self.failed.notify_waiters();
@@ -203,6 +229,7 @@ impl Disk {
         let DiskHealth { commits, others, has_failed, .. } = &*self.health;
         if commits.oldest().is_none() && !others.still_hangs() && write().unwrap_or(false) {
             has_failed.store(false, SeqCst);
+            self.health.note_write(true);
         }
     }
 }

@@ -331,6 +331,15 @@ pub struct Stats {
     pub packs: u64,
     /// How many of those are damaged, and not yet healed.
     pub damaged_packs: u64,
+    /// Whether it takes no pack, whatever room it has: it is closed, or its writes fail.
+    pub refuses_packs: bool,
+}
+
+impl Stats {
+    /// How many more bytes of packs it would take now.
+    pub fn usable_bytes(&self) -> u64 {
+        if self.refuses_packs { 0 } else { self.room_bytes }
+    }
 }
 
 /// Declares calls to a store, and a test of the given name that fuzzes them.

@@ -92,6 +92,11 @@ impl RosterEntry {
     pub fn is_up(&self) -> bool {
         self.liveness == Liveness::Up
     }
+
+    /// Whether it may be given a copy now, and the copies that it has count.
+    pub fn is_keeping(&self) -> bool {
+        self.is_up() && !self.draining && self.info.keeps_copies()
+    }
 }
 
 /// What a shard believes of a node.

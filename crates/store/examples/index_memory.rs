@@ -111,7 +111,7 @@ fn node(name: &str) -> NodeInfo {
         is_transient: false,
         slots: 1,
         memory_bytes: 0,
-        disk_bytes: 0,
+        disk_bytes: 1,
         labels,
     }
 }

@@ -110,7 +110,7 @@ impl StoreNode {
         if thin.is_empty() {
             return Ok(());
         }
-        let (thin, up) = (Vec::from_iter(thin), catalog.nodes_up().await?);
+        let (thin, up) = (Vec::from_iter(thin), catalog.keepers().await?);
         let durable = self.find_durable(&thin, &up, &LiveNodes::of(&up)).await?;
         let Some(&pack) = thin.iter().find(|it| !durable.contains_key(it)) else { return Ok(()) };
         let left = self.cluster.count_copies(&[pack], HOLDERS_WAIT, |_| false).await;
@@ -131,7 +131,7 @@ impl StoreNode {
         roots: Vec<Link>,
         deadline: Instant,
     ) -> Result<HashSet<Link>> {
-        let up = within(CATALOG_WAIT, self.cluster.catalog.nodes_up()).await?;
+        let up = within(CATALOG_WAIT, self.cluster.catalog.keepers()).await?;
         let (live_nodes, packs) =
             (LiveNodes::of(&up), roots.iter().map(|root| root.pack).collect());
         let durable = timeout_at(deadline, self.hold_reachable(packs, &up, &live_nodes)).await;

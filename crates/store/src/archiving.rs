@@ -163,8 +163,8 @@ impl StoreNode {
     async fn hand_over_archive(self: Arc<Self>, packs: Vec<PackId>) -> Option<()> {
         let kv = self.kv.as_ref()?;
         for step in packs.chunks(HAND_OVER_STEP) {
-            let mut up = self.cluster.catalog.nodes_up().await.ok()?;
-            up.retain(|it| it.disk_bytes > 0 && it.node.id != self.me.node.id);
+            let mut up = self.cluster.catalog.keepers().await.ok()?;
+            up.retain(|it| it.node.id != self.me.node.id);
             let sends = Vec::from_iter(step.iter().map(|&pack| self.hand_over_pack(pack, &up)));
             let sent = stream::iter(sends).buffer_unordered(UNARCHIVES_AT_ONCE);
             let entries =

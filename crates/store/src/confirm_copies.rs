@@ -227,8 +227,10 @@ impl StoreNode {
 
     fn is_durable(&self, copies: &ReportedCopies) -> bool {
         let (least, partners) = (usize::from(self.copies), self.partners.borrow());
-        let holders = partners.iter().chain([&self.me]).filter(|it| !it.is_transient);
-        let possible = Spread::possible_on(holders);
+        let possible = match partners.is_empty() {
+            true => Spread::WIDEST,
+            false => Spread::possible_on(partners.iter().chain([&self.me])),
+        };
         let possible = self.cluster.known_last_rack().map_or(possible, |_| possible.in_one_rack());
         copies.sound.len() >= least && copies.spread().covers(possible.needed_for(least))
     }

@@ -46,7 +46,7 @@ impl Scratch {
             let found = catalog.hooked(batch.iter().map(Chunk::hook).collect()).await?;
             ids.extend(found.into_iter().map(|(_, location)| location.pack));
         }
-        let live_nodes = LiveNodes::of(&catalog.nodes_up().await?);
+        let live_nodes = LiveNodes::of(&catalog.keepers().await?);
         let mut packs = catalog.inspect(&Vec::from_iter(ids)).await?;
         packs.retain(|it| {
             it.writer == self.0.user

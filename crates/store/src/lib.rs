@@ -254,6 +254,7 @@ impl StoreNode {
             room_bytes,
             packs,
             damaged_packs,
+            refuses_packs: self.check_open().is_err() || !self.disk.health.takes_writes(),
         }
     }
 }

@@ -41,7 +41,7 @@ impl StoreNode {
     pub(super) async fn on_find_room(self: Arc<Self>) -> Option<Vec<NodeId>> {
         let mut last = self.room_survey.roomiest.lock().await;
         if last.as_ref().is_none_or(|(ended, _)| ended.elapsed() > SURVEY_LASTS) {
-            let up = self.cluster.catalog.nodes_up().await.ok()?;
+            let up = self.cluster.catalog.keepers().await.ok()?;
             let asks =
                 stream::iter(up).map(|info| self.room_of(info)).buffer_unordered(ASKS_AT_ONCE);
             let mut rooms: Vec<_> = asks
@@ -71,8 +71,7 @@ impl StoreNode {
     /// Racks take turns, so that it ends after a few calls where two have room. A node that does not
     /// answer may have some.
     async fn survey_racks(&self) -> Option<String> {
-        let (mut up, mut turns) = (self.cluster.catalog.nodes_up().await.ok()?, BTreeMap::new());
-        up.retain(|info| info.disk_bytes > 0);
+        let (mut up, mut turns) = (self.cluster.catalog.keepers().await.ok()?, BTreeMap::new());
         up.sort_by_cached_key(|info| {
             *turns.entry(info.site().rack.to_owned()).and_modify(|it| *it += 1).or_insert(0)
         });
@@ -95,6 +94,6 @@ impl StoreNode {
 
     async fn room_of(&self, info: NodeInfo) -> (NodeInfo, Option<u64>) {
         let stats = timeout(ANSWER_WITHIN, self.cluster.call(info.node.address, &GetStats)).await;
-        (info, stats.ok().and_then(Result::ok).map(|it| it.room_bytes))
+        (info, stats.ok().and_then(Result::ok).map(|it| it.usable_bytes()))
     }
 }

@@ -3,7 +3,7 @@
 use kiln_format::Pack;
 use kiln_objects::{
     Result, StoreError,
-    cluster::{CopyGoal, Shipment, candidates, ranked},
+    cluster::{CopyGoal, Shipment, keepers, ranked},
     wire::WritePack,
 };
 use kiln_types::NodeRef;
@@ -46,8 +46,8 @@ impl StoreNode {
         Ok(Shipped { holders, since })
     }
 
-    /// Offers a pack to every node that is up, its `holders` first, until `wanted` of them have it.
-    /// It fails with fewer, unless the cluster has fewer nodes that store, or fewer that are up.
+    /// Offers a pack to every keeper that is up, its `holders` first, until `wanted` of them have it.
+    /// It fails with fewer, unless fewer keepers are up.
     pub(super) async fn ship_widely(
         &self,
         pack: Pack,
@@ -55,13 +55,12 @@ impl StoreNode {
         wanted: u8,
     ) -> Result<()> {
         let roster = self.cluster.catalog.roster().await?;
-        let mut nodes = candidates(pack.manifest.id, &roster);
+        let mut nodes = keepers(pack.manifest.id, &roster);
         nodes.sort_by_key(|info| !holders.contains(&info.node));
         let goal = CopyGoal { least: self.copies.into(), wanted, waits_for_slow_nodes: true };
         let disk = StoreDisk(self.disk.clone());
         let (own, request) = (Some((self.me.node, &disk as _)), WritePack { pack, key: None });
-        let storing_count = roster.iter().filter(|it| it.info.disk_bytes > 0).count();
-        let least = usize::from(wanted).min(storing_count).min(nodes.len());
+        let least = usize::from(wanted).min(nodes.len());
         match Shipment::new(&self.cluster, own, request, goal).run(nodes).await?.len() {
             count if count >= least => Ok(()),
             count => Err(StoreError::Unavailable(format!("only {count} nodes can take a copy"))),

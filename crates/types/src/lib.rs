@@ -4,6 +4,7 @@ mod caps;
 mod child_ids;
 mod hint;
 mod ids;
+mod keepers;
 mod manifest;
 mod maps;
 mod nans;
@@ -25,6 +26,7 @@ pub use ids::{
     AttemptId, FIRST_OPERATOR, Incarnation, JobId, JobKey, JobSecret, NodeId, ParseError, ShardId,
     ShardIdentity, SpecHash, TaskId,
 };
+pub use keepers::PartnerRing;
 pub use manifest::{EmbeddedModule, Entrypoint, MAX_ENTRYPOINT_BYTES, Manifest, Param};
 pub use maps::decode_map;
 pub use nans::Nans;

@@ -34,6 +34,9 @@ pub struct Spread {
 }
 
 impl Spread {
+    /// What must be assumed of a farm whose nodes are not known.
+    pub const WIDEST: Self = Self { racks: usize::MAX, machines: usize::MAX };
+
     /// Counts the distinct racks and machines among `sites`.
     pub fn of<'a>(sites: impl IntoIterator<Item = Site<'a>>) -> Self {
         Self::of_keys(sites.into_iter().map(|it| (it.rack, it.machine)))
@@ -45,13 +48,14 @@ impl Spread {
         Self { racks: racks.len(), machines: machines.len() }
     }
 
-    /// How far apart copies on `nodes` can be. A rack counts only if it has disk space, or none has.
-    pub fn possible_on<'a>(nodes: impl Iterator<Item = &'a NodeInfo> + Clone) -> Self {
-        let all = Self::of(nodes.clone().map(NodeInfo::site));
-        match Self::of(nodes.filter(|it| it.disk_bytes > 0).map(NodeInfo::site)).racks {
-            0 => all,
-            racks => Self { racks, ..all },
-        }
+    /// How far apart copies on `nodes` can be.
+    pub fn possible_on<'a>(nodes: impl IntoIterator<Item = &'a NodeInfo>) -> Self {
+        Self::of(nodes.into_iter().filter(|it| it.keeps_copies()).map(NodeInfo::site))
+    }
+
+    /// Whether it has more than one machine.
+    pub fn spans_machines(self) -> bool {
+        self.machines > 1
     }
 
     /// Whether it has more than one rack.

@@ -23,6 +23,7 @@ use tokio::time::Instant;
 use super::{
     find,
     health::HealthReport,
+    room::{ensure_data_fits, lack_of_room},
     safety::{Departure, counted},
 };
 use crate::{
@@ -32,6 +33,8 @@ use crate::{
 };
 
 const REPORT_EVERY: Duration = Duration::from_secs(2);
+/// The stores are asked about their room each time that a drain has stood still for this long.
+const STALLED_AFTER: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args)]
 pub struct NodeNames {
@@ -89,6 +92,9 @@ pub async fn drain(
     let mut drain = DrainOperation::new(context, nodes).await?;
     let report = drain.check_health().await?;
     drain.classify(&report, &[]);
+    if !drain.are_all_transient() {
+        ensure_data_fits(&drain.client, &report, drain.names).await?;
+    }
     drain.begin(&report).await?;
     drain.until_empty(*grace).await
 }
@@ -234,13 +240,19 @@ impl<'a> DrainOperation<'a> {
             "that would leave {left} nodes in service, and a shard's replicas need {needed}; \
              add a node first, or just stop this one if it is coming back"
         );
+        let (kept, needed) = (report.keepers().filter(stays).count(), left.min(2));
+        ensure!(
+            kept >= needed || !report.keepers().any(|it| self.names.contains(&it.name)),
+            "that would leave {kept} nodes with disk_bytes in service, and the data needs {needed}; \
+             add such a node first, or just stop this one if it is coming back"
+        );
         Ok(())
     }
 
     async fn until_empty(&self, grace: Duration) -> Result<DrainedNodes> {
         let began = Instant::now();
         let mut said = String::new();
-        let mut said_at = Instant::now();
+        let (mut said_at, mut moved_at) = (began, began);
         loop {
             let report = self.check_health().await?;
             let nodes = self.nodes(&report)?;
@@ -267,6 +279,13 @@ impl<'a> DrainOperation<'a> {
             if message != said && said_at.elapsed() >= REPORT_EVERY {
                 note(&message);
                 (said, said_at) = (message, Instant::now());
+                moved_at = said_at;
+            } else if moved_at.elapsed() >= STALLED_AFTER && nodes.iter().all(|it| it.running == 0)
+            {
+                if let Some(room) = lack_of_room(&self.client, &report).await {
+                    note(&format!("{message}; {room}"));
+                }
+                moved_at = Instant::now();
             }
             report.pause().await;
         }
@@ -287,7 +306,11 @@ impl<'a> DrainOperation<'a> {
         let replicas = report.survey.shards().filter(may_have_replica).count();
         let counts = [counted(attempts, "attempts to end"), counted(replicas, "replicas to move")];
         let mut left = Vec::from_iter(counts.into_iter().flatten());
-        left.extend(departure.packs_left().await);
+        let packs_left = departure.packs_left().await;
+        if !packs_left.is_empty() && !report.keepers().any(NodeStatus::is_in_service) {
+            left.push("nodes in service that have disk_bytes".into());
+        }
+        left.extend(packs_left);
         // The full test calls every node, so it is made only once the leaders know of no obstacle.
         if left.is_empty() && !self.are_all_transient() {
             departure.obstacles().await

@@ -148,6 +148,11 @@ impl HealthReport {
         self.status.nodes.iter().filter(|node| !node.transient)
     }
 
+    /// The nodes that keep copies while they are in service.
+    pub fn keepers(&self) -> impl Iterator<Item = &NodeStatus> + Clone {
+        self.status.nodes.iter().filter(|node| node.keeps_copies)
+    }
+
     /// The nodes that are up for some shards, and down for another.
     fn link_problems(&self) -> Vec<String> {
         let line = |ShardStatus { shard, leader, .. }: &ShardStatus| {
@@ -195,7 +200,11 @@ impl HealthReport {
 
     /// A cluster on one machine never claimed to outlive it, so that is no problem.
     fn machine_problems(&self) -> Vec<String> {
-        if self.has_one_machine() { Vec::new() } else { self.fragile_shards() }
+        let can_store = self.keepers().filter(|it| it.is_in_service()).count() > 1;
+        match self.has_one_machine() {
+            true => Vec::from_iter(self.fragile_store().filter(|_| !can_store)),
+            false => self.fragile_shards().into_iter().chain(self.fragile_store()).collect(),
+        }
     }
 
     /// No shard can outlive each of fewer than three racks.
@@ -223,6 +232,21 @@ impl HealthReport {
         });
         let machines = BTreeMap::from_iter(machines);
         self.survey.fragile_shards(|node| machines.get(&node).copied())
+    }
+
+    /// Says so if the store would not outlive some machine or, if there is only one, some node. No
+    /// more copies are asked for than can be kept, so the counts of packs do not show this.
+    pub fn fragile_store(&self) -> Option<String> {
+        let serving = self.keepers().filter(|it| it.is_in_service());
+        let machines = BTreeSet::from_iter(serving.clone().map(|it| &it.machine));
+        if serving.count() < self.steady_nodes().count().min(2) {
+            let problem = "nothing can be stored until two nodes with disk_bytes are in service";
+            return Some(problem.into());
+        }
+        let only = machines.first().filter(|_| machines.len() == 1 && !self.has_one_machine())?;
+        Some(format!(
+            "every node in service that has disk_bytes is on {only}, so all data would be lost with it"
+        ))
     }
 
     fn leaderless(&self) -> Vec<String> {

@@ -8,6 +8,7 @@ pub mod metrics;
 pub mod outage;
 pub mod quorum;
 pub mod replicas;
+mod room;
 mod safety;
 pub mod status;
 pub mod storage;

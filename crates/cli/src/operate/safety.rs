@@ -53,6 +53,8 @@ pub async fn obstacles_to_losing_a_machine(client: &Client, max_wait: Duration) 
     };
     let Evidence { roll, short, short_before, report, .. } = &evidence;
     let mut obstacles = [report.shard_problems(), report.fragile_shards()].concat();
+    obstacles.extend(report.fragile_store());
+    obstacles.extend(evidence.missing_keepers().map(|it| format!("it takes {it}")));
     for shard in report.survey.shards().filter(|_| obstacles.is_empty()).collect::<Vec<_>>() {
         obstacles.extend(evidence.missing_votes(client, shard).await);
     }
@@ -145,14 +147,13 @@ impl Departure<'_> {
             } else if 2 * able <= voters.len() {
                 Some(format!("most replicas of shard {shard} to answer"))
             } else {
-                // The fewer nodes there are, the fewer copies of a pack are asked for.
                 let least = voters.len().min(3);
                 (staying.len() < least).then(|| format!("{least} nodes in service to answer"))
             }
         };
         let is_back = staying.iter().any(|it| self.nodes.contains(&it.node.id));
         let undrained = is_back.then(|| "the nodes to be draining".into());
-        survey.shards().filter_map(describe).chain(undrained).collect()
+        survey.shards().filter_map(describe).chain(undrained).chain(evidence.missing_keepers()).collect()
     }
 
     /// If a node `may_not_have_reported`, it may have the second copy of any pack with one holder.
@@ -200,6 +201,13 @@ impl Evidence {
         );
         let short_before = before.iter().map(|it| it.pack).collect();
         Ok(Self { began, roll, short, short_before, report })
+    }
+
+    /// The fewer keepers answer, the fewer copies of a pack are asked for.
+    fn missing_keepers(&self) -> Option<String> {
+        let least = self.report.keepers().filter(|it| !it.draining).count().min(3);
+        let answered = self.roll.staying.iter().filter(|it| it.keeps_copies());
+        (answered.count() < least).then(|| format!("{least} nodes with disk_bytes to answer"))
     }
 
     fn has_just_voted(&self, member: &ShardMember) -> bool {

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use crate::Context;
 
-const STATS_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const STATS_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The store statistics of each node that is up and answers.
 pub async fn survey(client: &Client) -> Result<Vec<(NodeStatus, Stats)>> {

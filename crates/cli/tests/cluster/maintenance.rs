@@ -155,7 +155,7 @@ fn a_dead_node_is_removed_once_its_copies_and_replicas_are_replaced() {
 #[test]
 fn status_counts_packs_that_have_lost_a_copy_and_wait_does_not_pass_over_them() {
     let cluster = Cluster::start_with(
-        "--nodes 4 --slots 1 --set store.repair_delay_ms=4000 --set n3:disk_bytes=0",
+        "--nodes 4 --slots 1 --set store.repair_delay_ms=4000 --set n3:disk_bytes=1",
     );
     cluster.put(&cluster.write("file", noise(100_000)));
     assert!(await_health(&cluster, "healthy")["store"]["used_bytes"].as_u64() >= Some(300_000));
@@ -170,7 +170,7 @@ fn status_counts_packs_that_have_lost_a_copy_and_wait_does_not_pass_over_them() 
 
     let config = cluster.node("n1").config;
     let without_room =
-        fs::read_to_string(&config).unwrap().replace("\ndisk_bytes = ", "\ndisk_bytes = 0 # ");
+        fs::read_to_string(&config).unwrap().replace("\ndisk_bytes = ", "\ndisk_bytes = 1 # ");
     fs::write(config, without_room).unwrap();
     fs::remove_dir_all(cluster.node("n1").dir.unwrap().join("store")).unwrap();
     cluster.up();

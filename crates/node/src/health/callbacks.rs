@@ -146,16 +146,20 @@ fn spareable<'a>(
     serving: impl Iterator<Item = &'a NodeInfo>,
 ) -> BTreeSet<NodeRef> {
     let steady = serving.filter(|it| !it.is_transient);
-    let mut machines = BTreeMap::from_iter(steady.map(|it| (it.node, &it.machine)));
-    let breadth = |machines: &BTreeMap<NodeRef, &String>| {
-        let distinct = BTreeSet::from_iter(machines.values()).len();
-        (machines.len().min(MOST_COPIES), distinct.min(MOST_COPIES))
+    let mut nodes = BTreeMap::from_iter(steady.map(|it| (it.node, it)));
+    // Any steady node can have a replica, but only a keeper can have a copy.
+    let breadth = |nodes: &BTreeMap<NodeRef, &NodeInfo>| {
+        [true, false].map(|takes_all| {
+            let counted = nodes.values().filter(|it| takes_all || it.keeps_copies());
+            let machines = BTreeSet::from_iter(counted.clone().map(|it| &it.machine));
+            (counted.count().min(MOST_COPIES), machines.len().min(MOST_COPIES))
+        })
     };
-    let needed = breadth(&machines);
+    let needed = breadth(&nodes);
     let can_spare = |node: &NodeRef| {
-        let Some(machine) = machines.remove(node) else { return true };
-        let is_enough = breadth(&machines) == needed;
-        machines.extend((!is_enough).then_some((*node, machine)));
+        let Some(info) = nodes.remove(node) else { return true };
+        let is_enough = breadth(&nodes) == needed;
+        nodes.extend((!is_enough).then_some((*node, info)));
         is_enough
     };
     failed.filter(can_spare).collect()

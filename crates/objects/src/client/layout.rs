@@ -20,7 +20,7 @@ use kiln_format::Pack;
 use kiln_protocol::RosterEntry;
 use kiln_types::{NodeId, NodeInfo, NodeRef, PackId};
 
-use crate::cluster::{Cluster, candidates, rank, ranked};
+use crate::cluster::{Cluster, keepers, rank, ranked};
 
 const HALF_STRIPE_BYTES: u64 = 64 << 20;
 const SCATTER_BYTES: u64 = 256 << 20;
@@ -78,7 +78,7 @@ pub(super) struct UploadLayout {
 impl UploadLayout {
     pub fn new(seed: PackId, roster: &[RosterEntry]) -> Self {
         let least = if roster.len() == 1 { 1 } else { 2 };
-        let up = candidates(seed, roster);
+        let up = keepers(seed, roster);
         let quarantined: HashSet<_> =
             roster.iter().filter(|it| it.quarantined).map(|it| it.info.node.id).collect();
         let mut ring = up.clone();

@@ -82,7 +82,7 @@ impl StoreClient {
         leaving: &[NodeInfo],
     ) -> Result<Vec<ShortPack>> {
         let (catalog, live_nodes) = (&self.cluster().catalog, LiveNodes::of(staying));
-        let readable = LiveNodes::of(staying.iter().chain(leaving));
+        let readable = LiveNodes::readable(staying.iter().chain(leaving));
         let short =
             try_join_all(catalog.shards().map(|it| catalog.under_replicated(it, &live_nodes)))
                 .await?;
@@ -136,7 +136,7 @@ impl StoreClient {
     /// The nodes whose copies count, and those whose copies can be read.
     async fn live_and_readable_nodes(&self) -> Result<(Arc<LiveNodes>, Arc<LiveNodes>)> {
         let catalog = &self.cluster().catalog;
-        let (up, sources) = futures::try_join!(catalog.nodes_up(), catalog.sources())?;
-        Ok((LiveNodes::of(&up).into(), LiveNodes::of(&sources).into()))
+        let (up, sources) = futures::try_join!(catalog.keepers(), catalog.sources())?;
+        Ok((LiveNodes::of(&up).into(), LiveNodes::readable(&sources).into()))
     }
 }

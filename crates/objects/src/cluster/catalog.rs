@@ -227,19 +227,19 @@ impl CatalogClient {
         Ok(roster)
     }
 
-    /// Every node that is not draining. Only these nodes' copies count.
+    /// Every node that is not draining.
     pub async fn roster(&self) -> Result<Vec<RosterEntry>> {
         Ok(self.full_roster().await?.into_iter().filter(|it| !it.draining).collect())
     }
 
-    /// The nodes that are up and not draining.
-    pub async fn nodes_up(&self) -> Result<Vec<NodeInfo>> {
-        Ok(only_up(self.roster().await?))
+    /// The nodes that may be given copies now. Only their copies count.
+    pub async fn keepers(&self) -> Result<Vec<NodeInfo>> {
+        Ok(only(RosterEntry::is_keeping, self.full_roster().await?))
     }
 
     /// The nodes that can be read from: those that are up, even if they are draining.
     pub async fn sources(&self) -> Result<Vec<NodeInfo>> {
-        Ok(only_up(self.full_roster().await?))
+        Ok(only(RosterEntry::is_up, self.full_roster().await?))
     }
 
     /// Hands each page of a shard's live objects to `take`. Each has its own deadline, since a week
@@ -606,8 +606,8 @@ impl CatalogClient {
     }
 }
 
-fn only_up(roster: Vec<RosterEntry>) -> Vec<NodeInfo> {
-    roster.into_iter().filter(RosterEntry::is_up).map(|it| it.info).collect()
+fn only(is_wanted: fn(&RosterEntry) -> bool, roster: Vec<RosterEntry>) -> Vec<NodeInfo> {
+    roster.into_iter().filter(is_wanted).map(|it| it.info).collect()
 }
 
 /// Splits `items` into what one command each can take.

@@ -4,13 +4,13 @@ mod catalog;
 mod choose;
 mod count_copies;
 mod fetch;
-mod last_rack;
 mod link_test;
 mod locate;
 mod missing;
 mod moves;
 mod peer_health;
 mod proxy;
+mod room;
 mod shards;
 mod ship;
 
@@ -64,7 +64,7 @@ pub struct Cluster {
     health: peer_health::PeerHealth,
     locations: locate::Locations,
     roster: moves::RecentRoster,
-    last_rack: last_rack::LastRack,
+    last_rack: room::LastRack,
     proxy: proxy::ProxyClient,
 }
 
@@ -94,7 +94,7 @@ impl Cluster {
             health: peer_health::PeerHealth::new(down),
             locations: locate::Locations::default(),
             roster: moves::RecentRoster::default(),
-            last_rack: last_rack::LastRack::default(),
+            last_rack: room::LastRack::default(),
             proxy: proxy::ProxyClient::new(proxy),
         })
     }
@@ -190,4 +190,9 @@ pub fn candidates(pack: PackId, roster: &[RosterEntry]) -> Vec<&NodeInfo> {
     let mut up = Vec::from_iter(roster.iter().filter(|it| it.is_up()));
     up.sort_by_cached_key(|it| (it.quarantined, rank(pack, it.info.node.id)));
     up.into_iter().map(|it| &it.info).collect()
+}
+
+/// Those of the [`candidates`] that keep copies.
+pub fn keepers(pack: PackId, roster: &[RosterEntry]) -> Vec<&NodeInfo> {
+    candidates(pack, roster).into_iter().filter(|it| it.keeps_copies()).collect()
 }

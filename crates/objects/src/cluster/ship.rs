@@ -4,15 +4,14 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use kiln_net::Patience;
-use kiln_protocol::RosterEntry;
-use kiln_types::{NodeId, NodeInfo, NodeRef, PackId, Site, Spread};
+use kiln_types::{NodeInfo, NodeRef, PackId, Site, Spread};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Cluster, candidates, last_rack::STALE_FOR, link_test::LinkTest};
+use super::{Cluster, keepers, link_test::LinkTest, room::STALE_FOR};
 use crate::{
     OwnDisk, StoreError,
     error::Result,
-    wire::{FindRoom, WritePack, WritePackError},
+    wire::{WritePack, WritePackError},
 };
 
 /// A pass ends once this many nodes have refused. Any next one starts with those that have most room.
@@ -62,8 +61,10 @@ impl<'a> Shipment<'a> {
     /// Tries `preferred` in order, and then the whole roster. Returns the holders' receipts.
     ///
     /// Promise 1, durable join, rests on this: it succeeds only with enough fsynced copies, on
-    /// different machines and racks where there are any with room.
-    pub async fn run(self, preferred: Vec<&NodeInfo>) -> Result<Vec<NodeRef>> {
+    /// different machines and racks where there are any with room. So `preferred` must be as far
+    /// apart as two copies can be, which a node's partners are.
+    pub async fn run(self, mut preferred: Vec<&NodeInfo>) -> Result<Vec<NodeRef>> {
+        preferred.retain(|it| it.keeps_copies());
         let (cluster, patience) = (self.cluster, Patience::new(self.cluster.tuning.patience()));
         let first = Vec::from_iter(preferred.iter().take(3).map(|it| it.node.address));
         let is_moving = || first.iter().any(|&node| cluster.is_congested(node));
@@ -82,9 +83,12 @@ impl<'a> Shipment<'a> {
         while !is_durable {
             self.check_quota()?;
             let roster = self.cluster.catalog.roster().await?;
-            let is_any_down = roster.iter().any(|it| !it.is_up());
-            let mut nodes = candidates(pack, &roster);
-            if last_rack.is_some() || self.refusals.contains(&WritePackError::Full) {
+            let with_disks = roster.iter().filter(|it| it.info.keeps_copies());
+            let is_any_down = with_disks.clone().any(|it| !it.is_up());
+            let lacks_disks = with_disks.count() < self.goal.least.min(roster.len());
+            let mut nodes = keepers(pack, &roster);
+            let may_last = |it: &_| matches!(it, WritePackError::Full | WritePackError::Failed(_));
+            if last_rack.is_some() || self.refusals.iter().any(may_last) {
                 full_since.get_or_insert_with(Instant::now);
                 last_rack = self.cluster.last_rack().await;
             }
@@ -94,7 +98,7 @@ impl<'a> Shipment<'a> {
             nodes.retain(|info| last_rack.as_ref().is_none_or(|it| it == info.site().rack));
             let mut is_room_unknown = nodes.len() > MAX_TRIES;
             if is_room_unknown && self.refusals.contains(&WritePackError::Full) {
-                let roomiest = self.find_room(&roster).await;
+                let roomiest = self.cluster.find_room(&roster).await;
                 is_room_unknown = roomiest.is_none();
                 let roomiest = roomiest.unwrap_or_default();
                 nodes.sort_by_key(|info| !roomiest.contains(&info.node.id));
@@ -110,6 +114,7 @@ impl<'a> Shipment<'a> {
                     .push(WritePackError::Unreachable("no node says which have room".into()));
             }
             if !is_durable {
+                self.refusals.extend(lacks_disks.then_some(WritePackError::Full));
                 self.check_worth_retrying(patience.is_spent(), is_any_down || may_be_stale)?;
                 sleep(RETRY_PAUSE).await;
             }
@@ -117,16 +122,6 @@ impl<'a> Shipment<'a> {
         let holders: Vec<_> = self.receipts.into_iter().map(|(holder, _)| holder).collect();
         self.cluster.learn(pack, holders.iter().copied());
         Ok(holders)
-    }
-
-    /// The nodes that have most room. Every process asks the same node first.
-    async fn find_room(&self, roster: &[RosterEntry]) -> Option<Vec<NodeId>> {
-        for surveyor in candidates(PackId([0; 16]), roster).into_iter().take(3) {
-            if let Ok(Some(nodes)) = self.cluster.call(surveyor.node.address, &FindRoom).await {
-                return Some(nodes);
-            }
-        }
-        None
     }
 
     /// Returns an error if the shipment should give up. [`StoreError::Full`] fails a put, and

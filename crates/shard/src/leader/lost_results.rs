@@ -41,7 +41,7 @@ impl LostResults {
 
     pub(super) fn on_roster(&self, roster: &Roster) {
         let lost = roster.members().filter(|it| it.liveness != Liveness::Up);
-        let lost = lost.filter(|it| it.info.disk_bytes > 0);
+        let lost = lost.filter(|it| it.info.keeps_copies());
         let now = BTreeSet::from_iter(lost.map(|it| it.info.node.id));
         self.down.send_if_modified(|down| {
             // Every result has two holders.

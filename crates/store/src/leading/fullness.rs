@@ -34,7 +34,7 @@ impl StoreNode {
     }
 
     async fn is_fuller_than(&self, share: f64) -> Result<bool> {
-        let up = self.cluster.catalog.nodes_up().await?;
+        let up = self.cluster.catalog.keepers().await?;
         let sample = ranked(PackId(rand::random()), &up).into_iter().take(SAMPLED_NODES);
         let asks =
             sample.map(|it| timeout(STATS_TIMEOUT, self.cluster.call(it.node.address, &GetStats)));

@@ -13,9 +13,10 @@ use futures::{
 };
 use kiln_catalog::{Holder, LiveNodes, MisreplicatedPack};
 use kiln_objects::{Result, cluster::ranked};
-use kiln_types::{NodeInfo, PackId, ShardId};
+use kiln_protocol::RosterEntry;
+use kiln_types::{NodeId, NodeInfo, PackId, ShardId};
 use tokio::{
-    sync::watch,
+    sync::{OnceCell, watch},
     time::{Instant, sleep},
 };
 
@@ -43,6 +44,13 @@ struct RepairState {
     idle_rounds: u32,
     /// The only rack that has room, if the others are full.
     last_rack: Option<String>,
+}
+
+/// How near a node is to a pack's copies. Less is better for one more.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Nearness {
+    shares_the_only_rack: bool,
+    shares_a_machine: bool,
 }
 
 impl StoreNode {
@@ -73,8 +81,8 @@ impl StoreNode {
             problem.track("looking for packs to repair", &self.repair(shard, &mut state).await);
             match state.last_rack.as_ref().filter(|_| shard == ShardId(0)) {
                 Some(rack) => full_racks.report(format_args!(
-                    "every rack but {rack} is full, so new data is kept only there and would be \
-                     lost with it; add disks in another rack, or free space"
+                    "every rack but {rack} is full or cannot write, so new data is kept only there \
+                     and would be lost with it; add disks in another rack, or free space"
                 )),
                 None => full_racks.clear(),
             }
@@ -82,7 +90,7 @@ impl StoreNode {
     }
 
     async fn repair(&self, shard: ShardId, state: &mut RepairState) -> Result<()> {
-        let up = self.cluster.catalog.nodes_up().await?;
+        let up = self.cluster.catalog.keepers().await?;
         let live_nodes = LiveNodes::of(&up);
         state.idle_rounds += 1;
         if live_nodes == state.live_nodes
@@ -114,28 +122,58 @@ impl StoreNode {
             RepairState { live_nodes: live_nodes.clone(), short_since, idle_rounds: 0, last_rack };
         let last_rack = state.last_rack.as_deref();
 
-        let is_drain = !short.is_empty() && self.cluster.catalog.sources().await?.len() > up.len();
+        if short.is_empty() {
+            return Ok(());
+        }
+
+        let roster = self.cluster.catalog.full_roster().await?;
+        let is_drain = roster.iter().any(|it| it.is_up() && it.draining);
         let at_once = if is_drain { COPIES_AT_ONCE_IN_A_DRAIN } else { COPIES_AT_ONCE };
-        let due = stream::iter(&short).take_until(sleep(MAX_PASS));
-        due.for_each_concurrent(at_once, |it| self.add_copy(it, &live_nodes, &up, last_rack)).await;
+        let (roster, roomiest) = (&roster, &OnceCell::new());
+        let add_copy = |short_pack: &MisreplicatedPack| {
+            let mut targets = targets(short_pack, &live_nodes, &up);
+            targets.retain(|(info, _)| last_rack.is_none_or(|it| it == info.site().rack));
+            self.add_copy(short_pack.location.pack, targets, roster, roomiest)
+        };
+        stream::iter(&short)
+            .take_until(sleep(MAX_PASS))
+            .for_each_concurrent(at_once, add_copy)
+            .await;
         Ok(())
     }
 
+    /// Tries a few targets at each distance, so that no number of far ones that refuse can keep the
+    /// pack from a near one. Once one has refused, those with the most room go first.
     async fn add_copy(
         &self,
-        short_pack: &MisreplicatedPack,
-        live_nodes: &LiveNodes,
-        up: &[NodeInfo],
-        last_rack: Option<&str>,
+        pack: PackId,
+        mut targets: Vec<(&NodeInfo, Nearness)>,
+        roster: &[RosterEntry],
+        roomiest: &OnceCell<Option<Vec<NodeId>>>,
     ) {
-        let (pack, mut targets) = (short_pack.location.pack, targets(short_pack, live_nodes, up));
-        targets.retain(|info| last_rack.is_none_or(|it| it == info.site().rack));
-        for target in targets.into_iter().take(TARGETS_TRIED) {
-            match self.cluster.call(target.node.address, &Replicate(pack)).await {
-                Ok(Ok(())) => return,
-                failure => tracing::debug!(%pack, target = target.name, ?failure, "could not copy"),
+        let Some(((best, _), rest)) = targets.split_first_mut() else { return };
+        if self.copy_to(best, pack).await {
+            return;
+        }
+        if rest.len() > TARGETS_TRIED
+            && let Some(roomiest) = roomiest.get_or_init(|| self.cluster.find_room(roster)).await
+        {
+            rest.sort_by_key(|&(info, nearness)| (nearness, !roomiest.contains(&info.node.id)));
+        }
+        let tried = rest.chunk_by(|a, b| a.1 == b.1).flat_map(|it| it.iter().take(TARGETS_TRIED));
+        for (target, _) in Vec::from_iter(tried) {
+            if self.copy_to(target, pack).await {
+                return;
             }
         }
+    }
+
+    async fn copy_to(&self, target: &NodeInfo, pack: PackId) -> bool {
+        match self.cluster.call(target.node.address, &Replicate(pack)).await {
+            Ok(Ok(())) => return true,
+            failure => tracing::debug!(%pack, target = target.name, ?failure, "could not copy"),
+        }
+        false
     }
 }
 
@@ -156,7 +194,7 @@ fn targets<'a>(
     short_pack: &MisreplicatedPack,
     live_nodes: &LiveNodes,
     up: &'a [NodeInfo],
-) -> Vec<&'a NodeInfo> {
+) -> Vec<(&'a NodeInfo, Nearness)> {
     let holders = &short_pack.location.holders;
     let is = |info: &NodeInfo, holder: &Holder| holder.node.id == info.node.id;
     let counts = |info: &NodeInfo| holders.iter().any(|it| is(info, it) && live_nodes.counts(it));
@@ -177,13 +215,15 @@ fn targets<'a>(
     };
     targets.retain(|info| !(counts(info) || has_enough_nodes && !widens(info)));
     targets.sort_by_cached_key(|info| (crowding(info), !holders.iter().any(|it| is(info, it))));
-    // Only a few targets are tried in each round. The rest are shuffled, so that the same full
-    // nodes, or those of a full rack, are not tried every time.
+    let nearness = |info| {
+        let (in_rack, on_machine) = crowding(info);
+        Nearness { shares_the_only_rack: in_rack == used.len(), shares_a_machine: on_machine > 0 }
+    };
+    let mut targets = Vec::from_iter(targets.into_iter().map(|info| (info, nearness(info))));
+    // Only a few targets are tried in each round. The rest are shuffled, so that the same ones are
+    // not tried every time.
     if let [_best, rest @ ..] = &mut targets[..] {
-        rest.sort_by_cached_key(|info| {
-            let (in_rack, on_machine) = crowding(info);
-            (in_rack == used.len(), on_machine > 0, rand::random::<u32>())
-        });
+        rest.sort_by_cached_key(|&(_, nearness)| (nearness, rand::random::<u32>()));
     }
     targets
 }

@@ -183,7 +183,6 @@ async fn a_writer_can_wait_for_the_third_copy_that_repair_would_make_later() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_writer_that_needs_three_copies_is_told_if_no_node_has_room_for_the_third() {
     let mut rig = Rig::new(3, UNREPAIRED);
-    rig.ledger.roster.lock().iter_mut().for_each(|it| it.info.disk_bytes = 1 << 30);
     rig.budget_bytes = 1000;
     rig.wipe(2);
     let scratch = rig.store(0).scratch();

@@ -315,7 +315,7 @@ impl Rig {
                 is_transient: false,
                 slots: 1,
                 memory_bytes: 0,
-                disk_bytes: 0,
+                disk_bytes: 1,
                 labels,
             };
             ledger.roster.lock().push(RosterEntry {

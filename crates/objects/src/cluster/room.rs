@@ -1,16 +1,18 @@
-//! Lets copies share a rack while it is the only one with room, as they do while the others are down.
+//! Asks which keepers have room. One whose disk takes no writes has none.
 //!
+//! Copies may share a rack while it is the only one with room, as they do while the others are down.
 //! They are still on two machines. They count as short meanwhile, and repair moves them apart later.
 
 use std::time::Duration;
 
 use kiln_catalog::{Holder, LiveNodes};
-use kiln_types::PackId;
+use kiln_protocol::RosterEntry;
+use kiln_types::{NodeId, NodeInfo, PackId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use super::{Cluster, candidates};
-use crate::wire::FindLastRack;
+use crate::wire::{FindLastRack, FindRoom};
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
 /// An answer is at most this old, since the surveyor keeps its own for a second.
@@ -33,6 +35,16 @@ impl LastRack {
 }
 
 impl Cluster {
+    /// The nodes that have most room.
+    pub async fn find_room(&self, roster: &[RosterEntry]) -> Option<Vec<NodeId>> {
+        for surveyor in surveyors(roster) {
+            if let Ok(Some(nodes)) = self.call(surveyor.node.address, &FindRoom).await {
+                return Some(nodes);
+            }
+        }
+        None
+    }
+
     /// The only rack that has room, if all the others are full. Ask only where that is in doubt.
     pub async fn last_rack(&self) -> Option<String> {
         let _turn = self.last_rack.turn.lock().await;
@@ -55,11 +67,10 @@ impl Cluster {
             || live_nodes.is_durable_in_one_rack(holders, least) && self.last_rack().await.is_some()
     }
 
-    /// Every process asks the same node first.
     async fn ask_for_last_rack(&self) -> Option<String> {
         let roster = self.catalog.roster().await.ok()?;
         roster.iter().find(|it| it.info.rack.is_some())?;
-        for surveyor in candidates(PackId([0; 16]), &roster).into_iter().take(3) {
+        for surveyor in surveyors(&roster) {
             let call = self.network.call(surveyor.node.address, &FindLastRack);
             if let Ok(Ok(rack)) = timeout(ANSWER_WITHIN, call).await {
                 return rack;
@@ -67,4 +78,9 @@ impl Cluster {
         }
         None
     }
+}
+
+/// Every process asks the same nodes, in the same order.
+fn surveyors(roster: &[RosterEntry]) -> impl Iterator<Item = &NodeInfo> {
+    candidates(PackId([0; 16]), roster).into_iter().take(3)
 }

@@ -1,0 +1,103 @@
+//! Which nodes keep copies, and which of them each node writes to first.
+
+use crate::{NodeInfo, Spread};
+
+const PARTNERS: usize = 8;
+
+impl NodeInfo {
+    /// Whether it is a *keeper*: a node that is given copies, and whose copies count, while it is in
+    /// service. Writes, repair, the ledger and the operator's checks all go by this.
+    pub fn keeps_copies(&self) -> bool {
+        !self.is_transient && self.disk_bytes > 0
+    }
+}
+
+/// Chooses each node's *partners*: the few others that it stores second copies on and tests its links
+/// against, so that it does not need the whole roster.
+///
+/// They are the nodes that follow it in order of id, which is a hash. So each is a partner of about as
+/// many nodes, and one that joins or leaves changes only a few lists.
+pub struct PartnerRing<'a> {
+    keepers: Vec<&'a NodeInfo>,
+    diskless: Vec<&'a NodeInfo>,
+    /// How far apart two copies can be.
+    needed: Spread,
+    has_one_machine: bool,
+}
+
+impl<'a> PartnerRing<'a> {
+    /// `serving` has the nodes that are in service, in order of id.
+    pub fn new(serving: &[&'a NodeInfo]) -> Self {
+        let steady = serving.iter().copied().filter(|it| !it.is_transient);
+        let (keepers, diskless) = steady.clone().partition(|it| it.keeps_copies());
+        Self {
+            keepers,
+            diskless,
+            needed: Spread::possible_on(steady.clone()).needed_for(2),
+            has_one_machine: !Spread::of(steady.map(NodeInfo::site)).spans_machines(),
+        }
+    }
+
+    /// The best come first. The node may be unable to keep a copy itself, for a reason that no roster
+    /// shows yet. So the keepers among them are as far apart as two copies must be, even without it.
+    pub fn partners_of(&self, node: &NodeInfo) -> Vec<&'a NodeInfo> {
+        let is_apart = |it: &&NodeInfo| {
+            (!self.needed.spans_machines() || node.is_transient || it.machine != node.machine)
+                && (!self.needed.spans_racks() || it.site().rack != node.site().rack)
+        };
+        let keepers = following(&self.keepers, node);
+        let mut partners = Vec::from_iter(keepers.clone().filter(is_apart).take(PARTNERS));
+        let spread = |it: &[&NodeInfo]| Spread::possible_on(it.iter().copied()).needed_for(2);
+        let mut reached = spread(&partners);
+        let near = keepers.filter(|it| !is_apart(it));
+        let mut near = near.clone().filter(|it| it.machine != node.machine).chain(near);
+        while reached != self.needed
+            && let Some(next) = near.next()
+        {
+            partners.push(next);
+            if std::mem::replace(&mut reached, spread(&partners)) == reached {
+                partners.pop();
+            }
+        }
+        let witnesses = following(&self.diskless, node)
+            .filter(|it| self.has_one_machine || node.is_transient || it.machine != node.machine);
+        partners.extend(witnesses.take(PARTNERS.saturating_sub(partners.len())));
+        partners
+    }
+}
+
+/// All of `ring` but `node`, beginning after it.
+fn following<'a>(
+    ring: &[&'a NodeInfo],
+    node: &NodeInfo,
+) -> impl Iterator<Item = &'a NodeInfo> + Clone {
+    let (before, after) = ring.split_at(ring.partition_point(|it| it.node.id < node.node.id));
+    after.iter().chain(before).copied().filter(|it| it.node.id != node.node.id)
+}
+
+#[test]
+fn in_any_farm_of_five_a_nodes_partners_are_as_far_apart_as_all_the_other_keepers() {
+    use crate::{Incarnation, NodeId, NodeRef};
+
+    for layout in 0..8_u32.pow(5) {
+        let nodes = Vec::from_iter((0..5).map(|index| {
+            let (id, bits) = (NodeId([index; 8]), layout >> (3 * index));
+            NodeInfo {
+                node: NodeRef { id, incarnation: Incarnation(0), address: ([0; 4], 1).into() },
+                name: index.to_string(),
+                machine: format!("m{}", bits & 3),
+                rack: Some(format!("r{}", bits & 1)),
+                slots: 1,
+                memory_bytes: 0,
+                disk_bytes: (bits & 4).into(),
+                labels: Default::default(),
+                is_transient: false,
+            }
+        }));
+        let ring = PartnerRing::new(&Vec::from_iter(&nodes));
+        for node in &nodes {
+            let needed = Spread::possible_on(nodes.iter().filter(|&it| it != node)).needed_for(2);
+            assert!(Spread::possible_on(ring.partners_of(node)).covers(needed), "{nodes:?}");
+        }
+    }
+}
