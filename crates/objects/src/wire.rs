@@ -285,6 +285,18 @@ pub struct FindRoom;
 #[derive(Serialize, Deserialize)]
 pub struct FindLastRack;
 
+/// The most packs of a [`FindWholeCopy`] that are looked at.
+pub const MAX_COMPARED_COPIES: usize = 16;
+
+/// Asks a node for the first of these copies of an object that has lost no part. `on_find_whole_copy` in
+/// `store/whole_copy.rs` answers.
+#[derive(Serialize, Deserialize)]
+pub struct FindWholeCopy {
+    pub handle: Handle,
+    /// The packs that have its root.
+    pub packs: Vec<PackId>,
+}
+
 /// Has a node read all of a blob in order, as a task that named it would. It warms the cache.
 #[derive(Serialize, Deserialize)]
 pub struct ReadThrough(pub Object);
@@ -373,6 +385,7 @@ store_calls! {
     ListCopies => CopyList, "store.list_copies", Node;
     FindRoom => Option<Vec<NodeId>>, "store.find_room", Anyone;
     FindLastRack => Option<String>, "store.find_last_rack", Anyone;
+    FindWholeCopy => Option<PackId>, "store.find_whole_copy", Anyone;
     ReadThrough => Result<(), String>, "store.read_through", Operator;
     IsSettled => bool, "store.is_settled", Operator;
     FlushReports => Option<NodeRef>, "store.flush_reports", Operator;

@@ -28,7 +28,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// Each layer of references costs a round trip, and a pack's writer can put a long chain of other
 /// packs below it. So at this depth the result's own links are followed, to find the packs that it
 /// really needs.
-const MAX_LAYERS: usize = 24;
+pub(super) const MAX_LAYERS: usize = 24;
 /// The same goes for width. A result may lead to this many packs, and one more for each megabyte
 /// that it has, before its links are followed.
 const PACKS_OF_ANY_RESULT: u64 = 256;
@@ -37,6 +37,11 @@ const COPIES_AT_ONCE: usize = 8;
 /// Past this many receipts, further ones are added only for holders that none names yet. That
 /// bounds their number by the number of nodes.
 const MAX_FULL_RECEIPTS: usize = 256;
+
+/// How many packs it is worth following references to, for objects of this length.
+pub(super) fn most_packs_of(len_bytes: u64) -> u64 {
+    PACKS_OF_ANY_RESULT + len_bytes / BYTES_PER_FURTHER_PACK
+}
 
 /// What one pass over all of a result's packs found.
 #[derive(Default)]
@@ -149,8 +154,7 @@ impl StoreNode {
         let mut layer = Vec::from_iter(start);
         seen.extend(&layer);
         let len_bytes = roots.iter().map(|it| it.part.len_bytes).fold(0, u64::saturating_add);
-        let max_packs =
-            seen.len() as u64 + PACKS_OF_ANY_RESULT + len_bytes / BYTES_PER_FURTHER_PACK;
+        let max_packs = seen.len() as u64 + most_packs_of(len_bytes);
         let (mut depth, mut has_tried_links, mut linked) = (0, false, None);
         let mut short = Vec::new();
         while !layer.is_empty() && linked.is_none() {

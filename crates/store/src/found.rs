@@ -8,7 +8,7 @@ use kiln_format::Link;
 use kiln_objects::{Result, StoreError};
 use kiln_types::{FIRST_OPERATOR, Handle, HoldEpoch, Home, Object, PackId, RecordSet};
 
-use super::{Scratch, StoreNode};
+use super::Scratch;
 
 /// A guest that spawns from its own blobs could find any number of modules.
 const MAX_FOUND: usize = 16_384;
@@ -152,28 +152,5 @@ impl Scratch {
         state.found.chosen.insert(handle, pack);
         self.list(&mut state);
         Ok(())
-    }
-}
-
-impl StoreNode {
-    async fn other_whole_copy(
-        &self,
-        user: &str,
-        root: Link,
-        may_be_whole: bool,
-    ) -> Result<Option<PackId>> {
-        let is_whole =
-            async |pack| self.walk(user, vec![Link { pack, ..root }], None).await.is_ok();
-        let mut others = self.cluster.named(root.handle()).await?;
-        others.retain(|&pack| pack != root.pack);
-        if others.is_empty() || may_be_whole && is_whole(root.pack).await {
-            return Ok(None);
-        }
-        while let Some(pack) = others.pop() {
-            if is_whole(pack).await {
-                return Ok(Some(pack));
-            }
-        }
-        Ok(None)
     }
 }

@@ -38,6 +38,7 @@ mod ship;
 mod spread;
 mod verify_links;
 mod waiting;
+mod whole_copy;
 mod wire;
 
 use std::{

@@ -32,6 +32,7 @@ pub(super) fn add_routes(node: &Arc<StoreNode>, router: &mut Router) {
     route(node, router, |node, peer, keep| node.on_write_pack(peer, keep));
     route(node, router, |node, peer, commit| node.on_commit(peer, commit));
     route(node, router, |node, peer, pin| node.on_pin(peer, pin));
+    route(node, router, |node, peer, find| node.on_find_whole_copy(peer, find));
     route(node, router, |node, _, follow| node.on_verify_links(follow));
     route(node, router, |node, _, trace| node.on_trace(trace));
     route(node, router, |node, _, Prune(packs)| async move { node.report_copies_now(packs) });

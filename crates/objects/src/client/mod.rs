@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 use kiln_catalog::{AccountCommand, Command, Pin, Statement};
 use kiln_format::Link;
 use kiln_net::Network;
-use kiln_types::{Handle, NodeRef, ShardId};
+use kiln_types::{Handle, ShardId};
 pub use put::{Progress, Stored};
 pub use source::Piece;
 use tokio::{sync::Semaphore, time::Instant};
@@ -94,13 +94,6 @@ impl StoreClient {
         let (cluster, label) = (self.cluster(), &*self.label);
         let (roster, deadline) =
             (cluster.catalog.full_roster().await?, Instant::now() + cluster.tuning.patience());
-        // A client is not told which nodes are down, so it may have found a copy that has no holder.
-        let is_up =
-            |node: &NodeRef| roster.iter().any(|it| it.is_up() && it.info.node.id == node.id);
-        let pack = match cluster.holders(pack).iter().any(is_up) {
-            true => pack,
-            false => cluster.hold_root(None, handle, is_up).await?.unwrap_or(pack),
-        };
         let request =
             |seen_version| PinObject { handle, pack, left_ms, label: label.into(), seen_version };
         let nodes = candidates(pack, &roster);

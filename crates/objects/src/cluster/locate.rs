@@ -1,4 +1,4 @@
-//! Finds and caches the holders of each pack, and the pack that has each object's root.
+//! Finds and caches the holders of each pack.
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -8,11 +8,11 @@ use std::{
 };
 
 use futures::{
-    FutureExt, StreamExt, TryStreamExt,
-    future::{BoxFuture, Shared, try_join_all},
+    FutureExt, StreamExt,
+    future::{BoxFuture, Shared},
     stream::FuturesUnordered,
 };
-use kiln_catalog::{Location, PackPart, PackReport, Query};
+use kiln_catalog::{Location, PackReport};
 use kiln_format::{Fingerprints, Hash, PackManifest, RecentMap};
 use kiln_net::Call;
 use kiln_types::{Handle, HoldEpoch, Home, NodeRef, Object, PackId};
@@ -28,7 +28,6 @@ use crate::{
 };
 
 const MAX_HOLDERS: usize = 16;
-const MAX_LOOKUPS: usize = 8;
 const HOLDERS_TIMEOUT: Duration = Duration::from_secs(10);
 
 type HolderLookup = Shared<BoxFuture<'static, Result<()>>>;
@@ -37,7 +36,7 @@ pub(super) struct Locations {
     holders: Mutex<RecentMap<PackId, Vec<NodeRef>>>,
     lookups: Mutex<HashMap<PackId, HolderLookup>>,
     /// Each object's pack, the epoch of its hold, and until when that need not be renewed.
-    roots: Mutex<RecentMap<Handle, (PackId, HoldEpoch, Instant)>>,
+    pub roots: Mutex<RecentMap<Handle, (PackId, HoldEpoch, Instant)>>,
 }
 
 impl Default for Locations {
@@ -112,91 +111,9 @@ impl Cluster {
         self.locations.lookups.lock().entry(pack).or_insert_with(start).clone()
     }
 
-    /// The packs that any shard gives for `query`.
-    pub async fn search(&self, query: Query) -> Result<Vec<PackId>> {
-        let found = self.catalog.search(query).try_concat().await?;
-        Ok(found.iter().map(|location| self.learn_location(location)).collect())
-    }
-
-    /// The packs that the catalog says have the object's root, best last.
-    pub async fn named(&self, handle: Handle) -> Result<Vec<PackId>> {
-        let searches = [Query::Superseded(handle), Query::Named(handle)].map(|it| self.search(it));
-        Ok(try_join_all(searches).await?.concat())
-    }
-
-    /// A pack that has the object's root, if that is known, and has been held since the latest epoch
-    /// opened.
-    pub fn held_root(&self, handle: Handle) -> Option<PackId> {
-        let &mut (pack, epoch, until) = self.locations.roots.lock().get(&handle)?;
-        let is_held = Instant::now() < until && epoch == self.epoch();
-        (is_held && self.holders(pack).iter().any(|it| self.is_up(it))).then_some(pack)
-    }
-
     /// As far as this process has been told.
     pub fn is_up(&self, node: &NodeRef) -> bool {
         !self.health.is_down(node.address)
-    }
-
-    /// Finds a pack that has the object's root, and holds it at `user`'s expense. A copy none of
-    /// whose holders `is_up` is only a last resort.
-    pub async fn hold_root(
-        &self,
-        user: Option<&str>,
-        handle: Handle,
-        is_up: impl Fn(&NodeRef) -> bool,
-    ) -> Result<Option<PackId>> {
-        // A shard lists only a few copies. If those all go before they can be held, it may have more.
-        for _ in 0..MAX_LOOKUPS {
-            let mut has_listed_any = false;
-            let found = self.hold_listed(user, handle, &is_up, &mut has_listed_any).await?;
-            if found.is_some() || !has_listed_any {
-                return Ok(found);
-            }
-        }
-        Err(StoreError::Unavailable(format!("copies of {handle} are being collected")))
-    }
-
-    async fn hold_listed(
-        &self,
-        user: Option<&str>,
-        handle: Handle,
-        is_up: &impl Fn(&NodeRef) -> bool,
-        has_listed_any: &mut bool,
-    ) -> Result<Option<PackId>> {
-        let mut last_resorts = Vec::new();
-        for query in [Query::Named(handle), Query::Superseded(handle)] {
-            let (mut answers, mut outcome) = (self.catalog.search(query), Ok(()));
-            while let Some(answer) = answers.next().await {
-                for location in answer.iter().flatten() {
-                    let pack = self.learn_location(location);
-                    *has_listed_any = true;
-                    if !location.holders.iter().any(|it| is_up(&it.node)) {
-                        last_resorts.push(pack);
-                    } else if self.hold_name(user, handle, pack).await? {
-                        return Ok(Some(pack));
-                    }
-                }
-                outcome = answer.and(outcome);
-            }
-            outcome?;
-        }
-        for pack in last_resorts {
-            if self.hold_name(user, handle, pack).await? {
-                return Ok(Some(pack));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Returns false if the pack no longer has that name.
-    async fn hold_name(&self, user: Option<&str>, handle: Handle, pack: PackId) -> Result<bool> {
-        let (epoch, asked) = (self.epoch(), Instant::now());
-        let held = self.catalog.hold_parts(user, vec![(pack, PackPart::Name(handle))]).await?;
-        if held.missing.is_empty() {
-            let until = asked + (held.valid.unwrap_or_default() / 4).min(Duration::from_secs(60));
-            self.locations.roots.lock().insert(handle, (pack, epoch, until));
-        }
-        Ok(held.missing.is_empty())
     }
 
     /// Fetches the manifest of a pack from the first known holder that has a sound copy, or else

@@ -8,6 +8,7 @@ mod link_test;
 mod locate;
 mod missing;
 mod moves;
+mod names;
 mod peer_health;
 mod proxy;
 mod room;

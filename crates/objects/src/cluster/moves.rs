@@ -3,7 +3,7 @@
 //! A hint names a holder's address for good, and the catalog does until that node's scrub has reported
 //! the pack again. Meanwhile only the roster knows where the node is.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kiln_types::{NodeRef, PackId};
 use tokio::{
@@ -18,18 +18,24 @@ const ASK_EVERY: Duration = Duration::from_secs(2);
 
 /// The nodes that were up, and when that was last asked.
 #[derive(Default)]
-pub(super) struct RecentRoster(Mutex<(Vec<NodeRef>, Option<Instant>)>);
+pub(super) struct RecentRoster(Mutex<(Arc<BTreeSet<NodeRef>>, Option<Instant>)>);
 
 impl Cluster {
-    /// Where those of `holders` are now that are up at another address.
-    pub async fn moved(&self, holders: &[NodeRef]) -> Vec<NodeRef> {
+    /// The steady nodes that were up a moment ago.
+    pub async fn recently_up(&self) -> Arc<BTreeSet<NodeRef>> {
         let (up, asked_at) = &mut *self.roster.0.lock().await;
         if asked_at.is_none_or(|at| at.elapsed() >= ASK_EVERY) {
             if let Ok(Ok(nodes)) = timeout(ASK_EVERY, self.catalog.sources()).await {
-                *up = nodes.iter().map(|info| info.node).collect();
+                *up = Arc::new(nodes.iter().map(|info| info.node).collect());
             }
             *asked_at = Some(Instant::now());
         }
+        up.clone()
+    }
+
+    /// Where those of `holders` are now that are up at another address.
+    pub async fn moved(&self, holders: &[NodeRef]) -> Vec<NodeRef> {
+        let up = self.recently_up().await;
         let has_moved =
             |now: &&NodeRef| holders.iter().any(|it| it.id == now.id && it.address != now.address);
         up.iter().filter(has_moved).copied().collect()

@@ -164,10 +164,8 @@ impl Reader {
             Some(pack) => Some(pack),
             None => {
                 let user = user.map(str::to_owned);
-                self.while_awaited(|it| async move {
-                    it.hold_root(user.as_deref(), handle, |node| it.is_up(node)).await
-                })
-                .await?
+                self.while_awaited(|it| async move { it.hold_root(user.as_deref(), handle).await })
+                    .await?
             }
         };
         Ok(pack.map(|pack| self.cluster().hinted(handle, pack)))
