@@ -253,7 +253,7 @@ fn a_node_that_only_one_shard_has_given_up_is_known_to_be_lost_to_it() {
         });
         let (nodes, (waiting, waiting_by_labels, counters, pools)) =
             (entry.into_iter().collect(), Default::default());
-        RosterView { leader: id, nodes, waiting, waiting_by_labels, counters, pools }
+        RosterView { leader: id, nodes, waiting, waiting_by_labels, counters, pools, generation: 0 }
     };
     // The second is how a leader that has just been elected sees every node.
     let seen = [

@@ -12,6 +12,7 @@
 mod billing;
 mod census;
 mod compaction;
+mod gaps;
 mod mark;
 mod packs;
 mod payer;
@@ -24,6 +25,7 @@ mod tests;
 pub use billing::{Recount, Shares};
 pub use census::Census;
 pub use compaction::{Compaction, CompactionStep, Condemnations};
+pub use gaps::Doubted;
 pub use mark::{Trace, TracedRecords};
 pub use scan::{LivePacks, Scan};
 pub use sweep::{Garbage, Sweep, SweepStep};

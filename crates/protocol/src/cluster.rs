@@ -29,6 +29,8 @@ pub struct RosterView {
     pub counters: ShardCounters,
     /// The pools that operators have declared.
     pub pools: Vec<crate::pools::PoolView>,
+    /// How many times the shard's recovery has been forced.
+    pub generation: u64,
 }
 
 impl RosterView {

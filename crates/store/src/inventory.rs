@@ -85,6 +85,8 @@ impl<T> Worklist<T> {
 pub(super) struct Inventory {
     /// One for each shard, so that one that is out of reach holds up no other's.
     pub reports: Vec<ShardReports>,
+    /// Locked while every copy is reported to a shard that has been forced.
+    pub reporting_again: tokio::sync::Mutex<()>,
     damaged: Worklist<()>,
     /// Packs whose copies have been ordered to drop records.
     unpruned: Worklist<()>,

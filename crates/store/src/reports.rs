@@ -9,7 +9,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
@@ -17,11 +20,11 @@ use futures::future::join_all;
 use kiln_catalog::{Command, CopyOrders, CopyReport, PackFacts, PackReport, Reply};
 use kiln_disk::{Condition, PackCopy};
 use kiln_objects::{Result, cluster::facts};
-use kiln_types::{NodeRef, PackId, ShardId};
-use tokio::{sync::Mutex, time::timeout};
+use kiln_types::{NodeId, NodeRef, PackId, ShardId};
+use tokio::{sync::Mutex, task::spawn_blocking, time::timeout};
 
 use super::{StoreNode, inventory::Worklist};
-use crate::wire::{Release, Vouch};
+use crate::wire::{Release, ReportAgain, Vouch};
 
 const VOUCH_WAIT: Duration = Duration::from_secs(3);
 
@@ -30,6 +33,8 @@ pub(super) struct ShardReports {
     pub unsent: Worklist<PackReport>,
     /// Locked from a look at the disk until the answer has been marked on the copies.
     last_number: Mutex<u64>,
+    /// The shard's latest generation that has been told of every copy.
+    informed_generation: AtomicU64,
 }
 
 impl ShardReports {
@@ -98,6 +103,33 @@ impl StoreNode {
         // This is spawned, so that the batch is not lost if the caller hangs up.
         let send = async move { join_all(shards.iter().map(|&it| self.send_reports(it))).await };
         _ = tokio::spawn(send).await;
+    }
+
+    pub(super) async fn on_report_again(
+        self: Arc<Self>,
+        ReportAgain(forcings): ReportAgain,
+    ) -> Option<NodeId> {
+        // This is spawned, so that a report which outlasts its caller's patience serves the next call.
+        let report = async move {
+            let _turn = self.inventory.reporting_again.try_lock().ok()?;
+            let disk = self.disk.clone();
+            let knows_all = spawn_blocking(move || disk.scan_failure()).await.ok()?.is_none();
+            for (shard, generation) in forcings {
+                let informed =
+                    &self.inventory.reports.get(usize::from(shard.0))?.informed_generation;
+                if informed.load(SeqCst) != generation {
+                    let mut packs = self.disk.pack_ids();
+                    packs.retain(|pack| self.cluster.catalog.shard_of(&pack.0) == shard);
+                    packs.into_iter().for_each(|pack| self.report_copy(pack));
+                    self.send_reports(shard).await.ok()?;
+                    if knows_all {
+                        informed.store(generation, SeqCst);
+                    }
+                }
+            }
+            knows_all.then_some(self.me.node.id)
+        };
+        tokio::spawn(report).await.ok()?
     }
 
     /// Sends all that is queued, and returns whether every shard has it now.

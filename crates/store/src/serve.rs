@@ -37,6 +37,7 @@ pub(super) fn add_routes(node: &Arc<StoreNode>, router: &mut Router) {
     route(node, router, |node, _, trace| node.on_trace(trace));
     route(node, router, |node, _, Prune(packs)| async move { node.report_copies_now(packs) });
     route(node, router, |node, _, Vouch(packs)| node.on_vouch(packs));
+    route(node, router, |node, _, request| node.on_report_again(request));
     route(node, router, |node, _, Describe(pack)| async move { node.on_describe(pack) });
     route(node, router, |node, _, request| async move { node.on_get_fingerprints(&request) });
     route(node, router, |node, _, ListCopies(packs)| async move { node.on_list_copies(&packs) });

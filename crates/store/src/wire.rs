@@ -1,6 +1,8 @@
 //! The calls by which nodes check, copy and delete each other's packs. Those that readers and writers
 //! make are in `objects/wire.rs`.
 
+use std::collections::BTreeMap;
+
 use kiln_collector::TracedRecords;
 use kiln_disk::ArchiveUser;
 use kiln_format::{Hash, Link, Pack};
@@ -8,7 +10,7 @@ use kiln_objects::{
     store_calls,
     wire::{VerifyError, WritePackError},
 };
-use kiln_types::{NodeRef, PackId, RecordSet};
+use kiln_types::{NodeId, NodeRef, PackId, RecordSet, ShardId};
 use serde::{Deserialize, Serialize};
 
 /// Asks a holder to check that these links into its pack lead to the records that they claim.
@@ -54,6 +56,11 @@ pub(crate) struct Replicate(pub PackId);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Vouch(pub Vec<PackId>);
 
+/// Asks a node to report all its copies of these shards' packs, unless it has since each entered that
+/// generation. It replies with its id once the shards have them all.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReportAgain(pub BTreeMap<ShardId, u64>);
+
 /// Asks a holder to delete its copy, if the catalog agrees that the copies on `remaining` are
 /// enough.
 #[derive(Serialize, Deserialize)]
@@ -86,6 +93,7 @@ store_calls! {
     TraceRecords => Result<TracedRecords, VerifyError>, "store.trace", Node;
     Replicate => Result<(), WritePackError>, "store.replicate", Node;
     Vouch => (), "store.vouch", Node;
+    ReportAgain => Option<NodeId>, "store.report_again", Node;
     Release => (), "store.release", Node;
     Retire => (), "store.retire", Node;
     Prune => (), "store.prune", Node;

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use kiln_client::{Client, Error};
-use kiln_types::{JobId, Object};
+use kiln_types::{Home, JobId, Object};
 use serde_json::json;
 
 use crate::{
@@ -26,7 +26,12 @@ pub async fn list(context: &Context) -> Result<()> {
     let mut is_incomplete = false;
     if !abandoned.is_empty() {
         for pin in client.store().pins().await.map_err(Error::from)? {
-            for handle in harmed(vec![pin.handle.into()]).await? {
+            // Another copy of the object may be whole, but the pin does not keep that one.
+            let home = pin
+                .packs
+                .first()
+                .map_or(Home::Unknown, |&pack| Home::Pack { pack, holders: Vec::new() });
+            for handle in harmed(vec![Object { handle: pin.handle, home }]).await? {
                 pins.push(json!({ "handle": handle, "by": pin.note.by, "label": pin.note.label }));
                 rows.push([handle, pin.note.by.clone(), format!("pin {:?}", pin.note.label)]);
             }

@@ -54,7 +54,12 @@ impl<C> Leadership<C> {
     /// Strictly greater for each later leadership of the shard. It is not Raft's term, since a leader
     /// that regains its quorum starts a new leadership with no election.
     pub fn term(&self) -> u64 {
-        (self.leader.running.lineage.generation() as u64) << INDEX_BITS | self.leader.leadership_id
+        self.generation() << INDEX_BITS | self.leader.leadership_id
+    }
+
+    /// How many times the shard's recovery has been forced.
+    pub fn generation(&self) -> u64 {
+        self.leader.running.lineage.generation() as u64
     }
 
     /// The node that leads. A dead one may have had the same address.

@@ -2,13 +2,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    iter::repeat,
     sync::Arc,
 };
 
 use futures::future::try_join_all;
 use kiln_catalog::{LiveNodes, Location, MisreplicatedPack, PackSummary, ShortCounts};
-use kiln_protocol::LiveObjectsPage;
-use kiln_types::{Home, NodeId, NodeInfo, Object, PackId};
+use kiln_protocol::{LiveObjectsPage, LostJobs};
+use kiln_types::{Home, NodeId, NodeInfo, NodeRef, Object, PackId};
 use parking_lot::Mutex;
 
 use super::StoreClient;
@@ -54,7 +55,16 @@ impl StoreClient {
             }
         };
         try_join_all(catalog.shards().map(|shard| catalog.scan(shard, take))).await?;
-        let (lost, mut referrers) = (lost.into_inner(), referrers.into_inner());
+        let (mut lost, mut referrers) = (lost.into_inner(), referrers.into_inner());
+        // A shard that has been forced may know nothing of a pack whose holders were lost with it.
+        let forcings = catalog.forcings().await?;
+        if !forcings.is_empty() {
+            let pinned = self.pins().await?.into_iter().flat_map(|pin| pin.packs);
+            let mut unlisted = BTreeSet::from_iter(referrers.keys().copied().chain(pinned));
+            unlisted.retain(|pack| forcings.contains_key(&catalog.shard_of(&pack.0)));
+            let (finished, _) = self.unlisted_roots(|is_live, _| !is_live).await?;
+            lost.extend(self.unlisted_among(unlisted).await?.into_iter().chain(finished));
+        }
         let (mut suspect, mut unvisited) = (BTreeSet::new(), Vec::from_iter(lost.clone()));
         while let Some(pack) = unvisited.pop() {
             suspect.insert(pack);
@@ -99,25 +109,39 @@ impl StoreClient {
     /// heard of. Holders report in batches, so they may have stopped first. This reads every job's
     /// references, and only an operator may.
     pub async fn unlisted_packs(&self, nodes: &[NodeId]) -> Result<BTreeSet<PackId>> {
+        let was_there = |holder: &NodeRef| nodes.contains(&holder.id);
+        let (packs, lost) = self
+            .unlisted_roots(|_, holders| holders.is_empty() || holders.iter().any(was_there))
+            .await?;
+        lost.map_or(Ok(packs), |lost| Err(StoreError::Invalid(lost.to_string())))
+    }
+
+    /// The unlisted packs that jobs need, and any jobs that cannot be read. `is_wanted` is told whether a
+    /// job is live, and the holders that it knows of.
+    async fn unlisted_roots(
+        &self,
+        is_wanted: impl Fn(bool, &[NodeRef]) -> bool,
+    ) -> Result<(BTreeSet<PackId>, Option<LostJobs>)> {
         let (catalog, packs) = (&self.cluster().catalog, Mutex::new(BTreeSet::new()));
         let lost = Mutex::new(None);
         let take = |page: LiveObjectsPage| {
             page.lost.into_iter().for_each(|jobs| *lost.lock() = Some(jobs));
-            let needed = page.objects.into_iter().flat_map(|(_, objects)| objects);
-            for object in needed.chain(page.shared) {
+            let owned = page.objects.into_iter().map(|(owner, objects)| (owner.is_live, objects));
+            let groups = owned.chain([(false, page.shared)]);
+            for (is_live, object) in groups.flat_map(|(is_live, all)| repeat(is_live).zip(all)) {
                 if let Home::Pack { pack, holders } = object.home
-                    && (holders.is_empty() || holders.iter().any(|it| nodes.contains(&it.id)))
+                    && is_wanted(is_live, &holders)
                 {
                     packs.lock().insert(pack);
                 }
             }
         };
         try_join_all(catalog.shards().map(|shard| catalog.live_objects(shard, take))).await?;
-        if let Some(lost) = lost.into_inner() {
-            return Err(StoreError::Invalid(lost.to_string()));
-        }
-        let mut packs = packs.into_inner();
-        for listed in catalog.inspect(&Vec::from_iter(packs.clone())).await? {
+        Ok((self.unlisted_among(packs.into_inner()).await?, lost.into_inner()))
+    }
+
+    async fn unlisted_among(&self, mut packs: BTreeSet<PackId>) -> Result<BTreeSet<PackId>> {
+        for listed in self.cluster().catalog.inspect(&Vec::from_iter(packs.clone())).await? {
             packs.remove(&listed.location.pack);
         }
         Ok(packs)

@@ -242,6 +242,13 @@ impl CatalogClient {
         Ok(only(RosterEntry::is_up, self.full_roster().await?))
     }
 
+    /// The shards whose recovery has ever been forced, each with how many times.
+    pub async fn forcings(&self) -> Result<BTreeMap<ShardId, u64>> {
+        let ask = |shard| self.retry(move || self.shards.generation(shard));
+        let generations = try_join_all(self.shards().map(ask)).await?;
+        Ok(self.shards().zip(generations).filter(|it| it.1 > 0).collect())
+    }
+
     /// Hands each page of a shard's live objects to `take`. Each has its own deadline, since a week
     /// of finished jobs takes thousands of them.
     pub async fn live_objects(&self, shard: ShardId, take: impl Fn(LiveObjectsPage)) -> Result<()> {

@@ -21,7 +21,6 @@ use tokio::time::{Instant, timeout};
 
 use super::{Cluster, ReportedCopies};
 use crate::{
-    StoreError,
     error::Result,
     wire::MAX_DIRECTIONS,
     wire::{Describe, Description, GetFingerprints},

@@ -28,6 +28,11 @@ pub trait Shards: Send + Sync + 'static {
     /// One page of the objects that a shard's jobs refer to.
     async fn live_objects(&self, call: LiveObjects) -> Result<LiveObjectsPage>;
 
+    /// How many times the shard's recovery has been forced. Each time, its catalog may have gone back.
+    async fn generation(&self, _shard: ShardId) -> Result<u64> {
+        Ok(0)
+    }
+
     /// Whether this is a client that a node has just turned away, for its number of connections.
     fn is_crowded_out(&self) -> bool {
         false
@@ -62,6 +67,10 @@ impl Shards for Leaders {
 
     async fn live_objects(&self, call: LiveObjects) -> Result<LiveObjectsPage> {
         self.call(&call).await.map_err(StoreError::unavailable)
+    }
+
+    async fn generation(&self, shard: ShardId) -> Result<u64> {
+        Ok(self.call(&GetRoster { shard }).await.map_err(|it| explain(self, it))?.generation)
     }
 
     fn is_crowded_out(&self) -> bool {

@@ -4,7 +4,7 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use kiln_net::Patience;
-use kiln_types::{NodeInfo, NodeRef, PackId, Site, Spread};
+use kiln_types::{NodeInfo, NodeRef, Site, Spread};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Cluster, keepers, link_test::LinkTest, room::STALE_FOR};

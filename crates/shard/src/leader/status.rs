@@ -95,6 +95,7 @@ impl Leader {
             waiting_by_labels: self.most_awaited_labels(),
             counters: self.counters,
             pools: self.pool_views(state),
+            generation: self.io.leadership.generation(),
         }
     }
 

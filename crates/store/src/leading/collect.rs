@@ -70,7 +70,9 @@ impl Collector<'_> {
 
     /// Reads every root and pack, and tells the catalog which packs reusable results lead to.
     async fn scan(&self) -> Result<Plan<Scan>> {
+        let start = self.forcings.begin_scan();
         let scan = self.take_census().await?.end(|it| it.finish().map(Plan::new)).await?;
+        self.check_complete(&scan, start).await?;
         loop {
             let reusable = scan.with(Scan::next_reusable).await?;
             if reusable.is_empty() {

@@ -7,15 +7,21 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, TryStreamExt, future::join3, stream};
+use futures::{StreamExt, TryStreamExt, future::join4, stream};
 use kiln_catalog::PackSummary;
 use kiln_collector::{Census, Memory, PlanError, Shares};
 use kiln_net::Call;
 use kiln_objects::{Result, cluster::CatalogClient};
 use kiln_types::ShardId;
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
-use super::plan::{self, DiskSwap, Plan};
+use super::{
+    plan::{self, DiskSwap, Plan},
+    relist::Forcings,
+};
 use crate::StoreNode;
 
 /// This many shards are read at once, which bounds the pages that wait to be taken in.
@@ -28,6 +34,7 @@ pub(super) struct Collector<'a> {
     pub catalog: &'a CatalogClient,
     pub period: Duration,
     pub memory: Memory,
+    pub forcings: Forcings,
     /// Who pays for shared packs, as the compactor last found.
     pub shares: Plan<Option<Shares>>,
     /// Locked for the whole of each recount, since one that begins voids any that has not ended.
@@ -43,22 +50,39 @@ impl StoreNode {
         while leading.wait_for(|shards| shards.contains(&first)).await.is_ok() {
             let lost_leadership =
                 async { leading.wait_for(|shards| !shards.contains(&first)).await.is_ok() };
-            let it = Collector {
-                node: &self,
-                catalog: &self.cluster.catalog,
-                period: self.cluster.tuning.hold(),
-                memory: Memory::new(
-                    self.cluster.tuning.collector_bytes as usize,
-                    Box::new(DiskSwap(self.disk.clone())),
-                    rand::random(),
-                ),
-                shares: Plan::new(None),
-                recounting: tokio::sync::Mutex::default(),
-            };
             tokio::select! {
-                _ = join3(it.collect_forever(), it.compact_forever(), it.recount_when_wanted()) => {}
+                () = self.collect_until_forced() => {}
                 true = lost_leadership => {}
             }
+        }
+    }
+
+    async fn collect_until_forced(&self) {
+        let Ok(generations) = self.cluster.catalog.forcings().await else {
+            return sleep(self.cluster.tuning.report_delay()).await;
+        };
+        let it = Collector {
+            node: self,
+            catalog: &self.cluster.catalog,
+            period: self.cluster.tuning.hold(),
+            memory: Memory::new(
+                self.cluster.tuning.collector_bytes as usize,
+                Box::new(DiskSwap(self.disk.clone())),
+                rand::random(),
+            ),
+            forcings: Forcings::new(generations),
+            shares: Plan::new(None),
+            recounting: tokio::sync::Mutex::default(),
+        };
+        let loops = join4(
+            it.collect_forever(),
+            it.compact_forever(),
+            it.recount_when_wanted(),
+            it.relist_forever(),
+        );
+        tokio::select! {
+            _ = loops => {}
+            () = it.until_forced_again() => {}
         }
     }
 }

@@ -59,18 +59,19 @@ impl Collector<'_> {
             self.read_referrers(&census).await?;
             self.node.outwait_holds(self.period).await?;
         }
-        let started = Instant::now();
+        let (started, start) = (Instant::now(), self.forcings.begin_scan());
         self.read_referrers(&census).await?;
         self.read_packs(&census, Census::add_packs).await?;
         if may_prune {
             // A job may have found an object by a name that a former leader's compactor has pruned since.
             self.read_referrers(&census).await?;
         }
+        let scan = census.end(|it| it.finish().map(Plan::new)).await?;
+        self.check_complete(&scan, start).await?;
         let (is_nearly_full, before, after) =
             (self.node.is_nearly_full().await?, last.shared(), last.shared());
-        let begin =
-            move |it: Census| Compaction::new(it.finish()?, &mut before.lock(), is_nearly_full);
-        let round = census.end(move |it| begin(it).map(Plan::new)).await?;
+        let begin = move |it| Compaction::new(it, &mut before.lock(), is_nearly_full);
+        let round = scan.end(move |it| begin(it).map(Plan::new)).await?;
         while let Some(step) = round.with(Compaction::next_step).await? {
             self.carry_out(step, &round).await?;
         }

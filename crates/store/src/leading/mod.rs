@@ -2,7 +2,7 @@
 //!
 //! Every leader runs `repair` and `trim` for its own shard's packs. Shard 0's leader also runs the
 //! `collector`, whose three loops are `collect`, `compact` and `recount`. They make the calls and keep
-//! the time, and [`kiln_collector`] decides.
+//! the time, and [`kiln_collector`] decides. After a forced recovery it also runs `relist`.
 
 mod collect;
 mod collector;
@@ -10,5 +10,6 @@ mod compact;
 mod fullness;
 mod plan;
 mod recount;
+mod relist;
 mod repair;
 mod trim;

@@ -53,6 +53,8 @@ pub const COLLECTING: Tuning = Tuning { hold_ms: 1000, ..QUICK };
 pub struct Ledger {
     pub catalogs: [Mutex<Catalog>; 3],
     pub roster: Mutex<Vec<RosterEntry>>,
+    /// How many times each shard has been forced.
+    pub generations: Mutex<[u64; 3]>,
     pub inspections: AtomicUsize,
     pub denies_all: AtomicBool,
     /// While this is set, no call about users' accounts is answered.
@@ -188,6 +190,10 @@ impl Shards for Ledger {
         Ok(self.roster.lock().clone())
     }
 
+    async fn generation(&self, shard: ShardId) -> Result<u64, StoreError> {
+        Ok(self.generations.lock()[usize::from(shard.0)])
+    }
+
     async fn live_objects(&self, call: LiveObjects) -> Result<LiveObjectsPage, StoreError> {
         let mut page = LiveObjectsPage::default();
         let number = match call.from {
@@ -236,6 +242,10 @@ impl Shards for AsUser {
 
     async fn roster(&self) -> Result<Vec<RosterEntry>, StoreError> {
         self.0.roster().await
+    }
+
+    async fn generation(&self, shard: ShardId) -> Result<u64, StoreError> {
+        self.0.generation(shard).await
     }
 
     async fn live_objects(&self, call: LiveObjects) -> Result<LiveObjectsPage, StoreError> {
@@ -351,7 +361,7 @@ impl Rig {
         self.ledger.roster.lock()[index].info.node.incarnation.0 += 1;
         let config = StoreConfig {
             dir: self.dir(index),
-            budget_bytes: self.budget_bytes,
+            budget_bytes: if self.info(index).disk_bytes == 0 { 0 } else { self.budget_bytes },
             copies: self.stores.len().min(2) as u8,
             me: self.info(index),
             tuning: self.tuning,
@@ -378,6 +388,14 @@ impl Rig {
         self.endpoints[index].stop();
         self.stores[index] = None;
         self.set_up(index, false);
+    }
+
+    /// Restarts a node in a rack, and with a budget.
+    pub fn reconfigure(&mut self, index: usize, rack: Option<&str>, disk_bytes: u64) {
+        self.stop(index);
+        let info = NodeInfo { rack: rack.map(Into::into), disk_bytes, ..self.info(index) };
+        self.ledger.roster.lock()[index].info = info;
+        self.start(index);
     }
 
     pub fn wipe(&mut self, index: usize) {

@@ -1,0 +1,71 @@
+//! Farms in which some nodes are up, but cannot keep a copy.
+
+use std::fs;
+
+use kiln_store::Tuning;
+
+use crate::rig::*;
+
+const IMPATIENT: Tuning = Tuning { patience_ms: 30_000, ..QUICK };
+
+/// Three nodes store in one rack. The rest are in another, and have this budget.
+fn beside_a_rack(node_count: usize, disk_bytes: u64) -> Rig {
+    let mut rig = Rig::new(3 + node_count, IMPATIENT);
+    (0..3).for_each(|index| rig.reconfigure(index, Some("first"), 1 << 30));
+    (0..node_count).for_each(|index| rig.reconfigure(3 + index, Some("second"), disk_bytes));
+    rig
+}
+
+async fn assert_outlives_each_disk_in_turn(mut rig: Rig) {
+    let blob = rig.client().put_bytes(data(1, 50_000)).await.unwrap().object;
+    for index in 0..3 {
+        rig.wipe(index);
+        rig.await_report(index, pack_of(&blob)).await;
+    }
+    rig.result(0, &data(2, 50_000)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rack_without_disks_does_not_stop_repair() {
+    assert_outlives_each_disk_in_turn(beside_a_rack(4, 0)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rack_that_has_room_but_cannot_write_stops_neither_writes_nor_repair() {
+    let rig = beside_a_rack(6, 1 << 30);
+    for index in 3..9 {
+        _ = fs::remove_dir_all(rig.dir(index));
+        fs::write(rig.dir(index), "is no folder").unwrap();
+    }
+    assert_outlives_each_disk_in_turn(rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rack_that_is_up_but_does_not_answer_does_not_stop_repair() {
+    let mut rig = beside_a_rack(6, 1 << 30);
+    (3..9).for_each(|index| rig.stop(index));
+    let blob = rig.client().put_bytes(data(1, 50_000)).await.unwrap().object;
+    rig.settle().await;
+    rig.wipe(2);
+    rig.ledger.roster.lock().iter_mut().for_each(|it| it.liveness = kiln_protocol::Liveness::Up);
+    rig.await_report(2, pack_of(&blob)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_machine_without_disks_is_asked_for_no_copy() {
+    let mut rig = Rig::with(vec![0, 0, 0, 1], IMPATIENT, 1 << 30);
+    rig.reconfigure(3, None, 0);
+    rig.client().put_bytes(data(1, 50_000)).await.unwrap();
+    rig.result(3, &data(2, 50_000)).await;
+    rig.settle().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_copies_of_a_node_that_has_given_up_its_budget_are_made_elsewhere() {
+    let mut rig = Rig::new(3, QUICK);
+    let result = rig.result(0, &data(1, 50_000)).await;
+    rig.settle().await;
+    let other = 3 - rig.holders()[1];
+    rig.reconfigure(0, None, 0);
+    rig.await_report(other, pack_of(&result)).await;
+}
