@@ -11,12 +11,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kiln_types::{Item, TreeEntry};
+use kiln_types::{Handle, Item, ObjectKind, TreeEntry};
 
 use crate::node::MAX_SYMLINK_BYTES;
 
-/// The name of a folder's table. A lookup finds it, but listings leave it out. Trees from before
-/// format 10 can have a user's own entry of this name, which is listed.
+/// The name of a folder's table. A lookup finds it, but listings leave it out. Anything else
+/// of this name is a user's own, and is listed.
 pub const TABLE: &str = ".kiln-hard-links";
 const PATH_ENDING: &str = ".path";
 
@@ -49,9 +49,27 @@ pub fn key(path: &str) -> String {
     blake3::hash(path.as_bytes()).to_hex()[..32].into()
 }
 
-/// Whether a folder that is named [`TABLE`], and whose first entry is this symlink, is a table.
-pub fn begins_table(name: &str, target: &str) -> bool {
-    is_key(name) && target.split(' ').nth(1).is_some_and(is_key)
+/// Fails if `object` is mounted where the table of the links between a command's mounts goes, and
+/// cannot be one. The command would not see it.
+pub fn check_mount(path: &str, object: Handle) -> Result<(), &'static str> {
+    let is_its_place = path.split('/').filter(|it| !matches!(*it, "" | ".")).eq([TABLE]);
+    match is_its_place && (object.kind != ObjectKind::Tree || object.len_bytes > 0) {
+        true => Err("Kiln keeps this name for its table of hard links"),
+        false => Ok(()),
+    }
+}
+
+/// Whether a table can have this symlink. A folder that is named [`TABLE`] is a table if it has such
+/// symlinks and nothing else. A row and its path need not both be there, since builds remove rows alone.
+pub fn belongs_in_table(name: &str, target: &str) -> bool {
+    if let Some(its_key) = name.strip_suffix(PATH_ENDING) {
+        return its_key == key(target);
+    }
+    let [count, first, next] = Vec::from_iter(target.splitn(3, ' '))[..] else { return false };
+    is_key(name)
+        && count.parse::<u32>().is_ok()
+        && is_key(first)
+        && (next.is_empty() || is_key(next))
 }
 
 fn is_key(text: &str) -> bool {

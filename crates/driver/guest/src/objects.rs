@@ -70,8 +70,8 @@ impl Store for Objects {
     }
 
     fn make_tree(&self, entries: Vec<(&str, Item)>) -> Result<TreeId> {
-        let entries = entries.into_iter().map(|(name, item)| (name, self.content(item)));
-        Ok(self.add_tree(Tree::from_paths(entries).map_err(sentence)?))
+        let entries = entries.into_iter().map(|(name, item)| (name.into(), self.content(item)));
+        Ok(self.add_tree(Tree::from_entries_and_table(entries.collect()).map_err(sentence)?))
     }
 
     fn make_blob(&self, bytes: &[u8]) -> Result<BlobId> {

@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use kiln_format::{hard_links::TABLE, image};
+use kiln_format::{
+    hard_links::{TABLE, check_mount},
+    image,
+};
 use kiln_observation::{ObjectId, Recorder};
 use kiln_types::ObjectKind;
 
@@ -75,6 +78,10 @@ impl Layout {
             } else if times.is_some_and(|it| !is_a(it, ObjectKind::Tree)) {
                 return Err(refuse("its table of times is not a tree"));
             }
+            recorder
+                .granted(object)
+                .map_or(Ok(()), |it| check_mount(path, it.handle))
+                .map_err(refuse)?;
             place.content = Content::Mounted { object, terms: Terms { times, notes_reads } };
             files.extend(is_a(object, ObjectKind::Blob).then_some((path, names)));
         }
@@ -85,14 +92,13 @@ impl Layout {
     }
 
     /// Hides and returns the table of the files that have names in several mounts.
-    pub(super) fn take_table(&mut self, recorder: &Recorder) -> Option<ObjectId> {
-        let hidden = Self { content: Content::Hidden, ..Self::default() };
-        let Content::Mounted { object, .. } =
-            std::mem::replace(self.at(&[ROOT, TABLE]), hidden).content
+    pub(super) fn take_table(&mut self) -> Option<ObjectId> {
+        let Content::Mounted { object, .. } = self.inner.get(ROOT)?.inner.get(TABLE)?.content
         else {
             return None;
         };
-        (recorder.granted(object)?.handle.kind == ObjectKind::Tree).then_some(object)
+        *self.at(&[ROOT, TABLE]) = Self { content: Content::Hidden, ..Self::default() };
+        Some(object)
     }
 
     pub(super) fn has_mounts(&self) -> bool {

@@ -107,8 +107,7 @@ impl View {
         source: Arc<dyn Source>,
     ) -> Result<Self, Error> {
         let mut layout = Layout::of(command, &recorder)?;
-        let between_mounts =
-            layout.take_table(&recorder).map(|rows| PlacedTable { rows, prefix_bytes: 0 });
+        let between_mounts = layout.take_table().map(|rows| PlacedTable { rows, prefix_bytes: 0 });
         let top = Folder {
             tree: None,
             layout: Some(Arc::new(layout)),

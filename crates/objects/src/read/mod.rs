@@ -39,6 +39,7 @@ const CACHED_NODES: usize = 7_000;
 const LARGE_NODE_BYTES: usize = 6 << 10;
 const CACHED_LARGE_NODES: usize = 64;
 const REMEMBERED_STAND_INS: usize = 4096;
+const REMEMBERED_TABLES: usize = 256;
 
 /// A cache of decoded Merkle nodes. The key includes the pack, because another stored copy of the
 /// same node has other links. Each node is kept with the link that it was first checked against.
@@ -58,6 +59,8 @@ struct ReaderMemory {
     large_nodes: Nodes,
     /// For each object whose hinted copy was lost, the pack of the copy that was last read instead.
     stand_ins: Mutex<RecentMap<Link, PackId>>,
+    /// The folders that have been read through, and found to be tables of hard links.
+    tables: Mutex<RecentMap<Hash, ()>>,
     ahead: ahead::Totals,
     range_proofs: Arc<range_proofs::RangeProofs>,
 }
@@ -69,6 +72,7 @@ impl Reader {
             nodes: RecentMap::new(CACHED_NODES).into(),
             large_nodes: RecentMap::new(CACHED_LARGE_NODES).into(),
             stand_ins: RecentMap::new(REMEMBERED_STAND_INS).into(),
+            tables: RecentMap::new(REMEMBERED_TABLES).into(),
             ahead: ahead::Totals::default(),
             range_proofs: range_proofs::RangeProofs::new(records.clone()),
         };

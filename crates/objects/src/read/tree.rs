@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kiln_format::{
     EntryTarget, FolderEntry, FormatError, Link, LinkedNode, MerkleNode,
-    hard_links::{TABLE, begins_table},
+    hard_links::{TABLE, belongs_in_table},
 };
 use kiln_types::{Item, Object, ObjectKind, TreeEntry};
 
@@ -124,21 +124,38 @@ impl Reader {
         Ok(page)
     }
 
+    /// Whether `folder` is all that a table of hard links is, and no more, so that hiding it hides
+    /// nothing of a user's.
     async fn is_table(
         &self,
-        mut next: Option<Link>,
+        folder: Option<Link>,
         read_count: &mut usize,
     ) -> Result<bool, FetchFailure> {
-        while let Some(link) = next.filter(|it| it.shape.kind == ObjectKind::Tree) {
-            let node = self.node(link, read_count).await?;
-            if let MerkleNode::Leaf(entries) = node.node() {
-                return Ok(entries.first().is_some_and(
-                    |it| matches!(&it.target, EntryTarget::Symlink(to) if begins_table(&it.name, to)),
-                ));
-            }
-            next = node.child(0);
+        let has_no_bytes = |it: &Link| it.shape.kind == ObjectKind::Tree && it.part.len_bytes == 0;
+        let Some(folder) = folder.filter(has_no_bytes) else { return Ok(false) };
+        if self.memory.tables.lock().get(&folder.part.hash).is_some() {
+            return Ok(true);
         }
-        Ok(false)
+        let (mut stack, mut last) = (vec![folder], String::new());
+        while let Some(link) = stack.pop() {
+            let node = self.node(link, read_count).await?;
+            let MerkleNode::Leaf(entries) = node.node() else {
+                let children = Vec::from_iter(node.children());
+                self.nodes(&children).await?;
+                stack.extend(children.into_iter().rev());
+                continue;
+            };
+            let belongs = |it: &FolderEntry| matches!(&it.target, EntryTarget::Symlink(to) if belongs_in_table(&it.name, to));
+            // A hostile folder could repeat one leaf almost without end.
+            match entries.first().zip(entries.last()) {
+                Some((start, end)) if start.name > last && entries.iter().all(belongs) => {
+                    last.clone_from(&end.name)
+                }
+                _ => return Ok(false),
+            }
+        }
+        self.memory.tables.lock().insert(folder.part.hash, ());
+        Ok(true)
     }
 
     async fn node(

@@ -1,7 +1,7 @@
 //! Runs a WASI command as a task.
 
 use kiln_command::{CommandResult, Invocation, KEPT_STREAM_BYTES, KeptStreams, strings_in};
-use kiln_format::hard_links::{TABLE, entries, table_of_list};
+use kiln_format::hard_links::{TABLE, check_mount, entries, table_of_list};
 use kiln_types::{Failure, FailureKind, ObjectKind, Outcome};
 use kiln_wasi::{HostItem, MAX_PARAMS, MODULE, ObjectId, Process, ProcessSetup, Stdin};
 use wasmtime::{Caller, Error, Extern, InstancePre, Linker, Module, Result, format_err};
@@ -119,6 +119,10 @@ impl Guest {
         args.insert(0, spec.entrypoint.clone());
         args.extend(self.strings(settings.more_args).await?);
         env.extend(self.strings(settings.more_env).await?);
+        for (path, index) in &mounts {
+            check_mount(path, spec.args.objects[*index as usize].handle)
+                .map_err(|why| misuse(format!("cannot mount at {path:?}: {why}")))?;
+        }
         let table = self.table_of_links(settings.hard_links).await?;
         let item = |index: u32| match spec.args.objects[index as usize].handle.kind {
             ObjectKind::Blob => HostItem::File { blob: ObjectId(index), executable: false },

@@ -137,6 +137,14 @@ async fn names_that_could_escape_a_folder_are_refused() {
 }
 
 #[tokio::test]
+async fn a_folder_that_could_pass_for_a_table_of_hard_links_is_refused() {
+    let farm = Farm::new();
+    let refusal = failure(farm.run("make_tree", ([("a/.kiln-hard-links/b", "")],)).await);
+    assert!(refusal.message.contains(".kiln-hard-links"));
+    object(farm.run("make_tree", ([(".kiln-hard-links/.kiln-hard-links", "mine")],)).await);
+}
+
+#[tokio::test]
 async fn the_designs_example_publishes_its_game() {
     let farm = Farm::new();
     let tree = object(farm.run("make_tree", ([("a", "ki"), ("b/c", "ln")],)).await);

@@ -169,3 +169,26 @@ async fn a_second_put_of_a_large_file_stores_nothing_more() {
     };
     assert_eq!(put().await, put().await, "it was stored again");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_listing_hides_a_table_of_hard_links_and_nothing_else_of_that_name() {
+    use kiln_format::hard_links::{TABLE, entries, tables};
+
+    let rig = Rig::new(3, QUICK);
+    let scratch = rig.store(0).scratch();
+    let is_hidden = async |inside: Vec<TreeEntry>| {
+        let item = Item::Folder(scratch.make_tree(inside).await.unwrap());
+        let tree = scratch.make_tree(vec![TreeEntry { name: TABLE.into(), item }]).await.unwrap();
+        rig.store(0).list(&tree, None, 9).await.unwrap().is_empty()
+    };
+    let rows = entries(tables([(0..500).map(|it| it.to_string()).collect()]).remove("").unwrap());
+    assert!(is_hidden(rows.clone()).await);
+    assert!(is_hidden(rows[1..].to_vec()).await, "a build removes a row, and leaves its path");
+    assert!(!is_hidden(Vec::new()).await);
+    let [empty, text] =
+        [write(&scratch, b"").await, write(&scratch, b"mine").await].map(Item::from);
+    for item in [empty, text, Item::Symlink("mine".into())] {
+        let own = TreeEntry { name: "notes".into(), item };
+        assert!(!is_hidden([rows.clone(), vec![own]].concat()).await);
+    }
+}

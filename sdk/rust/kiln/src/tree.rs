@@ -8,6 +8,8 @@ use crate::{Blob, Error, Object, Result, overlap, payload, sys};
 const PAGE_LEN: usize = 1024;
 /// A file with a longer path could be neither looked up nor written to a disk.
 pub(crate) const MAX_PATH_BYTES: usize = 4095;
+/// Listings leave out a folder of this name, if it is a table of hard links.
+const HARD_LINKS: &str = ".kiln-hard-links";
 
 /// A stored folder that never changes. Holding it grants all that is inside it.
 #[derive(Clone, Copy)]
@@ -63,13 +65,27 @@ impl Tree {
                 Some((top, rest)) => {
                     folders.entry(top.into()).or_default().push((rest.into(), content));
                 }
-                None => entries.push(sys::Entry { name: path, content: content.into_raw() }),
+                None => entries.push((path, content)),
             }
         }
         for (name, paths) in folders {
-            let content = sys::Content::Folder(Self::build(paths)?.id);
-            entries.push(sys::Entry { name, content });
+            entries.push((name, Content::Folder(Self::build(paths)?)));
         }
+        for (name, content) in &entries {
+            if name == HARD_LINKS && matches!(content, Content::Folder(it) if it.size_bytes() == 0)
+            {
+                let why = "a folder called `.kiln-hard-links` could be taken for Kiln's own";
+                return Err(Error::data(why.into()));
+            }
+        }
+        Self::from_entries_and_table(entries)
+    }
+
+    /// Makes one folder, whose entries may include a table of hard links. It is for Kiln's own guests.
+    #[doc(hidden)]
+    pub fn from_entries_and_table(entries: Vec<(String, Content)>) -> Result<Self> {
+        let raw = |(name, content): (_, Content)| sys::Entry { name, content: content.into_raw() };
+        let entries = Vec::from_iter(entries.into_iter().map(raw));
         sys::make_tree(&entries).map(Self::from_raw).map_err(Error::data)
     }
 

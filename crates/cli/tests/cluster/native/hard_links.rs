@@ -153,6 +153,12 @@ async fn what_an_earlier_release_stored_under_the_name_of_the_table_is_whole() {
     let wasi = cluster.command(&["exec", &mount, kiln_test_modules::FILES_TOOL, &cat]).output();
     assert_eq!(wasi.unwrap().stdout, b"mine\n");
 
+    let at_its_place = format!("--dir={tree}::/{TABLE}");
+    let wasi = cluster.command(&["exec", &at_its_place, kiln_test_modules::FILES_TOOL]).output();
+    for output in [wasi.unwrap(), farm.shell(&[&at_its_place], "true").output().unwrap()] {
+        assert!(String::from_utf8_lossy(&output.stderr).contains("keeps this name"), "{output:?}");
+    }
+
     fs::hard_link(cluster.write("src/a", ""), cluster.path("src/b")).unwrap();
     assert_eq!(farm.printed(&[], &format!("test -e {TABLE} || ls -A")), "a\nb\n");
 }
