@@ -157,7 +157,7 @@ impl DiskHealth {
         });
     }
 
-    fn fail(&self) {
+    pub(super) fn fail(&self) {
         self.has_failed.store(true, SeqCst);
         self.failed.notify_waiters();
     }

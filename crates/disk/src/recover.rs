@@ -64,7 +64,7 @@ impl Disk {
             }
         }
         for path in segments {
-            match segment::scan(&path) {
+            match segment::scan(&path, &self.health) {
                 Ok((copies, unreadable)) => {
                     found.extend(copies);
                     left.unreadable.extend(unreadable);

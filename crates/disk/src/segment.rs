@@ -22,11 +22,11 @@ use kiln_format::{Pack, PackManifest, RecordSlot};
 use kiln_types::RecordSet;
 use parking_lot::Mutex;
 use rustix::{
-    fs::{Advice, FallocateFlags, OFlags, SeekFrom, fadvise, fallocate, seek},
+    fs::{Access, Advice, FallocateFlags, OFlags, SeekFrom, access, fadvise, fallocate, seek},
     io::Errno,
 };
 
-use super::{Extent, create_file};
+use super::{DiskHealth, Extent, create_file, health::device_of};
 
 pub(super) const BLOCK_BYTES: u64 = 4096;
 const MAGIC: [u8; 4] = *b"PACK";
@@ -294,11 +294,21 @@ impl UnreadableSpot {
 }
 
 /// Finds the frames in an old segment, which is never written to again.
-pub(super) fn scan(path: &Path) -> io::Result<(Vec<PackCopy>, Vec<UnreadableSpot>)> {
-    let file = File::options().read(true).write(true).open(path)?;
-    let len_bytes = file.metadata()?.len();
+pub(super) fn scan(
+    path: &Path,
+    health: &DiskHealth,
+) -> io::Result<(Vec<PackCopy>, Vec<UnreadableSpot>)> {
     // The last run may have died before its fsync, and what is only in memory must not count.
-    file.sync_data()?;
+    let open = File::options().read(true).write(true).open(path);
+    let file = match open.and_then(|file| file.sync_data().map(|()| file)) {
+        // The copies on a disk that has failed do not count, but they may be the last.
+        Err(error) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => {
+            health.fail();
+            File::open(path)?
+        }
+        synced => synced?,
+    };
+    let len_bytes = file.metadata()?.len();
     let segment = SegmentFile::new(path.into(), Arc::new(file));
     let (mut copies, mut unscanned, mut offset) = (Vec::new(), Vec::new(), 0);
     while offset < len_bytes {
@@ -335,7 +345,12 @@ impl Appender {
             Self { segment: SegmentFile::new(path.clone(), create_file(&path)?), len_bytes: 0 };
         // The file's name must survive a power loss, and so must those of the folders above it,
         // which an earlier try or run may have made and never fsynced.
-        for folder in dir.ancestors().take(3).filter(|it| it.exists()) {
+        let (dir, device) = (dir.canonicalize()?, device_of(dir));
+        for folder in dir.ancestors().take_while(|it| device_of(it) == device) {
+            // Kiln made no name in a folder that it may not change.
+            if folder != dir && access(folder, Access::READ_OK | Access::WRITE_OK).is_err() {
+                break;
+            }
             File::open(folder)?.sync_all()?;
         }
         Ok(appender)

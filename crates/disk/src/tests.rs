@@ -67,6 +67,18 @@ fn what_an_earlier_run_wrote_counts_only_once_this_one_has_fsynced_it() {
 }
 
 #[test]
+fn a_read_only_disk_serves_its_copies_though_they_do_not_count() {
+    let dir = tempfile::tempdir().unwrap();
+    run(dir.path(), &[], async |disk| disk.write_pack(pack()).await.unwrap());
+    run_with_error(dir.path(), &[libc::SYS_fdatasync], libc::EROFS, async |disk| {
+        let hash = pack().manifest.slots[0].hash;
+        assert!(disk.record(PACK, RecordKind::Chunk, &hash).await.is_some());
+        disk.check(PACK);
+        assert!(!disk.has_sound(PACK));
+    });
+}
+
+#[test]
 fn a_read_error_at_start_up_deletes_nothing_and_the_copy_is_found_once_it_passes() {
     let dir = tempfile::tempdir().unwrap();
     run(dir.path(), &[], async |disk| disk.write_pack(pack()).await.unwrap());

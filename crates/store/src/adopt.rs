@@ -93,6 +93,7 @@ async fn within<T>(limit: Duration, work: impl Future<Output = Result<T>>) -> Re
 impl StoreNode {
     /// Makes sure that two nodes have vouched for each of `packs` since it was last collected, and
     /// copies it if need be. One that is down still counts, so that its absence refuses nothing.
+    /// One that has restarted must vouch again, since it may have an empty disk.
     ///
     /// A pack can be listed with less: a holder that missed its collection brings it back alone,
     /// and a power loss can bring back half of an erased copy. No disk is at fault in either case.
@@ -101,8 +102,11 @@ impl StoreNode {
         packs: &[PackId],
     ) -> Result<(), VerifyError> {
         let (catalog, mut thin) = (&self.cluster.catalog, BTreeSet::from_iter(packs.to_vec()));
-        for PackSummary { location, .. } in catalog.inspect(packs).await? {
-            let sound = location.holders.iter().filter(|it| it.is_sound());
+        let (listed, up) = futures::try_join!(catalog.inspect(packs), catalog.sources())?;
+        let up = BTreeMap::from_iter(up.iter().map(|it| (it.node.id, it.node)));
+        let has_restarted = |it: &Holder| up.get(&it.node.id).is_some_and(|&now| now != it.node);
+        for PackSummary { location, .. } in listed {
+            let sound = location.holders.iter().filter(|it| it.is_sound() && !has_restarted(it));
             if BTreeSet::from_iter(sound.map(|it| it.node.id)).len() >= self.copies.into() {
                 thin.remove(&location.pack);
             }

@@ -40,6 +40,8 @@ pub struct Drive {
     /// The packs of which a fault has destroyed a copy here.
     pub destroyed: BTreeSet<PackId>,
     pub next_sync: NextSync,
+    /// Whether every fsync fails, for good.
+    is_broken: bool,
     /// The process that is using it.
     pub user: Option<NodeRef>,
 }
@@ -69,8 +71,8 @@ pub fn sync(path: &Path) -> io::Result<()> {
 }
 
 impl Drive {
-    pub fn new(root: PathBuf) -> io::Result<Self> {
-        fs::create_dir(&root).map(|()| Self { root, ..Self::default() })
+    pub fn new(root: PathBuf, is_broken: bool) -> io::Result<Self> {
+        fs::create_dir(&root).map(|()| Self { root, is_broken, ..Self::default() })
     }
 
     fn sync(&mut self, path: &Path) -> io::Result<()> {
@@ -79,6 +81,9 @@ impl Drive {
         }
         if let NextSync::Dead(_) = self.next_sync {
             return Err(io::Error::other("it has no power"));
+        }
+        if self.is_broken {
+            return Err(io::Error::other("it is broken"));
         }
         if path.is_dir() {
             self.linked.insert(path.into(), entries(path)?);
@@ -163,7 +168,7 @@ impl Drive {
     pub fn replace(&mut self, image: Image) -> io::Result<()> {
         self.rewrite(&image)?;
         let (root, destroyed) = (self.root.clone(), std::mem::take(&mut self.destroyed));
-        *self = Self { root, destroyed, ..Self::default() };
+        *self = Self { root, destroyed, is_broken: self.is_broken, ..Self::default() };
         for (path, bytes) in image {
             for (name, folder) in path.ancestors().zip(path.ancestors().skip(1)) {
                 self.linked.entry(folder.into()).or_default().insert(name.into());

@@ -11,13 +11,14 @@ use kiln_machine::{
 use kiln_net::{Peer, Role, Router};
 use kiln_protocol::{Liveness, RosterEntry};
 use kiln_store::{Store, StoreClient, StoreConfig, Tuning, Wiring};
-use kiln_types::{Incarnation, NodeId, NodeInfo, NodeRef, ShardId};
+use kiln_types::{Incarnation, NodeId, NodeInfo, NodeRef, PartnerRing, ShardId};
 use tokio::sync::watch;
 
 use crate::{
     count,
     drive::{DRIVES, Drive, Image, NextSync},
     host::Process,
+    layout::{Kind, Layout, Place},
     run::{PERIOD, pick, up_to},
     shards::{Link, SharedState, State},
     workload::{self, Mix},
@@ -54,16 +55,20 @@ struct Running {
 }
 
 impl Farm {
-    pub fn random(mix: Mix) -> io::Result<Self> {
+    pub fn random(seed: u64, mix: Mix) -> io::Result<Self> {
         let (dir, network) = (
             tempfile::Builder::new().prefix(&format!("kiln-{}-", std::process::id())).tempdir()?,
             SimNetwork::new(rand::random()),
         );
         let mut state = State::new(rand::random_range(1..=3), network.clone());
         let disk_bytes = if rand::random_ratio(1, 6) { 3 << 20 } else { 64 << 20 };
-        for machine in 0..rand::random_range(3..=6) {
-            DRIVES.lock().push(Drive::new(dir.path().canonicalize()?.join(machine.to_string()))?);
-            state.roster.push(roster_entry(machine, disk_bytes));
+        state.layout = Layout::random(seed);
+        // A rack that is full would excuse copies that share the other.
+        let disk_bytes = if state.layout.is_mixed() { 256 << 20 } else { disk_bytes };
+        for (machine, &place) in state.layout.places.iter().enumerate() {
+            let root = dir.path().canonicalize()?.join(machine.to_string());
+            DRIVES.lock().push(Drive::new(root, place.kind == Kind::Broken)?);
+            state.roster.push(roster_entry(machine, place, disk_bytes));
         }
         let period_ms = PERIOD.as_millis() as u64;
         Ok(Self {
@@ -147,7 +152,7 @@ impl Farm {
         let (partners, down, leading) = Default::default();
         let node = Running { process: Process::new(&info.name), info, partners, down, leading };
         let config = StoreConfig {
-            dir: DRIVES.lock()[machine].root.join("store"),
+            dir: DRIVES.lock()[machine].root.join("node/data/store"),
             budget_bytes: node.info.disk_bytes,
             copies: 2,
             me: node.info.clone(),
@@ -173,6 +178,7 @@ impl Farm {
             .process
             .tasks
             .within(|| Store::open_with(config, wiring(), Writers::Tasks { latency }))?;
+        store.set_closed(self.state.lock().roster[machine].draining);
         let (mut router, mut listener) =
             (Router::new(), self.network.listen(node.info.node.address));
         store.serve(&mut router);
@@ -214,7 +220,7 @@ impl Farm {
     /// Updates the roster, replaces the leaders that are down, and tells the nodes that are up. One
     /// that is cut off or paused goes on believing that it leads.
     fn detect(&self) {
-        let State { roster, leaders, .. } = &mut *self.state.lock();
+        let State { roster, leaders, layout, .. } = &mut *self.state.lock();
         for (machine, entry) in roster.iter_mut().enumerate() {
             match &self.nodes[machine].running {
                 Some(node) if self.is_heard(machine) => {
@@ -229,6 +235,9 @@ impl Farm {
         for leader in leaders.iter_mut().filter(|it| !up.contains(&it.0)) {
             *leader = (pick(up.clone()).unwrap_or(leader.0), now() + up_to(PERIOD / 2));
         }
+        let serving = roster.iter().filter(|it| it.is_up() && !it.draining);
+        let mut serving = Vec::from_iter(serving.map(|it| &it.info));
+        serving.sort_by_key(|it| it.node.id);
         for (machine, node) in
             up.iter().filter_map(|&it| Some((it, self.nodes[it].running.as_ref()?)))
         {
@@ -236,10 +245,12 @@ impl Farm {
             let down = roster.iter().filter(|it| !it.is_up()).map(|it| it.info.node.address);
             let led =
                 (0..).zip(&*leaders).filter(|(_, it)| it.0 == machine).map(|it| ShardId(it.0));
-            tell(
-                &node.partners,
-                ring.filter(|it| it.is_up()).take(2).map(|it| it.info.clone()).collect(),
-            );
+            // Among equal nodes, two partners stand for the few that each has in a large farm.
+            let partners = match layout.is_mixed() {
+                true => PartnerRing::new(&serving).partners_of(&node.info),
+                false => ring.filter(|it| it.is_up()).take(2).map(|it| &it.info).collect(),
+            };
+            tell(&node.partners, partners.into_iter().cloned().collect());
             tell(&node.down, Arc::new(down.collect()));
             tell(&node.leading, led.collect());
         }
@@ -250,28 +261,36 @@ fn tell<T: PartialEq>(sender: &watch::Sender<T>, value: T) {
     sender.send_if_modified(|now| std::mem::replace(now, value) != *now);
 }
 
-fn roster_entry(machine: Machine, disk_bytes: u64) -> RosterEntry {
+fn roster_entry(
+    machine: Machine,
+    Place { kind, host, rack }: Place,
+    disk_bytes: u64,
+) -> RosterEntry {
     let name = format!("n{machine}");
     let node = NodeRef {
         id: NodeId::from_name(&name),
         incarnation: Incarnation(0),
         address: address(machine, PORT),
     };
-    let (machine, labels) = (name.clone(), BTreeSet::new());
+    let (machine, labels) = (format!("n{host}"), BTreeSet::new());
     RosterEntry {
         info: NodeInfo {
             node,
             name,
             machine,
-            rack: None,
-            is_transient: false,
+            rack: rack.map(Into::into),
+            is_transient: kind == Kind::Transient,
             slots: 1,
             memory_bytes: 0,
-            disk_bytes,
+            disk_bytes: if matches!(kind, Kind::Diskless | Kind::Transient) {
+                0
+            } else {
+                disk_bytes
+            },
             labels,
         },
         liveness: Liveness::Crashed,
-        draining: false,
+        draining: kind == Kind::Draining,
         quarantined: false,
         connected: true,
         wire_version: None,

@@ -54,6 +54,7 @@ const ALL: [Fault; 12] = {
 
 pub struct Faults {
     kinds: Vec<Fault>,
+    mishap_share: f64,
     most_gap: Duration,
     due_at: Duration,
     may_destroy_at: Duration,
@@ -71,12 +72,16 @@ struct Backup {
 
 impl Faults {
     pub fn random(farm: &Farm) -> Self {
-        farm.state.lock().mishap_share = [0.0, 0.001, 0.004, 0.015][rand::random_range(0..4)];
+        let mishap_share = [0.0, 0.001, 0.004, 0.015][rand::random_range(0..4)];
         let has_returns = rand::random_ratio(1, 4);
         let is_chosen =
             |it: &Fault| if has_returns { *it == Fault::Kill } else { rand::random_bool(0.4) };
+        let (mut kinds, state) =
+            (Vec::from_iter(ALL.into_iter().filter(is_chosen)), farm.state.lock());
+        kinds.extend(state.layout.is_mixed().then_some(Fault::Wipe));
         Self {
-            kinds: ALL.into_iter().filter(is_chosen).collect(),
+            kinds,
+            mishap_share,
             most_gap: PERIOD * if has_returns { 20 } else { rand::random_range(2..=10) },
             due_at: PERIOD,
             may_destroy_at: Duration::ZERO,
@@ -86,6 +91,10 @@ impl Faults {
     }
 
     pub fn inject_due(&mut self, farm: &mut Farm) -> io::Result<()> {
+        if now() < farm.state.lock().layout.calm_until {
+            return Ok(());
+        }
+        farm.state.lock().mishap_share = self.mishap_share;
         let machine = rand::random_range(0..farm.nodes.len());
         if self.has_returns || self.kinds.contains(&Fault::OldDisk) {
             self.back_up(machine)?;

@@ -12,6 +12,7 @@ mod farm;
 mod faults;
 mod host;
 mod jobs;
+mod layout;
 mod run;
 mod shards;
 mod workload;

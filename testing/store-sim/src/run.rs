@@ -34,7 +34,7 @@ pub fn up_to(most: Duration) -> Duration {
 
 pub fn run(seed: u64) -> Result<()> {
     crate::host::seed(seed);
-    let mut farm = Farm::random(Mix::random(FAULTS_LAST))?;
+    let mut farm = Farm::random(seed, Mix::random(FAULTS_LAST))?;
     let outcome = run_farm(&mut farm).with_context(|| format!("at {:?}", now()));
     TOTALS.lock().insert("is a hash of all traffic".into(), farm.network.digest());
     outcome

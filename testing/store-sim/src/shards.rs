@@ -26,6 +26,7 @@ use tokio::{
 use crate::{
     count,
     jobs::{Job, JobId, pack_of},
+    layout::Layout,
     run::{PERIOD, up_to},
 };
 
@@ -41,6 +42,9 @@ pub struct State {
     pub jobs: BTreeMap<JobId, Job>,
     /// One for each node.
     pub roster: Vec<RosterEntry>,
+    pub layout: Layout,
+    /// The holders in each receipt that an attempt got while the farm was calm.
+    pub calm_receipts: BTreeSet<Vec<Machine>>,
     /// Each shard's leader, and when its election ends.
     pub leaders: Vec<(Machine, Duration)>,
     /// The pins that users have had confirmed and have not asked to end, each with its expiry.
@@ -66,6 +70,8 @@ impl State {
             catalogs: vec![Catalog::default(); shard_count],
             jobs: BTreeMap::new(),
             roster: Vec::new(),
+            layout: Layout::default(),
+            calm_receipts: BTreeSet::new(),
             leaders: (0..shard_count).map(|it| (it, Duration::ZERO)).collect(),
             pins: BTreeMap::new(),
             results: Vec::new(),
@@ -99,6 +105,13 @@ impl State {
             count("references refused for their epochs");
         }
         is_open && receipts.iter().all(|it| it.holders.iter().filter(counts).count() >= 2)
+    }
+
+    /// Notes the receipts of an attempt that `began` then.
+    pub fn note_receipts(&mut self, began: Duration, receipts: &[Receipt]) {
+        let machine = |node: &NodeRef| self.roster.iter().position(|it| it.info.node.id == node.id);
+        let calm = receipts.iter().filter(|_| self.layout.was_calm(began, now()));
+        self.calm_receipts.extend(calm.map(|it| it.holders.iter().filter_map(machine).collect()));
     }
 
     /// Whether a node that missed the collection of the object's pack has had it listed again, in the last few periods.

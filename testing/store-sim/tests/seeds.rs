@@ -29,6 +29,11 @@ fn whatever_a_job_a_pin_or_a_name_reaches_stays_readable() {
 }
 
 #[test]
+fn copies_are_kept_apart_and_repaired_beside_nodes_that_cannot_keep_any() {
+    assert!(run(1_000_000, 8).contains("faults: Wipe"));
+}
+
+#[test]
 fn a_seed_of_the_store_gives_the_same_run_each_time() {
     assert_eq!(run(1, 1), run(1, 1));
 }

@@ -94,3 +94,19 @@ async fn a_pin_outlives_the_forcing_of_its_packs_shard_even_while_the_holders_ar
     holders.iter().for_each(|&index| rig.start(index));
     eventually("it is found again", async || is_readable(&rig.client(), tree.handle).await).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pin_does_not_count_on_a_holder_that_has_been_wiped() {
+    let mut rig = Rig::new(3, kiln_store::Tuning { repair_delay_ms: 3_600_000, ..QUICK });
+    let result = rig.result(1, &data(1, 50_000)).await;
+    for index in rig.holders() {
+        let is_listed = async || {
+            rig.store(index).flush_reports().await;
+            rig.listed(pack_of(&result)).contains(&rig.info(index).node.into())
+        };
+        eventually("the copy is reported", is_listed).await;
+    }
+    rig.wipe(1);
+    assert!(rig.client().pin(result.handle, None).await.unwrap());
+    assert!(rig.holders().len() >= 2);
+}

@@ -129,10 +129,12 @@ impl Worker {
             move |state: &mut State| state.jobs.get(&id).is_some_and(|it| !it.is_finished);
         let ask = move |link: Link| async move { link.call(id.0, is_live).await == Ok(true) };
         scratch.set_lender(Lender::Job(Arc::new(move || ask(link.clone()).boxed())));
+        let began = now();
         let made = self.compute(&scratch, job).await?;
         stall().await;
         let epoch = self.store.date_holds().await.epoch;
         let (made, receipts) = scratch.persist(&made, durability).await?;
+        self.link.state.lock().note_receipts(began, &receipts);
         self.commit(id, made, durability, epoch, receipts).await
     }
 
