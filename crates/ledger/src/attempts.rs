@@ -180,7 +180,7 @@ impl Ledger {
             return;
         }
         let receipts = action.receipts();
-        if !self.roster.accepts_receipts(receipts) {
+        if !self.roster.accepts_receipts(self.rules, receipts) {
             // A node that stored the attempt's objects has gone down since. That is rare, so the
             // task simply runs again. If the node is alive, the leader is having it introduced.
             return self.displace(attempt, AttemptExit::Fenced);

@@ -47,7 +47,9 @@ impl Job {
     /// The task that must make a fresh start if `needer` cannot have `writer`'s packs.
     pub fn fresh_start_for(&self, needer: TaskId, writer: WriterId) -> Option<TaskId> {
         let giver = self.fresh_starts.givers.get(&writer).copied();
-        let maker = giver.or_else(|| Some(self.recomputations(writer)?.original))?;
+        // Of a reused result, only the writer of its root is known. The rest may be any task's.
+        let of_reused = (self.counts.reused > 0).then(|| needer.job.root());
+        let maker = giver.or_else(|| Some(self.recomputations(writer)?.original)).or(of_reused)?;
         let is_over =
             |id: TaskId| self.tasks[&id].is_replaced || self.tasks[&id].decided().is_some();
         if self.lineage(needer).any(is_over) {

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kiln_protocol::Liveness;
-use kiln_types::{AttemptId, Incarnation, NodeId, NodeInfo, NodeRef, PoolShape, Receipt, TaskId};
+use kiln_types::{
+    AttemptId, Incarnation, NodeId, NodeInfo, NodeRef, PoolShape, Receipt, Rules, TaskId,
+};
 use serde::{Deserialize, Serialize};
 
 /// A process that has been replaced is turned away for this many restarts of its node, even if it is
@@ -122,8 +124,8 @@ impl Roster {
     }
 
     /// Promise 1: each receipt must name two steady nodes that have not restarted or crashed since
-    /// they gave it, on two machines where two are up. Only a cluster of one node gets by with one.
-    pub(crate) fn accepts_receipts(&self, receipts: &[Receipt]) -> bool {
+    /// they gave it, on two machines where two keep copies. Only a cluster of one node gets by with one.
+    pub(crate) fn accepts_receipts(&self, rules: Rules, receipts: &[Receipt]) -> bool {
         receipts.iter().all(|receipt| {
             let mut holders = (receipt.holders.iter())
                 .filter_map(|&holder| self.current(holder))
@@ -133,7 +135,7 @@ impl Roster {
             let mut others = holders.filter(|other| other.node.id != first.node.id).peekable();
             let has_two = others.peek().is_some() || self.members.len() == 1;
             others.any(|other| other.machine != first.machine)
-                || has_two && !self.has_machine_besides(&first.machine)
+                || has_two && !self.has_machine_besides(&first.machine, rules)
         })
     }
 
@@ -148,9 +150,12 @@ impl Roster {
         })
     }
 
-    fn has_machine_besides(&self, machine: &str) -> bool {
-        let mut steady = self.members().filter(|member| !member.info.is_transient);
-        steady.any(|member| member.is_in_service() && member.info.machine != machine)
+    fn has_machine_besides(&self, machine: &str, rules: Rules) -> bool {
+        let mut keepers = self.members().filter(|member| match rules >= Rules::Format11 {
+            true => member.info.keeps_copies(),
+            false => !member.info.is_transient,
+        });
+        keepers.any(|member| member.is_in_service() && member.info.machine != machine)
     }
 
     /// Whether a later incarnation has replaced `node`.

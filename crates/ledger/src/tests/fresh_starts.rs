@@ -115,3 +115,19 @@ fn a_branch_that_has_reused_anothers_lost_result_starts_afresh_with_it() {
     lose(&mut rig, needer, WRITER);
     assert_eq!(rig.state(JOB.root()), &TaskState::Waiting);
 }
+
+#[test]
+fn a_lost_part_of_a_reused_result_makes_the_root_start_afresh_once() {
+    let mut rig = Rig::new();
+    let mut root = Parent::start(&mut rig, JOB.root());
+    let cached = root.spawn(&mut rig, "cached");
+    lose(&mut rig, root.attempt, WRITER);
+    assert!(rig.ledger.is_live(root.attempt), "it can only have been an upload");
+    let Outcome::Succeeded(result) = value(1) else { panic!() };
+    rig.apply(LedgerCommand::Reuse { task: cached, result, is_private: false });
+    lose(&mut rig, root.attempt, WRITER);
+    assert!(!rig.ledger.is_live(root.attempt));
+    let again = Parent::start(&mut rig, JOB.root());
+    lose(&mut rig, again.attempt, WRITER);
+    assert!(rig.ledger.is_live(again.attempt));
+}

@@ -53,6 +53,12 @@ impl BlobStore for SegmentStore {
         self.store.is_stranded(blob).await.unwrap_or(false)
     }
 
+    async fn is_lost(&self, user: &str, object: Object) -> bool {
+        let (store, user) = (self.store.clone(), user.to_owned());
+        let check = async move { Ok(store.is_lost(&user, &object).await) };
+        self.store.while_awaited(|_| check).await.unwrap_or(false)
+    }
+
     async fn stranded_among(&self, packs: Vec<PackId>) -> BTreeSet<PackId> {
         self.store.stranded_among(packs).await.unwrap_or_default()
     }

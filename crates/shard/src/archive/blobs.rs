@@ -29,6 +29,11 @@ pub trait BlobStore: Send + Sync + 'static {
     /// Whether the blob's holders are all down. A read waits a good while for them to come back.
     async fn is_stranded(&self, blob: &Object) -> bool;
 
+    /// Whether a part of `object` has been lost, and not merely collected. `user` has asked.
+    async fn is_lost(&self, _user: &str, _object: Object) -> bool {
+        false
+    }
+
     /// Those of `packs` of which no node that is up is known to have a copy.
     async fn stranded_among(&self, _packs: Vec<PackId>) -> BTreeSet<PackId> {
         BTreeSet::new()

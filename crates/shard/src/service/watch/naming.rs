@@ -74,7 +74,9 @@ pub(super) async fn name(inbox: Inbox, peer: Arc<Peer>, call: NameInJob) -> Look
     Ok(Ok(match services.name(&peer.name, object.clone()).await? {
         true => Naming::Named,
         false if matches!(object.home, Home::Inline(_)) => Naming::Inline(object),
-        false if is_given_up => Naming::Lost,
+        false if is_given_up || services.blobs().is_lost(&peer.name, object.clone()).await => {
+            Naming::Lost
+        }
         false => Naming::Absent,
     }))
 }
