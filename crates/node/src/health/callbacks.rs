@@ -73,7 +73,9 @@ async fn call_back_forever(me: NodeRef, shards: &LocalShards, leaders: &Leaders)
         callbacks =
             others.map(|it| (it, callbacks.get(&it).copied().unwrap_or_default())).collect();
         let witnesses = witnesses(me, &present, &callbacks);
-        call_some(leaders.network(), &witnesses, &mut callbacks).await;
+        let quarantined =
+            present.iter().filter(|it| it.quarantined).map(|it| it.info.node).collect();
+        call_some(leaders.network(), &witnesses, &quarantined, &mut callbacks).await;
         let failed = callbacks.iter().filter(|(_, it)| it.failures >= FAILURES_IN_A_ROW);
         let serving = present.iter().filter(|it| !it.draining).map(|it| &it.info);
         shards.set_undialable(spareable(failed.map(|(&node, _)| node), serving));
@@ -99,12 +101,21 @@ fn witnesses(
 async fn call_some(
     network: &Network,
     witnesses: &[NodeRef],
+    quarantined: &BTreeSet<NodeRef>,
     callbacks: &mut BTreeMap<NodeRef, Callback>,
 ) {
     let mut due = Vec::from_iter(callbacks.iter_mut().filter(|(_, it)| it.is_due()));
     due.sort_by_key(|(_, it)| it.turn());
     due.truncate(CALLS_PER_ROUND);
-    let calls = Vec::from_iter(due.iter().map(|&(&node, _)| call_back(network, witnesses, node)));
+    let judge = |node| async move {
+        match call_back(network, witnesses, node).await {
+            Verdict::Answered if quarantined.contains(&node) => {
+                send_canary(network, witnesses, node).await
+            }
+            verdict => verdict,
+        }
+    };
+    let calls = Vec::from_iter(due.iter().map(|&(&node, _)| judge(node)));
     for ((_, callback), verdict) in due.into_iter().zip(join_all(calls).await) {
         let now = Some(Instant::now());
         *callback = match verdict {
@@ -137,6 +148,19 @@ async fn call_back(network: &Network, witnesses: &[NodeRef], node: NodeRef) -> V
         true => Verdict::Undialable,
         false => Verdict::Unclear,
     }
+}
+
+/// A node that loses large packets answers a call, but can neither take a copy nor serve one. Its own
+/// check has it quarantined, so no other node need be sent any.
+async fn send_canary(network: &Network, witnesses: &[NodeRef], node: NodeRef) -> Verdict {
+    let passes = |to: NodeRef| async move {
+        matches!(timeout(2 * PROBE_TIMEOUT, network.canary(to.address)).await, Ok(Ok(())))
+    };
+    if passes(node).await {
+        return Verdict::Answered;
+    }
+    let others = Vec::from_iter(witnesses.iter().copied().filter(|&it| it != node).map(passes));
+    if join_all(others).await.contains(&true) { Verdict::Undialable } else { Verdict::Unclear }
 }
 
 /// As many of `failed` as `serving` can do without. With too few nodes or machines up, fewer copies
@@ -197,6 +221,21 @@ mod tests {
         assert_eq!(call_back(&network, &[unreached], target).await, Verdict::Unclear);
     }
 
+    #[tokio::test]
+    async fn a_node_is_blamed_for_a_lost_canary_only_if_another_gets_one() {
+        let hub = Hub::new();
+        let [leader, deaf, sound] =
+            ["leader", "deaf", "sound"].map(|it| hub.endpoint(it, Role::Node));
+        let mut router = Router::new();
+        router.serve_canaries();
+        sound.serve(router);
+        let (network, target) = (leader.network(), node("deaf", deaf.address()));
+        let witness = node("sound", sound.address());
+        assert_eq!(send_canary(&network, &[witness], target).await, Verdict::Undialable);
+        assert_eq!(send_canary(&network, &[target], target).await, Verdict::Unclear);
+        assert_eq!(send_canary(&network, &[], witness).await, Verdict::Answered);
+    }
+
     #[test]
     fn three_machines_always_go_on_counting() {
         let info = |name: &str| NodeInfo {
@@ -216,5 +255,7 @@ mod tests {
         assert_eq!(Vec::from_iter(left.map(|it| &*it.name)), ["a0", "a1", "c1", "d1"]);
         let rented = ["e0", "f0"].map(|name| NodeInfo { is_transient: true, ..info(name) });
         assert_eq!(spareable(all[2..].iter().map(|it| it.node), all.iter().chain(&rented)), spared);
+        let keeper = NodeInfo { disk_bytes: 1, ..info("g0") };
+        assert!(spareable([keeper.node].into_iter(), all.iter().chain([&keeper])).is_empty());
     }
 }
