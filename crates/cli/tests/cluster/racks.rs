@@ -51,3 +51,18 @@ fn writes_go_on_in_the_last_rack_that_has_room_and_the_status_says_so() {
         problems.into_iter().any(|it| it.starts_with("every rack but large is full"))
     });
 }
+
+#[test]
+fn a_drain_is_refused_if_too_few_stores_or_too_little_room_would_be_left() {
+    let cluster = Cluster::start_with(concat!(
+        "--nodes 6 --slots 1 --set disk_bytes=20000000 ",
+        "--set n4:disk_bytes=0 --set n5:disk_bytes=0"
+    ));
+    let refusal = |command| cluster.kiln(&words(command)).fails("other").to_string();
+    assert!(refusal("cluster drain n0 n1 n2").contains("1 nodes with disk_bytes"));
+    for (index, part) in noise(22_000_000).chunks(1_000_000).enumerate() {
+        cluster.put(&cluster.write(&index.to_string(), part));
+    }
+    assert!(refusal("cluster drain n0").contains("must move"));
+    assert!(cluster.status().nodes.iter().all(|it| !it.draining));
+}

@@ -110,3 +110,17 @@ async fn a_pin_does_not_count_on_a_holder_that_has_been_wiped() {
     assert!(rig.client().pin(result.handle, None).await.unwrap());
     assert!(rig.holders().len() >= 2);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_is_lost_is_told_from_what_was_collected() {
+    let mut rig = Rig::new(2, QUICK);
+    let result = rig.result(0, &data(1, 50_000)).await;
+    rig.settle().await;
+    assert!(!rig.store(0).is_lost("ada", &result).await);
+    rig.stop(1);
+    (0..2).for_each(|index| rig.wipe(index));
+    assert!(rig.store(0).is_lost("ada", &result).await);
+    let collect = Command::Collect { packs: vec![pack_of(&result)], since_ms: u64::MAX };
+    rig.ledger.catalogs.iter().for_each(|it| _ = it.lock().apply(collect.clone()));
+    assert!(!rig.store(0).is_lost("ada", &result).await);
+}

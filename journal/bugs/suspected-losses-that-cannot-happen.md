@@ -1,0 +1,29 @@
+# Suspected losses of data that cannot happen
+
+Each was suspected by someone who read the code at de893528. These arguments come from reading it too, except where a run is named.
+
+**`on_pin` commits the pin before its last checks.** Those checks are holds, which must come after the pin so that there is no gap. If one fails, the client is not told that it has pinned anything.
+The pin may then stay, and name a copy that has gone in place of an earlier pin's. But the collector keeps a named copy for any pin whose own has lost its name (`Census::finish`), and the earlier one is named.
+
+**Holds are timed by a clock that stops while a machine is suspended.** On the collector's machine that makes holds last longer. On any other, a stale hold is taken for fresh, but its reference carries its epoch,
+and the shard refuses one from a closed epoch. No clock decides that (`HoldEpoch`).
+
+**The cache and the ledger make their folders without checking the device.** After an unmount they would write to the disk below. The cache holds nothing that counts, and its folder does not change the device that packs are checked against.
+A replica that is made there is on a real disk. Mounting over it is the return of an old or empty disk, after which it catches up before it votes.
+
+**A pack of over 1,024 references blocks a drain.** The catalog would ignore it, but no node stores one: `Pack::verify` refuses it at the door.
+
+**Repair is blind to room.** That was true, and is [fixed](diskless-rack-stops-all-repair.md).
+
+**Two overlapping forcings choose different seeds.** A replica enters a generation only from the one that the plan found it in, so it enters at most one of the two.
+If both kept the same replicas, at most one gets a majority, and each had stopped them all before any entered. If they kept different ones, one left out a node that is running, which the operator must not allow.
+
+**A forcing that is overtaken by an election**, and **a copy of a local cluster that takes the original's place**, were [both](forcing-is-not-atomic.md) [fixed](copied-local-cluster-takes-over.md) before de893528, and only the guarantees still listed them.
+Independent testing met neither in 36 forcings, two of which hit the race and were refused, and four copies. Their tests are `a_forcing_that_abandons_nobody_loses_nothing_if_the_others_elect_a_leader_meanwhile` and
+`a_copy_that_has_run_at_the_originals_addresses_is_not_moved_either`.
+
+## One that can: a small result in a farm of two racks
+
+A result's value, unlike its objects, is only in its shard's log. With three replicas in two racks, the two that share a rack are a majority, and can commit it alone.
+To wait for the third would stop the shard whenever that one node is slow or down. So such a farm does not outlive its larger rack, and the guarantees ask for three racks.
+Nothing is lost silently: the shard stops, and `force-recover` refuses without `--accept-loss`.
