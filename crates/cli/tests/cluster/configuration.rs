@@ -142,3 +142,25 @@ fn a_cluster_that_exists_says_that_it_takes_no_new_settings() {
         assert_eq!(up.stderr().contains("keeps its settings"), is_noted, "{}", up.stderr());
     }
 }
+
+#[test]
+fn a_node_stops_when_another_folder_takes_the_place_of_its_own() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let node = cluster.node("n0");
+    let dir = node.dir.unwrap();
+    fs::rename(&dir, cluster.path("moved")).and_then(|()| fs::create_dir_all(&dir)).unwrap();
+    let runs = || fs::read(format!("/proc/{}/cmdline", node.pid.unwrap()));
+    wait_until("the node has stopped", || runs().unwrap_or_default().is_empty());
+    assert!(!dir.join("ledger").exists());
+}
+
+#[test]
+fn the_cache_of_modules_evicts_none_of_the_files_that_were_in_its_folder() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let files =
+        Vec::from_iter((0..1100).map(|it| cluster.dir.join(format!("modules/{it}.module"))));
+    fs::create_dir_all(cluster.dir.join("modules")).unwrap();
+    files.iter().for_each(|it| fs::write(it, "mine").unwrap());
+    cluster.kiln(&["run", "--no-fetch", kiln_test_modules::FILES_TASKS, "parse", r#""7""#]).ok();
+    assert!(files.iter().all(|it| it.exists()));
+}

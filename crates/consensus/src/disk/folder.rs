@@ -20,17 +20,26 @@ const DRAFT_EXTENSION: &str = "draft";
 
 /// A folder that holds nothing but a node's replicas.
 #[derive(Clone)]
-pub struct FolderDisk(PathBuf, Arc<AtomicU64>);
+pub struct FolderDisk {
+    path: PathBuf,
+    cache_bytes: Arc<AtomicU64>,
+    guard: Arc<dyn Fn() + Send + Sync>,
+}
 
 impl FolderDisk {
     /// The folder at `path`, which is made when it is first written to.
     pub fn new(path: impl Into<PathBuf>) -> Self {
-        Self(path.into(), Arc::default())
+        Self { path: path.into(), cache_bytes: Arc::default(), guard: Arc::new(|| ()) }
+    }
+
+    /// Calls `guard` just before any file is replaced, opened for writing or removed.
+    pub fn guarded_by(self, guard: Arc<dyn Fn() + Send + Sync>) -> Self {
+        Self { guard, ..self }
     }
 
     /// Sets [`DiskSpace::cache_bytes`], for this and its clones.
     pub fn count_on_cache(&self, cache_bytes: u64) {
-        self.1.store(cache_bytes, Relaxed);
+        self.cache_bytes.store(cache_bytes, Relaxed);
     }
 }
 
@@ -95,21 +104,23 @@ fn write_new(path: &Path, source: LazyBytes) -> io::Result<IncrementallySyncedFi
 impl ReplicaDisk for FolderDisk {
     async fn list(&self) -> io::Result<Vec<String>> {
         // Most nodes hold no replica, and should not start a thread to learn that.
-        let entries = if_present(fs::read_dir(&self.0))?.into_iter().flatten();
+        let entries = if_present(fs::read_dir(&self.path))?.into_iter().flatten();
         entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
     }
 
     async fn read(&self, name: &str) -> io::Result<Option<Bytes>> {
-        let path = self.0.join(name);
+        let path = self.path.join(name);
         blocking(move || if_present(fs::read(path).map(Bytes::from))).await
     }
 
     async fn replace(&self, name: &str, source: LazyBytes) -> io::Result<NewFile> {
-        let (folder, path) = (self.0.clone(), self.0.join(name));
-        let draft = self.0.join(format!("{name}.{DRAFT_EXTENSION}"));
+        let (folder, path, guard) = (self.path.clone(), self.path.join(name), self.guard.clone());
+        let draft = self.path.join(format!("{name}.{DRAFT_EXTENSION}"));
         blocking(move || {
+            guard();
             make_durably(&folder)?;
             let new = write_new(&draft, source).inspect_err(|_| _ = fs::remove_file(&draft))?;
+            guard();
             fs::rename(&draft, &path)?;
             File::open(folder)?.sync_all()?;
             opened(new.file, path, new.length_bytes as u64)
@@ -118,8 +129,9 @@ impl ReplicaDisk for FolderDisk {
     }
 
     async fn reopen(&self, name: &str) -> io::Result<NewFile> {
-        let (folder, path) = (self.0.clone(), self.0.join(name));
+        let (folder, path, guard) = (self.path.clone(), self.path.join(name), self.guard.clone());
         blocking(move || {
+            guard();
             let file = File::options().write(true).open(&path)?;
             file.sync_all()?;
             File::open(folder)?.sync_all()?;
@@ -130,18 +142,21 @@ impl ReplicaDisk for FolderDisk {
     }
 
     async fn remove(&self, name: &str) -> io::Result<()> {
-        let (folder, path) = (self.0.clone(), self.0.join(name));
-        blocking(move || match if_present(fs::remove_file(path))? {
-            Some(()) => File::open(folder)?.sync_all(),
-            None => Ok(()),
+        let (folder, path, guard) = (self.path.clone(), self.path.join(name), self.guard.clone());
+        blocking(move || {
+            guard();
+            match if_present(fs::remove_file(path))? {
+                Some(()) => File::open(folder)?.sync_all(),
+                None => Ok(()),
+            }
         })
         .await
     }
 
     async fn space(&self) -> Option<DiskSpace> {
-        let folder = self.0.clone();
+        let folder = self.path.clone();
         let space = blocking(move || space_in(&folder)).await.ok()?;
-        Some(DiskSpace { cache_bytes: self.1.load(Relaxed), ..space })
+        Some(DiskSpace { cache_bytes: self.cache_bytes.load(Relaxed), ..space })
     }
 }
 

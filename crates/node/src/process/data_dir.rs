@@ -7,7 +7,9 @@
 use std::{
     fs::{self, File, TryLockError},
     io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
+    sync::Arc,
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
@@ -26,6 +28,7 @@ const REUSE_SINCE_FILE: &str = "reuse-since";
 /// The kernel lets go of a lock a moment after its process is seen to have ended.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_MARK_EVERY: Duration = Duration::from_secs(1);
+const CHECK_PLACE_EVERY: Duration = Duration::from_millis(200);
 
 /// Refuses a folder whose format this release cannot read, or cannot tell. An empty one is in any format.
 pub(crate) fn check_format(dir: &Path) -> Result<()> {
@@ -37,6 +40,15 @@ pub(crate) fn check_format(dir: &Path) -> Result<()> {
             "`dir`: {shown} has data, but no `{FORMAT_PREFIX}N` file to say its format; make an empty \
              file with the name that the other nodes' folders have, or use an empty folder"
         );
+    }
+    if formats.is_empty() && marks(dir, UNJOINED_PREFIX)?.is_empty() {
+        for emptied in [dir.join(REUSE_DIR), dir.join("store/cache")] {
+            ensure!(
+                marks(&emptied, "")?.is_empty(),
+                "`dir`: {shown} is not marked as a node's, and a node would empty {}; use an empty folder",
+                emptied.display()
+            );
+        }
     }
     for found in formats {
         ensure!(
@@ -94,6 +106,32 @@ pub(crate) fn lock(dir: &Path) -> Result<File> {
             .with_context(|| format!("`dir`: cannot mark {shown} as format {FORMAT_VERSION}"))?,
     }
     Ok(lock)
+}
+
+/// Ends the process once `dir` no longer leads to the folder of `lock`. A node reaches its files by
+/// their paths, so it would otherwise write over those of the next node there. The check runs from time
+/// to time, and is returned for a writer that must make it first.
+pub(crate) fn stay_in_place(dir: PathBuf, lock: File) -> Result<Arc<dyn Fn() + Send + Sync>> {
+    let check = Arc::new(move || {
+        let inode = |it: fs::Metadata| (it.dev(), it.ino());
+        let has_gone = match (dir.metadata().map(inode), lock.metadata().map(inode)) {
+            (Ok(there), Ok(locked)) => there != locked,
+            // A node whose disk only fails can still compute.
+            (there, _) => there.is_err_and(|it| it.kind() == io::ErrorKind::NotFound),
+        };
+        if has_gone {
+            tracing::error!(?dir, "the node's folder was deleted, moved or replaced; stopping");
+            std::process::exit(1);
+        }
+    });
+    let repeated = check.clone();
+    std::thread::Builder::new().name("folder".into()).spawn(move || {
+        loop {
+            std::thread::sleep(CHECK_PLACE_EVERY);
+            repeated();
+        }
+    })?;
+    Ok(check)
 }
 
 /// Gives a new folder its lasting mark, once a leader has shown that the cluster runs this release.
@@ -182,6 +220,14 @@ mod tests {
         }
         for data in ["ledger/shard-0.log", "store/packs-v1/a.seg"] {
             assert!(check(&[data]).unwrap_err().contains("has data, but no"), "{data}");
+        }
+    }
+
+    #[test]
+    fn a_users_folder_is_refused_if_a_node_would_empty_part_of_it() {
+        for file in ["reuse/notes", "store/cache/prices"] {
+            assert!(check(&[file]).unwrap_err().contains("would empty"), "{file}");
+            assert!(check(&[file, "unjoined-v10"]).is_ok());
         }
     }
 

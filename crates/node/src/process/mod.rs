@@ -88,7 +88,7 @@ pub fn run(config: NodeConfig, compiler: Compiler) -> Result<()> {
 async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Result<()> {
     let ResolvedConfig { credential, belonging, home, listen, advertise, contacts: configured } =
         ResolvedConfig::of(&config)?;
-    let _data_dir_lock = data_dir::lock(&config.dir)?;
+    let check_place = data_dir::stay_in_place(config.dir.clone(), data_dir::lock(&config.dir)?)?;
     let network = Tls::network(&credential, runtimes.clone());
     let listener = home::listen(&network, &config, listen, advertise).await?;
     let listener = listener.with_limits(config.limits).with_descriptors(descriptor_limit());
@@ -105,7 +105,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     runtimes.bulk.spawn(home.settle(info.node, &worker, &network));
     let shards = LocalShards::new(address, leaders.clone(), config.users.clone());
 
-    let disk = FolderDisk::new(config.dir.join("ledger"));
+    let disk = FolderDisk::new(config.dir.join("ledger")).guarded_by(check_place);
     let (replicas, opened) =
         Replicas::open(disk.clone(), &info, network.clone(), consensus).await?;
     tokio::spawn(belonging.bind(leaders.clone(), replicas.clone()));

@@ -110,7 +110,7 @@ impl CachedModule {
 
     /// Creates an empty temporary file, which is removed unless it is installed.
     pub(super) fn draft(&self) -> io::Result<NamedTempFile> {
-        NamedTempFile::new_in(&self.dir)
+        NamedTempFile::with_prefix_in(format!("{}.draft-", self.key), &self.dir)
     }
 
     /// Appends the label, the user and the checksum to a draft that [`write_draft`] has filled, and
@@ -138,7 +138,7 @@ impl CachedModule {
     /// can keep using its copy.
     fn evict(&self) -> io::Result<()> {
         let describe = |entry: io::Result<fs::DirEntry>| {
-            let path = entry.ok()?.path();
+            let path = Some(entry.ok()?.path()).filter(|it| is_named_for_a_module(it))?;
             let file = File::open(&path).ok()?;
             let metadata = file.metadata().ok()?;
             // Drafts and lock files have no user. Those that a crash left behind are evicted as
@@ -158,6 +158,13 @@ impl CachedModule {
         }
         Ok(())
     }
+}
+
+/// Whether a file's name begins with a key, as that of each module, draft and lock does. The folder may
+/// hold its owner's files too.
+fn is_named_for_a_module(path: &Path) -> bool {
+    let module = path.file_stem().and_then(|key| key.to_str()?.rsplit_once('-'));
+    module.is_some_and(|(handle, version)| handle.parse::<Handle>().is_ok() && version.len() == 16)
 }
 
 /// Copies a file to memory, where nothing can change it. Pages that were mapped from the disk would
