@@ -44,6 +44,22 @@ Their calls are the same, and the id may be any function of the draw, so one run
 
 A native command draws from the kernel, unseen. So it is an assumption: two runs with the same arguments that read the same bytes are one run, ids included.
 
+## Keys
+
+The choice above treated random bytes as ids. They are also keys: [anybody could compute them](bugs/anyone-can-compute-a-tasks-random-key.md), and [a second user was given the first one's](bugs/command-gives-another-users-key.md).
+
+| Option | Why not, or why |
+|---|---|
+| Never reuse what has drawn | Every task with `ahash`, every Go or Python tool, and all their parents would run in every build. |
+| Put the user in every key | No two people would share a compile. |
+| Put the user in the key of whatever could draw | Every module imports `random_get`, and any parent may spawn one that does. |
+| A secret for each cluster | Another user could still run the same task and get the same bytes. |
+| **A secret for each job, and a result that is marked private when it ends** | Chosen. The mark goes up to each ancestor in the ledger, also from a child that was reused. |
+
+A private result is one more value under its usual key, so a lookup costs no further call. A key holds 64 values, so the 65th user of one such task pushes another's out.
+
+Now that [one list](../crates/command/src/known.rs) says which programs are compilers, the guess that a command "which has read something" draws only for that is deleted. The case under "What is impossible" is settled by the program's name, towards running again.
+
 ## Still open
 
 This has a test that is expected to fail.

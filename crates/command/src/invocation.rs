@@ -57,6 +57,9 @@ pub struct Settings<B> {
     /// All of that file, if the command's input is only the end of it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub whole_stdin: Option<B>,
+    /// Whether a WASI command that is a whole job may be reused although it read a clock or drew random bytes.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub repeats_luck: bool,
     /// From a client of format 9, whose trees have no hard links: the paths of each mounted file that
     /// has several, and then an empty string, for [`strings_in`].
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -74,6 +77,7 @@ impl<B> Default for Settings<B> {
             more_env: None,
             stdin_is_file: false,
             whole_stdin: None,
+            repeats_luck: false,
             hard_links: None,
         }
     }
@@ -132,6 +136,7 @@ impl Invocation {
                 more_env: list(settings.more_env)?,
                 stdin_is_file: settings.stdin_is_file,
                 whole_stdin: input(settings.whole_stdin)?,
+                repeats_luck: settings.repeats_luck,
                 hard_links: list(settings.hard_links)?,
             },
         })

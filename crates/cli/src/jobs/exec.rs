@@ -65,6 +65,9 @@ pub struct ExecArgs {
     /// Which times the program sees on the files that are mounted from this machine.
     #[arg(long, value_enum, default_value_t = Times::Auto)]
     times: Times,
+    /// Reuses your own earlier result even if it may hold an old date or the same random bytes.
+    #[arg(long, conflicts_with = "no_cache")]
+    cache: bool,
     #[command(flatten)]
     options: JobArgs,
     /// A .wasm file or the handle of a stored one, or with --image a program in the image or in a
@@ -111,7 +114,7 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
         let withholds = stdin.is_none();
         let job = command.job(&stdin, &times, choice.is_open);
         let mut job = args.options.clone().apply(job?);
-        job.overrides.cache = Some(job.reuse);
+        job.overrides.cache = Some(job.reuse && args.may_reuse());
         job.key += &key_suffix;
         let (task, joined) = match run(context, &client, &job).await {
             // The key may name this command with its input, as one that was made up for it does.
@@ -206,6 +209,7 @@ impl StoredCommand {
             more_args: store_if_long(client, &mut words).await?,
             more_env: store_if_long(client, &mut env).await?,
             stdin_is_file: args.image.is_some() && stdin_kind == StdinKind::File,
+            repeats_luck: args.cache && args.image.is_none(),
             ..Settings::default()
         };
         Ok(Self { module: module.handle, name, words, env, mounts, settings, stdin_kind })
@@ -249,7 +253,7 @@ impl StoredCommand {
         let stdin = stdin.as_ref().filter(|_| !(is_native && *stdin_kind == StdinKind::Null));
         let stdin = stdin.map(|it| &it.unread);
         let lists = [&settings.more_args, &settings.more_env];
-        if is_native || lists.iter().any(|it| it.is_some()) {
+        if is_native || settings.repeats_luck || lists.iter().any(|it| it.is_some()) {
             let checks_times = may_add_times && times.is_none();
             let settings = Settings { checks_times, whole_stdin, ..settings.clone() };
             JobRequest::new(*module, name, &(words, env, stdin, mounts, withholds, times, settings))
@@ -275,6 +279,12 @@ fn print_report(task: TaskId, joined: &Joined, code: u32, output: &CommandResult
 }
 
 impl ExecArgs {
+    /// A node sees whether a WASI program reads a clock or draws random bytes, but not whether a native one does.
+    fn may_reuse(&self) -> bool {
+        let known = kiln_command::Known::command(&self.command);
+        self.cache || self.image.is_none() || known.is_some_and(|it| it.is_repeatable())
+    }
+
     fn cwd(&self) -> String {
         Path::new("/").join(self.cwd.as_deref().unwrap_or("/")).to_string_lossy().into()
     }

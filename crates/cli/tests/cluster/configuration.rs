@@ -161,6 +161,6 @@ fn the_cache_of_modules_evicts_none_of_the_files_that_were_in_its_folder() {
         Vec::from_iter((0..1100).map(|it| cluster.dir.join(format!("modules/{it}.module"))));
     fs::create_dir_all(cluster.dir.join("modules")).unwrap();
     files.iter().for_each(|it| fs::write(it, "mine").unwrap());
-    cluster.kiln(&["run", "--no-fetch", kiln_test_modules::FILES_TASKS, "parse", r#""7""#]).ok();
+    cluster.kiln(&["run", "--no-fetch", kiln_test_modules::FILES_TASKS, "parse", "7"]).ok();
     assert!(files.iter().all(|it| it.exists()));
 }

@@ -44,6 +44,7 @@ mod quorum;
 mod quota_faults;
 mod quotas;
 mod racks;
+mod randomness;
 mod read_ahead;
 mod refusals;
 mod replay;

@@ -193,9 +193,10 @@ fn a_command_draws_its_own_id_for_an_input_that_it_does_not_read() {
     let cluster = Cluster::start_with("--nodes 1");
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let client = runtime.block_on(cluster.client());
+    cluster.write("src/rules", "rules");
     let [one, two] = ["one", "two"].map(|text| {
         cluster.write("src/a", text);
-        let (_, id) = reused_and_printed(&cluster, &[], &["random"]);
+        let (_, id) = reused_and_printed(&cluster, &["--cache"], &["cat /src/rules", "random"]);
         runtime.block_on(await_records(&client));
         id
     });
@@ -209,7 +210,7 @@ fn a_failure_is_reused_only_if_the_program_never_read_the_clock() {
     for (steps, is_reused) in
         [(["name", "exit 7"], true), (["day", "exit 7"], false), (["day", "exit 0"], true)]
     {
-        let runs = [(); 2].map(|()| reused_and_printed(&cluster, &[], &steps).0);
+        let runs = [(); 2].map(|()| reused_and_printed(&cluster, &["--cache"], &steps).0);
         assert_eq!(runs, [false, is_reused], "{steps:?}");
     }
 }
@@ -279,7 +280,7 @@ fn a_task_runs_many_commands_and_gets_the_same_results_when_a_node_is_killed() {
         ])
     };
     let scripts = || Value::from_iter((0..64).map(script));
-    // `--no-cache` would give other random numbers, so the calm run has a cluster of its own.
+    // The calm run has a cluster of its own, so that nothing of it is reused.
     let other = Cluster::start_with("--nodes 1 --slots 8");
     other.write("src/a", "text");
     let (calm, troubled) = (run_on(&other, scripts()).ok(), run_all(scripts()));
@@ -290,7 +291,12 @@ fn a_task_runs_many_commands_and_gets_the_same_results_when_a_node_is_killed() {
         node.running > 1
     });
     cluster.kill(&busiest);
-    assert_eq!(troubled.ok()["result"], calm["result"]);
+    let troubled = troubled.ok();
+    for index in 0..64 {
+        let [troubled, calm] = [&troubled, &calm].map(|it| &it["result"][index]);
+        assert_eq!((text(&troubled[0]).len(), &troubled[1]), (text(&calm[0]).len(), &calm[1]));
+        assert_ne!(troubled[0], calm[0], "two jobs drew the same bytes");
+    }
 }
 
 #[test]

@@ -80,7 +80,7 @@ fn check(format: u32) {
         user.check_finished_jobs();
         user.check_once_live_job();
         user.check_objects();
-        user.check_reuse();
+        user.check_reuse(format);
     }
     for name in NODES {
         let marks = fs::read_dir(cluster.dir.join("nodes").join(name)).unwrap();
@@ -180,10 +180,12 @@ impl User<'_> {
         }
     }
 
-    /// A rebuild runs neither child.
-    fn check_reuse(&self) {
-        let ended = self.report(&[]);
-        self.check_report(&ended, ['a', 'b']);
-        assert_eq!(ended["tasks_reused"], 2, "{ended}");
+    /// A rebuild runs neither child, unless its module could draw random bytes when those were not secret.
+    fn check_reuse(&self, format: u32) {
+        for reused in [if (8..11).contains(&format) { 0 } else { 2 }, 2] {
+            let ended = self.report(&[]);
+            self.check_report(&ended, ['a', 'b']);
+            assert_eq!(ended["tasks_reused"], reused, "format {format}: {ended}");
+        }
     }
 }

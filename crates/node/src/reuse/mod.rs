@@ -75,7 +75,7 @@ impl ResultStore for ReusableResults {
     async fn record(&self, user: &str, accepted: Vec<AcceptedResult>) {
         let (this, user) = (self.clone(), user.to_owned());
         let record = async move {
-            let entries = accepted.iter().map(|it| entry(it.spec.reuse_key(), &it.result));
+            let entries = accepted.iter().map(|it| entry(&user, it));
             this.kv.put_with_retries(&user, entries.collect()).await;
         };
         _ = self.bulk.spawn(record).await;
@@ -129,7 +129,10 @@ impl ReusableResults {
 
     async fn decode(&self, user: &str, lookup: Lookup, spec: &Spec) -> StoredResult {
         let entry = match lookup {
-            Lookup::Found(values) => values.first().and_then(|value| Entry::decode(value)),
+            Lookup::Found(values) => {
+                let mut entries = values.iter().filter_map(|value| Entry::decode(value));
+                entries.find(|it| it.owner.as_ref().is_none_or(|owner| owner == user))
+            }
             Lookup::Missing => None,
             Lookup::Deferred => return StoredResult::Deferred,
         };
@@ -138,7 +141,7 @@ impl ReusableResults {
         if entry.has_current_rules()
             || manifest().await.is_ok_and(|it| entry.outlives_its_rules(spec, &it))
         {
-            StoredResult::Hit(entry.result, false)
+            StoredResult::Hit(entry.result, entry.owner.is_some())
         } else {
             StoredResult::Miss
         }
@@ -176,13 +179,14 @@ impl ReusableResults {
         let mut taken = self.store.adopt(user, &objects).await.into_iter();
         let mut incomplete = Vec::new();
         for (stored, &spec) in stored.iter_mut().zip(specs) {
-            let StoredResult::Hit(result, _) = stored.clone() else { continue };
+            let StoredResult::Hit(result, is_private) = stored.clone() else { continue };
             let own = Vec::from_iter(result.objects.iter().map(|_| taken.next().flatten()));
-            *stored = with_objects(&result, own.iter().cloned().collect());
+            *stored = with_objects(&result, is_private, own.iter().cloned().collect());
             if matches!(stored, StoredResult::Miss) {
                 incomplete.push(async move {
                     *stored = with_objects(
                         &result,
+                        is_private,
                         mend::mend(&self.store, user, spec, &result.objects, own).await,
                     );
                 });
@@ -195,7 +199,7 @@ impl ReusableResults {
     /// Makes a reused root's objects into outputs. Users fetch a job's result by handle alone,
     /// which need not be possible for an inner task's result.
     async fn make_outputs(&self, user: &str, stored: &mut StoredResult, held: HoldEpoch) {
-        let StoredResult::Hit(result, _) = stored else { return };
+        let StoredResult::Hit(result, is_private) = stored else { return };
         let scratch = self.store.scratch();
         scratch.set_lender(Lender::Holds(held));
         let make = async {
@@ -204,14 +208,18 @@ impl ReusableResults {
             payer.charge_outputs(&objects).await.map(|()| objects)
         };
         let objects = timeout(MAKE_OUTPUTS_WITHIN, make).await.ok().and_then(Result::ok);
-        *stored = with_objects(result, objects);
+        *stored = with_objects(result, *is_private, objects);
     }
 }
 
-fn with_objects(result: &Payload, objects: Option<Vec<kiln_types::Object>>) -> StoredResult {
+fn with_objects(
+    result: &Payload,
+    is_private: bool,
+    objects: Option<Vec<kiln_types::Object>>,
+) -> StoredResult {
     objects.map_or(StoredResult::Miss, |objects| {
         let value = result.value.clone();
-        StoredResult::Hit(Arc::new(Payload { value, objects, tasks: Vec::new() }), false)
+        StoredResult::Hit(Arc::new(Payload { value, objects, tasks: Vec::new() }), is_private)
     })
 }
 
@@ -219,9 +227,11 @@ fn result_key(spec: SpecHash) -> Key {
     Key(blake3::derive_key("kiln 2027-01 result", &spec.0))
 }
 
-fn entry(spec: SpecHash, result: &Payload) -> KvEntry {
-    let value = Entry::encode(result).into();
-    KvEntry { key: result_key(spec), id: 0, value }
+/// Each user's private result has a place of its own under the key, beside any that is shared.
+fn entry(user: &str, accepted: &AcceptedResult) -> KvEntry {
+    let owner = accepted.is_private.then_some(user);
+    let value = Entry::encode(&accepted.result, owner).into();
+    KvEntry { key: result_key(accepted.spec.reuse_key()), id: owner.map_or(0, user_id), value }
 }
 
 #[test]

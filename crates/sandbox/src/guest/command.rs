@@ -57,7 +57,14 @@ async fn call(
         }
     };
     let (memory, guest) = memory.data_and_store_mut(&mut caller);
-    guest.call_wasi(memory, function, args).await
+    let errno = guest.call_wasi(memory, function, args).await;
+    // A write reads the clock too, but the program learns that time only if it asks for a file's.
+    let may_tell_time = matches!(
+        kiln_wasi::FUNCTIONS[function as usize].name,
+        "clock_time_get" | "fd_filestat_get" | "path_filestat_get"
+    );
+    guest.wasi.may_know_time |= guest.wasi.has_seen_time && may_tell_time;
+    errno
 }
 
 pub(super) async fn run(
@@ -83,7 +90,9 @@ pub(super) async fn run(
         },
     };
     // A failure that may have come of a deadline is not reused, or it would never pass again.
-    if code.is_some_and(|code| code != 0) && guest.wasi.has_seen_time {
+    let may_be_late = code.is_some_and(|code| code != 0) && guest.wasi.has_seen_time;
+    let may_differ = guest.wasi.may_know_time || guest.randomness.has_drawn();
+    if may_be_late || may_differ && guest.wasi.must_be_fresh {
         guest.host.taint();
     }
     guest.checkpoint.pass().await?;
@@ -118,6 +127,10 @@ impl Guest {
         self.handles.receive_args(&spec.args)?;
         args.insert(0, spec.entrypoint.clone());
         args.extend(self.strings(settings.more_args).await?);
+        let known = kiln_command::Known::wasi_command(&spec.entrypoint, &args[1..]);
+        self.randomness.is_harmless = known.is_some_and(|it| it.is_compile());
+        self.wasi.must_be_fresh =
+            self.host.task().is_root() && !self.randomness.is_harmless && !settings.repeats_luck;
         env.extend(self.strings(settings.more_env).await?);
         for (path, index) in &mounts {
             check_mount(path, spec.args.objects[*index as usize].handle)

@@ -2,9 +2,10 @@
 //!
 //! Every attempt at a task draws the same bytes, so that a restarted parent spawns the same
 //! children. Tasks with other arguments draw other bytes, so that the ids which they make differ.
+//! The bytes derive from their job's secret, and a result that may hold them stays with its user.
 
 use blake3::OutputReader;
-use kiln_types::{Cap, Rules, Spec};
+use kiln_types::{Cap, JobSecret, Rules, Spec};
 use serde::Serialize;
 use wasmtime::Result;
 
@@ -15,10 +16,18 @@ pub(super) struct Randomness {
     hash_seeding: HashSeeding,
     /// Made at the first draw, other than the one for hash tables.
     stream: Option<OutputReader>,
+    /// Whether it is a program, such as a compiler, whose result is known to owe nothing to chance.
+    pub(super) is_harmless: bool,
 }
 
-/// Runtimes draw bytes for their hash tables whether or not the program wants any. Only a guest
-/// that points that draw out can have every other count as depending on all its arguments.
+impl Randomness {
+    pub(super) fn has_drawn(&self) -> bool {
+        self.stream.is_some()
+    }
+}
+
+/// Runtimes draw bytes for their hash tables whether or not the program wants any. A guest that
+/// points that draw out loses no reuse by it.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 enum HashSeeding {
     #[default]
@@ -56,21 +65,31 @@ impl Guest {
         {
             return stream;
         }
-        if !self.may_share_result() {
-            return stream(&self.host.task());
+        match self.may_share_result() {
+            true => self.secret_stream(&self.spec.reuse_key()),
+            false => self.secret_stream(&self.host.task()),
         }
-        stream(&self.spec.reuse_key())
     }
 
-    /// Records what a result depends on through the bytes that were drawn for it.
-    ///
-    /// Nearly every tool draws, for a table or a temporary file's name. If it has read some input, that
-    /// is taken to be what any id is for. If not, the id can only be for what it was given.
+    /// A job that began before format 11 has no secret, and must go on drawing what it drew then.
+    fn secret_stream(&self, source: &impl Serialize) -> OutputReader {
+        match self.host.job_secret() {
+            secret if secret == JobSecret::default() => stream(source),
+            secret => stream(&(secret, source)),
+        }
+    }
+
+    /// Limits a result's reuse by the bytes that were drawn for it.
     pub(super) fn settle_draws(&mut self) {
-        let is_announced = self.randomness.hash_seeding == HashSeeding::Done;
-        if self.randomness.stream.is_some() && (is_announced || !self.handles.objects.has_read()) {
+        if self.randomness.has_drawn() && !self.randomness.is_harmless {
+            // They may be a key, or an id for any part of its arguments.
+            self.host.keep_private();
             let arguments = 0..self.spec.args.objects.len() as u32;
             arguments.for_each(|id| self.handles.objects.observe_whole(id));
+            // Nobody has asked for these to be repeated, or else anybody could compute them.
+            if !self.may_share_result() || self.host.job_secret() == JobSecret::default() {
+                self.host.taint();
+            }
         }
         // It or a descendant may have drawn by `stream_of_format_7`.
         if self.host.job_rules() == Rules::Format8 && self.spec.caps.allows(Cap::Spawn) {

@@ -32,6 +32,9 @@ pub(super) struct Wasi {
     has_dropped_output: bool,
     /// Whether it has read a real clock.
     pub(super) has_seen_time: bool,
+    pub(super) may_know_time: bool,
+    /// Whether it is a command that is run by itself, whose user expects today's date and new random bytes.
+    pub(super) must_be_fresh: bool,
     unfinished: Option<Box<UnfinishedLines>>,
 }
 

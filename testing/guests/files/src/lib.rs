@@ -38,6 +38,13 @@ async fn draw(_sources: Tree, wants_id: bool) -> (u64, u64) {
     (order, u128::from_le_bytes(id) as u64)
 }
 
+/// Gets an id for what it is given from a child that is given nothing of that.
+#[cfg(target_family = "wasm")]
+#[kiln::task(caps(spawn), cache)]
+async fn draw_in_child(_asset: Tree, sources: Tree, is_cached: Option<bool>) -> Result<u64> {
+    Ok(draw(sources, true).cache(is_cached.unwrap_or(true)).await?.1)
+}
+
 /// Fills a map of `ahash`, which seeds itself. It reads nothing.
 #[kiln::task(cache)]
 async fn count_with_ahash(_sources: Tree, words: Vec<String>) -> usize {

@@ -76,10 +76,10 @@ fn a_cold_node_fetches_the_files_that_the_last_run_found_before_they_are_asked_f
     });
     farm.cluster.up();
     let script = "cd /data; cat */read >/dev/null; sleep $(cat seconds); ls */found";
-    farm.printed(&[&first], script);
+    farm.printed(&["--cache", &first], script);
     farm.await_records();
     let before_bytes = total(&farm.cluster, "unread_bytes");
-    let _sleeping = farm.sh(&[&second], script);
+    let _sleeping = farm.sh(&["--cache", &second], script);
     wait_until("they are fetched", || {
         total(&farm.cluster, "unread_bytes") >= before_bytes + 1_500_000
     });
@@ -141,4 +141,15 @@ fn a_script_that_compares_one_file_with_many_sees_their_real_order() {
     let answer = farm.printed(&[], script);
     assert_ne!(answer, "stale", "an older source was taken for a newer one");
     assert_eq!(answer, "fresh");
+}
+
+#[test]
+fn a_command_that_may_draw_a_key_is_reused_only_on_request_and_never_by_another_user() {
+    let farm = Farm::start("--nodes 1");
+    let is_reused = |flags: &[&str]| farm.reused_and_printed(flags, "head -c0 /dev/urandom").0;
+    assert_eq!([&[], &[]].map(|it: &[&str; 0]| is_reused(it)), [false, false]);
+    let users = ["ada", "ada", "bob"];
+    assert_eq!(users.map(|it| is_reused(&["--cache", "--user", it])), [false, true, false]);
+    let plain = users.map(|it| farm.reused_and_printed(&["--user", it], "echo 1").0);
+    assert_eq!(plain, [false, true, true]);
 }

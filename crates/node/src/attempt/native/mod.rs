@@ -11,7 +11,7 @@ mod source;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use kiln_command::KeptStreams;
+use kiln_command::{KeptStreams, Known};
 use kiln_native::{Command, Control, Ending, Error, Limit, Limits, Output, Runner};
 use kiln_observation::Recorder;
 use kiln_sandbox::{Host, HostError};
@@ -91,6 +91,10 @@ async fn result(
     let mut recorder = Recorder::new(&spec.args.objects, host.is_recording());
     host.attempt.reserve_memory().await?;
     let command = setup::command(host, spec, &mut recorder).await?;
+    // Its draws from the kernel cannot be seen, so it may have made a key.
+    if !Known::command(&command.args).is_some_and(|it| it.is_repeatable()) {
+        host.keep_private();
+    }
     let output = run(runner, host, &command, recorder).await?;
     let fits = outputs::check_size(&output, spec.options.limits.write_bytes);
     let code = fits.and_then(|()| exit_code(&output, &command.limits)).map_err(|failure| {

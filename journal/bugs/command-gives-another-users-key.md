@@ -1,0 +1,13 @@
+# A command gave another user's key, and an old date
+
+**Found by** independent testing of commands. The manual had called it an assumption.
+
+**How it showed.** One user read `/dev/urandom` with `kiln exec`. A second ran the same command and got the same bytes. `date` gave the time of the first run.
+
+**Cause.** Every command was reused, by anybody, whatever it had seen of the clock or of chance.
+
+**Fix.** A node [marks a result private](../randomness.md#keys) if its guest drew bytes. It cannot see a native program's draws, so it marks all but the programs that Kiln knows. `kiln exec` reuses such a result, or one that read the clock, only with `--cache`.
+
+**Cost.** Under `kiln exec`, scripts and most Go, Python and Rust tools run every time. Results of unknown native programs are not shared between users.
+
+**Tests.** `crates/cli/tests/cluster/randomness.rs`, and `a_command_that_may_draw_a_key_*`.
