@@ -153,7 +153,12 @@ impl Departure<'_> {
         };
         let is_back = staying.iter().any(|it| self.nodes.contains(&it.node.id));
         let undrained = is_back.then(|| "the nodes to be draining".into());
-        survey.shards().filter_map(describe).chain(undrained).chain(evidence.missing_keepers()).collect()
+        survey
+            .shards()
+            .filter_map(describe)
+            .chain(undrained)
+            .chain(evidence.missing_keepers())
+            .collect()
     }
 
     /// If a node `may_not_have_reported`, it may have the second copy of any pack with one holder.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kiln_types::{Cap, Manifest, Payload, Spec};
+use kiln_types::{Cap, Manifest, ObjectKind, Payload, Spec};
 
 use crate::kv_values::encode;
 
@@ -54,13 +54,16 @@ impl Entry {
                 "path_filestat_get",
                 "fd_readdir",
             ]);
-        !is_outdated && !may_meet_links && !spec.caps.allows(Cap::Spawn)
+        // Format 10 left a user's file out of listings if it had the name of the table of hard links.
+        let may_have_listed = self.rules == 3
+            && spec.args.objects.iter().any(|it| it.handle.kind == ObjectKind::Tree);
+        !is_outdated && !may_meet_links && !may_have_listed && !spec.caps.allows(Cap::Spawn)
     }
 }
 
 #[test]
 fn a_result_of_an_earlier_format_is_kept_only_if_its_task_could_see_nothing_that_has_changed() {
-    use kiln_types::{Caps, Handle, ObjectKind};
+    use kiln_types::{Caps, Handle};
 
     let result = Payload { value: vec![7].into(), ..Payload::default() };
     let is_current = |value: Vec<u8>| Entry::decode(&value).unwrap().has_current_rules();
@@ -85,5 +88,8 @@ fn a_result_of_an_earlier_format_is_kept_only_if_its_task_could_see_nothing_that
         manifests.map(|it| of_format_10.outlives_its_rules(&leaf, &it)),
         [true, false, false]
     );
+    let mut lister = leaf.clone();
+    lister.args.objects.push(Handle { kind: ObjectKind::Tree, ..leaf.module.handle }.into());
+    assert!(!of_format_10.outlives_its_rules(&lister, &task));
     assert!(!is_kept(&Spec { caps: Caps::all(), ..leaf }, &task, "fd_write"));
 }
