@@ -187,13 +187,13 @@ impl<'a> Folders<'a> {
             for (name, item) in entries {
                 let path = prefix.clone() + &name;
                 match (self.names(&path)?, item) {
-                    (Some(names), Item::Folder(inner)) => {
-                        changes.enter(&names, stamp);
-                        to_list.push((path + "/", inner));
-                    }
-                    (None, Item::Folder(inner)) => {
-                        let prefix = path + "/";
+                    (names, Item::Folder(inner)) => {
+                        let prefix = format!("{path}/");
+                        // A folder on the way to a mount is no change to the folder around it.
                         if self.sent.keys().any(|sent| sent.starts_with(&prefix)) {
+                            to_list.push((prefix, inner));
+                        } else if let Some(names) = names {
+                            changes.enter(&names, stamp);
                             to_list.push((prefix, inner));
                         }
                     }
