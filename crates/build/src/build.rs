@@ -1,7 +1,7 @@
 //! The loop of a build: see what is stale, run what can run, and look again.
 
 use std::{
-    fs::{File, TryLockError},
+    fs::{self, File, TryLockError},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -24,7 +24,7 @@ use crate::{
     paths::{self, Mapping},
     project::{Project, Step},
     shown::capture::{self, Moment},
-    stale::Survey,
+    stale::{Dues, Survey},
 };
 
 /// Ninja gives up after as many.
@@ -76,6 +76,7 @@ pub struct Build<'a> {
     /// Whether every step runs on this machine, and is judged only as Ninja would judge it.
     pub(crate) is_all_here: bool,
     pub(crate) fates: AHashMap<EdgeId, Fate>,
+    pub(crate) dues: Dues,
     /// The steps that came back from the cluster to run here.
     pub(crate) returned: AHashMap<EdgeId, Returned>,
     /// Whether one of them had failed there. Thousands may, so later jobs do not stop at a failure.
@@ -128,6 +129,7 @@ impl<'a> Build<'a> {
             may_guess: true,
             is_all_here: true,
             fates: AHashMap::new(),
+            dues: Dues::default(),
             returned: AHashMap::new(),
             doubts_failures: false,
             retried: AHashSet::new(),
@@ -176,20 +178,21 @@ impl<'a> Build<'a> {
         let file = canonical(&self.options.file);
         for _ in 0..MAX_REGENERATIONS {
             let manifest = &self.project.manifest;
-            let target = manifest.find(&file).and_then(|it| Some((it, manifest.producer(it)?)));
-            let Some((target, maker)) = target else { return Ok(true) };
-            let time_ns = self.project.modified_ns(&file);
+            let target = manifest.find(&file).filter(|&it| manifest.producer(it).is_some());
+            let Some(target) = target else { return Ok(true) };
+            let times_ns = self.project.build_files_ns();
             self.make(&[target], async || Err(Error::Cluster(kiln_client::Error::NotConfigured)))
                 .await?;
-            let restats = self.project.step(maker).is_some_and(|it| it.command.restat);
-            let has_run = std::mem::take(&mut self.fates).contains_key(&maker);
-            self.counts = Counts::default();
-            if !has_run || restats && self.project.modified_ns(&file) == time_ns {
-                return Ok(true);
-            } else if self.options.is_dry_run {
-                return Ok(false);
+            let is_remade = self.dues.is_renewed(target);
+            (self.fates, self.dues, self.end_counts, self.counts) = Default::default();
+            if self.options.is_dry_run {
+                return Ok(!is_remade);
+            } else if is_remade || self.project.build_files_ns() != times_ns {
+                self.project = Project::read(&self.project.folder, &file)?;
             }
-            self.project = Project::read(&self.project.folder, &file)?;
+            if !is_remade {
+                return Ok(true);
+            }
         }
         Err(Error::Refused(format!(
             "{file} is still stale after {MAX_REGENERATIONS} tries; is one of its inputs dated in the future?"
@@ -202,10 +205,14 @@ impl<'a> Build<'a> {
         connect: impl AsyncFn() -> Result<Client, E>,
     ) -> Result<(), E> {
         let mut lock = self.lock().await?;
-        let mut logs = Logs::load(&self.project.log_folder())?;
+        let log_folder = self.project.log_folder();
+        if !self.options.is_dry_run {
+            fs::create_dir_all(&log_folder).at(&log_folder)?;
+        }
+        let mut logs = Logs::load(&log_folder)?;
         loop {
             let survey = self.survey(targets, &logs)?;
-            self.take_stock(&survey, &mut logs)?;
+            self.take_stock(&survey);
             let (here, for_cluster) = self.runnable(&survey);
             if self.interrupt.is_cancelled() {
                 return Err(Error::Interrupted.into());
@@ -222,33 +229,35 @@ impl<'a> Build<'a> {
                 self.save_memory();
                 outcome?;
             } else {
+                let due = Vec::from_iter(here.iter().map(|&it| (it, self.is_due(&survey, it))));
                 // A step may itself build in this folder, as `meson test` does.
                 drop(lock);
                 let ended = self.run_here(&here).await;
                 lock = self.lock().await?;
-                logs = Logs::load(&self.project.log_folder())?;
+                logs = Logs::load(&log_folder)?;
+                let succeeded = ended.iter().filter(|it| it.1.is_some()).map(|it| it.0);
+                let succeeded = AHashSet::from_iter(succeeded);
+                for (id, was_due) in due.into_iter().filter(|it| succeeded.contains(&it.0)) {
+                    self.pass_on(&survey, id, was_due);
+                }
                 self.record_here(ended, &mut logs)?;
                 self.save_memory();
             }
         }
     }
 
-    /// Updates the counts, and tells Ninja of the steps whose inputs changed as they ran.
-    fn take_stock(&mut self, survey: &Survey, logs: &mut Logs) -> Result<()> {
+    /// Updates the counts.
+    fn take_stock(&mut self, survey: &Survey) {
         let (mut steps, mut stale_count) = (0, 0);
         for step in survey.order.iter().filter_map(|&it| self.project.step(it)) {
             let (status, has_ended) = (survey.status(step.id), self.fates.contains_key(&step.id));
             steps += 1;
             stale_count += usize::from(status.is_stale && !has_ended);
-            if status.is_disproved && has_ended {
-                logs.disown(step)?;
-            }
         }
         let ran = self.fates.len() - self.count(Fate::Reused);
         let reused = usize::saturating_sub(steps, ran + stale_count);
         self.counts = Counts { steps, ran, reused, ..self.counts };
         self.total = self.fates.len() + stale_count;
-        Ok(())
     }
 
     /// The steps that can run on this machine now, and the edges that wait for no such step. Edges
@@ -271,6 +280,8 @@ impl<'a> Build<'a> {
             let step = self.project.step(id).filter(|_| survey.status(id).is_stale);
             if self.fates.get(&id) == Some(&Fate::Failed)
                 || blocked.contains(&id)
+                || self.project.awaits_dyndep(id)
+                || survey.status(id).lacks_source
                 || self.project.before(id).any(|it| blocked.contains(&it))
                 || survey.status(id).waits && step.is_some_and(|it| self.goes_by_times(it))
             {
@@ -300,6 +311,9 @@ impl<'a> Build<'a> {
     fn pretend(&mut self, survey: &Survey) {
         for id in survey.unsettled().filter(|&it| survey.status(it).is_stale) {
             self.report(id, Fate::Ran, &[], &[]);
+            if let Some(step) = self.project.step(id).filter(|it| !it.command.restat) {
+                self.dues.renew(&self.project, step.edge.outputs().into());
+            }
         }
     }
 

@@ -21,7 +21,7 @@ use crate::{
     logs::Logs,
     paths::{self, Resolver},
     project::{Step, timed_inputs},
-    record::{InputTimes, Success},
+    record::{InputTimes, Success, caught_up_ns},
 };
 
 /// How long a command has to end by itself once the build is interrupted.
@@ -52,6 +52,7 @@ struct Started {
     time_ns: i64,
     /// An input that is newer than this was changed after the step began.
     limit_ns: i64,
+    outputs_ns: Vec<Option<i64>>,
 }
 
 impl Build<'_> {
@@ -94,7 +95,9 @@ impl Build<'_> {
         let step = self.project.step(id)?;
         let newest_ns = InputTimes::default().newest_ns(&self.project, step, &[]);
         let time_ns = just_now_ns();
-        let started = Started { id, at: Instant::now(), time_ns, limit_ns: newest_ns.max(time_ns) };
+        let outputs_ns = step.outputs().map(|it| self.project.modified_ns(it)).collect();
+        let limit_ns = caught_up_ns(time_ns, newest_ns);
+        let started = Started { id, at: Instant::now(), time_ns, limit_ns, outputs_ns };
         let (command, interrupt) = (self.prepare(step), self.interrupt.clone());
         Some(async move { (started, async { run(command?, is_console, interrupt).await }.await) })
     }
@@ -141,18 +144,30 @@ impl Build<'_> {
         match &success {
             Ok(_) if step.edge.is_console() => {}
             Ok(_) => self.report(started.id, Fate::Ran, &messages, &[]),
-            Err(_) if self.interrupt.is_cancelled() => {}
+            Err(_) if self.interrupt.is_cancelled() => self.clean_up(step, started),
             Err(error) => self.report(started.id, Fate::Failed, &messages, &[error.to_string()]),
         }
         success.ok()
+    }
+
+    /// Like Ninja, removes the outputs that an interrupted step had begun to write.
+    fn clean_up(&self, step: Step, started: &Started) {
+        let outputs = step.outputs().zip(&started.outputs_ns);
+        let changed = outputs.filter(|it| self.project.modified_ns(it.0) != *it.1).map(|it| it.0);
+        for path in changed.chain(step.command.depfile.as_deref()) {
+            _ = fs::remove_file(self.project.absolute(path));
+        }
     }
 
     fn success(&self, step: Step, started: &Started, messages: &mut Vec<u8>) -> Result<Success> {
         let (project, command) = (&self.project, step.command);
         let discovered = self.consume_lists(step, messages)?;
         // A generator rewrites some of its own inputs.
-        let limit_ns = if command.generator { i64::MAX } else { started.limit_ns };
-        let inputs_ns = InputTimes::default().newest_ns(project, step, &discovered).min(limit_ns);
+        let newest_ns = InputTimes::default().newest_ns(project, step, &discovered);
+        let inputs_ns = match command.generator {
+            true => caught_up_ns(just_now_ns(), newest_ns),
+            false => started.limit_ns,
+        };
         Ok(Success { duration: started.at.elapsed(), inputs_ns, discovered })
     }
 

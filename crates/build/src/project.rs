@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use ahash::AHashSet;
+use ahash::{AHashMap, AHashSet};
 use kiln_ninja::{Command, Depfile, Edge, EdgeId, Manifest, PathId};
 use rayon::prelude::*;
 
@@ -22,6 +22,8 @@ pub struct Project {
     /// That of each edge, unless it is phony.
     commands: Vec<Option<Command>>,
     applied_dyndeps: AHashSet<PathId>,
+    /// The outputs of the phony edges that stand for each path.
+    phonies: AHashMap<PathId, Vec<PathId>>,
 }
 
 /// An edge that has a command.
@@ -48,7 +50,11 @@ impl Project {
             |id| (!manifest.edge(id).is_phony()).then(|| manifest.command(id)).transpose();
         let ids = Vec::from_iter(manifest.edge_ids());
         let commands = ids.into_par_iter().map(command).collect::<Result<_, _>>()?;
-        Ok(Self { folder, manifest, commands, applied_dyndeps: AHashSet::new() })
+        let mut phonies = AHashMap::<_, Vec<_>>::new();
+        for edge in manifest.edges().iter().filter(|it| it.is_phony()) {
+            timed_inputs(edge).for_each(|it| phonies.entry(it).or_default().extend(edge.outputs()));
+        }
+        Ok(Self { folder, manifest, commands, applied_dyndeps: AHashSet::new(), phonies })
     }
 
     pub fn step(&self, id: EdgeId) -> Option<Step<'_>> {
@@ -64,6 +70,31 @@ impl Project {
     /// The edges that make the inputs of this one.
     pub fn before(&self, id: EdgeId) -> impl Iterator<Item = EdgeId> {
         self.manifest.edge(id).inputs().iter().filter_map(|&it| self.manifest.producer(it))
+    }
+
+    /// Adds these paths to `set`, and the outputs of the phony edges that stand for them.
+    pub fn add_with_phonies(&self, set: &mut AHashSet<PathId>, mut paths: Vec<PathId>) {
+        while let Some(path) = paths.pop() {
+            if set.insert(path) {
+                paths.extend(self.phonies.get(&path).into_iter().flatten());
+            }
+        }
+    }
+
+    /// An edge's [`timed_inputs`], with those of the phony edges that make them.
+    pub fn inputs_behind_phonies(&self, edge: &Edge) -> AHashSet<PathId> {
+        let (mut found, mut unvisited) = (AHashSet::new(), vec![edge]);
+        while let Some(edge) = unvisited.pop() {
+            let inputs = timed_inputs(edge).filter(|&it| found.insert(it));
+            let makers = inputs.filter_map(|it| self.manifest.producer(it));
+            unvisited.extend(makers.map(|it| self.manifest.edge(it)).filter(|it| it.is_phony()));
+        }
+        found
+    }
+
+    /// Whether an edge may have more inputs and outputs, in a file that has yet to be read.
+    pub fn awaits_dyndep(&self, id: EdgeId) -> bool {
+        self.manifest.edge(id).dyndep().is_some_and(|it| !self.applied_dyndeps.contains(&it))
     }
 
     /// An edge, and all that it follows.
@@ -90,17 +121,23 @@ impl Project {
         modified_ns(self.absolute(path))
     }
 
+    /// The times of the build file and of all that it includes.
+    pub fn build_files_ns(&self) -> Vec<Option<i64>> {
+        self.manifest.files().iter().map(|it| self.modified_ns(it)).collect()
+    }
+
     pub fn log_folder(&self) -> PathBuf {
         self.absolute(self.manifest.builddir().unwrap_or_default()).into()
     }
 
     /// Adds what a dyndep file says to the graph. Returns false if that was done before.
-    pub fn apply_dyndep(&mut self, file: PathId, users: &[EdgeId]) -> Result<bool> {
+    pub fn apply_dyndep(&mut self, file: PathId) -> Result<bool> {
         if !self.applied_dyndeps.insert(file) {
             return Ok(false);
         }
         let path = self.absolute(self.manifest.path(file));
         self.manifest.apply_dyndep(file, &fs::read(&path).at(&path)?)?;
+        let users = self.manifest.dyndep_users(file);
         for &id in users.iter().filter(|it| !self.manifest.edge(**it).is_phony()) {
             self.commands[id.index()] = Some(self.manifest.command(id)?);
         }

@@ -1,6 +1,6 @@
 //! Notes how a step ended: for the user, for Ninja, and for Kiln's next build.
 
-use std::{fs, time::Duration};
+use std::{fs, ops::RangeInclusive, time::Duration};
 
 use ahash::AHashMap;
 use kiln_ninja::{Deps, EdgeId, PathId, canonical};
@@ -15,6 +15,13 @@ use crate::{
 };
 
 const MSVC_PREFIX: &str = "Note: including file: ";
+/// A file server's clock may be this far ahead of ours.
+const MAX_LEAD_NS: i64 = 2_000_000_000;
+
+/// The present, or an input's time if that is only a little later.
+pub fn caught_up_ns(now_ns: i64, input_ns: i64) -> i64 {
+    if input_ns < now_ns + MAX_LEAD_NS { now_ns.max(input_ns) } else { now_ns }
+}
 
 /// The times of inputs, each of which is read once. An input is not asked about until it is made.
 #[derive(Default)]
@@ -58,10 +65,31 @@ impl InputTimes {
     }
 }
 
+/// The time up to which a step on the cluster is known to have seen its inputs. `span_ns` goes from
+/// when the folders were sent to its newest input. Of the files that were written in between, it
+/// saw only those that its job made.
+pub fn vouched_ns(
+    project: &Project,
+    step: Step,
+    discovered: &[String],
+    span_ns: RangeInclusive<i64>,
+    mut is_made: impl FnMut(&str) -> bool,
+) -> i64 {
+    let (sent_ns, newest_ns) = span_ns.into_inner();
+    if newest_ns <= sent_ns {
+        return sent_ns;
+    }
+    let declared = project.inputs_behind_phonies(step.edge);
+    let declared = declared.iter().map(|&it| project.manifest.path(it));
+    let edited_ns = |path| project.modified_ns(path).filter(|&it| it > sent_ns && !is_made(path));
+    let inputs = declared.chain(discovered.iter().map(String::as_str));
+    inputs.filter_map(edited_ns).map(|it| it - 1).fold(newest_ns, i64::min)
+}
+
 /// What Ninja's logs hold of a success.
 pub struct Success {
     pub duration: Duration,
-    /// The time of the newest input that the outputs were made from.
+    /// The outputs were made from no input that is newer than this.
     pub inputs_ns: i64,
     pub discovered: Vec<String>,
 }
@@ -70,7 +98,9 @@ impl Logs {
     /// Makes Ninja take a step for stale, whatever the times of its outputs.
     pub fn disown(&mut self, step: Step) -> Result<()> {
         for output in step.outputs() {
-            if self.commands.get(output).is_some_and(|it| *it != Entry::default()) {
+            // A generator's output needs no entry to count as fresh.
+            let entry = self.commands.get(output);
+            if entry.map_or(step.command.generator, |it| *it != Entry::default()) {
                 self.commands.add(output, Entry::default())?;
             }
         }

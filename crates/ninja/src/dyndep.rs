@@ -113,7 +113,7 @@ impl Manifest {
             }
             self.amend(edge, &dyndep).map_err(error)?;
         }
-        let mut users = self.dyndep_users.get(&file).into_iter().flatten();
+        let mut users = self.dyndep_users(file).iter();
         let Some(&omitted) = users.find(|edge| !amended.contains(edge)) else { return Ok(()) };
         let output = self.path(self.edge(omitted).outputs[0]);
         let message = format!("'{output}' not mentioned in its dyndep file '{name}'");
@@ -128,14 +128,25 @@ impl Manifest {
                 self.edges[id.index()].outputs.push(output);
             }
         }
-        let mut known = HashSet::<_>::from_iter(self.edge(id).implicit_inputs().iter().copied());
-        let inputs = dyndep.inputs.iter().map(|input| self.intern(input));
-        let inputs = Vec::from_iter(inputs.filter(|&input| known.insert(input)));
+        let inputs = Vec::from_iter(dyndep.inputs.iter().map(|input| self.intern(input)));
+        self.add_implicit_inputs(id, inputs);
+        self.edges[id.index()].restats_by_dyndep |= dyndep.restat;
+        Ok(())
+    }
+
+    /// The edges that name `file` as their dyndep file.
+    pub fn dyndep_users(&self, file: PathId) -> &[EdgeId] {
+        self.dyndep_users.get(&file).map_or(&[], Vec::as_slice)
+    }
+
+    /// Gives an edge the inputs that a dyndep file or a depfile names. Returns whether any is new.
+    pub fn add_implicit_inputs(&mut self, id: EdgeId, mut inputs: Vec<PathId>) -> bool {
         let edge = &mut self.edges[id.index()];
         let end = edge.first_order_only;
+        let mut known = HashSet::<_>::from_iter(edge.inputs[..end].iter().copied());
+        inputs.retain(|&input| known.insert(input));
         edge.first_order_only += inputs.len();
         edge.inputs.splice(end..end, inputs);
-        edge.restats_by_dyndep |= dyndep.restat;
-        Ok(())
+        edge.first_order_only > end
     }
 }

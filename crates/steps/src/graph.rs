@@ -1,4 +1,4 @@
-//! Which steps may start: those that are wanted, wait for no other, and have room in their pool.
+//! Which steps may start: those that wait for no other, and have room in their pool.
 
 use std::{
     cmp::Reverse,
@@ -9,9 +9,8 @@ use crate::{Plan, Result};
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum State {
-    #[default]
-    Unwanted,
     /// It waits, is ready or runs.
+    #[default]
     Open,
     /// It has failed, but may yet run again.
     Held,
@@ -84,7 +83,7 @@ impl Graph {
             step.after.iter().for_each(|&earlier| graph.link(earlier as usize, index));
         }
         graph.rank(plan)?;
-        (0..plan.steps.len()).filter(|&it| !plan.steps[it].on_demand).for_each(|it| graph.want(it));
+        (0..plan.steps.len()).for_each(|it| graph.queue_if_ready(it));
         Ok(graph)
     }
 
@@ -151,7 +150,6 @@ impl Graph {
         }
         self.added.insert((earlier, later), link);
         self.link(earlier, later);
-        self.want(earlier);
         true
     }
 
@@ -214,7 +212,7 @@ impl Graph {
         let mut steps = Vec::from_iter(self.descendants_of_all(steps, Link::Turn).into_keys());
         steps.sort_unstable();
         let states = Vec::from_iter(steps.iter().map(|&it| (it, self.state(it))));
-        for &(step, _) in states.iter().filter(|it| it.1 != State::Unwanted) {
+        for &step in &steps {
             self.vertices[step].state = State::Open;
         }
         let is_void =
@@ -240,17 +238,6 @@ impl Graph {
 
     pub(crate) fn has_ready(&self) -> bool {
         !self.ready.is_empty()
-    }
-
-    fn want(&mut self, step: usize) {
-        let mut to_visit = vec![step];
-        while let Some(step) = to_visit.pop() {
-            if self.state(step) == State::Unwanted {
-                self.vertices[step].state = State::Open;
-                to_visit.extend(&self.vertices[step].after);
-                self.queue_if_ready(step);
-            }
-        }
     }
 
     fn queue_if_ready(&mut self, step: usize) {

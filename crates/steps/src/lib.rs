@@ -24,7 +24,7 @@ mod store;
 mod tests;
 
 pub use hard_links::HARD_LINKS;
-pub use plan::{Action, Amendment, Plan, Step, Times};
+pub use plan::{Action, Plan, Step, Times};
 pub use report::{News, Report, STEP_FAILED, digest};
 pub use run::{Ending, Exit, Run, Start};
 pub use store::{BlobId, Item, Store, TreeId};

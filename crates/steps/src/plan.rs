@@ -29,8 +29,6 @@ pub struct Step {
     pub outputs: Vec<String>,
     /// What it runs. A step with none only stands for those that it comes after.
     pub action: Option<Action>,
-    /// Whether it runs only if another step needs it, perhaps by an [`Amendment`].
-    pub on_demand: bool,
 }
 
 /// A step's command.
@@ -58,8 +56,6 @@ pub struct Action {
     pub memory_bytes: Option<u64>,
     /// About how many milliseconds it takes. The longest path through the graph starts first.
     pub cost: u64,
-    /// A file with an [`Amendment`] for this step, made by a step that it comes after.
-    pub amended_by: Option<String>,
 }
 
 /// Which times a command sees on the files in its folders.
@@ -79,17 +75,6 @@ impl Action {
     pub fn task_name(&self) -> &str {
         &self.name[self.name.ceil_char_boundary(self.name.len().saturating_sub(MAX_NAME_BYTES))..]
     }
-}
-
-/// More paths for a step, which were not known until another had run.
-#[derive(Clone, Debug, Default)]
-pub struct Amendment {
-    /// One of the step's [`outputs`](Step::outputs).
-    pub output: String,
-    /// More paths that it makes.
-    pub outputs: Vec<String>,
-    /// Paths that it reads. It comes after the steps that make them.
-    pub inputs: Vec<String>,
 }
 
 impl Plan {

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use crate::{Amendment, Result};
+use crate::Result;
 
 /// A [`Store`]'s number for a file's content.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +29,4 @@ pub trait Store {
     fn make_tree(&self, entries: Vec<(&str, Item)>) -> Result<TreeId>;
     /// Makes a file's content.
     fn make_blob(&self, bytes: &[u8]) -> Result<BlobId>;
-    /// Reads the amendments in a file, whose format is the build tool's. Errors call it `path`.
-    fn amendments(&self, path: &str, blob: BlobId) -> Result<Vec<Amendment>>;
 }

@@ -17,11 +17,9 @@ use crate::{
     fetch::{Change, Fetched},
     memory::FactId,
     paths::{self, Resolver},
-    record::Success,
+    record::{Success, caught_up_ns, vouched_ns},
 };
 
-/// An input that is dated further ahead than this does not pull the time of an output after it.
-const MAX_LEAD_NS: i64 = 2_000_000_000;
 /// What `visit` in `native/changes.rs` says of a result that no tree can hold.
 const UNSTORABLE: [&str; 2] = ["the command left a path that", "the command left a symlink that"];
 
@@ -254,11 +252,10 @@ impl Job<'_, '_> {
         let Some(step) = build.project.step(id) else { return Ok(()) };
         let discovered = build.consume_lists(step, messages)?;
         let inputs_ns = self.input_times.newest_ns(&build.project, step, &discovered);
-        let is_endless = self.survey.status(id).is_endless;
-        let now_ns = self.writer.latest_ns;
-        let time_ns = if inputs_ns < now_ns + MAX_LEAD_NS { now_ns.max(inputs_ns) } else { now_ns };
+        let is_due = build.is_due(self.survey, id);
+        let time_ns = caught_up_ns(self.writer.latest_ns, inputs_ns);
         for place in step.files().map(|it| self.resolver.place(it)) {
-            let is_old = is_endless && !dates.times_ns.contains_key(&place)
+            let is_old = is_due && !dates.times_ns.contains_key(&place)
                 || modified_ns(&place).is_some_and(|it| it < inputs_ns);
             let state = left.get(&place);
             let is_rewritten = matches!(state, Some(State::File { .. }));
@@ -266,17 +263,17 @@ impl Job<'_, '_> {
                 left.insert(place.clone(), build.disk.state(&place));
             }
             // The sandbox does not say whether a step touched a folder.
-            let is_touched =
-                left[&place] == State::Folder || is_rewritten && left[&place] != State::Missing;
-            if is_touched && is_old && !step.command.restat && !dates.chosen.contains(&place) {
+            let is_touched = left[&place] == State::Folder && !step.command.restat
+                || is_rewritten && left[&place] != State::Missing;
+            if is_touched && is_old && !dates.chosen.contains(&place) {
                 self.writer.touch(&place, time_ns).at(&place)?;
             }
         }
-        build.log_success(
-            step,
-            &Success { duration: finished.duration, inputs_ns, discovered },
-            self.logs,
-        )?;
+        let is_made = |path: &str| self.writer.changed.contains(&self.resolver.route(path).end);
+        let span_ns = self.sent_ns..=inputs_ns.min(time_ns);
+        let inputs_ns = vouched_ns(&build.project, step, &discovered, span_ns, is_made);
+        let success = Success { duration: finished.duration, inputs_ns, discovered };
+        build.log_success(step, &success, self.logs)?;
         if let Some(memory_bytes) = finished.memory_bytes {
             build.memory.memory_bytes.insert(step.name.into(), memory_bytes);
         }
@@ -286,19 +283,7 @@ impl Job<'_, '_> {
         let changed = AHashSet::from_iter(left.iter().map(place_of));
         saw.retain(|it| !changed.contains(&place_of(it)));
         build.remember(id, saw, left);
-        self.apply_dyndeps(id)
-    }
-
-    /// Reads the dyndep files that a step has made, as the job has.
-    fn apply_dyndeps(&mut self, id: EdgeId) -> Result<()> {
-        let project = &mut self.build.project;
-        for file in project.manifest.edge(id).outputs().to_vec() {
-            let Some(users) = self.dyndep_users.remove(&file) else { continue };
-            project.apply_dyndep(file, &users)?;
-            let mut makers = users.iter().flat_map(|&it| project.before(it));
-            self.is_outgrown |=
-                makers.any(|it| !self.survey.status(it).is_made() && !self.planned.contains(&it));
-        }
+        build.pass_on(self.survey, id, is_due);
         Ok(())
     }
 }

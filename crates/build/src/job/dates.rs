@@ -66,7 +66,12 @@ impl Job<'_, '_> {
         let is_new = |it: &Change| matches!(it, Change::File { staged: Some(_), .. });
         let new = fetched.changes.iter().filter(|it| is_new(&it.1)).map(|it| it.0.as_str());
         let new = AHashSet::from_iter(new);
-        let (is_repeat, steady) = (new.is_empty() && !self.is_due(id), self.steady_outputs(id));
+        let is_due = self.build.is_due(self.survey, id);
+        // What follows a step's first run must not be made stale by its second.
+        let has_news = !new.is_empty() && !self.build.fates.contains_key(&id);
+        let outputs = self.build.project.step(id).filter(|_| has_news).into_iter();
+        let outputs = outputs.flat_map(|it| it.outputs()).map(|it| self.resolver.place(it));
+        let outputs = AHashSet::from_iter(outputs);
         let (build, choice) = (&*self.build, &self.fetcher.shown.choice);
         let sent = |path: &str| {
             let place = build.mapping.inward(&format!("/{path}"));
@@ -75,10 +80,8 @@ impl Job<'_, '_> {
         for (path, time) in &rows {
             let Some(place) = sent(path).filter(|it| *it != build.project.folder) else { continue };
             let is_same = || !new.contains(&*place) && fs::exists(&place).unwrap_or(false);
-            let is_literal = matches!(time, LeftTime::Set { source: "", .. });
             let time_ns = match *time {
-                _ if !is_literal && steady.contains(&place) && is_same() => continue,
-                LeftTime::Written { .. } if is_repeat => continue,
+                _ if !is_due && !outputs.contains(&place) && is_same() => continue,
                 LeftTime::Written { rank } => first_ns + moment(rank) * MOMENT_NS,
                 LeftTime::Set { time_ns, source } => {
                     dates.chosen.insert(place.clone());
@@ -89,24 +92,5 @@ impl Job<'_, '_> {
             dates.times_ns.insert(place, time_ns);
         }
         dates
-    }
-
-    /// Whether Ninja would have run the step too.
-    fn is_due(&mut self, id: EdgeId) -> bool {
-        let (project, status) = (&self.build.project, self.survey.status(id));
-        let Some(step) = project.step(id) else { return false };
-        let logged_ns = self.logs.commands.get(step.name).map(|it| it.time_ns);
-        status.is_due
-            || status.is_endless
-            || logged_ns < Some(self.input_times.newest_ns(project, step, &[]))
-    }
-
-    /// The outputs that keep their times along with their bytes. A `restat` step is not shown its old
-    /// ones, and so writes what it might have left alone. What follows a step's first run must not
-    /// be made stale by its second.
-    fn steady_outputs(&mut self, id: EdgeId) -> AHashSet<String> {
-        let has_ended = self.build.fates.contains_key(&id);
-        let step = self.build.project.step(id).filter(|it| it.command.restat || has_ended);
-        step.into_iter().flat_map(|it| it.outputs()).map(|it| self.resolver.place(it)).collect()
     }
 }

@@ -12,14 +12,14 @@ mod order;
 mod plan;
 mod revise;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use ahash::{AHashMap, AHashSet};
 use futures::{StreamExt, stream::FuturesOrdered};
 use indexmap::IndexMap;
 use kiln_client::Client;
 use kiln_driver::{Finished, Follower};
-use kiln_ninja::{EdgeId, PathId};
+use kiln_ninja::EdgeId;
 
 use dates::DerivedTimes;
 pub use later::Delays;
@@ -68,13 +68,11 @@ struct Job<'a, 'b> {
     new_links: NewLinks,
     /// The paths that each file spells out, if it is one of the project's scripts.
     script_paths: AHashMap<FactId, Vec<String>>,
+    /// A file that is newer than this was written after the folders began to be read.
+    sent_ns: i64,
     input_times: InputTimes,
     derived_times: DerivedTimes,
     resolver: Resolver,
-    /// The steps that each dyndep file amends.
-    dyndep_users: BTreeMap<PathId, Vec<EdgeId>>,
-    /// Whether a dyndep file has asked for a step that is not in the plan.
-    is_outgrown: bool,
     /// Whether a step has looked at something that a guess left out, or left old.
     is_misguessed: bool,
     /// Whether the image may be the cause of that.
@@ -129,7 +127,6 @@ impl Build<'_> {
         let fetcher =
             Fetcher { client: client.clone(), shown, disk, mapping, staging, staged_count };
         let mut job = Job {
-            dyndep_users: self.dyndep_users(&edges),
             planned: edges.iter().copied().collect(),
             build: self,
             logs,
@@ -142,13 +139,13 @@ impl Build<'_> {
             new_links: NewLinks::default(),
             unread: AHashSet::new(),
             fetcher: fetcher.into(),
+            sent_ns: writer.latest_ns,
             writer,
             sightings: Sightings::default(),
             script_paths: AHashMap::new(),
             input_times: InputTimes::default(),
             derived_times: DerivedTimes::default(),
             resolver,
-            is_outgrown: false,
             is_misguessed: false,
             is_outdated: false,
         };
@@ -177,7 +174,7 @@ impl Job<'_, '_> {
         let (mut fetches, mut has_ended) = (FuturesOrdered::new(), false);
         let (interrupt, mut has_any) = (self.build.interrupt.clone(), false);
         let runs_on = self.build.doubts_failures;
-        while !(has_ended && fetches.is_empty() || self.is_outgrown || self.is_misguessed) {
+        while !(has_ended && fetches.is_empty() || self.is_misguessed) {
             tokio::select! {
                 biased;
                 () = interrupt.cancelled() => return Ok(has_ended),

@@ -76,13 +76,8 @@ impl Build<'_> {
                 after: BTreeSet::from_iter(after).into_iter().collect(),
                 outputs: self.outputs_of(id),
                 action: step.map(|it| self.action(it, survey, logs)),
-                on_demand: false,
             }
         });
-        let mut steps = Vec::from_iter(steps);
-        if steps.iter().flat_map(|it| &it.action).any(|it| it.amended_by.is_some()) {
-            steps.push(self.stand_in_for_rest(survey, &indexes));
-        }
         let mut variables = self.variables.clone();
         let path = environment::search_path(&shown.visible_path(&environment::local_path()));
         variables.entry("PATH".into()).or_insert(path);
@@ -96,24 +91,10 @@ impl Build<'_> {
                 .into_iter()
                 .map(|(name, it)| (name, self.mapping.outward(&it)))
                 .collect(),
-            steps,
+            steps: steps.collect(),
             pools: self.project.manifest.pools().iter().map(|it| it.depth).collect(),
             max_failures: self.failures_left().filter(|_| !self.doubts_failures).unwrap_or(0),
         }
-    }
-
-    /// A dyndep file may ask for any output. If it is none of the plan's, the job goes on as if it
-    /// had been made, until the client sees that and plans again.
-    fn stand_in_for_rest(
-        &self,
-        survey: &Survey,
-        planned: &AHashMap<EdgeId, u32>,
-    ) -> kiln_steps::Step {
-        let manifest = &self.project.manifest;
-        let is_there = |id| survey.status(id).is_made() && !manifest.edge(id).is_phony();
-        let rest = manifest.edge_ids().filter(|&it| !planned.contains_key(&it) && !is_there(it));
-        let outputs = rest.flat_map(|it| self.outputs_of(it)).collect();
-        kiln_steps::Step { outputs, on_demand: true, ..kiln_steps::Step::default() }
     }
 
     fn outputs_of(&self, id: EdgeId) -> Vec<String> {
@@ -127,10 +108,8 @@ impl Build<'_> {
     }
 
     fn action(&self, step: Step, survey: &Survey, logs: &Logs) -> Action {
-        let (manifest, command) = (&self.project.manifest, step.command);
+        let command = step.command;
         let outward = |text: &str| self.mapping.outward(text);
-        let is_unmade =
-            |it: &_| manifest.producer(*it).is_some_and(|it| !survey.status(it).is_settled());
         let response = command.response_file.iter();
         let prelude = if step.name.ends_with(".pch") || step.name.ends_with(".gch") {
             WITHOUT_HEADER_TIMES
@@ -150,7 +129,6 @@ impl Build<'_> {
             times: self.times_for(step),
             memory_bytes: self.memory.memory_bytes.get(step.name).copied(),
             cost: self.expected_ms(step, logs),
-            amended_by: step.edge.dyndep().filter(is_unmade).map(|it| outward(manifest.path(it))),
         }
     }
 

@@ -49,7 +49,7 @@ impl Job<'_, '_> {
     }
 
     pub(super) fn conclude(&mut self, has_ended: bool) -> Result<()> {
-        let has_gaps = self.is_misguessed || self.is_outgrown || self.order.has_void();
+        let has_gaps = self.is_misguessed || self.order.has_void();
         let has_stopped = self.build.count(Fate::Failed) > 0 || self.build.interrupt.is_cancelled();
         let is_whole = has_ended && !has_gaps && !has_stopped;
         if !has_stopped {

@@ -11,7 +11,7 @@ use crate::{
     disk::{Disk, State},
     memory::{FactId, Memory, PastStep},
     paths,
-    project::Project,
+    project::{Project, Step},
 };
 
 /// How what a step saw and left has fared, from the best to the worst.
@@ -34,7 +34,7 @@ pub struct Facts<'a> {
     /// Each edge's position in an order in which its inputs come first. Those that are not needed
     /// come last.
     positions: Vec<usize>,
-    /// The steps that left each place as it is now.
+    /// The steps that the targets need, and that left each place as it is now.
     writers: OnceLock<AHashMap<&'a str, Vec<EdgeId>>>,
 }
 
@@ -138,7 +138,8 @@ impl<'a> Facts<'a> {
     fn was_left_by(&self, place: &str, fits: impl Fn(EdgeId) -> bool) -> bool {
         let writers = self.writers.get_or_init(|| {
             let mut writers = AHashMap::<_, Vec<_>>::new();
-            for step in self.project.steps() {
+            let is_needed = |it: &Step| self.positions[it.id.index()] < usize::MAX;
+            for step in self.project.steps().filter(is_needed) {
                 let left =
                     self.memory.steps.get(step.name).into_iter().flat_map(|it| it.left.iter());
                 for fact in left.filter(|&it| self.holds[it as usize]) {

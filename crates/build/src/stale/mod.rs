@@ -1,12 +1,12 @@
 //! Finds the steps that may be stale, without scanning any folder or asking the cluster.
 
+mod due;
 mod facts;
 mod links;
 mod times;
 
-use std::collections::BTreeMap;
-
 use ahash::AHashSet;
+pub use due::Dues;
 use facts::{Facts, Verdict};
 use kiln_ninja::{EdgeId, PathId};
 pub use links::LinkedFile;
@@ -54,23 +54,20 @@ pub struct Status {
     may_change_nothing: bool,
     /// It comes after a stale step, if only in order.
     pub waits: bool,
-    /// Ninja would run it, even if nothing before it ran.
-    pub is_due: bool,
+    /// Ninja's rules find it stale, even if nothing before it runs.
+    pub is_old: bool,
+    /// The times of its outputs, if it is a `restat` step.
+    restat_ns: Vec<Option<i64>>,
     /// Ninja would run it in every build.
     pub is_endless: bool,
-    /// Something that it saw or left has changed.
-    pub is_disproved: bool,
+    /// One of its inputs is missing, and no edge is known to make it.
+    pub lacks_source: bool,
     generated_inputs: Vec<PathId>,
     /// The steps whose files it read last time, whatever the build file says.
     pub suppliers: Vec<EdgeId>,
 }
 
 impl Status {
-    /// Whether its outputs are known to be up to date.
-    pub fn is_made(&self) -> bool {
-        self.is_needed && self.is_settled()
-    }
-
     fn expect(&mut self, runs: Prospect) {
         self.runs = self.runs.max(runs);
         self.is_stale = self.runs != Prospect::No;
@@ -129,26 +126,29 @@ impl Build<'_> {
             targets
                 .extend(survey.statuses.iter().flat_map(|it| &it.generated_inputs).filter(is_new));
             let mut has_grown = targets.len() > survey.targets.len();
-            for (file, users) in self.dyndep_users(&survey.order) {
-                let maker = self.project.manifest.producer(file);
-                if maker.is_none_or(|it| survey.status(it).is_settled()) {
-                    has_grown |= self.project.apply_dyndep(file, &users)?;
-                }
+            for &id in &survey.order {
+                has_grown |= self.complete_edge(id, &survey)?;
             }
             if !has_grown {
+                self.dues.take_in(&self.project, &survey);
                 return Ok(survey);
             }
         }
     }
 
-    pub(crate) fn dyndep_users(&self, edges: &[EdgeId]) -> BTreeMap<PathId, Vec<EdgeId>> {
-        let mut users = BTreeMap::<_, Vec<_>>::new();
-        for &id in edges {
-            if let Some(file) = self.project.manifest.edge(id).dyndep() {
-                users.entry(file).or_default().push(id);
-            }
-        }
-        users
+    /// Gives an edge what its depfile and its dyndep file say. Returns whether that changes the graph.
+    fn complete_edge(&mut self, id: EdgeId, survey: &Survey) -> Result<bool> {
+        let manifest = &mut self.project.manifest;
+        let is_unmade =
+            |it: &PathId| manifest.producer(*it).is_some_and(|it| !survey.status(it).is_settled());
+        let dyndep = manifest.edge(id).dyndep().filter(|it| !is_unmade(it));
+        // Like Ninja, this does not go by a depfile that the same build has written.
+        let generated = survey.status(id).generated_inputs.iter().copied();
+        let unmade = Vec::from_iter(generated.filter(is_unmade));
+        let has_more = !unmade.is_empty()
+            && !self.fates.contains_key(&id)
+            && manifest.add_implicit_inputs(id, unmade);
+        Ok(dyndep.map_or(Ok(false), |it| self.project.apply_dyndep(it))? || has_more)
     }
 
     fn survey_once(&self, targets: &[PathId], logs: &Logs) -> Result<Survey> {
@@ -187,7 +187,9 @@ impl Build<'_> {
             return Ok(Status { is_stale: lacks_source, is_endless, ..Status::default() });
         };
         let Judgement { is_stale, generated_inputs } = times.judge(step)?;
-        let (past, is_due) = (self.past(step), is_stale);
+        let (past, is_old) = (self.past(step), is_stale);
+        let is_stale = is_stale || timed_inputs(edge).any(|it| self.dues.is_renewed(it));
+        let restats = edge.outputs().iter().filter(|_| step.command.restat);
         // A generator's inputs are not observed, and its first run is not Kiln's.
         let verdict = match (facts.filter(|_| !step.command.generator), past) {
             (None, _) => Verdict::Holds,
@@ -208,16 +210,17 @@ impl Build<'_> {
             Some(_) => {
                 matches!(verdict, Verdict::AddedTo | Verdict::Replaced)
                     && self.end_counts.get(&id) < Some(&MAX_ENDS)
-                    && (!self.runs_here(step) || self.follows_a_repeat(id))
+                    && (!self.runs_here(step) || is_old || self.follows_a_repeat(id))
             }
         };
         let is_endless =
             (is_stale || self.fates.contains_key(&id)) && past.is_some_and(|it| it.is_endless);
         Ok(Status {
             is_stale,
-            is_due,
+            is_old,
+            restat_ns: restats.map(|&it| times.of(it)).collect(),
             is_endless,
-            is_disproved,
+            lacks_source,
             may_change_nothing,
             generated_inputs,
             ..Status::default()
@@ -248,8 +251,7 @@ impl Build<'_> {
         let (project, own) = (&self.project, &statuses[id.index()]);
         // Only declared inputs, which have no cycle, make a step run twice. So every build ends.
         let has_run = self.fates.contains_key(&id);
-        let generated = own.generated_inputs.iter().copied().filter(|_| !has_run);
-        let inputs = timed_inputs(project.manifest.edge(id)).chain(generated);
+        let inputs = timed_inputs(project.manifest.edge(id));
         let (mut runs, mut is_endless) = (own.runs, own.is_endless);
         for maker in inputs.filter_map(|it| project.manifest.producer(it)) {
             let restats = project.step(maker).is_some_and(|it| it.command.restat);
@@ -275,7 +277,10 @@ impl Build<'_> {
 
     fn check_sources(&self, survey: &Survey, times: &Times) -> Result<()> {
         let manifest = &self.project.manifest;
-        let edges = survey.unsettled().map(|it| manifest.edge(it));
+        // Another dyndep file may yet say who makes what one of them asks for.
+        let is_known =
+            |it: &EdgeId| manifest.edge(*it).dyndep().is_none() || !survey.status(*it).waits;
+        let edges = survey.unsettled().filter(is_known).map(|it| manifest.edge(it));
         let inputs =
             edges.flat_map(|edge| edge.inputs().iter().map(|it| (it, edge.outputs().first())));
         let mut needed = survey.targets.iter().map(|it| (it, None)).chain(inputs);

@@ -7,7 +7,7 @@ use rayon::prelude::*;
 
 use crate::{
     error::Result,
-    logs::Logs,
+    logs::{Entry, Logs},
     paths::Mapping,
     project::{Project, Step, timed_inputs},
 };
@@ -60,8 +60,12 @@ impl<'a> Times<'a> {
         Self { project, logs, mapping, files_ns, inputs_ns, logged }
     }
 
+    pub fn of(&self, path: PathId) -> Option<i64> {
+        self.files_ns[path.index()]
+    }
+
     pub fn exists(&self, path: PathId) -> bool {
-        self.files_ns[path.index()].is_some()
+        self.of(path).is_some()
     }
 
     pub fn judge(&self, step: Step) -> Result<Judgement> {
@@ -77,6 +81,7 @@ impl<'a> Times<'a> {
             let Some(time_ns) = self.files_ns[output.index()] else { return false };
             match log.get(self.project.manifest.path(output)) {
                 None => command.generator && time_ns >= newest_ns,
+                Some(entry) if *entry == Entry::default() => false,
                 Some(entry) => {
                     (command.restat || time_ns >= newest_ns)
                         && (command.generator || entry.command_hash == hash)

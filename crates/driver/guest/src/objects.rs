@@ -4,8 +4,7 @@ use std::{cell::RefCell, pin::pin};
 
 use futures::FutureExt;
 use kiln::{Blob, Content, Tree};
-use kiln_ninja::Dyndep;
-use kiln_steps::{Amendment, BlobId, HARD_LINKS, Item, Result, Store, TreeId};
+use kiln_steps::{BlobId, HARD_LINKS, Item, Result, Store, TreeId};
 
 #[derive(Default)]
 pub(crate) struct Objects {
@@ -76,14 +75,5 @@ impl Store for Objects {
 
     fn make_blob(&self, bytes: &[u8]) -> Result<BlobId> {
         Ok(BlobId(push(&self.blobs, Blob::from_bytes(bytes).map_err(sentence)?)))
-    }
-
-    fn amendments(&self, path: &str, blob: BlobId) -> Result<Vec<Amendment>> {
-        let mut text = Vec::new();
-        std::io::copy(&mut self.blobs.borrow()[blob.0].reader(), &mut text).map_err(sentence)?;
-        let all = Dyndep::parse(path, &text).map_err(sentence)?.into_iter();
-        Ok(all
-            .map(|Dyndep { output, outputs, inputs, .. }| Amendment { output, outputs, inputs })
-            .collect())
     }
 }

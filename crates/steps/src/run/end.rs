@@ -81,7 +81,7 @@ impl Run<'_> {
             Verdict::Held => self.graph.hold(step),
             Verdict::Failed(text) => {
                 self.steps[step].changes = Rc::default();
-                self.conclude(Report { text, ..self.report(step, News::Ended) }, false)?;
+                self.conclude(Report { text, ..self.report(step, News::Ended) }, false);
             }
             Verdict::Accepted { digest, is_success } => self.accept(step, digest, is_success)?,
         }
@@ -98,19 +98,19 @@ impl Run<'_> {
         let report =
             self.report(step, if is_provisional { News::Provisional } else { News::Ended });
         let memory_bytes = progress.memory.worth_remembering();
-        self.conclude(Report { result: Some(digest), memory_bytes, ..report }, is_success)
+        self.conclude(Report { result: Some(digest), memory_bytes, ..report }, is_success);
+        Ok(())
     }
 
-    fn conclude(&mut self, report: Report, is_success: bool) -> Result<()> {
+    fn conclude(&mut self, report: Report, is_success: bool) {
         let step = report.step as usize;
         let also_after = mem::take(&mut self.steps[step].also_after);
         self.reports.push(Report { also_after, ..report });
         if is_success {
-            return self.succeed(step);
+            return self.graph.succeed(step);
         }
         self.failures += 1;
         self.graph.fail(step);
-        Ok(())
     }
 
     pub(super) fn report(&self, step: usize, news: News) -> Report {

@@ -1,6 +1,5 @@
 //! One run of a plan: a state machine that says what to start, and is told what has ended.
 
-mod amend;
 mod end;
 mod overtaken;
 
@@ -31,8 +30,6 @@ pub struct Run<'a> {
     producers: BTreeMap<String, usize>,
     /// The first step that made each other path last time, likewise.
     past_producers: HashMap<String, usize>,
-    /// The steps that each file amends, likewise.
-    amended: HashMap<String, Vec<usize>>,
     /// The view that follows each set of steps.
     views: HashMap<Vec<usize>, Rc<Changes>>,
     /// One of `views`, with some more folders. Steps that share a view mostly need the same ones.
@@ -65,8 +62,6 @@ struct Progress {
     /// The steps whose changes its trials have seen, and the view of the latest.
     tried_after: BTreeSet<usize>,
     trial_view: Option<Rc<Changes>>,
-    /// The inputs from an amendment that it has yet to be ordered after.
-    new_inputs: Vec<String>,
     also_after: Vec<u32>,
     has_conflicted: bool,
     has_failed: bool,
@@ -102,7 +97,6 @@ impl<'a> Run<'a> {
             graph: Graph::new(plan)?,
             steps: Vec::with_capacity(plan.steps.len()),
             producers: BTreeMap::new(),
-            amended: HashMap::new(),
             views: HashMap::new(),
             prepared: HashMap::new(),
             accepted: Rc::default(),
@@ -121,14 +115,10 @@ impl<'a> Run<'a> {
             for path in action.into_iter().flat_map(|it| &it.past_outputs) {
                 run.past_producers.entry(plan.rooted(path)).or_insert(index);
             }
-            if let Some(file) = action.and_then(|it| it.amended_by.as_ref()) {
-                run.amended.entry(plan.rooted(file)).or_default().push(index);
-            }
             run.steps.push(Progress {
                 view: run.accepted.clone(),
                 made_folders: Vec::new(),
                 changes: run.accepted.clone(),
-                new_inputs: Vec::new(),
                 also_after: Vec::new(),
                 has_conflicted: false,
                 has_failed: false,
@@ -142,10 +132,7 @@ impl<'a> Run<'a> {
             });
         }
         run.producers.keys().chain(run.past_producers.keys()).for_each(|it| run.paths.mark(it));
-        match run.amended.keys().find(|file| !run.producers.contains_key(*file)) {
-            Some(file) => Err(format!("/{file} amends a step, but no step makes it")),
-            None => Ok(run),
-        }
+        Ok(run)
     }
 
     /// Whether so many steps have failed that no more will start.
@@ -177,17 +164,12 @@ impl<'a> Run<'a> {
         while !self.is_stopping()
             && let Some(step) = self.graph.take()
         {
-            if !self.steps[step].new_inputs.is_empty() {
-                self.order_after_new_inputs(step)?;
-                self.graph.put_back(step, None);
-                continue;
-            }
             // While a step waited to run again, others may have changed its files once more.
             self.order_after_conflicts(step);
             let view = self.view(self.graph.after(step).to_vec());
             self.steps[step].view = view.clone();
             match &self.plan.steps[step].action {
-                None => self.succeed(step)?,
+                None => self.graph.succeed(step),
                 Some(action) => return self.command(step, action, &view).map(Some),
             }
         }
@@ -258,15 +240,5 @@ impl<'a> Run<'a> {
         };
         self.steps[step].made_folders = made_folders;
         trees
-    }
-
-    fn succeed(&mut self, step: usize) -> Result<()> {
-        self.graph.succeed(step);
-        self.read_amendments(step)
-    }
-
-    /// What to call a step in a message.
-    fn name(&self, step: usize) -> &'a str {
-        self.plan.steps[step].outputs.first().map_or("a step", |output| output)
     }
 }

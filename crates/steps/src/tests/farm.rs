@@ -8,8 +8,7 @@ use std::{
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::{
-    Amendment, BlobId, Ending, Exit, Item, News, Plan, Report, Result, Run, Start, Store, TreeId,
-    digest,
+    BlobId, Ending, Exit, Item, News, Plan, Report, Result, Run, Start, Store, TreeId, digest,
 };
 
 /// Each path under the working folder, with its content, or `None` for a folder.
@@ -39,16 +38,6 @@ impl Store for Farm {
     fn make_blob(&self, bytes: &[u8]) -> Result<BlobId> {
         self.blobs.borrow_mut().push(String::from_utf8(bytes.into()).unwrap());
         Ok(BlobId(self.blobs.borrow().len() - 1))
-    }
-
-    /// They look like `output:outputs:inputs`, with commas between them.
-    fn amendments(&self, _: &str, blob: BlobId) -> Result<Vec<Amendment>> {
-        let parse = |text: &str| {
-            let parts = Vec::from_iter(text.split(':'));
-            let list = |part: &str| Vec::from_iter(part.split_terminator('+').map(String::from));
-            Amendment { output: parts[0].into(), outputs: list(parts[1]), inputs: list(parts[2]) }
-        };
-        Ok(self.blobs.borrow()[blob.0].split(',').map(parse).collect())
     }
 }
 

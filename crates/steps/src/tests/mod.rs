@@ -13,7 +13,7 @@ fn plan<T: AsRef<str>>(steps: impl IntoIterator<Item = (T, Vec<u32>, T)>) -> Pla
         let (name, script) = (output.as_ref().to_owned(), script.as_ref());
         let action = Action { name: name.clone(), args: vec![script.into()], ..Action::default() };
         let action = Some(action).filter(|_| !script.is_empty());
-        Step { after, outputs: vec![name], action, on_demand: false }
+        Step { after, outputs: vec![name], action }
     });
     Plan { cwd: "/b".into(), steps: steps.collect(), ..Plan::default() }
 }
@@ -215,24 +215,14 @@ fn a_step_gets_more_memory_until_no_node_has_more() {
 }
 
 #[test]
-fn amendments_order_steps_and_call_for_others() {
-    let amended = |text: &str| {
-        let mut plan = plan([
-            ("d", vec![], &*format!("={text} >d")),
-            ("a", vec![0], "<m <extra >a"),
-            ("b", vec![0], "=1 >m >b"),
-            ("extra", vec![], "=2 >extra"),
-            ("unused", vec![], ">unused"),
-        ]);
-        (1..3).for_each(|step| action(&mut plan, step).amended_by = Some("d".into()));
-        (3..5).for_each(|step| plan.steps[step].on_demand = true);
-        Farm::default().build(&plan, Disk::new(), 0)
-    };
-    let built = amended("a::m+extra,b:m:").unwrap();
-    assert_eq!((built.disk["a"].as_deref(), built.runs.len()), (Some("12"), 4));
-    assert_eq!(amended("a::m,b:m:a").unwrap_err(), "dependency cycle: b -> a -> b");
-    assert_eq!(amended("a::").unwrap_err(), "d: 'b' is not mentioned in it");
-    assert!(amended("a::z,b::").unwrap_err().starts_with("'z', needed by 'a', is missing"));
+fn a_change_in_a_folder_leaves_the_folder_around_it_as_it_was_sent() {
+    let (plan, farm) = (plan([("a", vec![], "="), ("c", vec![0], "=")]), Farm::default());
+    let empty = farm.put(&Disk::new(), "");
+    let folders = [("/b".into(), empty), ("/b/home/project".into(), empty)];
+    let mut run = Run::new(&plan, &farm, &folders).unwrap();
+    let first = run.start().unwrap().unwrap();
+    run.end(first.step, Ending::Exited(farm.exit(&disk("home/project/a=")))).unwrap();
+    assert_eq!(run.start().unwrap().unwrap().mounts[0], first.mounts[0]);
 }
 
 #[test]

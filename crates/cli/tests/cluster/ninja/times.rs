@@ -128,7 +128,6 @@ fn the_seconds_between_two_files_are_kept() {
 }
 
 #[test]
-#[should_panic = "differ"]
 fn a_restat_output_that_is_written_again_is_newer_than_what_preceded_it() {
     let site = site();
     site.describe(
