@@ -1,7 +1,7 @@
 //! The loop of a build: see what is stale, run what can run, and look again.
 
 use std::{
-    fs::{self, File, TryLockError},
+    fs::{File, TryLockError},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -205,11 +205,7 @@ impl<'a> Build<'a> {
         connect: impl AsyncFn() -> Result<Client, E>,
     ) -> Result<(), E> {
         let mut lock = self.lock().await?;
-        let log_folder = self.project.log_folder();
-        if !self.options.is_dry_run {
-            fs::create_dir_all(&log_folder).at(&log_folder)?;
-        }
-        let mut logs = Logs::load(&log_folder)?;
+        let mut logs = Logs::open(&self.project, self.options.is_dry_run)?;
         loop {
             let survey = self.survey(targets, &logs)?;
             self.take_stock(&survey);
@@ -234,7 +230,7 @@ impl<'a> Build<'a> {
                 drop(lock);
                 let ended = self.run_here(&here).await;
                 lock = self.lock().await?;
-                logs = Logs::load(&log_folder)?;
+                logs = Logs::load(&self.project.log_folder())?;
                 let succeeded = ended.iter().filter(|it| it.1.is_some()).map(|it| it.0);
                 let succeeded = AHashSet::from_iter(succeeded);
                 for (id, was_due) in due.into_iter().filter(|it| succeeded.contains(&it.0)) {

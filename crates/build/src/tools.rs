@@ -7,7 +7,7 @@ use serde_json::json;
 use crate::{
     Options,
     error::{At, Result},
-    logs::Logs,
+    logs::{Entry, Logs},
     project::{Project, Step},
 };
 
@@ -16,8 +16,10 @@ pub fn run(options: &Options, tool: &str, args: &[String]) -> Result<Option<Stri
     let (flags, names): (Vec<_>, Vec<_>) = args.iter().cloned().partition(|it| it.starts_with('-'));
     let project = || Project::read(&Project::place_of(&options.folder)?, &options.file);
     let printed = match (tool, &*flags.concat()) {
-        ("clean", flags @ ("" | "-g")) => clean(&project()?, options, &names, flags == "-g"),
-        ("cleandead", "") => clean_dead(&project()?, options),
+        ("clean", flags @ ("" | "-g")) => {
+            clean(&with_dyndeps(project()?), options, &names, flags == "-g")
+        }
+        ("cleandead", "") => clean_dead(&with_dyndeps(project()?), options),
         ("commands", "") => commands(&project()?, &names),
         ("compdb", flags @ ("" | "-x")) => Ok(database(&project()?, &names, flags == "-x")),
         ("recompact", "") => recompact(&project()?),
@@ -27,8 +29,16 @@ pub fn run(options: &Options, tool: &str, args: &[String]) -> Result<Option<Stri
     printed.map(Some)
 }
 
+/// Adds what the dyndep files that exist say. Like Ninja's tools, it passes over their faults.
+fn with_dyndeps(mut project: Project) -> Project {
+    for file in BTreeSet::from_iter(project.manifest.edges().iter().filter_map(|it| it.dyndep())) {
+        _ = project.apply_dyndep(file);
+    }
+    project
+}
+
 fn needed<'a>(project: &'a Project, targets: &[String]) -> Result<Vec<Step<'a>>> {
-    let order = project.manifest.order(&project.targets(targets)?)?;
+    let order = project.manifest.order_without_validations(&project.targets(targets)?)?;
     Ok(order.into_iter().filter_map(|it| project.step(it)).collect())
 }
 
@@ -46,12 +56,11 @@ fn clean(
 
 /// Removes the outputs that the build file no longer names.
 fn clean_dead(project: &Project, options: &Options) -> Result<String> {
-    let logs = Logs::load(&project.log_folder())?;
-    let has_dyndeps = project.steps().any(|it| it.edge.dyndep().is_some());
-    // An output that only a dyndep file names would look dead, and so would one that became a header.
+    let (logs, manifest) = (Logs::open(project, options.is_dry_run)?, &project.manifest);
+    // An output that has become a header would look dead.
     let headers = BTreeSet::from_iter(logs.deps.paths());
     let is_header = |it: &str| headers.contains(it) && logs.deps.get(it).is_none();
-    let is_dead = |it: &&str| !has_dyndeps && project.manifest.find(it).is_none() && !is_header(it);
+    let is_dead = |it: &&str| manifest.find(it).is_none() && !is_header(it);
     remove(project, options, logs.commands.outputs().filter(is_dead).collect())
 }
 
@@ -92,16 +101,17 @@ fn database(project: &Project, rules: &[String], expands: bool) -> String {
 }
 
 fn recompact(project: &Project) -> Result<String> {
-    let Logs { commands, deps } = Logs::load(&project.log_folder())?;
-    commands.rewrite(|_, _| ()).and_then(|()| deps.rewrite()).map(|()| String::new())
+    Logs::load(&project.log_folder())?.recompact(project).map(|()| String::new())
 }
 
 /// Logs the present times of these outputs, or of all. One that Kiln has found stale stays so.
 fn restat(project: &Project, outputs: &[String]) -> Result<String> {
     Logs::load(&project.log_folder())?.commands.rewrite(|output, entry| {
-        if outputs.is_empty() || outputs.iter().any(|it| it == output) {
+        let is_named = outputs.is_empty() || outputs.iter().any(|it| it == output);
+        if is_named && *entry != Entry::default() {
             entry.time_ns = project.modified_ns(output).unwrap_or(0);
         }
+        true
     })?;
     Ok(String::new())
 }

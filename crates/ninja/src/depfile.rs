@@ -56,7 +56,7 @@ fn line(text: &mut &[u8]) -> Result<Vec<String>> {
         let (len_bytes, ends_line) = match **text {
             [] => (0, true),
             [b'\n', ..] => (1, true),
-            [b' ' | b'\t' | b'\r' | 0, ..] => (1, false),
+            [byte, ..] if ends_a_path(byte) && !text.starts_with(b"$$") => (1, false),
             [b'\\', b'\n', ..] => (2, false),
             [b'\\', b'\r', b'\n', ..] => (3, false),
             _ => {
@@ -75,6 +75,11 @@ fn line(text: &mut &[u8]) -> Result<Vec<String>> {
     }
 }
 
+/// Ninja 1.13 takes each of these for white space, unless it is escaped.
+fn ends_a_path(byte: u8) -> bool {
+    byte.is_ascii_control() || b" #$*;<>^`|".contains(&byte)
+}
+
 /// Adds the start of `text` to `word`, and returns how many bytes that took.
 fn unescape(text: &[u8], word: &mut Vec<u8>) -> usize {
     let slashes = text.iter().take_while(|&&byte| byte == b'\\').count();
@@ -87,7 +92,8 @@ fn unescape(text: &[u8], word: &mut Vec<u8>) -> usize {
         (_, [space @ b' ', ..]) if slashes % 2 == 1 => (slashes / 2, Some(space)),
         (_, [hash @ b'#', ..]) => (slashes - 1, Some(hash)),
         (_, [colon @ b':', next, ..]) if !next.is_ascii_whitespace() => (slashes - 1, Some(colon)),
-        _ => (slashes, None),
+        (_, [] | [b' ' | b':' | b'\r' | b'\n' | 0, ..]) => (slashes, None),
+        (_, [byte, ..]) => (slashes, Some(byte)),
     };
     word.extend(text[..kept_slashes].iter().chain(escaped));
     slashes + usize::from(escaped.is_some())

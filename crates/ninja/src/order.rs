@@ -27,6 +27,15 @@ impl Manifest {
     /// The edges that `targets` and their validations need, each after those that make its inputs.
     /// It fails if they have a cycle.
     pub fn order(&self, targets: &[PathId]) -> Result<Vec<EdgeId>> {
+        self.walk(targets, true)
+    }
+
+    /// The same, for only what the targets are made from.
+    pub fn order_without_validations(&self, targets: &[PathId]) -> Result<Vec<EdgeId>> {
+        self.walk(targets, false)
+    }
+
+    fn walk(&self, targets: &[PathId], with_validations: bool) -> Result<Vec<EdgeId>> {
         let mut marks = vec![Mark::Unseen; self.edges.len()];
         let mut wanted = VecDeque::from_iter(targets.iter().copied());
         let (mut stack, mut order) = (Vec::<Visit>::new(), Vec::new());
@@ -41,7 +50,7 @@ impl Manifest {
                     let Some(&input) = edge.inputs.get(visit.next_input) else {
                         marks[visit.edge.index()] = Mark::Ordered;
                         order.push(visit.edge);
-                        wanted.extend(&edge.validations);
+                        wanted.extend(edge.validations.iter().filter(|_| with_validations));
                         stack.pop();
                         continue;
                     };

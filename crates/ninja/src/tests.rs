@@ -189,6 +189,7 @@ fn a_depfile_is_read_as_compilers_write_it() {
     let depfile = Depfile::parse(DEPFILE.as_bytes()).unwrap();
     assert_eq!(depfile.outputs, ["a.o", "b.o"]);
     assert_eq!(depfile.inputs, ["a b.c", "c#$.h", r"C:\d\e.h", r"f\\"]);
+    assert_eq!(Depfile::parse(br"a: b | c;d e\|f").unwrap().inputs, ["b", "c", "d", r"e\|f"]);
     assert_eq!(Depfile::parse(b" \n"), Ok(Depfile::default()));
     assert!(Depfile::parse(b"a b\n").is_err() && Depfile::parse(b"a: b\nb: c\n").is_err());
 }

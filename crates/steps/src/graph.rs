@@ -7,6 +7,9 @@ use std::{
 
 use crate::{Plan, Result};
 
+/// Steps that each list the other's files have no right order, and would be moved for ever.
+const MAX_MOVES: usize = 16;
+
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum State {
     /// It waits, is ready or runs.
@@ -55,8 +58,10 @@ pub(crate) struct Graph {
     ready: Queue,
     /// The links that the plan lacks, by the earlier step and the later.
     added: HashMap<(usize, usize), Link>,
-    /// Every [`Link::Listing`] that there has been. None is made twice, so every run ends.
+    /// Every [`Link::Listing`] since its later step was last moved. None is made twice.
     listings: BTreeSet<(usize, usize)>,
+    /// How often each step has been moved for the sake of a listing. That is bounded, so every run ends.
+    move_counts: HashMap<usize, usize>,
 }
 
 impl Graph {
@@ -68,6 +73,7 @@ impl Graph {
             ready: Queue::new(),
             added: HashMap::new(),
             listings: BTreeSet::new(),
+            move_counts: HashMap::new(),
         };
         for &depth in &plan.pools {
             graph.add_pool(if depth == 0 { u32::MAX } else { depth });
@@ -142,7 +148,7 @@ impl Graph {
         if link == Link::Listing && !self.listings.insert((earlier, later)) {
             return false;
         } else if link == Link::Need && !self.listings.is_empty() {
-            self.give_way(earlier, later);
+            self.give_way(&[earlier].into(), later);
         }
         if let Some(known) = self.added.get_mut(&(earlier, later)) {
             *known = link.max(*known);
@@ -153,10 +159,21 @@ impl Graph {
         true
     }
 
+    /// Lets a step that listed too soon come after `makers`, even those that were put after it for
+    /// their own listings. Each of these is moved again if it turns out to need the step's files.
+    pub(crate) fn make_way_for_lister(&mut self, step: usize, makers: &BTreeSet<usize>) {
+        let count = *self.move_counts.entry(step).and_modify(|it| *it += 1).or_default();
+        if count <= MAX_MOVES.min(2 * self.move_counts.len()) {
+            self.listings.retain(|it| it.1 != step);
+            self.give_way(makers, step);
+        }
+    }
+
     /// Drops the listings' links that follow `later`, if they would keep it from coming after `earlier`.
-    fn give_way(&mut self, earlier: usize, later: usize) {
+    fn give_way(&mut self, earlier: &BTreeSet<usize>, later: usize) {
         let followers = BTreeSet::from_iter(self.descendants(later, Link::Listing).into_keys());
-        for &step in followers.iter().filter(|_| followers.contains(&earlier)) {
+        let is_in_the_way = !followers.is_disjoint(earlier);
+        for &step in followers.iter().filter(|_| is_in_the_way) {
             for lister in self.vertices[step].before.clone() {
                 if self.link_between(step, lister) == Link::Listing {
                     self.unlink(step, lister);

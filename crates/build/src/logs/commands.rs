@@ -10,6 +10,8 @@ use crate::error::Result;
 const SIGNATURE: &str = "# ninja log v";
 /// The versions that Ninja 1.11 and earlier, 1.12, and 1.13 write.
 const VERSIONS: [u32; 3] = [5, 6, 7];
+const LONG_LINES: usize = 100;
+const LONG_LINES_PER_OUTPUT: usize = 3;
 const MURMUR_SEED: u64 = 0xDECA_FBAD_DECA_FBAD;
 
 /// A Ninja throws away a log of another version, so a new log is for the Ninja that is installed.
@@ -37,6 +39,8 @@ pub struct CommandLog {
     file: LogFile,
     version: u32,
     entries: AHashMap<String, Entry>,
+    /// How many entries the file had when it was read, with those that later ones replace.
+    line_count: usize,
 }
 
 impl CommandLog {
@@ -46,10 +50,22 @@ impl CommandLog {
         let text = String::from_utf8_lossy(&bytes[..whole_bytes]);
         let version = text.lines().next().and_then(|it| it.strip_prefix(SIGNATURE)?.parse().ok());
         let Some(version) = version.filter(|it| VERSIONS.contains(it)) else {
-            return Ok(Self { file, version: *INSTALLED_VERSION, entries: AHashMap::new() });
+            return Ok(Self {
+                file,
+                version: *INSTALLED_VERSION,
+                entries: AHashMap::new(),
+                line_count: 0,
+            });
         };
         file.valid_bytes = whole_bytes as u64;
-        Ok(Self { file, version, entries: text.lines().filter_map(parse).collect() })
+        let (entries, line_count) =
+            (text.lines().filter_map(parse).collect(), text.lines().count() - 1);
+        Ok(Self { file, version, entries, line_count })
+    }
+
+    /// Whether Ninja would compact it before using it.
+    pub fn is_long(&self) -> bool {
+        self.line_count > LONG_LINES.max(LONG_LINES_PER_OUTPUT * self.entries.len())
     }
 
     pub fn get(&self, output: &str) -> Option<&Entry> {
@@ -75,12 +91,14 @@ impl CommandLog {
     }
 
     /// Writes the log afresh, with only the latest entry of each output, as `change` leaves it.
-    pub fn rewrite(self, mut change: impl FnMut(&str, &mut Entry)) -> Result<()> {
+    /// It keeps those for which that returns true.
+    pub fn rewrite(self, mut change: impl FnMut(&str, &mut Entry) -> bool) -> Result<()> {
         let (mut text, mut entries) = (self.header(), Vec::from_iter(self.entries));
         entries.sort_by(|a, b| (a.1.end_ms, &a.0).cmp(&(b.1.end_ms, &b.0)));
         for (output, mut entry) in entries {
-            change(&output, &mut entry);
-            text += &line(&output, &entry);
+            if change(&output, &mut entry) {
+                text += &line(&output, &entry);
+            }
         }
         self.file.replace(text.as_bytes())
     }

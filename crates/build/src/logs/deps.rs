@@ -60,11 +60,13 @@ impl DepsLog {
         if bytes.is_empty() { Ok(()) } else { self.file.append(HEADER, &bytes) }
     }
 
-    /// Writes the log afresh, with only the latest record of each output.
-    pub fn rewrite(self) -> Result<()> {
+    /// Writes the log afresh, with only the latest record of each live output.
+    pub fn rewrite(self, is_live: impl Fn(&str) -> bool) -> Result<()> {
         let (mut bytes, mut new, old) = (HEADER.to_vec(), Table::default(), self.table);
         for (id, output) in old.paths.iter().enumerate() {
-            if let Some(Deps { time_ns, inputs }) = old.deps.get(&(id as u32)) {
+            if let Some(Deps { time_ns, inputs }) = old.deps.get(&(id as u32))
+                && is_live(&String::from_utf8_lossy(output))
+            {
                 let inputs = inputs.iter().map(|&it| &*old.paths[it as usize]);
                 new.add(output, *time_ns, inputs, &mut bytes);
             }

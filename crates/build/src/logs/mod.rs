@@ -12,8 +12,12 @@ use std::{
 
 pub use commands::{CommandLog, Entry};
 pub use deps::DepsLog;
+use kiln_ninja::Deps;
 
-use crate::error::{At, Result};
+use crate::{
+    error::{At, Result},
+    project::Project,
+};
 
 /// The files that Ninja keeps for itself, which no step is shown.
 pub const NAMES: [&str; 3] = [".ninja_log", ".ninja_deps", ".ninja_lock"];
@@ -30,6 +34,30 @@ impl Logs {
             || DepsLog::load(folder.join(NAMES[1])),
         );
         Ok(Self { commands: commands?, deps: deps? })
+    }
+
+    /// Loads the logs, after compacting them if Ninja would.
+    pub fn open(project: &Project, is_dry_run: bool) -> Result<Self> {
+        let folder = project.log_folder();
+        let logs = Self::load(&folder)?;
+        if is_dry_run {
+            return Ok(logs);
+        }
+        fs::create_dir_all(&folder).at(&folder)?;
+        if !logs.commands.is_long() {
+            return Ok(logs);
+        }
+        logs.recompact(project)?;
+        Self::load(&folder)
+    }
+
+    /// Forgets the outputs that are gone from both the build file and the disk. A file that is put at
+    /// such a path later is not the build's to remove.
+    pub fn recompact(self, project: &Project) -> Result<()> {
+        let maker = |output: &str| project.manifest.producer(project.manifest.find(output)?);
+        self.commands.rewrite(|it, _| maker(it).is_some() || project.modified_ns(it).is_some())?;
+        let step = |output: &str| project.step(maker(output)?);
+        self.deps.rewrite(|it| step(it).is_some_and(|it| it.command.deps != Deps::None))
     }
 }
 

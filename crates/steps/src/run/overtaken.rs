@@ -190,12 +190,17 @@ impl Run<'_> {
         Ok(())
     }
 
+    /// Nothing tells which of the new names mattered to a step, so it goes after all their makers.
+    fn move_lister(&mut self, step: usize) -> bool {
+        let makers = self.steps[step].tried_after.clone();
+        self.graph.make_way_for_lister(step, &makers);
+        self.order_after(makers, step, Link::Listing)
+    }
+
     fn retract_disproved(&mut self) -> bool {
         let mut misplaced = Vec::new();
         for (step, makers) in mem::take(&mut self.trials.disproved) {
-            if self.order_after(makers, step, Link::Need)
-                || self.order_after(self.steps[step].tried_after.clone(), step, Link::Listing)
-            {
+            if self.order_after(makers, step, Link::Need) || self.move_lister(step) {
                 misplaced.push(step);
             }
         }

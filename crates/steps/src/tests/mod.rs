@@ -3,7 +3,11 @@
 mod farm;
 
 use farm::{Built, Disk, Farm, interpret};
-use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use rand::{
+    Rng, SeedableRng,
+    rngs::StdRng,
+    seq::{IndexedRandom, SliceRandom},
+};
 
 use crate::{Action, Ending, Plan, Run, Step};
 
@@ -92,9 +96,24 @@ fn a_step_that_lists_a_folder_in_passing_costs_only_one_more_run_of_itself() {
     assert!(builds(&plan(steps), "").all(|it| it.runs.len() == 4 && it.runs[3].0 == 0));
 }
 
-/// Expected to fail: see `docs/known-issues.md`.
 #[test]
-#[should_panic = "it missed the name"]
+fn any_steps_that_find_each_other_s_files_only_by_patterns_end_in_the_right_order() {
+    for seed in 0..1_000 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut steps = Vec::from_iter((0..7).map(|step| {
+            let patterns =
+                (0..step).filter(|_| random.random_bool(0.4)).map(|it| format!("#o{it} "));
+            (format!("o{step}"), vec![], format!("{}>o{step}", String::from_iter(patterns)))
+        }));
+        let mut expected = Disk::new();
+        steps.iter().for_each(|it| _ = interpret(&it.2, &mut expected));
+        steps.shuffle(&mut random);
+        let built = Farm::default().build(&plan(steps), Disk::new(), seed).unwrap();
+        assert_eq!(built.disk, expected, "seed {seed}");
+    }
+}
+
+#[test]
 fn of_two_steps_that_only_list_a_folder_the_one_that_finds_the_others_file_goes_last() {
     let steps = [("a", "#s >a"), ("b", "#t >b >s2"), ("c", ">c >s1 >t1")];
     for order in [[0, 1, 2], [1, 0, 2]] {

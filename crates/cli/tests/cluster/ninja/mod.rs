@@ -1,6 +1,9 @@
 //! `kiln ninja`, beside the real Ninja. `cargo xtask test` installs that, CMake and Meson.
 
+mod cleaning;
+mod differential;
 mod generators;
+mod graph;
 mod hard_links;
 mod odd_files;
 mod open;
