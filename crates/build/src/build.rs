@@ -23,6 +23,7 @@ use crate::{
     memory::{Memory, MemoryFile, PastStep},
     paths::{self, Mapping},
     project::{Project, Step},
+    recheck::Rechecks,
     shown::capture::{self, Moment},
     stale::{Dues, Survey},
 };
@@ -77,6 +78,7 @@ pub struct Build<'a> {
     pub(crate) is_all_here: bool,
     pub(crate) fates: AHashMap<EdgeId, Fate>,
     pub(crate) dues: Dues,
+    pub(crate) rechecks: Rechecks,
     /// The steps that came back from the cluster to run here.
     pub(crate) returned: AHashMap<EdgeId, Returned>,
     /// Whether one of them had failed there. Thousands may, so later jobs do not stop at a failure.
@@ -130,6 +132,7 @@ impl<'a> Build<'a> {
             is_all_here: true,
             fates: AHashMap::new(),
             dues: Dues::default(),
+            rechecks: Rechecks::default(),
             returned: AHashMap::new(),
             doubts_failures: false,
             retried: AHashSet::new(),
@@ -225,18 +228,22 @@ impl<'a> Build<'a> {
                 self.save_memory();
                 outcome?;
             } else {
-                let due = Vec::from_iter(here.iter().map(|&it| (it, self.is_due(&survey, it))));
+                let (mut ids, mut befores) = (Vec::new(), AHashMap::new());
+                for id in here {
+                    if self.clear_to_run_here(id, &survey, &mut logs)? {
+                        befores
+                            .extend(self.project.step(id).map(|it| (id, self.before(it, &survey))));
+                        ids.push(id);
+                    }
+                }
                 // A step may itself build in this folder, as `meson test` does.
                 drop(lock);
-                let ended = self.run_here(&here).await;
+                let ended = self.run_here(&ids).await;
                 lock = self.lock().await?;
                 logs = Logs::load(&self.project.log_folder())?;
-                let succeeded = ended.iter().filter(|it| it.1.is_some()).map(|it| it.0);
-                let succeeded = AHashSet::from_iter(succeeded);
-                for (id, was_due) in due.into_iter().filter(|it| succeeded.contains(&it.0)) {
-                    self.pass_on(&survey, id, was_due);
+                for (id, success) in ended {
+                    self.record_here(id, (&befores[&id], success), &survey, &mut logs)?;
                 }
-                self.record_here(ended, &mut logs)?;
                 self.save_memory();
             }
         }

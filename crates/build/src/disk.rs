@@ -1,6 +1,6 @@
 //! What is at a place on this machine, in the terms in which a step sees it.
 
-use std::{fs, os::unix::fs::MetadataExt, path::Path};
+use std::{fs, io::Read, os::unix::fs::MetadataExt, path::Path};
 
 use ahash::RandomState;
 use kiln_files::{Folder, Mount, Stamp, Verdict, handle_of};
@@ -122,6 +122,14 @@ impl Disk {
         });
         Stamp::of(stat, mount)
     }
+}
+
+/// Whether the file at `path` begins with all of a file in `state`, which is not empty.
+pub fn begins_as(path: impl AsRef<Path>, state: &State) -> bool {
+    let (State::File { handle, .. }, mut start) = (state, Vec::new()) else { return false };
+    let read =
+        fs::File::open(path).and_then(|it| it.take(handle.len_bytes).read_to_end(&mut start));
+    read.is_ok_and(|len| len > 0) && kiln_format::blob_handle(&start).is_ok_and(|it| it == *handle)
 }
 
 pub fn is_bookkeeping(name: &str) -> bool {

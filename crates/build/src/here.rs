@@ -7,7 +7,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use ahash::AHashSet;
 use futures::{StreamExt, stream::FuturesUnordered};
 use kiln_ninja::EdgeId;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
@@ -16,11 +15,10 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     build::{Build, Fate},
-    disk::{State, changed_ns, just_now_ns},
+    disk::{changed_ns, just_now_ns},
     error::{At, Error, Result},
-    logs::Logs,
-    paths::{self, Resolver},
-    project::{Step, timed_inputs},
+    paths,
+    project::Step,
     record::{InputTimes, Success, caught_up_ns},
 };
 
@@ -169,56 +167,6 @@ impl Build<'_> {
             false => started.limit_ns,
         };
         Ok(Success { duration: started.at.elapsed(), inputs_ns, discovered })
-    }
-
-    pub(crate) fn record_here(
-        &mut self,
-        ended: Vec<(EdgeId, Option<Success>)>,
-        logs: &mut Logs,
-    ) -> Result<()> {
-        for (id, success) in ended {
-            let Some((step, success)) = self.project.step(id).zip(success) else {
-                self.forget(id, logs)?;
-                continue;
-            };
-            self.log_success(step, &success, logs)?;
-            if self.returned.get(&id).is_some_and(|it| !it.is_for_good) {
-                self.memory.habits.saw_less.insert(step.name.into());
-            }
-            if !self.is_all_here {
-                self.remember_unobserved(id, &success.discovered);
-            }
-        }
-        Ok(())
-    }
-
-    /// Nothing watches a step here, so it is taken to read what it declares, and what it read or
-    /// missed on the cluster.
-    fn remember_unobserved(&mut self, id: EdgeId, discovered: &[String]) {
-        let Some(step) = self.project.step(id) else { return };
-        let seen_before = || {
-            let facts =
-                self.past(step).filter(|it| it.runs_here).into_iter().flat_map(|it| it.saw.iter());
-            facts.map(|it| self.memory.fact(it).0.to_owned()).collect()
-        };
-        let returned = self.returned.get(&id).map(|it| [&it.seen[..], &it.guessed].concat());
-        let seen = returned.unwrap_or_else(seen_before);
-        let declared = timed_inputs(step.edge).map(|it| self.project.manifest.path(it));
-        let inputs = declared.chain(discovered.iter().chain(&seen).map(String::as_str));
-        let mut resolver = Resolver::new(&self.project.folder);
-        let outputs = AHashSet::from_iter(step.outputs().map(|it| resolver.route(it).end));
-        let routes = inputs.map(|it| resolver.route(it));
-        let read = routes.flat_map(|it| it.links.into_iter().chain([it.end]));
-        let mut fact = |place: &str, lists: bool| {
-            let state = match self.disk.state(place) {
-                State::Folder if lists => self.disk.listing(place),
-                state => state,
-            };
-            self.memory.add_fact(place, state)
-        };
-        let saw = read.filter(|it| !outputs.contains(it)).map(|it| fact(&it, true)).collect();
-        let left = outputs.iter().map(|it| fact(it, false)).collect();
-        self.remember(id, saw, left);
     }
 }
 

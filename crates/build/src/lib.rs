@@ -8,7 +8,8 @@
 //! | `stale` | Finds the steps that may be stale, from Ninja's `logs` and Kiln's `memory` of the `disk`. |
 //! | `shown` | Chooses and sends the folders that steps see, and tells what a step missed. |
 //! | `job` | Sends the stale steps as one job, and takes in each result: `fetch`, then `write`. |
-//! | `here` | Runs on this machine the steps that must. |
+//! | `here` | Runs on this machine the steps that must. `unobserved` works out what they did. |
+//! | `recheck` | Keeps a step that Ninja would not run from harming the user's files. |
 //! | `record` | Notes a step's end in the logs and the memory, wherever it ran. |
 //! | [`tools`] | Those of Ninja's `-t` tools that generators call. |
 
@@ -23,10 +24,12 @@ mod logs;
 mod memory;
 mod paths;
 mod project;
+mod recheck;
 mod record;
 mod shown;
 mod stale;
 pub mod tools;
+mod unobserved;
 mod write;
 
 use std::path::PathBuf;
@@ -66,6 +69,8 @@ pub struct Options {
     pub spares_stdout: bool,
     /// Files and folders that are never sent, such as the cluster's credential.
     pub private: Vec<PathBuf>,
+    /// Where edited outputs are saved before they are made again.
+    pub edits_folder: Option<PathBuf>,
 }
 
 /// What a build tells its user as it goes.

@@ -49,6 +49,14 @@ pub struct PastStep {
     /// The places that it looked at, and did not change.
     pub saw: FactSet,
     pub left: FactSet,
+    /// The user's files that it would have replaced if Ninja had run it, in order.
+    pub spared: Vec<String>,
+    /// Those of its undeclared inputs that changed while it ran on this machine.
+    pub changed_as_it_ran: Vec<String>,
+    /// Whether it failed when it was run again for no reason.
+    pub cannot_repeat: bool,
+    /// The time in its entry in Ninja's log. If that differs, Ninja has run the step since.
+    pub logged_ns: Option<i64>,
     /// A digest of the hard links among those, if there are any.
     pub links: Option<[u8; 32]>,
     /// Whether it turned out that it cannot run on the cluster.

@@ -126,6 +126,11 @@ impl Project {
         self.manifest.files().iter().map(|it| self.modified_ns(it)).collect()
     }
 
+    /// Whether a step's outputs are all empty, so that it runs only for the sake of what else it does.
+    pub fn is_stamp(&self, step: Step) -> bool {
+        step.outputs().all(|it| fs::metadata(self.absolute(it)).is_ok_and(|it| it.len() == 0))
+    }
+
     pub fn log_folder(&self) -> PathBuf {
         self.absolute(self.manifest.builddir().unwrap_or_default()).into()
     }

@@ -150,6 +150,14 @@ impl Build<'_> {
         Ok(paths.iter().map(|it| canonical(&self.mapping.inward(it))).collect())
     }
 
+    /// The inputs that a compiler named when the step last ran.
+    pub(crate) fn logged_inputs(&self, step: Step, logs: &Logs) -> Result<Vec<String>> {
+        let path = step.command.depfile.as_deref().filter(|_| step.command.deps == Deps::None);
+        let Some(path) = path else { return Ok(logs.deps.inputs(step.name)) };
+        let inputs = self.project.read_depfile(path)?.into_iter().flat_map(|it| it.inputs);
+        Ok(inputs.map(|it| canonical(&self.mapping.inward(&it))).collect())
+    }
+
     pub(crate) fn log_success(&self, step: Step, success: &Success, logs: &mut Logs) -> Result<()> {
         let end_ms = self.began.elapsed().as_millis() as u64;
         let start_ms = end_ms.saturating_sub(success.duration.as_millis() as u64);
@@ -168,7 +176,12 @@ impl Build<'_> {
         Ok(())
     }
 
-    pub(crate) fn remember(&mut self, id: EdgeId, saw: Vec<FactId>, left: Vec<FactId>) {
+    pub(crate) fn remember(
+        &mut self,
+        id: EdgeId,
+        (saw, left): (Vec<FactId>, Vec<FactId>),
+        logs: &Logs,
+    ) {
         let Some(step) = self.project.step(id) else { return };
         let kept_depfile =
             step.command.depfile.as_deref().filter(|_| step.command.deps == Deps::None);
@@ -176,6 +189,10 @@ impl Build<'_> {
             key: self.key(step),
             saw: saw.into_iter().collect(),
             left: left.into_iter().collect(),
+            spared: Vec::new(),
+            changed_as_it_ran: Vec::new(),
+            cannot_repeat: false,
+            logged_ns: logs.commands.get(step.name).map(|it| it.time_ns),
             links: None,
             runs_here: self.returned.get(&id).is_some_and(|it| it.is_for_good)
                 || self.past(step).is_some_and(|it| it.runs_here),
@@ -187,11 +204,11 @@ impl Build<'_> {
         self.memory.steps.insert(step.name.into(), past);
     }
 
-    /// Makes both tools take a step for stale.
+    /// Makes Kiln take a step for stale, and Ninja too unless it was only rechecked.
     pub(crate) fn forget(&mut self, id: EdgeId, logs: &mut Logs) -> Result<()> {
         let Some(step) = self.project.step(id) else { return Ok(()) };
         // What it read is still the best guess at what it will read.
         self.memory.steps.get_mut(step.name).into_iter().for_each(|it| it.key = [0; 32]);
-        logs.disown(step)
+        if self.dues.is_rechecked(step.edge) { Ok(()) } else { logs.disown(step) }
     }
 }

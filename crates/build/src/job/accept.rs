@@ -92,6 +92,10 @@ impl Job<'_, '_> {
             self.build.ran_in_vain.extend((!finished.reused).then_some(id));
             return Ok(());
         }
+        let Some(spared) = self.hold_back(id, &finished, (&mut seen, &mut fetched), &failure)?
+        else {
+            return Ok(());
+        };
         let dates = self.dates(id, &fetched).await;
         self.build.forget(id, self.logs)?;
         self.new_links.add(&fetched.changes, &self.fetcher.shown.choice);
@@ -122,6 +126,7 @@ impl Job<'_, '_> {
                 other => other?,
             }
         }
+        self.build.remember_spared(id, spared);
         let fate = match finished.reused {
             _ if !failure.is_empty() => Fate::Failed,
             true if !self.build.ran_in_vain.contains(&id) => Fate::Reused,
@@ -282,7 +287,7 @@ impl Job<'_, '_> {
         let place_of = |fact: &FactId| memory.facts[*fact as usize].0;
         let changed = AHashSet::from_iter(left.iter().map(place_of));
         saw.retain(|it| !changed.contains(&place_of(it)));
-        build.remember(id, saw, left);
+        build.remember(id, (saw, left), self.logs);
         build.pass_on(self.survey, id, is_due);
         Ok(())
     }

@@ -127,6 +127,7 @@ impl Job<'_, '_> {
         }
         self.build.doubts_failures |= has_failed;
         self.build.returned.insert(id, returned);
+        self.note_preview(id, fetched);
         true
     }
 

@@ -68,7 +68,10 @@ impl Job<'_, '_> {
         let new = AHashSet::from_iter(new);
         let is_due = self.build.is_due(self.survey, id);
         // What follows a step's first run must not be made stale by its second.
-        let has_news = !new.is_empty() && !self.build.fates.contains_key(&id);
+        let depfile = self.build.project.step(id).and_then(|it| it.command.depfile.as_deref());
+        let depfile = depfile.map(|it| self.resolver.place(it));
+        let has_news = new.iter().any(|&it| Some(it) != depfile.as_deref())
+            && !self.build.fates.contains_key(&id);
         let outputs = self.build.project.step(id).filter(|_| has_news).into_iter();
         let outputs = outputs.flat_map(|it| it.outputs()).map(|it| self.resolver.place(it));
         let outputs = AHashSet::from_iter(outputs);

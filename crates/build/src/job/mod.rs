@@ -10,9 +10,10 @@ mod links;
 mod observed;
 mod order;
 mod plan;
+mod recheck;
 mod revise;
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use ahash::{AHashMap, AHashSet};
 use futures::{StreamExt, stream::FuturesOrdered};
@@ -62,6 +63,8 @@ struct Job<'a, 'b> {
     held: AHashSet<EdgeId>,
     /// The files that steps came across in listings, and did not read.
     unread: AHashSet<(EdgeId, FactId)>,
+    /// The places that rechecks have changed on the cluster, and not here.
+    spared: BTreeSet<String>,
     fetcher: Arc<Fetcher>,
     writer: Writer,
     sightings: Sightings,
@@ -138,6 +141,7 @@ impl Build<'_> {
             held: AHashSet::new(),
             new_links: NewLinks::default(),
             unread: AHashSet::new(),
+            spared: BTreeSet::new(),
             fetcher: fetcher.into(),
             sent_ns: writer.latest_ns,
             writer,

@@ -116,7 +116,7 @@ impl Build<'_> {
         } else {
             ""
         };
-        let line = [prelude, &outward(&command.line)].concat();
+        let line = self.rechecks.line(step.id, [prelude, &outward(&command.line)].concat());
         Action {
             name: outward(step.name),
             args: vec!["/bin/sh".into(), "-c".into(), with_one_stream(&line)],

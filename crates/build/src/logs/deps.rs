@@ -50,6 +50,11 @@ impl DepsLog {
         self.table.deps.get(&(self.table.paths.get_index_of(output.as_bytes())? as u32))
     }
 
+    pub fn inputs(&self, output: &str) -> Vec<String> {
+        let ids = self.get(output).into_iter().flat_map(|it| &it.inputs);
+        ids.map(|&it| String::from_utf8_lossy(&self.table.paths[it as usize]).into()).collect()
+    }
+
     pub fn paths(&self) -> Vec<String> {
         self.table.paths.iter().map(|it| String::from_utf8_lossy(it).into()).collect()
     }

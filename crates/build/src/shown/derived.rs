@@ -83,7 +83,7 @@ impl Build<'_> {
     }
 
     /// What it names counts too, since that may be where no census looks.
-    fn reads_secrets(&self, id: EdgeId) -> bool {
+    pub(crate) fn reads_secrets(&self, id: EdgeId) -> bool {
         let returned = self.returned.get(&id);
         let guessed = returned.into_iter().flat_map(|it| &it.guessed).map(String::as_str);
         returned.is_some_and(|it| it.reads_secrets)

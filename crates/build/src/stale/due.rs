@@ -1,7 +1,7 @@
 //! Which stale steps Ninja would run too. Those are *due*. The others are only *rechecked*.
 
 use ahash::AHashSet;
-use kiln_ninja::{EdgeId, PathId};
+use kiln_ninja::{Edge, EdgeId, PathId};
 
 use super::Survey;
 use crate::{
@@ -23,6 +23,10 @@ pub struct Dues {
 impl Dues {
     pub fn is_renewed(&self, path: PathId) -> bool {
         self.renewed.contains(&path)
+    }
+
+    pub fn is_rechecked(&self, edge: &Edge) -> bool {
+        edge.outputs().iter().any(|it| self.rechecked.contains(it))
     }
 
     pub fn renew(&mut self, project: &Project, outputs: Vec<PathId>) {

@@ -1,6 +1,6 @@
 //! Whether all that a step saw and left is still so. This is what Ninja cannot tell.
 
-use std::{collections::BTreeSet, fs::File, io::Read, sync::OnceLock};
+use std::{collections::BTreeSet, sync::OnceLock};
 
 use ahash::{AHashMap, AHashSet};
 use kiln_ninja::EdgeId;
@@ -8,10 +8,11 @@ use rayon::prelude::*;
 
 use super::links::Links;
 use crate::{
-    disk::{Disk, State},
+    disk::{Disk, State, begins_as},
     memory::{FactId, Memory, PastStep},
     paths,
     project::{Project, Step},
+    recheck::Grounds,
 };
 
 /// How what a step saw and left has fared, from the best to the worst.
@@ -85,6 +86,13 @@ impl<'a> Facts<'a> {
             }
         }
         worst
+    }
+
+    /// What has changed among the things that a step saw.
+    pub fn grounds(&self, id: EdgeId, past: &PastStep) -> Grounds {
+        let broken = past.saw.iter().filter(|&it| !self.holds[it as usize]);
+        let changed = broken.filter(|&it| self.judge_sight(id, it) != Verdict::Holds);
+        changed.map(|it| Grounds::at(self.memory.fact(it).0)).fold(Grounds::None, Grounds::max)
     }
 
     /// `fact` does not hold.
@@ -168,11 +176,4 @@ impl<'a> Facts<'a> {
         }
         seen.contains(&earlier)
     }
-}
-
-/// Whether the file at `place` has only been appended to since it was in `state`.
-fn begins_as(place: &str, state: &State) -> bool {
-    let (State::File { handle, .. }, mut start) = (state, Vec::new()) else { return false };
-    let read = File::open(place).and_then(|it| it.take(handle.len_bytes).read_to_end(&mut start));
-    read.is_ok_and(|len| len > 0) && kiln_format::blob_handle(&start).is_ok_and(|it| it == *handle)
 }

@@ -17,7 +17,8 @@ use crate::{
     build::{Build, Fate},
     error::{Error, Result},
     logs::Logs,
-    project::timed_inputs,
+    project::{Step, timed_inputs},
+    recheck::Grounds,
 };
 
 /// Steps that read each other's outputs might never settle.
@@ -62,12 +63,19 @@ pub struct Status {
     pub is_endless: bool,
     /// One of its inputs is missing, and no edge is known to make it.
     pub lacks_source: bool,
+    /// What has changed since it last ran, if that was under Kiln and Ninja finds it fresh.
+    pub grounds: Option<Grounds>,
     generated_inputs: Vec<PathId>,
     /// The steps whose files it read last time, whatever the build file says.
     pub suppliers: Vec<EdgeId>,
 }
 
 impl Status {
+    /// Whether its outputs are known to be up to date.
+    pub fn is_made(&self) -> bool {
+        self.is_needed && self.is_settled()
+    }
+
     fn expect(&mut self, runs: Prospect) {
         self.runs = self.runs.max(runs);
         self.is_stale = self.runs != Prospect::No;
@@ -221,10 +229,18 @@ impl Build<'_> {
             restat_ns: restats.map(|&it| times.of(it)).collect(),
             is_endless,
             lacks_source,
+            grounds: facts.filter(|_| !is_old).and_then(|it| self.grounds(step, times, it)),
             may_change_nothing,
             generated_inputs,
             ..Status::default()
         })
+    }
+
+    fn grounds(&self, step: Step, times: &Times, facts: &Facts) -> Option<Grounds> {
+        let past =
+            self.memory.steps.get(step.name).filter(|it| it.logged_ns == times.logged_ns(step))?;
+        let by_options = if past.key == self.key(step) { Grounds::None } else { Grounds::Tools };
+        Some(facts.grounds(step.id, past).max(by_options))
     }
 
     fn follows_a_repeat(&self, id: EdgeId) -> bool {

@@ -64,6 +64,10 @@ impl<'a> Times<'a> {
         self.files_ns[path.index()]
     }
 
+    pub fn logged_ns(&self, step: Step) -> Option<i64> {
+        self.logs.commands.get(step.name).map(|it| it.time_ns)
+    }
+
     pub fn exists(&self, path: PathId) -> bool {
         self.of(path).is_some()
     }

@@ -8,6 +8,7 @@ mod hard_links;
 mod odd_files;
 mod open;
 mod order;
+mod rechecks;
 mod repeats;
 mod shown;
 mod times;
@@ -94,6 +95,7 @@ impl Site {
         command.env("PATH", path).env("PYTHONPATH", tools).env("HOME", self.cluster.path("home"));
         command
             .env("XDG_CACHE_HOME", self.cluster.path("cache"))
+            .env("XDG_STATE_HOME", self.cluster.path("state"))
             .env("KILN_CLUSTER", &self.cluster.dir)
     }
 

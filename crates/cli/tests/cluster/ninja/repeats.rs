@@ -78,7 +78,6 @@ fn a_step_of_this_machine_follows_one_that_runs_again() {
 }
 
 #[test]
-#[should_panic = "left == right"]
 fn a_step_is_undone_although_an_unordered_one_has_overwritten_its_file() {
     let count = "n=`cat ../src/count`; echo $$((n + 1)) >../src/count";
     check(&format!(

@@ -1,0 +1,135 @@
+//! Holds back from a result all that `recheck` does not allow, and voids the steps that saw that.
+
+use std::{collections::BTreeSet, fs};
+
+use kiln_driver::Finished;
+use kiln_ninja::EdgeId;
+
+use super::{Job, observed::Seen};
+use crate::{
+    build::Fate,
+    disk::{State, begins_as},
+    error::Result,
+    fetch::{Change, Fetched},
+    memory::FactId,
+    paths::{self, has_any_within},
+    recheck::{Outcome, Rerun, Ruling, Spared},
+};
+
+impl Job<'_, '_> {
+    /// Gives what has been taken out of a result, unless the whole result has been dealt with.
+    pub(super) fn hold_back(
+        &mut self,
+        id: EdgeId,
+        finished: &Finished,
+        (seen, fetched): (&mut Seen, &mut Fetched),
+        failure: &[String],
+    ) -> Result<Option<Spared>> {
+        let is_due = self.build.is_due(self.survey, id);
+        if is_due && self.spared.is_empty() {
+            return Ok(Some(Spared::default()));
+        }
+        let rerun = self.rerun(&seen.facts, fetched, !failure.is_empty());
+        let ruling = match is_due {
+            _ if self.has_seen_spared(&rerun, is_due) => Ruling::Again,
+            true => return Ok(Some(Spared::default())),
+            false if finished.outcome.is_err() => Ruling::Fail,
+            false => self.build.sift(id, (self.survey, self.logs), &rerun)?,
+        };
+        let (outcome, build) = (rerun.outcome, &mut *self.build);
+        seen.facts.retain(|&it| !outcome.contains_key(build.memory.fact(it).0));
+        match ruling {
+            Ruling::Write(spared) => {
+                build.pass_on(self.survey, id, false);
+                leave_out(&mut fetched.changes, &spared.places, &outcome);
+                self.spared.extend(spared.places.iter().cloned());
+                return Ok(Some(spared));
+            }
+            Ruling::Stand(spared) => self.let_stand(id, std::mem::take(&mut seen.facts), spared),
+            Ruling::Fail => build.report(id, Fate::Failed, &fetched.messages, failure),
+            Ruling::Again => build.ran_in_vain.extend((!finished.reused).then_some(id)),
+        }
+        self.build.doubts_failures |= !failure.is_empty();
+        self.order.make_void(finished.step);
+        Ok(None)
+    }
+
+    /// Notes what a step that has been sent back to this machine would do here.
+    pub(super) fn note_preview(&mut self, id: EdgeId, fetched: &Fetched) {
+        let (rerun, wrote_elsewhere) =
+            (self.rerun(&[], fetched, false), fetched.elsewhere.is_some());
+        self.build.preview(id, (self.survey, self.logs), &rerun, wrote_elsewhere);
+    }
+
+    fn rerun<'a>(&self, saw: &'a [FactId], fetched: &Fetched, has_failed: bool) -> Rerun<'a> {
+        let (mut outcome, mut appended) = (Outcome::new(), BTreeSet::new());
+        for (place, change) in &fetched.changes {
+            let state = match change {
+                Change::Mode(_) | Change::HardLinks(_) => continue,
+                Change::Removed => {
+                    outcome.extend(all_within(place).into_iter().map(|it| (it, State::Missing)));
+                    continue;
+                }
+                Change::Folder => State::Folder,
+                Change::Symlink(target) => State::Symlink(self.build.mapping.inward(target)),
+                Change::File { object, executable, staged } => {
+                    let adds = staged.iter().any(|it| begins_as(it, &self.build.disk.state(place)));
+                    appended.extend(adds.then(|| place.clone()));
+                    State::File { handle: object.handle, executable: *executable }
+                }
+            };
+            for folder in paths::ancestors(place) {
+                outcome.get_mut(folder).into_iter().for_each(|it| *it = State::Folder);
+            }
+            outcome.insert(place.clone(), state);
+        }
+        Rerun { saw, outcome, appended, has_failed }
+    }
+
+    /// Whether a step's view may have had a change that was not made here. Rechecks that only add to
+    /// the same log do not count, or each would need a job.
+    fn has_seen_spared(&self, rerun: &Rerun, is_due: bool) -> bool {
+        let is_spared = |place: &str| {
+            self.spared.contains(place) && (is_due || !rerun.appended.contains(place))
+        };
+        let mut facts = rerun.saw.iter().map(|&it| self.build.memory.fact(it));
+        rerun.outcome.keys().any(|it| is_spared(it))
+            || facts.any(|(place, state)| match state {
+                State::Listing(_) => has_any_within(&self.spared, place),
+                _ => is_spared(place),
+            })
+    }
+
+    /// Remembers a step as fresh, with the outputs that its last run left.
+    fn let_stand(&mut self, id: EdgeId, saw: Vec<FactId>, spared: Spared) {
+        let build = &mut *self.build;
+        let outputs = build.project.step(id).into_iter().flat_map(|it| it.outputs());
+        let places = outputs.map(|it| self.resolver.place(it));
+        let left = places.map(|it| build.memory.add_fact(&it, build.disk.state(&it))).collect();
+        build.remember(id, (saw, left), self.logs);
+        build.remember_spared(id, spared);
+        build.fates.entry(id).or_insert(Fate::Reused);
+    }
+}
+
+/// Takes the spared places out of `changes`. A removed folder that has one is removed piecemeal.
+fn leave_out(changes: &mut Vec<(String, Change)>, spared: &BTreeSet<String>, outcome: &Outcome) {
+    if !spared.is_empty() {
+        let gone = outcome.iter().rev().filter(|it| *it.1 == State::Missing);
+        changes.retain(|it| !(matches!(it.1, Change::Removed) && has_any_within(spared, &it.0)));
+        changes.splice(..0, gone.map(|it| (it.0.clone(), Change::Removed)));
+        changes.retain(|it| !spared.contains(&it.0));
+    }
+}
+
+/// `top`, and all that is below it through no symlink.
+fn all_within(top: &str) -> Vec<String> {
+    let (mut places, mut visited_count) = (vec![top.to_owned()], 0);
+    while let Some(place) = places.get(visited_count) {
+        let is_folder = fs::symlink_metadata(place).is_ok_and(|it| it.is_dir());
+        let entries = is_folder.then(|| fs::read_dir(place)).into_iter().flatten().flatten();
+        places.extend(entries.filter_map(|it| it.ok()?.path().to_str().map(String::from)));
+        visited_count += 1;
+    }
+    places
+}

@@ -1,0 +1,135 @@
+//! Records a step that ran on this machine, from its files as they were before and after.
+
+use std::{fs, time::SystemTime};
+
+use ahash::AHashSet;
+use kiln_ninja::EdgeId;
+
+use crate::{
+    build::Build,
+    disk::{State, begins_as, changed_ns, just_now_ns},
+    error::Result,
+    logs::Logs,
+    paths::Resolver,
+    project::{Step, timed_inputs},
+    record::Success,
+    stale::Survey,
+};
+
+/// A step that is about to run.
+pub struct Before {
+    is_due: bool,
+    time_ns: i64,
+    /// The places that it may read, and does not declare.
+    read: Vec<(String, State)>,
+    /// Its outputs, if Ninja finds them fresh.
+    fresh: Vec<(String, State, SystemTime)>,
+}
+
+impl Build<'_> {
+    pub(crate) fn before(&self, step: Step, survey: &Survey) -> Before {
+        let is_due = self.is_all_here || self.is_due(survey, step.id);
+        let mut resolver = Resolver::new(&self.project.folder);
+        let declared = timed_inputs(step.edge).map(|it| self.project.manifest.path(it));
+        let declared = AHashSet::from_iter(declared.map(|it| resolver.route(it).end));
+        let read = self.places_read_here(step, &[]).into_iter().filter(|it| !declared.contains(it));
+        let outputs = step.outputs().filter(|_| !is_due && !survey.status(step.id).is_old);
+        let fresh = outputs.map(|it| resolver.route(it).end).filter_map(|place| {
+            let (state, time) = (self.disk.state(&place), fs::metadata(&place).ok()?.modified());
+            Some((place, state, time.ok()?))
+        });
+        Before {
+            is_due,
+            time_ns: just_now_ns(),
+            read: read.map(|it| (it.clone(), self.disk.state(&it))).collect(),
+            fresh: fresh.filter(|_| !self.rechecks.remakes_a_product(step.id)).collect(),
+        }
+    }
+
+    pub(crate) fn record_here(
+        &mut self,
+        id: EdgeId,
+        (before, success): (&Before, Option<Success>),
+        survey: &Survey,
+        logs: &mut Logs,
+    ) -> Result<()> {
+        // A recheck that changed nothing must not make Ninja run what follows it.
+        for (place, _, time) in before.fresh.iter().filter(|it| self.disk.state(&it.0) == it.1) {
+            _ = fs::File::open(place).and_then(|it| it.set_modified(*time));
+        }
+        if success.is_some() || !before.is_due {
+            self.pass_on(survey, id, before.is_due);
+        }
+        let Some((step, success)) = self.project.step(id).zip(success) else {
+            return self.forget(id, logs);
+        };
+        self.log_success(step, &success, logs)?;
+        if self.returned.get(&id).is_some_and(|it| !it.is_for_good) {
+            self.memory.habits.saw_less.insert(step.name.into());
+        }
+        if !self.is_all_here {
+            let past = self.memory.steps.get_mut(step.name);
+            let own = past.map(|it| std::mem::take(&mut it.changed_as_it_ran)).unwrap_or_default();
+            self.remember_unobserved(id, &success.discovered, logs);
+            self.remember_saves(id, before, &own.into_iter().collect());
+        }
+        Ok(())
+    }
+
+    /// Makes a step stale if the user may have saved one of its files as it ran. A change is taken
+    /// for the step's own if it only adds, or if that file also changed during the step's last run.
+    fn remember_saves(&mut self, id: EdgeId, before: &Before, own: &AHashSet<String>) {
+        let Some(step) = self.project.step(id) else { return };
+        let is_written = |it: fs::Metadata| changed_ns(&it) > before.time_ns;
+        let changed = before.read.iter().filter(|it| fs::metadata(&it.0).is_ok_and(is_written));
+        let changed = Vec::from_iter(changed);
+        let may_patch = self.project.is_stamp(step) || self.rechecks.has_side_effects(id);
+        let saved = changed.iter().filter(|(place, old)| {
+            !may_patch
+                && matches!(old, State::File { .. })
+                && !own.contains(place)
+                && self.disk.state(place) != *old
+                && !begins_as(place, old)
+        });
+        let lost = Vec::from_iter(saved.map(|it| self.memory.add_fact(&it.0, State::Lost)));
+        if let Some(past) = self.memory.steps.get_mut(step.name) {
+            past.saw = past.saw.iter().chain(lost).collect();
+            past.changed_as_it_ran = changed.iter().map(|it| it.0.clone()).collect();
+        }
+    }
+
+    /// Nothing watches a step here, so it is taken to read what it declares, and what it read or
+    /// missed on the cluster.
+    pub(crate) fn places_read_here(&self, step: Step, discovered: &[String]) -> Vec<String> {
+        let seen_before = || {
+            let facts =
+                self.past(step).filter(|it| it.runs_here).into_iter().flat_map(|it| it.saw.iter());
+            facts.map(|it| self.memory.fact(it).0.to_owned()).collect()
+        };
+        let returned = self.returned.get(&step.id).map(|it| [&it.seen[..], &it.guessed].concat());
+        let seen = returned.unwrap_or_else(seen_before);
+        let declared = timed_inputs(step.edge).map(|it| self.project.manifest.path(it));
+        let inputs = declared.chain(discovered.iter().chain(&seen).map(String::as_str));
+        let mut resolver = Resolver::new(&self.project.folder);
+        let outputs = AHashSet::from_iter(step.outputs().map(|it| resolver.route(it).end));
+        let routes = inputs.map(|it| resolver.route(it));
+        let read = routes.flat_map(|it| it.links.into_iter().chain([it.end]));
+        read.filter(|it| !outputs.contains(it)).collect()
+    }
+
+    pub(crate) fn remember_unobserved(&mut self, id: EdgeId, discovered: &[String], logs: &Logs) {
+        let Some(step) = self.project.step(id) else { return };
+        let read = self.places_read_here(step, discovered);
+        let mut resolver = Resolver::new(&self.project.folder);
+        let mut fact = |place: &str, lists: bool| {
+            let state = match self.disk.state(place) {
+                State::Folder if lists => self.disk.listing(place),
+                state => state,
+            };
+            self.memory.add_fact(place, state)
+        };
+        let saw = read.iter().map(|it| fact(it, true)).collect();
+        let left = step.outputs().map(|it| fact(&resolver.route(it).end, false)).collect();
+        self.remember(id, (saw, left), logs);
+    }
+}

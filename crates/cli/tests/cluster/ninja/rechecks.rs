@@ -1,0 +1,183 @@
+//! A step that Ninja would not run, and that Kiln runs from its own doubt, costs the user nothing.
+
+use std::{fs, path::Path};
+
+use super::Site;
+use crate::harness::wait_until;
+
+impl Site {
+    /// Edits a file, later than any write before it.
+    fn edit(&self, name: &str, text: &str) {
+        assert!(self.run("sleep", &["0.05"]).0);
+        self.write(name, text);
+    }
+
+    /// Has Kiln doubt every step in each way, after a first build by Ninja, and checks after each.
+    #[track_caller]
+    fn doubt(&self, args: &[&str], check: impl Fn()) {
+        for way in ["after Ninja", "another variable", "no memory"] {
+            if way == "no memory" {
+                fs::remove_dir_all(self.cluster.path("cache")).unwrap();
+            }
+            let more = if way == "another variable" { &["--env", "A=1"][..] } else { &[] };
+            self.kiln(&[args, more].concat());
+            check();
+            assert!(self.ninja(&["-n"]).1.contains("no work to do"), "{way}");
+        }
+    }
+}
+
+#[test]
+fn unpacked_sources_keep_their_edits() {
+    let site = Site::start();
+    let cases = [
+        ("../third", "", ""),
+        ("third", "", ""),
+        ("third", "console", ""),
+        ("third", "", "cat ../src/.git/HEAD"),
+    ];
+    for (folder, pool, more) in cases {
+        _ = fs::remove_dir_all(site.path(""));
+        ["src/lib/a", "src/lib/b", "src/url", "src/.git/HEAD"]
+            .iter()
+            .for_each(|it| site.write(it, "upstream"));
+        site.describe(&format!(
+            "build stamp: do ../src/url\n  pool = {pool}\n  \
+               line = rm -rf {folder}; cp -r ../src/lib {folder}; touch stamp; {more}"
+        ));
+        assert!(site.ninja(&[]).0);
+        let [edited, added] = ["a", "mine"].map(|it| format!("build/{folder}/{it}"));
+        let check = || assert_eq!([site.read(&edited), site.read(&added)], ["mine"; 2]);
+        [&edited, &added].iter().for_each(|it| site.edit(it, "mine"));
+        site.doubt(&[], check);
+        site.edit(&format!("build/{folder}/b"), "later");
+        site.kiln(&[]);
+        check();
+        assert_eq!(site.read(&format!("build/{folder}/b")), "later");
+        site.assert_settled();
+
+        site.edit("src/url", "another");
+        site.kiln(&[]);
+        assert!(!Path::new(&site.path(&added)).exists(), "Ninja would have unpacked it again");
+    }
+}
+
+#[test]
+fn no_patch_is_applied_twice() {
+    let site = Site::start();
+    let patches = [
+        "echo more >>../src/a",
+        "read x <../src/a; echo more $$x >../src/a",
+        "cmp ../src/a ../src/b && echo new >../src/a",
+    ];
+    for (patch, args) in
+        patches.into_iter().flat_map(|it| [(it, &[][..]), (it, &["--local", "stamp"])])
+    {
+        _ = fs::remove_dir_all(site.path(""));
+        ["src/a", "src/b"].iter().for_each(|it| site.write(it, "old\n"));
+        site.describe(&format!(
+            "build stamp: do ../src/b\n  line = {patch} && touch stamp\n\
+             build out: do stamp\n  line = cp ../src/a out"
+        ));
+        assert!(site.ninja(&[]).0);
+        let expected = site.contents();
+        site.doubt(args, || assert_eq!(site.contents(), expected, "{patch}"));
+        site.assert_settled();
+    }
+}
+
+#[test]
+fn an_undeclared_input_renews_undeclared_outputs_and_repeats_no_patch() {
+    let site = Site::start();
+    ["src/a", "src/b", "src/patched"].iter().for_each(|it| site.write(it, "old\n"));
+    site.describe(
+        "build stamp: do ../src/b\n  line = cp ../src/a ../src/copy; \
+           read x <../src/patched; echo more $$x >../src/patched; touch stamp",
+    );
+    assert!(site.ninja(&[]).0);
+    for text in ["after Ninja", "after Kiln"] {
+        site.edit("src/a", text);
+        site.kiln(&[]);
+        assert_eq!([site.read("src/copy"), site.read("src/patched")], [text, "more old\n"]);
+        site.assert_settled();
+    }
+}
+
+#[test]
+fn an_undeclared_input_that_breaks_a_step_fails_the_build_and_leaves_ninja_as_it_was() {
+    let site = Site::start();
+    ["src/a", "src/script"].iter().for_each(|it| site.write(it, "echo good"));
+    site.describe("build out: do ../src/a\n  line = sh ../src/script >out");
+    assert!(site.ninja(&[]).0);
+    for _ in ["after Ninja", "after Kiln"] {
+        site.edit("src/script", "echo bad; exit 1");
+        site.kiln_fails(&[]);
+        assert!(site.ninja(&[]).0 && site.read("build/out") == "good\n");
+        site.edit("src/script", "echo good");
+        site.kiln(&[]);
+    }
+}
+
+#[test]
+fn an_edited_output_is_saved_before_it_is_made_again() {
+    let site = Site::start();
+    site.describe("build out: do\n  line = echo made >out");
+    for (args, text) in [(&[][..], "mine"), (&["--local", "out"], "mine too")] {
+        site.kiln(args);
+        site.write("build/out", text);
+        let mut running = site.start_kiln(args);
+        assert!(running.finish().0);
+        let said = running.stderr();
+        let copy = said.split("the old file is now ").nth(1).and_then(|it| it.lines().next());
+        assert_eq!(fs::read_to_string(copy.expect(&said)).unwrap(), text);
+        assert_eq!(site.read("build/out"), "made\n");
+    }
+}
+
+#[test]
+fn a_change_by_a_target_that_is_not_wanted_is_noticed() {
+    let site = Site::start();
+    ["src/a", "src/table"].iter().for_each(|it| site.write(it, "old\n"));
+    site.describe(
+        "build app: do ../src/a\n  line = cp ../src/table app; echo >side\n\
+         build update: do app\n  line = echo new >../src/table\n\
+         build tidy: do app\n  line = rm side\ndefault app",
+    );
+    for target in ["update", "tidy"] {
+        site.kiln(&[target]);
+        site.kiln(&[]);
+        assert_eq!([site.read("build/app"), site.read("build/side")], ["new\n", "\n"]);
+    }
+}
+
+#[test]
+#[should_panic = "NotFound"]
+fn a_step_that_only_makes_a_folder_outside_does_not_have_it_unpacked_again() {
+    let site = Site::start();
+    site.write("src/lib/a", "upstream");
+    site.describe(
+        "build made: do\n  line = mkdir -p ~/third; touch made\n\
+         build stamp: do made ../src/lib/a\n  line = rm -r ~/third; cp -r ../src/lib ~/third; touch stamp",
+    );
+    fs::create_dir(site.path("../third")).unwrap();
+    site.kiln(&[]);
+    site.edit("../third/mine", "mine");
+    site.doubt(&[], || assert_eq!(site.read("../third/mine"), "mine"));
+}
+
+#[test]
+fn a_file_that_is_saved_while_a_step_runs_here_makes_that_stale() {
+    let site = Site::start();
+    ["src/a", "src/.env"].iter().for_each(|it| site.write(it, "old"));
+    site.describe(
+        "build out: do ../src/a\n  line = cat ../src/.env >out && \
+           until [ `cat ../src/.env` = new ]; do sleep 0.01; done",
+    );
+    let running = site.start_kiln(&[]);
+    let out = site.path("build/out");
+    wait_until("it has read the file", || fs::read(&out).is_ok_and(|it| it == b"old"));
+    site.write("src/.env", "new");
+    running.ok();
+    site.kiln(&[]);
+    assert_eq!(site.read("build/out"), "new");
+}
