@@ -137,7 +137,9 @@ function showTask(place, timeline, task) {
   });
 }
 
-const getCommand = ({ handle, path }) => `kiln get ${handle}${path ? ` # ${path}` : ""}`;
+// The line is pasted into a shell, so a file's name keeps no character that could mean something there.
+export const getCommand = ({ handle, path }) =>
+  `kiln get ${handle} -o ${handle.slice(0, 17)}${path ? ` # ${path.replace(/[^\p{L}\p{N}./_ -]/gu, "_")}` : ""}`;
 
 function taskCard({ task, reason, failure, log }) {
   const phase = (name) => (attempt) => (attempt.phases_ms[name] ? time(attempt.phases_ms[name]) : "–");
