@@ -56,7 +56,7 @@ pub fn test() -> Result {
     failures.extend(nextest::test("parts", without_what_needs_root()).err());
     failures.extend(nextest::test("cluster", without_what_needs_root()).err());
     failures.extend(fault_tests(&apart));
-    failures.extend(known_bugs().err());
+    failures.extend(is_root().then(known_bugs).and_then(Result::err));
     say_what_needed_root();
     report(failures)
 }
@@ -80,7 +80,9 @@ fn without_what_needs_root() -> &'static [&'static str] {
 
 fn say_what_needed_root() {
     if !is_root() {
-        eprintln!("xtask: NOT RUN: the tests of native commands, which need root");
+        eprintln!(
+            "xtask: NOT RUN: the tests of native commands and the scripts of open bugs, which need root"
+        );
     }
 }
 
