@@ -75,29 +75,49 @@ fn following<'a>(
     after.iter().chain(before).copied().filter(|it| it.node.id != node.node.id)
 }
 
-#[test]
-fn in_any_farm_of_five_a_nodes_partners_are_as_far_apart_as_all_the_other_keepers() {
+#[cfg(test)]
+mod tests {
+    use super::*;
     use crate::{Incarnation, NodeId, NodeRef};
 
-    for layout in 0..8_u32.pow(5) {
-        let nodes = Vec::from_iter((0..5).map(|index| {
-            let (id, bits) = (NodeId([index; 8]), layout >> (3 * index));
-            NodeInfo {
-                node: NodeRef { id, incarnation: Incarnation(0), address: ([0; 4], 1).into() },
-                name: index.to_string(),
-                machine: format!("m{}", bits & 3),
-                rack: Some(format!("r{}", bits & 1)),
-                slots: 1,
-                memory_bytes: 0,
-                disk_bytes: (bits & 4).into(),
-                labels: Default::default(),
-                is_transient: false,
-            }
-        }));
-        let ring = PartnerRing::new(&Vec::from_iter(&nodes));
-        for node in &nodes {
+    fn node(index: u8, machine: u32, rack: u32, disk_bytes: u64) -> NodeInfo {
+        let (id, address) = (NodeId([index; 8]), ([0; 4], 1).into());
+        NodeInfo {
+            node: NodeRef { id, incarnation: Incarnation(0), address },
+            name: index.to_string(),
+            machine: format!("m{machine}"),
+            rack: Some(format!("r{rack}")),
+            slots: 1,
+            memory_bytes: 0,
+            disk_bytes,
+            labels: Default::default(),
+            is_transient: false,
+        }
+    }
+
+    fn assert_partners_are_apart(nodes: &[NodeInfo]) {
+        let ring = PartnerRing::new(&Vec::from_iter(nodes));
+        for node in nodes {
             let needed = Spread::possible_on(nodes.iter().filter(|&it| it != node)).needed_for(2);
             assert!(Spread::possible_on(ring.partners_of(node)).covers(needed), "{nodes:?}");
         }
+    }
+
+    #[test]
+    fn in_any_farm_of_five_a_nodes_partners_are_as_far_apart_as_all_the_other_keepers() {
+        for layout in 0..8_u32.pow(5) {
+            assert_partners_are_apart(&Vec::from_iter((0..5).map(|index| {
+                let bits = layout >> (3 * index);
+                node(index, bits & 3, bits & 1, (bits & 4).into())
+            })));
+        }
+    }
+
+    #[test]
+    fn a_transient_nodes_partners_are_on_two_machines_though_one_has_most_nodes() {
+        let mut nodes =
+            Vec::from_iter((0..12).map(|index| node(index, (index == 11).into(), 0, 1)));
+        nodes[0].is_transient = true;
+        assert_partners_are_apart(&nodes);
     }
 }

@@ -228,6 +228,19 @@ fn a_node_that_is_told_to_stop_hands_over_its_shard_and_its_attempts_before_it_g
 }
 
 #[test]
+fn a_stopping_node_takes_copies_while_it_waits_for_its_tasks() {
+    let cluster = Cluster::start_with(
+        r#"--nodes 4 --slots 0 --set n3:slots=1 --set n3:machine="other" --set finish_tasks_ms=100000000"#,
+    );
+    cluster.submit("timer 100000000");
+    wait_until("it runs", || cluster.running() == 1);
+    let pid = cluster.node("n3").pid.unwrap();
+    kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::TERM).unwrap();
+    (1..=3).for_each(|it| drop(cluster.put(&cluster.write("file", noise(it * 10_000)))));
+    cluster.kill("n3");
+}
+
+#[test]
 fn a_stopping_node_lets_tasks_finish_until_its_limit_or_a_second_signal() {
     let cluster = Cluster::start_with(
         "--nodes 5 --slots 0 --set attempt_trace=\"trace\" \

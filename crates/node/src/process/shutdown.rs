@@ -42,7 +42,6 @@ pub(crate) async fn until_handed_over(
         }
     }
     tracing::info!("stopping");
-    store.set_closed(true);
     let grace = Duration::from_millis(config.finish_tasks_ms);
     if !grace.is_zero() {
         tokio::select! {
@@ -50,6 +49,8 @@ pub(crate) async fn until_handed_over(
             _ = terminate.recv() => {}
         }
     }
+    // Until now its tasks, and others, may have needed its machine or its rack for a copy.
+    store.set_closed(true);
     let saved = timeout(SAVE_RECORDS_WITHIN, saved);
     let reported = timeout(REPORT_PACKS_WITHIN, store.flush_reports());
     let hand_over =
