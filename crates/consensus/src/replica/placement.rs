@@ -187,8 +187,12 @@ impl Placement {
         let beside = racks.get(self.rack_of(&host)).copied().unwrap_or(0);
         let offered = self.hosts.iter().map(|it| self.rack_of(it));
         let rack_count = BTreeSet::from_iter(racks.keys().copied().chain(offered)).len();
-        // A move must lead towards a shard that outlives any rack, and make no other one vital.
-        let helps = !is_vital(count, total) || !is_vital(total.div_ceil(rack_count), total);
+        // A move must lead towards a shard that outlives any rack, or at least whose log does. It must
+        // make no other rack vital. A farm of two machines that names no racks is left as it is.
+        let commits_alone = 2 * (count + 1) > total && (rack_count > 2 || !self.racks.is_empty());
+        let helps = commits_alone
+            || !is_vital(count, total)
+            || !is_vital(total.div_ceil(rack_count), total);
         (beside < count && helps && !is_vital(beside + 1, total)).then_some(VoterChange {
             leaver: Some(crowded.id),
             host: Some(host),

@@ -364,3 +364,19 @@ async fn replicas_move_apart_once_their_racks_are_named() {
     cluster.offer(&[0, 1, 2, 3, 4]).await;
     cluster.settle(&[0, 2, 4], &["a"]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn replicas_leave_a_rack_that_could_commit_alone_even_if_the_shard_would_still_stop_with_it()
+{
+    for (replica_count, racks, expected) in [(4, "aaaabbcc", "aabc"), (3, "aaabb", "aab")] {
+        let mut cluster = Cluster::new(racks.len(), replica_count).await;
+        cluster.commit("a").await;
+        for (node, rack) in cluster.nodes.iter_mut().zip(racks.chars()) {
+            node.info.rack = Some(rack.into());
+        }
+        cluster.offer(&Vec::from_iter(0..racks.len())).await;
+        sleep(A_WHILE).await;
+        let hosts = racks.char_indices().filter(|&(node, _)| cluster.role(node).is_some());
+        assert_eq!(String::from_iter(hosts.map(|it| it.1)), expected);
+    }
+}
