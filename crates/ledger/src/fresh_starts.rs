@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kiln_types::{AttemptId, Home, Object, TaskId, WriterId};
+use kiln_types::{AttemptId, TaskId, WriterId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Effect, Job, Ledger, TaskState, attempts::AttemptExit};
@@ -32,10 +32,9 @@ impl FreshStarts {
 }
 
 impl Job {
-    /// Whether it has made a fresh start for the loss of this object.
-    pub fn has_given_up(&self, object: &Object) -> bool {
-        let Home::Pack { pack, .. } = object.home else { return false };
-        self.fresh_starts.made.iter().any(|&(writer, _)| writer == pack.writer())
+    /// Whether it has ever gone on without data that was lost.
+    pub fn has_started_afresh(&self) -> bool {
+        !self.fresh_starts.made.is_empty()
     }
 
     /// The task and its ancestors, nearest first.

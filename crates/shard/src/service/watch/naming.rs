@@ -60,12 +60,12 @@ pub(super) async fn name(inbox: Inbox, peer: Arc<Peer>, call: NameInJob) -> Look
     let (asker, NameInJob { job: id, handle, from }) = (peer.clone(), call);
     inbox.confirm().await?;
     let found = find(&inbox, peer.clone(), id, JobDetail::AllTasks, move |job, _| {
-        let found = search(job, handle, from as usize).map(|it| (job.has_given_up(&it), it));
+        let found = search(job, handle, from as usize).map(|it| (job.has_started_afresh(), it));
         let event = || audit::on_others(&asker, AuditAction::ReadJobs, &job.user, id);
         let event = found.is_ok().then(event).flatten();
         Some((found, event))
     });
-    let (is_given_up, object) = match audited(&inbox, found.await?).await? {
+    let (has_lost_data, object) = match audited(&inbox, found.await?).await? {
         Ok(Ok(found)) => found,
         Ok(Err(naming)) => return Ok(Ok(naming)),
         Err(error) => return Ok(Err(error)),
@@ -74,7 +74,7 @@ pub(super) async fn name(inbox: Inbox, peer: Arc<Peer>, call: NameInJob) -> Look
     Ok(Ok(match services.name(&peer.name, object.clone()).await? {
         true => Naming::Named,
         false if matches!(object.home, Home::Inline(_)) => Naming::Inline(object),
-        false if is_given_up || services.blobs().is_lost(&peer.name, object.clone()).await => {
+        false if has_lost_data || services.blobs().is_lost(&peer.name, object.clone()).await => {
             Naming::Lost
         }
         false => Naming::Absent,
