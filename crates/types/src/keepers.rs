@@ -49,10 +49,9 @@ impl<'a> PartnerRing<'a> {
         let mut partners = Vec::from_iter(keepers.clone().filter(is_apart).take(PARTNERS));
         let spread = |it: &[&NodeInfo]| Spread::possible_on(it.iter().copied()).needed_for(2);
         let mut reached = spread(&partners);
-        let near = keepers.filter(|it| !is_apart(it));
-        let mut near = near.clone().filter(|it| it.machine != node.machine).chain(near);
+        let mut others = keepers.clone().filter(|it| it.machine != node.machine).chain(keepers);
         while reached != self.needed
-            && let Some(next) = near.next()
+            && let Some(next) = others.next()
         {
             partners.push(next);
             if std::mem::replace(&mut reached, spread(&partners)) == reached {
