@@ -283,7 +283,7 @@ impl<'a> DrainOperation<'a> {
             } else if moved_at.elapsed() >= STALLED_AFTER && nodes.iter().all(|it| it.running == 0)
             {
                 if let Some(room) = lack_of_room(&self.client, &report).await {
-                    note(&format!("{message}; {room}"));
+                    note(format!("{message}; {room}"));
                 }
                 moved_at = Instant::now();
             }
