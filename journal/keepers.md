@@ -32,3 +32,13 @@ Without them, a pack with one copy on the last keeper is not short. So the opera
 Seeds from 1,000,000 have three keepers in one rack, beside a rack of diskless, transient, draining or broken nodes with at most one keeper. They use the real `PartnerRing`.
 Each begins with 25 calm periods, in which something must be stored, and every receipt must be as far apart as the layout allows. The usual faults follow, always with wiped disks.
 
+The first 40 seeds pass. With a fix taken out:
+
+| Taken out | Seeds that failed | What the checker said |
+|---|---|---|
+| Diskless nodes are not keepers, and repair's two fixes | 2 of 16 | Nothing could be stored. |
+| Repair's choice of keepers, and its tries at each distance | 2 of 16 | A pack has one copy. |
+| Partners that are apart without the writer | 3 of 16 | A result's copies are too close together. |
+| A store that refuses packs has no room | 5 of 40, but none of the first 16 | Nothing could be stored. |
+
+CI runs eight seeds, so the last fix is held only by its test in the store's rig.
