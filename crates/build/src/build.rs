@@ -72,6 +72,8 @@ pub struct Build<'a> {
     pub(crate) image: Option<Object>,
     /// When the image was captured, if that was in an earlier build.
     pub(crate) old_capture: Option<Moment>,
+    /// When the image began to be captured, if it is this machine's.
+    pub(crate) captured: Option<Moment>,
     /// Whether no guess at what steps will read has yet been wrong.
     pub(crate) may_guess: bool,
     /// Whether every step runs on this machine, and is judged only as Ninja would judge it.
@@ -128,6 +130,7 @@ impl<'a> Build<'a> {
             disk: disk.into(),
             image: None,
             old_capture: None,
+            captured: None,
             may_guess: true,
             is_all_here: true,
             fates: AHashMap::new(),
@@ -238,12 +241,14 @@ impl<'a> Build<'a> {
                 }
                 // A step may itself build in this folder, as `meson test` does.
                 drop(lock);
+                let spare = self.outputs_to_hide(&survey, &ids);
                 let ended = self.run_here(&ids).await;
                 lock = self.lock().await?;
                 logs = Logs::load(&self.project.log_folder())?;
                 for (id, success) in ended {
                     self.record_here(id, (&befores[&id], success), &survey, &mut logs)?;
                 }
+                self.adopt_derived(spare);
                 self.save_memory();
             }
         }
@@ -343,6 +348,7 @@ impl<'a> Build<'a> {
             crate::shown::store_image(client, self.options.image.as_deref(), progress).await?;
         if self.options.image.is_none() {
             capture::remember(client, image.handle, began);
+            self.captured = Some(began);
         }
         Ok(self.image.insert(image).clone())
     }
@@ -357,7 +363,8 @@ impl<'a> Build<'a> {
         (limit > 0).then(|| limit.saturating_sub(self.count(Fate::Failed) as u32))
     }
 
-    /// Keeps other builds by Kiln out of the folder, where its file system has locks.
+    /// Keeps other builds by Kiln out of the folder, where its file system has locks. It undoes
+    /// what one that was killed had begun to write.
     async fn lock(&self) -> Result<File> {
         let folder = &self.project.folder;
         let (file, mut has_waited) = (File::open(folder).at(folder)?, false);
@@ -368,7 +375,7 @@ impl<'a> Build<'a> {
             let pause = self.interrupt.run_until_cancelled(tokio::time::sleep(LOCK_PAUSE));
             pause.await.ok_or(Error::Interrupted)?;
         }
-        Ok(file)
+        kiln_files::recover(folder.as_ref()).at(folder).map(|()| file)
     }
 
     fn save_memory(&mut self) {

@@ -16,7 +16,6 @@ use crate::{
     environment::{SEARCH_MARKER, find_program},
     logs, paths,
     shown::is_system,
-    write::STAGING,
 };
 
 /// What is in such a folder records files' times, so it differs in each checkout, and changes nothing.
@@ -97,6 +96,11 @@ impl Disk {
         }
     }
 
+    /// The stamp that the file at `place` has for as long as it is `handle`, if one is known.
+    pub fn stamp_for(&self, place: &str, handle: Handle) -> Option<Stamp> {
+        self.hashes.read().get(place).filter(|it| it.1 == handle).map(|it| it.0)
+    }
+
     fn handle(&self, place: &str, stat: &Stat) -> Option<Handle> {
         let (stamp, known) = (self.stamp(place, stat), self.hashes.read().get(place).copied());
         if let Some((_, handle)) = known.filter(|it| Some(it.0) == stamp) {
@@ -133,7 +137,7 @@ pub fn begins_as(path: impl AsRef<Path>, state: &State) -> bool {
 }
 
 pub fn is_bookkeeping(name: &str) -> bool {
-    name == STAGING || logs::NAMES.contains(&name)
+    kiln_files::is_temporary(name.as_ref()) || logs::NAMES.contains(&name)
 }
 
 /// A file's time as Ninja takes it, through symlinks. It keeps zero for what is missing.

@@ -20,12 +20,15 @@ use tokio::task::spawn_blocking;
 use crate::{
     disk::{Disk, State},
     error::{At, Error, Result, from_cluster},
+    job::is_entry,
     paths::{self, Mapping},
+    sent::Sent,
     shown::{Shown, in_users_home},
 };
 
 const PAGE_LEN: usize = 1024;
 const FILES_AT_ONCE: usize = 8;
+const LOOKUPS_AT_ONCE: usize = 64;
 const MAX_PATH_BYTES: usize = 4095;
 
 pub enum Change {
@@ -52,13 +55,18 @@ pub struct Fetched {
     pub observed: Bytes,
     /// Those in the folders that were sent, in the order in which to make them.
     pub changes: Vec<(String, Change)>,
+    /// All that was sent at and below the places that it removed.
+    pub removed: Vec<String>,
     /// A place outside those folders that the step changed.
     pub elsewhere: Option<String>,
+    /// Whether it left a file in a cache or the like, which is not written here.
+    pub has_dropped_any: bool,
 }
 
 pub struct Fetcher {
     pub client: Client,
     pub shown: Arc<Shown>,
+    pub sent: Arc<Sent>,
     pub disk: Arc<Disk>,
     pub mapping: Mapping,
     pub staging: PathBuf,
@@ -67,13 +75,38 @@ pub struct Fetcher {
 
 impl Fetcher {
     pub async fn fetch(&self, output: &Output) -> Result<Fetched> {
-        let (stdout, stderr, observed, (changes, elsewhere)) = tokio::try_join!(
+        let (stdout, stderr, observed, fetched) = tokio::try_join!(
             self.read(Some(&output.stdout)),
             self.read(Some(&output.stderr)),
             self.read(output.observed.as_ref()),
             self.changes(output),
         )?;
-        Ok(Fetched { messages: [stdout, stderr].concat(), observed, changes, elsewhere })
+        let removed = self.look_up_sent(&observed, &fetched.changes).await?;
+        Ok(Fetched { messages: [stdout, stderr].concat(), observed, removed, ..fetched })
+    }
+
+    /// Finds what was sent at each place that a step read or changed. Returns those that it removed.
+    async fn look_up_sent(
+        &self,
+        observed: &[u8],
+        changes: &[(String, Change)],
+    ) -> Result<Vec<String>> {
+        let rows = observed.split(|&it| it == 0).filter_map(<[u8]>::split_first);
+        let read = rows.filter(|it| is_entry(*it.0));
+        let read =
+            read.map(|it| self.mapping.inward(&format!("/{}", String::from_utf8_lossy(it.1))));
+        let changed = changes.iter().map(|it| (it.0.clone(), matches!(it.1, Change::Removed)));
+        let mut places = Vec::from_iter(read.map(|it| (it, false)).chain(changed));
+        places.retain(|(it, is_removed)| {
+            *is_removed || !self.sent.knows(it) && self.shown.choice.has(it)
+        });
+        let look_up = |(place, is_removed): (String, bool)| async move {
+            match is_removed {
+                true => self.sent.look_up_all(&place).await,
+                false => self.sent.look_up(&place).await.map(|_| Vec::new()),
+            }
+        };
+        stream::iter(places).map(look_up).buffer_unordered(LOOKUPS_AT_ONCE).try_concat().await
     }
 
     async fn read(&self, blob: Option<&Object>) -> Result<Bytes> {
@@ -81,7 +114,7 @@ impl Fetcher {
         Ok(self.client.read(blob).await?)
     }
 
-    async fn changes(&self, output: &Output) -> Result<(Vec<(String, Change)>, Option<String>)> {
+    async fn changes(&self, output: &Output) -> Result<Fetched> {
         let (modes, removed, written) = tokio::try_join!(
             self.read(output.modes.as_ref()),
             self.read(output.removed.as_ref()),
@@ -90,11 +123,10 @@ impl Fetcher {
         let removed = String::from_utf8_lossy(&removed);
         let removed = removed.split_terminator('\0').map(|it| (format!("/{it}"), Change::Removed));
         let modes = String::from_utf8_lossy(&modes);
-        let modes = Vec::from_iter(modes.split_terminator('\0').filter_map(|row| {
-            let (mode, path) = row.split_at_checked(3)?;
-            Some((format!("/{path}"), Change::Mode(u32::from_str_radix(mode, 8).ok()?)))
-        }));
-        let (mut changes, mut elsewhere) = (Vec::new(), None);
+        let modes =
+            kiln_files::modes_in(&modes).map(|it| (format!("/{}", it.0), Change::Mode(it.1)));
+        let modes = Vec::from_iter(modes);
+        let (mut changes, mut fetched) = (Vec::new(), Fetched::default());
         for (path, mut change) in removed.chain(written).chain(modes) {
             if !is_plain(&path[1..]) {
                 return Err(Error::Refused(format!("a node sent the bad path {path:?}")));
@@ -106,10 +138,13 @@ impl Fetcher {
             if self.shown.choice.has(&place) {
                 changes.push(self.download(place, change));
             } else if self.shown.is_elsewhere(&place) {
-                elsewhere.get_or_insert(in_users_home(&place).unwrap_or(place));
+                fetched.elsewhere.get_or_insert(in_users_home(&place).unwrap_or(place));
+            } else {
+                fetched.has_dropped_any |= matches!(change, Change::File { .. });
             }
         }
-        Ok((stream::iter(changes).buffered(FILES_AT_ONCE).try_collect().await?, elsewhere))
+        fetched.changes = stream::iter(changes).buffered(FILES_AT_ONCE).try_collect().await?;
+        Ok(fetched)
     }
 
     /// The files, symlinks, empty folders and hard links of a tree that stands for the root.

@@ -26,6 +26,7 @@ mod paths;
 mod project;
 mod recheck;
 mod record;
+mod sent;
 mod shown;
 mod stale;
 pub mod tools;

@@ -37,6 +37,8 @@ pub struct Memory {
     /// How much memory a step turned out to need, if that was more than steps get at first.
     pub memory_bytes: HashMap<String, u64, RandomState>,
     pub habits: Habits,
+    /// The outputs that steps made out of nothing, and could make again.
+    pub own_outputs: HashMap<String, kiln_types::Handle, RandomState>,
     /// How many facts there were when the unused ones were last dropped.
     used_fact_count: usize,
 }

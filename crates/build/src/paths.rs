@@ -1,6 +1,10 @@
 //! Paths as text. A *place* is an absolute path with no `.`, `..` or symlink before its last name.
 
-use std::{collections::BTreeSet, fs, iter};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs, iter,
+    path::PathBuf,
+};
 
 use ahash::AHashMap;
 
@@ -43,6 +47,22 @@ pub fn is_within(path: &str, folder: &str) -> bool {
 pub fn has_any_within(paths: &BTreeSet<String>, folder: &str) -> bool {
     let first_below = || paths.range(join(folder, "")..).next();
     paths.contains(folder) || first_below().is_some_and(|it| is_within(it, folder))
+}
+
+/// The keys of `map` that are below `folder`.
+pub fn keys_below<'a, T>(
+    map: &'a BTreeMap<String, T>,
+    folder: &'a str,
+) -> impl Iterator<Item = &'a String> {
+    map.range(join(folder, "")..).map(|it| it.0).take_while(move |it| is_within(it, folder))
+}
+
+/// The way from the place `folder` to `place`.
+pub fn relative(place: &str, folder: &str) -> PathBuf {
+    let mut above = ancestors(folder).enumerate();
+    let (count, shared) = above.find(|it| is_within(place, it.1)).unwrap_or((0, "/"));
+    let down = place[shared.len()..].split('/').filter(|it| !it.is_empty());
+    iter::repeat_n("..", count).chain(down).collect()
 }
 
 /// The parts of a command or a message that could be paths.

@@ -26,7 +26,9 @@ pub use local::{
 };
 pub use put_image::ImageAdditions;
 pub use write::{
-    Original, Originals, Staged, Wanted, check_output_folder, close, write_with_holes,
+    Access, Applied, Change, Content, Effects, Executable, Found, Original, Originals, Refusal,
+    Site, Staged, Wanted, check_output_folder, close, is_temporary, mark::MARK, modes_in, recover,
+    write_with_holes,
 };
 
 type Result<T, E = StoreError> = std::result::Result<T, E>;

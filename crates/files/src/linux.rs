@@ -111,6 +111,12 @@ pub fn set_acl(file: &File, acl: Option<&[u8]>) -> io::Result<()> {
     }?)
 }
 
+/// Whether a lease that is refused there means that the file has a writer. A file server refuses others too.
+pub fn has_own_leases(file: impl AsFd) -> bool {
+    let local = [libc::TMPFS_MAGIC, libc::OVERLAYFS_SUPER_MAGIC];
+    is_on_known_disk(&file) || fstatfs(file).is_ok_and(|it| local.contains(&it.f_type))
+}
+
 /// Takes a read lease, and ends it. That fails while any process has the file open or mapped for
 /// writing, and with `PermissionDenied` for another user's file.
 #[allow(unsafe_code, reason = "rustix does not have leases")]

@@ -1,23 +1,26 @@
 //! Decides whether a step's result on the cluster is the one that it would have had here, and if so
 //! makes it part of the build folder.
 
-use std::{fs, os::unix::fs::MetadataExt};
+use std::{fs, io};
 
 use ahash::{AHashMap, AHashSet};
 use kiln_driver::Finished;
+use kiln_files::Refusal;
 use kiln_ninja::EdgeId;
 use kiln_steps::News;
 
-use super::{Job, dates::Dates, observed::Seen};
+use super::{Job, dates::Dates, observed::Seen, recheck::leave_out};
 use crate::{
     Event,
     build::Fate,
     disk::{State, modified_ns},
     error::{At, Error, Result},
     fetch::{Change, Fetched},
+    here::Returned,
     memory::FactId,
     paths::{self, Resolver},
     record::{Success, caught_up_ns, vouched_ns},
+    write::Effects,
 };
 
 /// What `visit` in `native/changes.rs` says of a result that no tree can hold.
@@ -25,15 +28,6 @@ const UNSTORABLE: [&str; 2] = ["the command left a path that", "the command left
 
 /// The state in which a step left each place that it changed.
 type Left = AHashMap<String, State>;
-
-/// The names of the files that have several, once these changes are made.
-fn linked_names(changes: &[(String, Change)]) -> AHashSet<String> {
-    let files = changes.iter().filter_map(|(place, change)| match change {
-        Change::HardLinks(others) => Some(others.iter().chain([place]).cloned()),
-        _ => None,
-    });
-    files.flatten().collect()
-}
 
 fn failure_of(finished: &Finished) -> Option<String> {
     match &finished.outcome {
@@ -87,7 +81,8 @@ impl Job<'_, '_> {
             return Ok(());
         }
         self.order.add(finished.step, &finished.also_after);
-        if self.must_run_again(id, &finished, &mut seen, &fetched) {
+        let mut effects = self.effects(id, &fetched);
+        if self.must_run_again(id, &finished, &mut seen, &fetched, &effects) {
             self.order.make_void(finished.step);
             self.build.ran_in_vain.extend((!finished.reused).then_some(id));
             return Ok(());
@@ -96,33 +91,34 @@ impl Job<'_, '_> {
         else {
             return Ok(());
         };
+        leave_out(&mut effects, &spared.places);
         let dates = self.dates(id, &fetched).await;
         self.build.forget(id, self.logs)?;
         self.new_links.add(&fetched.changes, &self.fetcher.shown.choice);
         let Fetched { mut messages, changes, .. } = fetched;
+        self.download_rest(&mut effects).await?;
+        let mut left = match self.write(id, &effects, &dates, !failure.is_empty()) {
+            Ok(left) => left,
+            Err(refusal) => return self.give_up(id, refusal, &messages, failure),
+        };
+        for (place, &time_ns) in &dates.times_ns {
+            self.writer.date(place, time_ns).at(place)?;
+        }
+        self.note_own_outputs(id, &effects);
         let removed = changes.iter().filter(|it| matches!(it.1, Change::Removed));
         let removed = AHashSet::from_iter(removed.map(|it| it.0.as_str()));
         if !removed.is_empty() {
-            let is_gone = |place| paths::ancestors(place).any(|it| removed.contains(it));
+            let is_gone = |place: &str| paths::ancestors(place).any(|it| removed.contains(it));
             seen.facts.retain(|&it| !is_gone(self.build.memory.fact(it).0));
-        }
-        let mut left = Left::new();
-        let is_kept =
-            |place| !self.fetcher.shown.hidden.contains(place) && modified_ns(place).is_some();
-        let is_users =
-            |place| self.writer.is_edited(place) || is_kept(place) && self.is_swapped(place);
-        match changes.iter().find(|(place, _)| is_users(place)) {
-            Some((place, _)) => failure.push(format!(
-                "{place} was changed during the build, and so was not overwritten; build again"
-            )),
-            None => left = self.write(id, changes, &dates, !failure.is_empty()).await?,
+            left.retain(|place, it| *it != State::Missing || !is_gone(paths::parent(place)));
         }
         left.keys().for_each(|it| _ = self.build.memory.habits.derived.remove(it));
-        let replaced = std::mem::take(&mut self.writer.replaced);
-        self.replaced.entry(id).or_default().extend(replaced);
         if failure.is_empty() {
             match self.succeed(id, &finished, (seen.facts, left), &dates, &mut messages) {
-                Err(Error::Refused(why)) => failure.push(why),
+                Err(Error::Refused(why)) => {
+                    self.order.make_void(finished.step);
+                    failure.push(why);
+                }
                 other => other?,
             }
         }
@@ -136,15 +132,50 @@ impl Job<'_, '_> {
         Ok(())
     }
 
+    /// Deals with a step whose changes could not be made, or undone. What followed it does not count.
+    pub(super) fn give_up(
+        &mut self,
+        id: EdgeId,
+        refusal: Refusal,
+        messages: &[u8],
+        mut failure: Vec<String>,
+    ) -> Result<()> {
+        let index = self.edges.iter().position(|it| *it == id);
+        index.inspect(|&it| self.order.make_void(it as u32));
+        match refusal {
+            Refusal::Changed(path) => {
+                let place = self.resolver.place(&path.to_string_lossy());
+                failure.push(format!(
+                    "{place} was changed during the build, and so was not overwritten; build again"
+                ));
+                self.build.report(id, Fate::Failed, messages, &failure);
+            }
+            Refusal::Failed(error) if error.kind() != io::ErrorKind::PermissionDenied => {
+                return Err(Error::Refused(error.to_string()));
+            }
+            // The command itself may manage: it can write into a file, or rename a whole folder.
+            Refusal::Failed(_) | Refusal::InUse(_) => {
+                let returned = Returned { is_for_good: false, ..Returned::for_good() };
+                self.build.returned.insert(id, returned);
+            }
+        }
+        Ok(())
+    }
+
     fn must_run_again(
         &mut self,
         id: EdgeId,
         finished: &Finished,
         seen: &mut Seen,
         fetched: &Fetched,
+        effects: &Effects,
     ) -> bool {
+        let (unshown, shown) = (self.unshown_in(effects, fetched), &self.fetcher.shown);
+        self.is_misguessed |= unshown.iter().any(|it| shown.is_unexpected(it));
+        seen.misses.extend(unshown.iter().filter_map(|it| shown.miss_at(it)));
         let has_lacked_blanks = self.has_lacked_blanks(seen);
         if self.has_lacked_times(id, finished, seen, fetched)
+            || self.is_misguessed
             || has_lacked_blanks
             || self.order.is_void(finished.step)
             || self.new_links.matter_to(&seen.facts, &fetched.changes, &self.build.memory)
@@ -153,94 +184,58 @@ impl Job<'_, '_> {
         }
         let failure = failure_of(finished);
         let is_unstorable = failure.iter().any(|why| UNSTORABLE.iter().any(|it| why.contains(it)));
-        let is_unfit =
-            is_unstorable || self.lacks_odd_name(&seen.facts) || self.lacks_real_path(&seen.facts);
+        let is_unfit = is_unstorable
+            || !unshown.is_empty()
+            || self.may_have_parked(id, seen, fetched, effects)
+            || self.lacks_odd_name(&seen.facts)
+            || self.lacks_real_path(&seen.facts);
         self.is_sent_back(id, (seen, fetched), failure.is_some(), is_unfit)
-            || failure.is_some()
-                && (self.wants_old_output(id, seen, fetched) || self.is_put_off(id))
+            || self.wants_old_output(id, seen, effects, failure.is_some())
+            || failure.is_some() && self.is_put_off(id)
     }
 
-    /// Whether a step that failed gets another try, in which it sees its old outputs.
-    fn wants_old_output(&mut self, id: EdgeId, seen: &Seen, fetched: &Fetched) -> bool {
-        let (build, shown) = (&mut *self.build, &self.fetcher.shown);
-        let messages = String::from_utf8_lossy(&fetched.messages);
-        let is_old = |place| shown.hidden.contains(place) && modified_ns(place).is_some();
-        let is_written = |place| fetched.changes.iter().any(|it| it.0 == place);
-        let is_wanted = |place| messages.contains(paths::split(place).1) && !is_written(place);
-        let facts = seen.facts.iter().map(|&it| build.memory.fact(it));
-        let mut missing = facts.filter(|it| *it.1 == State::Missing).map(|it| it.0);
-        missing.any(|it| is_old(it) && is_wanted(it)) && build.retried.insert(id)
+    /// An earlier step, or the user, may have changed a file that seemed to need no download.
+    async fn download_rest(&self, effects: &mut Effects) -> Result<()> {
+        for (place, effect) in effects.iter_mut().filter(|it| it.1.staged.is_none()) {
+            if let (Some(blob), &State::File { executable, .. }) = (&effect.blob, &effect.left)
+                && self.writer.must_put(place, effect)
+            {
+                effect.staged = Some(self.fetcher.stage(place, blob, executable).await?);
+            }
+        }
+        Ok(())
     }
 
     /// Makes a step's changes, and those that Ninja makes before it runs one.
-    async fn write(
+    fn write(
         &mut self,
         id: EdgeId,
-        changes: Vec<(String, Change)>,
+        effects: &Effects,
         dates: &Dates,
         has_failed: bool,
-    ) -> Result<Left> {
-        let (build, writer, mut left) = (&*self.build, &mut self.writer, Left::new());
-        let Some(step) = build.project.step(id) else { return Ok(left) };
-        for place in step.files().map(|it| self.resolver.place(it)) {
-            writer.make_folder(paths::parent(&place)).at(paths::parent(&place))?;
+    ) -> Result<Left, Refusal> {
+        let (build, latest_ns) = (&*self.build, self.writer.latest_ns);
+        let Some(step) = build.project.step(id) else { return Ok(Left::new()) };
+        let folders = step.files().map(|it| paths::parent(&self.resolver.place(it)).to_owned());
+        let time_of = |place: &str| dates.times_ns.get(place).copied().unwrap_or(latest_ns);
+        let written = self.writer.write(effects, &Vec::from_iter(folders), time_of)?;
+        let mut left = Left::from_iter(written.places.iter().map(|it| (it.clone(), State::Folder)));
+        left.extend(effects.iter().map(|(place, it)| (place.clone(), it.left.clone())));
+        self.replaced.insert(id, written);
+        left.keys().for_each(|it| self.sightings.forget(&build.mapping.outward(it)));
+        self.writer.changed.extend(left.keys().cloned());
+        if effects
+            .values()
+            .flat_map(|it| [&it.found, &it.left])
+            .any(|it| matches!(it, State::Symlink(_)))
+        {
+            self.resolver = Resolver::new(&build.project.folder);
         }
         if let Some(path) = step.response_file().filter(|_| has_failed) {
-            fs::write(build.project.absolute(path), step.response()).at(path)?;
+            let written = fs::write(build.project.absolute(path), step.response());
+            written.at(path).map_err(io::Error::other)?;
+            self.writer.adopt(self.resolver.place(path));
         }
-        let linked = linked_names(&changes);
-        for (place, change) in changes {
-            if !matches!(change, Change::Folder | Change::Mode(_)) {
-                self.fetcher.shown.scanned.forget(&place);
-            }
-            let state = match change {
-                Change::Removed => writer.remove(&place).map(|()| build.disk.state(&place)),
-                Change::Folder => writer.make_folder(&place).map(|_| State::Folder),
-                Change::Mode(mode) => {
-                    writer.set_mode(&place, mode).map(|()| build.disk.state(&place))
-                }
-                Change::HardLinks(mut others) => {
-                    let Some(state @ State::File { .. }) = left.get(&place) else { continue };
-                    others.push(place.clone());
-                    others
-                        .retain(|it| left.get(it) == Some(state) && build.disk.state(it) == *state);
-                    writer.join(others).map(|()| state.clone())
-                }
-                Change::Symlink(target) => {
-                    let target = build.mapping.inward(&target);
-                    let is_there = build.disk.state(&place) == State::Symlink(target.clone());
-                    let put = if is_there { Ok(()) } else { writer.put_symlink(&place, &target) };
-                    self.resolver = Resolver::new(&build.project.folder);
-                    put.map(|()| State::Symlink(target))
-                }
-                Change::File { object, executable, mut staged } => {
-                    let state = State::File { handle: object.handle, executable };
-                    // An earlier step may have changed the file since this one was fetched.
-                    let is_parted = || {
-                        !linked.contains(&place)
-                            && fs::metadata(&place).is_ok_and(|it| it.nlink() > 1)
-                    };
-                    if staged.is_none() && (build.disk.state(&place) != state || is_parted()) {
-                        staged = Some(self.fetcher.stage(&place, &object, executable).await?);
-                    }
-                    // Until links are joined, a new name must be newer than a source.
-                    let time_ns = dates.times_ns.get(&place).filter(|_| !linked.contains(&place));
-                    let time_ns = time_ns.copied().unwrap_or(writer.latest_ns);
-                    let put = staged.map(|it| writer.put_file(&place, &it, object.handle, time_ns));
-                    put.transpose().map(|_| state)
-                }
-            };
-            self.sightings.forget(&build.mapping.outward(&place));
-            let state = state.at(&place)?;
-            left.insert(place, state);
-        }
-        for (place, &time_ns) in &dates.times_ns {
-            writer.date(place, time_ns).at(place)?;
-        }
-        for folder in writer.made_folders.drain(..) {
-            left.insert(folder.clone(), build.disk.state(&folder));
-        }
-        writer.changed.extend(left.keys().cloned());
         Ok(left)
     }
 
@@ -256,6 +251,9 @@ impl Job<'_, '_> {
         let build = &mut *self.build;
         let Some(step) = build.project.step(id) else { return Ok(()) };
         let discovered = build.consume_lists(step, messages)?;
+        for path in step.command.depfile.as_deref().into_iter().chain(step.response_file()) {
+            self.writer.adopt(self.resolver.place(path));
+        }
         let inputs_ns = self.input_times.newest_ns(&build.project, step, &discovered);
         let is_due = build.is_due(self.survey, id);
         let time_ns = caught_up_ns(self.writer.latest_ns, inputs_ns);

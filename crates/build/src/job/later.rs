@@ -90,7 +90,7 @@ impl Job<'_, '_> {
             let files = self.build.project.step(**id).into_iter().flat_map(|it| it.files());
             let declared = Vec::from_iter(files.map(|it| self.resolver.place(it)));
             let declared = AHashSet::from_iter(declared.iter().flat_map(|it| paths::ancestors(it)));
-            replaced.iter().any(|it| !declared.contains(&*it.0))
+            replaced.places.iter().any(|it| !declared.contains(&**it))
         });
         steps.map(|it| *it.0).collect()
     }

@@ -3,6 +3,7 @@
 mod accept;
 mod back;
 mod dates;
+mod effects;
 mod guess;
 mod hide;
 mod later;
@@ -26,6 +27,7 @@ use dates::DerivedTimes;
 pub use later::Delays;
 use links::NewLinks;
 use observed::Sightings;
+pub use observed::is_entry;
 use order::Order;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -39,9 +41,10 @@ use crate::{
     memory::FactId,
     paths::Resolver,
     record::InputTimes,
+    sent::Sent,
     shown::{Choice, capture},
     stale::Survey,
-    write::{Old, Writer},
+    write::{Writer, Written, next_tick_ns},
 };
 
 /// How many steps' results are downloaded at once.
@@ -56,7 +59,7 @@ struct Job<'a, 'b> {
     planned: AHashSet<EdgeId>,
     order: Order,
     /// What each step that has ended has changed, in order.
-    replaced: IndexMap<EdgeId, Vec<(String, Old)>>,
+    replaced: IndexMap<EdgeId, Written>,
     /// The steps that listed a folder while others added to it.
     provisional: AHashSet<EdgeId>,
     /// Those that have failed for want of a file.
@@ -114,21 +117,23 @@ impl Build<'_> {
         }
         let shown = Arc::new(self.show(choice, survey, &edges, logs));
         let plan = self.plan(survey, &edges, &shown, logs);
-        let writer = Writer::begin(shown.clone(), self.disk.clone()).await?;
+        let sent_ns = next_tick_ns().await;
         (self.tell)(Event::Sending { read_bytes: 0 });
         let (interrupt, mapping) = (self.interrupt.clone(), self.mapping.clone());
         let request = interrupt.run_until_cancelled(async {
             let inputs = shown.send(client, self.image(client), &mapping).await?;
-            Ok::<_, Error>(kiln_driver::request(client, &plan, inputs).await?)
+            let sent = Arc::new(Sent::new(client, &inputs, &mapping));
+            Ok::<_, Error>((kiln_driver::request(client, &plan, inputs).await?, sent))
         });
-        let request = request.await.ok_or(Error::Interrupted)??;
+        let (request, sent) = request.await.ok_or(Error::Interrupted)??;
+        let writer = Writer::new(shown.clone(), sent.clone(), self.disk.clone())?;
         // A submit is never abandoned, since it could then arrive after the cancel.
         let id = client.submit(&request).await?;
         self.counts.job = Some(id);
         (self.tell)(Event::Submitted(id));
-        let (disk, staging, staged_count) = (self.disk.clone(), writer.staging.clone(), 0.into());
+        let (disk, staging, staged_count) = (self.disk.clone(), writer.staging(), 0.into());
         let fetcher =
-            Fetcher { client: client.clone(), shown, disk, mapping, staging, staged_count };
+            Fetcher { client: client.clone(), shown, sent, disk, mapping, staging, staged_count };
         let mut job = Job {
             planned: edges.iter().copied().collect(),
             build: self,
@@ -143,7 +148,7 @@ impl Build<'_> {
             unread: AHashSet::new(),
             spared: BTreeSet::new(),
             fetcher: fetcher.into(),
-            sent_ns: writer.latest_ns,
+            sent_ns,
             writer,
             sightings: Sightings::default(),
             script_paths: AHashMap::new(),

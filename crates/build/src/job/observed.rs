@@ -22,6 +22,11 @@ const LISTED: u8 = b'l';
 const SYMLINK: u8 = b's';
 const MISSING: u8 = b'm';
 
+/// Whether a row with this letter is of a file or a symlink.
+pub fn is_entry(kind: u8) -> bool {
+    [FILE, UNREAD, SYMLINK].contains(&kind)
+}
+
 /// What each row of the sandbox's lists means here. Most are common to many steps.
 #[derive(Default)]
 pub struct Sightings(AHashMap<Vec<u8>, Sighting>);
@@ -108,10 +113,17 @@ impl Job<'_, '_> {
         facts.any(|(place, state)| *state == State::Missing && paths::is_within(mapped, place))
     }
 
-    /// Whether something other than the build has replaced the folder at `place`, or one above it.
-    pub(super) fn is_swapped(&self, place: &str) -> bool {
-        let scanned = &self.fetcher.shown.scanned;
-        paths::ancestors(place).find_map(|it| scanned.is_replaced(it)) == Some(true)
+    /// Whether what a step found at `place` is no longer what is here.
+    fn has_changed(&self, kind: u8, place: &str) -> bool {
+        let shown = &self.fetcher.shown;
+        match (kind, self.build.captured) {
+            (MISSING, _) => false,
+            _ if shown.choice.has(place) => {
+                is_entry(kind) && shown.blank_at(place).is_none() && self.writer.is_edited(place)
+            }
+            (FOLDER, Some(captured)) => captured.may_be_swapped(place),
+            (_, captured) => captured.is_some_and(|it| it.is_outdated_at(place)),
+        }
     }
 
     /// Undoes in a folder's listing what others have done to it since it was sent.
@@ -126,8 +138,8 @@ impl Job<'_, '_> {
             names.extend(sent.into_iter().filter(|it| !is_changed(it) && !is_hidden(it)));
             names.sort_unstable();
             names.dedup();
-        } else {
-            names.retain(|it| !self.writer.is_new(&paths::join(folder, it)));
+        } else if self.writer.changed.contains(folder) {
+            names.retain(is_changed);
         }
         names
     }
@@ -160,15 +172,13 @@ impl Job<'_, '_> {
                 }
                 other => (other, None),
             },
-            // The file is read first, so that an edit just before that is noticed.
             _ => match build.disk.state(&place) {
                 State::Missing if shown.choice.has(&place) => (State::Lost, None),
-                _ if self.writer.is_edited(&place) || self.is_swapped(&place) => {
-                    (State::Lost, None)
-                }
                 state => (state, None),
             },
         };
+        // The file has been read first, so that an edit just before that is noticed.
+        let state = if self.has_changed(kind, &place) { State::Lost } else { state };
         // What was not sent would seem to have appeared, in every build.
         let is_unsent = kind == MISSING && (miss.is_some() || place.ends_with(PYTHON_CACHE));
         misses.extend(miss.or_else(|| shown.missed_library(&place)));

@@ -14,6 +14,7 @@ use crate::{
     memory::FactId,
     paths::{self, has_any_within},
     recheck::{Outcome, Rerun, Ruling, Spared},
+    write::Effects,
 };
 
 impl Job<'_, '_> {
@@ -41,7 +42,7 @@ impl Job<'_, '_> {
         match ruling {
             Ruling::Write(spared) => {
                 build.pass_on(self.survey, id, false);
-                leave_out(&mut fetched.changes, &spared.places, &outcome);
+                fetched.changes.retain(|it| !spared.places.contains(&it.0));
                 self.spared.extend(spared.places.iter().cloned());
                 return Ok(Some(spared));
             }
@@ -112,14 +113,12 @@ impl Job<'_, '_> {
     }
 }
 
-/// Takes the spared places out of `changes`. A removed folder that has one is removed piecemeal.
-fn leave_out(changes: &mut Vec<(String, Change)>, spared: &BTreeSet<String>, outcome: &Outcome) {
-    if !spared.is_empty() {
-        let gone = outcome.iter().rev().filter(|it| *it.1 == State::Missing);
-        changes.retain(|it| !(matches!(it.1, Change::Removed) && has_any_within(spared, &it.0)));
-        changes.splice(..0, gone.map(|it| (it.0.clone(), Change::Removed)));
-        changes.retain(|it| !spared.contains(&it.0));
-    }
+/// Takes the spared places out of `effects`. A folder that has one stays.
+pub(super) fn leave_out(effects: &mut Effects, spared: &BTreeSet<String>) {
+    effects.retain(|place, it| match (&it.found, &it.left) {
+        (State::Folder, left) if *left != State::Folder => !has_any_within(spared, place),
+        _ => !spared.contains(place),
+    });
 }
 
 /// `top`, and all that is below it through no symlink.

@@ -11,22 +11,24 @@ use super::Job;
 use crate::{
     build::Fate,
     disk::State,
-    error::{At, Result},
+    error::Result,
     memory::FactId,
     paths::{self, Resolver},
 };
 
 impl Job<'_, '_> {
-    /// Undoes all that a step did here.
+    /// Undoes all that a step did here. If the user has built on that meanwhile, it stays, and the step fails.
     pub(super) fn retract(&mut self, id: EdgeId) -> Result<()> {
         self.provisional.remove(&id);
-        let Some(replaced) = self.replaced.shift_remove(&id) else { return Ok(()) };
+        let Some(written) = self.replaced.shift_remove(&id) else { return Ok(()) };
         self.build.forget(id, self.logs)?;
         self.build.fates.remove(&id);
         self.build.end_counts.entry(id).and_modify(|it| *it = it.saturating_sub(1));
-        for (place, old) in replaced.into_iter().rev() {
-            self.writer.restore(&place, old).at(&place)?;
-            self.sightings.forget(&self.build.mapping.outward(&place));
+        if let Err(refusal) = self.writer.undo(&written) {
+            return self.give_up(id, refusal, &[], Vec::new());
+        }
+        for place in &written.places {
+            self.sightings.forget(&self.build.mapping.outward(place));
         }
         self.resolver = Resolver::new(&self.build.project.folder);
         self.input_times = Default::default();

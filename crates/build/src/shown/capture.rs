@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::is_system;
 use crate::{
     disk::{just_now_ns, nanoseconds},
-    paths::is_within,
+    paths::{is_within, parent},
 };
 
 /// Half of the time for which the cluster keeps an upload.
@@ -45,6 +45,12 @@ impl Moment {
         let changed_ns = |it: rustix::fs::Stat| nanoseconds(it.st_ctime, it.st_ctime_nsec as i64);
         let is_newer = |it| changed_ns(it) > self.time_ns - MAX_CLOCK_STEP_NS;
         is_captured && rustix::fs::lstat(place).is_ok_and(is_newer)
+    }
+
+    /// Whether another folder may have taken the name `place` since then. A rename changes the folder
+    /// and the one above it, but nothing inside.
+    pub fn may_be_swapped(self, place: &str) -> bool {
+        self.is_outdated_at(place) && self.is_outdated_at(parent(place))
     }
 }
 

@@ -7,6 +7,7 @@ mod choose;
 mod copies;
 mod derived;
 mod habits;
+mod hidden;
 mod missed;
 mod outside;
 mod private;
@@ -22,6 +23,7 @@ use std::{
 use ahash::AHashSet;
 pub use choose::{Choice, is_system};
 pub use habits::Habits;
+pub use hidden::Hidden;
 use kiln_ninja::EdgeId;
 pub use missed::{Miss, Misses, named_files, paths_in_script, script_ending};
 pub use outside::in_users_home;
@@ -65,8 +67,7 @@ impl Withheld {
 pub struct Shown {
     pub choice: Choice,
     pub build_folder: String,
-    /// The old outputs of the steps that are to run. A clean build would not have them.
-    pub hidden: AHashSet<String>,
+    pub hidden: Hidden,
     /// What steps make, which no ignore file leaves out.
     pub made: BTreeSet<String>,
     /// The files that are [`Withheld::Derived`].
@@ -132,7 +133,7 @@ impl Shown {
         let is_folder = FileType::from_raw_mode(stat.st_mode).is_dir();
         self.scanned.add_entry(place);
         if is_folder {
-            self.scanned.add_folder(place, *stat);
+            self.scanned.add_folder(place);
         }
         if place == self.build_folder
             || is_bookkeeping(name)

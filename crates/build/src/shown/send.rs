@@ -174,10 +174,10 @@ impl Shown {
     }
 
     async fn send_folder(self: &Arc<Self>, client: &Client, place: &str) -> Result<Object> {
-        let Ok(stat) = rustix::fs::stat(place) else {
+        if !Path::new(place).exists() {
             return put_tree(client, BTreeMap::new()).await;
-        };
-        self.scanned.add_folder(place, stat);
+        }
+        self.scanned.add_folder(place);
         let shown = self.clone();
         let note = move |place: &str, stat: &Stat| {
             if !shown.timed.is_empty() {

@@ -41,7 +41,7 @@ impl Build<'_> {
         self.known(step).is_some_and(|it| it.is_compile())
     }
 
-    fn known(&self, step: Step) -> Option<Known> {
+    pub(crate) fn known(&self, step: Step) -> Option<Known> {
         let known = Known::line(&step.command.line)?;
         known.programs.iter().all(|it| self.is_script(it) == Some(false)).then_some(known)
     }

@@ -13,7 +13,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use kiln_client::{Blob, Client, Error, JobRequest, Joined, Tree, times::Variant};
 use kiln_command::{KeptStreams, Settings, without_quote};
-use kiln_files::{LinkedName, LocalFiles, Original};
+use kiln_files::{LinkedName, LocalFiles, Original, Originals};
 use kiln_format::hard_links::{TABLE, entries};
 use kiln_protocol::SubmitError;
 use kiln_types::{Failure, Handle, MAX_ENTRYPOINT_BYTES, Object, ObjectKind, Outcome, TaskId};
@@ -98,6 +98,7 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
         cluster::start_local(context).await?;
     }
     let client = context.connect().await?;
+    args.recover()?;
     let command = StoredCommand::store(&client, &args, name, env).await?;
 
     // Standard input may never end, or be meant for the next command, and real times would keep
@@ -106,7 +107,7 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
     let ((mut stdin, mut key_suffix), mut first) =
         (command.first_stdin(&client, &args).await?, None);
     let words = &args.command[1..];
-    let is_moot = args.times == Times::Auto && args.originals().is_empty();
+    let is_moot = args.times == Times::Auto && command.originals.mounts.is_empty();
     let mut choice =
         TimesChoice::new(if is_moot { Times::Content } else { args.times }, &command.name, words);
     let mut times = table_of_times(&client, &args, choice.shown).await?;
@@ -151,7 +152,7 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
     if command.settings.stdin_is_file && stdin.is_some() {
         stdin::leave_at(output.stdin_offset)?;
     }
-    deliver(context, &client, &output, &args).await?;
+    deliver(context, &client, &output, &args, command.originals).await?;
     if let Some(path) = args.unmounted().filter(|_| code != 0 && io::stderr().is_terminal()) {
         note(format!("note: it cannot see {path}, or any file here; try `--dir .::/`"));
     }
@@ -171,6 +172,7 @@ struct StoredCommand {
     mounts: Vec<(String, Mount)>,
     settings: Settings<Blob>,
     stdin_kind: StdinKind,
+    originals: Originals,
 }
 
 impl StoredCommand {
@@ -192,6 +194,7 @@ impl StoredCommand {
         let mounts = try_join_all(args.dirs.iter().map(|dir| mount(client, dir)));
         let (module, mounts) = tokio::try_join!(module, mounts)?;
         let (mut mounts, linked): (Vec<_>, Vec<_>) = mounts.into_iter().unzip();
+        let originals = args.originals(&mounts);
         let table = hard_links::between(&linked);
         if !table.is_empty() {
             let table = client.store().labelled("hard links").put_tree(entries(table)).await?;
@@ -212,7 +215,16 @@ impl StoredCommand {
             repeats_luck: args.cache && args.image.is_none(),
             ..Settings::default()
         };
-        Ok(Self { module: module.handle, name, words, env, mounts, settings, stdin_kind })
+        Ok(Self {
+            module: module.handle,
+            name,
+            words,
+            env,
+            mounts,
+            settings,
+            stdin_kind,
+            originals,
+        })
     }
 
     /// The input that is not withheld even from the first run, and what that adds to the job's key.
@@ -245,7 +257,7 @@ impl StoredCommand {
         times: &Option<Tree>,
         may_add_times: bool,
     ) -> Result<JobRequest, Error> {
-        let Self { module, name, words, env, mounts, settings, stdin_kind } = self;
+        let Self { module, name, words, env, mounts, settings, stdin_kind, .. } = self;
         let is_native = module.kind == ObjectKind::Tree;
         // A native program can tell a pipe, a file and /dev/null apart. This flag makes given input a pipe.
         let withholds = stdin.is_none() || (is_native && *stdin_kind == StdinKind::Stream);
@@ -332,13 +344,28 @@ impl ExecArgs {
             .find(|word| self.dirs.is_empty() && self.image.is_none() && Path::new(word).exists())
     }
 
-    /// The mounts that came from this machine's disk.
-    fn originals(&self) -> Vec<Original> {
-        let original = |(source, guest_path): (&str, &str)| {
-            let inside = from_root(guest_path)?;
-            source.parse::<Handle>().is_err().then(|| Original { inside, path: source.into() })
-        };
-        self.dirs.iter().map(|dir| source_and_guest_path(dir)).filter_map(original).collect()
+    /// Where `mounts` came from. There is one for each of the `--dir` options.
+    fn originals(&self, mounts: &[(String, Mount)]) -> Originals {
+        let mut originals = Originals::default();
+        for (dir, (guest_path, mount)) in self.dirs.iter().zip(mounts) {
+            let (source, inside) =
+                (source_and_guest_path(dir).0, from_root(guest_path).unwrap_or_default());
+            let object = match mount {
+                Mount::File(blob) => blob.object().clone(),
+                Mount::Folder(tree) => tree.object().clone(),
+            };
+            match source.parse::<Handle>() {
+                Ok(_) => originals.other_mounts.push(inside),
+                Err(_) => originals.mounts.push(Original { inside, path: source.into(), object }),
+            }
+        }
+        originals
+    }
+
+    /// The program must not be shown changes that a killed command left half made.
+    fn recover(&self) -> io::Result<()> {
+        let sources = self.dirs.iter().map(|it| Path::new(source_and_guest_path(it).0));
+        sources.chain(self.output.as_deref()).try_for_each(kiln_files::recover)
     }
 
     fn env(&self) -> Result<Vec<String>> {
@@ -477,6 +504,7 @@ async fn deliver(
     client: &Client,
     output: &CommandResult,
     args: &ExecArgs,
+    originals: Originals,
 ) -> Result<()> {
     if !context.json {
         copy(client, &output.stdout, Blocking(io::stdout())).await?;
@@ -488,10 +516,10 @@ async fn deliver(
         }
         return Ok(());
     };
-    write_back(client, output, folder, args.originals()).await
+    write_back(client, output, folder, originals, args.image.is_some()).await
 }
 
-pub(super) async fn copy(client: &Client, blob: &Blob, mut stream: impl Write) -> Result<()> {
+async fn copy(client: &Client, blob: &Blob, mut stream: impl Write) -> Result<()> {
     let len_bytes = blob.handle().len_bytes;
     let read = |start| client.store().read(blob.object(), start..len_bytes.min(start + READ_BYTES));
     let mut pieces =

@@ -1,29 +1,40 @@
 //! `kiln exec -o`: does in a folder here what the program did to its files.
 
-use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::Path};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
-use kiln_client::Client;
-use kiln_files::{Original, Originals};
+use kiln_client::{Blob, Client};
+use kiln_files::{Effects, Originals, modes_in};
 
-use super::exec::{CommandResult, copy};
+use super::exec::CommandResult;
 use crate::objects::{fetch, fetch_progress};
 
 pub async fn write_back(
     client: &Client,
     output: &CommandResult,
     folder: &Path,
-    mounts: Vec<Original>,
+    mut originals: Originals,
+    is_native: bool,
 ) -> Result<()> {
-    let unwritable = || format!("cannot write the program's files in {}", folder.display());
-    let mut moves = Vec::new();
-    if let Some(blob) = &output.moves {
-        copy(client, blob, &mut moves).await?;
-    }
-    let mut paths = moves.split(|&byte| byte == 0).map(|it| OsStr::from_bytes(it).into());
-    let moves = std::iter::from_fn(|| paths.next().zip(paths.next())).collect();
-    let (files, originals) = (output.files.object(), Originals { mounts, moves });
-    let local = client.files();
-    let stage = local.stage_merge(files, folder, originals, fetch_progress());
+    let (moves, removed, modes) = tokio::try_join!(
+        list(client, &output.moves),
+        list(client, &output.removed),
+        list(client, &output.modes)
+    )?;
+    let mut paths = moves.split('\0').map(PathBuf::from);
+    originals.moves = std::iter::from_fn(|| paths.next().zip(paths.next())).collect();
+    let effects = Effects {
+        files: output.files.object().clone(),
+        removed: removed.split_terminator('\0').map(PathBuf::from).collect(),
+        modes: is_native.then(|| modes_in(&modes).map(|(path, it)| (path.into(), it)).collect()),
+    };
+    let (local, unwritable) =
+        (client.files(), || format!("cannot write the program's files in {}", folder.display()));
+    let stage = local.stage_merge(&effects, folder, originals, fetch_progress());
     fetch(stage).await.map(drop).with_context(unwritable)
+}
+
+async fn list(client: &Client, blob: &Option<Blob>) -> Result<String> {
+    let Some(blob) = blob else { return Ok(String::new()) };
+    Ok(String::from_utf8_lossy(&client.read(blob.object()).await?).into())
 }

@@ -69,12 +69,27 @@ pub struct Download<'a> {
     /// The folders among them, which are synced once they are full.
     folders: Mutex<Vec<Place>>,
     linked: Mutex<LinkedPaths>,
+    /// All that has been staged, if that is to be noted.
+    noted: Option<&'a Mutex<Vec<(Place, Item)>>>,
 }
 
 impl<'a> Download<'a> {
     pub fn new(client: &'a StoreClient, staging: &'a Staging, originals: Originals) -> Self {
         let (made_count, folders, linked) = Default::default();
-        Self { client, staging, originals: originals.into(), made_count, folders, linked }
+        Self {
+            client,
+            staging,
+            originals: originals.into(),
+            made_count,
+            folders,
+            linked,
+            noted: None,
+        }
+    }
+
+    /// Has it add each stored item that it stages to `noted`.
+    pub fn noting(self, noted: &'a Mutex<Vec<(Place, Item)>>) -> Self {
+        Self { noted: Some(noted), ..self }
     }
 
     /// Says what the tables of the folders above the items have.
@@ -150,6 +165,9 @@ impl<'a> Download<'a> {
             }
             let (mut files, mut inner) = (Vec::new(), Vec::new());
             for (place, wanted) in items {
+                if let (Some(noted), Wanted::Item(item)) = (self.noted, &wanted) {
+                    noted.lock().push((place.clone(), item.clone()));
+                }
                 match wanted {
                     Wanted::Item(Item::File { object, executable }) => {
                         files.push(Ok((place, object, executable)));

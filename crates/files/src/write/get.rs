@@ -9,9 +9,10 @@ use rustix::fs::FileType;
 
 use super::{
     Staged, Wanted,
+    access::{Access, Executable},
+    change::{Change, Content, Found},
     download::{Download, Place},
-    moves::{Executable, Moves},
-    staging::Staging,
+    staging::{Site, Staging},
 };
 use crate::{LocalFiles, Result, folder::Folder, local_error};
 
@@ -44,12 +45,20 @@ impl LocalFiles {
         let (staging, place) = (Staging::new(target, parent).await?, Place::new(0, name));
         let items = vec![(place.clone(), Wanted::Item(object.clone().into()))];
         Download::new(&self.store, &staging, Default::default()).run(items, progress).await?;
-        let plan = move |moves: &mut Moves| {
-            check_replaceable(&moves.site.target, place.path.as_os_str(), kind)
-                .map_err(|error| moves.site.error_at(&place.path, error))?;
-            moves.replace(&place, Executable::AlsoIfOldWas)
+        let left = Content::from(&object.clone().into());
+        let plan = move |site: &Site| {
+            let name = place.path.as_os_str();
+            check_replaceable(&site.target, name, kind)
+                .map_err(|error| site.error_at(&place.path, error))?;
+            let found = match site.target.type_of(name)? {
+                Some(FileType::Directory) => Found::Shown(Content::Folder),
+                _ => Found::AnyFile,
+            };
+            let access = Access::inherited(Executable::AlsoIfOldWas);
+            let change = Change { found, left, staged: Some(place.staged), access };
+            Ok(site.apply(&[(place.path, change)].into()).map(drop)?)
         };
-        Ok(Staged { staging, plan: Box::new(|site| Moves::new(site).carry_out(plan)) })
+        Ok(Staged { staging, plan: Box::new(plan) })
     }
 }
 

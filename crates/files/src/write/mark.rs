@@ -16,6 +16,7 @@ use rustix::fs::{FileType, Mode, OFlags, openat, renameat};
 use super::{is_temporary, staging::Site};
 use crate::{Result, StoreError, folder::Folder, local_error};
 
+/// The name of the mark. No scan takes it.
 pub const MARK: &str = ".kiln-outputs";
 const TEXT: &str = "`kiln run` writes a job's outputs here, and replaces any of the same name.";
 const MAX_BYTES: u64 = 4096;
@@ -69,10 +70,12 @@ fn identities(folder: &Folder, path: &Path) -> Vec<String> {
     let by_path = Path::new(".").join(path).canonicalize().ok();
     let by_path =
         by_path.map(|it| format!("path {}", blake3::hash(it.as_os_str().as_encoded_bytes())));
-    // An inode's number is soon used again, but not with the same time of birth.
-    let by_inode = folder.reopen().and_then(|it| it.metadata()).ok().and_then(|it| {
-        let born = it.created().ok()?.duration_since(UNIX_EPOCH).ok().filter(|it| !it.is_zero())?;
-        Some(format!("inode {} {}", it.ino(), born.as_nanos()))
-    });
-    by_path.into_iter().chain(by_inode).collect()
+    by_path.into_iter().chain(birth_of(folder)).collect()
+}
+
+/// An inode's number is soon used again, but not with the same time of birth.
+pub fn birth_of(folder: &Folder) -> Option<String> {
+    let it = folder.reopen().and_then(|it| it.metadata()).ok()?;
+    let born = it.created().ok()?.duration_since(UNIX_EPOCH).ok().filter(|it| !it.is_zero())?;
+    Some(format!("inode {} {}", it.ino(), born.as_nanos()))
 }

@@ -1,256 +1,342 @@
-//! Adds the files that a program wrote to a folder of the user's, and leaves its others alone.
+//! Does to a folder of the user's what a program did to its files, and leaves the others alone.
+//!
+//! Where a path leads back to the file that the program saw there, the result is written *in place*:
+//! only over what was stored, and with its removals. Elsewhere it is written as any program's output is.
 
 use std::{
-    cmp::Reverse,
-    collections::HashMap,
-    ffi::OsStr,
-    fs::{self, Metadata},
-    io,
+    cell::LazyCell,
+    collections::{BTreeMap, HashMap},
+    fs, io,
     os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
+    path::{Component, Path, PathBuf},
 };
 
-use kiln_types::Object;
-use rustix::fs::{FileType, Stat, readlinkat};
+use kiln_types::{Item, Object, ObjectKind};
+use parking_lot::Mutex;
+use rustix::fs::{AtFlags, FileType, Timespec, Timestamps, UTIME_NOW, utimensat};
 
 use super::{
-    Staged, Wanted,
+    Original, Originals, Staged, Wanted,
+    access::{Access, Executable},
+    change::{Change, Content, Found, Refusal, stat_at},
     download::{Download, Place},
+    is_temporary,
     lock::Lock,
     mark::{self, MARK},
-    moves::{Executable, Moves, explain_clash},
+    originals::real,
+    plan::{Listings, is_in_the_way},
     reserved_name,
     staging::{Site, Staging},
     sync::create_folder,
 };
 use crate::{
     LocalFiles, Result,
-    folder::{Folder, file_type},
+    folder::file_type,
     local::{IGNORE_FILE, is_ignored},
     local_error,
 };
 
-/// A file or a folder on this machine, from which a part of a tree was derived.
-#[derive(Clone, Debug)]
-pub struct Original {
-    /// The part's relative path in the tree.
-    pub inside: PathBuf,
-    /// Where the original is.
-    pub path: PathBuf,
+/// What a program did. Its paths are from its root.
+pub struct Effects {
+    /// What it made or changed.
+    pub files: Object,
+    /// What it removed first, with all that was below.
+    pub removed: Vec<PathBuf>,
+    /// The permissions that it chose. `None` if it is a program that cannot choose any.
+    pub modes: Option<HashMap<PathBuf, u32>>,
 }
 
-/// Where on this machine the parts of a tree came from.
-#[derive(Clone, Debug, Default)]
-pub struct Originals {
-    /// What the program was given.
-    pub mounts: Vec<Original>,
-    /// The path that each thing first had, if the program moved it, by its path in the tree.
-    pub moves: HashMap<PathBuf, PathBuf>,
+struct Merge<'a> {
+    files: &'a LocalFiles,
+    originals: &'a Originals,
+    /// The target's path, with no symlink.
+    real_path: PathBuf,
+    /// Likewise that of each mount, by its original's path.
+    real_mounts: HashMap<&'a Path, PathBuf>,
+    in_place: Vec<&'a Original>,
 }
 
-impl Originals {
-    /// The mode for a new file or folder at `path`: that of its original if it has one, as with `cp`.
-    pub(super) fn mode_for_copy(&self, path: &Path, default: u32) -> u32 {
-        let original = self.moved_to(path).or_else(|| self.first_at(path));
-        let Some(original) = original else { return default };
-        let mode = original.mode() & if original.is_file() { 0o777 } else { default };
-        mode | default & 0o700 | default & (mode & 0o044) >> 2
-    }
-
-    /// The most access that the file at `path` may take over from one that it replaces.
-    fn mode_limit(&self, path: &Path) -> u32 {
-        let limit = |it: Metadata| it.mode() | 0o7700 | (it.mode() & 0o044) >> 2;
-        self.moved_to(path).map_or(u32::MAX, limit)
-    }
-
-    /// The original of what was moved to `path`, by itself or in a folder.
-    fn moved_to(&self, path: &Path) -> Option<Metadata> {
-        let (to, from) = path.ancestors().find_map(|it| self.moves.get_key_value(it))?;
-        self.first_at(&PathBuf::from_iter(from.iter().chain(path.strip_prefix(to).ok()?)))
-    }
-
-    /// The original of what was at `path` when the program began.
-    fn first_at(&self, path: &Path) -> Option<Metadata> {
-        let (mount, rest) = self.mounts_around(path).pop()?;
-        fs::metadata(PathBuf::from_iter(mount.iter().chain(rest))).ok()
-    }
-
-    /// The original of each mount around `path`, and the rest of the path. The innermost is last.
-    fn mounts_around<'a>(&self, path: &'a Path) -> Vec<(&Path, &'a Path)> {
-        let mounts = self.mounts.iter();
-        let around = mounts.filter_map(|it| Some((&*it.path, path.strip_prefix(&it.inside).ok()?)));
-        let mut around = Vec::from_iter(around);
-        around.sort_by_key(|(_, rest)| Reverse(rest.iter().count()));
-        around
-    }
-
-    /// Refuses to replace a file that the program would have seen, but for an ignore file. It may
-    /// have meant to add to that file, or to make one only if there was none.
-    fn check_was_shown(&self, site: &Site, place: &Place) -> io::Result<()> {
-        let (folder, name) = site.target.locate(&place.path)?;
-        let Some(old) = folder.stat(name)? else { return Ok(()) };
-        let around = self.mounts_around(&place.path).into_iter();
-        let mut originals =
-            around.map(|(mount, rest)| (PathBuf::from_iter(mount.iter().chain(rest)), rest));
-        let Some((original, rest)) = originals.rfind(|(it, _)| is_same_file(it, &old)) else {
-            return Ok(());
-        };
-        // A file that is mounted by itself is shown, whatever ignore files say.
-        if rest.as_os_str().is_empty() || !is_ignored(&original)? {
-            return Ok(());
-        }
-        let (staging, staged) = site.staging.locate(&place.staged)?;
-        if content(&folder, name)? == content(&staging, staged)? {
-            return Ok(());
-        }
-        Err(io::Error::other(format!(
-            "a {IGNORE_FILE} hid this file from the program, which would now replace it; remove \
-             it, or choose another folder"
-        )))
-    }
-}
-
-fn is_same_file(path: &Path, stat: &Stat) -> bool {
-    fs::symlink_metadata(path).is_ok_and(|it| (it.dev(), it.ino()) == (stat.st_dev, stat.st_ino))
-}
-
-/// Whether it is a symlink, and the hash of its target or its bytes.
-fn content(folder: &Folder, name: &OsStr) -> io::Result<(bool, blake3::Hash)> {
-    Ok(match readlinkat(folder, name, Vec::new()) {
-        Ok(target) => (true, blake3::hash(target.as_bytes())),
-        Err(_) => (false, blake3::Hasher::new().update_reader(folder.open_file(name)?)?.finalize()),
-    })
-}
-
-/// What to do with one entry of a staged folder.
-enum MergeStep {
-    Add,
-    Replace,
-    Enter,
+/// What is to be done, before it is compared with the disk.
+#[derive(Default)]
+struct Draft {
+    changes: BTreeMap<PathBuf, Change>,
+    /// The files that have the bytes that they were given with, with their executable bits then and now.
+    unchanged: Vec<(PathBuf, [bool; 2])>,
+    removed_folders: Vec<PathBuf>,
 }
 
 impl LocalFiles {
-    /// Prepares to add the contents of `tree` to the folder `path`, which is made if need be. Files
-    /// and symlinks replace those of their names. If anything else is in the way, nothing changes.
-    /// A file keeps the permissions of the one that it replaces, or else of its original.
+    /// Prepares to do `effects` in the folder `path`, which is made if need be. If anything is in the
+    /// way, or is not as the program found it, nothing changes. A file keeps the permissions of the one
+    /// that it replaces, or else of its original.
     pub async fn stage_merge(
         &self,
-        tree: &Object,
+        effects: &Effects,
         path: &Path,
         originals: Originals,
         progress: impl Fn(u64),
     ) -> Result<Staged> {
         let target = create_folder(path).await?;
         let to_lock = target.descend("".as_ref()).map_err(|error| local_error(path, error))?;
-        let (mut staging, root) = (Staging::new(target, path).await?, Place::new(0, ""));
-        let items = vec![(root.clone(), Wanted::Item(tree.clone().into()))];
-        Download::new(&self.store, &staging, originals.clone()).run(items, progress).await?;
+        let (mut staging, noted) = (Staging::new(target, path).await?, Mutex::default());
+        let items = vec![(Place::new(0, ""), Wanted::Item(effects.files.clone().into()))];
+        let download = Download::new(&self.store, &staging, originals.clone());
+        download.noting(&noted).run(items, progress).await?;
+        let draft = Merge::new(self, &originals, path).draft(effects, noted.into_inner()).await?;
         staging.target_lock = Some(Lock::take(&to_lock, path).await?);
-        let plan = move |moves: &mut Moves| {
-            // The first pass moves nothing, and finds what is in the way.
-            // It notes the limits, since an original may be among the files that are replaced.
-            let mut limits = HashMap::new();
-            merge(moves, &root, &originals.mounts, |moves, step, place| {
-                limits.insert(place.path.clone(), originals.mode_limit(&place.path));
-                match step {
-                    MergeStep::Replace => originals
-                        .check_was_shown(moves.site, place)
-                        .map_err(|error| moves.site.error_at(&place.path, error)),
-                    MergeStep::Add | MergeStep::Enter => Ok(()),
+        Ok(Staged { staging, plan: Box::new(move |site| draft.carry_out(site, &originals)) })
+    }
+
+    /// What is at `path` in `object`, or `object` itself if that is empty.
+    pub async fn item_in(&self, object: &Object, path: &str) -> Result<Option<Item>> {
+        Ok(match (path, object.handle.kind) {
+            ("", _) => Some(object.clone().into()),
+            (_, ObjectKind::Blob) => None,
+            _ => self.store.lookup(object, path).await?.map(|it| it.item),
+        })
+    }
+
+    /// `item`, which is at `path`, and all that is below it.
+    pub async fn with_all_below(&self, path: &Path, item: Item) -> Result<Vec<(PathBuf, Item)>> {
+        let (mut all, mut listed_count) = (vec![(path.to_owned(), item)], 0);
+        while let Some((path, item)) = all.get(listed_count).cloned() {
+            listed_count += 1;
+            let Item::Folder(tree) = item else { continue };
+            for (name, wanted) in self.entries(&tree).await? {
+                if let Wanted::Item(item) = wanted {
+                    all.push((path.join(name), item));
                 }
-            })?;
-            merge(moves, &root, &originals.mounts, |moves, step, place| {
-                let limit = limits.get(&place.path).copied();
-                let limit = limit.unwrap_or_else(|| originals.mode_limit(&place.path));
-                match step {
-                    MergeStep::Add => moves.add(place),
-                    MergeStep::Replace => {
-                        moves.replace_within(place, Executable::AlsoIfOldWas, limit)
-                    }
-                    MergeStep::Enter => moves.restrict(&place.path, limit),
+            }
+        }
+        Ok(all)
+    }
+}
+
+impl<'a> Merge<'a> {
+    fn new(files: &'a LocalFiles, originals: &'a Originals, path: &Path) -> Self {
+        let mounts = originals.mounts.iter();
+        let real_mounts = HashMap::from_iter(mounts.clone().map(|it| (&*it.path, real(&it.path))));
+        let in_place = mounts.filter(|it| it.is_in_place(path));
+        Self { files, originals, real_path: real(path), real_mounts, in_place: in_place.collect() }
+    }
+
+    fn is_in_place(&self, mount: &Original) -> bool {
+        self.in_place.iter().any(|it| std::ptr::eq(*it, mount))
+    }
+
+    async fn draft(&self, effects: &Effects, staged: Vec<(Place, Item)>) -> Result<Draft> {
+        let mut draft = Draft::default();
+        let is_plain = |it: &&PathBuf| it.components().all(|it| matches!(it, Component::Normal(_)));
+        for path in effects.removed.iter().filter(is_plain) {
+            self.draft_removal(path, &mut draft).await?;
+        }
+        for (Place { staged, path }, item) in staged.into_iter().skip(1) {
+            let (left, given) = (Content::from(&item), self.given_at(&path).await?);
+            let found = match &given {
+                Some(given) => Found::Shown(given.into()),
+                None if left == Content::Folder => Found::AnyFile,
+                None => self.unseen_at(&path).await?,
+            };
+            if let Some(given) = given.as_ref().filter(|it| left == (*it).into())
+                && left != Content::Folder
+            {
+                let runs = |it: &Item| matches!(it, Item::File { executable: true, .. });
+                draft.unchanged.push((path.clone(), [given, &item].map(runs)));
+            }
+            let executable = match effects.modes.is_some() && given.is_some() {
+                true => Executable::AsStaged,
+                false => Executable::AlsoIfOldWas,
+            };
+            let limit = match left == Content::Folder && !self.real_path.join(&path).is_dir() {
+                true => self.originals.mode_for_copy(&path, 0o777),
+                false => self.originals.mode_limit(&path),
+            };
+            let access = match effects.modes.as_ref().and_then(|it| it.get(&path)) {
+                Some(&mode) => Access::chosen(mode, &left),
+                None => Access::Inherited { executable, limit },
+            };
+            let staged = Some(staged).filter(|_| left != Content::Folder);
+            draft.changes.insert(path, Change { found, left, staged, access });
+        }
+        Ok(draft)
+    }
+
+    /// Only what the program saw is removed.
+    async fn draft_removal(&self, removed: &Path, draft: &mut Draft) -> Result<()> {
+        for &mount in &self.in_place {
+            let top = if mount.inside.starts_with(removed) { &mount.inside } else { removed };
+            let Ok(rest) = top.strip_prefix(&mount.inside) else { continue };
+            let Some(item) = self.stored(mount, rest).await? else { continue };
+            for (path, item) in self.files.with_all_below(top, item).await? {
+                let is_seen =
+                    self.originals.showing(&path).is_some_and(|it| std::ptr::eq(it.0, mount));
+                if is_seen && path != Path::new("") {
+                    draft
+                        .removed_folders
+                        .extend(matches!(item, Item::Folder(_)).then(|| path.clone()));
+                    draft.changes.insert(path, removal(Found::Shown((&item).into())));
                 }
-            })
+            }
+        }
+        Ok(())
+    }
+
+    async fn stored(&self, mount: &Original, rest: &Path) -> Result<Option<Item>> {
+        self.files.item_in(&mount.object, &rest.to_string_lossy()).await
+    }
+
+    /// What the program was given at `path`, if that came from the same path in the target. A mounted
+    /// folder may have come through a symlink, so it does not count.
+    async fn given_at(&self, path: &Path) -> Result<Option<Item>> {
+        let shown = self.originals.showing(path).filter(|it| self.is_in_place(it.0));
+        let Some((mount, rest)) = shown else { return Ok(None) };
+        let is_mounted_folder = |it: &Item| matches!(it, Item::Folder(_)) && rest == Path::new("");
+        Ok(self.stored(mount, rest).await?.filter(|it| !is_mounted_folder(it)))
+    }
+
+    /// What may be replaced at a path where the program was given nothing of the target's. It may have
+    /// seen that file under another path.
+    async fn unseen_at(&self, path: &Path) -> Result<Found> {
+        let real_path = self.real_path.join(path);
+        for mount in &self.originals.mounts {
+            if let Ok(rest) = real_path.strip_prefix(&self.real_mounts[&*mount.path])
+                && let Some(item @ (Item::File { .. } | Item::Symlink(_))) =
+                    self.stored(mount, rest).await?
+            {
+                return Ok(Found::Shown((&item).into()));
+            }
+        }
+        let is_in_place = self.originals.around(path).iter().any(|it| self.is_in_place(it.0));
+        Ok(if is_in_place { Found::Shown(Content::Nothing) } else { Found::AnyFile })
+    }
+}
+
+impl Draft {
+    fn carry_out(mut self, site: &Site, originals: &Originals) -> io::Result<()> {
+        let mut listings = Listings::default();
+        for (path, change) in &mut self.changes {
+            let checked = check_place(site, path, change, originals, &mut listings);
+            checked.map_err(|error| site.error_at(path, error))?;
+        }
+        self.check_unlinked(site, originals)?;
+        for folder in std::mem::take(&mut self.removed_folders) {
+            self.check_hides_nothing(site, &folder)?;
+            self.changes.insert(folder.join(MARK), removal(Found::AnyFile));
+        }
+        let untouched = self.leave_unchanged(site)?;
+        match site.apply(&self.changes) {
+            Err(Refusal::Changed(path)) if self.was_hidden(site, &path) => {
+                return Err(hidden(&path));
+            }
+            applied => applied?,
         };
-        Ok(Staged { staging, plan: Box::new(|site| Moves::new(site).carry_out(plan)) })
+        // It may have been touched, or written anew with the same bytes.
+        for path in
+            untouched.iter().filter(|it| Content::at(&site.target, it) == self.changes[*it].left)
+        {
+            let (now, (folder, name)) =
+                (Timespec { tv_sec: 0, tv_nsec: UTIME_NOW }, site.target.locate(path)?);
+            let times = Timestamps { last_access: now, last_modification: now };
+            _ = utimensat(folder, name, &times, AtFlags::SYMLINK_NOFOLLOW);
+        }
+        Ok(())
+    }
+
+    /// Leaves in place the files that the program only opened or touched, and returns their paths.
+    fn leave_unchanged(&mut self, site: &Site) -> io::Result<Vec<PathBuf>> {
+        let mut paths = Vec::new();
+        for (path, [could_run, can_run]) in std::mem::take(&mut self.unchanged) {
+            let Some(change) = self.changes.get_mut(&path) else { continue };
+            let there = stat_at(&site.target, &path)?;
+            let staged = change.staged.as_deref().map(|it| stat_at(&site.staging, it));
+            let staged = staged.transpose()?.flatten();
+            let has_new_mode = could_run != can_run
+                && there.is_some_and(|it| (it.st_mode & 0o100 != 0) != can_run);
+            let may_have_new_links = [there, staged].iter().flatten().any(|it| it.st_nlink > 1)
+                && Content::at(&site.target, &path) == change.left;
+            if !has_new_mode && !may_have_new_links {
+                change.staged = None;
+                paths.push(path);
+            }
+        }
+        Ok(paths)
+    }
+
+    /// Run here, a program that moved or removed the folder would have taken such a file along.
+    fn check_hides_nothing(&self, site: &Site, folder: &Path) -> io::Result<()> {
+        let names = site.target.descend(folder).and_then(|it| it.names()).unwrap_or_default();
+        let names = names.iter().filter(|it| !is_temporary(it));
+        let mut paths = names.map(|it| site.path.join(folder).join(it));
+        paths.find(|it| self.was_hidden(site, it)).map_or(Ok(()), |it| Err(hidden(&it)))
+    }
+
+    /// Refuses to replace a file that the program may have looked for in vain, through a symlink that
+    /// leads out of its mounts.
+    fn check_unlinked(&self, site: &Site, originals: &Originals) -> io::Result<()> {
+        let is_blind = |it: &Change| it.found == Found::AnyFile && it.staged.is_some();
+        let (real_path, ends) =
+            (real(&site.path), LazyCell::new(|| originals.link_ends(&site.path)));
+        for (path, change) in self.changes.iter().filter(|it| is_blind(it.1)) {
+            if stat_at(&site.target, path)?.is_some()
+                && real_path.join(path).ancestors().any(|it| ends.contains(it))
+                && Content::at(&site.target, path) != change.left
+            {
+                let why = "a mounted symlink leads to this file, which the program did not see and \
+                    would now replace; mount it too, or remove it";
+                return Err(site.error_at(path, io::Error::other(why)));
+            }
+        }
+        Ok(())
+    }
+
+    fn was_hidden(&self, site: &Site, whole: &Path) -> bool {
+        let change = whole.strip_prefix(&site.path).ok().and_then(|it| self.changes.get(it));
+        let is_folder = || whole.symlink_metadata().is_ok_and(|it| it.is_dir());
+        change.is_none_or(|it| matches!(it.found, Found::Shown(Content::Nothing) | Found::AnyFile))
+            && is_ignored(&if is_folder() { whole.join("any") } else { whole.into() })
+                .unwrap_or(true)
     }
 }
 
-fn merge(
-    moves: &mut Moves,
-    root: &Place,
-    originals: &[Original],
-    mut take: impl FnMut(&mut Moves, &MergeStep, &Place) -> io::Result<()>,
+fn removal(found: Found) -> Change {
+    Change { found, left: Content::Nothing, staged: None, access: Access::Untouched }
+}
+
+fn hidden(path: &Path) -> io::Error {
+    io::Error::other(format!(
+        "{}: a {IGNORE_FILE} hid this file from the program, which would now replace it; remove it, \
+         or choose another folder",
+        path.display()
+    ))
+}
+
+fn check_place(
+    site: &Site,
+    path: &Path,
+    change: &mut Change,
+    originals: &Originals,
+    listings: &mut Listings,
 ) -> io::Result<()> {
-    let (site, mut unmerged) = (moves.site, vec![root.clone()]);
-    while let Some(parent) = unmerged.pop() {
-        let failed = |error| site.error_at(&parent.path, error);
-        let new = site.staging.descend(&parent.staged).map_err(failed)?;
-        let old = site.target.descend(&parent.path).map_err(failed)?;
-        let mut existing = Existing { folder: old, names: Vec::new() };
-        for name in new.names().map_err(failed)? {
-            let place = parent.join(&name);
-            let mut try_once = || {
-                let step = choose(&new, &mut existing, &name, originals);
-                let step = step.map_err(|error| site.error_at(&place.path, error))?;
-                take(moves, &step, &place).map(|()| step)
-            };
-            // Another program may have just made the same folder.
-            let step = match try_once() {
-                Err(error) if error.kind() == io::ErrorKind::AlreadyExists => try_once()?,
-                step => step?,
-            };
-            unmerged.extend(matches!(step, MergeStep::Enter).then_some(place));
-        }
-    }
-    Ok(())
-}
-
-/// A folder of the user's, and its names when it was last listed.
-struct Existing {
-    folder: Folder,
-    names: Vec<std::ffi::OsString>,
-}
-
-impl Existing {
-    /// What has exactly this name. On a disk that ignores case, `main.C` must not find `main.c`.
-    fn find(&mut self, name: &OsStr) -> io::Result<Option<Stat>> {
-        let Some(stat) = self.folder.stat(name)? else { return Ok(None) };
-        let is_listed = |this: &Self| this.names.binary_search_by(|it| (**it).cmp(name)).is_ok();
-        if !is_listed(self) {
-            self.names = self.folder.names()?;
-        }
-        if is_listed(self) { Ok(Some(stat)) } else { Err(explain_clash(rustix::io::Errno::EXIST)) }
-    }
-}
-
-fn choose(
-    new: &Folder,
-    existing: &mut Existing,
-    name: &OsStr,
-    originals: &[Original],
-) -> io::Result<MergeStep> {
-    use FileType::{Directory, RegularFile, Symlink};
+    let Ok((folder, name)) = site.target.locate(path) else { return Ok(()) };
     // A new mark would let `kiln run` delete the user's files here.
     if name.eq_ignore_ascii_case(MARK) {
-        let old = mark::read(&existing.folder)?;
-        if name != MARK || old.is_none() || old != mark::read(new)? {
+        let staged = change.staged.as_deref().ok_or_else(reserved_name)?;
+        let old = mark::read(&folder)?;
+        if name != MARK || old.is_none() || old != mark::read(&site.staging.locate(staged)?.0)? {
             return Err(reserved_name());
         }
     }
-    let (new, old) = (new.type_of(name)?.ok_or(io::ErrorKind::NotFound)?, existing.find(name)?);
-    let Some(old) = old else { return Ok(MergeStep::Add) };
+    let Some(there) = folder.stat(name)? else { return Ok(()) };
+    if change.found == Found::AnyFile && listings.is_alias(&folder, path) {
+        change.found = Found::Shown(Content::Nothing);
+    }
     // The program was given what such a link leads to, and knew nothing of the link.
-    let is_original = |it: &Original| is_same_file(&it.path, &old);
-    let in_the_way = match (new, file_type(&old)) {
-        (Directory, Directory) => return Ok(MergeStep::Enter),
-        (_, Symlink) if new == Directory || originals.iter().any(is_original) => {
-            "a symlink, which is never followed,"
-        }
-        (RegularFile | Symlink, RegularFile | Symlink) => return Ok(MergeStep::Replace),
-        (_, Directory) => "a folder",
-        _ => "a file",
+    let is_original = |it: &Original| {
+        fs::symlink_metadata(&it.path)
+            .is_ok_and(|it| (it.dev(), it.ino()) == (there.st_dev, there.st_ino))
     };
-    Err(io::Error::other(format!(
-        "{in_the_way} is in the way; remove it, or choose another folder"
-    )))
+    if file_type(&there) == FileType::Symlink && originals.mounts.iter().any(is_original) {
+        return Err(is_in_the_way("a symlink, which is never followed,"));
+    }
+    Ok(())
 }

@@ -1,20 +1,32 @@
-//! Writes objects to the client's disk, for `kiln get`, `kiln run` and `kiln exec`.
+//! Writes to the user's disk, for `kiln get`, `run`, `exec` and `ninja`.
 //!
-//! Every write has two phases. First all that is needed is downloaded into a [`staging`] folder,
-//! and made durable. That can be abandoned at any time, and leaves nothing. Then it is renamed into
-//! place by [`moves`], which is never abandoned, and is undone if it fails. For `kiln run` that
-//! happens through a [`switch`], so that no crash leaves part of it done.
+//! Every write has two phases. First all that is needed is downloaded into a [`staging`] folder. That
+//! can be abandoned at any time, and leaves nothing. Then [`apply`] makes the changes, all or none.
+//! It keeps two rules:
+//!
+//! 1. A [`change`] replaces or removes only what its command found. [`plan`] checks that first, and
+//!    [`moves`] checks it again on each file that it has displaced.
+//! 2. The only copy of a user's bytes is never where Kiln would delete it. The [`journal`] sees to that.
+//!
+//! `kiln run` changes its own folder through a [`switch`] where it can, so that no reader sees a part.
 //!
 //! Nothing is written outside the target, since no name in a tree can have a `/` or be `..`, and
 //! since every path is reached from an open [`Folder`](super::folder::Folder), through no symlink.
 
+mod access;
+mod annex;
+mod apply;
+mod change;
 mod download;
 mod get;
 mod hard_links;
+mod journal;
 mod lock;
 pub(super) mod mark;
 mod merge;
 mod moves;
+mod originals;
+mod plan;
 mod staging;
 mod switch;
 mod sync;
@@ -25,10 +37,15 @@ use std::{
     io,
 };
 
+pub use access::{Access, Executable, modes_in};
+pub use apply::Applied;
+pub use change::{Change, Content, Found, Refusal};
 pub use download::{close, write_with_holes};
 use kiln_types::Item;
-pub use merge::{Original, Originals};
-use staging::{Site, Staging};
+pub use merge::Effects;
+pub use originals::{Original, Originals};
+use staging::Staging;
+pub use staging::{Site, recover};
 pub use switch::leads_through_switch;
 pub use sync::check_output_folder;
 
@@ -41,6 +58,12 @@ pub enum Wanted {
     Item(Item),
     /// A folder with these entries and no others. Each name is one part of a path.
     Folder(BTreeMap<OsString, Wanted>),
+}
+
+impl Wanted {
+    fn content(&self) -> Content {
+        if let Self::Item(item) = self { item.into() } else { Content::Folder }
+    }
 }
 
 /// Moves everything into place. It runs once everything has been downloaded.

@@ -1,300 +1,308 @@
-//! Renames what has been staged into place, and undoes that if any of it fails.
+//! One rename in the user's folders: how it is made, checked and undone.
 //!
-//! What is replaced or removed is kept in the staging folder until the end. Nothing can be renamed
-//! to another mount, so each one that is written to gets a staging folder of its own, and copies.
+//! No move deletes anything. What it displaces goes to a staging folder, and is checked there, where
+//! nobody can save over it any more. Undoing goes only by what is on the disk, so it can be
+//! interrupted, and repeated by another process.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     ffi::OsStr,
-    fs::File,
     io,
     path::{Path, PathBuf},
 };
 
 use rustix::{
-    fs::{
-        AtFlags, FileType, Gid, Mode, Stat, Uid, fchmod, fchown, fstat, linkat, mkdirat, renameat,
-    },
+    fs::{AtFlags, Gid, Mode, Stat, Uid, fchown, linkat, mkdirat, renameat, unlinkat},
     io::Errno,
 };
+use serde::{Deserialize, Serialize};
 
 use super::{
-    download::Place,
-    staging::{Mount, Site, copy, mount_of},
+    access::set_mode,
+    change::{Content, Refusal, leads_nowhere, stat_at},
 };
 use crate::{
     folder::{Folder, file_type},
-    linux::{acl_of, rename_to_free_name, set_acl},
+    linux::{exchange, has_own_leases, rename_to_free_name, try_read_lease},
 };
 
-/// Whether a file that replaces another is executable.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Executable {
-    /// If it was staged so.
-    AsStaged,
-    /// Also if the old one was. A blob has no mode, and a WASI program cannot change one.
-    AlsoIfOldWas,
+/// All its paths are from the target.
+#[derive(Serialize, Deserialize)]
+pub struct Move {
+    pub path: PathBuf,
+    pub action: Action,
 }
 
-/// How to undo one move.
-enum Undo {
-    /// Moves what is new back to the staging folder.
-    TakeOut(Place),
-    /// Moves what is old back from the staging folder, over whatever is at its path.
-    PutBack(Place),
-    MakeFolder(PathBuf, Mode),
-    SetMode(PathBuf, Mode),
-    /// What was there could not be kept.
-    Impossible,
+#[derive(Serialize, Deserialize)]
+pub enum Action {
+    Swap {
+        old: Option<Old>,
+        new: Option<New>,
+    },
+    /// Unless it is exact, the mode is subject to the umask.
+    MakeFolder {
+        mode: u32,
+        is_exact: bool,
+    },
+    /// It must be empty. One that is replaced is left to the rename that does that.
+    RemoveFolder {
+        mode: u32,
+        owner: (u32, u32),
+        is_replaced: bool,
+    },
+    SetMode {
+        old: u32,
+        new: u32,
+    },
 }
 
-pub struct Moves<'a> {
-    pub site: &'a Site,
-    /// The staging folders on other mounts.
-    annexes: BTreeMap<Mount, Site>,
-    undo: Vec<Undo>,
-    changed_folders: BTreeSet<PathBuf>,
+/// What a move displaces.
+#[derive(Serialize, Deserialize)]
+pub struct Old {
+    pub kept: PathBuf,
+    /// What it must be, unless it may be anything.
+    pub content: Option<Content>,
+    /// Whether it would be no loss, as long as it has that content.
+    pub is_spare: bool,
+    pub seen: Glance,
+    /// Whether any write is sure to show in a glance.
+    pub is_stamped: bool,
 }
 
-impl<'a> Moves<'a> {
-    pub fn new(site: &'a Site) -> Self {
-        let (annexes, undo, changed_folders) = Default::default();
-        Self { site, annexes, undo, changed_folders }
+/// What a move puts in place.
+#[derive(Serialize, Deserialize)]
+pub struct New {
+    pub staged: PathBuf,
+    pub content: Content,
+    pub replaces_folder: bool,
+}
+
+/// The metadata that a save alters, and a rename does not.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub struct Glance {
+    inode: u64,
+    len_bytes: i64,
+    modified: (i64, i64),
+}
+
+impl From<&Stat> for Glance {
+    fn from(stat: &Stat) -> Self {
+        let modified = (stat.st_mtime, stat.st_mtime_nsec as i64);
+        Self { inode: stat.st_ino, len_bytes: stat.st_size, modified }
+    }
+}
+
+type At<'a> = (&'a Folder, &'a OsStr);
+
+impl Move {
+    pub fn old(&self) -> Option<&Old> {
+        if let Action::Swap { old, .. } = &self.action { old.as_ref() } else { None }
     }
 
-    /// Makes all the moves of `plan` durable, or fails and undoes them.
-    pub fn carry_out(mut self, plan: impl FnOnce(&mut Moves) -> io::Result<()>) -> io::Result<()> {
-        let Err(error) = plan(&mut self).and_then(|()| self.sync()) else { return Ok(()) };
-        let not_undone = self.undo.iter().rev().filter(|it| it.carry_out(&self).is_err()).count();
-        _ = self.sync();
-        if not_undone == 0 {
-            return Err(error);
-        }
-        Err(io::Error::other(format!("{error}; {not_undone} of the changes could not be undone")))
+    pub fn arrival(&self) -> Option<&New> {
+        if let Action::Swap { new, .. } = &self.action { new.as_ref() } else { None }
     }
 
-    /// Puts what is staged where nothing is. It fails with `AlreadyExists` if something is.
-    pub fn add(&mut self, place: &Place) -> io::Result<()> {
-        self.at(&place.path, |this, folder, name| {
-            let place = this.bring(place, folder)?;
-            let (from, staged) = this.staging_for(folder)?.locate(&place.staged)?;
-            let renamed = match rename_to_free_name((&from, staged), (folder, name)) {
-                Some(renamed) => renamed,
-                None if folder.stat(name)?.is_some() => Err(Errno::EXIST),
-                None => renameat(&from, staged, folder, name),
-            };
-            renamed.map_err(explain_clash)?;
-            this.undo.push(Undo::TakeOut(place.clone()));
-            Ok(())
-        })
-    }
-
-    /// Puts a file or a symlink in place of either, or a folder in place of an empty one. That is
-    /// one step, so the path is never missing.
-    pub fn replace(&mut self, place: &Place, executable: Executable) -> io::Result<()> {
-        self.replace_within(place, executable, u32::MAX)
-    }
-
-    /// Like [`Self::replace`], but it keeps only those of the old permissions that are in `limit`.
-    pub fn replace_within(
-        &mut self,
-        place: &Place,
-        executable: Executable,
-        limit: u32,
-    ) -> io::Result<()> {
-        self.at(&place.path, |this, folder, name| {
-            let place = this.bring(place, folder)?;
-            let (from, staged) = this.staging_for(folder)?.locate(&place.staged)?;
-            let old = folder.stat(name)?;
-            inherit_access((&from, staged), (folder, name), executable, limit)?;
-            let kept = this.place_for_old(&place.path);
-            let staging = this.staging_for(folder)?;
-            let link = || linkat(folder, name, staging, &kept.staged, AtFlags::empty());
-            let undo = match old {
-                None => vec![Undo::TakeOut(place.clone())],
-                Some(old) if file_type(&old) == FileType::Directory => vec![
-                    Undo::MakeFolder(kept.path, Mode::from_raw_mode(old.st_mode)),
-                    Undo::TakeOut(place.clone()),
-                ],
-                Some(_) if link().is_ok() => vec![Undo::PutBack(kept)],
-                Some(_) => vec![Undo::Impossible],
-            };
-            renameat(&from, staged, folder, name)?;
-            this.undo.extend(undo);
-            Ok(())
-        })
-    }
-
-    /// Leaves the folder at `path` only those of its permissions that are in `limit`.
-    pub fn restrict(&mut self, path: &Path, limit: u32) -> io::Result<()> {
-        let failed = |error| self.site.error_at(path, error);
-        let folder = self.site.target.descend(path).map_err(failed)?;
-        let mode = fstat(&folder)?.st_mode & 0o7777;
-        if mode & limit != mode {
-            let restricted = Mode::from_raw_mode(mode & limit);
-            folder.reopen().and_then(|it| Ok(fchmod(it, restricted)?)).map_err(failed)?;
-            self.undo.push(Undo::SetMode(path.into(), Mode::from_raw_mode(mode)));
-            self.changed_folders.insert(path.into());
+    pub fn make(&self, root: &Folder) -> Result<(), Refusal> {
+        let changed = || Refusal::Changed(self.path.clone());
+        let is_removal =
+            matches!(self.action, Action::Swap { new: None, .. } | Action::RemoveFolder { .. });
+        let (folder, name) = match root.locate(&self.path) {
+            Err(error) if leads_nowhere(&error) => {
+                return is_removal.then_some(()).ok_or(changed());
+            }
+            located => located?,
+        };
+        let at = (&folder, name);
+        match &self.action {
+            Action::Swap { old, new } => match (old, folder.stat(name)?, new) {
+                (Some(old), Some(stat), _) if old.has_changed(at, &stat) => return Err(changed()),
+                (Some(old), Some(_), Some(new)) => replace(root, at, old, new)?,
+                (Some(old), Some(_), None) => take_away(root, at, old)?,
+                (Some(old), None, Some(_)) if !old.is_spare => return Err(changed()),
+                (_, _, Some(new)) => match add(root, at, new) {
+                    Err(it) if it.kind() == io::ErrorKind::AlreadyExists && is_listed(at) => {
+                        return Err(changed());
+                    }
+                    added => added?,
+                },
+                (_, _, None) => {}
+            },
+            &Action::MakeFolder { mode, is_exact } => {
+                match mkdirat(&folder, name, Mode::from_raw_mode(mode)) {
+                    // Another program may have just made the same folder.
+                    Err(Errno::EXIST) if folder.child(name).is_ok() && is_listed(at) => {}
+                    made => made.map_err(explain_clash)?,
+                }
+                if is_exact {
+                    set_mode(&folder.open_file(name)?, mode)?;
+                }
+            }
+            Action::RemoveFolder { is_replaced: true, .. } => {}
+            Action::RemoveFolder { .. } => match unlinkat(&folder, name, AtFlags::REMOVEDIR) {
+                Err(Errno::NOTEMPTY | Errno::EXIST) => return Err(changed()),
+                Err(Errno::NOENT) => {}
+                removed => removed.map_err(io::Error::from)?,
+            },
+            &Action::SetMode { new, .. } => set_mode(&folder.open_file(name)?, new)?,
         }
         Ok(())
     }
 
-    /// Removes whatever is at `path`, and all below it.
-    pub fn remove(&mut self, path: &Path) -> io::Result<()> {
-        self.at(path, |this, folder, name| {
-            // A rename would take the mount along, into the staging folder.
-            if let Some(mount) = folder.find_mount(name) {
-                let why =
-                    format!("it is to be removed, but {} is a mount; unmount it", mount.display());
-                return Err(io::Error::new(io::ErrorKind::ResourceBusy, why));
-            }
-            let kept = this.place_for_old(path);
-            match renameat(folder, name, this.make_staging_for(folder)?, &kept.staged) {
-                Err(Errno::NOENT) if folder.stat(name)?.is_none() => {}
-                // An overlay cannot rename a folder of its lower layer.
-                Err(Errno::XDEV) => {
-                    this.undo.push(Undo::Impossible);
-                    folder.remove_all(name)?;
-                }
-                renamed => renamed.map(|()| this.undo.push(Undo::PutBack(kept)))?,
-            }
-            Ok(())
-        })
-    }
-
-    /// Copies what is staged for `folder` to that folder's mount, unless it is there.
-    fn bring(&mut self, place: &Place, folder: &Folder) -> io::Result<Place> {
-        if mount_of(folder)? == mount_of(&self.site.staging)? {
-            return Ok(place.clone());
-        }
-        let (site, staged) = (self.site, format!("copy-{:016x}", rand::random::<u64>()));
-        copy(&site.staging, &place.staged, self.make_staging_for(folder)?, staged.as_ref())?;
-        Ok(Place { staged: staged.into(), path: place.path.clone() })
-    }
-
-    fn make_staging_for(&mut self, folder: &Folder) -> io::Result<&Folder> {
-        let mount = mount_of(folder)?;
-        if mount != mount_of(&self.site.staging)?
-            && let Entry::Vacant(vacant) = self.annexes.entry(mount)
+    /// Checks that what the move has displaced is what it was meant to.
+    pub fn verify(&self, root: &Folder) -> Result<(), Refusal> {
+        let Some(old) = self.old().filter(|it| it.content.is_some()) else { return Ok(()) };
+        let (folder, name) = root.locate(&old.kept)?;
+        let lease = folder.open_file(name).and_then(|it| try_read_lease(&it));
+        let Some(stat) = folder.stat(name)? else { return Ok(()) };
+        if !(old.is_stamped && old.seen == Glance::from(&stat) || old.is_at((&folder, name))) {
+            Err(Refusal::Changed(self.path.clone()))
+        } else if lease.is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock)
+            && has_own_leases(&folder)
         {
-            vacant.insert(self.site.annex(folder)?);
+            Err(Refusal::InUse(self.path.clone()))
+        } else {
+            Ok(())
         }
-        self.staging_for(folder)
     }
 
-    /// The staging folder that is on the mount of `folder`.
-    fn staging_for(&self, folder: &Folder) -> io::Result<&Folder> {
-        Ok(&self.annexes.get(&mount_of(folder)?).unwrap_or(self.site).staging)
-    }
-
-    fn place_for_old(&self, path: &Path) -> Place {
-        Place { staged: format!("old-{}", self.undo.len()).into(), path: path.into() }
-    }
-
-    /// `change` is given the folder that holds `path`, and its name there.
-    fn at(
-        &mut self,
-        path: &Path,
-        change: impl FnOnce(&mut Self, &Folder, &OsStr) -> io::Result<()>,
-    ) -> io::Result<()> {
-        let site = self.site;
-        self.changed_folders.extend(path.parent().map(Path::to_owned));
-        let changed = site.target.locate(path).and_then(|(at, name)| change(self, &at, name));
-        changed.map_err(|error| site.error_at(path, error))
-    }
-
-    fn sync(&self) -> io::Result<()> {
-        if self.site.is_synced_as_a_whole(self.changed_folders.len()) && self.annexes.is_empty() {
-            return self.site.sync_all();
+    /// Takes back as much of the move as was made. It leaves alone whatever is not as the move left
+    /// it, and what that had displaced then stays in the staging folder.
+    pub fn undo(&self, root: &Folder) -> io::Result<()> {
+        if let Action::Swap { old: Some(old), new: Some(new) } = &self.action {
+            finish_exchange(root, old, new)?;
         }
-        self.changed_folders.iter().try_for_each(|path| {
-            match self.site.target.descend(path).and_then(|folder| folder.sync()) {
-                // A folder that may be written to but not read cannot be opened for this.
-                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-                    self.annexes.values().chain([self.site]).try_for_each(Site::sync_all)
+        let (folder, name) = match root.locate(&self.path) {
+            Err(error) if leads_nowhere(&error) => return Ok(()),
+            located => located?,
+        };
+        match &self.action {
+            Action::Swap { old, new } => swap_back(root, (&folder, name), old, new)?,
+            Action::MakeFolder { .. } => _ = unlinkat(&folder, name, AtFlags::REMOVEDIR),
+            &Action::RemoveFolder { mode, owner: (user, group), .. } => {
+                if folder.stat(name)?.is_none() {
+                    mkdirat(&folder, name, Mode::RWXU)?;
+                    let made = folder.open_file(name)?;
+                    _ = fchown(&made, Some(Uid::from_raw(user)), Some(Gid::from_raw(group)));
+                    set_mode(&made, mode)?;
                 }
-                synced => synced.map_err(|error| self.site.error_at(path, error)),
             }
-        })
-    }
-}
-
-impl Undo {
-    fn carry_out(&self, moves: &Moves) -> io::Result<()> {
-        let target = &moves.site.target;
-        match self {
-            Self::TakeOut(it) => {
-                let (folder, name) = target.locate(&it.path)?;
-                let (staging, staged) = moves.staging_for(&folder)?.locate(&it.staged)?;
-                Ok(renameat(folder, name, staging, staged)?)
+            &Action::SetMode { old, new } => {
+                if folder.stat(name)?.is_some_and(|it| it.st_mode & 0o7777 == new) {
+                    set_mode(&folder.open_file(name)?, old)?;
+                }
             }
-            Self::PutBack(it) => {
-                let (folder, name) = target.locate(&it.path)?;
-                Ok(renameat(moves.staging_for(&folder)?, &it.staged, &folder, name)?)
-            }
-            Self::MakeFolder(path, mode) => {
-                target.locate(path).and_then(|(folder, name)| Ok(mkdirat(folder, name, *mode)?))
-            }
-            Self::SetMode(path, mode) => Ok(fchmod(target.descend(path)?.reopen()?, *mode)?),
-            Self::Impossible => Err(io::ErrorKind::Unsupported.into()),
         }
+        Ok(())
     }
 }
 
-/// Gives `new` the owner and the permissions of what it replaces, so that a private file stays so.
-pub fn inherit_access(
-    (new_folder, new): (&Folder, &OsStr),
-    (old_folder, old): (&Folder, &OsStr),
-    executable: Executable,
-    limit: u32,
-) -> io::Result<()> {
-    if let Some(stat) = old_folder.stat(old)?
-        && file_type(&stat) != FileType::Symlink
-        && new_folder.type_of(new)? == Some(file_type(&stat))
+impl Old {
+    fn is_at(&self, (folder, name): At) -> bool {
+        self.content.as_ref().is_none_or(|it| *it == Content::of(folder, name))
+    }
+
+    fn has_changed(&self, at: At, stat: &Stat) -> bool {
+        self.seen != Glance::from(stat) && !self.is_at(at)
+    }
+
+    /// Whether it is in the staging folder, and must not be deleted with that.
+    pub fn is_stranded(&self, root: &Folder) -> io::Result<bool> {
+        let is_as_found = || root.locate(&self.kept).is_ok_and(|it| self.is_at((&it.0, it.1)));
+        Ok(stat_at(root, &self.kept)?.is_some() && !(self.is_spare && is_as_found()))
+    }
+}
+
+fn add(root: &Folder, (folder, name): At, new: &New) -> io::Result<()> {
+    let (staging, staged) = root.locate(&new.staged)?;
+    match new.replaces_folder {
+        true => Ok(renameat(&staging, staged, folder, name)?),
+        false => rename_if_free((&staging, staged), (folder, name)),
+    }
+}
+
+fn replace(root: &Folder, (folder, name): At, old: &Old, new: &New) -> io::Result<()> {
+    let ((staging, staged), (keep, kept)) = (root.locate(&new.staged)?, root.locate(&old.kept)?);
+    let lacks_call = |it: &io::Error| {
+        matches!(Errno::from_io_error(it), Some(Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP))
+    };
+    match exchange(&staging, staged, folder, name) {
+        Err(error) if lacks_call(&error) && old.content.is_none() => {
+            _ = linkat(folder, name, keep, kept, AtFlags::empty());
+            Ok(renameat(&staging, staged, folder, name)?)
+        }
+        // The path is missing for a moment. A rename over it could destroy a save.
+        Err(error) if lacks_call(&error) => {
+            take_away(root, (folder, name), old).and_then(|()| add(root, (folder, name), new))
+        }
+        exchanged => exchanged.and_then(|()| Ok(renameat(&staging, staged, keep, kept)?)),
+    }
+}
+
+fn take_away(root: &Folder, (folder, name): At, old: &Old) -> io::Result<()> {
+    let (keep, kept) = root.locate(&old.kept)?;
+    match renameat(folder, name, keep, kept) {
+        Err(Errno::NOENT) if folder.stat(name)?.is_none() => Ok(()),
+        // An overlay cannot rename a folder of its lower layer.
+        Err(Errno::XDEV) if old.content.is_none() => folder.remove_all(name),
+        renamed => Ok(renamed?),
+    }
+}
+
+/// Between the two renames of [`replace`], what is old has the name of what is new.
+fn finish_exchange(root: &Folder, old: &Old, new: &New) -> io::Result<()> {
+    if stat_at(root, &old.kept)?.is_none()
+        && stat_at(root, &new.staged)?.is_some()
+        && Content::at(root, &new.staged) != new.content
     {
-        let old_file = old_folder.open_file(old).ok();
-        keep_access(&new_folder.open_file(new)?, &stat, old_file, executable, limit)?;
+        let ((from, staged), (to, kept)) = (root.locate(&new.staged)?, root.locate(&old.kept)?);
+        renameat(from, staged, to, kept)?;
     }
     Ok(())
 }
 
-fn keep_access(
-    new: &File,
-    old: &Stat,
-    old_file: Option<File>,
-    executable: Executable,
-    limit: u32,
-) -> io::Result<()> {
-    let staged = fstat(new)?;
-    let mut mode = old.st_mode & if file_type(old) == FileType::Directory { 0o7777 } else { 0o777 };
-    match (staged.st_mode & 0o100 != 0, mode & 0o100 != 0) {
-        (true, false) => mode |= 0o100 | (mode & 0o044) >> 2,
-        (false, true) if executable == Executable::AsStaged => mode &= !0o111,
-        _ => {}
-    }
-    mode &= limit;
-    let (acl, staged_acl) = (old_file.as_ref().and_then(acl_of), acl_of(new));
-    let is_same_owner = (staged.st_uid, staged.st_gid) == (old.st_uid, old.st_gid);
-    if is_same_owner && acl == staged_acl && mode == staged.st_mode & 0o7777 {
+fn swap_back(root: &Folder, at: At, old: &Option<Old>, new: &Option<New>) -> io::Result<()> {
+    let has = |path: &Path| stat_at(root, path).map(|it| it.is_some());
+    // Either the move was never made, or what is new is now all that there is.
+    if old.as_ref().map(|it| has(&it.kept)).transpose()? == Some(false) {
         return Ok(());
     }
-    let has_group =
-        staged.st_gid == old.st_gid || fchown(new, None, Some(Gid::from_raw(old.st_gid))).is_ok();
-    if !has_group {
-        // Another group gets no more than everyone had.
-        mode &= !0o070 | (mode & 0o007) << 3;
+    if let Some(new) = new
+        && !has(&new.staged)?
+        && Content::of(at.0, at.1) == new.content
+        && let Ok((staging, staged)) = root.locate(&new.staged)
+    {
+        renameat(at.0, at.1, &staging, staged)?;
+        if Content::of(&staging, staged) != new.content {
+            return rename_if_free((&staging, staged), at);
+        }
     }
-    if acl != staged_acl {
-        set_acl(new, acl.as_deref())?;
+    let Some(old) = old else { return Ok(()) };
+    let (keep, kept) = root.locate(&old.kept)?;
+    match rename_if_free((&keep, kept), at) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+        renamed => renamed,
     }
-    match fchmod(new, Mode::from_raw_mode(mode)) {
-        // This file system keeps no modes.
-        Err(Errno::PERM | Errno::NOSYS | Errno::OPNOTSUPP) => {}
-        changed => changed?,
-    }
-    // Only root may give a file away.
-    _ = fchown(new, Some(Uid::from_raw(old.st_uid)), None);
-    new.sync_all()
+}
+
+fn rename_if_free(from: At, to: At) -> io::Result<()> {
+    let is_folder =
+        || from.0.stat(from.1).is_ok_and(|it| it.is_some_and(|it| file_type(&it).is_dir()));
+    let renamed = match rename_to_free_name(from, to) {
+        Some(renamed) => renamed,
+        None if to.0.stat(to.1)?.is_some() => Err(Errno::EXIST),
+        None if is_folder() => renameat(from.0, from.1, to.0, to.1),
+        // Unlike a rename, a link replaces nothing.
+        None => match linkat(from.0, from.1, to.0, to.1, AtFlags::empty()) {
+            Ok(()) => unlinkat(from.0, from.1, AtFlags::empty()),
+            Err(Errno::EXIST) => Err(Errno::EXIST),
+            Err(_) => renameat(from.0, from.1, to.0, to.1),
+        },
+    };
+    renamed.map_err(explain_clash)
+}
+
+fn is_listed((folder, name): At) -> bool {
+    folder.names().map_or(true, |names| names.iter().any(|it| it == name))
 }
 
 /// Says why a name that was free by comparison of bytes may be taken.

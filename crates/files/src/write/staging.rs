@@ -1,7 +1,7 @@
 //! The hidden folder in which a download is built, inside the folder that it is for.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     ffi::{OsStr, OsString},
     fs::File,
     io,
@@ -11,17 +11,18 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::RwLock;
-use rustix::fs::{
-    AtFlags, FileType, Mode, OFlags, fstat, mkdirat, openat, readlinkat, renameat, symlinkat,
-    unlinkat,
-};
+use parking_lot::{Mutex, RwLock};
+use rustix::fs::{AtFlags, Mode, mkdirat, renameat, unlinkat};
 
-use super::lock::{self, Lock};
+use super::{
+    annex::{Annex, Mount},
+    journal,
+    lock::{self, Lock},
+};
 use crate::{
     Result, StoreError,
-    folder::{Folder, file_type, in_path},
-    linux::{boot_id, can_sync_file_system, mount_id, sync_file_system},
+    folder::{Folder, in_path},
+    linux::{boot_id, can_sync_file_system, sync_file_system},
     local_error,
 };
 
@@ -44,15 +45,20 @@ pub struct Staging {
     pub target_lock: Option<Lock>,
 }
 
-/// The open folders of one write.
+/// A folder that is to change, and the staging folder in it, which is removed when this is dropped.
 pub struct Site {
     /// The folder that is to change.
-    pub target: Folder,
+    pub(super) target: Folder,
     /// The path that led to the target when it was opened.
-    pub path: PathBuf,
+    pub(super) path: PathBuf,
     /// The staging folder's name in the target.
-    pub name: OsString,
-    pub staging: Folder,
+    pub(super) name: OsString,
+    pub(super) staging: Folder,
+    pub(super) annexes: Mutex<BTreeMap<Mount, Annex>>,
+    /// The folders in which an annex may be made, from the target.
+    pub(super) tops: Vec<PathBuf>,
+    /// Whether all that is staged has been synced, and every change is to be.
+    pub(super) is_durable: bool,
     /// Opened before any write, so that a sync of its file system reports all that failed.
     opened: File,
     /// A network or FUSE file system may ignore a sync of all of it.
@@ -89,7 +95,7 @@ impl Drop for Staging {
 }
 
 impl Site {
-    fn new(target: Folder, path: &Path) -> io::Result<Self> {
+    pub(super) fn new(target: Folder, path: &Path) -> io::Result<Self> {
         let (name, staging, opened, lock) = loop {
             let name = OsString::from(format!("{}{:08x}", own_prefix(), rand::random::<u32>()));
             mkdirat(&target, &name, Mode::RWXU)?;
@@ -105,33 +111,51 @@ impl Site {
             }
         };
         let can_sync_all = can_sync_file_system(&staging);
-        let site = Self { target, path: path.into(), name, staging, opened, can_sync_all, lock };
+        let site = Self {
+            target,
+            path: path.into(),
+            name,
+            staging,
+            annexes: Mutex::default(),
+            tops: vec![PathBuf::new()],
+            is_durable: true,
+            opened,
+            can_sync_all,
+            lock,
+        };
         mkdirat(&site.staging, NEW, Mode::RWXU)?;
         Ok(site)
     }
 
-    /// Makes another staging folder in `folder`, which is on another mount.
-    pub fn annex(&self, folder: &Folder) -> io::Result<Self> {
-        let annex = Self::new(folder.descend("".as_ref())?, &self.path)?;
-        annex.remove_abandoned().map(|()| annex)
+    /// Makes a staging folder in the folder `path`, for a caller that fills it itself. Changes may be
+    /// made in `tops`, which are relative to that. They are synced only if they displace the user's files.
+    pub fn open(path: &Path, tops: Vec<PathBuf>) -> io::Result<Self> {
+        let mut site = Self::new(Folder::open(path)?, path)?;
+        (site.tops, site.is_durable) = (tops, false);
+        site.remove_abandoned().map(|()| site)
+    }
+
+    /// The path of the staging folder.
+    pub fn staging_path(&self) -> PathBuf {
+        self.path.join(&self.name)
     }
 
     /// Names, in `error`, a path that is relative to the target.
-    pub fn error_at(&self, path: &Path, error: impl Into<io::Error>) -> io::Error {
+    pub(super) fn error_at(&self, path: &Path, error: impl Into<io::Error>) -> io::Error {
         in_path(&self.path.join(path), error.into())
     }
 
     /// Whether this many files and folders are left to [`Self::sync_all`].
-    pub fn is_synced_as_a_whole(&self, count: usize) -> bool {
+    pub(super) fn is_synced_as_a_whole(&self, count: usize) -> bool {
         self.can_sync_all && count > MAX_FSYNCS
     }
 
-    pub fn sync_all(&self) -> io::Result<()> {
+    pub(super) fn sync_all(&self) -> io::Result<()> {
         sync_file_system(&self.opened).map_err(|error| self.error_at("".as_ref(), error))
     }
 
     /// Makes the entries of these folders of the target durable.
-    pub fn sync_folders(&self, paths: BTreeSet<&Path>) -> io::Result<()> {
+    pub(super) fn sync_folders(&self, paths: BTreeSet<&Path>) -> io::Result<()> {
         if self.is_synced_as_a_whole(paths.len()) {
             return self.sync_all();
         }
@@ -141,10 +165,11 @@ impl Site {
         })
     }
 
-    fn remove_abandoned(&self) -> io::Result<()> {
+    pub(super) fn remove_abandoned(&self) -> io::Result<()> {
         let names = self.target.names().unwrap_or_default();
         for name in names.iter().filter(|it| is_staging_name(it) && **it != self.name) {
             let Ok(Some((folder, lock))) = self.claim_abandoned(name) else { continue };
+            journal::recover((&self.target, &self.path), name, &folder)?;
             // Its command may have moved files into place that this one will count on.
             self.sync_all()?;
             // Should it be alive after all, it must fail, and not move in what is half removed.
@@ -163,60 +188,46 @@ impl Site {
         let (theirs, ours) = (folder.reopen()?.metadata()?, self.opened.metadata()?);
         let is_from_this_boot = name.as_encoded_bytes().starts_with(own_prefix().as_bytes());
         let age = ours.modified()?.duration_since(theirs.modified()?).unwrap_or_default();
-        if theirs.uid() != ours.uid() || !(is_from_this_boot || age > FOREIGN_PATIENCE) {
+        // No other machine writes to a local disk, so this one has restarted.
+        let is_urgent = self.can_sync_all && journal::is_in(&folder);
+        if theirs.uid() != ours.uid() || !(is_from_this_boot || is_urgent || age > FOREIGN_PATIENCE)
+        {
             return Ok(None);
         }
         Ok(Lock::try_take(&folder)?.map(|lock| (folder, lock)))
     }
 }
 
+/// Undoes what commands that were killed had begun in the folder `path`. It changes nothing if there
+/// were none. It fails, once, if files could not be put back, and says where they are.
+pub fn recover(path: &Path) -> io::Result<()> {
+    let Ok(folder) = Folder::open(path) else { return Ok(()) };
+    let has_journal = |it: Folder| it.names().is_ok() && journal::is_in(&it);
+    let mut names = folder.names().unwrap_or_default().into_iter();
+    if names.any(|it| is_staging_name(&it) && folder.child(&it).is_ok_and(has_journal)) {
+        Site::new(folder, path)?.remove_abandoned()?;
+    }
+    Ok(())
+}
+
 impl Drop for Site {
     fn drop(&mut self) {
+        if journal::is_in(&self.staging) {
+            return;
+        }
         if let Err(error) = remove(&self.target, &self.name, &self.staging, self.lock.take()) {
             tracing::warn!(%error, "cannot remove {}", self.path.join(&self.name).display());
         }
     }
 }
 
-/// Nothing can be renamed from one of these to another. Each Btrfs subvolume is a device of its own.
-pub type Mount = (u64, Option<u64>);
-
-pub fn mount_of(folder: &Folder) -> io::Result<Mount> {
-    Ok((fstat(folder)?.st_dev, mount_id(folder)))
-}
-
-/// Copies what is at `old` in `from`, and all below it, to `new` in `to`, durably.
-pub fn copy(from: &Folder, old: &Path, to: &Folder, new: &Path) -> io::Result<()> {
-    let (mut uncopied, mut folders) = (vec![(old.to_owned(), new.to_owned())], Vec::new());
-    while let Some((old, new)) = uncopied.pop() {
-        let ((from, old_name), (to, new_name)) = (from.locate(&old)?, to.locate(&new)?);
-        let stat = from.stat(old_name)?.ok_or(io::ErrorKind::NotFound)?;
-        let mode = Mode::from_raw_mode(stat.st_mode);
-        match file_type(&stat) {
-            FileType::Directory => {
-                mkdirat(&to, new_name, mode)?;
-                let names = from.child(old_name)?.names()?;
-                uncopied.extend(names.iter().map(|it| (old.join(it), new.join(it))));
-                folders.push(new);
-            }
-            FileType::Symlink => {
-                symlinkat(readlinkat(&from, old_name, Vec::new())?, &to, new_name)?;
-            }
-            _ => {
-                let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-                let mut file = File::from(openat(&to, new_name, flags, mode)?);
-                io::copy(&mut from.open_file(old_name)?, &mut file)?;
-                file.sync_all()?;
-            }
-        }
-    }
-    folders.iter().try_for_each(|path| to.descend(path)?.sync())
-}
-
 /// Removes `staging`, which is `name` in `parent`.
 fn remove(parent: &Folder, name: &OsStr, staging: &Folder, lock: Option<Lock>) -> io::Result<()> {
-    let names = staging.names()?;
-    names.iter().filter(|it| *it != lock::NAME).try_for_each(|it| staging.remove_all(it))?;
+    // A download that is being cancelled may yet add a file.
+    for _ in 0..2 {
+        let names = staging.names()?;
+        names.iter().filter(|it| *it != lock::NAME).try_for_each(|it| staging.remove_all(it))?;
+    }
     drop(lock);
     match unlinkat(parent, name, AtFlags::REMOVEDIR) {
         // Another command has locked it since, and removes it.

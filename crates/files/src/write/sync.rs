@@ -18,15 +18,19 @@ use rustix::io::Errno;
 use tokio::task::spawn_blocking;
 
 use super::{
-    Staged, Wanted, check_not_temporary,
+    Staged, Wanted,
+    access::{Access, Executable},
+    apply::Applied,
+    change::{Change, Content, Found as Expected},
+    check_not_temporary,
     download::{Download, PAGE_LEN, Place},
     hard_links::{LinkedFile, LinkedPaths},
     lock::Lock,
     mark::{self, MARK},
-    moves::{Executable, Moves, explain_clash},
+    moves::explain_clash,
     reserved_name,
     staging::{Site, Staging},
-    switch::{self, Change},
+    switch,
 };
 use crate::{
     LocalFiles, Result, StoreError,
@@ -135,33 +139,29 @@ impl LocalFiles {
         spawn_blocking(move || found.iter().for_each(|it| local.join(&it.name).remember(it)))
             .await?;
 
-        let (mut items, mut steps) = (Vec::new(), Vec::new());
+        let (count, mut items, mut steps) = (changes.len(), Vec::new(), BTreeMap::new());
         for (index, (path, change)) in changes.into_iter().enumerate() {
             let place = Place::new(index, path);
-            let (step, wanted) = match change {
-                SyncChange::Remove => (Step::Remove, None),
-                SyncChange::Add(wanted) => (Step::Add, Some(wanted)),
-                SyncChange::Replace(wanted) => (Step::Replace, Some(wanted)),
-            };
-            items.extend(wanted.map(|wanted| (place.clone(), wanted)));
-            steps.push((place, step));
+            let is_added = matches!(change, SyncChange::Add(_));
+            let found =
+                if is_added { Expected::Shown(Content::Nothing) } else { Expected::Anything };
+            let step = steps.entry(place.path.clone()).or_insert(Change { found, ..removal() });
+            if let SyncChange::Add(wanted) | SyncChange::Replace(wanted) = change {
+                (step.left, step.staged) = (wanted.content(), Some(place.staged.clone()));
+                items.push((place, wanted));
+            }
         }
         Download::new(&self.store, &staging, Default::default())
             .with_links(links.wanted)
             .run(items, progress)
             .await?;
         let plan = move |site: &Site| {
-            if steps.len() > 1 && aliases.is_empty() && switch::carry_out(site, by_path(&steps))? {
+            if count > 1 && aliases.is_empty() && switch::carry_out(site, by_path(&steps))? {
                 return Ok(());
             }
-            Moves::new(site).carry_out(|moves| {
-                aliases.iter().try_for_each(|it| remove_alias(moves, it.as_ref(), &kept))?;
-                steps.iter().try_for_each(|(place, step)| match step {
-                    Step::Remove => moves.remove(&place.path),
-                    Step::Add => moves.add(place),
-                    Step::Replace => moves.replace(place, Executable::AsStaged),
-                })
-            })
+            let removed = remove_aliases(site, &aliases, &kept)?;
+            let applied = site.apply(&steps).inspect_err(|_| _ = site.undo(&removed));
+            Ok(applied.map(drop)?)
         };
         Ok(Staged { staging, plan: Box::new(plan) })
     }
@@ -230,24 +230,16 @@ impl LocalFiles {
     }
 }
 
-/// A [`SyncChange`] whose download has been staged.
-#[derive(Clone, Copy, PartialEq)]
-enum Step {
-    Remove,
-    Add,
-    Replace,
+fn removal() -> Change {
+    let access = Access::inherited(Executable::AsStaged);
+    Change { found: Expected::Anything, left: Content::Nothing, staged: None, access }
 }
 
-fn by_path(steps: &[(Place, Step)]) -> BTreeMap<&Path, Change> {
-    let mut changes = BTreeMap::<_, Change>::new();
-    for (place, step) in steps {
-        let change = changes.entry(&*place.path).or_default();
-        change.displaces |= *step != Step::Add;
-        if *step != Step::Remove {
-            change.staged = Some(place.staged.clone());
-        }
-    }
-    changes
+fn by_path(changes: &BTreeMap<PathBuf, Change>) -> impl Iterator<Item = (&Path, switch::Change)> {
+    changes.iter().map(|(path, it)| {
+        let displaces = it.found == Expected::Anything;
+        (&**path, switch::Change { displaces, staged: it.staged.clone() })
+    })
 }
 
 /// Refuses a folder that holds someone else's files. This is only an early warning, since
@@ -297,13 +289,15 @@ fn find(local: &LocalPath, folder: &Folder, names: Vec<OsString>) -> io::Result<
     Ok(Found { entries, aliases: aliases.collect(), links })
 }
 
-/// Removes what `alias` leads to, unless that is one of `kept`.
-fn remove_alias(moves: &mut Moves, alias: &Path, kept: &[OsString]) -> io::Result<()> {
-    moves.remove(alias)?;
-    if kept.iter().all(|name| matches!(moves.site.target.stat(name), Ok(Some(_)))) {
-        return Ok(());
-    }
-    Err(moves.site.error_at(alias, explain_clash(Errno::EXIST)))
+/// Removes what `aliases` lead to, unless that is one of `kept`.
+fn remove_aliases(site: &Site, aliases: &[OsString], kept: &[OsString]) -> io::Result<Applied> {
+    let removed = site.apply(&aliases.iter().map(|it| (it.into(), removal())).collect())?;
+    let is_gone = |name| !matches!(site.target.stat(name), Ok(Some(_)));
+    let Some(alias) = aliases.first().filter(|_| kept.iter().any(is_gone)) else {
+        return Ok(removed);
+    };
+    site.undo(&removed)?;
+    Err(site.error_at(alias.as_ref(), explain_clash(Errno::EXIST)))
 }
 
 fn pair_up<'a>(

@@ -320,9 +320,18 @@ async fn a_private_folder_that_was_moved_onto_a_public_one_stays_private() {
         fs::set_permissions(disk.path(folder), fs::Permissions::from_mode(mode)).unwrap();
     }
     let (tree, work) = (disk.tree(&files(&[("public/key", "secret")])).await, disk.path("work"));
-    let mounts = vec![Original { inside: "".into(), path: work.clone() }];
-    let originals = Originals { mounts, moves: [("public".into(), "private".into())].into() };
-    disk.files.stage_merge(&tree, &work, originals, |_| {}).await.unwrap().commit().await.unwrap();
+    let object = disk.files.put_path(&work, |_| {}).await.unwrap().object;
+    let mounts = vec![Original { inside: "".into(), path: work.clone(), object }];
+    let moves = [("public".into(), "private".into())].into();
+    let originals = Originals { mounts, moves, ..Originals::default() };
+    let effects = kiln_files::Effects { files: tree, removed: Vec::new(), modes: None };
+    disk.files
+        .stage_merge(&effects, &work, originals, |_| {})
+        .await
+        .unwrap()
+        .commit()
+        .await
+        .unwrap();
     assert_eq!(fs::read_to_string(work.join("public/key")).unwrap(), "secret");
     assert_eq!(work.join("public").metadata().unwrap().mode() & 0o777, 0o700);
 }

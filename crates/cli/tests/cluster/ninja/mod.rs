@@ -5,6 +5,7 @@ mod differential;
 mod generators;
 mod graph;
 mod hard_links;
+mod keeping;
 mod odd_files;
 mod open;
 mod order;

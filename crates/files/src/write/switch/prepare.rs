@@ -17,8 +17,9 @@ use crate::{
     folder::Folder,
     linux::exchange,
     write::{
-        moves::{Executable, inherit_access},
-        staging::{Site, mount_of},
+        access::{Access, Executable, grant},
+        annex::mount_of,
+        staging::Site,
     },
 };
 
@@ -173,7 +174,7 @@ impl Preparation<'_> {
     ) -> io::Result<()> {
         let ((from, name), old) = (self.site.staging.locate(staged)?, versions.child(OLD)?);
         let real = link.real();
-        inherit_access((&from, name), (&old, &real), Executable::AsStaged, u32::MAX)?;
+        grant((&from, name), Some((&old, &real)), Access::inherited(Executable::AsStaged))?;
         renameat(from, name, new, &real)?;
         show(new, link, (new, &real))
     }

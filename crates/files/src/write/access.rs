@@ -1,0 +1,133 @@
+//! Who may use a file that is written. It is never more public than the one that it replaces, unless
+//! the command made it so.
+
+use std::{ffi::OsStr, fs::File, io};
+
+use rustix::{
+    fs::{FileType, Gid, Mode, Stat, Uid, fchmod, fchown, fstat},
+    io::Errno,
+};
+
+use super::change::Content;
+use crate::{
+    folder::{Folder, file_type},
+    linux::{acl_of, set_acl},
+};
+
+/// Whether a file that replaces another is executable.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Executable {
+    /// If it was staged so.
+    AsStaged,
+    /// Also if the old one was. A blob has no mode, and a WASI program cannot change one.
+    AlsoIfOldWas,
+}
+
+/// The permissions that a file or a folder is to have.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Access {
+    /// Those that it has. A new name of an existing file must not change them.
+    Untouched,
+    /// Those of what is there, or else of what is staged.
+    Inherited {
+        /// The exception for one bit.
+        executable: Executable,
+        /// The most that is taken over, or that a new folder gets.
+        limit: u32,
+    },
+    /// The command chose these. It was shown that all may read what is there, so those who could not
+    /// gain nothing: `chmod u+x` must not make a private file public.
+    Chosen(u32),
+}
+
+impl Access {
+    /// All those of what is there.
+    pub fn inherited(executable: Executable) -> Self {
+        Self::Inherited { executable, limit: u32::MAX }
+    }
+
+    /// A file stays readable, and a folder writable, or no later command's changes could be made.
+    pub fn chosen(mode: u32, content: &Content) -> Self {
+        Self::Chosen(mode | if *content == Content::Folder { 0o700 } else { 0o400 })
+    }
+
+    /// The mode for something that stays in its place, and has `mode` now.
+    pub(super) fn of_existing(self, mode: u32) -> u32 {
+        match self {
+            Self::Untouched => mode,
+            Self::Inherited { limit, .. } => mode & limit,
+            Self::Chosen(chosen) => {
+                let shut_out = ((!mode & 0o044) >> 2) * 0o7;
+                chosen & (mode | !shut_out)
+            }
+        }
+    }
+}
+
+/// Does nothing on a file system that keeps no modes.
+pub fn set_mode(file: &File, mode: u32) -> io::Result<()> {
+    match fchmod(file, Mode::from_raw_mode(mode)) {
+        Err(Errno::PERM | Errno::NOSYS | Errno::OPNOTSUPP) => Ok(()),
+        changed => Ok(changed?),
+    }
+}
+
+/// Gives `new` its permissions, and the owner of what it replaces.
+pub fn grant(
+    (new_folder, new): (&Folder, &OsStr),
+    old: Option<(&Folder, &OsStr)>,
+    access: Access,
+) -> io::Result<()> {
+    let kind = new_folder.type_of(new)?;
+    if access == Access::Untouched || kind == Some(FileType::Symlink) {
+        return Ok(());
+    }
+    if let Some((old_folder, old)) = old
+        && let Some(stat) = old_folder.stat(old)?
+        && kind == Some(file_type(&stat))
+    {
+        keep_access(&new_folder.open_file(new)?, &stat, old_folder.open_file(old).ok(), access)
+    } else if let Access::Chosen(mode) = access {
+        set_mode(&new_folder.open_file(new)?, mode)
+    } else {
+        Ok(())
+    }
+}
+
+fn keep_access(new: &File, old: &Stat, old_file: Option<File>, access: Access) -> io::Result<()> {
+    let staged = fstat(new)?;
+    let mut mode = old.st_mode & if file_type(old) == FileType::Directory { 0o7777 } else { 0o777 };
+    let is_as_staged = matches!(access, Access::Inherited { executable: Executable::AsStaged, .. });
+    match (staged.st_mode & 0o100 != 0, mode & 0o100 != 0) {
+        (true, false) => mode |= 0o100 | (mode & 0o044) >> 2,
+        (false, true) if is_as_staged => mode &= !0o111,
+        _ => {}
+    }
+    mode = access.of_existing(mode);
+    let (acl, staged_acl) = (old_file.as_ref().and_then(acl_of), acl_of(new));
+    let is_same_owner = (staged.st_uid, staged.st_gid) == (old.st_uid, old.st_gid);
+    if is_same_owner && acl == staged_acl && mode == staged.st_mode & 0o7777 {
+        return Ok(());
+    }
+    let has_group =
+        staged.st_gid == old.st_gid || fchown(new, None, Some(Gid::from_raw(old.st_gid))).is_ok();
+    if !has_group {
+        // Another group gets no more than everyone had.
+        mode &= !0o070 | (mode & 0o007) << 3;
+    }
+    if acl != staged_acl {
+        set_acl(new, acl.as_deref())?;
+    }
+    set_mode(new, mode)?;
+    // Only root may give a file away.
+    _ = fchown(new, Some(Uid::from_raw(old.st_uid)), None);
+    new.sync_all()
+}
+
+/// The paths and the modes in the list that a command's result has of them.
+pub fn modes_in(list: &str) -> impl Iterator<Item = (&str, u32)> {
+    list.split_terminator('\0').filter_map(|row| {
+        let (mode, path) = row.split_at_checked(3)?;
+        Some((path, u32::from_str_radix(mode, 8).ok()?))
+    })
+}
