@@ -19,7 +19,7 @@ fn compare(edges: &str) -> Site {
             &[MAKER, &edges.replace("AFTER", if is_ninja { "late" } else { "" })].concat(),
         );
         if is_ninja {
-            assert!(site.ninja(&[]).0)
+            assert!(site.ninja(&["-j1"]).0)
         } else {
             _ = site.kiln(&[])
         }
