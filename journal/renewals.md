@@ -1,5 +1,7 @@
 # Which cancels a restart forgets
 
+Since format 11, a restart usually [repeats its cancels](transcripts.md), and renewals are for those that do not.
+
 **Problem.** A parent gave child B the handle of child A, and cancelled A. A user cancelled B, and was acknowledged. The parent's node restarted,
 and B ran and published. It was found independently, at b2310fb, four times in four.
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kiln_protocol::{
     Liveness,
-    events::{Action, AttemptEvent, AttemptReport},
+    events::{Action, AttemptEvent, AttemptReport, Spawn},
     session::Suspicion,
 };
 use kiln_types::{
@@ -138,7 +138,10 @@ impl Ledger {
     pub(crate) fn speculate(&mut self, of: AttemptId, node: NodeRef) {
         // Only one attempt of a suspect can be on trial.
         let may_have_twin = |task: &&Task| !task.has_children() && !task.is_suspect();
-        let Some(task) = self.task(of.task).filter(may_have_twin) else { return };
+        let job = self.job(of.task.job).filter(|it| !it.transcripts.contains_key(&of.task));
+        let Some(task) = job.and_then(|it| it.tasks.get(&of.task)).filter(may_have_twin) else {
+            return;
+        };
         if matches!(task.live(), [only] if only.number == of.number && only.node.id != node.id) {
             self.begin_attempt(of.task, node);
         }
@@ -151,6 +154,7 @@ impl Ledger {
             return;
         }
         self.cancel_orphans_if_short(id);
+        self.supersede_attempts(id);
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
         let Some(task) = job.tasks.get_mut(&id) else { return };
         debug_assert!(task.outcome().is_none(), "{id} has ended, and cannot have another attempt");
@@ -159,8 +163,6 @@ impl Ledger {
         if (1..MAX_RECORDS).contains(&(task.attempts as usize)) {
             self.room.take(&job.user, id.job, ATTEMPT_BYTES);
         }
-        job.supersede_attempts(id);
-        let task = &mut job.tasks[&id];
         task.has_company = false;
         task.attempts += 1;
         let attempt = AttemptId { task: id, number: task.attempts };
@@ -185,6 +187,9 @@ impl Ledger {
             // task simply runs again. If the node is alive, the leader is having it introduced.
             return self.displace(attempt, AttemptExit::Fenced);
         }
+        if matches!(&action, Action::Spawn(spawn) if self.must_renew_before(attempt.task, spawn)) {
+            return self.displace(attempt, AttemptExit::Fenced);
+        }
         if self.would_show_unconfirmed_names(attempt, &action) {
             return self.requeue(attempt, AttemptExit::Fenced);
         }
@@ -202,6 +207,11 @@ impl Ledger {
                 Some(root) => self.cancel_child(root, attempt.task),
                 None => self.finish(attempt, report),
             },
+            Action::Transcribe(part) => _ = self.transcribe(attempt, part),
+            Action::Depart => {
+                self.release_from_transcript(attempt.task);
+                self.displace(attempt, AttemptExit::Retired);
+            }
             Action::Return => {
                 if let Some(job) = self.jobs.get_mut(&attempt.task.job)
                     && attempt.task.is_root()
@@ -248,6 +258,17 @@ impl Ledger {
         }
     }
 
+    /// Promise 2, for cancels: whether this spawn could show its attempt a cancel that it does not make itself.
+    /// A node of the last release does not repeat those that have been left standing.
+    fn must_renew_before(&mut self, parent: TaskId, spawn: &Spawn) -> bool {
+        let is_given_up = self.has_given_up_on(parent, spawn.child);
+        if spawn.is_transcribed && !is_given_up {
+            return false;
+        }
+        let standing_count = self.release_from_transcript(parent);
+        is_given_up || standing_count > 0
+    }
+
     /// Promise 1, for names: a root is not accepted with names whose copies nobody has counted since
     /// they were staged. [`Action::Return`] keeps that from happening, in all but the largest jobs.
     fn would_show_unconfirmed_names(&self, attempt: AttemptId, action: &Action) -> bool {
@@ -282,6 +303,7 @@ impl Ledger {
             task.failures += 1;
             // Its node has survived it, and its user could otherwise have one cleared for each retry.
             task.crashes = task.crashes.min(Suspicion::FATAL_CRASH - 1);
+            self.release_from_transcript(attempt.task);
             return self.displace(attempt, AttemptExit::Retired);
         }
         debug_assert!(task.accepted.is_none(), "promise 2: {attempt} is the second to be accepted");
@@ -289,7 +311,7 @@ impl Ledger {
         task.is_tainted = report.is_tainted;
         task.is_private |= report.is_private;
         task.log = report.log.map(Box::new);
-        job.note_watched(attempt.task, &report.watched);
+        job.note_watched(attempt.task, &report.watched, self.rules);
         if let Some(writer) = report.writer.filter(|_| succeeded) {
             job.note_writer(writer, attempt.task, report.cuts);
         }

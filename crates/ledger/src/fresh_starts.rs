@@ -70,6 +70,7 @@ impl Ledger {
         for live in job.tasks[&id].live().to_vec() {
             self.displace(AttemptId { task: id, number: live.number }, AttemptExit::Fenced);
         }
+        self.discard_transcripts(&[id]);
         let job = self.job_mut(id.job)?;
         job.fresh_starts.made.insert((writer, id));
         for child in job.tasks[&id].children.clone() {

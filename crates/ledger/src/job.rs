@@ -8,7 +8,7 @@ use std::{
 use kiln_protocol::{Counts, session::RecomputeTarget, watch::TaskHistory};
 use kiln_types::{
     Disowned, Equivalent, Hint, JobKey, JobSecret, Near, NodeRef, Object, Outcome, Payload,
-    Publication, Spec, TaskId, WriterId,
+    Publication, Rules, Spec, TaskId, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -16,9 +16,11 @@ use crate::{
     Activity, TaskTable,
     compiler_deaths::CompilerDeaths,
     fresh_starts::FreshStarts,
+    lookalikes::Lookalikes,
     recompute::Writer,
     renewals::Renewals,
     restarts::{TaskRestarts, Weight},
+    transcripts::Transcript,
 };
 
 /// A tree of tasks.
@@ -29,8 +31,8 @@ pub struct Job {
     /// Whether its tasks may reuse earlier results.
     pub reuse: bool,
     /// The rules under which it began, which its guests keep.
-    #[serde(default = "kiln_types::Rules::unstated")]
-    pub rules: kiln_types::Rules,
+    #[serde(default = "Rules::unstated")]
+    pub rules: Rules,
     /// It is erased when the job ends, so that no archive has it.
     #[serde(default)]
     pub secret: JobSecret,
@@ -62,6 +64,10 @@ pub struct Job {
     pub(crate) renewals: Renewals,
     #[serde(default)]
     pub(crate) fresh_starts: FreshStarts,
+    #[serde(default)]
+    pub(crate) transcripts: BTreeMap<TaskId, Arc<Transcript>>,
+    #[serde(default)]
+    pub(crate) lookalikes: Lookalikes,
     /// The total size of the job's specs, results, logs and staged names.
     pub(crate) size_bytes: u64,
     /// What counts against the job's limits: all its tasks but orphans and their descendants.
@@ -114,6 +120,9 @@ pub struct Task {
     pub(crate) waves: u32,
     /// The latest attempt of its parent that spawned it.
     pub(crate) spawned_by: u32,
+    /// The first that did, or zero if that was before format 11.
+    #[serde(default)]
+    pub(crate) first_spawned_by: u32,
     /// How many other children that attempt had spawned before it.
     pub(crate) birth_order: u32,
     /// How many children its latest attempt has spawned, or reattached to.
@@ -124,11 +133,14 @@ pub struct Task {
     pub(crate) accepted: Option<u32>,
     /// The children that the attempts before its latest have cancelled, and those that may know of that.
     pub(crate) disowned: Disowned,
-    /// The children that its latest attempt has cancelled, or left for its end to cancel.
+    /// The children that its latest attempt has cancelled, is bound to cancel, or has left for its end to cancel.
     pub(crate) cancelled: Vec<TaskId>,
-    /// Whether its outcome, or a name from below it, may depend on the cancel of a task that it was given.
+    /// Before format 11, whether `seen_cancels` would have had any task.
     #[serde(default)]
     pub(crate) has_seen_cancel: bool,
+    /// The given tasks through which its outcome, or a name from below it, may depend on a cancel.
+    #[serde(default)]
+    pub(crate) seen_cancels: BTreeSet<TaskId>,
     /// Whether it has been renewed, so that no attempt will spawn this id again.
     #[serde(default)]
     pub(crate) is_replaced: bool,
@@ -197,12 +209,14 @@ impl Task {
             open_children: 0,
             waves: 0,
             spawned_by: 0,
+            first_spawned_by: 0,
             birth_order: 0,
             spawn_count: 0,
             accepted: None,
             disowned: Disowned::default(),
             cancelled: Vec::new(),
             has_seen_cancel: false,
+            seen_cancels: BTreeSet::new(),
             is_replaced: false,
             forgotten_before: 0,
             restarts: TaskRestarts::default(),
@@ -241,6 +255,11 @@ impl Task {
             TaskState::Ending(outcome) | TaskState::Ended(outcome) => Some(outcome),
             _ => None,
         }
+    }
+
+    /// Whether a cancel that came now would decide its outcome.
+    pub(crate) fn is_cancellable(&self, rules: Rules) -> bool {
+        if rules >= Rules::Format11 { self.decided() } else { self.outcome() }.is_none()
     }
 
     /// Its result, if tasks with an equal spec may take it.
@@ -313,6 +332,8 @@ impl Job {
             sharers: BTreeMap::new(),
             renewals: Renewals::default(),
             fresh_starts: FreshStarts::default(),
+            transcripts: BTreeMap::new(),
+            lookalikes: Lookalikes::default(),
             ..*self
         }
     }

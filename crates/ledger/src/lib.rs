@@ -12,6 +12,7 @@ mod format7;
 mod fresh_starts;
 mod history;
 mod job;
+mod lookalikes;
 mod orphans;
 mod quota;
 mod recompute;
@@ -23,6 +24,7 @@ mod room;
 mod roster;
 mod sweep;
 mod task_table;
+mod transcripts;
 mod tree;
 
 #[cfg(test)]

@@ -7,9 +7,9 @@
 use std::collections::HashSet;
 
 use kiln_protocol::watch::TaskStatus;
-use kiln_types::{JobId, Outcome, Rules, TaskId};
+use kiln_types::{AttemptId, JobId, Outcome, Rules, TaskId};
 
-use crate::{Job, Ledger, ScannedTask, room::TASK_BYTES, tree::MAX_CANCELLED_CHILDREN};
+use crate::{Job, Ledger, ScannedTask, Task, room::TASK_BYTES, tree::MAX_CANCELLED_CHILDREN};
 
 /// Forgetting takes a pass over the whole job, so it waits until its orphans have grown by this much.
 const LEAST_GROWTH_BYTES: u64 = 8 << 20;
@@ -117,6 +117,37 @@ impl Ledger {
             self.end(id, Outcome::Cancelled);
         }
         Some(())
+    }
+
+    /// Call this when an attempt has cancelled its child `id`. If no earlier attempt spawned that, an orphan with
+    /// the same entrypoint may be the same step, and may work until it is cancelled. So those are given up.
+    pub(crate) fn cancel_orphans_like(&mut self, attempt: AttemptId, id: TaskId) -> Option<()> {
+        let job = self.job_mut(id.job).filter(|job| job.tasks[&attempt.task].has_orphans())?;
+        let is_new =
+            job.tasks[&id].first_spawned_by == attempt.number && job.selves_of(id).count() == 1;
+        let entrypoint = job.tasks[&id].spec.entrypoint.clone();
+        if !is_new || !job.renewals.note_first_cancel_of(attempt.task, &entrypoint) {
+            return None;
+        }
+        let is_alike = |it: &Task| it.is_open_orphan() && it.spec.entrypoint == entrypoint;
+        let orphans =
+            job.tasks[&attempt.task].children.iter().filter(|&it| is_alike(&job.tasks[it]));
+        let orphans = orphans.take(MAX_CANCELLED_CHILDREN).copied().collect();
+        for orphan in job.with_witnesses(attempt.task, orphans) {
+            self.task_mut(orphan)?.is_replaced = true;
+            self.task_mut(attempt.task)?.cancelled.push(orphan);
+            self.end(orphan, Outcome::Cancelled);
+        }
+        Some(())
+    }
+
+    /// Whether the live attempt of `parent` has given up an orphan that it turns out to want.
+    pub(crate) fn has_given_up_on(&self, parent: TaskId, id: TaskId) -> bool {
+        self.job(parent.job).is_some_and(|job| {
+            job.tasks.get(&id).map_or_else(|| job.has_forgotten(id), |it| it.is_replaced)
+                && self.rules >= Rules::Format11
+                && job.tasks[&parent].cancelled.contains(&id)
+        })
     }
 
     /// Call this when a job has gained orphans.

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use kiln_protocol::{events::Spawn, session::RecomputeTarget};
-use kiln_types::{AttemptId, Disowned, JobId, Outcome, Spec, SpecHash, TaskId, WriterId};
+use kiln_types::{AttemptId, Disowned, JobId, Outcome, Rules, Spec, SpecHash, TaskId, WriterId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Job, Ledger, Task, attempts::AttemptExit, tree::MAX_CANCELLED_CHILDREN};
@@ -60,10 +60,15 @@ impl Job {
         Some(Recomputations { original, spec: &self.tasks.get(&original)?.spec, last, next })
     }
 
+    /// The task that `id` runs again if it is a recomputation, and otherwise `id`.
+    pub(crate) fn original_of(&self, id: TaskId) -> TaskId {
+        self.tasks.get(&id).and_then(|it| it.recomputes.as_ref()).map_or(id, |it| it.task)
+    }
+
     /// The children that a run which follows `ended` must start afresh. `ended` saw each of them
     /// under way, so a run that found it cancelled could take another path.
-    fn disowned_after(&self, ended: &Task, run: TaskId) -> Disowned {
-        let unswept = ended.children.iter().filter(|&id| self.tasks[id].outcome().is_none());
+    fn disowned_after(&self, ended: &Task, run: TaskId, rules: Rules) -> Disowned {
+        let unswept = ended.children.iter().filter(|&id| self.tasks[id].is_cancellable(rules));
         let cancelled = Vec::from_iter(ended.cancelled.iter().chain(unswept).copied());
         let mut disowned = ended.disowned.for_run(run);
         disowned.extend(&cancelled, MAX_CANCELLED_CHILDREN);
@@ -96,7 +101,7 @@ impl Ledger {
         let mut ancestors = std::iter::successors(task.parent, |it| job.tasks.get(it)?.parent);
         let parent = ancestors.find(|it| job.tasks[it].decided().is_none())?;
         let (spec, disowned) =
-            (task.spec.clone(), job.disowned_after(last.map_or(task, |it| it.1), id));
+            (task.spec.clone(), job.disowned_after(last.map_or(task, |it| it.1), id, self.rules));
         let objects = task.decided()?.objects().to_vec();
         let target = RecomputeTarget { task: original, writer, objects, cuts, ran_in_format_7 };
         // No attempt has the number 0, so nothing that is published below here is ever revealed.

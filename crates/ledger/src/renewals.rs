@@ -1,20 +1,22 @@
 //! Tells cancels apart when a parent starts again.
 //!
-//! A superseded attempt's cancel must not show (promise 2), so the child that it cancelled is *renewed*: it
-//! starts afresh under a new id, and so does each sibling that may have learnt of the cancel. A client's
-//! cancel must last (promise 4), so it is kept under the task's *first id*, which is the id that the
-//! task would have if nothing above or beside it had been renewed.
+//! The next attempt usually repeats the last one's cancels, as `transcripts.rs` explains. One that it is not
+//! bound to repeat must not show (promise 2), so that child is *renewed*: it starts afresh under a new id, and
+//! so does each sibling that may have learnt of the cancel. A task's identity is its *first id*, which it would
+//! have if nothing above or beside it had been renewed. Its random bytes derive from that, and a client's cancel
+//! is kept under it (promise 4).
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
     mem,
+    sync::Arc,
 };
 
 use kiln_protocol::events::Spawn;
 use kiln_types::{AttemptId, Outcome, Rules, Spec, SpecHash, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Job, Ledger, tree::MAX_CANCELLED_CHILDREN};
+use crate::{Job, Ledger, Task, tree::MAX_CANCELLED_CHILDREN};
 
 /// It is empty for a job in which no task has been renewed, and no client has cancelled one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -33,6 +35,9 @@ pub(crate) struct Renewals {
     /// The key of each task that has been forgotten, with that of its first id. Only this outlasts the job's end.
     #[serde(default)]
     forgotten: BTreeMap<[u8; 16], [u8; 16]>,
+    /// The entrypoints whose orphans each parent's latest attempt has given up.
+    #[serde(default)]
+    given_up: BTreeMap<TaskId, BTreeSet<String>>,
 }
 
 impl Renewals {
@@ -73,6 +78,15 @@ impl Renewals {
         }
     }
 
+    /// Returns false if the latest attempt of `parent` has been here with `entrypoint` before.
+    pub(crate) fn note_first_cancel_of(&mut self, parent: TaskId, entrypoint: &str) -> bool {
+        self.given_up.entry(parent).or_default().insert(entrypoint.into())
+    }
+
+    pub(crate) fn note_cancelled(&mut self, id: TaskId) {
+        self.cancelled.insert(self.first_id(id));
+    }
+
     /// Whether a client has cancelled this task, under any of its ids.
     pub(crate) fn is_cancelled(&self, id: TaskId) -> bool {
         self.cancelled.contains(&self.first_id(id))
@@ -81,12 +95,13 @@ impl Renewals {
     pub(crate) fn forget(&mut self, tasks: &HashSet<TaskId>) {
         self.first_ids.retain(|id, _| !tasks.contains(id));
         self.occurrences.retain(|id, _| !tasks.contains(id));
+        self.given_up.retain(|id, _| !tasks.contains(id));
         self.by_first_id.values_mut().for_each(|ids| ids.retain(|id| !tasks.contains(id)));
         self.by_first_id.retain(|_, ids| !ids.is_empty());
     }
 
     /// All the ids that this task has had, and its first id even if it has not had that.
-    fn ids_of(&self, id: TaskId) -> Vec<TaskId> {
+    pub(crate) fn ids_of(&self, id: TaskId) -> Vec<TaskId> {
         let first_id = self.first_id(id);
         self.by_first_id.get(&first_id).into_iter().flatten().copied().chain([first_id]).collect()
     }
@@ -98,9 +113,21 @@ impl Job {
         self.renewals.forgotten.contains_key(&id.key())
     }
 
-    /// Call this before each attempt of the task begins.
-    pub(crate) fn supersede_attempts(&mut self, id: TaskId) {
-        let cancelled = mem::take(&mut self.tasks[&id].cancelled);
+    /// The task's identity, which no restart, renewal or recomputation changes.
+    pub(crate) fn first_id(&self, id: TaskId) -> TaskId {
+        self.renewals.first_id(self.original_of(id))
+    }
+
+    /// The id from which the task's random bytes derive. A job of an earlier format must draw what it has drawn.
+    pub fn seed_id(&self, id: TaskId) -> TaskId {
+        if self.rules >= Rules::Format11 { self.first_id(id) } else { self.original_of(id) }
+    }
+
+    /// Renews the children whose cancels the task's next attempt may not repeat, and returns them.
+    fn renew_children(&mut self, id: TaskId) -> Vec<TaskId> {
+        let standing_count = self.standing_cancel_count(id);
+        let cancelled = &mut self.tasks[&id].cancelled;
+        let cancelled = cancelled.split_off(standing_count.min(cancelled.len()));
         let renewed = self.with_witnesses(id, cancelled);
         // Another recomputation may yet spawn what one has cancelled.
         if self.tasks[&id].recomputes.is_none() {
@@ -114,10 +141,12 @@ impl Job {
         task.spawn_count = 0;
         self.renewals.occurrences.remove(&id);
         self.renewals.respawned.remove(&id);
+        self.renewals.given_up.remove(&id);
+        renewed
     }
 
     /// Adds the children of `parent` that have learnt of those cancels, or still could.
-    fn with_witnesses(&self, parent: TaskId, mut cancelled: Vec<TaskId>) -> Vec<TaskId> {
+    pub(crate) fn with_witnesses(&self, parent: TaskId, mut cancelled: Vec<TaskId>) -> Vec<TaskId> {
         if cancelled.is_empty() {
             return cancelled;
         }
@@ -125,7 +154,9 @@ impl Job {
         for &id in &self.tasks[&parent].children {
             let child = &self.tasks[&id];
             let is_given_one = child.spec.args.tasks.iter().any(|it| renewed.contains(it));
-            let may_learn = child.decided().is_none() || child.has_seen_cancel;
+            let may_learn = child.decided().is_none()
+                || child.has_seen_cancel
+                || child.seen_cancels.iter().any(|it| renewed.contains(it));
             if is_given_one && may_learn && child.recomputes.is_none() && renewed.insert(id) {
                 cancelled.push(id);
             }
@@ -135,7 +166,26 @@ impl Job {
 
     /// Notes which of the tasks that `id` was given its accepted attempt has waited for. What it learnt
     /// counts for its ancestors too, even those that did not join it, since its names are shown with theirs.
-    pub(crate) fn note_watched(&mut self, id: TaskId, watched: &[TaskId]) {
+    pub(crate) fn note_watched(&mut self, id: TaskId, watched: &[TaskId], rules: Rules) {
+        if rules < Rules::Format11 {
+            return self.note_watched_in_format_10(id, watched);
+        }
+        let tells_of_cancel = |it: &Task| {
+            it.has_seen_cancel
+                || !it.seen_cancels.is_empty()
+                || it.decided() == Some(&Outcome::Cancelled)
+        };
+        let mut seen = BTreeSet::from_iter(watched.iter().copied());
+        seen.retain(|it| self.tasks.get(it).is_some_and(tells_of_cancel));
+        let mut next = Some(id);
+        while let Some(task) = next.filter(|_| !seen.is_empty()).map(|it| &mut self.tasks[&it]) {
+            seen = task.spec.args.tasks.iter().copied().filter(|it| seen.contains(it)).collect();
+            task.seen_cancels.extend(&seen);
+            next = task.parent;
+        }
+    }
+
+    fn note_watched_in_format_10(&mut self, id: TaskId, watched: &[TaskId]) {
         let watched = watched.iter().filter_map(|it| self.tasks.get(it));
         let cancels =
             watched.filter(|it| it.has_seen_cancel || it.decided() == Some(&Outcome::Cancelled));
@@ -149,6 +199,18 @@ impl Job {
 }
 
 impl Ledger {
+    /// Call this before each attempt of the task begins. Nothing could cancel a renewed child under its old
+    /// id, so it ends now.
+    pub(crate) fn supersede_attempts(&mut self, id: TaskId) -> Option<()> {
+        let job = self.job_mut(id.job).filter(|job| job.tasks.contains_key(&id))?;
+        job.expect_marked_children(id);
+        let renewed = job.renew_children(id);
+        if self.rules >= Rules::Format11 {
+            renewed.into_iter().rev().for_each(|it| self.end(it, Outcome::Cancelled));
+        }
+        Some(())
+    }
+
     /// Works out the first id of a child that a live attempt spawns. Without renewals, that costs no hash.
     pub(crate) fn trace_spawn(&mut self, attempt: AttemptId, spawn: &Spawn) -> Option<()> {
         let rules = self.rules;
@@ -183,10 +245,29 @@ impl Ledger {
     pub(crate) fn cancel(&mut self, id: TaskId) -> Option<()> {
         let is_known = |job: &&Job| job.tasks.contains_key(&id) || job.has_forgotten(id);
         self.job(id.job).filter(is_known).filter(|job| job.outcome().is_none())?;
-        let renewals = &mut self.job_mut(id.job)?.renewals;
-        renewals.cancelled.insert(renewals.first_id(id));
-        renewals.ids_of(id).into_iter().for_each(|it| self.end(it, Outcome::Cancelled));
+        let job = self.jobs.get_mut(&id.job).map(Arc::make_mut)?;
+        let (mut cancelled, old_bytes) = (vec![id], job.lookalikes.room_bytes());
+        if self.rules >= Rules::Format11 {
+            cancelled.extend(job.mark_cancelled(id));
+            self.room.take(&job.user, id.job, job.lookalikes.room_bytes() - old_bytes);
+        }
+        cancelled.iter().for_each(|&it| job.renewals.note_cancelled(it));
+        let ids = Vec::from_iter(cancelled.into_iter().flat_map(|it| job.renewals.ids_of(it)));
+        ids.into_iter().for_each(|it| self.end(it, Outcome::Cancelled));
         Some(())
+    }
+
+    /// Call this before the first command of format 11. Earlier formats kept a client's cancel only by its id.
+    pub fn convert_from_format_10(&mut self) {
+        for (_, id) in self.live_jobs.clone() {
+            let Some(job) = self.jobs.get_mut(&id).map(Arc::make_mut) else { continue };
+            for first_id in job.renewals.cancelled.clone() {
+                let known =
+                    job.renewals.ids_of(first_id).into_iter().find(|it| job.tasks.contains_key(it));
+                known.into_iter().for_each(|it| drop(job.mark_cancelled(it)));
+            }
+            self.room.take(&job.user, id, job.lookalikes.room_bytes());
+        }
     }
 
     /// One of this task's ids under which it has yet to end.

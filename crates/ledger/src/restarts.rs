@@ -175,6 +175,10 @@ impl Task {
         !self.restarts.is_unwanted
     }
 
+    pub(crate) fn has_orphans(&self) -> bool {
+        self.restarts.orphans > 0
+    }
+
     pub(crate) fn is_open_orphan(&self) -> bool {
         self.restarts.is_orphan && self.decided().is_none()
     }

@@ -129,7 +129,7 @@ impl Room {
         }
     }
 
-    /// A live job has forgotten some tasks.
+    /// A live job has forgotten some tasks or transcripts.
     pub(crate) fn shrink(&mut self, user: &str, job: JobId, size_bytes: u64) {
         if let (Some(own), Some(job)) = (self.by_user.get_mut(user), self.by_job.get_mut(&job)) {
             own.size_bytes -= size_bytes;
@@ -137,6 +137,10 @@ impl Room {
             self.total_bytes -= size_bytes;
             (self.largest_bytes, self.is_review_due) = (self.measure_largest(), true);
         }
+    }
+
+    pub(crate) fn has_room(&self, user: &str, job: JobId, size_bytes: u64) -> bool {
+        self.judge(user, job, size_bytes, 0) == Verdict::Fits
     }
 
     pub(crate) fn is_half_taken_by(&self, user: &str, job: JobId) -> bool {

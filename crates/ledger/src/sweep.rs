@@ -117,7 +117,7 @@ impl Ledger {
 
     /// Counts an unfinished child among its parent's cancels, if a recomputation may follow that parent.
     fn note_dropped(&mut self, parent: TaskId, child: TaskId) {
-        if self.outcome(child).is_none()
+        if self.task(child).is_some_and(|it| it.is_cancellable(self.rules))
             && let Some(parent) = self.task_mut(parent)
             && (matches!(parent.state, TaskState::Ending(Outcome::Succeeded(_)))
                 || parent.recomputes.is_some())

@@ -59,6 +59,8 @@ impl Ledger {
             sharers: BTreeMap::new(),
             renewals: Default::default(),
             fresh_starts: Default::default(),
+            transcripts: BTreeMap::new(),
+            lookalikes: Default::default(),
             wanted: Default::default(),
             forgotten_count: 0,
             kept_orphan_bytes: 0,
@@ -80,12 +82,12 @@ impl Ledger {
             return;
         };
         let is_recomputation = parent.recomputes.is_some();
-        // Only one live attempt ever has children, so no two can disagree about cancelling one.
-        if let Some(other) = parent.live().iter().find(|&&live| live != this) {
-            self.drop_attempt(AttemptId { number: other.number, ..attempt }, AttemptExit::Fenced);
-        }
+        self.fence_twin_of(attempt);
         self.effects.push(Effect::BecameParent { attempt, node: this.node });
         self.trace_spawn(attempt, &spawn);
+        if let Some(job) = self.job_mut(attempt.task.job) {
+            job.note_not_missing(attempt.task, spawn.child, &spawn.spec);
+        }
 
         match self.task_mut(spawn.child) {
             // A recomputation has spawned a child of the task that it repeats. It gets that child's
@@ -104,6 +106,13 @@ impl Ledger {
             None if spawn.child.job == attempt.task.job => self.add_child(attempt, spawn),
             _ => {}
         }
+    }
+
+    /// Only one live attempt ever has children, so no two can disagree about cancelling one.
+    pub(crate) fn fence_twin_of(&mut self, attempt: AttemptId) -> Option<()> {
+        let twin = self.task(attempt.task)?.live().iter().find(|it| it.number != attempt.number)?;
+        self.drop_attempt(AttemptId { number: twin.number, ..attempt }, AttemptExit::Fenced);
+        Some(())
     }
 
     pub(crate) fn add_child(
@@ -141,6 +150,7 @@ impl Ledger {
             depth: parent.depth + 1,
             stage: parent.stage.saturating_add(parent.waves),
             spawned_by: attempt.number,
+            first_spawned_by: if self.rules >= Rules::Format11 { attempt.number } else { 0 },
             birth_order: parent.next_birth_order(),
             restarts,
             ..Task::new(spec)
@@ -149,6 +159,11 @@ impl Ledger {
         job.add_task(id, child);
         job.fresh_starts.note_givers(writers, attempt.task);
         self.quotas.update(job, before);
+        let old_bytes = job.lookalikes.room_bytes();
+        if attempt.number > 0 && job.looks_cancelled(attempt.task, id) {
+            job.renewals.note_cancelled(id);
+        }
+        self.room.take(&job.user, id.job, job.lookalikes.room_bytes() - old_bytes);
         match eligible {
             _ if job.renewals.is_cancelled(id) => self.end(id, Outcome::Cancelled),
             Ok(()) => self.effects.push(Effect::Ready(id)),
@@ -170,7 +185,7 @@ impl Ledger {
 
     pub(crate) fn cancel_child(&mut self, attempt: AttemptId, id: TaskId) {
         let is_open_child =
-            |task: &Task| task.parent == Some(attempt.task) && task.outcome().is_none();
+            |task: &Task| task.parent == Some(attempt.task) && task.is_cancellable(self.rules);
         if !self.task(id).is_some_and(is_open_child) {
             return;
         }
@@ -181,6 +196,7 @@ impl Ledger {
         }
         parent.cancelled.push(id);
         self.end(id, Outcome::Cancelled);
+        self.cancel_orphans_like(attempt, id);
     }
 
     pub(crate) fn reuse(&mut self, id: TaskId, result: Arc<Payload>, is_private: bool) {
@@ -243,7 +259,9 @@ impl Ledger {
     /// Marks one task as ended, and wakes the tasks that wait for it. If it is a root, its job
     /// becomes recent.
     pub(crate) fn record_outcome(&mut self, id: TaskId, outcome: Outcome) {
+        self.close_transcript(id);
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
+        job.lookalikes.note_end(id);
         let task = &mut job.tasks[&id];
         debug_assert!(task.outcome().is_none(), "promise 1: the outcome of {id} must never change");
         debug_assert!(task.live().is_empty(), "promise 4: {id} ends with an attempt still live");
@@ -283,6 +301,7 @@ impl Ledger {
             job.writers.clear();
             job.secret = Default::default();
             job.renewals.close();
+            job.lookalikes = Default::default();
             job.fresh_starts.close();
             self.quotas.close(job);
             self.room.close(&job.user, id.job);

@@ -5,6 +5,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use kiln_types::{
     AttemptId, Equivalent, Hint, HoldEpoch, NamesDigest, Near, Object, Outcome, Phases,
     Publication, Receipt, Span, Spec, TaskId, WriterId,
@@ -12,6 +13,9 @@ use kiln_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::watch::PhaseMarks;
+
+/// A transcript is sent whole with each later attempt of its task, so its size is limited.
+pub const MAX_TRANSCRIPT_BYTES: usize = 6 << 20;
 
 /// One action of one attempt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +76,21 @@ pub enum Action {
     /// A root's guest has returned, and its node is about to confirm the copies of the job's names.
     /// From now on, a child that would add to those is cancelled instead, as the root's end would do.
     Return,
+    /// Adds to the task's transcript. It comes before the spawn that it ends with, or after the cancel.
+    Transcribe(TranscriptPart),
+    /// Gives up the attempt, which has departed from its transcript before repeating a cancel in it.
+    Depart,
+}
+
+/// Some of what a parent has observed and done, which its later attempts are to repeat.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TranscriptPart {
+    /// How many of the transcript's bytes come before it.
+    pub offset: u32,
+    /// As `worker/transcript/step.rs` encodes them.
+    pub steps: Bytes,
+    /// Whether the transcript has all that the guest has observed, and so decides all its cancels so far.
+    pub is_complete: bool,
 }
 
 impl Action {
@@ -120,6 +139,9 @@ pub struct Spawn {
     /// The writers of this attempt's packs, which the spec's objects may need.
     #[serde(default)]
     pub writers: Vec<WriterId>,
+    /// Whether the attempt follows its task's transcript.
+    #[serde(default)]
+    pub is_transcribed: bool,
 }
 
 impl Spawn {
@@ -136,6 +158,7 @@ impl Spawn {
             awake: None,
             phases: None,
             writers: Vec::new(),
+            is_transcribed: false,
         }
     }
 }

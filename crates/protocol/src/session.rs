@@ -249,6 +249,10 @@ pub struct Start {
     pub quota: QuotaTerms,
     /// Children that earlier attempts cancelled, which this one must start afresh.
     pub disowned: Disowned,
+    /// What it is to repeat. It is `None` if the task cannot spawn, or the leader keeps no transcripts.
+    pub replay: Option<Replay>,
+    /// The id from which its random bytes derive, if that is not its task's.
+    pub first_id: Option<TaskId>,
     /// How many earlier attempts could not find some data, since the task last made progress.
     pub misses: u32,
     /// The memory that the node must reserve before it starts the attempt. It is zero unless an
@@ -280,6 +284,16 @@ pub struct Start {
     pub share_rank: FairShareRank,
     /// Predictions about it from an earlier job.
     pub hint: Hint,
+}
+
+/// What a task's earlier attempts observed and did, up to their last spawn or cancel.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Replay {
+    /// The task's transcript.
+    pub steps: bytes::Bytes,
+    /// Whether the times in it hold, and its cancels stand. They do not for a retry, which would
+    /// otherwise repeat the timeout that it failed of.
+    pub is_binding: bool,
 }
 
 /// The lost result that a recomputation must produce again.

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use kiln_command::KeptStreams;
 use kiln_observation::Recorder;
 use kiln_types::{
-    Ancestors, EmbeddedModule, Estimate, Failure, Manifest, Object, Outcome, Refusal, Spec,
-    Stopped, TaskId, TreeEntry,
+    Ancestors, ClockKind, EmbeddedModule, Estimate, Failure, Manifest, Object, Outcome, Refusal,
+    Spec, Stopped, TaskId, TreeEntry,
 };
 
 /// Says whether an outcome is the one that the guest was given.
@@ -43,8 +43,14 @@ pub trait Host: Send + Sync + 'static {
     /// guest is paused until it returns. It must be cheap.
     async fn checkpoint(&self) -> Result<(), Stopped>;
 
-    /// The task that this is an attempt at.
+    /// The identity of the task that this is an attempt at, which no restart changes.
     fn task(&self) -> TaskId;
+
+    /// What the guest is to read on a clock that really says `now`. A parent that has started again
+    /// reads what it did before.
+    fn read_clock(&self, _clock: ClockKind, now: Duration) -> Duration {
+        now
+    }
 
     /// The same for every attempt in the job, and unknown to any client.
     fn job_secret(&self) -> kiln_types::JobSecret {

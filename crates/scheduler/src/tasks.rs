@@ -9,7 +9,7 @@ use std::{
 
 use kiln_ledger::{Effect, Job, Ledger, Task, TaskState};
 use kiln_protocol::session::Start;
-use kiln_types::{AttemptId, Equivalent, NodeRef, Phase, Spec, TaskId};
+use kiln_types::{AttemptId, Cap, Equivalent, NodeRef, Phase, Spec, TaskId};
 
 use crate::{Decision, Scheduler, WaitingTask, waiting::tier};
 
@@ -147,6 +147,8 @@ impl Scheduler {
                 is_speculative: task.live().iter().any(|it| it.number < attempt.number),
             },
             disowned: task.disowned().clone(),
+            replay: task.spec.caps.allows(Cap::Spawn).then(|| job.replay_for(attempt.task)),
+            first_id: Some(job.seed_id(attempt.task)).filter(|&it| it != attempt.task),
             misses: task.misses,
             reserved_memory_bytes: task.reserved_memory_bytes(),
             is_costly_to_restart: task.is_costly_to_restart(),

@@ -48,6 +48,9 @@ impl ShardState {
         if self.format == 7 {
             self.ledger.convert_from_format_7();
         }
+        if self.format <= 10 && format > 10 {
+            self.ledger.convert_from_format_10();
+        }
         self.ledger.enter_rules(Rules::of_format(format));
         self.catalog.enter_rules(Rules::of_format(format));
         self.format = format;

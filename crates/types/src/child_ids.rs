@@ -116,8 +116,13 @@ impl ChildIds {
             return self.next(spec.hash());
         }
         let mut spec = spec.clone();
-        spec.args.tasks.iter_mut().for_each(|it| *it = *self.renewed.get(it).unwrap_or(it));
+        spec.args.tasks.iter_mut().for_each(|it| *it = self.first_id(*it));
         self.next(spec.hash())
+    }
+
+    /// The id that a child would have if it had not been renewed.
+    pub fn first_id(&self, child: TaskId) -> TaskId {
+        *self.renewed.get(&child).unwrap_or(&child)
     }
 
     /// The id of the next child with this spec.

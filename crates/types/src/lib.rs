@@ -44,5 +44,5 @@ pub use spec::{
     Equivalent, HANDLE_BYTES, Limits, MAX_PAYLOAD_BYTES, MAX_SHOWN_PATH_BYTES, NAMED_OBJECTS,
     Options, Payload, Read, ResultDigest, Spec,
 };
-pub use timing::{Phase, Phases, Span};
+pub use timing::{ClockKind, Phase, Phases, Span};
 pub use tree::{Ancestors, Item, TreeEntry};

@@ -4,6 +4,17 @@ use std::{ops, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
+/// The clocks that a guest can read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ClockKind {
+    /// Time since 1970.
+    Wall,
+    /// Time since the task started.
+    Monotonic,
+    /// Processor time that the attempt has had.
+    Processor,
+}
+
 const TICK_US: u64 = 100;
 
 /// A length of time that is small enough to keep for every task. It counts in tenths of a

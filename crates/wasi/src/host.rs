@@ -3,7 +3,7 @@
 use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
-use kiln_types::Handle;
+use kiln_types::{ClockKind, Handle};
 
 use crate::{Halt, Pieces};
 
@@ -36,17 +36,6 @@ pub struct HostEntry {
     pub name: String,
     /// What it stands for.
     pub item: HostItem,
-}
-
-/// The clocks that a guest can read.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ClockKind {
-    /// Time since 1970.
-    Wall,
-    /// Time since the attempt started.
-    Monotonic,
-    /// Processor time that the attempt has had.
-    Processor,
 }
 
 /// One attempt's objects, limits, log and clocks.

@@ -15,7 +15,8 @@ mod preview1;
 
 pub use error::{Errno, Error, Halt, Result};
 pub use fs::Pieces;
-pub use host::{ClockKind, HostEntry, HostItem, ObjectId, WasiHost};
+pub use host::{HostEntry, HostItem, ObjectId, WasiHost};
+pub use kiln_types::ClockKind;
 pub use preview1::{
     FUNCTIONS, Function, MAX_PARAMS, MODULE, ParamType, Process, ProcessOutput, ProcessSetup, Stdin,
 };

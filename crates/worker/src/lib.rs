@@ -8,6 +8,7 @@
 //!   the ledger has applied them.
 //! - `slots` decides which attempts may compute.
 //! - `attempt` is the interface that a runner uses. It reads its `signal` without taking the lock.
+//! - `transcript` makes a parent that has started again do as its earlier attempts did.
 
 mod attempt;
 mod idle_limiter;
@@ -18,6 +19,7 @@ mod session;
 mod signal;
 mod slots;
 mod state;
+mod transcript;
 
 use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
 

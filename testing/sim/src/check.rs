@@ -37,6 +37,7 @@ pub(crate) fn all(record: &HistoryData) -> Result<EventCounts, String> {
     only_accepted_effects_show(record, &outcomes, &accepted)?;
     only_wanted_cancels_show(record)?;
     children_are_not_repeated(record)?;
+    restarts_leave_no_trace(record, &accepted)?;
     cancels_are_bounded(record)?;
 
     let mut totals = EventCounts::default();
@@ -47,6 +48,8 @@ pub(crate) fn all(record: &HistoryData) -> Result<EventCounts, String> {
         "stragglers that beat their speculative attempt",
         accepted.values().filter(has_later_attempt).count(),
     );
+    let has_repeated = |id: &&AttemptId| id.number > 1 && record.runs[*id].is_repeatable;
+    totals.add("parents that repeated themselves", accepted.values().filter(has_repeated).count());
     let is_zombie = |(id, run): &(&AttemptId, &AttemptRun)| {
         run.finished.is_some() && accepted.get(&id.task).is_some_and(|other| other != *id)
     };
@@ -172,6 +175,17 @@ fn children_are_not_repeated(record: &HistoryData) -> CheckResult {
     }
     for ((parent, _), (most_at_once, children)) in by_spec {
         ensure!(children.len() <= most_at_once, "{parent} repeated a child: {children:?}");
+    }
+    Ok(())
+}
+
+/// With no restart, a parent has no children but those of its one attempt.
+fn restarts_leave_no_trace(record: &HistoryData, accepted: &AcceptedAttempts) -> CheckResult {
+    for child in record.runs.keys().map(|id| id.task) {
+        let Some(id) = record.parents.get(&child).and_then(|it| accepted.get(it)) else { continue };
+        let AttemptRun { spawned, is_repeatable, .. } = &record.runs[id];
+        let is_spawned = spawned.iter().any(|it| it.0 == child);
+        ensure!(is_spawned || !is_repeatable, "promise 2: {child} ran, but {id} did not spawn it");
     }
     Ok(())
 }

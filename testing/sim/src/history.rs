@@ -23,6 +23,10 @@ pub(crate) struct HistoryData {
     pub parents: BTreeMap<TaskId, TaskId>,
     /// The id that each child would have had if no attempt had been superseded.
     pub first_ids: BTreeMap<TaskId, TaskId>,
+    /// What each of those first drew its random bytes from.
+    pub seeds: BTreeMap<TaskId, TaskId>,
+    /// The steps of pipelines that the client may cancel.
+    pub deploys: Vec<TaskId>,
     /// The tasks that may take the result of another with the same spec.
     pub cached: BTreeMap<TaskId, SpecHash>,
     /// The stragglers that a leader proposed a speculative attempt for, each with where in the log it asked.
@@ -63,6 +67,8 @@ pub(crate) struct AttemptRun {
     pub spawned: Vec<(TaskId, SpecHash)>,
     /// What it offered as its result.
     pub finished: Option<Outcome>,
+    /// Whether it makes no choice of its own, and so must do all that earlier attempts did.
+    pub is_repeatable: bool,
 }
 
 pub(crate) struct JoinRecord {
@@ -136,6 +142,13 @@ impl HistoryData {
 
     pub fn first_id(&self, task: TaskId) -> TaskId {
         *self.first_ids.get(&task).unwrap_or(&task)
+    }
+
+    /// The ids under which `parent` and the attempts before it have spawned `child`.
+    pub fn ids_so_far(&self, parent: AttemptId, child: TaskId) -> BTreeSet<TaskId> {
+        let runs = self.runs.range(AttemptId { number: 0, ..parent }..=parent);
+        let spawned = runs.flat_map(|(_, run)| &run.spawned).map(|it| it.0);
+        spawned.filter(|&it| self.first_id(it) == self.first_id(child)).collect()
     }
 
     /// Whether the cancel is of `task`. A client's is also of any task that has taken that one's place.

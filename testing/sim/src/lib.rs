@@ -66,7 +66,14 @@ pub struct Passed {
 fn run(seed: u64) -> Result<Passed, String> {
     let mut rng = Rng::seed_from_u64(seed);
     let cluster = SimCluster::random(&mut rng);
-    run_under_faults(cluster, rng, 0)
+    run_under_faults(cluster, rng, |client, seed, end| client.run_jobs(seed, 0, end))
+}
+
+/// Runs one seed of [`Scenario::Restarts`].
+fn run_restarts(seed: u64) -> Result<Passed, String> {
+    let mut rng = Rng::seed_from_u64(seed);
+    let cluster = SimCluster::random(&mut rng);
+    run_under_faults(cluster, rng, client::SimClient::run_pipelines)
 }
 
 /// Runs one seed of [`Scenario::Rush`].
@@ -74,20 +81,20 @@ fn run_rush(seed: u64) -> Result<Passed, String> {
     let mut rng = Rng::seed_from_u64(seed);
     let cluster = SimCluster::with_many_shards(&mut rng);
     let first_job_count = 2 * usize::from(cluster.shape.shard_count);
-    run_under_faults(cluster, rng, first_job_count)
+    run_under_faults(cluster, rng, |client, seed, end| client.run_jobs(seed, first_job_count, end))
 }
 
-/// `first_job_count` jobs are submitted together, besides those that come one at a time.
-fn run_under_faults(
+/// `run_jobs` is given a seed, and the time at which the faults end.
+fn run_under_faults<F: Future<Output = ()> + Send + 'static>(
     mut cluster: SimCluster,
     mut rng: Rng,
-    first_job_count: usize,
+    run_jobs: impl FnOnce(client::SimClient, u64, Duration) -> F,
 ) -> Result<Passed, String> {
     cluster.run_client("the cluster is bootstrapped", client::bootstrap)?;
 
     let calm_at = cluster.now() + FAULTS_LAST;
     let seed = rng.random();
-    let jobs = cluster.start_client(move |client| client.run_jobs(seed, first_job_count, calm_at));
+    let jobs = cluster.start_client(|client| run_jobs(client, seed, calm_at));
     let mut faults = Faults::new(rng.random(), calm_at);
     while cluster.now() < calm_at {
         faults.inject_due(&mut cluster);

@@ -14,6 +14,8 @@ pub enum Scenario {
     Faults,
     /// The same, with more shards, and so many jobs at once that the shards must share the slots.
     Rush,
+    /// Jobs whose results differ from run to run, under the same faults.
+    Restarts,
     /// Jobs, while the shards' members change under aimed faults.
     Changes,
     /// The same changes and forced recoveries too, with consensus alone.
@@ -28,6 +30,7 @@ impl Scenario {
         match self {
             Self::Faults => crate::run(seed),
             Self::Rush => crate::run_rush(seed),
+            Self::Restarts => crate::run_restarts(seed),
             Self::Changes => run_changes(seed, Layers::All),
             Self::Consensus => run_changes(seed, Layers::Consensus),
             Self::HalfWorking => crate::half_working::run(seed),

@@ -42,6 +42,12 @@ fn the_promises_hold_while_many_shards_share_the_slots() {
 }
 
 #[test]
+fn a_job_with_restarts_gives_what_some_run_without_them_could() {
+    let totals = check(Scenario::Restarts, &Vec::from_iter(0..24));
+    assert_met(&totals, 50, &["jobs", "parents that repeated themselves"]);
+}
+
+#[test]
 fn no_commit_is_lost_while_members_change() {
     let totals = check(Scenario::Consensus, &Vec::from_iter(0..120));
     let changes =

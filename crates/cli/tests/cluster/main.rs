@@ -48,6 +48,7 @@ mod randomness;
 mod read_ahead;
 mod refusals;
 mod replay;
+mod restarts;
 mod reuse;
 mod safety;
 mod scaling;

@@ -4,6 +4,7 @@ mod bounds;
 mod format7;
 mod fresh_starts;
 mod history;
+mod lookalikes;
 mod orphans;
 mod pools;
 mod promises;
@@ -15,6 +16,7 @@ mod retention;
 mod room;
 mod same_result;
 mod sweep;
+mod transcripts;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -112,25 +114,24 @@ impl Rig {
 
     fn assign(&mut self, task: TaskId, number: u8) -> AttemptId {
         let node = self.ledger.roster().member(node(number).node.id).unwrap().info.node;
-        match self.apply(LedgerCommand::Assign { task, node })[..] {
+        let mut effects = self.apply(LedgerCommand::Assign { task, node });
+        // Some of its orphans or renewed children may be given up too, and nothing else.
+        effects.retain(|it| !self.ends_an_orphan(it));
+        match effects[..] {
             [Effect::Assigned { attempt, .. }] => attempt,
-            // Some of its orphans have been given up first, and nothing else.
-            [ref before @ .., Effect::Assigned { attempt, .. }]
-                if before.iter().all(|it| self.ends_an_orphan(it)) =>
-            {
-                attempt
-            }
             ref other => panic!("{task} was not assigned: {other:?}"),
         }
     }
 
     fn ends_an_orphan(&self, effect: &Effect) -> bool {
-        let (Effect::Ended(task) | Effect::Fenced { attempt: AttemptId { task, .. }, .. }) =
-            *effect
+        let (Effect::Ended(task)
+        | Effect::Ready(task)
+        | Effect::Fenced { attempt: AttemptId { task, .. }, .. }) = *effect
         else {
             return false;
         };
-        !self.ledger.task(task).unwrap().is_wanted()
+        let job = self.ledger.job(task.job).unwrap();
+        !job.tasks[&task].is_wanted() || job.lineage(task).any(|it| job.tasks[&it].is_replaced)
     }
 
     fn send_event(&mut self, attempt: AttemptId, action: Action) -> Vec<Effect> {

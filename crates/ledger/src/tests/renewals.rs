@@ -122,3 +122,43 @@ fn a_sibling_runs_again_if_a_child_that_it_did_not_join_has_seen_the_superseded_
     middle.succeed(&mut rig, Vec::new());
     assert_ne!(release(&mut rig)[1], step);
 }
+
+#[test]
+fn a_finished_sibling_that_has_seen_only_a_clients_cancel_is_kept() {
+    let mut rig = Rig::new();
+    let start = |rig: &mut Rig| {
+        let mut root = Parent::start(rig, JOB.root());
+        let given = ["optional", "helper"].map(|it| root.spawn(rig, it));
+        (root.attempt, given, root.spawn_given(rig, "package", &given))
+    };
+    let (root, [optional, helper], package) = start(&mut rig);
+    cancel(&mut rig, optional);
+    finish_after_watching(&mut rig, package, &[optional]);
+    rig.send_event(root, Action::Cancel(helper));
+    assert_eq!(start(&mut rig).2, package);
+}
+
+#[test]
+fn a_child_that_had_succeeded_but_for_its_sweep_is_not_renewed() {
+    let mut rig = Rig::new();
+    let mut root = Parent::start(&mut rig, JOB.root());
+    let id = root.spawn(&mut rig, "child");
+    let mut child = Parent::start(&mut rig, id);
+    (0..40).for_each(|it| _ = child.spawn(&mut rig, it));
+    let finish = AttemptEvent { attempt: child.attempt, action: Action::Finish(value(1).into()) };
+    rig.ledger.apply(LedgerCommand::Attempt(finish), &mut Vec::new());
+    assert!(rig.ledger.is_being_swept(JOB));
+    rig.send_event(root.attempt, Action::Cancel(id));
+    assert_eq!(Parent::start(&mut rig, JOB.root()).spawn(&mut rig, "child"), id);
+}
+
+#[test]
+fn a_renewed_task_keeps_its_seed_unless_its_job_began_in_an_earlier_format() {
+    for rules in [Rules::Format10, Rules::Format11] {
+        let mut rig = Rig::new();
+        rig.ledger.job_mut(JOB).unwrap().rules = rules;
+        let [old, new] = [(); 2].map(|()| release(&mut rig)[1]);
+        let expected = if rules == Rules::Format11 { old } else { new };
+        assert_eq!(rig.ledger.job(JOB).unwrap().seed_id(new), expected);
+    }
+}

@@ -9,6 +9,7 @@ const WRITER: WriterId = WriterId([7; 12]);
 pub(super) struct Parent {
     pub(super) attempt: AttemptId,
     ids: ChildIds,
+    is_transcribed: bool,
 }
 
 impl Parent {
@@ -16,7 +17,11 @@ impl Parent {
     pub(super) fn start(rig: &mut Rig, task: TaskId) -> Self {
         let number = rig.ledger.task(task).unwrap().attempts;
         rig.send_event(AttemptId { task, number }, Action::Release);
-        Self { attempt: rig.assign(task, 0), ids: rig.child_ids(task) }
+        Self { attempt: rig.assign(task, 0), ids: rig.child_ids(task), is_transcribed: false }
+    }
+
+    pub(super) fn transcribed(self) -> Self {
+        Self { is_transcribed: true, ..self }
     }
 
     /// Starts the next recomputation of the task that wrote [`WRITER`]'s packs.
@@ -38,8 +43,14 @@ impl Parent {
     pub(super) fn spawn_given(&mut self, rig: &mut Rig, name: &str, given: &[TaskId]) -> TaskId {
         let spec =
             Spec { args: Payload { tasks: given.into(), ..Payload::default() }, ..spec(name) };
+        self.spawn_spec(rig, spec)
+    }
+
+    pub(super) fn spawn_spec(&mut self, rig: &mut Rig, spec: Spec) -> TaskId {
         let child = self.ids.next_for(&spec);
-        rig.send_event(self.attempt, Action::Spawn(Spawn::of(child, Arc::new(spec))));
+        let spawn =
+            Spawn { is_transcribed: self.is_transcribed, ..Spawn::of(child, Arc::new(spec)) };
+        rig.send_event(self.attempt, Action::Spawn(spawn));
         child
     }
 

@@ -17,8 +17,8 @@ use kiln_store::{
     WriteTerms,
 };
 use kiln_types::{
-    Ancestors, Cap, EmbeddedModule, Estimate, Failure, FailureKind, Item, Manifest, Object,
-    Outcome, Publication, Refusal, Spec, Stopped, TaskId, TreeEntry,
+    Ancestors, Cap, ClockKind, EmbeddedModule, Estimate, Failure, FailureKind, Item, Manifest,
+    Object, Outcome, Publication, Refusal, Spec, Stopped, TaskId, TreeEntry,
 };
 use kiln_worker::Attempt;
 use parking_lot::Mutex;
@@ -237,7 +237,11 @@ impl kiln_sandbox::Host for AttemptHost {
     }
 
     fn task(&self) -> TaskId {
-        self.attempt.original_task()
+        self.attempt.first_id()
+    }
+
+    fn read_clock(&self, clock: ClockKind, now: Duration) -> Duration {
+        self.attempt.read_clock(clock, now)
     }
 
     fn slot_time(&self) -> Duration {
@@ -313,6 +317,12 @@ impl kiln_sandbox::Host for AttemptHost {
     }
 
     async fn wait(&self, limit: Option<Duration>) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
+        // A recomputation's children may be sent only once it waits for them.
+        if self.attempt.recomputes().is_none()
+            && let Some(ended) = self.attempt.repeat_wait(limit).await?
+        {
+            return Ok(ended);
+        }
         self.spawns.await_sent().await?;
         self.attempt.wait(limit).await
     }
@@ -454,7 +464,7 @@ impl kiln_sandbox::Host for AttemptHost {
     }
 
     async fn sleep(&self, duration: Duration) -> Result<(), Stopped> {
-        self.attempt.sleep(duration).await
+        self.attempt.sleep_once(duration).await
     }
 }
 

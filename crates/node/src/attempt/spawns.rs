@@ -17,7 +17,7 @@ use std::{
 use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
 use kiln_protocol::events::Spawn;
 use kiln_store::{Durability, HoldDate, Scratch, StoreError};
-use kiln_types::{ChildIds, HoldEpoch, Receipt, Spec, Stopped, TaskId, WriterId};
+use kiln_types::{HoldEpoch, Receipt, Spec, Stopped, TaskId, WriterId};
 use kiln_worker::Attempt;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -46,7 +46,6 @@ const MAX_BATCHES: usize = 4;
 pub(crate) struct Spawns {
     node: Arc<NodeContext>,
     attempt: Arc<Attempt>,
-    child_ids: Mutex<ChildIds>,
     scratch: Scratch,
     /// Holds the inline blobs that do not fit in a child's arguments. Batches depend on timing, so
     /// writing these to the attempt's own scratch would keep a recomputation from producing the
@@ -120,7 +119,6 @@ impl Spawns {
         let is_recomputation = attempt.recomputes().is_some();
         Arc::new(Self {
             node,
-            child_ids: Mutex::new(attempt.child_ids()),
             attempt,
             scratch,
             spilled: OnceLock::new(),
@@ -142,7 +140,7 @@ impl Spawns {
         };
         self.without_slot(room).await?;
         self.attempt.await_room_to_spawn().await?;
-        let child = self.child_ids.lock().next_for(&spec);
+        let child = self.attempt.name_child(&spec);
         self.forecaster.preview(&self.node.modules.sandbox, child, &spec);
         let is_first = self.queue.lock().push(child, spec);
         if is_first {

@@ -36,7 +36,7 @@ use std::{
 
 pub use dry_run::FirstStep;
 pub(crate) use dry_run::first_step;
-use kiln_types::{Failure, FailureKind, Manifest, Outcome, Spec};
+use kiln_types::{ClockKind, Failure, FailureKind, Manifest, Outcome, Spec};
 pub(crate) use link::{HOST_INTERFACE, LinkedModule};
 pub use module::Module;
 pub(crate) use run::GuestRun;
@@ -116,11 +116,11 @@ impl Guest {
     }
 
     async fn monotonic_ns(&mut self) -> Result<u64> {
-        Ok(self.checkpoint.since_start().as_nanos() as u64)
+        Ok(self.read_clock(ClockKind::Monotonic).as_nanos() as u64)
     }
 
     async fn processor_ns(&mut self) -> Result<u64> {
-        Ok(self.checkpoint.processor_ns())
+        Ok(self.read_clock(ClockKind::Processor).as_nanos() as u64)
     }
 
     async fn sleep(&mut self, duration_ns: u64) -> Result<()> {

@@ -78,6 +78,15 @@ impl Guest {
         Ok(Box::new(Box::pin(Process::new(self, setup)).await.map_err(halt_to_error)?))
     }
 
+    pub(super) fn read_clock(&self, clock: ClockKind) -> Duration {
+        let now = match clock {
+            ClockKind::Wall => SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
+            ClockKind::Monotonic => self.checkpoint.since_start(),
+            ClockKind::Processor => Duration::from_nanos(self.checkpoint.processor_ns()),
+        };
+        self.host.read_clock(clock, now)
+    }
+
     pub(super) fn task_setup(&self) -> ProcessSetup {
         ProcessSetup {
             args: vec![self.spec.entrypoint.clone()],
@@ -168,11 +177,7 @@ impl kiln_wasi::WasiHost for Guest {
 
     fn now(&mut self, clock: ClockKind) -> Duration {
         self.wasi.has_seen_time = true;
-        match clock {
-            ClockKind::Wall => SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
-            ClockKind::Monotonic => self.checkpoint.since_start(),
-            ClockKind::Processor => Duration::from_nanos(self.checkpoint.processor_ns()),
-        }
+        self.read_clock(clock)
     }
 
     async fn sleep(&mut self, duration: Duration) -> Result<(), Halt> {

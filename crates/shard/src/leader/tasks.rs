@@ -209,7 +209,7 @@ impl Leader {
                 );
                 first_child.get_or_insert(spawn.child);
             } else {
-                has_only_spawns = false;
+                has_only_spawns &= matches!(action, Action::Transcribe(_));
             }
         }
         first_child.filter(|&child| has_only_spawns && self.scheduler.is_awaiting_reuse(child))

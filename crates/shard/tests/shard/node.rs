@@ -1,8 +1,6 @@
 //! The real worker with scripted guests, at the far end of a link that can be slowed.
 
 use std::{
-    cell::RefCell,
-    collections::HashMap,
     net::SocketAddr,
     sync::{
         Arc, OnceLock,
@@ -14,7 +12,7 @@ use std::{
 use futures::future::BoxFuture;
 use kiln_net::{NetError, Network, Pipe, Router, Transport, testing::Endpoint};
 use kiln_protocol::{GetRoster, Leaders, WhoLeads, events::Spawn};
-use kiln_types::{AttemptId, ChildIds, NodeInfo, Outcome, Payload, Spec, Stopped, TaskId};
+use kiln_types::{NodeInfo, Outcome, Payload, Spec, Stopped, TaskId};
 use kiln_worker::{Attempt, LeaseClock, Runner, Worker, WorkerConfig};
 use parking_lot::Mutex;
 use tokio::{
@@ -280,11 +278,8 @@ pub async fn spawn(
 
 /// Waits until the parent may spawn, and gives the id of its next child with this spec.
 pub async fn next_child(parent: &Attempt, spec: &Spec) -> Result<TaskId, Stopped> {
-    thread_local!(static IDS: RefCell<HashMap<AttemptId, ChildIds>> = RefCell::default());
     parent.await_room_to_spawn().await?;
-    Ok(IDS.with_borrow_mut(|ids| {
-        ids.entry(parent.id()).or_insert_with(|| parent.child_ids()).next(spec.hash())
-    }))
+    Ok(parent.name_child(spec))
 }
 
 /// Waits for `count` of the tasks that the attempt has spawned or watched.

@@ -8,7 +8,7 @@ use kiln_protocol::{
     outcomes::{GetArgumentPacks, GetOutcomes, GetStagedNames, IsLive},
     watch::PhaseMarks,
 };
-use kiln_types::{ChildIds, Object, Outcome, PackId, Stopped, TaskId};
+use kiln_types::{Object, Outcome, PackId, Spec, Stopped, TaskId};
 use tokio::time::{Instant, timeout};
 
 use super::Attempt;
@@ -25,9 +25,13 @@ const SPAWN_HOLDS_SLOT_FOR: Duration = Duration::from_millis(250);
 const RECALL_GRACE: Duration = Duration::from_millis(100);
 
 impl Attempt {
-    /// Creates the generator of its children's ids. Call this only once.
-    pub fn child_ids(&self) -> ChildIds {
-        ChildIds::new(self.original_task(), &self.disowned)
+    /// Names its next child, which it must then give to [`Self::spawn`].
+    pub fn name_child(&self, spec: &Spec) -> TaskId {
+        let mut ids = self.child_ids.lock();
+        let child = ids.next_for(spec);
+        self.with_transcript(|it| it.note_spawn(child, ids.first_id(child)));
+        self.send_transcript();
+        child
     }
 
     /// Applies backpressure: waits while the job has too many events in the outbox. Call this
@@ -55,6 +59,7 @@ impl Attempt {
     /// `OpenSession::send` in `worker/session/mod.rs` takes it from the outbox.
     pub fn spawn(&self, spawn: Spawn) -> Result<(), Stopped> {
         let (child, mut spawn) = (spawn.child, Spawn { awake: self.awake(), ..spawn });
+        spawn.is_transcribed = self.transcript.is_some();
         let mut state = self.shared.state.lock();
         let at_wake = self.phases_at_wake().unwrap_or_default();
         spawn.phases = state.slots.phases(self.id).map(|total| PhaseMarks { at_wake, total });
@@ -66,12 +71,29 @@ impl Attempt {
     /// Adds a task from the arguments to those that [`Self::wait`] reports.
     pub fn watch(&self, task: TaskId) {
         self.watched.lock().push(task);
+        self.with_transcript(|it| it.note_awaited(task));
         self.shared.state.lock().watch(self.id, task);
     }
 
     /// Waits until a spawned or watched task has ended, or `limit` has passed. Returns the outcomes
     /// that have not been returned before, up to about a megabyte of them.
     pub async fn wait(&self, limit: Option<Duration>) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
+        if let Some(ended) = self.repeat_wait(limit).await? {
+            return Ok(ended);
+        }
+        let ended = match self.with_transcript(|it| it.next_in_order()).flatten() {
+            Some(tasks) => self.collect_exactly(&tasks).await?,
+            None => self.wait_for_any(limit).await?,
+        };
+        self.with_transcript(|it| it.note_heard(&Vec::from_iter(ended.iter().map(|it| it.0))));
+        Ok(ended)
+    }
+
+    async fn wait_for_any(
+        &self,
+        limit: Option<Duration>,
+    ) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
+        self.shared.state.lock().attempts.get_mut(&self.id).ok_or(Stopped)?.ended.select_all();
         let limit = if limit == Some(Duration::ZERO) { Some(self.polling_pause()) } else { limit };
         let has_outcome = |state: &WorkerState| {
             state.attempts.get(&self.id).is_none_or(|it| !it.ended.is_empty())
@@ -124,7 +146,7 @@ impl Attempt {
 
     /// Takes outcomes from the mailbox, and fetches from the leader those that were too large to
     /// keep.
-    async fn collect(&self) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
+    pub(super) async fn collect(&self) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
         let missing =
             self.shared.state.lock().attempts.get(&self.id).ok_or(Stopped)?.ended.to_fetch();
         let mut fetched = Vec::new();
@@ -184,13 +206,15 @@ impl Attempt {
 
     /// Cancels a child, and returns once that is acknowledged.
     pub async fn cancel(&self, child: TaskId) -> Result<(), Stopped> {
-        let parent = (self.id, self.user);
+        let (parent, first_id) = ((self.id, self.user), self.child_ids.lock().first_id(child));
+        self.with_transcript(|it| it.note_cancel(first_id));
         self.with_state(|state| {
             if state.attempts.contains_key(&self.id) {
                 state.outbox(self.shard).cancelling.insert(child, parent);
                 state.send_event(self.id, Action::Cancel(child));
             }
         });
+        self.send_transcript();
         self.release_slot(AwayReason::Waiting);
         let is_pending =
             || self.shared.state.lock().outbox(self.shard).cancelling.get(&child) == Some(&parent);

@@ -2,6 +2,7 @@
 
 mod children;
 mod memory;
+mod replay;
 mod trial;
 
 use std::{
@@ -20,8 +21,8 @@ use kiln_protocol::{
     },
 };
 use kiln_types::{
-    AttemptId, Disowned, Failure, FailureKind, Hint, Outcome, Phases, ShardId, Span, Spec, Stopped,
-    TaskId,
+    AttemptId, Cap, ChildIds, Failure, FailureKind, Hint, Outcome, Phases, ShardId, Span, Spec,
+    Stopped, TaskId,
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -36,6 +37,7 @@ use crate::{
     signal::{AttemptSignal, SlotHold},
     slots::{AwayReason, Slots},
     state::{ShardOutbox, WorkerState},
+    transcript::Transcript,
 };
 
 /// A task is told that data is lost only once this many of its attempts have found it so.
@@ -55,7 +57,9 @@ pub struct Attempt {
     hint: Hint,
     recomputes: Option<Arc<RecomputeTarget>>,
     signal: Arc<AttemptSignal>,
-    disowned: Disowned,
+    first_id: TaskId,
+    child_ids: Mutex<ChildIds>,
+    transcript: Option<Box<Mutex<Transcript>>>,
     earlier_misses: u32,
     first_miss: std::sync::OnceLock<Instant>,
     quota: QuotaTerms,
@@ -90,6 +94,8 @@ impl Attempt {
         signal: Arc<AttemptSignal>,
         is_in_a_turn: bool,
     ) -> Self {
+        let original = start.recomputes.as_ref().map_or(start.attempt.task, |it| it.task);
+        let has_clocks = start.spec.caps.allows(Cap::Clock);
         Self {
             claim: MemoryClaim::new(&start, is_in_a_turn),
             shared,
@@ -100,7 +106,9 @@ impl Attempt {
             hint: start.hint,
             recomputes: start.recomputes,
             signal,
-            disowned: start.disowned,
+            first_id: start.first_id.unwrap_or(original),
+            child_ids: Mutex::new(ChildIds::new(original, &start.disowned)),
+            transcript: start.replay.map(|it| Mutex::new(Transcript::new(it, has_clocks)).into()),
             job_attempts: start.share_rank.job_load,
             user: start.share_rank.user,
             job_reuses: start.job_reuses,
@@ -130,8 +138,12 @@ impl Attempt {
         self.recomputes.as_deref()
     }
 
-    /// The task id that the guest sees, which is the original's in a recomputation. Its children's
-    /// ids and its random numbers are derived from it.
+    /// Its task's identity, which no restart changes. Its random numbers derive from that.
+    pub fn first_id(&self) -> TaskId {
+        self.first_id
+    }
+
+    /// Its task's id, or in a recomputation the original's. Its children's ids derive from that.
     pub fn original_task(&self) -> TaskId {
         self.recomputes().map_or(self.id.task, |original| original.task)
     }
@@ -244,6 +256,7 @@ impl Attempt {
             let now = self.shared.config.clock.now();
             if lease.lets_start(now) {
                 self.check_live()?;
+                self.with_transcript(Transcript::start_clock);
                 let mut state = self.shared.state.lock();
                 state.attempts.get_mut(&self.id).ok_or(Stopped)?.started = true;
                 state.set_has_guest(self.id, true);
@@ -424,6 +437,7 @@ impl Attempt {
     /// Offers the attempt's result to the ledger, which takes it only if the attempt is still live.
     /// `OpenSession::send` in `worker/session/mod.rs` takes it from the outbox.
     pub fn finish(&self, mut report: AttemptReport) {
+        self.with_transcript(Transcript::depart);
         if let Some(size_bytes) = too_large_to_log(&report) {
             let message = format!(
                 "the result and the published names take {size_bytes} bytes and the limit is \

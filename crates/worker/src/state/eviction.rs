@@ -206,8 +206,11 @@ impl ParentQueues {
         }
     }
 
+    /// A user's oldest goes only if it is their last, or else none might ever outlast its timer.
     fn youngest_surplus(&self, max_count: usize) -> impl Iterator<Item = AttemptId> {
-        self.surplus(max_count).rev().take(self.count.saturating_sub(max_count).min(CANDIDATES))
+        let younger_count = self.surplus(max_count).skip(1).take(CANDIDATES).count();
+        let count = self.count.saturating_sub(max_count).min(younger_count.max(1));
+        self.surplus(max_count).rev().take(count)
     }
 
     /// The longest queue, if all together hold more than `max_count`. A tie goes to the queue with

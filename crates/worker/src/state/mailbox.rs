@@ -3,7 +3,7 @@
 //! A guest may await any number of large results and never look at them. So beyond a small amount
 //! the node remembers only which tasks have ended, and fetches their outcomes when the guest asks.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use kiln_protocol::session::SMALL_OUTCOME_BYTES;
 use kiln_types::{Outcome, TaskId};
@@ -16,8 +16,11 @@ const FETCH_ENTRIES: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Mailbox {
-    /// In the order that they ended.
+    /// In the order in which they will be collected.
     entries: VecDeque<(TaskId, Option<Outcome>)>,
+    /// While the attempt is choosing which ends to hear of, the others, with their order of arrival.
+    held: Option<BTreeMap<TaskId, (u64, Option<Outcome>)>>,
+    arrival_count: u64,
     kept_bytes: usize,
 }
 
@@ -27,14 +30,38 @@ impl Mailbox {
     }
 
     pub(crate) fn size_bytes(&self) -> u64 {
-        (self.kept_bytes + ENTRY_BYTES * self.entries.len()) as u64
+        let count = self.entries.len() + self.held.as_ref().map_or(0, BTreeMap::len);
+        (self.kept_bytes + ENTRY_BYTES * count) as u64
     }
 
     pub(crate) fn push(&mut self, task: TaskId, outcome: Option<&Outcome>) {
         let has_room = self.kept_bytes < MAX_KEPT_BYTES;
         let outcome = outcome.filter(|it| has_room || it.size_bytes() <= SMALL_OUTCOME_BYTES);
         self.kept_bytes += outcome.map_or(0, Outcome::size_bytes);
-        self.entries.push_back((task, outcome.cloned()));
+        self.arrival_count += 1;
+        match &mut self.held {
+            Some(held) => _ = held.insert(task, (self.arrival_count, outcome.cloned())),
+            None => self.entries.push_back((task, outcome.cloned())),
+        }
+    }
+
+    /// Holds back every end but those of `tasks`, until [`Self::select_all`]. Returns false if some of those
+    /// have yet to come, and then holds back the others too.
+    pub(crate) fn select(&mut self, tasks: &[TaskId]) -> bool {
+        let held = self.held.get_or_insert_default();
+        held.extend(self.entries.drain(..).zip(0..).map(|((task, it), at)| (task, (at, it))));
+        if !tasks.iter().rev().all(|it| held.contains_key(it)) {
+            return false;
+        }
+        self.entries.extend(tasks.iter().filter_map(|it| Some((*it, held.remove(it)?.1))));
+        true
+    }
+
+    /// Lets all ends be collected, in the order in which they came.
+    pub(crate) fn select_all(&mut self) {
+        let mut held = Vec::from_iter(self.held.take().unwrap_or_default());
+        held.sort_unstable_by_key(|&(_, (arrival, _))| arrival);
+        self.entries.extend(held.into_iter().map(|(task, (_, outcome))| (task, outcome)));
     }
 
     /// The tasks whose outcomes to fetch, if nothing can be collected without that.

@@ -27,16 +27,23 @@ pub(crate) struct Footprint {
     /// What it has written that is not on a disk yet.
     pub(crate) buffered_bytes: u64,
     pub(crate) spec_bytes: u64,
+    pub(crate) transcript_bytes: u64,
 }
 
 impl AttemptState {
     pub(crate) fn memory_bytes(&self) -> u64 {
-        let Footprint { guest_bytes, reserved_bytes, buffered_bytes, spec_bytes } = self.footprint;
-        guest_bytes.max(reserved_bytes) + buffered_bytes + spec_bytes + self.ended.size_bytes()
+        let Footprint { guest_bytes, reserved_bytes, buffered_bytes, spec_bytes, transcript_bytes } =
+            self.footprint;
+        guest_bytes.max(reserved_bytes)
+            + buffered_bytes
+            + spec_bytes
+            + transcript_bytes
+            + self.ended.size_bytes()
     }
 
     pub(super) fn has_only_spec(&self) -> bool {
-        !self.started && self.memory_bytes() == self.footprint.spec_bytes
+        !self.started
+            && self.memory_bytes() == self.footprint.spec_bytes + self.footprint.transcript_bytes
     }
 
     /// Whether it waits for other tasks, or will once it has caught up with an earlier attempt.

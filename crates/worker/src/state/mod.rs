@@ -207,6 +207,7 @@ impl WorkerState {
             last_watch: 0,
             footprint: Footprint {
                 spec_bytes: start.spec.size_bytes() as u64,
+                transcript_bytes: start.replay.as_ref().map_or(0, |it| it.steps.len() as u64),
                 ..Footprint::default()
             },
             is_costly_to_restart: start.is_costly_to_restart,

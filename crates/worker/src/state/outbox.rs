@@ -186,6 +186,7 @@ fn weight_bytes(action: &Action) -> usize {
     match action {
         Action::Spawn(spawn) => EVENT_BYTES + spawn.spec.size_bytes(),
         Action::Finish(report) => EVENT_BYTES + report.size_bytes(),
+        Action::Transcribe(part) => EVENT_BYTES + part.steps.len(),
         _ => EVENT_BYTES,
     }
 }

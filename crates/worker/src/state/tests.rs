@@ -51,6 +51,8 @@ fn start_of(user: u8) -> Start {
         job_rules: kiln_types::Rules::default(),
         job_secret: Default::default(),
         quota: Default::default(),
+        replay: None,
+        first_id: None,
         disowned: Disowned::default(),
         misses: 0,
         reserved_memory_bytes: 0,

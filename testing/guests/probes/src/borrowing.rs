@@ -300,7 +300,8 @@ async fn time_of_gift(_part: Blob) -> SystemTime {
 /// run unless it `is_repeatable`.
 #[kiln::task(caps(spawn, write, clock), grants(read))]
 async fn deal_noise(count: u64, is_repeatable: bool) -> Result<usize> {
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64;
+    // A restarted parent would read any other clock as it did before.
+    let now = time::processor().as_nanos() as u64 * count;
     let (first, mut sums) = (if is_repeatable { 0 } else { now }, Vec::new());
     for seed in first..first + count {
         sums.push(kiln::spawn(crate::data::sum_range(noise(seed, 1_000_000)?, 0, 1_000_000)));

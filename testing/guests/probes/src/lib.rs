@@ -13,6 +13,7 @@ mod order;
 mod program;
 mod raw;
 mod refusals;
+mod restarts;
 mod reuse;
 mod rules;
 mod taint;

@@ -8,7 +8,7 @@ use kiln_types::{Caps, JobId, ShardId, TaskId};
 use rand::{Rng as _, SeedableRng, seq::IteratorRandom};
 use tokio::{task::JoinSet, time::sleep};
 
-use super::{ANY_HANDLE, Plan, starving, text_in};
+use super::{ANY_HANDLE, Plan, pipelines, starving, text_in};
 use crate::{
     Layers, Rng,
     history::{History, JoinRecord},
@@ -90,6 +90,26 @@ impl SimClient {
         jobs.join_all().await;
     }
 
+    /// Submits releases until `end`, and cancels some of their steps. Returns when all have been joined.
+    pub async fn run_pipelines(self, seed: u64, end: Duration) {
+        let (mut rng, mut calls) = (Rng::seed_from_u64(seed), JoinSet::new());
+        while now() < end {
+            let submit =
+                Submit { entrypoint: pipelines::RELEASE.into(), ..random_submit(&mut rng) };
+            let this = self.clone();
+            calls.spawn(async move {
+                if let Some(job) = this.submit(submit).await {
+                    this.join(job.root()).await;
+                }
+            });
+            sleep(Duration::from_millis(rng.random_range(0..4000))).await;
+            let deploy = self.history.lock().deploys.iter().copied().rev().take(4).choose(&mut rng);
+            let this = self.clone();
+            deploy.map(|task| calls.spawn(async move { this.cancel(task).await }));
+        }
+        calls.join_all().await;
+    }
+
     /// Submits a few jobs whose tasks can starve each other, and returns when all have been joined.
     pub async fn run_starving_jobs(self, seed: u64) {
         let (mut rng, mut roots) = (Rng::seed_from_u64(seed), Vec::new());
@@ -128,14 +148,19 @@ impl SimClient {
         cancels.join_all().await;
     }
 
-    async fn run_job(self, mut rng: Rng) {
-        let submit = random_submit(&mut rng);
+    async fn submit(&self, submit: Submit) -> Option<JobId> {
         let job = submit.job;
         if let Err(error) = self.call(submit).await {
-            return self.history.report_violation(format!("promise 5: {job} was refused: {error}"));
+            self.history.report_violation(format!("promise 5: {job} was refused: {error}"));
+            return None;
         }
         self.history.lock().jobs.push(job);
         self.history.count("jobs");
+        Some(job)
+    }
+
+    async fn run_job(self, mut rng: Rng) {
+        let Some(job) = self.submit(random_submit(&mut rng)).await else { return };
         let cancel = async {
             if rng.random_bool(0.35) {
                 let most_ms = if rng.random() { 500 } else { 5000 };

@@ -5,20 +5,22 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kiln_protocol::events::{AttemptReport, Spawn};
 use kiln_types::{
-    ChildIds, Failure, FailureKind, NodeInfo, NodeRef, Outcome, Payload, Publication, Receipt,
-    TaskId,
+    Failure, FailureKind, NodeInfo, NodeRef, Outcome, Payload, Publication, Receipt, Spec, TaskId,
 };
 use kiln_worker::{Attempt, Runner, Stopped};
 use rand::{Rng as _, SeedableRng, seq::IndexedRandom};
 use tokio::sync::watch;
 
-use super::{Plan, object_holding, spec, starving};
+use super::{Plan, object_holding, pipelines, spec, starving};
 use crate::{
     Rng,
     history::{AttemptRun, History, JoinRecord},
     machine::network::Machine,
     now,
 };
+
+/// Each plan is a function of its own, so a child is never taken for another that a client has cancelled.
+const PREFIX: &str = "plan ";
 
 #[derive(Clone)]
 pub(crate) struct SimRunner {
@@ -30,47 +32,49 @@ pub(crate) struct SimRunner {
 
 impl Runner for SimRunner {
     fn run(&self, attempt: Attempt) {
-        if !attempt.spec().entrypoint.is_empty() {
+        let entrypoint = &attempt.spec().entrypoint;
+        let is_pipeline = entrypoint.starts_with(pipelines::PREFIX);
+        if !(is_pipeline || entrypoint.is_empty() || entrypoint.starts_with(PREFIX)) {
             return drop(tokio::spawn(starving::run(attempt)));
         }
         let plan = Plan::of(&attempt.spec().args);
         let per_attempt_rng = Rng::seed_from_u64(plan.seed ^ u64::from(attempt.id().number) << 32);
         let (host, attempt) = (self.clone(), Arc::new(attempt));
         let per_task_rng = Rng::seed_from_u64(plan.seed);
-        let (child_ids, open) = (attempt.child_ids(), BTreeSet::new());
         self.history.lock().received.insert(attempt.id());
         self.history.lock().present.insert(attempt.id(), self.machine);
         let mut guest = SimGuest {
             host,
             attempt: attempt.clone(),
-            child_ids,
             first_hashes: Vec::new(),
             plan,
             per_task_rng,
             per_attempt_rng,
-            open,
+            open: BTreeSet::new(),
         };
         tokio::spawn(async move {
+            let run = async {
+                if is_pipeline { pipelines::run(&mut guest).await } else { guest.run().await }
+            };
             tokio::select! {
                 biased;
                 _ = attempt.stopped() => {}
-                _ = guest.run() => {}
+                _ = run => {}
             }
         });
     }
 }
 
-struct SimGuest {
-    host: SimRunner,
-    attempt: Arc<Attempt>,
-    child_ids: ChildIds,
+pub(super) struct SimGuest {
+    pub(super) host: SimRunner,
+    pub(super) attempt: Arc<Attempt>,
     /// What its children's specs would hash to, if no attempt had been superseded.
     first_hashes: Vec<kiln_types::SpecHash>,
-    plan: Plan,
+    pub(super) plan: Plan,
     /// Makes the choices that are the same in every attempt of the task.
-    per_task_rng: Rng,
+    pub(super) per_task_rng: Rng,
     /// Makes the choices that differ from one attempt to the next.
-    per_attempt_rng: Rng,
+    pub(super) per_attempt_rng: Rng,
     /// The tasks that it has not seen end.
     open: BTreeSet<TaskId>,
 }
@@ -129,13 +133,20 @@ impl SimGuest {
         Duration::from_millis(self.per_attempt_rng.random_range(0..=most_ms) * u64::from(is_faulty))
     }
 
-    async fn start(&mut self) -> Result<(), Stopped> {
+    pub(super) async fn start(&mut self) -> Result<(), Stopped> {
         let started = self.attempt.start().await?;
         let (id, history) = (self.attempt.id(), &self.host.history);
         tracing::debug!(%id, "started");
         let (machine, spawned) = (self.host.machine, Vec::new());
-        let run =
-            AttemptRun { machine, started, active: started, ended: None, spawned, finished: None };
+        let run = AttemptRun {
+            machine,
+            started,
+            active: started,
+            ended: None,
+            spawned,
+            finished: None,
+            is_repeatable: false,
+        };
         if history.lock().runs.insert(id, run).is_some() {
             history.report_violation(format!("promise 2: {id} started twice"));
         }
@@ -143,7 +154,7 @@ impl SimGuest {
         Ok(())
     }
 
-    async fn at_work<T>(&self, work: impl Future<Output = T>) -> T {
+    pub(super) async fn at_work<T>(&self, work: impl Future<Output = T>) -> T {
         self.host.history.lock().working.insert(self.attempt.id());
         let value = work.await;
         self.host.history.lock().working.remove(&self.attempt.id());
@@ -191,15 +202,21 @@ impl SimGuest {
     }
 
     async fn spawn(&mut self, plan: Plan, sibling: Option<TaskId>) -> Result<TaskId, Stopped> {
+        let entrypoint = format!("{PREFIX}{}", plan.seed);
+        let spec = Spec { entrypoint, ..spec(plan.args(sibling)) };
+        self.spawn_as(spec.clone(), spec).await
+    }
+
+    /// Spawns `spec`, which the checks take for `step`.
+    pub(super) async fn spawn_as(&mut self, spec: Spec, step: Spec) -> Result<TaskId, Stopped> {
         self.compute().await?;
-        let spec = spec(plan.args(sibling));
-        let hash = spec.hash();
+        let (hash, is_cached) = (spec.hash(), spec.options.cache);
         self.attempt.await_room_to_spawn().await?;
-        let child = self.child_ids.next_for(&spec);
-        self.note_first_id(child, plan, sibling);
+        let child = self.attempt.name_child(&spec);
+        self.note_first_id(child, step);
         self.attempt.spawn(Spawn::of(child, spec.into()))?;
         self.host.history.lock().parents.insert(child, self.attempt.id().task);
-        if plan.is_common() {
+        if is_cached {
             self.host.history.lock().cached.insert(child, hash);
         }
         self.note(|run| run.spawned.push((child, hash)));
@@ -208,9 +225,10 @@ impl SimGuest {
     }
 
     /// Works this out from the workload alone, so that the checks do not rest on the ledger's reckoning.
-    fn note_first_id(&mut self, child: TaskId, plan: Plan, sibling: Option<TaskId>) {
+    fn note_first_id(&mut self, child: TaskId, mut step: Spec) {
         let mut record = self.host.history.lock();
-        let hash = spec(plan.args(sibling.map(|it| record.first_id(it)))).hash();
+        step.args.tasks.iter_mut().for_each(|it| *it = record.first_id(*it));
+        let hash = step.hash();
         let occurrence = self.first_hashes.iter().filter(|&&it| it == hash).count();
         self.first_hashes.push(hash);
         let first_id = record.first_id(self.attempt.id().task).child(hash, occurrence as u32);
@@ -224,18 +242,21 @@ impl SimGuest {
         Ok(())
     }
 
-    async fn collect(&mut self, limit: Option<Duration>) -> Result<(), Stopped> {
-        for (task, outcome) in self.attempt.wait(limit).await? {
+    pub(super) async fn collect(
+        &mut self,
+        limit: Option<Duration>,
+    ) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
+        let ended = self.attempt.wait(limit).await?;
+        for (task, outcome) in ended.clone() {
             let by = Some(self.attempt.id());
             self.host.history.lock().joins.push(JoinRecord { task, outcome, by, published: None });
             self.open.remove(&task);
         }
-        self.compute().await
+        self.compute().await.map(|()| ended)
     }
 
     fn finish(&mut self) {
         let id = self.attempt.id();
-        tracing::debug!(%id, "finished");
         let outcome = match self.per_attempt_rng.random_bool(0.1) {
             true => Failure::new(FailureKind::Error, id.to_string()).into(),
             false => Outcome::Succeeded(Arc::new(Payload {
@@ -243,6 +264,12 @@ impl SimGuest {
                 ..Payload::default()
             })),
         };
+        self.finish_with(outcome);
+    }
+
+    pub(super) fn finish_with(&mut self, outcome: Outcome) {
+        let id = self.attempt.id();
+        tracing::debug!(%id, "finished");
         self.note(|run| run.finished = Some(outcome.clone()));
         let object = object_holding(id.to_string());
         let publication = Publication { name: id.task.to_string(), object };
@@ -255,7 +282,7 @@ impl SimGuest {
         self.attempt.finish(AttemptReport { published, receipts, ..outcome.into() });
     }
 
-    fn note(&self, change: impl FnOnce(&mut AttemptRun)) {
+    pub(super) fn note(&self, change: impl FnOnce(&mut AttemptRun)) {
         self.host.history.lock().runs.get_mut(&self.attempt.id()).map(change);
     }
 }

@@ -3,6 +3,7 @@
 pub(crate) mod client;
 pub(crate) mod counter;
 pub(crate) mod guest;
+mod pipelines;
 mod starving;
 
 use kiln_protocol::Submit;

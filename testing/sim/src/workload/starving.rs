@@ -24,7 +24,7 @@ pub(crate) async fn run(attempt: Attempt) -> Result<(), Stopped> {
 
 async fn work(attempt: &Attempt) -> Result<(), Stopped> {
     let plan = Plan::of(&attempt.spec().args);
-    let (mut rng, mut ids) = (Rng::seed_from_u64(plan.seed), attempt.child_ids());
+    let mut rng = Rng::seed_from_u64(plan.seed);
     let (count, timer) = (rng.random_range(1..=30), Duration::from_secs(rng.random_range(1..=8)));
     let kinds = ["endless", "naps", "has a helper", "search"];
     let kind = *kinds[..3 + usize::from(plan.height > 0)].choose(&mut rng).expect("there are some");
@@ -36,7 +36,7 @@ async fn work(attempt: &Attempt) -> Result<(), Stopped> {
             let args = Plan { seed: rng.random(), height: 0 }.args(None);
             let spec = Spec { entrypoint: entrypoint.into(), ..spec(args) };
             attempt.await_room_to_spawn().await?;
-            children.push(ids.next(spec.hash()));
+            children.push(attempt.name_child(&spec));
             attempt.spawn(Spawn::of(children[children.len() - 1], spec.into()))?;
         }
         Ok(children)

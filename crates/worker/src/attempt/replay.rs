@@ -1,0 +1,86 @@
+//! Passes what a parent observes through its [`Transcript`].
+
+use std::time::Duration;
+
+use kiln_protocol::events::Action;
+use kiln_types::{ClockKind, Outcome, Stopped, TaskId};
+
+use super::Attempt;
+use crate::{slots::AwayReason, transcript::Transcript};
+
+impl Attempt {
+    /// What the guest is to read on a clock that really says `now`.
+    pub fn read_clock(&self, clock: ClockKind, now: Duration) -> Duration {
+        self.with_transcript(|it| it.read(clock, now)).unwrap_or(now)
+    }
+
+    /// Like [`Self::sleep`], but returns at once if an earlier attempt has slept here.
+    pub async fn sleep_once(&self, duration: Duration) -> Result<(), Stopped> {
+        match self.with_transcript(Transcript::has_slept) {
+            Some(true) => self.check_live(),
+            _ => self.sleep(duration).await,
+        }
+    }
+
+    /// What [`Self::wait`] gave an earlier attempt at this point, if one came so far. Unlike that, it may
+    /// be called while children have yet to be given to [`Self::spawn`].
+    pub async fn repeat_wait(
+        &self,
+        limit: Option<Duration>,
+    ) -> Result<Option<Vec<(TaskId, Outcome)>>, Stopped> {
+        match self.with_transcript(|it| it.repeat_wait(limit)).flatten() {
+            Some(tasks) => self.collect_exactly(&tasks).await.map(Some),
+            None => self.check_live().map(|()| None),
+        }
+    }
+
+    /// These tasks have ended, so their outcomes are on their way, and the attempt is not parked meanwhile.
+    pub(super) async fn collect_exactly(
+        &self,
+        tasks: &[TaskId],
+    ) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
+        let are_here = || {
+            let mut state = self.shared.state.lock();
+            state.attempts.get_mut(&self.id).is_none_or(|it| it.ended.select(tasks))
+        };
+        if !tasks.is_empty() && !are_here() {
+            self.release_slot(AwayReason::Waiting);
+            self.signal.until(|| are_here().then_some(())).await;
+            self.checkpoint().await?;
+        }
+        let mut ended = Vec::new();
+        while ended.len() < tasks.len() {
+            ended.extend(self.collect().await?);
+        }
+        Ok(ended)
+    }
+
+    /// Gives the ledger what the guest observed before the spawn or cancel that it has just made.
+    pub(super) fn send_transcript(&self) {
+        if self.recomputes.is_none()
+            && let Some(part) = self.with_transcript(Transcript::take_part).flatten()
+        {
+            self.shared.state.lock().send_event(self.id, Action::Transcribe(part));
+        }
+    }
+
+    /// Uses the transcript, if the attempt has one, and counts its growth as the attempt's memory.
+    pub(super) fn with_transcript<T>(&self, work: impl FnOnce(&mut Transcript) -> T) -> Option<T> {
+        const COUNTED_IN_BYTES: u64 = 16 << 10;
+        let counted_bytes = |it: &Transcript| it.size_bytes() / COUNTED_IN_BYTES * COUNTED_IN_BYTES;
+        let mut transcript = self.transcript.as_ref()?.lock();
+        let old_bytes = counted_bytes(&transcript);
+        let value = work(&mut transcript);
+        let (new_bytes, must_give_way) = (counted_bytes(&transcript), transcript.must_give_way());
+        drop(transcript);
+        if must_give_way {
+            self.with_state(|state| state.end_attempt(self.id, Action::Depart));
+        } else if new_bytes != old_bytes {
+            self.shared
+                .state
+                .lock()
+                .resize(self.id, |it| it.footprint.transcript_bytes = new_bytes);
+        }
+        Some(value)
+    }
+}

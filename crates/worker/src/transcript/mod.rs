@@ -1,0 +1,320 @@
+//! Shows a parent that has started again what its earlier attempts saw, and notes what it sees next.
+//!
+//! A guest's spec decides all that it does, but for what its waits report and what its clocks say. Those go
+//! into its task's *transcript*, which is sent to the ledger with each spawn or cancel that follows them. The
+//! next attempt is given the same answers, so it makes the same spawns and cancels, and goes on from there.
+//!
+//! An attempt that asks or does something else has *departed*. It then gets real answers, though it still
+//! hears of ends in the earlier order. If it has yet to repeat a cancel, it must give way to another
+//! attempt, for which the ledger renews the cancelled child.
+
+mod order;
+mod step;
+#[cfg(test)]
+mod tests;
+
+use std::{collections::BTreeMap, mem, time::Duration};
+
+use bytes::{Buf, Bytes};
+use kiln_protocol::{
+    events::{MAX_TRANSCRIPT_BYTES, TranscriptPart},
+    session::Replay,
+};
+use kiln_types::{ClockKind, TaskId};
+use tokio::time::Instant;
+
+use self::{
+    order::EarlierOrder,
+    step::{Step, TaskKey, shorten},
+};
+
+/// A guest that reads clocks this often without waiting, spawning or cancelling is spinning on them.
+const MAX_READINGS_IN_A_ROW: u32 = 4_096;
+/// Clocks' readings stop here, which leaves the rest of a transcript for the order of ends.
+const MAX_TIMED_BYTES: usize = MAX_TRANSCRIPT_BYTES / 2;
+/// About what a task takes in one of the maps here.
+const ENTRY_BYTES: usize = 64;
+
+pub(crate) struct Transcript {
+    /// The earlier attempts' steps that this one has yet to repeat.
+    ahead: Bytes,
+    is_binding: bool,
+    /// The length of the steps that it has repeated or sent.
+    offset: usize,
+    unsent: Vec<u8>,
+    /// Whether `unsent` has more than spawns, which follow from what came before them.
+    has_news: bool,
+    /// How far it is into a [`Step::Idled`].
+    idle_count: u32,
+    /// Whether the steps so far have all that the guest has observed.
+    is_complete: bool,
+    must_give_way: bool,
+    /// The tasks that it waits for, while there are steps ahead.
+    awaited: BTreeMap<TaskKey, TaskId>,
+    order: EarlierOrder,
+    /// `None` if the guest may read no clock, or has read them too often.
+    readings_in_a_row: Option<u32>,
+    last_wall_ns: i64,
+    last_monotonic_ns: i64,
+    /// A reading of the task's monotonic clock, and when that was.
+    resumed: (Duration, Instant),
+}
+
+impl Transcript {
+    pub(crate) fn new(Replay { steps, is_binding }: Replay, has_clocks: bool) -> Self {
+        Self {
+            ahead: steps,
+            is_binding,
+            offset: 0,
+            unsent: Vec::new(),
+            has_news: false,
+            idle_count: 0,
+            is_complete: true,
+            must_give_way: false,
+            awaited: BTreeMap::new(),
+            order: EarlierOrder::default(),
+            readings_in_a_row: has_clocks.then_some(0),
+            last_wall_ns: 0,
+            last_monotonic_ns: 0,
+            resumed: (Duration::ZERO, Instant::now()),
+        }
+    }
+
+    pub(crate) fn size_bytes(&self) -> u64 {
+        let earlier_bytes = if self.ahead.is_empty() { 0 } else { self.offset + self.ahead.len() };
+        let entry_count = self.awaited.len() + self.order.len();
+        (earlier_bytes + self.unsent.len() + ENTRY_BYTES * entry_count) as u64
+    }
+
+    /// Whether the attempt has departed before a cancel that the ledger has let stand.
+    pub(crate) fn must_give_way(&self) -> bool {
+        self.must_give_way
+    }
+
+    /// Call this as the guest starts.
+    pub(crate) fn start_clock(&mut self) {
+        self.resumed.1 = Instant::now();
+    }
+
+    pub(crate) fn note_awaited(&mut self, task: TaskId) {
+        match self.ahead.is_empty() {
+            true => self.order.note_awaited(task),
+            false => _ = self.awaited.insert(shorten(task), task),
+        }
+    }
+
+    pub(crate) fn note_spawn(&mut self, child: TaskId, first_id: TaskId) {
+        self.repeat_or_add(Step::Spawned(shorten(first_id)));
+        self.note_awaited(child);
+    }
+
+    pub(crate) fn note_cancel(&mut self, first_id: TaskId) {
+        self.repeat_or_add(Step::Cancelled(shorten(first_id)));
+    }
+
+    /// The tasks whose ends this wait reported in an earlier attempt, if one came so far.
+    pub(crate) fn repeat_wait(&mut self, limit: Option<Duration>) -> Option<Vec<TaskId>> {
+        let may_idle = limit.is_some_and(|it| self.is_binding || it.is_zero());
+        match self.peek() {
+            Some((Step::Heard(keys), len))
+                if keys.iter().all(|it| self.awaited.contains_key(it)) =>
+            {
+                let tasks = Vec::from_iter(keys.iter().filter_map(|it| self.awaited.remove(it)));
+                tasks.iter().for_each(|&it| self.order.note_heard(it));
+                self.end_row_of_readings();
+                self.pass(len);
+                Some(tasks)
+            }
+            _ => self.repeat_idling(may_idle).then(Vec::new),
+        }
+    }
+
+    /// The tasks whose ends a wait that is no repeat must report, if earlier attempts heard of any.
+    pub(crate) fn next_in_order(&self) -> Option<Vec<TaskId>> {
+        self.order.next_report()
+    }
+
+    /// Notes what a wait that is no repeat has reported.
+    pub(crate) fn note_heard(&mut self, tasks: &[TaskId]) {
+        self.end_row_of_readings();
+        if tasks.is_empty() {
+            (self.idle_count, self.has_news) = (self.idle_count.saturating_add(1), true);
+        } else {
+            tasks.iter().for_each(|&it| self.order.note_heard(it));
+            self.add(&Step::Heard(tasks.iter().map(|&it| shorten(it)).collect()));
+        }
+    }
+
+    /// Notes a sleep, and says whether an earlier attempt has slept it already.
+    pub(crate) fn has_slept(&mut self) -> bool {
+        let has_slept = self.repeat_idling(self.is_binding);
+        if !has_slept {
+            self.note_heard(&[]);
+        }
+        has_slept
+    }
+
+    /// What the guest is to read on a clock that really says `now`.
+    pub(crate) fn read(&mut self, clock: ClockKind, now: Duration) -> Duration {
+        if clock == ClockKind::Processor {
+            if self.is_complete {
+                self.repeat_or_add(Step::ReadProcessor);
+                self.is_complete = false;
+            }
+            return now;
+        }
+        self.readings_in_a_row = self.readings_in_a_row.map(|it| it + 1);
+        let is_wall = clock == ClockKind::Wall;
+        match (self.peek(), is_wall) {
+            (Some((Step::ReadWall(by_ns), len)), true) if self.is_binding => {
+                self.pass(len);
+                return advance(&mut self.last_wall_ns, by_ns);
+            }
+            (Some((Step::ReadMonotonic(by_ns), len)), false) if self.is_binding => {
+                self.resumed.0 = advance(&mut self.last_monotonic_ns, by_ns);
+                self.pass(len);
+                return self.resumed.0;
+            }
+            _ => self.depart(),
+        }
+        let now = if is_wall { now } else { self.monotonic() };
+        self.add_reading(is_wall, now.as_nanos() as i64);
+        now
+    }
+
+    /// What the ledger must have along with the spawn or cancel that has just been noted.
+    pub(crate) fn take_part(&mut self) -> Option<TranscriptPart> {
+        if !mem::take(&mut self.has_news) {
+            return None;
+        }
+        if self.readings_in_a_row.is_some() {
+            Step::Reached(self.monotonic().as_nanos() as u64).append_to(&mut self.unsent);
+        }
+        let (offset, steps) = (self.offset as u32, Bytes::from(mem::take(&mut self.unsent)));
+        self.offset += steps.len();
+        let part = TranscriptPart { offset, steps, is_complete: self.is_complete };
+        (self.offset <= MAX_TRANSCRIPT_BYTES).then_some(part)
+    }
+
+    fn monotonic(&self) -> Duration {
+        self.resumed.0 + self.resumed.1.elapsed()
+    }
+
+    fn len_bytes(&self) -> usize {
+        self.offset + self.unsent.len()
+    }
+
+    fn end_row_of_readings(&mut self) {
+        self.readings_in_a_row = self.readings_in_a_row.and(Some(0));
+    }
+
+    fn add_reading(&mut self, is_wall: bool, now_ns: i64) {
+        let Some(count) = self.readings_in_a_row else { return };
+        let since = |last_ns: &mut i64| now_ns.wrapping_sub(mem::replace(last_ns, now_ns));
+        let step = if count > MAX_READINGS_IN_A_ROW || self.len_bytes() > MAX_TIMED_BYTES {
+            (self.readings_in_a_row, self.is_complete) = (None, false);
+            Step::ReadTooOften
+        } else if is_wall {
+            Step::ReadWall(since(&mut self.last_wall_ns))
+        } else {
+            Step::ReadMonotonic(since(&mut self.last_monotonic_ns))
+        };
+        self.add(&step);
+    }
+
+    fn repeat_idling(&mut self, may_repeat: bool) -> bool {
+        let Some((Step::Idled(count), len)) = self.peek().filter(|_| may_repeat) else {
+            self.depart();
+            return false;
+        };
+        self.end_row_of_readings();
+        self.idle_count += 1;
+        if self.idle_count >= count {
+            self.idle_count = 0;
+            self.pass(len);
+        }
+        true
+    }
+
+    fn repeat_or_add(&mut self, step: Step) {
+        self.end_row_of_readings();
+        match self.peek() {
+            Some((next, len)) if next == step => self.pass(len),
+            _ => {
+                self.depart();
+                self.add(&step);
+            }
+        }
+    }
+
+    fn add(&mut self, step: &Step) {
+        if self.len_bytes() > MAX_TRANSCRIPT_BYTES {
+            return;
+        }
+        if self.idle_count > 0 {
+            Step::Idled(mem::take(&mut self.idle_count)).append_to(&mut self.unsent);
+        }
+        step.append_to(&mut self.unsent);
+        self.has_news |= !matches!(step, Step::Spawned(_));
+    }
+
+    /// The next step that the guest should take, and its length.
+    fn peek(&mut self) -> Option<(Step, usize)> {
+        loop {
+            let (step, len) = Step::first_in(&self.ahead)?;
+            match step {
+                Step::Reached(ns) if self.is_binding => self.resumed.0 = Duration::from_nanos(ns),
+                Step::Reached(_) => {}
+                Step::Departed(reports) => self.order = EarlierOrder::new(reports),
+                step => return Some((step, len)),
+            }
+            self.pass(len);
+        }
+    }
+
+    /// The monotonic clock goes on from where the steps that have been repeated leave it.
+    fn pass(&mut self, len: usize) {
+        self.ahead.advance(len);
+        self.offset += len;
+        if self.is_binding {
+            self.start_clock();
+        }
+        if self.ahead.is_empty() {
+            self.stop_repeating();
+        }
+    }
+
+    fn stop_repeating(&mut self) {
+        self.ahead = Bytes::new();
+        mem::take(&mut self.awaited).into_values().for_each(|it| self.order.note_awaited(it));
+    }
+
+    /// Gives up the steps ahead, if there are any, but for the order of the ends in them.
+    pub(crate) fn depart(&mut self) {
+        if self.peek().is_none() && self.ahead.is_empty() {
+            return;
+        }
+        let (mut reports, mut do_cancels_stand) = (Vec::new(), self.is_binding && self.is_complete);
+        while let Some((step, len)) = Step::first_in(&self.ahead) {
+            self.ahead.advance(len);
+            match step {
+                Step::Heard(keys) => reports.push(keys),
+                Step::Departed(earlier) => reports.extend(earlier),
+                Step::Cancelled(_) => self.must_give_way |= do_cancels_stand,
+                Step::ReadProcessor | Step::ReadTooOften => do_cancels_stand = false,
+                _ => {}
+            }
+        }
+        // A later release may have written steps that this one cannot read.
+        self.must_give_way |= do_cancels_stand && !self.ahead.is_empty();
+        reports.extend(self.order.reports());
+        self.order = EarlierOrder::new(reports);
+        self.stop_repeating();
+        self.add(&Step::Departed(self.order.reports()));
+    }
+}
+
+fn advance(clock_ns: &mut i64, by_ns: i64) -> Duration {
+    *clock_ns = clock_ns.wrapping_add(by_ns);
+    Duration::from_nanos(*clock_ns as u64)
+}
