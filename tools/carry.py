@@ -4,20 +4,24 @@
     carry.py --old-kiln OLD/kiln --old-cluster OLD_DIR --kiln kiln --cluster NEW_DIR carried.jsonl
 
 Both clusters must be running, and the old one is only read. Each line of the list says what became of one pin or job.
-Run it again, with the same list, to go on after an interruption or a failure. It exits 0 only if nothing is left behind.
+Run it again, with the same list, to go on after an interruption or a failure. It exits 0 only if nothing is left behind,
+so the last run needs an old cluster that has all its disks, and that nobody is using.
 """
 from __future__ import annotations
 
 import argparse
 import filecmp
+import hashlib
 import json
 import os
 import re
 import subprocess
 import sys
 import tempfile
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, as_completed
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
@@ -29,6 +33,8 @@ UNREAD_LOG = re.compile("cannot read its log|has its log, and does not answer")
 ENDED = {"succeeded", "reused", "failed", "cancelled"}
 ALL_JOBS = "1000000000"
 AT_ONCE = 4
+# A second apart. The old cluster needs a moment to copy what has just been written.
+LOOKS_AT_PACKS = 30
 
 
 class NotCarried(Exception):
@@ -64,8 +70,16 @@ class Cluster:
     def keep(self, path: Path, label: str, left_ms: int | None = None) -> str:
         """Stores and pins what is at `path`, and gives its handle."""
         handle: str = self.ask("put", "--no-ignore", "--reread", f"--label={label}", path)["handle"]
-        self.ask("pin", handle, f"--label={label}", *([] if left_ms is None else [f"--for={max(left_ms, 1)}ms"]))
+        self.pin(handle, label, left_ms)
         return handle
+
+    def pin(self, handle: str, label: str, left_ms: int | None = None) -> None:
+        """It never shortens a pin, and an empty label leaves the one that is there."""
+        self.ask("pin", handle, f"--label={label}", *([] if left_ms is None else [f"--for={max(left_ms, 1)}ms"]))
+
+    def has_every_copy(self) -> bool:
+        packs = self.ask("status").get("packs")
+        return bool(packs) and packs["short"] == 0
 
 
 def is_same(a: Path, b: Path) -> bool:
@@ -101,12 +115,17 @@ def handles_in(value: Json) -> Iterator[str]:
         yield from handles_in([*value, *value.values()])
 
 
-def carry_pin(old: Cluster, new: Cluster, pin: Json) -> Json:
-    handle = pin["handle"]
-    return {"handles": {handle: carry_object(old, new, handle, pin.get("label") or handle, pin["left_ms"])}}
+def carry_pin(old: Cluster, new: Cluster, pin: Json, before: Json) -> Json:
+    """`before` is its line of an earlier run, if any. That saves the copying only if the new cluster can still pin it."""
+    handle, label = pin["handle"], pin.get("label") or pin["handle"]
+    if before:
+        with suppress(NotCarried):
+            new.pin(before["handles"][handle], label, pin["left_ms"])
+            return before
+    return {"handles": {handle: carry_object(old, new, handle, label, pin["left_ms"])}}
 
 
-def carry_job(old: Cluster, new: Cluster, job: Json) -> Json:
+def carry_job(old: Cluster, new: Cluster, job: Json, before: Json) -> Json:
     """Pins each object that a join of the job gives, and a folder with all that the old commands say of it."""
     name = job["job"]
     if job["state"] not in ENDED:
@@ -116,6 +135,15 @@ def carry_job(old: Cluster, new: Cluster, job: Json) -> Json:
     outcome = json.loads(joined.stdout or "{}")
     if "state" not in outcome or (joined.returncode and outcome["state"] == "succeeded"):
         raise NotCarried(f"`kiln join` on {old.folder}: {joined.stdout.strip() or joined.stderr.strip()}")
+    # A job that was deleted, and submitted again with its key, has the same id.
+    ending = json.dumps([outcome.get(it) for it in ["state", "result", "published"]], sort_keys=True)
+    digest = hashlib.sha256(ending.encode()).hexdigest()
+    if before and before.get("outcome") == digest:
+        with suppress(NotCarried):
+            for handle in before["handles"].values():
+                new.pin(handle, "")
+            new.pin(before["record"], f"job {name}")
+            return before
     handles, missing = {}, []
     # The handle of its log is left out. The old `kiln get` does not find it, and `kiln logs` has the text.
     for handle in sorted(set(handles_in([outcome.get("result"), outcome.get("published")]))):
@@ -132,7 +160,38 @@ def carry_job(old: Cluster, new: Cluster, job: Json) -> Json:
         record = new.keep(folder, f"job {name}")
     if missing:
         raise NotCarried(f"its record is {record}, but: {'; '.join(missing)}")
-    return {"record": record, "handles": handles}
+    return {"record": record, "handles": handles, "outcome": digest}
+
+
+def list_pins(old: Cluster) -> dict[str, Json]:
+    return {f"pin {it['handle']} of {it.get('by', 'everyone')}": it for it in old.ask("pins")["pins"]}
+
+
+def list_jobs(old: Cluster) -> tuple[dict[str, Json], bool]:
+    """Also says whether that is surely all. The old `kiln jobs` passes over records that it cannot read, in silence."""
+    was_whole = old.has_every_copy()
+    listed = old.ask("jobs", "-n", ALL_JOBS)
+    return {f"job {it['job']}": it for it in listed["jobs"]}, was_whole and old.has_every_copy() and not listed.get("incomplete")
+
+
+def check_nothing_else(old: Cluster, jobs: dict[str, Json], pins: dict[str, Json]) -> None:
+    """Fails unless `jobs` and `pins` are all that the old cluster has now."""
+    for _ in range(LOOKS_AT_PACKS):
+        jobs_now, is_all = list_jobs(old) if old.has_every_copy() else ({}, False)
+        if is_all:
+            break
+        time.sleep(1)
+    else:
+        raise NotCarried("the old cluster lacks copies of some packs, so it may have jobs that it does not list; "
+                         "see its `kiln status`, bring its disks back, and run this again")
+
+    def lasts(pin: Json) -> float:
+        return float("inf" if pin["left_ms"] is None else pin["left_ms"])
+
+    fresh = [what for what, it in list_pins(old).items() if what not in pins or lasts(it) > lasts(pins[what])]
+    fresh += jobs_now.keys() - jobs.keys()
+    if fresh:
+        raise NotCarried(f"{len(fresh)} pins and jobs were made or extended meanwhile, such as {fresh[0]}; run this again")
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -148,12 +207,12 @@ def parse_arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def carried_before(path: Path) -> set[str]:
+def carried_before(path: Path) -> dict[str, Json]:
     """Also cuts off a last line that an interruption left unfinished."""
     lines = path.read_bytes().split(b"\n")[:-1] if path.exists() else []
     with path.open("ab") as file:
         file.truncate(sum(len(line) + 1 for line in lines))
-    return {json.loads(line)["what"] for line in lines}
+    return {it["what"]: it for it in map(json.loads, lines)}
 
 
 def main() -> int:
@@ -161,26 +220,33 @@ def main() -> int:
     old, new = Cluster(args.old_kiln, args.old_cluster), Cluster(args.kiln, args.cluster)
     as_user = {user: replace(new, credential=Path(file)) for user, file in args.credential}
     new.ask("pins")
-    jobs = old.ask("jobs", "-n", ALL_JOBS)
-    work: dict[str, tuple[Callable[[Cluster, Cluster, Json], Json], str, Json]]
-    work = {f"pin {it['handle']} of {it.get('by', 'everyone')}": (carry_pin, it.get("by"), it) for it in old.ask("pins")["pins"]}
-    work.update({f"job {it['job']}": (carry_job, it["user"], it) for it in jobs["jobs"]})
+    try:
+        old.ask("cluster", "users")
+    except NotCarried as why:
+        raise NotCarried(f"only an operator of the old cluster is shown everything: {why}") from None
+    (jobs, _), pins = list_jobs(old), list_pins(old)
     done, left_count = carried_before(args.list), 0
+    # Pins come last, so that an object that a job also returned ends up with its pin's label.
+    stages: list[tuple[Callable[[Cluster, Cluster, Json, Json], Json], str, dict[str, Json]]]
+    stages = [(carry_job, "user", jobs), (carry_pin, "by", pins)]
     with ThreadPoolExecutor(AT_ONCE) as pool, args.list.open("a") as listing:
-        started = {pool.submit(carry, old, as_user.get(user, new), it): what
-                   for what, (carry, user, it) in work.items() if what not in done}
         try:
-            for future in as_completed(started):
-                try:
-                    print(json.dumps({"what": started[future], **future.result()}), file=listing, flush=True)
-                except NotCarried as why:
-                    left_count += 1
-                    print(f"left behind: {started[future]}: {why}", file=sys.stderr)
+            for carry, owner, items in stages:
+                started = {pool.submit(carry, old, as_user.get(it.get(owner), new), it, done.get(what)): what
+                           for what, it in items.items()}
+                for future in as_completed(started):
+                    what = started[future]
+                    try:
+                        if future.result() != done.get(what):
+                            print(json.dumps({"what": what, **future.result()}), file=listing, flush=True)
+                    except NotCarried as why:
+                        left_count += 1
+                        print(f"left behind: {what}: {why}", file=sys.stderr)
         finally:
             pool.shutdown(cancel_futures=True)
-    print(f"{len(work) - left_count} of {len(work)} pins and jobs are carried, and listed in {args.list}", file=sys.stderr)
-    if jobs.get("incomplete"):
-        raise NotCarried("the old cluster cannot read some of its jobs' records; see its `kiln status`")
+    count = len(jobs) + len(pins)
+    print(f"{count - left_count} of {count} pins and jobs are carried, and listed in {args.list}", file=sys.stderr)
+    check_nothing_else(old, jobs, pins)
     return 1 if left_count else 0
 
 

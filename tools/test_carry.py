@@ -7,6 +7,7 @@ With no OLD, KILN plays that part too. Builds of d42fcdc and bdb6977 write forma
 """
 import json
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -50,6 +51,35 @@ def write_sources(folder):
     (folder / "link").symlink_to("/nowhere")
 
 
+def carry(old, new, listing):
+    command = [sys.executable, Path(__file__).with_name("carry.py"), "--old-kiln", old.kiln, "--old-cluster", old.folder,
+               "--kiln", new.kiln, "--cluster", new.folder, listing]
+    return subprocess.run(command).returncode
+
+
+def check_later_runs(kiln, old_kiln, tmp, stack):
+    old, rehearsal, new = start(old_kiln, tmp / "old", stack), start(kiln, tmp / "trial", stack), start(kiln, tmp / "new", stack)
+    (tmp / "file").write_bytes(os.urandom(50_000))
+    handle, listing = old.ask("put", tmp / "file")["handle"], tmp / "carried.jsonl"
+
+    def pins():
+        return [(it["handle"], it["left_ms"] is None) for it in new.ask("pins")["pins"]]
+
+    assert carry(old, rehearsal, listing) == carry(old, new, listing) == 0 and pins() == [(handle, False)]
+    old.ask("pin", handle)
+    assert carry(old, new, listing) == 0 and pins() == [(handle, True)]
+
+    old.ask("cluster", "add-user", "ada", "-o", tmp / "ada")
+    assert carry(Cluster(old_kiln, tmp / "ada"), new, listing) == 1
+
+    # Any pack that is missing may have held jobs' records.
+    old.ask("cluster", "down", "--dir", old.folder)
+    for store in old.folder.glob("nodes/*/store"):
+        shutil.rmtree(store)
+    old.ask("cluster", "up", "--dir", old.folder)
+    assert carry(old, new, listing) == 1
+
+
 def check(kiln, old_kiln, tmp, stack):
     old, new = start(old_kiln, tmp / "old", stack), start(kiln, tmp / "new", stack)
     write_sources(tmp / "sources")
@@ -63,12 +93,12 @@ def check(kiln, old_kiln, tmp, stack):
     assert (good["state"], bad["state"]) == ("succeeded", "failed")
 
     listing = tmp / "carried.jsonl"
-    command = [sys.executable, Path(__file__).with_name("carry.py"), "--old-kiln", old_kiln, "--old-cluster", old.folder,
-               "--kiln", kiln, "--cluster", new.folder, listing]
-    subprocess.run(command, check=True)
+    label = ["--label", "mine"] if "--label" in old.run("pin", "--help").stdout else []
+    old.ask("pin", good["result"][0], *label)
+    assert carry(old, new, listing) == 0
     count = len(listing.read_text().splitlines())
     os.truncate(listing, listing.stat().st_size // 2)
-    subprocess.run(command, check=True)
+    assert carry(old, new, listing) == 0
     old.ask("cluster", "down", "--dir", old.folder)
 
     carried = {it["what"]: it for it in map(json.loads, listing.read_text().splitlines())}
@@ -85,6 +115,7 @@ def check(kiln, old_kiln, tmp, stack):
     assert is_same(get(handles[blob]), tmp / "sources/a.o") and pins[handles[blob]]["left_ms"] > 23 * 3600_000
     assert [get(handles[it]).read_bytes() for it in good["result"]] == [b"\2" * 100_000, b"small"]
     assert (get(handles[good["published"]["game"]]) / "bin/one").read_bytes() == b"\1" * 100_000
+    assert not label or pins[handles[good["result"][0]]]["label"] == "mine"
     for job in [good, bad]:
         record = get(carried[f"job {job['job']}"]["record"])
         joined, log = json.loads((record / "join.json").read_text()), (record / "log.txt").read_text()
@@ -97,5 +128,6 @@ def check(kiln, old_kiln, tmp, stack):
 if __name__ == "__main__":
     kiln, *olds = map(os.path.abspath, sys.argv[1:])
     for old_kiln in olds or [kiln]:
-        with ExitStack() as stack:
-            check(kiln, old_kiln, Path(stack.enter_context(tempfile.TemporaryDirectory())), stack)
+        for test in [check, check_later_runs]:
+            with ExitStack() as stack:
+                test(kiln, old_kiln, Path(stack.enter_context(tempfile.TemporaryDirectory())), stack)
