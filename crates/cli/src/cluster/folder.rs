@@ -6,11 +6,14 @@
 //! operator.pem                 what the commands use
 //! config/NAME/node.toml        with credential.pem, all that a node needs to start
 //! first-node.toml              what new nodes start from, once the first node has been removed
+//! removed/NAME.1/              the configuration and the revoked credential of a removed node
+//! unfinished-files             lists what an interrupted command may have written
 //! nodes/NAME/  logs/NAME.log   a local node's state and its log
 //! modules/                     compiled modules, which local nodes share
 //! ```
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     path::{Path, PathBuf},
 };
@@ -24,6 +27,12 @@ use kiln_types::FIRST_OPERATOR;
 pub const OPERATOR_FILE: &str = "operator.pem";
 pub const CREDENTIAL_FILE: &str = "credential.pem";
 const FIRST_NODE_FILE: &str = "first-node.toml";
+const UNFINISHED_FILE: &str = "unfinished-files";
+
+/// Whether anything is at `path`, even a symlink that leads nowhere.
+pub fn is_taken(path: &Path) -> bool {
+    path.symlink_metadata().is_ok()
+}
 
 /// An open cluster folder. Unless it is only to be read, it holds a lock, so no other
 /// `kiln cluster` command can change the folder.
@@ -118,6 +127,42 @@ impl ClusterFolder {
         Ok(Authority::generate()?)
     }
 
+    /// What [`Self::write_node`] writes.
+    pub fn node_files(&self, name: &str) -> [PathBuf; 2] {
+        [self.config(name).with_file_name(CREDENTIAL_FILE), self.config(name)]
+    }
+
+    /// Has `write` make `paths`, and refuses if one of them exists. They are listed until it has
+    /// succeeded, so that a command that failed or was interrupted can replace what it left.
+    pub fn write_new(&self, paths: &[PathBuf], write: impl FnOnce() -> Result<()>) -> Result<()> {
+        let list = self.path.join(UNFINISHED_FILE);
+        let mut own = BTreeSet::<PathBuf>::new();
+        if is_taken(&list) {
+            own = serde_json::from_slice(&fs::read(&list)?).with_context(|| in_the_way(&list))?;
+        }
+        for path in paths {
+            let is_new = own.insert(path.strip_prefix(&self.path).unwrap_or(path).into());
+            ensure!(!(is_new && is_taken(path)), in_the_way(path));
+        }
+        write_private(&list, &serde_json::to_string(&own)?)?;
+        write()?;
+        Ok(fs::remove_file(list)?)
+    }
+
+    /// Frees the name of a removed node. Its configuration may have been edited by hand, so that is
+    /// kept too, and whatever else is beside it stays where it is.
+    pub fn set_node_aside(&self, name: &str) -> Result<()> {
+        let mut places = (1..u32::MAX).map(|it| self.path.join(format!("removed/{name}.{it}")));
+        let place = places.find(|it| !is_taken(it)).context("no name is free")?;
+        fs::create_dir_all(&place)?;
+        for path in self.node_files(name).iter().filter(|it| is_taken(it)) {
+            fs::rename(path, place.join(path.file_name().unwrap_or_default()))?;
+        }
+        _ = fs::remove_file(self.config(name).with_extension("lock"));
+        _ = fs::remove_dir(self.config(name).with_file_name(""));
+        Ok(())
+    }
+
     /// Saves a new cluster's authority, and its first operator's credential.
     pub fn write_keys(&self, authority: &Authority) -> Result<()> {
         let operator = Identity::new(FIRST_OPERATOR, Role::Operator)?;
@@ -142,8 +187,12 @@ impl ClusterFolder {
     ) -> Result<()> {
         config.check_values().map_err(|reason| anyhow!("for {}, {reason}", config.name))?;
         let credential = authority.issue_for(node)?;
-        let path = self.config(&config.name);
-        write_private(&path.with_file_name(CREDENTIAL_FILE), credential.pem())?;
-        write_private(&path, &toml::to_string(config)?)
+        let [credential_path, config_path] = self.node_files(&config.name);
+        write_private(&credential_path, credential.pem())?;
+        write_private(&config_path, &toml::to_string(config)?)
     }
+}
+
+fn in_the_way(path: &Path) -> String {
+    format!("{} would be overwritten; move it away, or use another folder", path.display())
 }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{
     config::{ConfigOverride, RemoteNode, apply, template},
-    folder::{CREDENTIAL_FILE, ClusterFolder},
+    folder::{CREDENTIAL_FILE, ClusterFolder, is_taken},
     plan,
     up::LOCAL_MACHINE,
 };
@@ -124,10 +124,12 @@ pub async fn add_node(context: &Context, folder: &ClusterFolder, args: NewNodeAr
     } else {
         Identity::new(name, Role::Node)?
     };
-    folder.write_node(&authority, &identity, &config)?;
     let entry = plan::entry(folder, &config);
     file.nodes.push(entry.clone());
-    folder.write(&file)?;
+    folder.write_new(&folder.node_files(name), || {
+        folder.write_node(&authority, &identity, &config)?;
+        folder.write(&file)
+    })?;
     let dir = entry.config.with_file_name("");
     let next = format!(
         "Copy {} to its machine, and there run `kiln node --config {name}/node.toml`.",
@@ -141,11 +143,13 @@ pub async fn add_user(context: &Context, folder: &ClusterFolder, args: UserArgs)
     let file = folder.read()?;
     let dir = output.display();
     let in_use = || format!("{dir} is in use; choose another folder");
-    ensure!(!ClusterFile::path(&output).exists(), in_use());
+    let paths = [output.join(CREDENTIAL_FILE), ClusterFile::path(&output)];
+    let is_free = || !paths.iter().any(|it| is_taken(it));
+    ensure!(is_free(), in_use());
     let authority = folder.authority()?;
     // Another `add-user` may be about to fill the same folder, so look again under its lock.
-    let locked = ClusterFolder::create(&output)?;
-    ensure!(!locked.has_cluster(), in_use());
+    let _lock = ClusterFolder::create(&output)?;
+    ensure!(is_free(), in_use());
     let role = if operator { Role::Operator } else { Role::User };
     let identity = enrol_person(context, folder, &name, role).await?;
     let credential = authority.issue_for(&identity.lasting(valid_for))?;

@@ -139,7 +139,7 @@ pub fn write(
     warn_if_small(steady.len());
 
     let authority = folder.new_authority()?;
-    in_parallel(&nodes, |node| {
+    let write_node = |node: &NodeConfig| {
         let contacts = if node.contacts.is_empty() { &contacts } else { &node.contacts }.clone();
         let identity = Identity::new(&node.name, Role::Node)?;
         let shares_machine = nodes.iter().filter(|it| it.machine == node.machine).nth(1).is_some();
@@ -156,21 +156,29 @@ pub fn write(
                 ..node.clone()
             },
         )
-    })?;
+    };
     let names = |shard: &Vec<usize>| shard.iter().map(|&node| nodes[node].name.clone()).collect();
     let file = ClusterFile {
         shards: replicas.iter().map(names).collect(),
         bootstrapped: false,
-        contacts,
+        contacts: contacts.clone(),
         credential: OPERATOR_FILE.into(),
         nodes: nodes
             .iter()
             .map(|node| NodeEntry { dir: local_dir(&node.name), ..entry(folder, node) })
             .collect(),
     };
-    // Until now, a plan that has failed or was interrupted can simply be made again.
-    folder.write_keys(&authority)?;
-    folder.write(&file)?;
+    let mut paths = vec![folder.path().join(OPERATOR_FILE)];
+    for node in &file.nodes {
+        paths.extend(folder.node_files(&node.name));
+        paths.extend(node.dir.is_some().then(|| folder.log(&node.name)));
+    }
+    folder.write_new(&paths, || {
+        in_parallel(&nodes, write_node)?;
+        // Until now, a plan that has failed or was interrupted can simply be made again.
+        folder.write_keys(&authority)?;
+        folder.write(&file)
+    })?;
     Ok(file)
 }
 

@@ -36,7 +36,9 @@ pub async fn remove(context: &Context, args: RemoveArgs) -> Result<()> {
     replace_contacts(&folder, &mut file, &drained)?;
     folder.write(&file)?;
     for node in &gone {
-        let _ = fs::remove_dir_all(folder.config(&node.name).with_file_name(""));
+        if let Err(error) = folder.set_node_aside(&node.name) {
+            note(format!("warning: the files in config/{} stay there: {error:#}", node.name));
+        }
     }
     context.print(
         json!({ "removed": names, "contacts": file.contacts }),
@@ -68,16 +70,25 @@ fn replace_contacts(
         _ => "some contacts are going. Before the last one does, put these",
     };
     note(format!(
-        "{advice} in each user's cluster.json and each node's node.toml: {:?}",
+        "{advice} in each user's cluster.json and each node's node.toml: {:?}\n\
+         Tokens have the old list, so then replace each pool's with `kiln cluster add-pool`.",
         file.contacts
     ));
     folder.write(file)
 }
 
+/// Changes only that value, since the rest of the file may have the operator's comments.
 fn set_contacts(folder: &ClusterFolder, name: &str, contacts: &[String]) -> Result<()> {
+    #[derive(serde::Deserialize)]
+    struct Config {
+        contacts: Option<toml::Spanned<Vec<String>>>,
+    }
     let path = folder.config(name);
-    let Ok(text) = fs::read_to_string(&path) else { return Ok(()) };
-    let mut config: toml::Table = text.parse()?;
-    config.insert("contacts".into(), contacts.to_vec().into());
-    write_private(&path, &config.to_string())
+    let Ok(mut text) = fs::read_to_string(&path) else { return Ok(()) };
+    let list = toml::Value::from(contacts.to_vec());
+    match toml::from_str::<Config>(&text)?.contacts {
+        Some(old) => text.replace_range(old.span(), &list.to_string()),
+        None => text = format!("contacts = {list}\n{}", text.trim_start_matches('\u{feff}')),
+    }
+    write_private(&path.canonicalize()?, &text)
 }

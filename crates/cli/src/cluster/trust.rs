@@ -18,7 +18,7 @@ use tokio::time::timeout;
 
 use super::{
     config::ConfigOverride,
-    folder::{CREDENTIAL_FILE, ClusterFolder},
+    folder::{CREDENTIAL_FILE, ClusterFolder, is_taken},
     members::{self, NewNodeArgs},
     pools,
 };
@@ -105,16 +105,21 @@ pub async fn join(context: &Context, args: JoinArgs) -> Result<()> {
         );
     }
     let credential_path = output.join(&config.credential);
+    // Another `join` may be about to fill the same folder.
+    let _lock = ClusterFolder::create(&output)?;
     // An interrupted join leaves this very configuration, and no credential.
-    let old_config = config_path.exists().then(|| fs::read_to_string(&config_path).ok());
+    let old_config = is_taken(&config_path).then(|| fs::read_to_string(&config_path).ok());
     let is_same = |old: &String| {
-        let is_of_pool =
-            |old: NodeConfig| token.is_for_pool() && old.name.starts_with(&config.name);
+        let is_of_pool = |NodeConfig { name, .. }| {
+            let is_unnamed = name == config.name;
+            let named = toml::to_string(&NodeConfig { name, ..config.clone() });
+            token.is_for_pool() && (is_unnamed || named.is_ok_and(|it| it == *old))
+        };
         *old == token.config || toml::from_str(old).is_ok_and(is_of_pool)
     };
     let is_free = old_config.as_ref().is_none_or(|old| old.as_ref().is_some_and(is_same));
     ensure!(
-        is_free && !credential_path.exists() && !output.join(CREDENTIAL_FILE).exists(),
+        is_free && !is_taken(&credential_path) && !is_taken(&output.join(CREDENTIAL_FILE)),
         "{} is in use; choose another folder",
         output.display()
     );

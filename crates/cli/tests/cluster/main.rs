@@ -38,6 +38,7 @@ mod objects;
 mod observation;
 mod open;
 mod operating;
+mod operators_files;
 mod order;
 mod pools;
 mod quorum;
