@@ -10,4 +10,6 @@
 
 **Tests.** `sdk/rust/kiln/src/payload/lost_fields.rs`.
 
-**Still open.** Under `flatten`, `tag` or `untagged`, Serde does not list a struct's names. A field with `rename(deserialize = "other")` then looks exactly like `skip_deserializing`.
+Independent testing of that fix got four more through, which are now refused: a `#[serde(other)]` enum took the poison and so looked unread, two tuples shifted in ways that passed for conversions, and `line1` was not traced back to `line_1`.
+
+**Still open.** A field or a variant that is renamed, for writing only, to a sibling's name arrives as that sibling. Under `flatten`, `tag` or `untagged`, Serde does not list a struct's names. A field with `rename(deserialize = "other")` then looks exactly like `skip_deserializing`.

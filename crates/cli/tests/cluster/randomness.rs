@@ -69,3 +69,12 @@ fn a_command_that_read_the_clock_or_drew_bytes_is_reused_only_on_request() {
         assert_eq!([is_reused(&[]), is_reused(&["--cache"])], [is_steady, true], "{step}");
     }
 }
+
+#[test]
+fn random_bytes_in_a_childs_error_do_not_reach_another_user() {
+    let cluster = start();
+    let ids = ["ada", "bob"].map(|user| {
+        report(&cluster, &["run", "--user", user, FILES_TASKS, "report_id_of_failure"])["result"].take()
+    });
+    assert_ne!(ids[0], ids[1]);
+}

@@ -88,6 +88,11 @@ fn a_result_of_an_earlier_format_is_kept_only_if_its_task_could_see_nothing_that
         manifests.map(|it| of_format_10.outlives_its_rules(&leaf, &it)),
         [true, false, false]
     );
+    for rules in [1_u8, 2] {
+        let entry = Entry::decode(&encode(&(&result, rules))).unwrap();
+        let manifests = ["fd_write", "random_get", "path_open"].map(importing);
+        assert_eq!(manifests.map(|it| entry.outlives_its_rules(&leaf, &it)), [true, false, false]);
+    }
     let mut lister = leaf.clone();
     lister.args.objects.push(Handle { kind: ObjectKind::Tree, ..leaf.module.handle }.into());
     assert!(!of_format_10.outlives_its_rules(&lister, &task));

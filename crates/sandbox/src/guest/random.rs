@@ -38,7 +38,10 @@ enum HashSeeding {
 
 impl Guest {
     pub(super) async fn seed_hash_tables(&mut self) -> Result<()> {
-        self.randomness.hash_seeding = HashSeeding::Next;
+        // If a constructor has made a table already, the next draw is a real one.
+        if !self.randomness.has_drawn() {
+            self.randomness.hash_seeding = HashSeeding::Next;
+        }
         Ok(())
     }
 
@@ -57,6 +60,14 @@ impl Guest {
     }
 
     fn begin_stream(&mut self) -> OutputReader {
+        // The bytes may be a key, and may leave in an error as well as in a result.
+        if !self.randomness.is_harmless {
+            self.host.keep_private();
+            // Nobody has asked for these to be repeated, or else anybody could compute them.
+            if !self.may_share_result() || self.host.job_secret() == JobSecret::default() {
+                self.host.taint();
+            }
+        }
         let is_announced = self.randomness.hash_seeding == HashSeeding::Done;
         let is_repeat = self.host.repeats_format_7();
         if !is_announced
@@ -82,14 +93,9 @@ impl Guest {
     /// Limits a result's reuse by the bytes that were drawn for it.
     pub(super) fn settle_draws(&mut self) {
         if self.randomness.has_drawn() && !self.randomness.is_harmless {
-            // They may be a key, or an id for any part of its arguments.
-            self.host.keep_private();
+            // They may be an id for any part of its arguments.
             let arguments = 0..self.spec.args.objects.len() as u32;
             arguments.for_each(|id| self.handles.objects.observe_whole(id));
-            // Nobody has asked for these to be repeated, or else anybody could compute them.
-            if !self.may_share_result() || self.host.job_secret() == JobSecret::default() {
-                self.host.taint();
-            }
         }
         // It or a descendant may have drawn by `stream_of_format_7`.
         if self.host.job_rules() == Rules::Format8 && self.spec.caps.allows(Cap::Spawn) {

@@ -110,8 +110,8 @@ pub(crate) struct Decoder<'de, 'a> {
     receiver: &'a dyn Receiver,
     reading: &'a Reading,
     pub(crate) doubts: Doubts,
-    /// Whether Serde chose what to make of anything. It does for what it has buffered, and for a variant
-    /// whose name the type does not read.
+    /// Whether Serde chose what to make of anything. It does for what it has buffered, for a short
+    /// tuple, and for a variant whose name the type does not read.
     pub(crate) has_serde_chosen: bool,
     /// The names that are read by each struct that has passed over a field.
     pub(crate) other_names: BTreeSet<&'static str>,
@@ -447,6 +447,17 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de, '_> {
         }
     }
 
+    fn deserialize_tuple_struct<V: Visitor<'de>>(
+        self,
+        _: &str,
+        len: usize,
+        visitor: V,
+    ) -> Result<V::Value> {
+        let given = decode::read_array_len(&mut { self.rest });
+        self.has_serde_chosen |= given.is_ok_and(|it| (it as usize) < len);
+        self.visit(true, visitor)
+    }
+
     fn deserialize_struct<V: Visitor<'de>>(
         self,
         _: &str,
@@ -490,7 +501,7 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de, '_> {
     typed! {
         deserialize_char() deserialize_str() deserialize_string() deserialize_bytes()
         deserialize_byte_buf() deserialize_unit() deserialize_unit_struct(&str) deserialize_seq()
-        deserialize_tuple(usize) deserialize_tuple_struct(&str, usize) deserialize_map()
+        deserialize_tuple(usize) deserialize_map()
     }
 }
 
@@ -574,8 +585,8 @@ impl<'de> de::VariantAccess<'de> for Variant<'_, 'de, '_> {
         seed.deserialize(self.content()?)
     }
 
-    fn tuple_variant<V: Visitor<'de>>(self, _: usize, visitor: V) -> Result<V::Value> {
-        self.content()?.visit(true, visitor)
+    fn tuple_variant<V: Visitor<'de>>(self, len: usize, visitor: V) -> Result<V::Value> {
+        self.content()?.deserialize_tuple_struct("", len, visitor)
     }
 
     fn struct_variant<V: Visitor<'de>>(

@@ -23,6 +23,8 @@ const MAX_CHECKED_BYTES: usize = 64 << 10;
 const ODDS: u64 = 1 << 32;
 /// How many changed fields may prove to be read before the value is refused. Each costs a reading.
 const MAX_SUSPECTS: usize = 128;
+/// Bytes that are not text, and a list of such. Hardly a type takes both.
+const POISONS: [&[u8]; 2] = [b"\xc4\x01\xff", b"\x91\xc4\x01\xff"];
 
 /// Room for a value whose type is hidden, so that a module has only one copy of the code here.
 pub(crate) trait Slot {
@@ -156,8 +158,11 @@ impl ReadBack<'_> {
             let untried = changed.clone().filter(|(id, _)| !read_fields.contains(*id));
             match untried.max_by_key(|(_, field)| field.position) {
                 Some((&id, field)) if read_fields.len() < MAX_SUSPECTS => {
-                    let poisoned = self.probe(&Plan { poisoned: Some(id), ..Plan::default() });
-                    let unread_in = poisoned.ok().filter(|it| it.digest == whole);
+                    let mut unread_with = |poison| {
+                        let plan = Plan { poisoned: Some((id, poison)), ..Plan::default() };
+                        self.probe(&plan).ok().filter(|it| it.digest == whole)
+                    };
+                    let unread_in = unread_with(POISONS[0]).and_then(|_| unread_with(POISONS[1]));
                     self.check_name((id, field), unread_in.as_ref())?;
                     if unread_in.is_some() { &mut plan.unread } else { &mut read_fields }
                         .insert(id);
@@ -181,7 +186,11 @@ impl ReadBack<'_> {
     ) -> Result<()> {
         let mut names = BTreeSet::from_iter(self.other_names.iter().map(|it| it.to_string()));
         // Serde does not list the names of a struct that it reads from a buffer.
-        names.extend(unread_in.into_iter().flat_map(|_| in_every_case(&field.name)));
+        names.extend(
+            unread_in.into_iter().flat_map(|_| {
+                [false, true].into_iter().flat_map(|it| in_every_case(&field.name, it))
+            }),
+        );
         for name in names.into_iter().filter(|it| *it != field.name) {
             let plan = Plan { renamed: Some((id, name.clone())), ..Plan::default() };
             let Ok(values) = self.probe(&plan).map(|it| it.values_of(id)) else { continue };
@@ -227,12 +236,16 @@ impl ReadBack<'_> {
     }
 }
 
-/// A name as each rule of `rename_all` would spell it.
-fn in_every_case(name: &str) -> [String; 6] {
+/// A name as each rule of `rename_all` would spell it. Camel case does not show whether a number is a word.
+fn in_every_case(name: &str, numbers_are_words: bool) -> [String; 6] {
     let (mut snake, mut pascal) = (String::new(), String::new());
     let is_mixed = name.contains(|it: char| it.is_ascii_lowercase());
     for (at, letter) in name.replace('-', "_").char_indices() {
-        snake.extend((at > 0 && is_mixed && letter.is_ascii_uppercase()).then_some('_'));
+        let begins_number =
+            letter.is_ascii_digit() && snake.ends_with(|it: char| it.is_ascii_alphabetic());
+        let begins_word =
+            is_mixed && letter.is_ascii_uppercase() || numbers_are_words && begins_number;
+        snake.extend((at > 0 && begins_word).then_some('_'));
         snake.push(letter.to_ascii_lowercase());
     }
     for mut letters in snake.split('_').map(str::chars) {

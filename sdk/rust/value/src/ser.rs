@@ -16,8 +16,6 @@ use crate::{
 const NIL: u8 = 0xc0;
 /// No reader takes more levels, and writing many more would overflow a task's stack.
 const MAX_DEPTH: u32 = 2048;
-/// Bytes that are not text, which hardly a type takes.
-const POISON: [u8; 3] = [0xc4, 1, 0xff];
 
 /// Keeps the tables of handles that go beside an encoded value.
 pub trait Sender {
@@ -56,8 +54,8 @@ pub(crate) struct Plan {
     pub(crate) unordered: BTreeSet<Digest>,
     /// The fields whose values count for nothing in the digest.
     pub(crate) unread: BTreeSet<Digest>,
-    /// The field that is written as [`POISON`].
-    pub(crate) poisoned: Option<Digest>,
+    /// The field that is written as these bytes.
+    pub(crate) poisoned: Option<(Digest, &'static [u8])>,
     /// The field that is written under this other name.
     pub(crate) renamed: Option<(Digest, String)>,
     /// The tuples that are written at this other length, by leaving out or repeating their last field.
@@ -227,9 +225,9 @@ impl<'a> Encoder<'a> {
             });
             (field.values, field.count) = (field.values.with(value), field.count + 1);
         }
-        if self.plan.poisoned == Some(id) {
+        if let Some((_, poison)) = self.plan.poisoned.filter(|it| it.0 == id) {
             self.out.truncate(key.end);
-            self.out.extend(POISON);
+            self.out.extend(poison);
         } else if let Some((_, name)) = self.plan.renamed.as_ref().filter(|it| it.0 == id) {
             let value = self.out.split_off(key.end);
             self.out.truncate(key.start);

@@ -25,17 +25,32 @@ async fn script_without_caps(steps: Vec<String>) {
 #[cfg(target_family = "wasm")]
 #[kiln::task(cache)]
 async fn draw(_sources: Tree, wants_id: bool) -> (u64, u64) {
+    let order = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0);
+    (order, if wants_id { new_id() } else { 0 })
+}
+
+#[cfg(target_family = "wasm")]
+fn new_id() -> u64 {
     #[link(wasm_import_module = "wasi_snapshot_preview1")]
     unsafe extern "C" {
         fn random_get(buffer: *mut u8, len: usize) -> i32;
     }
     let mut id = [0; 16];
-    if wants_id {
-        // SAFETY: it writes only to the buffer.
-        unsafe { random_get(id.as_mut_ptr(), id.len()) };
-    }
-    let order = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), 0);
-    (order, u128::from_le_bytes(id) as u64)
+    // SAFETY: it writes only to the buffer.
+    unsafe { random_get(id.as_mut_ptr(), id.len()) };
+    u128::from_le_bytes(id) as u64
+}
+
+#[cfg(target_family = "wasm")]
+#[kiln::task(cache)]
+async fn fail_with_id() -> Result<()> {
+    kiln::bail!("{}", new_id())
+}
+
+#[cfg(target_family = "wasm")]
+#[kiln::task(caps(spawn), cache)]
+async fn report_id_of_failure() -> Option<String> {
+    fail_with_id().await.err().map(|it| it.to_string())
 }
 
 /// Gets an id for what it is given from a child that is given nothing of that.

@@ -150,6 +150,8 @@ fn a_command_that_may_draw_a_key_is_reused_only_on_request_and_never_by_another_
     assert_eq!([&[], &[]].map(|it: &[&str; 0]| is_reused(it)), [false, false]);
     let users = ["ada", "ada", "bob"];
     assert_eq!(users.map(|it| is_reused(&["--cache", "--user", it])), [false, true, false]);
-    let plain = users.map(|it| farm.reused_and_printed(&["--user", it], "echo 1").0);
-    assert_eq!(plain, [false, true, true]);
+    symlink("/dev/urandom", farm.cluster.path("src/seed")).unwrap();
+    let plain =
+        users.map(|it| farm.reused_and_printed(&["--cache", "--user", it], "head -c0 seed").0);
+    assert_eq!(plain, [false, true, false]);
 }

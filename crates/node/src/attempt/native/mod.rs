@@ -91,9 +91,12 @@ async fn result(
     let mut recorder = Recorder::new(&spec.args.objects, host.is_recording());
     host.attempt.reserve_memory().await?;
     let command = setup::command(host, spec, &mut recorder).await?;
-    // Its draws from the kernel cannot be seen, so it may have made a key.
-    if !Known::command(&command.args).is_some_and(|it| it.is_repeatable()) {
+    // Its draws from the kernel cannot be seen, and even `cat` may be led to a random device.
+    if !Known::command(&command.args).is_some_and(|it| it.is_compile() && it.is_repeatable()) {
         host.keep_private();
+        if !spec.options.cache {
+            host.taint();
+        }
     }
     let output = run(runner, host, &command, recorder).await?;
     let fits = outputs::check_size(&output, spec.options.limits.write_bytes);

@@ -37,6 +37,7 @@ fn a_field_that_is_read_by_another_name_is_refused_unless_it_has_its_default() {
     #[serde(rename_all(serialize = "camelCase"))]
     struct Camel {
         first_error: Option<String>,
+        line_1: Option<u8>,
     }
     #[derive(Serialize, Deserialize)]
     struct Renamed {
@@ -45,7 +46,11 @@ fn a_field_that_is_read_by_another_name_is_refused_unless_it_has_its_default() {
     }
     assert_refused(Kebab { max_size: 512 }, "only as `max-size`");
     assert_refused(Kebab { max_size: 0.5f32 }, "only as `max-size`");
-    assert_refused(Camel { first_error: Some("bad".into()) }, "only as `first_error`");
+    assert_refused(
+        Camel { first_error: Some("bad".into()), line_1: None },
+        "only as `first_error`",
+    );
+    assert_refused(Camel { first_error: None, line_1: Some(1) }, "only as `line_1`");
     assert!(passed(Flat { inner: Kebab { max_size: 512 } }).is_err());
     assert!(passed(Renamed { tint: Some(1) }).is_err());
     assert!(passed((Kebab { max_size: 0 }, Renamed { tint: None })).is_ok());
@@ -79,6 +84,9 @@ fn a_tuple_is_refused_if_it_cannot_say_which_field_it_has_left_out() {
     );
     #[derive(Serialize, Deserialize, Debug, PartialEq)]
     struct Last(u32, #[serde(default, skip_serializing_if = "Option::is_none")] Option<u32>);
+    #[derive(Serialize, Deserialize)]
+    struct Unwritten(#[serde(skip_serializing, default)] u32, #[serde(default)] u32);
+    assert!(passed(Unwritten(0, 5)).map(|it| it.0).is_err());
     assert_refused(Both(None, Some(256)), "which of its fields");
     assert_refused(First(None, 256), "which of its fields");
     let sound = || (Both(Some(1), Some(2)), Both(None, None), Last(1, None));
@@ -124,7 +132,12 @@ fn a_variant_whose_name_is_not_read_does_not_arrive_as_the_other() {
         #[serde(other)]
         Unknown,
     }
+    #[derive(Serialize, Deserialize)]
+    struct Settings {
+        format: Format,
+    }
     assert_refused(Format::Png, "would arrive changed");
+    assert!(passed(Settings { format: Format::Png }).is_err());
 }
 
 #[test]
