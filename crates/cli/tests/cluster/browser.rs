@@ -74,7 +74,7 @@ impl Browser {
     }
 
     pub fn evaluate(&mut self, script: &str) -> Value {
-        let params = json!({ "expression": script, "awaitPromise": true, "awaitPromise": true, "returnByValue": true });
+        let params = json!({ "expression": script, "awaitPromise": true, "returnByValue": true });
         self.call("Runtime.evaluate", params)["result"]["value"].take()
     }
 

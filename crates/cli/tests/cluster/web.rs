@@ -103,7 +103,7 @@ fn what_a_guest_wrote_is_shown_as_text() {
     }
     assert_eq!(browser.evaluate("document.querySelectorAll('#planted').length"), 0);
     let command =
-        r"import('/job.js').then((it) => it.getCommand({ handle: 'blob-1', path: 'a\nrm $(b)' }))";
+        r"import('./job.js').then((it) => it.getCommand({ handle: 'blob-1', path: 'a\nrm $(b)' }))";
     assert_eq!(browser.evaluate(command), "kiln get blob-1 -o blob-1 # a_rm __b_");
     assert_eq!(browser.errors, [""; 0]);
 }

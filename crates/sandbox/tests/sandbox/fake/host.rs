@@ -147,6 +147,10 @@ impl Host for FakeHost {
         self.record.lock().is_tainted = true;
     }
 
+    fn job_secret(&self) -> kiln_types::JobSecret {
+        kiln_types::JobSecret([7; 32])
+    }
+
     fn job_reuses(&self) -> bool {
         true
     }
