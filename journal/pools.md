@@ -48,7 +48,7 @@ Every node needs a certificate of its own, and nothing in the cluster could sign
 | One credential for the whole pool | No limit could be enforced, and any of its nodes could use another's name. |
 | A signing key that shard 0 keeps | Any copy of shard 0's disk could make nodes. Making the key needs the authority once more on every existing farm. |
 | Operators' certificates become authorities' | Each operator must be renewed first. Worse, with one signer allowed below it, an operator could give that signer the authority's own name. Earlier releases trust any certificate whose issuer has that name. |
-| **An operator's ordinary key certifies a key for the pool** | Chosen. Earlier releases refuse such a chain outright. |
+| **An operator's ordinary key certifies a key for the pool** | Chosen, and [later undone](pools-need-the-authority.md). Earlier releases refuse such a chain outright. |
 
 X.509 does not allow that chain, so `net/tls/verifier.rs` has the library check it as two ordinary ones. The pool's key is split between the token and shard 0, as for [an invitation](trust.md).
 But the leader puts the halves together, and not the new node, or the first machine to join could make any number.

@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures::future::try_join_all;
-use kiln_net::{Credential, Identity, Invitation, Role, pool_of, pool_prefix};
+use kiln_net::{Authority, Credential, Identity, Invitation, Role, pool_of, pool_prefix};
 use kiln_protocol::{
     RosterView,
     pools::{InvitePool, PoolTokenUse, PoolView, SetPool, SetPoolReply},
@@ -93,6 +93,7 @@ impl Client {
     /// long as `sponsor` does, which is an operator's credential as its file has it.
     pub async fn invite_pool(
         &self,
+        authority: &Authority,
         sponsor: &Credential,
         pool: &str,
         limit: u32,
@@ -100,7 +101,7 @@ impl Client {
     ) -> Result<Invitation, Error> {
         let enrol = Enrol { name: pool_prefix(pool), role: Role::Node, request: rand::random() };
         let generation = self.leaders().call(&enrol).await??;
-        let (invitation, share) = sponsor.invite_pool(pool, generation, time)?;
+        let (invitation, share) = authority.invite_pool(sponsor, pool, generation, time)?;
         let expires_s = invitation.pass()?.identity().expires_s;
         let invite = Invite { name: enrol.name, id: invitation.id, share };
         let sponsor = sponsor.holder().name.clone();

@@ -47,7 +47,7 @@ pub struct InvitePool {
     pub limit: u32,
     /// When it expires, in seconds since 1970. This is only shown: the token's own pass enforces it.
     pub expires_s: u64,
-    /// The operator whose key has signed it, and with whose credential it ends.
+    /// The operator with whose credential it ends.
     pub sponsor: String,
 }
 shard_call!(InvitePool, "pool.invite", OperatorOnly, (), |_, _| REGISTRY_SHARD);

@@ -78,7 +78,7 @@ pub struct CompareRevoked {
 pub struct PeersRevoked {
     /// The callee's list. It is left empty if it has the caller's digest.
     pub revoked: Revoked,
-    /// Whether the callee has no doubt of it.
+    /// Whether the callee vouches that it lacks no revocation that has been confirmed.
     pub is_sure: bool,
 }
 

@@ -87,7 +87,7 @@ impl ShardState {
                 None
             }
             StateChange::Audit { event, unix_us } => {
-                self.audit.append(event, unix_us);
+                self.audit.append(event, unix_us, self.format);
                 None
             }
             StateChange::Retention(node, retention) => {

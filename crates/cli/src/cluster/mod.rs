@@ -57,7 +57,7 @@ pub enum ClusterCommand {
     /// Prints a token with which one new node can join, once, before it expires.
     Invite(InFolder<trust::InviteArgs>),
     /// Declares a pool of transient nodes, and prints one token with which they all join. Run again, it
-    /// replaces the token, and the nodes that have joined stay.
+    /// replaces the token, and the nodes that have joined stay. It needs the authority's key.
     AddPool(InFolder<pools::AddPoolArgs>),
     /// Lists the pools, and how many nodes each has work for.
     Pools(InFolder<NoArgs>),

@@ -75,12 +75,13 @@ pub async fn add(context: &Context, folder: &ClusterFolder, args: AddPoolArgs) -
     // Any address will do to find a mistake now, and not on each machine.
     config_of_member(&config, Some(format!("localhost:{DEFAULT_PORT}")), &[])?;
 
+    let authority = folder.authority()?;
     let own_credential = folder.path().join(&file.credential);
     let sponsor = Credential::load(context.credential.as_ref().unwrap_or(&own_credential))?;
     let client = context.connect_to(folder.path()).await?;
     client.set_pool(&name, Some(shape_of(&config))).await?;
     let token = JoinToken {
-        invitation: client.invite_pool(&sponsor, &name, limit, valid_for).await?,
+        invitation: client.invite_pool(&authority, &sponsor, &name, limit, valid_for).await?,
         contacts: config.contacts.clone(),
         shards: config.shards,
         config: toml::to_string(&config)?,

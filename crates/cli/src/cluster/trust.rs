@@ -93,6 +93,7 @@ pub async fn invite(context: &Context, folder: &ClusterFolder, args: InviteArgs)
 pub async fn join(context: &Context, args: JoinArgs) -> Result<()> {
     let JoinArgs { token, output, address, set } = args;
     let mut token = token.parse::<JoinToken>()?;
+    token.invitation.pass()?;
     let config_path = output.join("node.toml");
     let mut config: NodeConfig = toml::from_str(&token.config).context("the token is damaged")?;
     if token.is_for_pool() {

@@ -44,15 +44,15 @@ fn transient_nodes_take_no_steady_nodes_place() {
     assert!(!is_accepted && (said + &check.stderr()).contains("drain it"));
 }
 
-/// Declares the pool `spot` as an operator who lacks the authority's key, and gives its token.
+/// Declares the pool `spot` in the name of the operator `ada`, and gives its token.
 fn add_pool(cluster: &Cluster, flags: &str) -> String {
     let ada = cluster.path("ada");
     if !std::fs::exists(&ada).unwrap() {
         cluster.kiln(&["cluster", "add-user", "ada", "--operator", "-o", &ada]).ok();
     }
     let command = format!(
-        r#"cluster add-pool spot --dir {ada} --slots 1 --memory 1GiB --disk 100MiB {flags}
-           --set labels=["gpu"] --set module_cache={}/modules"#,
+        r#"cluster add-pool spot --credential {ada}/credential.pem --slots 1 --memory 1GiB
+           --disk 100MiB {flags} --set labels=["gpu"] --set module_cache={}/modules"#,
         env!("CARGO_TARGET_TMPDIR")
     );
     text(&cluster.kiln(&words(&command)).ok()["token"])
@@ -126,6 +126,36 @@ fn a_pools_token_expires_and_a_user_cannot_make_one() {
     let bob = cluster.path("bob");
     cluster.kiln(&["cluster", "add-user", "bob", "-o", &bob]).ok();
     cluster.kiln(&words(&format!("cluster add-pool own --slots 1 --dir {bob}"))).fails("forbidden");
+}
+
+#[test]
+fn a_pool_needs_the_authoritys_key_and_each_join_is_audited() {
+    let cluster = Cluster::start();
+    let token = add_pool(&cluster, "");
+    let alone = format!("cluster add-pool spot --slots 2 --dir {}", cluster.path("ada"));
+    let refusal = cluster.kiln(&words(&alone)).fails("io");
+    assert!(refusal.to_string().contains("authority.pem"), "{refusal}");
+    assert_eq!(pool(&cluster)["node_slots"], 1);
+    let node = text(&join(&cluster, &token).ok()["node"]);
+    let records = cluster.kiln(&["audit", "--about", &node]).ok()["records"].take();
+    let seen = json!([records[0]["actor"], records[0]["action"], records[1]]);
+    assert_eq!(seen, json!(["spot+", "redeem_invitation", null]));
+}
+
+#[test]
+fn a_pools_node_is_shut_out_when_its_operator_expires() {
+    let cluster = Cluster::start();
+    let add = format!("cluster add-user ada --operator --valid-for 25s -o {}", cluster.path("ada"));
+    cluster.kiln(&words(&add)).ok();
+    let _node = start_member(&cluster, &add_pool(&cluster, ""));
+    wait_until("it has joined", || pool(&cluster)["nodes"] == 1);
+    let ada = kiln_net::Credential::load(cluster.path("ada/credential.pem").as_ref()).unwrap();
+    wait_until("she expires", || ada.identity().time_left().is_zero());
+    cluster.submit("add 1 2 --label gpu");
+    wait_until("it is shut out, and the task still waits", || {
+        let pool = pool(&cluster);
+        pool["nodes"] == 0 && pool["waiting"] == 1
+    });
 }
 
 #[test]

@@ -13,7 +13,7 @@ use rcgen::{
 use super::{
     Credential, CredentialError, Identity,
     credential::{NODE_DNS_NAME, damaged, split_key},
-    identity::ENDORSED_URI,
+    identity::{ENDORSED_URI, SPONSOR_URI},
 };
 use crate::Role;
 
@@ -143,8 +143,10 @@ pub(super) fn holder_params(who: &Identity) -> Result<CertificateParams, Credent
 pub(super) fn name(params: &mut CertificateParams, who: &Identity) -> Result<(), CredentialError> {
     params.not_after = rcgen::date_time_ymd(1970, 1, 1) + Duration::from_secs(who.expires_s);
     params.subject_alt_names.push(SanType::URI(who.to_uri().try_into().map_err(damaged)?));
-    if who.is_endorsed {
-        params.subject_alt_names.push(SanType::URI(ENDORSED_URI.try_into().map_err(damaged)?));
+    if let Some(mark) =
+        who.is_endorsed.then_some(ENDORSED_URI).or(who.may_sponsor.then_some(SPONSOR_URI))
+    {
+        params.subject_alt_names.push(SanType::URI(mark.try_into().map_err(damaged)?));
     }
     Ok(())
 }

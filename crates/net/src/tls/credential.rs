@@ -35,6 +35,11 @@ pub enum CredentialError {
     IsToken,
     #[error("a node of a pool cannot be renewed; have its machine join again, in an empty folder")]
     IsInPool,
+    #[error(
+        "the cluster's authority did not make this pool's token; run `kiln cluster add-pool` in the \
+         folder that has authority.pem, and join with the new token in an empty folder"
+    )]
+    PoolNotAllowed,
 }
 
 pub(super) fn damaged(error: impl ToString) -> CredentialError {
@@ -70,7 +75,11 @@ impl Credential {
         let key_end = roots.roots[0].subject_public_key_info.last_chunk();
         let cluster_id = key_end.map_or(0, |&bytes| u64::from_be_bytes(bytes));
         let authority = Arc::<[u8]>::from(&*roots.roots[0].subject);
-        let own = certified(&chain, &authority).ok_or_else(|| damaged("it names nobody"))?.into();
+        let own = match (certified(&chain, &authority), &chain[..]) {
+            (Some(own), _) => own.into(),
+            (None, [_, _pool, _sponsor]) => return Err(CredentialError::PoolNotAllowed),
+            (None, _) => return Err(damaged("it names nobody")),
+        };
         let client = client_config(roots.clone(), chain.clone(), key.clone_key());
         let configs = (client.map_err(damaged)?.into(), server_config(roots, chain, key)?.into());
         let (configs, revocations) = (Arc::new(configs.into()), Revocations::default());

@@ -14,6 +14,8 @@ const ROLES: [Role; 4] = [Role::User, Role::Operator, Role::Node, Role::Invitee]
 const MAX_NAME_BYTES: usize = 64;
 /// A second URI, so that a release that does not know it still reads the first.
 pub(super) const ENDORSED_URI: &str = "kiln:endorsed";
+/// Likewise. No certificate has both.
+pub(super) const SPONSOR_URI: &str = "kiln:sponsor";
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// Whom a credential is for, and until when.
@@ -27,6 +29,8 @@ pub struct Identity {
     pub expires_s: u64,
     /// See [`Authority::endorse`](super::Authority::endorse).
     pub is_endorsed: bool,
+    /// Whether the authority made its key to certify a pool. See [`super::Authority::invite_pool`].
+    pub may_sponsor: bool,
     /// For a node of a pool: the pool and the operator who made its token, each with their generation.
     pub sponsors: Vec<(Principal, u32)>,
 }
@@ -51,7 +55,15 @@ impl Identity {
 
     pub(super) fn of(holder: Peer) -> Self {
         let sponsors = Vec::new();
-        Self { holder, generation: 0, expires_s: 0, is_endorsed: false, sponsors }.lasting(None)
+        Self {
+            holder,
+            generation: 0,
+            expires_s: 0,
+            is_endorsed: false,
+            may_sponsor: false,
+            sponsors,
+        }
+        .lasting(None)
     }
 
     /// The same, but expiring `time` from now, or after the usual time for its role.
@@ -75,14 +87,15 @@ impl Identity {
         format!("kiln:{role}:{name}:{generation}:{expires_s}")
     }
 
-    fn from_uri(uri: &str, is_endorsed: bool) -> Option<Self> {
+    fn from_uri(uri: &str, mark: Option<&str>) -> Option<Self> {
         let ["kiln", role, name, generation, expires_s] = Vec::from_iter(uri.split(':'))[..] else {
             return None;
         };
         let role = ROLES.into_iter().find(|known| known.as_str() == role)?;
         let (generation, expires_s) = (generation.parse().ok()?, expires_s.parse().ok()?);
         let holder = Peer { name: name.into(), role };
-        Some(Self { holder, generation, expires_s, is_endorsed, sponsors: Vec::new() })
+        let (is_endorsed, may_sponsor) = (mark == Some(ENDORSED_URI), mark == Some(SPONSOR_URI));
+        Some(Self { holder, generation, expires_s, is_endorsed, may_sponsor, sponsors: Vec::new() })
     }
 
     /// Reads a chain that TLS has verified against the authority whose subject is `authority`.
@@ -108,7 +121,7 @@ impl Identity {
     pub(super) fn of_certificate(certificate: &CertificateDer) -> Option<Self> {
         let signed = EndEntityCert::try_from(certificate).ok()?;
         let mut uris = signed.valid_uri_names();
-        Self::from_uri(uris.next()?, uris.next() == Some(ENDORSED_URI))
+        Self::from_uri(uris.next()?, uris.next())
     }
 }
 

@@ -235,7 +235,7 @@ impl Acceptor {
             return;
         }
         // A person's connection ends when their credential expires. A node's does not, because its
-        // credential is renewed while its connections stay open.
+        // credential is renewed while its connections stay open. The guard ends a pool's node's.
         let lasts = if who.holder.role == Role::Node { Duration::MAX } else { who.time_left() };
         let pipe = revocation_guard.guard(pipe);
         let (is_endorsed, seat) = (who.is_endorsed, Some(self.crowd.join()));

@@ -1,11 +1,11 @@
-//! How the nodes of a pool get certificates, on an operator's word alone.
+//! How the nodes of a pool get certificates, though the authority's key is nowhere in the cluster.
 //!
-//! The operator certifies a signing key for one pool's names. As for an invitation, that key is split
+//! The authority certifies a signing key for one pool's names. As for an invitation, that key is split
 //! between the token and shard 0. Here it is shard 0's leader that combines the shares and signs, so
 //! the token's holder gets no more certificates than the leader counts.
 //!
-//! Such a chain is *sponsored*: it has the node's certificate, the signing key's and the operator's.
-//! It ends when the node, the pool or the operator is revoked, or any of the three expires.
+//! Such a chain is *sponsored*: it has the node's certificate, the signing key's and one in an operator's
+//! name. It ends when the node, the pool or the operator is revoked, or any of the three expires.
 
 use std::time::Duration;
 
@@ -14,7 +14,8 @@ use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Certified, Credential, CredentialError, Identity, Invitation, InvitationShare, Principal,
+    Authority, Certified, Credential, CredentialError, Identity, Invitation, InvitationShare,
+    Principal,
     authority::{holder_params, name, new_key, signer_params},
     credential::{damaged, random, split_key},
     invitation::signing_key,
@@ -52,11 +53,32 @@ impl PoolApplication {
     pub fn serial(&self) -> u64 {
         self.public_key[..6].iter().fold(0, |serial, &byte| serial << 8 | u64::from(byte))
     }
+
+    /// The node's name in the pool that has this `prefix`.
+    pub fn name_in(&self, prefix: &str) -> String {
+        format!("{prefix}{:012x}", self.serial())
+    }
+}
+
+impl Authority {
+    /// Invites nodes to join `pool`, in its `generation`, within `time`. They end with `operator`.
+    ///
+    /// The certificate in the operator's name is for a key that is used once and dropped. With their
+    /// own key there, they could go on to make nodes that shard 0 neither counts nor audits.
+    pub fn invite_pool(
+        &self,
+        operator: &Credential,
+        pool: &str,
+        generation: u32,
+        time: Duration,
+    ) -> Result<(Invitation, InvitationShare), CredentialError> {
+        let sponsor = Identity { may_sponsor: true, ..self.verify(operator)?.identity };
+        self.issue_for(&sponsor)?.sponsor_pool(pool, generation, time)
+    }
 }
 
 impl Credential {
-    /// Has this operator invite nodes to join `pool`, in its `generation`, within `time`.
-    pub fn invite_pool(
+    fn sponsor_pool(
         &self,
         pool: &str,
         generation: u32,
@@ -101,7 +123,7 @@ impl InvitationShare {
         prefix: &str,
         application: &PoolApplication,
     ) -> Result<String, CredentialError> {
-        let name = format!("{prefix}{:012x}", application.serial());
+        let name = application.name_in(prefix);
         let identity = Identity::of(Peer { name, role: Role::Node });
         let node = Certified { identity, key: application.public_key };
         self.sign(application.secret, &node.identity, &node)
@@ -125,14 +147,15 @@ impl InvitationShare {
 pub(super) fn sponsored_identity(chain: &[CertificateDer; 3]) -> Option<Identity> {
     let [own, pool, sponsor] = chain.each_ref().map(Identity::of_certificate);
     let (own, pool, sponsor) = (own?, pool?, sponsor?);
-    // An endorsed certificate must never be kept, and this one would be on every node of the pool.
+    // This keeps the promise that an operator cannot act as a node.
     let is_allowed = sponsor.holder.role == Role::Operator
-        && !sponsor.is_endorsed
+        && sponsor.may_sponsor
         && matches!(own.holder.role, Role::Node | Role::Invitee)
         && pool_prefix(pool_of(&own.holder.name)?) == pool.holder.name;
     is_allowed.then(|| Identity {
         expires_s: own.expires_s.min(pool.expires_s).min(sponsor.expires_s),
         is_endorsed: false,
+        may_sponsor: false,
         sponsors: vec![
             (Principal::Node(pool.holder.name), pool.generation),
             (Principal::Person(sponsor.holder.name), sponsor.generation),
@@ -164,7 +187,7 @@ mod tests {
     fn a_pools_key_makes_only_that_pools_nodes_and_none_that_outlasts_its_operator() {
         let authority = Authority::generate().unwrap();
         let ada = authority.issue("ada", Role::Operator).unwrap();
-        let pool = ada.invite_pool("spot", 0, HOUR).unwrap();
+        let pool = authority.invite_pool(&ada, "spot", 0, HOUR).unwrap();
         let node = signed(&authority, &pool, ("spot+1", Role::Node)).unwrap();
         assert!(node.expires_s == ada.identity().expires_s && !node.is_endorsed);
         for who in [("n0", Role::Node), ("night+1", Role::Node), ("spot+1", Role::Operator)] {
@@ -180,9 +203,22 @@ mod tests {
     }
 
     #[test]
+    fn an_operators_own_key_certifies_no_pool() {
+        let authority = Authority::generate().unwrap();
+        let ada = authority.issue("ada", Role::Operator).unwrap();
+        for own in [authority.endorse(&ada).unwrap(), ada] {
+            assert!(matches!(
+                own.sponsor_pool("spot", 0, HOUR),
+                Err(CredentialError::PoolNotAllowed)
+            ));
+        }
+    }
+
+    #[test]
     fn a_pool_needs_an_operator_of_the_same_cluster_and_both_shares() {
         let [authority, other] = [(); 2].map(|()| Authority::generate().unwrap());
-        let invite = |by: &Authority, role| by.issue("ada", role)?.invite_pool("spot", 0, HOUR);
+        let invite =
+            |by: &Authority, role| by.invite_pool(&by.issue("ada", role)?, "spot", 0, HOUR);
         assert!(invite(&authority, Role::User).is_err() && invite(&authority, Role::Node).is_err());
         let foreign = invite(&other, Role::Operator).unwrap();
         assert_eq!(signed(&authority, &foreign, ("spot+1", Role::Node)), None);

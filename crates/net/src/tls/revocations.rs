@@ -128,7 +128,8 @@ impl Revocations {
         state.opened += 1;
         let (number, close_signal) = (state.opened, Arc::<CloseSignal>::default());
         state.open.insert(number, (vouchers, close_signal.clone()));
-        Ok(RevocationGuard { revocations: self.clone(), number, close_signal })
+        let in_pool = (!who.sponsors.is_empty()).then(|| who.clone());
+        Ok(RevocationGuard { revocations: self.clone(), number, close_signal, in_pool })
     }
 }
 
@@ -137,10 +138,12 @@ pub(super) struct RevocationGuard {
     revocations: Revocations,
     number: u64,
     close_signal: Arc<CloseSignal>,
+    /// The far end, if it is a pool's. Unlike other nodes, it is never renewed, so its expiry is final.
+    in_pool: Option<Identity>,
 }
 
 impl RevocationGuard {
-    /// Makes `pipe` break once its far end is revoked.
+    /// Makes `pipe` break once its far end is revoked, or is a pool's and has expired.
     pub(super) fn guard(self, pipe: impl Pipe) -> Box<dyn Pipe> {
         Box::new(Guarded { pipe, revocation_guard: self })
     }
@@ -159,7 +162,9 @@ struct Guarded<P> {
 
 impl<P: Pipe> Guarded<P> {
     fn unless_revoked(&mut self) -> io::Result<Pin<&mut P>> {
-        match self.revocation_guard.close_signal.is_revoked.load(Ordering::Acquire) {
+        let RevocationGuard { close_signal, in_pool, .. } = &self.revocation_guard;
+        let has_expired = in_pool.as_ref().is_some_and(|it| it.time_left().is_zero());
+        match has_expired || close_signal.is_revoked.load(Ordering::Acquire) {
             true => Err(io::ErrorKind::ConnectionAborted.into()),
             false => Ok(Pin::new(&mut self.pipe)),
         }

@@ -144,7 +144,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     serve_self(&mut router, &config, info.clone(), leaders.clone());
     let revocations =
         RevocationList::follow(credential.revocations().clone(), &config.dir, worker.revoked());
-    revocations.serve(&mut router, leaders.clone(), worker.clone());
+    revocations.serve(&mut router, leaders.clone(), worker.clone(), config.transient);
     gate::install(&mut router, config.name.clone(), revocations.clone(), worker.clone());
     let problems = network.problems().clone();
     credentials::serve(&mut router, credential.clone(), config.credential.clone(), problems);

@@ -1,7 +1,10 @@
 //! Keeps a node's list of the revoked up to date, and knows when it may not be.
 //!
 //! A node that was dead or stood still may have missed a revocation. So a node that has started or
-//! woken doubts its list, until it has had that of shard 0, or of a node that has no doubt.
+//! woken doubts its list, until it has had that of shard 0, or of a node that vouches for its own.
+//!
+//! `revoke` asks only the nodes on shard 0's roster, so any other can miss a revocation merely by being
+//! cut off. A node that may not be on that roster therefore vouches for nothing.
 
 use std::{
     fs,
@@ -46,8 +49,8 @@ pub(crate) struct RevocationList {
 /// Whether the node may have missed a revocation.
 struct Doubt {
     awake_at: Duration,
-    /// How often the process has stood still. A list that was asked for before a pause settles
-    /// nothing after it.
+    /// How often the process has stood still, or been out of `revoke`'s reach. A list that was asked
+    /// for before a pause settles nothing after it.
     pauses: u64,
     is_sure: bool,
 }
@@ -56,10 +59,14 @@ impl Doubt {
     /// Every use goes through here, since after a pause a call may be read before any timer fires.
     fn at(&mut self, now: Duration) -> &mut Self {
         if now.saturating_sub(self.awake_at) >= DOUBT_AFTER_PAUSE {
-            (self.pauses, self.is_sure) = (self.pauses + 1, false);
+            self.raise();
         }
         self.awake_at = now;
         self
+    }
+
+    fn raise(&mut self) {
+        (self.pauses, self.is_sure) = (self.pauses + 1, false);
     }
 
     fn settle(&mut self, pauses: u64) {
@@ -115,8 +122,17 @@ impl RevocationList {
     }
 
     /// Answers questions about the list, and starts to ask others about theirs.
-    pub(super) fn serve(&self, router: &mut Router, leaders: Leaders, worker: Worker) {
-        tokio::spawn(self.clone().resolve_doubts(leaders.clone(), worker.clone()));
+    pub(super) fn serve(
+        &self,
+        router: &mut Router,
+        leaders: Leaders,
+        worker: Worker,
+        is_transient: bool,
+    ) {
+        tokio::spawn(self.clone().resolve_doubts(leaders.clone(), worker.clone(), is_transient));
+        let own = worker.clone();
+        // A node that has been removed is revoked in every shard, so it has no lease.
+        let may_vouch = move || stays_on_roster(&own, is_transient) && own.is_in_touch();
         let (heard, has_lease) = (worker.revoked(), move || worker.is_in_touch());
         tokio::spawn(self.clone().admit_users_without_session(leaders, heard, has_lease));
         let this = self.clone();
@@ -125,7 +141,7 @@ impl RevocationList {
         });
         let this = self.clone();
         router.on_call(move |_, CompareRevoked { digest }| {
-            let (is_sure, known) = (this.is_sure(), this.known.borrow());
+            let (is_sure, known) = (may_vouch() && this.is_sure(), this.known.borrow());
             let revoked = if known.1 == digest { Revoked::new() } else { known.0.clone() };
             std::future::ready(PeersRevoked { revoked, is_sure })
         });
@@ -159,7 +175,7 @@ impl RevocationList {
     }
 
     /// Notices pauses, and asks around whenever the node has a doubt or no lease. It never returns.
-    async fn resolve_doubts(self, leaders: Leaders, worker: Worker) {
+    async fn resolve_doubts(self, leaders: Leaders, worker: Worker, is_transient: bool) {
         let peers = || [leaders.contacts(), &leaders.acquaintances()].concat();
         let (mut turn, mut asked_at) = (usize::from(rand::random::<u16>()), Instant::now());
         sleep(ASK_PEERS_AFTER).await;
@@ -172,6 +188,9 @@ impl RevocationList {
                     self.ask_peer(&leaders, &peers(), turn).await;
                 }
                 sleep(LOOK_AT_CLOCK_EVERY).await;
+                if !worker.is_in_touch() && !stays_on_roster(&worker, is_transient) {
+                    self.with_doubt(Doubt::raise);
+                }
                 continue;
             }
             let ask_peers = async {
@@ -190,8 +209,8 @@ impl RevocationList {
         }
     }
 
-    /// Takes the list of the peer whose turn it is, and returns whether that peer is sure of it. Even
-    /// one that is not may know of a revoked node, which nothing else would keep out.
+    /// Takes the list of the peer whose turn it is, and returns whether that peer vouches for it. Even
+    /// one that does not may know of a revoked node, which nothing else would keep out.
     async fn ask_peer(&self, leaders: &Leaders, peers: &[SocketAddr], turn: usize) -> bool {
         let Some(&peer) = peers.get(turn % peers.len().max(1)) else { return false };
         let compare = CompareRevoked { digest: self.known.borrow().1 };
@@ -215,6 +234,12 @@ impl RevocationList {
             sleep(LOOK_AT_CLOCK_EVERY).await;
         }
     }
+}
+
+/// Whether shard 0 lists this node until an operator removes it. It forgets a transient one by itself,
+/// and may never have heard of one that has had no session with it.
+fn stays_on_roster(worker: &Worker, is_transient: bool) -> bool {
+    !is_transient && worker.revoked().borrow().is_complete
 }
 
 /// Releases whose hashes differ only send each other lists that they need not.

@@ -1,7 +1,8 @@
 //! A shard's part of the audit log. It is replicated, and bounded by dropping its oldest records.
 
 use imbl::Vector;
-use kiln_protocol::audit::{AuditEvent, AuditPage, AuditRecord, Category};
+use kiln_net::pool_of;
+use kiln_protocol::audit::{AuditAction, AuditEvent, AuditPage, AuditRecord, Category};
 use serde::{Deserialize, Serialize};
 
 /// For each category. A record takes under 500 bytes, and typically 150.
@@ -12,20 +13,30 @@ const PAGE_RECORDS: usize = if cfg!(test) { 7 } else { 1_000 };
 const RETRY_WINDOW_US: u64 = 60_000_000;
 /// A web page reads a job every second, so one record stands for all accesses in this time.
 const ACCESS_WINDOW_US: u64 = 3_600_000_000;
+/// Before this format, a pool's joins count as administration.
+const JOINS_APART_SINCE_FORMAT: u32 = 11;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct AuditLog {
     /// One for each category, oldest first.
     records: [Vector<AuditRecord>; 3],
     appended: u64,
+    /// The joins of pools' nodes, which are so many that they would push out any category's records.
+    #[serde(default)]
+    joins: Vector<AuditRecord>,
 }
 
 impl AuditLog {
-    pub(crate) fn append(&mut self, event: AuditEvent, unix_us: u64) {
+    pub(crate) fn append(&mut self, event: AuditEvent, unix_us: u64, format: u32) {
         if self.has_recent_record(&event, unix_us) {
             return;
         }
-        let records = &mut self.records[event.action.category() as usize];
+        let is_join =
+            event.action == AuditAction::RedeemInvitation && pool_of(&event.actor).is_some();
+        let records = match is_join && format >= JOINS_APART_SINCE_FORMAT {
+            true => &mut self.joins,
+            false => &mut self.records[event.action.category() as usize],
+        };
         records.push_back(AuditRecord { sequence: self.appended, unix_us, event });
         self.appended += 1;
         if records.len() > MAX_RECORDS {
@@ -51,14 +62,15 @@ impl AuditLog {
     }
 
     pub(crate) fn page(&self, before: u64) -> AuditPage {
-        let newest_first = self.records.iter().flat_map(|records| {
+        let shares = self.records.iter().chain([&self.joins]);
+        let newest_first = shares.clone().flat_map(|records| {
             let found = records.binary_search_by_key(&before, |record| record.sequence);
             let end = found.unwrap_or_else(|end| end);
             (0..end).rev().take(PAGE_RECORDS).map(move |index| &records[index])
         });
         let mut records = Vec::from_iter(newest_first);
         records.sort_by_key(|record| std::cmp::Reverse(record.sequence));
-        let kept: usize = self.records.iter().map(Vector::len).sum();
+        let kept: usize = shares.map(Vector::len).sum();
         AuditPage {
             records: records.into_iter().take(PAGE_RECORDS).cloned().collect(),
             dropped: self.appended - kept as u64,
@@ -68,7 +80,7 @@ impl AuditLog {
 
 #[cfg(test)]
 mod tests {
-    use kiln_protocol::audit::AuditAction;
+    use kiln_upgrade::FORMAT_VERSION;
 
     use super::*;
 
@@ -85,7 +97,11 @@ mod tests {
     fn a_retry_is_recorded_once_but_a_change_back_is_recorded() {
         let mut log = AuditLog::default();
         for (quota, unix_us) in [(1, 0), (1, 1), (2, 2), (1, 3), (1, 3 + RETRY_WINDOW_US)] {
-            log.append(AuditEvent::new("boss", AuditAction::SetQuota, "ada", quota), unix_us);
+            log.append(
+                AuditEvent::new("boss", AuditAction::SetQuota, "ada", quota),
+                unix_us,
+                FORMAT_VERSION,
+            );
         }
         assert_eq!(details(&log), ["1", "1", "2", "1"]);
     }
@@ -101,20 +117,32 @@ mod tests {
             ("boss", "ada", ACCESS_WINDOW_US),
         ];
         for (job, (actor, owner, unix_us)) in reads.into_iter().enumerate() {
-            log.append(AuditEvent::new(actor, AuditAction::ReadJobs, owner, job), unix_us);
+            log.append(
+                AuditEvent::new(actor, AuditAction::ReadJobs, owner, job),
+                unix_us,
+                FORMAT_VERSION,
+            );
         }
         assert_eq!(details(&log), ["4", "3", "1", "0"]);
     }
 
     #[test]
     fn a_flood_in_one_category_drops_only_that_category_s_oldest_records() {
-        let mut log = AuditLog::default();
-        log.append(AuditEvent::new("boss", AuditAction::Revoke, "eve", "kept"), 0);
-        for job in 0..3 * MAX_RECORDS {
-            log.append(AuditEvent::new("boss", AuditAction::CancelJob, "ada", job), 0);
+        for (actor, action) in
+            [("boss", AuditAction::CancelJob), ("spot+", AuditAction::RedeemInvitation)]
+        {
+            let mut log = AuditLog::default();
+            log.append(
+                AuditEvent::new("boss", AuditAction::Revoke, "eve", "kept"),
+                0,
+                FORMAT_VERSION,
+            );
+            for job in 0..3 * MAX_RECORDS {
+                log.append(AuditEvent::new(actor, action, "ada", job), 0, FORMAT_VERSION);
+            }
+            let newest = (2 * MAX_RECORDS..3 * MAX_RECORDS).rev().map(|job| job.to_string());
+            assert_eq!(details(&log), Vec::from_iter(newest.chain(["kept".into()])));
+            assert_eq!(log.page(0).dropped, 2 * MAX_RECORDS as u64);
         }
-        let newest = (2 * MAX_RECORDS..3 * MAX_RECORDS).rev().map(|job| job.to_string());
-        assert_eq!(details(&log), Vec::from_iter(newest.chain(["kept".into()])));
-        assert_eq!(log.page(0).dropped, 2 * MAX_RECORDS as u64);
     }
 }

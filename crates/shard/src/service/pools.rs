@@ -55,7 +55,7 @@ async fn set(inbox: Inbox, peer: Arc<Peer>, call: SetPool) -> Result<SetPoolRepl
 }
 
 /// Only a token's pass has a pool's prefix for its name, and it stops opening connections when the
-/// token expires. Joins are not audited, since they would push all else out of that log.
+/// token expires.
 async fn join(
     inbox: Inbox,
     peer: Arc<Peer>,
@@ -66,8 +66,10 @@ async fn join(
         move |_: &Leader, state: &ShardState| state.registry.pool_share_for(&prefix, id, serial);
     let mut share = inbox.ask_confirmed(look.clone()).await?;
     if share == Ok(None) {
-        let command = Box::new(RegistryCommand::JoinPool { prefix: peer.name.clone(), id, serial });
-        inbox.call(|reply| LeaderCall::WriteRegistry { command, event: None, reply }).await?;
+        let node = application.name_in(&peer.name);
+        let event = AuditEvent::new(&peer.name, AuditAction::RedeemInvitation, &node, "");
+        commit(&inbox, RegistryCommand::JoinPool { prefix: peer.name.clone(), id, serial }, event)
+            .await?;
         share = inbox.ask(look).await?;
     }
     Ok(share.and_then(|share| {

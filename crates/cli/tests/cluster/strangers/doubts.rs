@@ -3,7 +3,7 @@
 use std::{fs, time::Duration};
 
 use kiln_net::{CredentialError, Identity, Lane, NetError, Runtimes, Tls};
-use kiln_protocol::trust::{DOUBT_AFTER_PAUSE, ListMethods, Renew};
+use kiln_protocol::trust::{CompareRevoked, DOUBT_AFTER_PAUSE, ListMethods, Renew};
 use kiln_types::{NodeId, ShardId};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::time::{sleep, timeout};
@@ -149,6 +149,30 @@ async fn a_node_that_wakes_with_shard_zero_away_takes_the_word_of_one_that_staye
     sleep(DOUBT_AFTER_PAUSE).await;
     signal(&cluster, &one[..1], Signal::CONT);
     until_doubt_is(false, &bob, address(&cluster, &one[0]), "job.list").await;
+}
+
+#[tokio::test]
+async fn a_node_that_may_have_been_removed_or_forgotten_vouches_for_no_list() {
+    let cluster = Cluster::start_with("--nodes 4 --transient 1 --slots 1");
+    let ada = add_user(&cluster, "ada --operator").credential;
+    let [steady, transient] = ["n0", "n3"].map(|name| address(&cluster, name));
+    let network = Tls::network(&credential_of(&cluster, "n1"), Runtimes::current());
+    let vouches = async |to| network.call(to, &CompareRevoked { digest: 0 }).await.unwrap().is_sure;
+    let until_it_vouches = async {
+        while !vouches(steady).await {
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    timeout(raw::DEADLINE, until_it_vouches).await.unwrap();
+    until_doubt_is(false, &ada, transient, "trust.methods").await;
+    assert!(!vouches(transient).await);
+
+    cluster.kill("n1");
+    cluster.kill("n2");
+    // It refuses this once its leases have ended.
+    until_doubt_is(true, &ada, steady, "consensus.force_recover").await;
+    assert!(!vouches(steady).await);
+    until_doubt_is(true, &ada, transient, "trust.methods").await;
 }
 
 /// Consensus keeps its requests' types to itself, so these are tuples that encode as they do.
