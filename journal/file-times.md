@@ -1,5 +1,7 @@
 # Files' times
 
+Today's rule is in [the last section](#turning-the-default-round). The detectors before it were all given up.
+
 ## The problem
 
 Every file was dated 2000-01-01. Clang checks a precompiled header or a cached module by its inputs' sizes and whole seconds, so after `LIVES = 3` became
@@ -118,3 +120,22 @@ A Rust task's could, if it asks for a time and gives the same result under both 
 At f1f9ceeb, `spells_a_comparison` was tried with eleven command lines, each on six pairs of files. `-nt` was always right, but the list of words was too short.
 `cmp -s a b || cp -u a b; cat b` printed the old file three times, and `find -cmin`, `-ctime`, `-newerct` and `tar -N` never found the new one.
 15b0a1e1 adds those and their relatives. A comparison inside a script's file is still not seen.
+
+## Turning the default round
+
+**The problem.** Independent testing of de893528 fooled the detectors in five ways, each with exit code 0: reading all that is compared, comparing with the clock, an empty stamp, a compiler's name as an argument, and a script called `cc`.
+Each earlier repair had added one more sign to look for. The section above already shows that no set of signs can be complete.
+
+| Option | Verdict |
+|---|---|
+| Note opens as well as reads | It mends only the empty stamp. |
+| Real times, observed only when `stat` is called | `cat`, Python and Rust's `fs::read` call it on all that they open. The mount has `default_permissions`, so the kernel asks for a folder's attributes just to enter it. |
+| Real times for all but compilers | Right. But CMake's archives and GN's stamps have `rm`, `touch` and `cmake -E` in their lines, and each would end a job. |
+| **Real times for all but compilers and a few plain tools, found by reading the line as a shell does** | Chosen, and the only one built (`crates/command/src/known.rs`). An omission costs reuse, and never a right answer. |
+| Let a job date its own steps' files, so that such a step need not wait for the next job | Those times would again be made up, and would differ from the ones that the files get on the disk. |
+
+A name is not enough, so the client also checks that each program is an ELF file. `kiln ninja` cannot look into an image that is given by its handle, and trusts the names there.
+
+`kiln exec` runs a program once, where it took up to four runs. One thing that worked is lost: a script that uses a header which a named compiler precompiled is now refused by clang, until it is given `--times content`.
+
+A compiler still sees a made-up time in `__TIMESTAMP__`. An image's folders and symlinks have no real times, and a downloaded image keeps the table that it came with.

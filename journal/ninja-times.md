@@ -1,5 +1,7 @@
 # Steps that compare files' times
 
+The detectors below have given way to [a list of known programs](file-times.md#turning-the-default-round).
+
 **The problem.** Times on the cluster derive from bytes, so `test side -nt source || cp source side` kept the old copy after about half of 40 edits.
 A command that began with `make` ran locally, which helped neither a script that calls it nor a build under `--image`.
 

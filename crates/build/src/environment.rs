@@ -4,6 +4,8 @@
 
 use std::{collections::BTreeMap, env, fs, os::unix::fs::MetadataExt};
 
+use kiln_format::times::LIST_TIMES;
+
 use crate::{
     error::{Error, Result},
     paths::{self, Resolver},
@@ -23,18 +25,20 @@ const PASSED_ON: [&str; 11] = [
     "PYTHONPATH",
     "SOURCE_DATE_EPOCH",
 ];
-/// Caches that steps filled would be of no use afterwards.
+/// Caches that compiles filled would be of no use afterwards.
 const FIXED: [(&str, &str); 6] = [
     ("CCACHE_DISABLE", "1"),
     ("HOME", STEP_HOME),
     ("LANG", "C.UTF-8"),
     ("PYTHONDONTWRITEBYTECODE", "1"),
     ("TMPDIR", SCRATCH),
-    ("XDG_CACHE_HOME", SCRATCH),
+    (CACHE_HOME, SCRATCH),
 ];
 
 /// What a step looks for in this folder, it would have looked for in its user's home.
 pub const STEP_HOME: &str = "/.kiln-home";
+/// Likewise for its user's `$XDG_CACHE_HOME`, which need not be `~/.cache`.
+pub const STEP_CACHE: &str = "/.kiln-cache";
 /// The sandbox observes nothing here, so the random names of temporary files are in no result.
 pub const SCRATCH: &str = "/dev/shm";
 /// An empty folder at the front of `PATH`. What a step looks for there, it looked for in `PATH`.
@@ -42,6 +46,7 @@ pub const SEARCH_MARKER: &str = "/.kiln-path";
 const USUAL_PATH: [&str; 6] =
     ["/usr/local/sbin", "/usr/local/bin", "/usr/sbin", "/usr/bin", "/sbin", "/bin"];
 
+const CACHE_HOME: &str = "XDG_CACHE_HOME";
 pub const LIBRARY_PATH: &str = "LD_LIBRARY_PATH";
 
 pub type Variables = BTreeMap<String, String>;
@@ -59,6 +64,14 @@ pub fn variables(requested: &[String]) -> Result<Variables> {
         variables.insert(name.into(), value);
     }
     Ok(variables)
+}
+
+/// What one step gets on top of those. Only a compile can do without its user's cache, and without
+/// the times that it leaves on its files.
+pub fn variables_for(is_compile: bool, common: &Variables) -> Vec<(String, String)> {
+    let cache = (common[CACHE_HOME] == SCRATCH).then_some((CACHE_HOME, STEP_CACHE));
+    let own = [(LIST_TIMES, "1")].into_iter().chain(cache).filter(|_| !is_compile);
+    own.map(|(name, value)| (name.into(), value.into())).collect()
 }
 
 /// The folders of this process's `PATH`.

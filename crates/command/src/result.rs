@@ -18,7 +18,7 @@ pub struct CommandResult<B, T = B> {
     /// What it moved out of its mounts: each new path and then the old one, each followed by a NUL.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub moves: Option<B>,
-    /// Whether a client that has the files' real times should run it again with them.
+    /// Whether it may have seen a file's time. A client of format 10 then runs it again with real ones.
     #[serde(default)]
     pub compares_times: bool,
     /// The paths that a native command removed, if there are any, each followed by a NUL.

@@ -76,8 +76,6 @@ pub struct Output {
     pub observed: Option<Object>,
     /// As `CommandResult` in `command/result.rs` describes it.
     pub modes: Option<Object>,
-    /// Likewise.
-    pub compares_times: bool,
 }
 
 /// Gives a job's steps as they end, in the order in which their results are to be applied.

@@ -72,8 +72,6 @@ struct Details {
     removed: Option<Blob>,
     observed: Option<Blob>,
     modes: Option<Blob>,
-    #[serde(default)]
-    compares_times: bool,
 }
 
 impl Watcher {
@@ -245,7 +243,6 @@ async fn join(client: &Client, task: TaskView) -> Result<((String, u64), Exited)
         removed: details.removed.map(object),
         observed: details.observed.map(object),
         modes: details.modes.map(object),
-        compares_times: details.compares_times,
     };
     let blobs =
         [&output.stdout, &output.stderr].into_iter().chain(&output.removed).chain(&output.observed);

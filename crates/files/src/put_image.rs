@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// The endings of files whose times say whether something that was compiled from them, and installed
-/// beside them, is fresh: in Python, Emacs, Guile, Racket, GNAT and GHC. Only those keep their times,
+/// beside them, is fresh: in Python, Emacs, Guile, Racket, GNAT and GHC. A compiler sees only those,
 /// since a time that differs between two machines keeps them from sharing results.
 const DATED_ENDINGS: [&str; 12] = [
     ".py",
@@ -64,20 +64,24 @@ impl LocalFiles {
                     "an image is a folder or a tree's handle; `kiln image import` makes one of an archive",
                 ));
             }
-            let rows = rows_of_times(root, &path)?;
-            let times = (!rows.is_empty())
-                .then(|| (settings.join(image::TIMES), EntryKind::MadeFolder(rows)));
+            let tables =
+                [image::TIMES, image::REAL_TIMES].into_iter().zip(rows_of_times(root, &path)?);
+            let times = tables
+                .filter(|(_, rows)| !rows.is_empty())
+                .map(|(name, rows)| (settings.join(name), EntryKind::MadeFolder(rows)));
             let files = files
                 .iter()
                 .map(|(path, bytes)| (path.clone(), EntryKind::MadeFile(bytes.clone())));
-            root.add(times.into_iter().chain(files).collect(), previous)
+            root.add(times.chain(files).collect(), previous)
         };
         Ok(self.put_amended(root, Detail::Everything, amend, progress).await?.0)
     }
 }
 
-fn rows_of_times(root: &ScannedEntry, path: &Path) -> io::Result<Vec<ScannedEntry>> {
-    let (mut rows, mut unvisited) = (Vec::new(), vec![(PathKey::root(), path.to_owned(), root)]);
+/// Those of the files that have [`DATED_ENDINGS`], and those of all files.
+fn rows_of_times(root: &ScannedEntry, path: &Path) -> io::Result<[Vec<ScannedEntry>; 2]> {
+    let (mut dated, mut all) = (Vec::new(), Vec::new());
+    let mut unvisited = vec![(PathKey::root(), path.to_owned(), root)];
     while let Some((key, path, folder)) = unvisited.pop() {
         for entry in folder.children() {
             let name = entry.name.to_string_lossy();
@@ -87,17 +91,22 @@ fn rows_of_times(root: &ScannedEntry, path: &Path) -> io::Result<Vec<ScannedEntr
                     let (key, path) = place();
                     unvisited.push((key, path, entry));
                 }
-                EntryKind::File { .. } if DATED_ENDINGS.iter().any(|it| name.ends_with(it)) => {
+                EntryKind::File { .. } => {
                     let (key, path) = place();
-                    rows.extend(modified_ns(&path)?.map(|time_ns| row(key, time_ns)));
+                    let row = modified_ns(&path)?.map(|time_ns| row(key, time_ns));
+                    let is_dated = DATED_ENDINGS.iter().any(|it| name.ends_with(it));
+                    dated.extend(row.iter().filter(|_| is_dated).cloned());
+                    all.extend(row);
                 }
                 _ => {}
             }
         }
     }
-    rows.sort_unstable_by(|a, b| a.name.cmp(&b.name));
-    rows.dedup_by(|a, b| a.name == b.name);
-    Ok(rows)
+    Ok([dated, all].map(|mut rows| {
+        rows.sort_unstable_by(|a, b| a.name.cmp(&b.name));
+        rows.dedup_by(|a, b| a.name == b.name);
+        rows
+    }))
 }
 
 /// As [`kiln_format::times::row`].

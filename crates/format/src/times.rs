@@ -6,13 +6,11 @@
 //!    ordinary tree of [`row`]s, so what is looked up in it is observed like anything else.
 //! 2. Otherwise, for a file, [`PathKey::time_of`] its path and its bytes. That changes with each
 //!    edit and is the same in every checkout, as a precompiled header needs. Its order means nothing,
-//!    so a table may ask for a [`Variant`] of it, which shows whether a result depends on that order.
+//!    so a client gives a table to every program that is not known to ignore that order.
 //! 3. Otherwise [`UNDATED_NS`].
 //!
 //! What the program writes is newer than all of those. `journal/file-times.md` says why no rule can
 //! do without the table.
-
-use std::collections::HashMap;
 
 use kiln_types::{Handle, Item, TreeEntry};
 
@@ -56,71 +54,6 @@ impl PathKey {
     }
 }
 
-/// How the times that derive from files' bytes are shown.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Variant {
-    /// As they are.
-    #[default]
-    Plain,
-    /// Earlier, and in the same order.
-    Shifted,
-}
-
-impl Variant {
-    /// The name of the row by which a table asks for one.
-    pub const ROW: &str = "variant";
-
-    /// That row.
-    pub fn row(self) -> TreeEntry {
-        TreeEntry { name: Self::ROW.into(), item: Item::Symlink((self as u8).to_string()) }
-    }
-
-    /// The variant in that row, given its target.
-    pub fn in_row(target: &str) -> Option<Self> {
-        [Self::Plain, Self::Shifted].get(target.parse::<usize>().ok()?).copied()
-    }
-
-    /// What is shown for a result of [`PathKey::time_of`].
-    pub fn of(self, time_ns: u64) -> u64 {
-        match self {
-            Self::Plain => time_ns,
-            // ZIP and FAT count in twos.
-            Self::Shifted => time_ns - 2 * SECOND_NS,
-        }
-    }
-}
-
-/// How a program has used the files whose times derive from their bytes.
-///
-/// A compiler asks for a time in passing, as it reads the file. A program that takes an output for
-/// fresh leaves its source unread.
-#[derive(Default)]
-pub struct TimeUsage(HashMap<PathKey, FileUsage>);
-
-#[derive(Default)]
-struct FileUsage {
-    is_asked: bool,
-    is_read: bool,
-}
-
-impl TimeUsage {
-    /// Notes that it has been shown the file's time.
-    pub fn note_asked(&mut self, file: PathKey) {
-        self.0.entry(file).or_default().is_asked = true;
-    }
-
-    /// Notes that it has read some of the file.
-    pub fn note_read(&mut self, file: PathKey) {
-        self.0.entry(file).or_default().is_read = true;
-    }
-
-    /// Whether its result may depend on the order of those times.
-    pub fn may_have_compared(&self) -> bool {
-        let mut asked = self.0.values().filter(|it| it.is_asked);
-        asked.clone().count() > 1 && asked.any(|it| !it.is_read)
-    }
-}
-
 /// A row of a table of times. It is a symlink, because that needs no object of its own.
 pub fn row(path: PathKey, time_ns: u64) -> TreeEntry {
     TreeEntry { name: path.name(), item: Item::Symlink(time_ns.to_string()) }
@@ -129,29 +62,6 @@ pub fn row(path: PathKey, time_ns: u64) -> TreeEntry {
 /// The time in a [`row`], given its target.
 pub fn time_in_row(target: &str) -> Option<u64> {
     target.parse().ok()
-}
-
-/// Whether a command line asks `test`, `find`, `cp`, `mv` or `tar` to go by times. Such a command may read
-/// every file that it compares, so that watching it would show nothing.
-pub fn spells_a_comparison(line: &str) -> bool {
-    line.split([';', '&', '|', '(', '`', '\n']).any(|command| {
-        let words = || command.split(|it: char| it.is_whitespace() || "\"'".contains(it));
-        // A flag of one letter means this only to some programs.
-        let gives = |program: &str, letter: char| {
-            let after = words().skip_while(|it| it.rsplit('/').next() != Some(program));
-            let mut flags = after.filter_map(|it| it.strip_prefix('-'));
-            flags.any(|it| !it.starts_with('-') && it.contains(letter))
-        };
-        words().any(tests_a_time) || gives("cp", 'u') || gives("mv", 'u') || gives("tar", 'N')
-    })
-}
-
-fn tests_a_time(word: &str) -> bool {
-    const TESTS: [&str; 10] = [
-        "-nt", "-ot", "-mtime", "-mmin", "-ctime", "-cmin", "-atime", "-amin", "-cnewer", "-anewer",
-    ];
-    const BEGINNINGS: [&str; 5] = ["-newer", "--newer", "--keep-newer", "--after-date", "--update"];
-    TESTS.contains(&word) || BEGINNINGS.iter().any(|it| word.starts_with(it))
 }
 
 /// If a native command has this variable, the list of what it looked at ends with a

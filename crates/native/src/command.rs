@@ -46,10 +46,10 @@ pub struct Mount {
     pub object: ObjectId,
     /// A table of times for what is in it, by their paths from the command's root: see
     /// [`kiln_format::times`]. An image needs one, or Python finds all of its `.pyc` files stale.
-    /// A folder's time changes with names that nobody looked at, so its row counts only with
+    /// A folder's time changes with names that nobody looked at, so its row, like a symlink's, counts only with
     /// [`Self::notes_reads`].
     pub times: Option<ObjectId>,
-    /// Whether it counts for [`Output::compares_times`]. Its files' pages are then not shared with
+    /// Whether to note which of its files are read. Its files' pages are then not shared with
     /// other commands.
     pub notes_reads: bool,
 }
@@ -128,7 +128,7 @@ pub struct Output {
     pub recorder: Recorder,
     /// The paths that it looked at, as `docs/tools.md` describes them, if they were asked for.
     pub observed: Option<Bytes>,
-    /// Whether it found several files and left one unread, as a program does that goes by their times.
+    /// Whether it may have gone by the times of files whose reads are noted.
     pub compares_times: bool,
     /// What it used.
     pub usage: Usage,

@@ -298,7 +298,11 @@ impl<'a> Run<'a> {
             let changes = upper.map(|it| Changes::read(it, &found, room_bytes)).transpose();
             let dated = changes.iter().flatten().next().map_or(&[][..], |it| &it.dated);
             let observed = lists_observed.then(|| found.observed(dated, room_bytes)).transpose();
-            (changes.and_then(|it| Ok((it, observed?))), found.compares_times(), found.recorder)
+            (
+                changes.and_then(|it| Ok((it, observed?))),
+                found.may_have_seen_times(),
+                found.recorder,
+            )
         };
         let (left, compares_times, recorder) =
             spawn_blocking(read).await.map_err(io::Error::from)?;

@@ -102,6 +102,11 @@ pub trait WasiHost: Send {
     /// Reads a clock. Called only if the process was given real clocks.
     fn now(&mut self, clock: ClockKind) -> Duration;
 
+    /// Reads the wall clock to date a change. The guest may never ask for that date.
+    fn date_of_change(&mut self) -> Duration {
+        self.now(ClockKind::Wall)
+    }
+
     /// Waits. Called only if the process was given real clocks.
     fn sleep(&mut self, duration: Duration) -> impl Future<Output = Result<(), Halt>> + Send;
 }

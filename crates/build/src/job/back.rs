@@ -1,6 +1,6 @@
 //! Sends a step back to this machine if its view lacked something that exists here.
 
-use std::{collections::BTreeSet, fs, path::Path};
+use std::{collections::BTreeSet, env, fs, path::Path};
 
 use ahash::AHashSet;
 use kiln_driver::Finished;
@@ -16,9 +16,9 @@ use crate::{
     shown::{Miss, Withheld, named_files, paths_in_script, script_ending},
 };
 
-/// Every build checks what a step missed, so only this many files and folders of it are followed.
-const MAX_FOLLOWED: usize = 1000;
-const MAX_FOLLOWED_BYTES: u64 = 256 << 20;
+/// Every build checks what a step missed, so a step that missed a larger folder runs every time instead.
+const MAX_FOLLOWED: usize = 20_000;
+const MAX_FOLLOWED_BYTES: u64 = 1 << 30;
 /// A listing can lack thousands of names.
 const MAX_WARNINGS: usize = 5;
 
@@ -91,15 +91,24 @@ impl Job<'_, '_> {
         for (place, change) in &fetched.changes {
             seen.misses.extend(shown.blanks_changed(place, matches!(change, Change::Removed)));
         }
-        seen.misses = shown.sharpen(std::mem::take(&mut seen.misses), words());
-        let uses_scratch = || paths::words(&step.command.line).any(|it| shown.is_scratch(it));
+        let has_removed = fetched.changes.iter().any(|it| matches!(it.1, Change::Removed));
+        seen.misses =
+            shown.sharpen(std::mem::take(&mut seen.misses), words(), self.build.is_compile(step));
+        // What a step leaves in its scratch folder is lost, and it may mean that for a later one.
+        let is_in_scratch = |word: &str| {
+            shown.is_scratch(word)
+                || ["$TMPDIR", "${TMPDIR"].iter().any(|it| word.contains(it))
+                    && (has_removed || env::var_os("TMPDIR").is_some())
+        };
+        let uses_scratch = || paths::words(&step.command.line).any(is_in_scratch);
         if !is_unfit && seen.misses.is_empty() && fetched.elsewhere.is_none() && !uses_scratch() {
             return false;
         }
         let (repositories, unsent): (Vec<_>, Vec<_>) =
             seen.misses.iter().partition(|it| it.why == Some(Withheld::Repository));
         let named = named_files(words(), &shown.build_folder);
-        let mut guessed = Vec::from_iter(named.iter().cloned().chain(all_within(&unsent)));
+        let mut guessed = Vec::from_iter(named.iter().cloned());
+        let too_large = follow(&unsent, &mut guessed).err();
         if has_failed {
             guessed.extend(named.iter().flat_map(|it| used_by_script(it, &shown.build_folder)));
         }
@@ -125,10 +134,26 @@ impl Job<'_, '_> {
         if returned.reads_secrets || !is_expected {
             self.tell_of_misses(id, &unsent);
         }
+        self.note_unfollowed(id, too_large);
         self.build.doubts_failures |= has_failed;
         self.build.returned.insert(id, returned);
         self.note_preview(id, fetched);
         true
+    }
+
+    fn note_unfollowed(&mut self, id: EdgeId, too_large: Option<&str>) {
+        let build = &mut *self.build;
+        let Some(step) = build.project.step(id) else { return };
+        let unfollowed = &mut build.memory.habits.unfollowed;
+        unfollowed.remove(step.name);
+        let Some(place) = too_large else { return };
+        unfollowed.insert(step.name.into());
+        let text = format!(
+            "{place} is too large to check for changes, so the steps that need it run in every build"
+        );
+        if build.warned.insert(text.clone()) {
+            (build.tell)(Event::Warning(text));
+        }
     }
 
     fn tell_of_misses(&mut self, id: EdgeId, misses: &[&Miss]) {
@@ -166,29 +191,37 @@ fn used_by_script(place: &str, folder: &str) -> BTreeSet<String> {
     used
 }
 
-/// The places that were missed, and all that is in them. It passes over those that hold too much.
-fn all_within(misses: &[&Miss]) -> Vec<String> {
-    let (mut places, mut size_bytes, mut count) = (Vec::new(), 0, 0);
-    let (files, folders): (Vec<_>, Vec<_>) =
-        misses.iter().map(|it| &it.place).partition(|it| !Path::new(it).is_dir());
-    for top in folders {
-        let (mut found, mut unvisited) = (Vec::new(), vec![Resolver::new("/").route(top).end]);
-        while let Some(place) = unvisited.pop() {
-            match fs::symlink_metadata(&place) {
-                Ok(it) if it.is_dir() => {
-                    let entries = fs::read_dir(&place).into_iter().flatten().flatten();
-                    unvisited.extend(entries.filter_map(|it| it.path().to_str().map(String::from)));
-                }
-                other => size_bytes += other.map_or(0, |it| it.len()),
-            }
-            found.push(place);
-            count += 1;
-            if count + unvisited.len() > MAX_FOLLOWED || size_bytes > MAX_FOLLOWED_BYTES {
-                found.clear();
-                break;
-            }
+/// Adds all that was missed to `places`, or gives the first folder that holds too much.
+fn follow<'a>(misses: &[&'a Miss], places: &mut Vec<String>) -> Result<(), &'a str> {
+    for miss in misses {
+        match all_within(&miss.place).filter(|_| places.len() < MAX_FOLLOWED) {
+            Some(found) => places.extend(found),
+            None if miss.is_installation() => places.push(miss.place.clone()),
+            None => return Err(&miss.place),
         }
-        places.append(&mut found);
     }
-    files.into_iter().take(MAX_FOLLOWED).cloned().chain(places).collect()
+    Ok(())
+}
+
+/// A place that was missed, and all that is in it. `None` if that is too much.
+fn all_within(place: &str) -> Option<Vec<String>> {
+    if !Path::new(place).is_dir() {
+        return Some(vec![place.into()]);
+    }
+    let (mut found, mut size_bytes) = (Vec::new(), 0);
+    let mut unvisited = vec![Resolver::new("/").route(place).end];
+    while let Some(place) = unvisited.pop() {
+        match fs::symlink_metadata(&place) {
+            Ok(it) if it.is_dir() => {
+                let entries = fs::read_dir(&place).into_iter().flatten().flatten();
+                unvisited.extend(entries.filter_map(|it| it.path().to_str().map(String::from)));
+            }
+            other => size_bytes += other.map_or(0, |it| it.len()),
+        }
+        found.push(place);
+        if found.len() + unvisited.len() > MAX_FOLLOWED || size_bytes > MAX_FOLLOWED_BYTES {
+            return None;
+        }
+    }
+    Some(found)
 }

@@ -49,7 +49,7 @@ impl Build<'_> {
         let mut files = Vec::from_iter(files.map(|(state, place)| (place, state)));
         let is_inside = |place: &str| is_within(place, &self.project.folder);
         let is_blind = |path| overwrites(&step.command.line, path) && self.known(step).is_some();
-        let restats = step.command.restat && self.may_set_times(step);
+        let restats = step.command.restat && !self.is_compile(step);
         let are_spare = step.files().zip(&files).all(|(path, (place, state))| match state {
             State::Missing => true,
             // A `restat` step must be able to leave its outputs alone.

@@ -3,7 +3,6 @@
 use std::{collections::BTreeSet, fs};
 
 use ahash::{AHashMap, AHashSet};
-use kiln_format::times::LIST_TIMES;
 use kiln_ninja::EdgeId;
 use kiln_steps::{Action, Plan};
 
@@ -120,12 +119,14 @@ impl Build<'_> {
         Action {
             name: outward(step.name),
             args: vec!["/bin/sh".into(), "-c".into(), with_one_stream(&line)],
-            env: Vec::from_iter(self.may_set_times(step).then(|| (LIST_TIMES.into(), "1".into()))),
+            env: environment::variables_for(self.is_compile(step), &self.variables),
             side_outputs: command.depfile.as_deref().map(outward).into_iter().collect(),
             past_outputs: self.past_outputs(step).map(outward).collect(),
             given_files: response.map(|(path, text)| (outward(path), outward(text))).collect(),
             pool: step.edge.pool().map(|it| it as u32),
-            never_reuse: self.options.never_reuses || survey.status(step.id).is_endless,
+            never_reuse: self.options.never_reuses
+                || !self.is_repeatable(step)
+                || survey.status(step.id).is_endless,
             times: self.times_for(step),
             memory_bytes: self.memory.memory_bytes.get(step.name).copied(),
             cost: self.expected_ms(step, logs),

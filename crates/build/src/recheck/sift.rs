@@ -230,7 +230,7 @@ impl Build<'_> {
         Comparison {
             grounds: last.grounds(read),
             has_new_output: differences.iter().any(is_new_output),
-            is_compile: !self.may_set_times(step),
+            is_compile: self.is_compile(step),
             is_repeat: self.fates.contains_key(&step.id),
             last,
             differences,

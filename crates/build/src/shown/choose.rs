@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, fs, path::Path, sync::LazyLock};
 
 use ahash::AHashSet;
+use kiln_command::commands_in;
 
 use super::private::{is_private, is_private_file};
 use crate::{
@@ -51,6 +52,8 @@ pub struct Choice {
     pub folders: BTreeSet<String>,
     /// Files and symlinks outside those, which are sent without their neighbours.
     pub loose: BTreeSet<String>,
+    /// Other folders that a path leaves again by `..`. Steps find them empty.
+    pub passed: BTreeSet<String>,
     /// What `--dir` names.
     pub requested: BTreeSet<String>,
     /// All that the build file names in the project.
@@ -66,6 +69,8 @@ struct Chooser<'a> {
     choice: Choice,
     /// The ways through symlinks to all that is named.
     detours: Vec<paths::Route>,
+    /// Each folder that a path leaves by `..`, with where that path ends.
+    turns: BTreeSet<(String, String)>,
 }
 
 impl Choice {
@@ -73,7 +78,8 @@ impl Choice {
     pub fn make(project: &Project, requested: &[String]) -> Result<Self> {
         let (build, manifest) = (&*project.folder, &project.manifest);
         let (resolver, choice) = (Resolver::new(build), Self::default());
-        let mut chooser = Chooser { build, resolver, choice, detours: Vec::new() };
+        let mut chooser =
+            Chooser { build, resolver, choice, detours: Vec::new(), turns: BTreeSet::new() };
         requested.iter().try_for_each(|it| chooser.add_requested(it))?;
         if is_broad(build) && !chooser.choice.has(build) {
             return Err(Error::Refused(format!(
@@ -91,8 +97,14 @@ impl Choice {
         let inputs = generators.iter().flat_map(|it| it.edge.inputs());
         inputs.for_each(|&it| chooser.add_generator_input(manifest.path(it)));
         generators.iter().for_each(|it| chooser.add_generator(&it.command.line));
-        let words =
-            steps.iter().flat_map(|it| [&*it.command.line, it.response()]).flat_map(path_words);
+        let texts = || steps.iter().flat_map(|it| [&*it.command.line, it.response()]);
+        // A shell's word may be one path with odd characters, or hold several.
+        let whole = texts().filter_map(commands_in).flatten().flat_map(|words| {
+            let searched = path_words(words.iter().map(String::as_str)).filter(|it| it.1);
+            Vec::from_iter(searched.map(|it| it.0.to_owned()))
+        });
+        AHashSet::from_iter(whole).iter().for_each(|it| chooser.add_word((it, true)));
+        let words = texts().flat_map(|it| path_words(paths::words(it)));
         AHashSet::from_iter(words).into_iter().for_each(|it| chooser.add_word(it));
         Ok(chooser.finish())
     }
@@ -111,12 +123,15 @@ impl Choice {
 }
 
 /// The words of a command that could lead out of the build folder, each with whether it is searched.
-fn path_words(text: &str) -> impl Iterator<Item = (&str, bool)> {
+fn path_words<'a>(words: impl Iterator<Item = &'a str>) -> impl Iterator<Item = (&'a str, bool)> {
     let mut last = "";
-    let words = paths::words(text).map(move |word| {
+    let words = words.map(move |word| {
         let follows_flag = SEARCH_FLAGS.contains(&std::mem::replace(&mut last, word));
         let after_flag = SEARCH_FLAGS.iter().find_map(|flag| word.strip_prefix(flag));
-        (after_flag.unwrap_or(word), follows_flag || after_flag.is_some())
+        (
+            after_flag.map_or(word, |it| it.trim_start_matches('=')),
+            follows_flag || after_flag.is_some(),
+        )
     });
     words.filter(|(word, _)| word.starts_with('/') || is_within(word, ".."))
 }
@@ -125,6 +140,9 @@ impl Chooser<'_> {
     fn follow(&mut self, path: &str) -> String {
         let route = self.resolver.route(path);
         self.detours.extend((!route.links.is_empty()).then(|| route.clone()));
+        for (len, _) in path.match_indices("/..").filter(|it| !path[..it.0].ends_with("..")) {
+            self.turns.insert((self.resolver.route(&path[..len]).end, route.end.clone()));
+        }
         route.end
     }
 
@@ -226,7 +244,7 @@ impl Chooser<'_> {
     }
 
     fn finish(self) -> Choice {
-        let Self { build, mut choice, detours, .. } = self;
+        let Self { build, mut choice, detours, turns, .. } = self;
         // A scan leaves out what is private, but not if it begins there.
         let is_open = |place: &String| {
             let is_vouched = |it: &&str| choice.requested.contains(*it) || is_within(build, it);
@@ -247,6 +265,13 @@ impl Chooser<'_> {
             |place: &str| !paths::ancestors(place).skip(1).any(|it| all.contains(it));
         choice.folders.retain(|it| it == build || is_outermost(it));
         choice.loose.retain(|it| is_outermost(it));
+        let is_lacking = |it: &str| {
+            let is_above =
+                [&choice.folders, &choice.loose].iter().any(|all| paths::has_any_within(all, it));
+            !is_above && !choice.has(it) && !is_system(it) && Path::new(it).is_dir()
+        };
+        let turns = turns.into_iter().filter(|(folder, end)| choice.has(end) && is_lacking(folder));
+        choice.passed = turns.map(|it| it.0).collect();
         choice
     }
 }

@@ -20,6 +20,8 @@ pub struct Habits {
     pub derived: BTreeSet<String>,
     /// The steps that ran on this machine for want of something that `--dir` can add.
     pub saw_less: BTreeSet<String>,
+    /// Those that needed more of it than can be checked for changes.
+    pub unfollowed: BTreeSet<String>,
     /// What `--dir` named then.
     dirs: Vec<String>,
     /// What the last census found to be private or ignored, in the project or beside it.
@@ -35,9 +37,13 @@ pub struct Habits {
 }
 
 impl Build<'_> {
-    /// Makes the steps that saw less than is here stale, if they may now be shown more.
+    /// Makes the steps that saw less than is here stale, if they may now be shown more, or if nothing
+    /// follows what they missed.
     pub(crate) fn note_dirs(&mut self) {
         let habits = &mut self.memory.habits;
+        for name in &habits.unfollowed {
+            self.memory.steps.get_mut(name).into_iter().for_each(|it| it.key = [0; 32]);
+        }
         if habits.dirs != self.options.dirs {
             habits.dirs.clone_from(&self.options.dirs);
             habits.census_ns = None;

@@ -34,6 +34,8 @@ pub struct Miss {
     pub place: String,
     pub why: Option<Withheld>,
     kind: Kind,
+    /// For a compile, it is [`Kind::InPassing`].
+    is_compilers: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,13 +52,33 @@ enum Kind {
 pub type Misses = BTreeSet<Miss>;
 
 impl Miss {
+    fn new(place: String, why: Option<Withheld>, kind: Kind) -> Self {
+        Self { place, why, kind, is_compilers: false }
+    }
+
+    /// Whether it is likely to be a tool's installation, and no data.
+    pub fn is_installation(&self) -> bool {
+        self.kind == Kind::Tool || self.why.is_none() && self.place.contains("/.local/lib/")
+    }
+
     /// If it is of a repository, the places that a step which asks that for its version depends on.
     pub fn repository_parts(&self) -> Vec<String> {
+        let parts_of = |folder: String| REPOSITORY_PARTS.map(|it| paths::join(&folder, it));
         match self.why {
             Some(Withheld::Repository) if is_folder(&self.place) => {
-                REPOSITORY_PARTS.map(|it| paths::join(&self.place, it)).into()
+                parts_of(self.place.clone()).into()
             }
-            Some(Withheld::Repository) => vec![self.place.clone()],
+            // A worktree or a submodule has a file that says where its repository is.
+            Some(Withheld::Repository) => {
+                let own = folder_named_in(&self.place, "gitdir: ");
+                let common =
+                    own.as_ref().and_then(|it| folder_named_in(&paths::join(it, "commondir"), ""));
+                own.into_iter()
+                    .chain(common)
+                    .flat_map(parts_of)
+                    .chain([self.place.clone()])
+                    .collect()
+            }
             _ => Vec::new(),
         }
     }
@@ -110,7 +132,7 @@ impl Shown {
         let name = paths::split(path).1;
         let why = self.withheld.read().get(path).copied();
         if why.is_some() {
-            return Some(Miss { place: path.into(), why, kind: Kind::Exact });
+            return Some(Miss::new(path.into(), why, Kind::Exact));
         }
         let place = in_users_home(path).or_else(|| (!self.is_shown(path)).then(|| path.into()))?;
         fs::symlink_metadata(&place).ok()?;
@@ -126,14 +148,15 @@ impl Shown {
         let why = why
             .or((is_private(&place, is_folder) || is_private_file(&place))
                 .then_some(Withheld::Private));
-        Some(Miss { place, why, kind })
+        Some(Miss { place, why, kind, is_compilers: self.is_read_by_compilers(path) })
     }
 
     /// What a step did not see when it listed `folder`, which has these names here.
     pub fn misses_in(&self, folder: &str, names: &[String]) -> Vec<Miss> {
         let is_sent = self.choice.has(folder);
-        // Compilers list these to find other tools.
-        let has_tools = folder == "/opt" || is_within(folder, "/usr");
+        // Programs list these to find their own parts, and compilers list `/opt` too.
+        let has_tools = is_within(folder, "/usr") && self.stand_ins().all(|it| it != folder)
+            || folder == "/opt" && !self.has_own_image;
         let counts = |it: &String| {
             (is_sent || !is_captured(it) && (!has_tools || self.is_beside_project(it)))
                 && self.blank_at(it).is_none()
@@ -141,13 +164,28 @@ impl Shown {
         let paths = names.iter().map(|name| paths::join(folder, name)).filter(counts);
         let misses = paths.filter_map(|it| self.lack_of(&it));
         let misses = misses.filter(|it| it.kind != Kind::InPassing);
-        misses.map(|it| Miss { kind: Kind::Exact, ..it }).collect()
+        misses
+            .map(|it| Miss {
+                kind: Kind::Exact,
+                is_compilers: it.is_compilers || folder == "/opt",
+                ..it
+            })
+            .collect()
     }
 
     /// Replaces each vague miss with the paths below it that are among `words`.
-    pub fn sharpen<'a>(&self, misses: Misses, words: impl Iterator<Item = &'a str>) -> Misses {
+    pub fn sharpen<'a>(
+        &self,
+        misses: Misses,
+        words: impl Iterator<Item = &'a str>,
+        is_compile: bool,
+    ) -> Misses {
+        let misses = misses.into_iter().map(|it| match is_compile && it.is_compilers {
+            true => Miss { kind: Kind::InPassing, ..it },
+            false => it,
+        });
         let (mut sharp, vague): (Misses, Misses) =
-            misses.into_iter().partition(|it| matches!(it.kind, Kind::Exact | Kind::Tool));
+            misses.partition(|it| matches!(it.kind, Kind::Exact | Kind::Tool));
         let mut resolver = Resolver::new(&self.build_folder);
         let is_missed = |place: &str| {
             self.is_scratch(place) || vague.iter().any(|it| is_within(place, &it.place))
@@ -160,7 +198,7 @@ impl Shown {
                 None => continue,
             };
             if is_missed(&place) && Path::new(&place).exists() {
-                sharp.insert(Miss { place, why: None, kind: Kind::Exact });
+                sharp.insert(Miss::new(place, None, Kind::Exact));
             }
         }
         for miss in vague.into_iter().filter(|it| it.kind == Kind::Broad) {
@@ -196,12 +234,12 @@ impl Shown {
             local_libraries().into_iter().map(|it| resolver.place(&paths::join(&it, name)));
         let place = places.find(|it| Path::new(it).exists());
         let place = place.filter(|it| !is_system(it) && !self.choice.has(it))?;
-        Some(Miss { place: paths::parent(&place).into(), why: None, kind: Kind::Tool })
+        Some(Miss::new(paths::parent(&place).into(), None, Kind::Tool))
     }
 
     fn missed_program(&self, name: &str) -> Option<Miss> {
         let place = find_program(name).filter(|it| !is_system(it) && !self.choice.has(it))?;
-        self.has_own_image.then_some(Miss { place, why: None, kind: Kind::Tool })
+        self.has_own_image.then_some(Miss::new(place, None, Kind::Tool))
     }
 }
 
@@ -245,6 +283,12 @@ fn is_personal(place: &str, is_named: bool) -> bool {
         let is_for_tools = name == ".config" || name.starts_with('.') && !is_private(top, true);
         is_named || !is_for_tools || !is_folder(top)
     })
+}
+
+/// The folder whose path follows `label` in a file.
+fn folder_named_in(file: &str, label: &str) -> Option<String> {
+    let text = fs::read_to_string(file).ok()?;
+    Some(Resolver::new(paths::parent(file)).route(text.strip_prefix(label)?.trim_end()).end)
 }
 
 fn is_captured(place: &str) -> bool {

@@ -3,6 +3,8 @@
 //! The sandbox reports a failed lookup only as far as its first missing name. In a stand-in, that
 //! name says what the step wanted. Everybody gets the same ones, so results are still shared.
 
+use std::sync::LazyLock;
+
 use super::{
     Shown,
     choose::{HOME, is_broad},
@@ -10,30 +12,38 @@ use super::{
 };
 use crate::{
     disk::PYTHON_CACHE,
-    environment::{SCRATCH, SEARCH_MARKER, STEP_HOME},
-    paths::{self, has_any_within, is_within},
+    environment::{SCRATCH, SEARCH_MARKER, STEP_CACHE, STEP_HOME},
+    paths::{self, Resolver, has_any_within, is_within},
 };
 
-const IN_ANY_IMAGE: [&str; 2] = [SEARCH_MARKER, "/tmp"];
+const IN_ANY_IMAGE: [&str; 3] = [SEARCH_MARKER, STEP_CACHE, "/tmp"];
 /// Another image may have files of its own in these.
-const IN_A_CAPTURE: [&str; 6] = ["/opt", "/run", "/sys", "/usr/local/etc", "/var/run", "/var/tmp"];
-const IN_HOME: [&str; 3] = [".config", ".local/lib", ".local/share"];
+const IN_A_CAPTURE: [&str; 9] = [
+    "/etc/ssl",
+    "/opt",
+    "/run",
+    "/sys",
+    "/usr/local/etc",
+    "/usr/share/doc",
+    "/var/cache",
+    "/var/run",
+    "/var/tmp",
+];
+const IN_HOME: [&str; 4] = [".cache", ".config", ".local/lib", ".local/share"];
 
-/// Libraries and launchers look at these as they start. They describe the machine, the network or a
-/// cache, none of which a step shares with its user.
-const READ_IN_PASSING: [&str; 30] = [
+/// Libraries and launchers look at these as any program starts. They describe the machine or its
+/// network, neither of which a step shares with its user.
+const READ_IN_PASSING: [&str; 24] = [
     "/dev",
     "/etc/ccache.conf",
     "/etc/crypto-policies",
     "/etc/gcrypt",
     "/etc/gnutls",
     "/etc/localtime",
-    "/etc/lsb-release",
     "/etc/mtab",
     "/etc/pki",
-    "/etc/redhat-release",
     "/etc/selinux",
-    "/etc/ssl",
+    "/etc/ssl/openssl.cnf",
     "/etc/terminfo",
     "/etc/timezone",
     "/etc/xattr.conf",
@@ -44,22 +54,31 @@ const READ_IN_PASSING: [&str; 30] = [
     "/sys/fs",
     "/sys/kernel",
     "/usr/etc",
-    "/usr/lib/ssl",
-    "/usr/share/doc",
     "/usr/tmp",
     "/var/run/nscd",
-    "~/.ccache",
     "~/.config/ccache",
-    "~/.local/state",
     "~/.terminfo",
 ];
+/// Clang tells the distribution by these.
+const READ_BY_COMPILERS: [&str; 2] = ["/etc/lsb-release", "/etc/redhat-release"];
 /// Nothing depends on what tools find or leave in these. Java has the first, by the sandbox's user.
-const CACHES: [&str; 3] = ["/tmp/hsperfdata_kiln", "/var/cache", "~/.cache"];
+const CACHES: [&str; 4] =
+    ["/tmp/hsperfdata_kiln", "/.kiln-cache/ccache", "~/.cache/ccache", "~/.ccache"];
 
-/// The place on this machine that a path in the steps' home folder stands for.
+static CACHE_HOME: LazyLock<Option<String>> = LazyLock::new(|| {
+    Some(Resolver::new("/").route(kiln_client::cache_dir()?.parent()?.to_str()?).end)
+});
+
+/// The place on this machine that a path in the steps' home folder, or in their cache, stands for.
 pub fn in_users_home(path: &str) -> Option<String> {
-    let home = HOME.as_ref().filter(|_| is_within(path, STEP_HOME))?;
-    Some([home.trim_end_matches('/'), &path[STEP_HOME.len()..]].concat())
+    let (there, here) = users_folders().find(|it| is_within(path, it.0))?;
+    Some([here.trim_end_matches('/'), &path[there.len()..]].concat())
+}
+
+/// Each as steps know it, and where it is here.
+fn users_folders() -> impl Iterator<Item = (&'static str, &'static str)> {
+    let folders = [(STEP_HOME, &HOME), (STEP_CACHE, &CACHE_HOME)];
+    folders.into_iter().filter_map(|(there, here)| Some((there, here.as_deref()?)))
 }
 
 fn is_among(path: &str, folders: &[&str]) -> bool {
@@ -74,37 +93,52 @@ impl Shown {
         let fixed = IN_ANY_IMAGE.into_iter().chain(in_capture).filter(|it| !self.choice.has(it));
         let links = self.home_links();
         let in_home = IN_HOME.map(|it| paths::join(STEP_HOME, it)).into_iter();
-        let in_home = in_home.filter(move |it| !links.iter().any(|link| is_within(it, &link.0)));
-        fixed.map(String::from).chain(in_home)
+        let all = fixed.map(String::from).chain(in_home).chain(self.choice.passed.iter().cloned());
+        all.filter(move |it| !links.iter().any(|link| is_within(it, &link.0)))
     }
 
-    /// The symlinks by which `~` leads to what `--dir` names, each with its target.
+    /// The symlinks by which `~` and the cache lead to what `--dir` names, each with its target.
     pub(super) fn home_links(&self) -> Vec<(String, &str)> {
-        let (Some(home), requested) = (HOME.as_deref(), &self.choice.requested) else {
-            return Vec::new();
-        };
-        if paths::ancestors(home).any(|it| requested.contains(it)) {
-            return vec![(STEP_HOME.into(), home)];
-        }
+        let (requested, mut links) = (&self.choice.requested, Vec::new());
         let is_inner = |it: &str| paths::ancestors(it).skip(1).any(|it| requested.contains(it));
-        let outermost = requested.iter().filter(|it| is_within(it, home) && !is_inner(it));
-        let home_bytes = home.trim_end_matches('/').len();
-        outermost.map(|it| ([STEP_HOME, &it[home_bytes..]].concat(), it.as_str())).collect()
+        for (there, here) in users_folders() {
+            if paths::ancestors(here).any(|it| requested.contains(it)) {
+                links.push((there.into(), here));
+                continue;
+            }
+            let outermost = requested.iter().filter(|it| is_within(it, here) && !is_inner(it));
+            let len_bytes = here.trim_end_matches('/').len();
+            links.extend(outermost.map(|it| ([there, &it[len_bytes..]].concat(), it.as_str())));
+        }
+        links
     }
 
     /// Whether a failed lookup of `path` counts only if the step spells it out.
     pub(super) fn is_read_in_passing(&self, path: &str) -> bool {
         let is_images = !self.has_own_image && ["/opt", "/var"].contains(&path);
         is_images
+            || path.starts_with("/usr/share/doc/cmake")
             || self.is_tools_own(path)
             || is_among(path, &READ_IN_PASSING) && !self.is_beside_project(path)
     }
 
-    /// The settings of another image's tools are not those of this machine's.
-    fn is_tools_own(&self, path: &str) -> bool {
+    /// Whether that holds of a compile, but of no other step. The settings of another image's compiler
+    /// are not those of this machine's.
+    pub(super) fn is_read_by_compilers(&self, path: &str) -> bool {
         let is_setting = path.strip_prefix(STEP_HOME).is_some_and(|it| it.starts_with("/."));
-        let is_usually = is_setting && !self.has_own_image || is_among(path, &CACHES);
-        is_usually && !self.is_beside_project(path) || path.contains(PYTHON_CACHE)
+        (is_setting && !self.has_own_image || is_among(path, &READ_BY_COMPILERS))
+            && !self.is_beside_project(path)
+    }
+
+    /// The packages of this machine's Python are not for another image's.
+    fn is_tools_own(&self, path: &str) -> bool {
+        let in_home = path.strip_prefix(STEP_HOME);
+        let is_pythons = in_home.is_some_and(|it| it.starts_with("/.local/lib/python"));
+        is_pythons && !self.has_own_image || self.is_cache(path)
+    }
+
+    fn is_cache(&self, path: &str) -> bool {
+        is_among(path, &CACHES) && !self.is_beside_project(path) || path.contains(PYTHON_CACHE)
     }
 
     /// A project may be kept where there are usually only the system's files, as in `/dev/shm`. What
@@ -132,7 +166,7 @@ impl Shown {
     /// Whether what a step does at `path` would be lost, and missed.
     pub fn is_elsewhere(&self, path: &str) -> bool {
         let leads_to_sent = || has_any_within(&self.choice.folders, path);
-        let is_lost_anyway = self.is_tools_own(path) || self.is_scratch(path);
+        let is_lost_anyway = self.is_cache(path) || self.is_scratch(path);
         !(self.choice.has(path) || is_lost_anyway || leads_to_sent())
     }
 }

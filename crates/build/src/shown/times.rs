@@ -31,9 +31,9 @@ impl Build<'_> {
         self.times_for(step) == Times::Real
     }
 
-    /// Whether it may do more than run a compiler, whose files might as well have one time.
-    pub(crate) fn may_set_times(&self, step: Step) -> bool {
-        !self.is_compile(step)
+    /// Whether an earlier result will do. Any other step may make a key, or print the date.
+    pub(crate) fn is_repeatable(&self, step: Step) -> bool {
+        self.known(step).is_some_and(|it| it.is_repeatable())
     }
 
     /// Whether it does nothing but compile, link or archive.

@@ -11,21 +11,21 @@ use std::{
 
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use kiln_client::{Blob, Client, Error, JobRequest, Joined, Tree, times::Variant};
-use kiln_command::{KeptStreams, Settings, without_quote};
-use kiln_files::{LinkedName, LocalFiles, Original, Originals};
+use kiln_client::{Blob, Client, Error, JobRequest, Joined, Tree};
+use kiln_command::{KeptStreams, Known, Settings, without_quote};
+use kiln_files::{LinkedName, Original, Originals};
 use kiln_format::hard_links::{TABLE, entries};
-use kiln_protocol::SubmitError;
 use kiln_types::{Failure, Handle, MAX_ENTRYPOINT_BYTES, Object, ObjectKind, Outcome, TaskId};
 use serde::Serialize;
 use serde_json::json;
 
 use super::{
     hard_links,
+    root::Root,
     run::until_interrupted,
     stdin::{self, StdinKind, StoredStdin},
-    submit::{JobArgs, submit_job},
-    times::{Shown, Times, TimesChoice, Verdict},
+    submit::JobArgs,
+    times::{self, Times, is_key_in_use},
     write_back::write_back,
 };
 use crate::{
@@ -99,25 +99,26 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
     }
     let client = context.connect().await?;
     args.recover()?;
-    let command = StoredCommand::store(&client, &args, name, env).await?;
+    let command = StoredCommand::store(&client, &mut args, name, env).await?;
 
-    // Standard input may never end, or be meant for the next command, and real times would keep
-    // other checkouts from reusing the result. So the program gets each only once it has shown
-    // that it needs it.
+    // Standard input may never end, or be meant for the next command. So the program gets it only once
+    // it has shown that it needs it.
     let ((mut stdin, mut key_suffix), mut first) =
         (command.first_stdin(&client, &args).await?, None);
-    let words = &args.command[1..];
-    let is_moot = args.times == Times::Auto && command.originals.mounts.is_empty();
-    let mut choice =
-        TimesChoice::new(if is_moot { Times::Content } else { args.times }, &command.name, words);
-    let mut times = table_of_times(&client, &args, choice.shown).await?;
+    let has_real_times = args.image.is_some() || !command.originals.mounts.is_empty();
+    let is_auto = args.times == Times::Auto && has_real_times;
+    let may_retry = is_auto && command.known.as_ref().is_some_and(Known::is_compile);
+    let mut times = None;
+    if args.times == Times::Real || is_auto && command.known.is_none() {
+        times = Some(real_times(&client, &args).await?);
+    }
     let (task, joined, code, output) = loop {
         let withholds = stdin.is_none();
-        let job = command.job(&stdin, &times, choice.is_open);
+        let job = command.job(&stdin, &times);
         let mut job = args.options.clone().apply(job?);
-        job.overrides.cache = Some(job.reuse && args.may_reuse());
+        job.overrides.cache = Some(job.reuse && args.may_reuse(command.known.as_ref()));
         job.key += &key_suffix;
-        let (task, joined) = match run(context, &client, &job).await {
+        let (task, joined) = match run(context, &client, &job, times.as_ref()).await {
             // The key may name this command with its input, as one that was made up for it does.
             Err(error)
                 if withholds
@@ -136,17 +137,14 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
                 stdin = Some(command.store_stdin(&client).await?);
                 key_suffix += "-with-input";
             }
-            Some(code) => {
-                let verdict = choice.judge(code, output.compares_times);
-                let run = (task, joined, code, output);
-                match verdict {
-                    Verdict::Latest => break run,
-                    Verdict::First => break first.unwrap_or(run),
-                    Verdict::Undecided => first = first.or(Some(run)),
-                }
-                times = table_of_times(&client, &args, choice.shown).await?;
-                key_suffix += choice.shown.key_suffix();
+            Some(0) => break (task, joined, 0, output),
+            // GCC's `#pragma once` goes by times, as does a header that was precompiled without Kiln.
+            Some(code) if may_retry && times.is_none() => {
+                first = Some((task, joined, code, output));
+                times = Some(real_times(&client, &args).await?);
+                key_suffix += "-with-times";
             }
+            Some(code) => break first.unwrap_or((task, joined, code, output)),
         }
     };
     if command.settings.stdin_is_file && stdin.is_some() {
@@ -173,12 +171,13 @@ struct StoredCommand {
     settings: Settings<Blob>,
     stdin_kind: StdinKind,
     originals: Originals,
+    known: Option<Known>,
 }
 
 impl StoredCommand {
     async fn store(
         client: &Client,
-        args: &ExecArgs,
+        args: &mut ExecArgs,
         name: String,
         mut env: Vec<String>,
     ) -> Result<Self> {
@@ -194,7 +193,16 @@ impl StoredCommand {
         let mounts = try_join_all(args.dirs.iter().map(|dir| mount(client, dir)));
         let (module, mounts) = tokio::try_join!(module, mounts)?;
         let (mut mounts, linked): (Vec<_>, Vec<_>) = mounts.into_iter().unzip();
+        let known = match args.image {
+            Some(_) => {
+                let root = args.follow_links(client, &module, &mut mounts).await?;
+                root.known(&args.command, &env, &args.cwd()).await?
+            }
+            None => Known::wasi_command(&name, &args.command[1..]),
+        };
         let originals = args.originals(&mounts);
+        let places = mounts.iter().map(|it| from_root(&it.0).unwrap_or_default());
+        let linked = Vec::from_iter(places.zip(linked));
         let table = hard_links::between(&linked);
         if !table.is_empty() {
             let table = client.store().labelled("hard links").put_tree(entries(table)).await?;
@@ -224,6 +232,7 @@ impl StoredCommand {
             settings,
             stdin_kind,
             originals,
+            known,
         })
     }
 
@@ -251,12 +260,7 @@ impl StoredCommand {
     }
 
     /// Arguments that have their defaults are left off the end, since they are in a result's key.
-    fn job(
-        &self,
-        stdin: &Option<StoredStdin>,
-        times: &Option<Tree>,
-        may_add_times: bool,
-    ) -> Result<JobRequest, Error> {
+    fn job(&self, stdin: &Option<StoredStdin>, times: &Option<Tree>) -> Result<JobRequest, Error> {
         let Self { module, name, words, env, mounts, settings, stdin_kind, .. } = self;
         let is_native = module.kind == ObjectKind::Tree;
         // A native program can tell a pipe, a file and /dev/null apart. This flag makes given input a pipe.
@@ -266,7 +270,7 @@ impl StoredCommand {
         let stdin = stdin.map(|it| &it.unread);
         let lists = [&settings.more_args, &settings.more_env];
         if is_native || settings.repeats_luck || lists.iter().any(|it| it.is_some()) {
-            let checks_times = may_add_times && times.is_none();
+            let checks_times = is_native && times.is_some();
             let settings = Settings { checks_times, whole_stdin, ..settings.clone() };
             JobRequest::new(*module, name, &(words, env, stdin, mounts, withholds, times, settings))
         } else if times.is_some() {
@@ -292,9 +296,10 @@ fn print_report(task: TaskId, joined: &Joined, code: u32, output: &CommandResult
 
 impl ExecArgs {
     /// A node sees whether a WASI program reads a clock or draws random bytes, but not whether a native one does.
-    fn may_reuse(&self) -> bool {
-        let known = kiln_command::Known::command(&self.command);
-        self.cache || self.image.is_none() || known.is_some_and(|it| it.is_repeatable())
+    fn may_reuse(&self, known: Option<&Known>) -> bool {
+        self.cache
+            || self.image.is_none()
+            || known.is_some_and(|it| it.is_compile() && it.is_repeatable())
     }
 
     fn cwd(&self) -> String {
@@ -321,6 +326,24 @@ impl ExecArgs {
             }
         }
         Ok(())
+    }
+
+    /// Moves each mount to where the image's symlinks lead its path.
+    async fn follow_links<'a>(
+        &mut self,
+        client: &'a Client,
+        image: &Object,
+        mounts: &mut [(String, Mount)],
+    ) -> Result<Root<'a>> {
+        let objects = mounts.iter_mut().map(|(path, mount)| match mount {
+            Mount::File(blob) => (path, blob.object().clone()),
+            Mount::Folder(tree) => (path, tree.object().clone()),
+        });
+        let root = Root::mount(client, image.clone(), objects.collect()).await?;
+        for (dir, (path, _)) in self.dirs.iter_mut().zip(mounts) {
+            *dir = format!("{}::{path}", source_and_guest_path(dir).0);
+        }
+        Ok(root)
     }
 
     fn name(&self) -> Result<String> {
@@ -400,11 +423,8 @@ fn from_root(guest_path: &str) -> Option<PathBuf> {
     Some(path)
 }
 
-/// Also gives the mount's place, and its files that have several names.
-async fn mount(
-    client: &Client,
-    dir: &str,
-) -> Result<((String, Mount), (PathBuf, Vec<LinkedName>))> {
+/// Also gives the mount's files that have several names.
+async fn mount(client: &Client, dir: &str) -> Result<((String, Mount), Vec<LinkedName>)> {
     let (source, guest_path) = source_and_guest_path(dir);
     let (object, linked) = match source.parse::<Handle>() {
         Ok(handle) => (Object::from(handle), Vec::new()),
@@ -414,7 +434,7 @@ async fn mount(
         ObjectKind::Blob => Mount::File(object.try_into()?),
         ObjectKind::Tree => Mount::Folder(object.try_into()?),
     };
-    Ok(((guest_path.into(), mount), (from_root(guest_path).unwrap_or_default(), linked)))
+    Ok(((guest_path.into(), mount), linked))
 }
 
 /// Returns the object that `source` names: either a handle, or a path, which is uploaded.
@@ -448,28 +468,21 @@ async fn store_if_long(client: &Client, list: &mut Vec<String>) -> Result<Option
     Ok(Some(client.put_bytes(text).await?))
 }
 
-fn is_key_in_use(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Error::Submit(SubmitError::KeyInUse)))
-}
-
-/// Stores the table that has a program see the times that are to be `shown`.
-async fn table_of_times(client: &Client, args: &ExecArgs, shown: Shown) -> Result<Option<Tree>> {
+async fn real_times(client: &Client, args: &ExecArgs) -> Result<Tree> {
     let mount = |(source, guest_path): (&str, &str)| {
         let local = source.parse::<Handle>().is_err().then(|| client.local_path(source.as_ref()));
         Some((from_root(guest_path)?, local))
     };
     let mounts = args.dirs.iter().map(|dir| source_and_guest_path(dir)).filter_map(mount);
-    let store = client.store().labelled("files' times");
-    let table = match shown {
-        Shown::Derived(Variant::Plain) => return Ok(None),
-        Shown::Derived(variant) => store.put_tree(vec![variant.row()]).await,
-        Shown::Real => LocalFiles::new(&store).put_times(mounts.collect()).await,
-    };
-    let table = table.map_err(Error::from).context("cannot store the files' times")?;
-    Ok(Some(table.object.try_into()?))
+    times::store(client, mounts.collect()).await
 }
 
-async fn run(context: &Context, client: &Client, job: &JobRequest) -> Result<(TaskId, Joined)> {
+async fn run(
+    context: &Context,
+    client: &Client,
+    job: &JobRequest,
+    times: Option<&Tree>,
+) -> Result<(TaskId, Joined)> {
     let wait = async |task| {
         let joined = if io::stderr().is_terminal() {
             live::follow_quietly(client, task).await?
@@ -485,7 +498,7 @@ async fn run(context: &Context, client: &Client, job: &JobRequest) -> Result<(Ta
         joined.payload()?;
         Ok(joined)
     };
-    until_interrupted(client, submit_job(client, job), false, |_| (), wait).await
+    until_interrupted(client, times::submit(client, job, times), false, |_| (), wait).await
 }
 
 /// Prints what a program had printed when it exceeded a limit.

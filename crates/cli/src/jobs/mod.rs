@@ -7,6 +7,7 @@ mod hard_links;
 pub mod join;
 mod outputs;
 pub mod rerun;
+mod root;
 pub mod run;
 mod stdin;
 pub mod submit;

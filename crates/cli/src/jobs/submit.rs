@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use kiln_client::{Client, Error, JobRequest, Overrides};
 use kiln_sandbox::MAX_MEMORY_BYTES;
-use kiln_types::{Caps, TaskId};
+use kiln_types::{Caps, JobId, TaskId};
 use serde_json::json;
 
 use super::arguments::CallArgs;
@@ -96,7 +96,11 @@ pub async fn submit(context: &Context, SubmitArgs { call, options }: SubmitArgs)
 }
 
 pub async fn submit_job(client: &Client, job: &JobRequest) -> Result<TaskId> {
-    let submitted = client.submit(job).await;
+    submit_job_as(client, job, client.new_id(job)).await
+}
+
+pub async fn submit_job_as(client: &Client, job: &JobRequest, id: JobId) -> Result<TaskId> {
+    let submitted = client.submit_as(job, id).await;
     if let Err(Error::NoQuorum(_)) = submitted {
         note(format!(
             "the job may have started; to be sure of one job, repeat with `--key {}`",

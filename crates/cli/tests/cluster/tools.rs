@@ -131,6 +131,8 @@ fn a_key_finds_a_job_that_was_given_its_input_from_the_start() {
     assert_eq!(run("first-with-input", "name")["error"]["code"], "key_in_use");
 }
 
+const AS_COMPILER: [&str; 2] = ["--argv0", "clang"];
+
 /// Whether the command was reused, and what it printed.
 fn reused_and_printed(cluster: &Cluster, flags: &[&str], steps: &[&str]) -> (bool, String) {
     let mut running = exec(cluster, &[&["--json"], flags].concat(), steps);
@@ -139,7 +141,7 @@ fn reused_and_printed(cluster: &Cluster, flags: &[&str], steps: &[&str]) -> (boo
 }
 
 #[test]
-fn a_time_follows_a_files_bytes_unless_the_program_compares_it_or_real_times_are_asked_for() {
+fn a_time_follows_a_files_bytes_only_for_a_compiler() {
     let cluster = Cluster::start_with("--nodes 1");
     let write = |name: &str, text, time_s| {
         let file = fs::File::open(cluster.write(&format!("src/{name}"), text)).unwrap();
@@ -149,23 +151,24 @@ fn a_time_follows_a_files_bytes_unless_the_program_compares_it_or_real_times_are
     write("a", "3", 100);
     write("b", "3", 200);
     let compile = ["cat /src/a", "cat /src/b", "time /src/b"];
-    let (_, first) = run(&[], &compile);
+    let (_, first) = run(&AS_COMPILER, &compile);
+    assert!(run(&[], &compile).1.contains("200"));
     assert_eq!(run(&[], &["newer /src/a /src/b"]).1, "false\n");
     write("a", "3", 300);
     assert_eq!(run(&[], &["newer /src/a /src/b"]).1, "true\n");
-    assert_eq!(run(&[], &compile), (true, first.clone()));
+    assert_eq!(run(&AS_COMPILER, &compile), (true, first.clone()));
     write("b", "5", 200);
-    assert_ne!(run(&[], &compile).1.lines().last(), first.lines().last());
+    assert_ne!(run(&AS_COMPILER, &compile).1.lines().last(), first.lines().last());
     let steps = ["time /src/b", "write /src/c x", "newer /src/c /src/a"];
     let (_, real) = run(&["--times", "real"], &steps);
     assert!(real.contains("200") && real.ends_with("true\n"), "{real}");
 }
 
 #[test]
-fn a_program_that_checks_a_record_of_a_time_is_reused_in_another_checkout() {
+fn a_compiler_that_checks_a_record_of_a_time_is_reused_in_another_checkout() {
     let cluster = Cluster::start_with("--nodes 1");
     let files = ["header", "other"].map(|it| cluster.write(&format!("src/{it}"), it));
-    let run = |steps: &[&str]| reused_and_printed(&cluster, &[], steps);
+    let run = |steps: &[&str]| reused_and_printed(&cluster, &AS_COMPILER, steps);
     let (_, made) = run(&["cat /src/header", "time /src/header"]);
     cluster.write("src/record", made.lines().last().unwrap());
     let checks = ["check-time /src/header /src/record", "print fresh"];

@@ -20,7 +20,7 @@ use super::{EntryKind, LocalPath, ScannedEntry};
 use crate::linux::boot_id;
 
 /// The checksum depends on this, so raising the version here makes older files count as damaged.
-const CHECKSUM_CONTEXT: &str = "kiln local index, version 5";
+const CHECKSUM_CONTEXT: &str = "kiln local index, version 6";
 /// An index that has not been used for this long is deleted when another is saved.
 const KEEP_UNUSED: Duration = Duration::from_secs(30 * 24 * 3600);
 /// Anything that takes less work than reading this many bytes gets no index.

@@ -11,7 +11,7 @@
 
 use std::{fs::File, io, os::fd::AsFd};
 
-use rustix::fs::{Stat, fstat};
+use rustix::fs::{Stat, fstat, fstatfs};
 use serde::{Deserialize, Serialize};
 
 use crate::linux::{file_clock, is_on_known_disk, lasting_mount_id, try_read_lease};
@@ -37,11 +37,14 @@ impl Mount {
         Some(Self { device, id: lasting_mount_id(file, device)?, is_installed: false })
     }
 
-    /// That of files which change only by being installed, as those of `/usr` do. They are seldom
-    /// the user's own, and often on an overlay, so no proof can be had that nobody has one mapped for
-    /// writing. That is assumed, and so is that the file system moves their times.
+    /// That of files which change only by being installed, as those of `/usr` do. They are often on an
+    /// overlay, which is assumed to move their times. They are seldom the user's own, and only an
+    /// owner can learn whether a file is open. So others' are flushed instead, after which the next
+    /// write through any mapping moves the times.
     pub fn of_installed(file: impl AsFd) -> Option<Self> {
-        let device = fstat(&file).ok()?.st_dev;
+        // There, a write through a mapping may never move a time.
+        let is_in_memory = fstatfs(&file).ok()?.f_type == libc::TMPFS_MAGIC;
+        let device = fstat(&file).ok().filter(|_| !is_in_memory)?.st_dev;
         Some(Self { device, id: lasting_mount_id(file, device)?, is_installed: true })
     }
 }
@@ -86,11 +89,19 @@ impl Stamp {
         let (changed_ns, is_installed) = (self.times.changed_ns, self.mount.is_installed);
         let tick_ns = if changed_ns % ns(1, 0) == 0 { SLOW_TICK_NS } else { TICK_NS };
         let mount = if is_installed { Mount::of_installed(file) } else { Mount::of(file) };
-        let is_excused = |it: io::Error| is_installed && it.kind() != io::ErrorKind::WouldBlock;
+        let is_excused = |it: io::Error| {
+            is_installed && it.kind() != io::ErrorKind::WouldBlock && is_flushed(file)
+        };
         changed_ns + tick_ns < ns(now.tv_sec, now.tv_nsec)
             && try_read_lease(file).err().is_none_or(is_excused)
             && fstat(file).is_ok_and(|it| Self::of(&it, mount) == Some(*self))
     }
+}
+
+/// A file system that cannot be written, such as SquashFS, refuses to.
+fn is_flushed(file: &File) -> bool {
+    let refusals = [io::ErrorKind::InvalidInput, io::ErrorKind::ReadOnlyFilesystem];
+    file.sync_data().err().is_none_or(|it| refusals.contains(&it.kind()))
 }
 
 fn ns(secs: impl Into<i128>, nanos: impl Into<i128>) -> i128 {

@@ -32,7 +32,7 @@ use std::{
 use bytes::Bytes;
 use kiln_format::{
     hard_links::TABLE,
-    times::{LIST_TIMES, PathKey, UNDATED_NS, Variant, time_in_row},
+    times::{LIST_TIMES, PathKey, time_in_row},
 };
 use kiln_observation::{ObjectId, PAGE_LEN, Recorder};
 use kiln_types::{Item, Object};
@@ -254,25 +254,14 @@ impl View {
 
     /// Gives a node the time that its mount's table has for it, if there is one.
     async fn date(&self, node: &mut Node, path: PathKey, terms: Terms) -> Result<(), Halt> {
-        let time_ns = &mut node.attributes.time_ns;
-        match (terms.times, &node.body) {
-            (Some(table), Body::File(..)) => *time_ns = self.time_in(table, path, *time_ns).await?,
-            (Some(table), Body::Folder(_)) if terms.notes_reads => {
-                let row = self.row(table, &path.name()).await?;
-                *time_ns = row.and_then(|it| time_in_row(&it)).unwrap_or(UNDATED_NS);
-            }
-            _ => {}
+        let is_dated = terms.notes_reads || matches!(node.body, Body::File(..));
+        if let Some(table) = terms.times.filter(|_| is_dated)
+            && let Some(row) = self.row(table, &path.name()).await?
+            && let Some(time_ns) = time_in_row(&row)
+        {
+            node.attributes.time_ns = time_ns;
         }
         Ok(())
-    }
-
-    /// The time of a file whose mount has a table of times.
-    async fn time_in(&self, table: ObjectId, path: PathKey, derived_ns: u64) -> Result<u64, Halt> {
-        if let Some(row) = self.row(table, &path.name()).await? {
-            return Ok(time_in_row(&row).unwrap_or(derived_ns));
-        }
-        let variant = self.row(table, Variant::ROW).await?.and_then(|it| Variant::in_row(&it));
-        Ok(variant.unwrap_or_default().of(derived_ns))
     }
 
     async fn row(&self, table: ObjectId, name: &str) -> Result<Option<String>, Halt> {

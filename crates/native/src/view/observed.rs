@@ -54,13 +54,8 @@ impl Found {
         })
     }
 
-    /// Whether the command behaved as `make` or `test -nt` does in the mounts whose reads are noted:
-    /// it found several files, and left one unread. An empty file cannot be seen to be read, so it takes two of those.
-    pub(crate) fn compares_times(&self) -> bool {
-        let files =
-            self.nodes.iter().filter_map(|it| Some((it.was_read?, it.attributes.size_bytes)));
-        files.clone().count() >= 2
-            && (files.clone().any(|(was_read, size_bytes)| !was_read && size_bytes > 0)
-                || files.clone().filter(|(was_read, _)| !was_read).count() >= 2)
+    /// Whether the command found any file in the mounts whose reads are noted.
+    pub(crate) fn may_have_seen_times(&self) -> bool {
+        self.nodes.iter().any(|it| it.was_read.is_some())
     }
 }

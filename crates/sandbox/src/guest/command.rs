@@ -57,14 +57,7 @@ async fn call(
         }
     };
     let (memory, guest) = memory.data_and_store_mut(&mut caller);
-    let errno = guest.call_wasi(memory, function, args).await;
-    // A write reads the clock too, but the program learns that time only if it asks for a file's.
-    let may_tell_time = matches!(
-        kiln_wasi::FUNCTIONS[function as usize].name,
-        "clock_time_get" | "fd_filestat_get" | "path_filestat_get"
-    );
-    guest.wasi.may_know_time |= guest.wasi.has_seen_time && may_tell_time;
-    errno
+    guest.call_wasi(memory, function, args).await
 }
 
 pub(super) async fn run(
@@ -91,7 +84,7 @@ pub(super) async fn run(
     };
     // A failure that may have come of a deadline is not reused, or it would never pass again.
     let may_be_late = code.is_some_and(|code| code != 0) && guest.wasi.has_seen_time;
-    let may_differ = guest.wasi.may_know_time || guest.randomness.has_drawn();
+    let may_differ = guest.wasi.has_seen_time || guest.randomness.has_drawn();
     if may_be_late || may_differ && guest.wasi.must_be_fresh {
         guest.host.taint();
     }

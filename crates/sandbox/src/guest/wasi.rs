@@ -32,7 +32,6 @@ pub(super) struct Wasi {
     has_dropped_output: bool,
     /// Whether it has read a real clock.
     pub(super) has_seen_time: bool,
-    pub(super) may_know_time: bool,
     /// Whether it is a command that is run by itself, whose user expects today's date and new random bytes.
     pub(super) must_be_fresh: bool,
     unfinished: Option<Box<UnfinishedLines>>,
@@ -173,6 +172,10 @@ impl kiln_wasi::WasiHost for Guest {
             line.truncate(at);
             line.extend(text);
         }
+    }
+
+    fn date_of_change(&mut self) -> Duration {
+        self.read_clock(ClockKind::Wall)
     }
 
     fn now(&mut self, clock: ClockKind) -> Duration {

@@ -53,7 +53,6 @@ impl<H: WasiHost> WasiCall<'_, H> {
         }
         let spans = self.memory.vectors(vectors.0, vectors.1)?;
         let node = it.node;
-        self.process.fs.note_read(node);
         let mut done = 0u32;
         for span in spans {
             self.checkpoint_if_long(done).await?;

@@ -72,7 +72,7 @@ pub struct ProcessOutput {
     /// A blob that lists what it moved or linked there from its mounts, if anything: each new path
     /// and then the old one, each followed by a NUL.
     pub moves: Option<ObjectId>,
-    /// Whether it seems to have compared the times of files that had no real ones.
+    /// Whether it asked for the time of a file that had no real one.
     pub compares_times: bool,
 }
 
@@ -206,7 +206,7 @@ impl Process {
                     .fs
                     .capture_folder(host, ROOT, Capture::Changes, Some(&mut moves))
                     .await?,
-                compares_times: self.fs.times.usage.may_have_compared(),
+                compares_times: self.fs.times.has_shown_derived,
                 moves: blob_unless_empty(host, &moves).await?,
             })
         };

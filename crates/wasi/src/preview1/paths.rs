@@ -95,7 +95,6 @@ impl<H: WasiHost> WasiCall<'_, H> {
         if has(TRUNCATE) {
             fs.resize(self.host, node, 0).await?;
         }
-        fs.note_opened(node);
         let mut descriptor = Descriptor { flags, ..Descriptor::new(node, target) };
         let inheritable = self.process.descriptors.get(fd)?.inherited_rights;
         descriptor.rights &= inheritable;

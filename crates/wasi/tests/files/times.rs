@@ -58,27 +58,11 @@ fn a_table_gives_its_times_even_to_what_is_moved_and_its_files_are_not_read_for_
 }
 
 #[test]
-fn a_program_that_picks_the_newer_file_is_told_from_a_compiler() {
-    for (steps, compares) in [
-        ("?a ?b", true),
-        ("?a ?b <a", true),
-        ("+a +b ?a ?b", true),
-        ("?a ?a", false),
-        ("?a ?b <a <b", false),
-        ("<a <b ?a ?b", false),
-        ("?a <a ?b ?c", true),
-        ("?empty +empty <a ?a", false),
-        ("?empty ?a <a", true),
-    ] {
-        let mut guest = Guest::new(&folder("a=1 b=2 c=3 empty="));
-        for (verb, path) in steps.split(' ').map(|step| step.split_at(1)) {
-            match verb {
-                "?" => _ = modified_ns(&mut guest, path),
-                "+" => _ = guest.open(path, 0, READ).unwrap(),
-                _ => _ = guest.open(path, 0, READ).and_then(|fd| guest.read_at(fd, 0, 1)).unwrap(),
-            }
-        }
-        let output = now(guest.process.finish(&mut guest.host)).unwrap();
-        assert_eq!(output.compares_times, compares, "{steps}");
+fn a_result_says_whether_a_made_up_time_was_seen() {
+    for asks in [false, true] {
+        let mut guest = Guest::new(&folder("a=1"));
+        guest.open("a", 0, READ).and_then(|fd| guest.read_at(fd, 0, 1)).unwrap();
+        asks.then(|| modified_ns(&mut guest, "a"));
+        assert_eq!(now(guest.process.finish(&mut guest.host)).unwrap().compares_times, asks);
     }
 }

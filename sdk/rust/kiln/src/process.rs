@@ -246,8 +246,8 @@ impl Command {
         self
     }
 
-    /// Has a native program's result tell clients, as `compares_times`, whether it found several
-    /// mounted files and left one unread. That is how `make` behaves. Its reads are then slower.
+    /// Has a table of times date a native program's folders and symlinks too, and its observations
+    /// say which of the files that it listed it left unread. Its reads are then slower.
     pub fn check_times(&mut self, checks: bool) -> &mut Self {
         self.settings.checks_times = checks;
         self

@@ -85,18 +85,18 @@ fn a_result_is_reused_only_while_the_files_that_it_found_have_the_same_links() {
         wait_until("its record is stored", || {
             count += 1;
             farm.cluster.write("src/unread", count.to_string());
-            farm.sh(&["--json"], script).ok()["reused"] == true
+            farm.sh(&["--cache", "--times=content", "--json"], script).ok()["reused"] == true
         });
     };
-    assert_eq!(farm.printed(&[], script), "two\n");
+    assert_eq!(farm.printed(&["--cache", "--times=content"], script), "two\n");
     is_reused_after_an_edit();
     link(&a, &b);
-    assert_eq!(farm.printed(&[], script), "one\n");
+    assert_eq!(farm.printed(&["--cache", "--times=content"], script), "one\n");
     is_reused_after_an_edit();
     link(&c, &d);
-    assert_eq!(farm.sh(&["--json"], script).ok()["reused"], true);
+    assert_eq!(farm.sh(&["--cache", "--times=content", "--json"], script).ok()["reused"], true);
     link(&c, &b);
-    assert_eq!(farm.printed(&[], script), "two\n");
+    assert_eq!(farm.printed(&["--cache", "--times=content"], script), "two\n");
 }
 
 #[test]

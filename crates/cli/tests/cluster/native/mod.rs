@@ -5,6 +5,7 @@ mod open;
 mod promises;
 mod reuse;
 mod running;
+mod times;
 
 use std::{fs, os::unix::fs::symlink, path::Path, process::Command};
 

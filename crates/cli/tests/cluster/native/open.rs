@@ -1,26 +1,10 @@
 //! Open bugs, which `docs/known-issues.md` describes. Each test is expected to fail.
 
-use std::{
-    fs::File,
-    time::{Duration, UNIX_EPOCH},
-};
+use std::fs::File;
 
 use kiln_types::{Item, TreeEntry};
 
 use super::Farm;
-
-#[test]
-#[should_panic = "it saw other times"]
-fn a_script_that_reads_both_the_files_that_it_compares_sees_which_is_newer() {
-    let farm = Farm::start("--nodes 1");
-    let [a, b] = ["a", "b"].map(|it| farm.cluster.write(&format!("src/{it}"), it));
-    farm.cluster.write("src/pick", "cat a b >/dev/null; [ a -nt b ] && printf a || printf b");
-    let newer = [(b, 2), (a, 1)].map(|(older, seconds)| {
-        File::open(older).unwrap().set_modified(UNIX_EPOCH + Duration::from_secs(seconds)).unwrap();
-        farm.printed(&[], ". ./pick")
-    });
-    assert_eq!(newer, ["a", "b"], "it saw other times");
-}
 
 #[test]
 #[should_panic = "it saw another mode"]

@@ -36,7 +36,7 @@ fn a_command_is_reused_until_a_file_a_miss_a_listing_or_a_link_that_it_saw_chang
     let link = farm.cluster.path("src/link");
     symlink("one", &link).unwrap();
     let script = "sh -c 'cat link missing /etc/rules; echo \"\" listed/*'";
-    assert_eq!(farm.reused_and_printed(&[], script), (false, "one listed/a\n".into()));
+    assert_eq!(farm.reused_and_printed(&["--cache"], script), (false, "one listed/a\n".into()));
     for (changed, is_reused, stdout) in [
         ("src/unrelated", true, "one listed/a\n"),
         ("src/listed/a", true, "one listed/a\n"),
@@ -48,12 +48,19 @@ fn a_command_is_reused_until_a_file_a_miss_a_listing_or_a_link_that_it_saw_chang
     ] {
         farm.cluster.write(changed, "+");
         farm.image = farm.cluster.put(&farm.cluster.path("image"));
-        assert_eq!(farm.reused_and_printed(&[], script), (is_reused, stdout.into()), "{changed}");
+        assert_eq!(
+            farm.reused_and_printed(&["--cache"], script),
+            (is_reused, stdout.into()),
+            "{changed}"
+        );
     }
     assert!(!farm.reused_and_printed(&["--no-cache"], script).0);
-    assert!(!farm.reused_and_printed(&["--cores=2"], script).0);
+    assert!(!farm.reused_and_printed(&["--cache", "--cores=2"], script).0);
     fs::remove_file(&link).and_then(|()| symlink("two", &link)).unwrap();
-    assert_eq!(farm.reused_and_printed(&[], script), (false, "two++ listed/a listed/b\n".into()));
+    assert_eq!(
+        farm.reused_and_printed(&["--cache"], script),
+        (false, "two++ listed/a listed/b\n".into())
+    );
 }
 
 #[test]
@@ -111,8 +118,8 @@ fn a_program_that_compares_times_is_given_the_real_ones() {
             file.set_modified(UNIX_EPOCH + Duration::from_secs(time_s)).unwrap();
         }
         let script = "if [ a -nt b ]; then cat a; else cat b; fi";
-        assert_eq!(farm.reused_and_printed(&[], script).1, newer);
-        assert_eq!(farm.reused_and_printed(&[], "cat a b").0, newer == "b");
+        assert_eq!(farm.reused_and_printed(&["--cache"], script).1, newer);
+        assert_eq!(farm.reused_and_printed(&["--cache"], "cat a b").0, newer == "b");
     }
 }
 

@@ -101,7 +101,8 @@ fn a_program_that_never_reads_its_input_can_tell_rewind_and_measure_it() {
         ("./ask rewind", "0"),
         ("cat", "1\n2\n3\n"),
     ] {
-        let output = farm.shell(&[], script).stdin(input.try_clone().unwrap()).output().unwrap();
+        let output =
+            farm.shell(&["--cache"], script).stdin(input.try_clone().unwrap()).output().unwrap();
         assert_eq!(output.stdout, stdout.as_bytes(), "{script}: {output:?}");
     }
 }
@@ -119,14 +120,16 @@ fn commands_share_the_position_in_a_file_that_is_their_input() {
         ("cat", "3\n"),
         ("cat", ""),
     ] {
-        let output = farm.shell(&[], script).stdin(input.try_clone().unwrap()).output().unwrap();
+        let output =
+            farm.shell(&["--cache"], script).stdin(input.try_clone().unwrap()).output().unwrap();
         assert!(
             output.status.success() && output.stdout == stdout.as_bytes(),
             "{script}: {output:?}"
         );
     }
     let other = fs::File::open(farm.cluster.write("other", "4")).unwrap();
-    let report = farm.shell(&["--json"], "echo unread").stdin(other).output().unwrap().stdout;
+    let report =
+        farm.shell(&["--json", "--cache"], "echo unread").stdin(other).output().unwrap().stdout;
     assert!(String::from_utf8(report).unwrap().contains(r#""reused":true"#));
 }
 

@@ -120,3 +120,23 @@ fn a_meson_project_is_built_as_ninja_builds_it() {
     assert!(succeeded, "{said}");
     check(&site, "meson.build", "add_project_arguments('-DMORE', language: 'c')");
 }
+
+#[test]
+fn a_compile_stays_on_the_cluster_with_odd_include_folders_and_a_copied_header() {
+    let site = site("cp");
+    for name in ["my sdk@2/a.h", "sdk/include/b.h", "sdk/lib/pkgconfig/sdk.pc"] {
+        site.cluster.write(&format!("home/{name}"), "");
+    }
+    site.write("src/point.h", "#pragma once\nstruct point { int x; };\n");
+    site.write("src/a.c", "#include <a.h>\n#include <b.h>\n");
+    site.write("src/b.c", "#include <point.h>\n#include \"point.h\"\n");
+    let home = site.cluster.path("home");
+    site.describe(&format!(
+        "build a.o: do ../src/a.c\n  \
+           line = cc -I\"{home}/my sdk@2\" -I{home}/sdk/lib/pkgconfig/../../include -c ../src/a.c\n\
+         build b.o: do ../src/b.c\n  line = cc -I. -c ../src/b.c"
+    ));
+    assert!(site.run("cp", &["-p", "src/point.h", "build"]).0);
+    assert!(site.assert_same_as_ninja(&[]));
+    site.assert_settled();
+}

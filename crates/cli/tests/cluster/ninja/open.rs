@@ -5,16 +5,6 @@ use std::{fs, os::unix::fs::PermissionsExt};
 use super::Site;
 
 #[test]
-#[should_panic = "the file was missed"]
-fn a_computed_path_is_found_where_tools_look_in_passing() {
-    let site = Site::start();
-    site.cluster.write("home/.cache/settings", "mine");
-    site.describe("build out: do\n  line = top=cache; cat ~/.$$top/settings >out || : >out");
-    site.kiln(&[]);
-    assert_eq!(site.read("build/out"), "mine", "the file was missed");
-}
-
-#[test]
 #[should_panic = "it ran too soon"]
 fn a_step_comes_after_a_local_one_whose_undeclared_output_it_reads() {
     let site = Site::start();

@@ -150,3 +150,30 @@ fn a_time_that_is_computed_from_a_sources_leaves_no_work() {
     site.kiln(&[]);
     site.assert_settled();
 }
+
+#[test]
+fn a_script_sees_real_times_whatever_it_reads_and_is_called() {
+    let site = site();
+    ["src/a", "src/b"].into_iter().for_each(|name| site.write(name, name));
+    site.write("src/cc", "#!/bin/sh\ncd ../src; cat a b; stat -c %Y a b link");
+    site.describe("build out: do ../src/a\n  line = ../src/cc >out");
+    shell(&site, "cd src; chmod +x cc; ln -s a link; touch -hd @1000 a link; touch -d @2000 b");
+    assert!(site.assert_same_as_ninja(&[]));
+    site.assert_settled();
+}
+
+#[test]
+fn a_step_that_may_draw_random_bytes_is_not_given_an_earlier_builds() {
+    let site = site();
+    let draw = "dd if=/dev/urandom count=1";
+    site.write("build/draw.sh", draw);
+    site.describe(&format!("build a: do\n  line = {draw} >a\nbuild b: do\n  line = sh draw.sh >b"));
+    let [first, second] = [(); 2].map(|()| {
+        site.kiln(&[]);
+        site.assert_settled();
+        let keys = ["build/a", "build/b"].map(|it| std::fs::read(site.path(it)).unwrap());
+        shell(&site, "rm build/a build/b");
+        keys
+    });
+    assert!(first[0] != second[0] && first[1] != second[1]);
+}

@@ -13,6 +13,11 @@ fn secret() -> Vec<u8> {
     noise(4096).into_iter().filter(|it| !b"\0\n".contains(it)).collect()
 }
 
+/// `dd conv=swab` makes the secret of this, as an encoding that no search sees through.
+fn swapped_secret() -> Vec<u8> {
+    secret().chunks_exact(2).flat_map(|it| [it[1], it[0]]).collect()
+}
+
 impl Site {
     fn write_secret(&self, name: &str) -> String {
         self.cluster.write(&self.path(name), secret())
@@ -145,9 +150,7 @@ fn a_private_file_that_only_this_machine_reached_is_not_sent_although_nothing_na
 #[test]
 fn what_is_made_from_a_secret_is_not_sent_after_ninja_or_the_loss_of_the_cache() {
     let site = Site::start();
-    // Swapping bytes twice stands for an encoding that no search sees through.
-    let swapped = Vec::from_iter(secret().chunks_exact(2).flat_map(|it| [it[1], it[0]]));
-    site.cluster.write(&site.path("build/a.key"), swapped);
+    site.cluster.write(&site.path("build/a.key"), swapped_secret());
     site.write_secret(".env");
     site.describe(
         "build by_ninja: do\n  line = cat ../.e* >copy; cat *.key | dd conv=swab >by_ninja\n\
@@ -159,6 +162,20 @@ fn what_is_made_from_a_secret_is_not_sent_after_ninja_or_the_loss_of_the_cache()
     fs::remove_dir_all(site.cluster.path("cache")).unwrap();
     site.kiln(&["other"]);
     assert!(!site.has_sent_secret());
+}
+
+/// This is an open bug: see journal/ninja-secrets.md.
+#[test]
+#[should_panic = "it was sent"]
+fn a_secret_that_ninja_encoded_into_an_undeclared_file_is_not_sent() {
+    let site = Site::start();
+    site.cluster.write(&site.path("build/a.key"), swapped_secret());
+    site.describe(
+        "build a: do\n  line = dd conv=swab <a.key >side; :>a\nbuild b: do\n  line = :>b",
+    );
+    assert!(site.ninja(&["a"]).0);
+    site.kiln(&["b"]);
+    assert!(!site.has_sent_secret(), "it was sent");
 }
 
 #[test]
@@ -243,4 +260,51 @@ fn a_computed_path_is_found_beside_a_project_that_is_where_tools_look_in_passing
     assert!(site.compare_with_ninja(&[]).0);
     assert_eq!(site.read("build/out"), "mine");
     site.assert_settled();
+}
+
+#[test]
+fn a_step_finds_and_leaves_files_in_its_users_caches_and_settings() {
+    let site = Site::start();
+    let mut edges = String::new();
+    let folders =
+        [("~/.$$it", "home/.cache"), ("~/.my$$it", "home/.mycache"), ("$$XDG_CACHE_HOME", "cache")];
+    for (index, (spelled, folder)) in folders.iter().enumerate() {
+        site.cluster.write(&format!("{folder}/sdk"), "mine");
+        edges += &format!(
+            "build in{index}: do\n  line = it=cache; cat {spelled}/sdk >in{index} || :\n\
+             build out{index}: do\n  line = it=cache; mkdir -p {spelled}; :>{spelled}/new; :>out{index}\n"
+        );
+    }
+    site.describe(&edges);
+    site.kiln(&[]);
+    for (index, (_, folder)) in folders.iter().enumerate() {
+        assert_eq!(site.read(&format!("build/in{index}")), "mine");
+        assert!(fs::exists(site.cluster.path(&format!("{folder}/new"))).unwrap(), "{folder}");
+    }
+}
+
+#[test]
+fn an_edit_in_an_unsent_folder_is_noticed_however_large_that_is() {
+    let site = Site::start();
+    site.write("build/.kilnignore", "art");
+    site.write("build/art/film", "");
+    fs::File::create(site.path("build/art/film")).unwrap().set_len(2 << 30).unwrap();
+    site.describe("build out: do\n  line = cat art/*.txt >out");
+    for text in ["old", "new"] {
+        site.write("build/art/a.txt", text);
+        site.kiln(&[]);
+        assert_eq!(site.read("build/out"), text);
+    }
+}
+
+#[test]
+fn a_commit_in_a_worktree_is_noticed() {
+    let site = Site::start();
+    site.write("build/.git", "gitdir: ../main/worktrees/w\n");
+    site.describe("build out: do\n  line = read label folder <.git && cp $$folder/HEAD out");
+    for commit in ["one", "two"] {
+        site.write("main/worktrees/w/HEAD", commit);
+        site.kiln(&[]);
+        assert_eq!(site.read("build/out"), commit);
+    }
 }

@@ -15,7 +15,6 @@ use kiln_types::{Failure, FailureKind, Item, ObjectKind, Spec};
 
 use super::{AttemptHost, NoResult, links};
 
-const DEFAULT_PATH: &str = "PATH=/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 const MAX_PROCESSES: u32 = 4096;
 const MAX_NAME_BYTES: usize = 255;
 /// As many as Linux follows in one path.
@@ -31,7 +30,8 @@ pub(super) async fn command(
     let mut inputs = Inputs { host, recorder };
     let image = mounts.iter().find(|(path, _)| path == "/").map(|&(_, image)| image);
     let about = inputs.find(image, image::FOLDER, ObjectKind::Tree).await?;
-    let image_times = inputs.find(about, image::TIMES, ObjectKind::Tree).await?;
+    let real_times = inputs.find(times.and(about), image::REAL_TIMES, ObjectKind::Tree).await?;
+    let image_times = real_times.or(inputs.find(about, image::TIMES, ObjectKind::Tree).await?);
     let image_env = inputs.find(about, image::ENV, ObjectKind::Blob).await?;
     let given = mounts.clone();
     if let Some(image) = image {
@@ -43,7 +43,9 @@ pub(super) async fn command(
     args.extend(inputs.strings(settings.more_args).await?);
     let (first_env, last_env) =
         (inputs.strings(image_env).await?, inputs.strings(settings.more_env).await?);
-    let env = [vec![DEFAULT_PATH.into()], first_env, env, last_env].into_iter().flatten();
+    let env = [vec![format!("PATH={}", image::DEFAULT_PATH)], first_env, env, last_env]
+        .into_iter()
+        .flatten();
     let mount = |(path, object): (String, _)| match &*path {
         "/" => Mount { path, object, times: image_times, notes_reads: false },
         _ => Mount { path, object, times, notes_reads: settings.checks_times },
