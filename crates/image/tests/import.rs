@@ -191,6 +191,40 @@ fn files_keep_their_links_times_and_executable_bits() {
     assert_eq!((plain.mode() & 0o7777, image.left_out), (0o644, 1));
 }
 
+/// A layer of one file, with these `GNU.sparse` records.
+fn sparse_layer(records: &str, path: &str, data: &str) -> Vec<u8> {
+    let record = |it: &str| format!("{} GNU.sparse.{it}\n", it.len() + 15);
+    let (mut tar, records) = (Vec::new(), String::from_iter(records.split(' ').map(record)));
+    append(&mut tar, EntryType::XHeader, "records", "", records.as_bytes());
+    append(&mut tar, EntryType::Regular, path, "", data.as_bytes());
+    tar
+}
+
+#[test]
+fn a_sparse_file_has_its_name_and_bytes_or_is_refused() {
+    let mapped = format!("{:\0<512}abc", "2\n1\n2\n5\n1\n");
+    let forms = [
+        ("size=7 numblocks=2 offset=1 numbytes=2 offset=5 numbytes=1", "f", "abc"),
+        ("size=7 numblocks=2 name=f map=1,2,5,1", "GNUSparseFile.1/f", "abc"),
+        ("major=1 minor=0 name=f realsize=7", "GNUSparseFile.1/f", &mapped),
+    ];
+    for (records, path, data) in forms {
+        let (layer, scratch) = (sparse_layer(records, path, data), tempfile::tempdir().unwrap());
+        let image = import(&docker(&[layer], 1), scratch.path(), ImportLimits::default()).unwrap();
+        assert_eq!(entries(&image.root(), ""), ["f:\0ab\0\0c\0"], "{records}");
+    }
+    let refusal = |it: &str| refusal(&docker(&[sparse_layer(it, "f", "abc")], 1), <_>::default());
+    for bad in ["map=1,2", "map=1,4", "map=5,3", "map=1,2,2,1", "map=0,3,4", "major=1", "major=2"] {
+        assert!(refusal(&format!("size=7 {bad}")).contains("sparse"), "{bad}");
+    }
+    assert!(refusal("size=999999999999999 map=0,3").contains("too large"));
+}
+
+#[test]
+fn the_forms_of_older_tools_are_understood() {
+    check(&["a/:|.wh..wh.plnk/|.wh..wh.plnk/1:x|a/b=.wh..wh.plnk/1"], "a/|a/b:x");
+}
+
 #[test]
 fn no_path_leads_out_of_the_image() {
     check(&["lib->usr/lib|lib/a:1"], "lib->usr/lib|usr/|usr/lib/|usr/lib/a:1");

@@ -2,9 +2,11 @@
 //!
 //! The archive is not trusted. So its layers are applied to a `tree` in memory, whose files wait on
 //! disk under numbers, and no path that the archive gives is ever resolved by this machine.
-//! `archive` finds the layers, and `stream` decompresses them within bounds.
+//! `archive` finds the layers, and `stream` decompresses them within bounds. `sparse` expands files
+//! that have holes.
 
 mod archive;
+mod sparse;
 mod stream;
 mod tree;
 
@@ -21,6 +23,7 @@ use tempfile::TempDir;
 
 use self::{
     archive::Archive,
+    sparse::Sparse,
     stream::{Budget, Hashed, decompressed, for_each_entry},
     tree::{Leaf, Tree},
 };
@@ -120,7 +123,12 @@ impl Flattener<'_> {
         let kind = entry.header().entry_type();
         let text = |bytes: &[u8]| str::from_utf8(bytes).ok().map(str::to_owned);
         let target = text(&entry.link_name_bytes().unwrap_or_default());
-        let (Some(path), Some(target)) = (text(&entry.path_bytes()), target) else {
+        let is_file =
+            matches!(kind, EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse);
+        let sparse = if is_file { Sparse::of(entry)? } else { None };
+        let real_name = sparse.as_ref().and_then(|it| it.name.as_deref());
+        let path = text(real_name.unwrap_or(&entry.path_bytes()));
+        let (Some(path), Some(target)) = (path, target) else {
             self.left_out += 1;
             return Ok(());
         };
@@ -129,9 +137,9 @@ impl Flattener<'_> {
         }
         let leaf = match kind {
             EntryType::Directory => return self.tree.make_folder(&path),
-            EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse => {
-                Some(Leaf::File(self.spool(entry)?))
-            }
+            // The oldest archives have no type for a folder.
+            _ if is_file && path.ends_with('/') => return self.tree.make_folder(&path),
+            _ if is_file => Some(Leaf::File(self.spool(entry, sparse)?)),
             EntryType::Symlink => Some(Leaf::Symlink(target)),
             EntryType::Link => self.link(&target)?,
             _ => None,
@@ -148,11 +156,18 @@ impl Flattener<'_> {
         Ok(leaf)
     }
 
-    fn spool(&mut self, entry: &mut tar::Entry<impl Read>) -> io::Result<PathBuf> {
+    fn spool(
+        &mut self,
+        entry: &mut tar::Entry<impl Read>,
+        sparse: Option<Sparse>,
+    ) -> io::Result<PathBuf> {
         self.files += 1;
         let path = self.spool.join(self.files.to_string());
         let mut file = File::create_new(&path)?;
-        self.budget.copy(entry, &mut file)?;
+        match sparse {
+            Some(sparse) => sparse.expand(&mut *entry, &file, self.budget)?,
+            None => self.budget.copy(entry, &mut file)?,
+        }
         let is_executable = entry.header().mode()? & 0o111 != 0;
         file.set_permissions(fs::Permissions::from_mode(if is_executable {
             0o755

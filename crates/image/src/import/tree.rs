@@ -219,7 +219,9 @@ fn split(path: &str) -> Result<Option<(&str, &str)>, ImportError> {
 
 fn write(folder: &Folder, path: &Path) -> io::Result<()> {
     fs::create_dir(path)?;
-    folder.names.iter().try_for_each(|(name, (_, node))| match node {
+    // AUFS keeps the targets of hard links in such a folder.
+    let mut shown = folder.names.iter().filter(|it| !it.0.starts_with(WHITEOUT));
+    shown.try_for_each(|(name, (_, node))| match node {
         Node::Folder(inner) => write(inner, &path.join(name)),
         Node::Leaf(Leaf::File(spooled)) => fs::hard_link(spooled, path.join(name)),
         Node::Leaf(Leaf::Symlink(target)) => symlink(target, path.join(name)),
