@@ -13,6 +13,7 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use kiln_client::Client;
+use kiln_command::LeftMode;
 use kiln_driver::Output;
 use kiln_types::{Item, Object, TreeEntry};
 use tokio::task::spawn_blocking;
@@ -37,7 +38,7 @@ pub enum Change {
     Folder,
     Symlink(String),
     /// The permissions of something that an earlier change has made.
-    Mode(u32),
+    Mode(LeftMode),
     /// The other names of a file. Earlier changes have made each of them.
     HardLinks(Vec<String>),
     /// It is not downloaded if the file here seems to be the same.
@@ -123,8 +124,7 @@ impl Fetcher {
         let removed = String::from_utf8_lossy(&removed);
         let removed = removed.split_terminator('\0').map(|it| (format!("/{it}"), Change::Removed));
         let modes = String::from_utf8_lossy(&modes);
-        let modes =
-            kiln_files::modes_in(&modes).map(|it| (format!("/{}", it.0), Change::Mode(it.1)));
+        let modes = LeftMode::in_rows(&modes).map(|it| (format!("/{}", it.0), Change::Mode(it.1)));
         let modes = Vec::from_iter(modes);
         let (mut changes, mut fetched) = (Vec::new(), Fetched::default());
         for (path, mut change) in removed.chain(written).chain(modes) {

@@ -7,6 +7,7 @@ use std::{
 };
 
 use ahash::AHashMap;
+use kiln_format::times::PathKey;
 
 /// Linux follows this many symlinks in one path.
 const MAX_LINKS: usize = 40;
@@ -138,6 +139,11 @@ impl Mapping {
     /// `text` as steps see it.
     pub fn outward(&self, text: &str) -> String {
         self.0.as_ref().map_or_else(|| text.into(), |(here, there)| replace(text, here, there))
+    }
+
+    /// What stands for a place in the tables of times and of modes.
+    pub fn key(&self, place: &str) -> PathKey {
+        self.outward(place)[1..].split('/').fold(PathKey::root(), PathKey::child)
     }
 
     /// What a step's `text` means on this machine.

@@ -11,6 +11,7 @@ use std::{
 };
 
 use ahash::AHashSet;
+use kiln_command::LeftMode;
 use kiln_files::{Access, Applied, Change, Content, Executable, Folder, Found, Refusal, Site};
 use kiln_types::Object;
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_OMIT, lstat, utimensat};
@@ -43,7 +44,7 @@ pub struct Effect {
     /// Where the blob has been downloaded.
     pub staged: Option<PathBuf>,
     /// The permissions that the step chose.
-    pub mode: Option<u32>,
+    pub mode: Option<LeftMode>,
     /// The same for all the names of a file that has several.
     pub first_name: Option<String>,
 }
@@ -213,16 +214,19 @@ impl Writer {
     }
 
     fn change(&mut self, place: &str, effect: &Effect, time_ns: i64) -> io::Result<Change> {
-        let (left, mut limit) = (content(&effect.left), u32::MAX);
+        let left = content(&effect.left);
+        // An output that is made anew does not keep what an earlier command granted.
+        let limit = match (&effect.left, &effect.staged) {
+            _ if !self.is_hidden(place) => u32::MAX,
+            (_, Some(staged)) => staged.metadata()?.mode(),
+            (&State::File { executable, .. }, None) => kiln_files::ModeTable::usual(executable),
+            (_, None) => u32::MAX,
+        };
         let staged = match (&effect.left, &effect.staged) {
             _ if !self.must_put(place, effect) => None,
             (State::Symlink(target), _) => Some(self.stage_link(|it| symlink(target, it))?),
             (_, Some(staged)) => {
                 set_time(staged, time_ns)?;
-                // An output that is made anew does not keep what an earlier command granted.
-                if self.is_hidden(place) {
-                    limit = staged.metadata()?.mode();
-                }
                 staged.file_name().map(PathBuf::from)
             }
             (_, None) => None,

@@ -34,10 +34,39 @@ pub struct CommandResult<B, T = B> {
     /// Where a native command left the position in its input, if that was said to be a file.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stdin_offset: Option<u64>,
-    /// Those of a native command's files and folders whose permissions are neither 644 nor 755: for
-    /// each, three octal digits, its path and a NUL.
+    /// The [`LeftMode::row`] of each file and folder that a native command left with another mode than
+    /// its umask gives, or than it found there.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub modes: Option<B>,
+}
+
+/// The permissions that a native command left on a file or a folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LeftMode {
+    /// As `chmod` takes them.
+    pub bits: u32,
+    /// Whether the command had a table of modes, and so saw the real ones of its inputs.
+    pub is_exact: bool,
+}
+
+impl LeftMode {
+    /// Says that `path` has this mode. Earlier clients send no table, and know only three digits.
+    pub fn row(self, path: &str) -> String {
+        match self.is_exact {
+            true => format!("={:04o}{path}\0", self.bits),
+            false => format!("{:03o}{path}\0", self.bits & 0o777),
+        }
+    }
+
+    /// The path and the mode in each [`Self::row`].
+    pub fn in_rows(rows: &str) -> impl Iterator<Item = (&str, Self)> {
+        rows.split_terminator('\0').filter_map(|row| {
+            let exact = row.strip_prefix('=').map(|it| it.split_at_checked(4));
+            let (digits, path) = exact.unwrap_or(row.split_at_checked(3))?;
+            let bits = u32::from_str_radix(digits, 8).ok()?;
+            Some((path, Self { bits, is_exact: exact.is_some() }))
+        })
+    }
 }
 
 impl<O> CommandResult<O> {

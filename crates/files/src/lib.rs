@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `local` | Scans folders, and knows from an index which files have not changed. |
 //! | `put_path`, `put_image`, `put_times` | Upload what a scan found. |
+//! | `modes` | Gathers the permissions that a tree does not store. |
 //! | `write` | Downloads objects, and moves them into place. |
 //! | `folder` | An open folder, through which all of those reach the disk. |
 //! | `linux` | Every call that POSIX does not have. A port begins by replacing it. |
@@ -11,6 +12,7 @@
 mod folder;
 mod linux;
 mod local;
+mod modes;
 mod put_image;
 mod put_path;
 mod put_times;
@@ -24,10 +26,11 @@ pub use linux::boot_id;
 pub use local::{
     Filter, IGNORE_FILE, LinkedName, LocalPath, Mount, Stamp, Verdict, handle_of, is_ignored,
 };
+pub use modes::ModeTable;
 pub use put_image::ImageAdditions;
 pub use write::{
     Access, Applied, Change, Content, Effects, Executable, Found, Original, Originals, Refusal,
-    Site, Staged, Wanted, check_output_folder, close, is_temporary, mark::MARK, modes_in, recover,
+    Site, Staged, Wanted, check_output_folder, close, is_temporary, mark::MARK, recover,
     write_with_holes,
 };
 

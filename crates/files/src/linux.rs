@@ -5,6 +5,7 @@ use std::{
     fs::{self, File},
     io,
     os::fd::{AsFd, AsRawFd},
+    sync::LazyLock,
 };
 
 use rustix::{
@@ -31,6 +32,15 @@ const MAX_ACL_BYTES: usize = 64 << 10;
 pub fn boot_id() -> Option<u128> {
     let text = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
     u128::from_str_radix(&text.trim().replace('-', ""), 16).ok()
+}
+
+/// This process's umask. The system call tells it only by changing it, under all other threads.
+pub fn umask() -> u32 {
+    static UMASK: LazyLock<Option<u32>> = LazyLock::new(|| {
+        let status = fs::read_to_string("/proc/self/status").ok()?;
+        u32::from_str_radix(status.lines().find_map(|it| it.strip_prefix("Umask:"))?.trim(), 8).ok()
+    });
+    UMASK.unwrap_or(kiln_format::modes::DEFAULT_UMASK)
 }
 
 /// The clock that stamps files, asked of the kernel and not of the C library.

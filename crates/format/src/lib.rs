@@ -12,6 +12,7 @@ mod fingerprint;
 mod fuzz;
 pub mod hard_links;
 pub mod image;
+pub mod modes;
 mod node;
 mod pack;
 mod packer;

@@ -9,6 +9,7 @@ use std::{
     os::fd::{AsFd, BorrowedFd, OwnedFd},
 };
 
+use kiln_command::LeftMode;
 use kiln_format::hard_links::TABLE;
 use rustix::{
     fs::{
@@ -36,7 +37,7 @@ const CHANGE_BYTES: u64 = 128;
 pub struct Changes {
     upper: Option<OwnedFd>,
     list: Vec<Change>,
-    modes: Vec<(usize, u32)>,
+    modes: Vec<(usize, LeftMode)>,
     pub(crate) dated: Vec<Dated>,
     /// It is dropped after `upper`, and so says that the written files no longer take memory.
     pub(crate) freed: Option<oneshot::Sender<()>>,
@@ -57,7 +58,7 @@ pub enum ChangeKind {
     /// What the inputs have here is gone, with all that is under it. If something has taken its
     /// place, that comes next. A file or symlink that replaces another has no such change before it.
     Removed,
-    /// A new, empty folder.
+    /// A new, empty folder. If the command has a table of modes, it may be an input that has a new mode.
     Folder,
     /// A file, whose bytes [`Changes::open`] gives.
     File {
@@ -78,8 +79,9 @@ impl Changes {
         &self.list
     }
 
-    /// The permissions of the files and folders in the list that have other than the usual ones.
-    pub fn modes(&self) -> impl Iterator<Item = (&str, u32)> {
+    /// The permissions of the files and folders in the list that differ from those that
+    /// the umask gives, or from those of the input at the same path.
+    pub fn modes(&self) -> impl Iterator<Item = (&str, LeftMode)> {
         self.modes.iter().map(|&(index, mode)| (self.list[index].path.as_str(), mode))
     }
 
@@ -112,7 +114,12 @@ impl Changes {
             stack,
             first_names,
         };
-        walk.enter(open(upper.as_fd(), ".", OFlags::DIRECTORY)?, String::new(), inputs.root())?;
+        walk.enter(
+            open(upper.as_fd(), ".", OFlags::DIRECTORY)?,
+            String::new(),
+            inputs.root(),
+            true,
+        )?;
         while let Some(frame) = walk.stack.last_mut() {
             match frame.names.pop() {
                 Some(name) => walk.visit(&name)?,
@@ -132,7 +139,7 @@ struct Walk<'a> {
     room_bytes: u64,
     list: Vec<Change>,
     /// Each with the index of its change.
-    modes: Vec<(usize, u32)>,
+    modes: Vec<(usize, LeftMode)>,
     dated: Vec<Dated>,
     stack: Vec<Frame>,
     /// The first path of each inode that has several.
@@ -143,30 +150,39 @@ struct Frame {
     /// This is empty, or ends with a `/`.
     path: String,
     folder: Option<OwnedFd>,
-    /// The folder of the inputs that shows through this one.
+    /// What the inputs have at this path.
     input: Option<Index>,
+    /// Whether that is a folder which shows through this one.
+    is_merged: bool,
     /// Those that are still to be visited, in reverse order.
     names: Vec<CString>,
 }
 
 impl Walk<'_> {
-    fn enter(&mut self, folder: OwnedFd, path: String, input: Option<Index>) -> Result<(), Halt> {
+    fn enter(
+        &mut self,
+        folder: OwnedFd,
+        path: String,
+        input: Option<Index>,
+        is_merged: bool,
+    ) -> Result<(), Halt> {
         let names = Dir::read_from(&folder)?.map(|entry| Ok(entry?.file_name().to_owned()));
         let mut names = names.collect::<Result<Vec<_>, Errno>>()?;
         names.retain(|it| ![c".", c".."].contains(&&**it));
         names.sort_unstable_by(|a, b| b.cmp(a));
         self.stack.last_mut().into_iter().for_each(|parent| parent.folder = None);
-        self.stack.push(Frame { path, folder: Some(folder), input, names });
+        self.stack.push(Frame { path, folder: Some(folder), input, is_merged, names });
         Ok(())
     }
 
     fn visit(&mut self, raw_name: &CStr) -> Result<(), Halt> {
         let Some(frame) = self.stack.last_mut() else { return Ok(()) };
         let name = raw_name.to_str().ok();
-        let input = frame.input.zip(name).and_then(|(it, name)| self.inputs.child(it, name));
+        let shown = frame.input.zip(name).and_then(|(it, name)| self.inputs.child(it, name));
+        let input = shown.filter(|_| frame.is_merged);
         let is_scratch = match input {
             Some(input) => self.inputs.is_all_scratch(input),
-            None => frame.input.is_some_and(|it| self.inputs.is_scratch(it)),
+            None => frame.input.is_some_and(|it| frame.is_merged && self.inputs.is_scratch(it)),
         };
         if is_scratch {
             return Ok(());
@@ -197,7 +213,7 @@ impl Walk<'_> {
         let kind = match kind {
             FileType::Directory => {
                 let inner = open(folder.as_fd(), name.unwrap_or_default(), OFlags::DIRECTORY)?;
-                return self.visit_folder(inner, path, input, &stat);
+                return self.visit_folder(inner, path, [shown, input], &stat);
             }
             FileType::RegularFile => {
                 self.note_time(&path, &stat, None)?;
@@ -214,14 +230,15 @@ impl Walk<'_> {
         if input.is_some_and(|it| kind.is_none() || self.inputs.is_folder(it)) {
             self.push(&path, ChangeKind::Removed)?;
         }
-        kind.map_or(Ok(()), |kind| self.push(&path, kind).map(|()| self.note_mode(&stat)))
+        kind.map_or(Ok(()), |kind| self.push(&path, kind).map(|()| self.note_mode(&stat, shown)))
     }
 
+    /// `input` is what was `shown` at this path, unless that has gone with a folder above it.
     fn visit_folder(
         &mut self,
         it: OwnedFd,
         path: String,
-        input: Option<Index>,
+        [shown, input]: [Option<Index>; 2],
         stat: &Stat,
     ) -> Result<(), Halt> {
         let mut flag = [0];
@@ -232,11 +249,13 @@ impl Walk<'_> {
         let merged = input.filter(|&it| !is_opaque && self.inputs.is_folder(it));
         if merged.is_none() {
             input.map_or(Ok(()), |_| self.push(&path, ChangeKind::Removed))?;
+        }
+        if merged.is_none() || self.inputs.has_new_mode(stat, merged) {
             self.push(&path, ChangeKind::Folder)?;
-            self.note_mode(stat);
+            self.note_mode(stat, shown);
         }
         self.note_time(&path, stat, merged)?;
-        self.enter(it, path + "/", merged)
+        self.enter(it, path + "/", shown, merged.is_some())
     }
 
     fn file(&mut self, path: &str, stat: &Stat) -> ChangeKind {
@@ -249,11 +268,8 @@ impl Walk<'_> {
     }
 
     /// `stat` is that of the last change.
-    fn note_mode(&mut self, stat: &Stat) {
-        let mode = stat.st_mode & 0o777;
-        if !matches!(mode, 0o644 | 0o755) && !FileType::from_raw_mode(stat.st_mode).is_symlink() {
-            self.modes.push((self.list.len() - 1, mode));
-        }
+    fn note_mode(&mut self, stat: &Stat, shown: Option<Index>) {
+        self.modes.extend(self.inputs.left_mode(stat, shown).map(|it| (self.list.len() - 1, it)));
     }
 
     fn note_time(&mut self, path: &str, stat: &Stat, merged: Option<Index>) -> Result<(), Halt> {
@@ -280,7 +296,7 @@ impl Walk<'_> {
 }
 
 /// A command chose these names, so no symlink is followed.
-fn open(folder: BorrowedFd, path: &str, flags: OFlags) -> rustix::io::Result<OwnedFd> {
+pub(crate) fn open(folder: BorrowedFd, path: &str, flags: OFlags) -> rustix::io::Result<OwnedFd> {
     let safely = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
     openat2(folder, path, flags | OFlags::CLOEXEC, Mode::empty(), safely)
 }

@@ -1,13 +1,13 @@
 //! What a command is given, and what it gives back.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use kiln_observation::{ObjectId, Recorder};
 use kiln_types::{Ancestors, Item, Object, TreeEntry};
 
-use crate::{Changes, hard_links::LinkedFile};
+use crate::{Changes, copied_up::Fragile};
 
 /// A program to run. Its objects are ids in the [`Recorder`] that it is run with.
 #[derive(Clone, Debug)]
@@ -19,7 +19,8 @@ pub struct Command {
     /// Its working folder.
     pub cwd: String,
     /// Its files. The one at `/` is its image, whose own `/dev`, `/proc` and `/tmp` are hidden.
-    /// A table of [hard links](kiln_format::hard_links) that is mounted in the root spans all the others.
+    /// A table of [hard links](kiln_format::hard_links) that is mounted in the root spans all the others,
+    /// and so does one of [modes](kiln_format::modes).
     pub mounts: Vec<Mount>,
     /// A blob. The command depends on all of it, whether or not it reads it.
     pub stdin: Option<ObjectId>,
@@ -42,7 +43,7 @@ pub struct Command {
 pub struct Mount {
     /// An absolute path. It must not lead through a symlink of another mount.
     pub path: String,
-    /// A tree, or a blob, which appears as an executable file.
+    /// A tree, or a blob, which is an executable file unless a table of modes says otherwise.
     pub object: ObjectId,
     /// A table of times for what is in it, by their paths from the command's root: see
     /// [`kiln_format::times`]. An image needs one, or Python finds all of its `.pyc` files stale.
@@ -136,10 +137,8 @@ pub struct Output {
     pub stdin_offset: Option<u64>,
     /// For how long it ran unfrozen.
     pub(crate) time: Duration,
-    /// The paths at which it found files that have several names.
-    pub(crate) linked_names: Vec<(String, LinkedFile)>,
-    /// The input folders that were renamed while it was using them.
-    pub(crate) lost_folders: Vec<String>,
+    /// The inputs that should have been copied up. If there are any, the run does not count.
+    pub(crate) spoiled: BTreeSet<Fragile>,
 }
 
 /// Why a [`Source`] did not answer. The command never learns of it, and has no result.

@@ -1,11 +1,10 @@
-//! Keeps a mounted file's names together when a command changes it.
+//! The inputs that are put in the overlay's upper layer before a command starts.
 //!
-//! The view shows such a file as one inode. But an overlay that has no privilege copies a file up
-//! under only the name through which it is written. Copying all of them up at the start would read
-//! them all, so a command runs again with those copied up that it turned out to change.
+//! An overlay that has no privilege behaves as Linux does only for what is in that layer. Copying all
+//! inputs up would read them all, so a command runs again with those that it turned out to need there.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    collections::{BTreeMap, HashMap},
     fs,
     os::unix::fs::MetadataExt,
     path::Path,
@@ -30,77 +29,87 @@ pub(crate) struct LinkedFile {
     pub(crate) table: ObjectId,
 }
 
+/// An input that must be copied up before a command may change it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Fragile {
+    /// An overlay would copy it up under only the name through which it is written.
+    Linked(LinkedFile),
+    /// The path of a file that is mapped for reading. The mapping would keep the old bytes.
+    Mapped(String),
+    /// The path of a folder that is renamed. That would take many steps, and make it another folder.
+    Folder(String),
+}
+
 /// The files and folders that are copied up before a command starts. They count as written.
 #[derive(Default)]
 pub(crate) struct CopiedUp {
-    files: BTreeMap<LinkedFile, Vec<String>>,
-    folders: BTreeSet<String>,
+    /// Each with its paths.
+    inputs: BTreeMap<Fragile, Vec<String>>,
     size_bytes: u64,
 }
 
 impl CopiedUp {
-    pub(crate) fn paths(&self) -> Vec<Vec<String>> {
-        self.files.values().cloned().collect()
+    pub(crate) fn has(&self, input: &Fragile) -> bool {
+        self.inputs.contains_key(input)
+    }
+
+    pub(crate) fn files(&self) -> Vec<Vec<String>> {
+        let files = self.inputs.iter().filter(|it| !matches!(it.0, Fragile::Folder(_)));
+        files.map(|it| it.1.clone()).collect()
     }
 
     pub(crate) fn folders(&self) -> Vec<String> {
-        self.folders.iter().cloned().collect()
+        let folders = self.inputs.iter().filter(|it| matches!(it.0, Fragile::Folder(_)));
+        folders.flat_map(|it| it.1.clone()).collect()
     }
 
-    /// Adds the folders that a run lost in `helper/rename.rs`, and says whether it must be repeated.
-    pub(crate) fn add_lost_folders(&mut self, output: &Output, limit_bytes: u64) -> bool {
-        let known_count = self.folders.len();
-        for path in &output.lost_folders {
-            self.size_bytes += PATH_BYTES + path.len() as u64;
-            self.folders.insert(path.clone());
-        }
-        self.folders.len() > known_count && self.size_bytes <= limit_bytes
-    }
-
-    /// Adds the files whose names a run may have parted, and says whether it must be repeated.
-    pub(crate) async fn add_parted(
+    /// Adds the inputs that spoiled a run, and says whether it must be repeated.
+    pub(crate) async fn add_spoiled(
         &mut self,
         output: &mut Output,
         source: &dyn Source,
         limit_bytes: u64,
     ) -> Result<bool, SourceError> {
-        let known_count = self.files.len();
-        for file in parted(output) {
-            if self.files.contains_key(&file) {
-                continue;
-            }
-            let (mut next, mut paths) = (Some(file.first.clone()), Vec::new());
-            while let Some(key) = next
-                && let Some(path) =
-                    text(&mut output.recorder, source, file.table, &path_key(&key)).await?
-                && let path = format!("{}{path}", file.folder)
-                && paths.last() < Some(&path)
-            {
-                self.size_bytes += PATH_BYTES + path.len() as u64;
-                if self.size_bytes + output.recorder.size_bytes() as u64 > limit_bytes {
-                    (output.ending, output.changes) =
-                        (Ending::Exceeded(Limit::Memory), Default::default());
-                    return Ok(false);
+        let known_count = self.inputs.len();
+        for input in std::mem::take(&mut output.spoiled) {
+            let paths = match &input {
+                Fragile::Linked(file) => {
+                    names(file, &mut output.recorder, source, limit_bytes).await?
                 }
-                paths.push(path);
-                let row = text(&mut output.recorder, source, file.table, &key).await?;
-                next = row.and_then(|it| Row::parse(&it)?.next);
+                Fragile::Mapped(path) | Fragile::Folder(path) => vec![path.clone()],
+            };
+            self.size_bytes += paths.iter().map(|it| PATH_BYTES + it.len() as u64).sum::<u64>();
+            if self.size_bytes + output.recorder.size_bytes() as u64 > limit_bytes {
+                (output.ending, output.changes) =
+                    (Ending::Exceeded(Limit::Memory), Default::default());
+                return Ok(false);
             }
-            self.files.insert(file, paths);
+            self.inputs.insert(input, paths);
         }
-        Ok(self.files.len() > known_count)
+        Ok(self.inputs.len() > known_count)
     }
 }
 
-/// A name that is gone may have been written first, or moved, by itself or with a folder above it.
-/// An overlay looks a name up before any of that.
-fn parted(output: &Output) -> Vec<LinkedFile> {
-    if output.linked_names.is_empty() {
-        return Vec::new();
+/// A file's paths. It stops once they and the recorder are over the limit.
+async fn names(
+    file: &LinkedFile,
+    recorder: &mut Recorder,
+    source: &dyn Source,
+    limit_bytes: u64,
+) -> Result<Vec<String>, SourceError> {
+    let (mut next, mut paths, mut size_bytes) = (Some(file.first.clone()), Vec::new(), 0);
+    while size_bytes + recorder.size_bytes() as u64 <= limit_bytes
+        && let Some(key) = next
+        && let Some(path) = text(recorder, source, file.table, &path_key(&key)).await?
+        && let path = format!("{}{path}", file.folder)
+        && paths.last() < Some(&path)
+    {
+        size_bytes += PATH_BYTES + path.len() as u64;
+        paths.push(path);
+        let row = text(recorder, source, file.table, &key).await?;
+        next = row.and_then(|it| Row::parse(&it)?.next);
     }
-    let changed: HashSet<_> = output.changes.list().iter().map(|it| Path::new(&it.path)).collect();
-    let is_changed = |path: &String| Path::new(path).ancestors().any(|it| changed.contains(it));
-    output.linked_names.iter().filter(|it| is_changed(&it.0)).map(|it| it.1.clone()).collect()
+    Ok(paths)
 }
 
 async fn text(
@@ -123,9 +132,10 @@ pub(crate) fn copy_up(paths: &[String]) {
     for path in paths.iter().map(|it| Path::new("/").join(it)) {
         let Some(file) = path.symlink_metadata().ok().filter(|it| it.is_file()) else { continue };
         let first = firsts.entry(file.ino()).or_insert_with(|| path.clone());
-        if *first != path {
-            // A failed read or a lack of memory ends the command by itself.
-            _ = fs::remove_file(&path).and_then(|()| fs::hard_link(first, &path));
-        }
+        // A failed read or a lack of memory ends the command by itself.
+        _ = match *first == path {
+            true => fs::set_permissions(&path, file.permissions()),
+            false => fs::remove_file(&path).and_then(|()| fs::hard_link(first, &path)),
+        };
     }
 }

@@ -15,6 +15,8 @@
 //! - `helper` is all that runs in the other processes. `protocol` is what they say to the owner.
 //! - `cgroup` bounds, freezes and kills a command's processes. `cells` keeps cgroups for the next command.
 //! - `changes` reads what a command wrote.
+//! - `spoiled` finds the inputs for which the overlay has not behaved as Linux does. The command then
+//!   runs again, with those `copied_up`.
 //! - `sys` has the system calls that `rustix` lacks, and all of the `unsafe` code.
 //!
 //! Files are observed exactly. [`Runner::platform`] stands for what else differs between machines. The
@@ -25,13 +27,14 @@ mod cgroup;
 mod changes;
 mod command;
 mod control;
+mod copied_up;
 mod error;
-mod hard_links;
 mod helper;
 mod platform;
 mod protocol;
 mod run;
 mod runner;
+mod spoiled;
 mod sys;
 mod view;
 

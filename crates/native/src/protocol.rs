@@ -97,25 +97,28 @@ pub(crate) struct Setup {
     pub(crate) withholds_stdin: bool,
     pub(crate) stdin_offset: Option<u64>,
     /// The paths of each file that is to be copied up.
-    pub(crate) hard_links: Vec<Vec<String>>,
+    pub(crate) files: Vec<Vec<String>>,
     /// The folders that are to be copied up whole.
     pub(crate) folders: Vec<String>,
+    pub(crate) umask: u32,
     pub(crate) cores: u32,
     pub(crate) memory_bytes: u64,
 }
 
-/// Process 1's last word, once it is the only process left. All but `Failed` come with the
-/// overlay's upper folder.
+/// What process 1 says. All but the first three are its last word, once it is the only process left.
+/// Those come with the overlay's upper folder, except for `Failed`.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Report {
-    /// This alone comes earlier, before the command starts, with the kernel's list of its processes
-    /// and its network namespace.
+    /// This comes before the command starts, with the kernel's list of its processes, its network
+    /// namespace and the upper folder.
     Processes,
+    /// The command has made a shared mapping of the file at this path, through which it cannot write.
+    Mapped(String),
+    /// The command has renamed the input folder at this path.
+    Remade(String),
     Exited(u8),
     Signalled(i32),
     WantedStdin,
-    /// These input folders were renamed while in use, so the run does not count.
-    LostFolders(Vec<String>),
     Misuse(String),
     Failed(String),
 }

@@ -27,9 +27,10 @@ use crate::{
     Changes, Command, Control, Ending, Error, Limit, Limits, Output, Source, Usage,
     cells::Cell,
     control::Wishes,
-    hard_links::CopiedUp,
+    copied_up::{CopiedUp, Fragile},
     protocol::{self, FullReport, InitFds, LeaseEnded, Report, Setup, Socket, Start, StartFds},
     runner::Helper,
+    spoiled::Spoiled,
     view::{Halt, OpenView, View},
 };
 
@@ -82,22 +83,12 @@ enum Stop {
     Failed(Error),
 }
 
-impl Stop {
-    fn of(report: Option<(FullReport, Vec<OwnedFd>)>) -> Self {
-        match report {
-            Some(((Report::Processes, _), fds)) if fds.is_empty() => {
-                Self::Failed(io::Error::other("no descriptor is free").into())
-            }
-            Some((report, mut fds)) => Self::Reported(report, fds.pop()),
-            None => Self::Failed(io::Error::other("its sandbox was killed").into()),
-        }
-    }
-}
-
 struct Run<'a> {
     control: &'a Control,
     wishes: watch::Receiver<Wishes>,
     limits: Limits,
+    copied_up: &'a CopiedUp,
+    spoiled: Spoiled,
     usage: Usage,
     /// For how long it has run unfrozen, as of that instant.
     ran: (Duration, Instant),
@@ -115,14 +106,21 @@ impl<'a> Run<'a> {
     async fn launch(
         helper: Arc<Helper>,
         command: &Command,
-        copied_up: &CopiedUp,
+        copied_up: &'a CopiedUp,
         view: View,
         control: &'a Control,
     ) -> Result<Self, Error> {
+        let umask = view.read_umask().await.map_err(|halt| match halt {
+            Halt::Source(error) => Error::Source(error),
+            _ => {
+                Error::Invalid("the command has too little memory to start; raise `memory`".into())
+            }
+        })?;
         let mut cell = helper.cells.take(command).await?;
         let (cgroup, network) = (&cell.cgroup, cell.network.take());
         let view = helper.server.open(view, cgroup.name());
-        let setup = setup_file(command, copied_up, view.number, helper.server.take_retired())?;
+        let retired = helper.server.take_retired();
+        let setup = setup_file(command, copied_up, umask, view.number, retired)?;
         let ((report, their_report), (lease, their_lease)) = (Socket::pair()?, Socket::pair()?);
         let ((stdout, out), (stderr, err)) = (Stream::open()?, Stream::open()?);
         let (folder, v1_tasks) = cgroup.entrances()?;
@@ -143,6 +141,8 @@ impl<'a> Run<'a> {
             control,
             wishes,
             limits: command.limits,
+            copied_up,
+            spoiled: Spoiled::default(),
             usage: Usage::default(),
             ran: (Duration::ZERO, Instant::now()),
             is_frozen,
@@ -162,18 +162,17 @@ impl<'a> Run<'a> {
             let [stdout, stderr] = &mut self.streams;
             let exceeded = tokio::select! {
                 report = self.report.receive() => match report? {
-                    Some(((Report::Processes, _), mut fds)) if fds.len() == 2 => {
-                        self.cell.network = fds.pop();
-                        self.view.view.proc.set_processes(fds.remove(0));
-                        None
-                    }
-                    report => return Ok(Stop::of(report)),
+                    Some(report) => match self.hear(report) {
+                        Some(stop) => return Ok(stop),
+                        None => None,
+                    },
+                    None => return Err(killed()),
                 },
                 // A killed process 1 may be unable to exit until the view is halted. So its report
                 // is not waited for once the lease has ended, or the watchdog has let go or died.
                 ended = self.lease.receive() => return Ok(match ended? {
                     Some((LeaseEnded, _)) => Stop::Failed(Error::LeaseEnded),
-                    None => Stop::of(from_fn(|| protocol::receive(&self.report).ok()?).last()),
+                    None => self.hear_rest().ok_or_else(killed)?,
                 }),
                 () = self.view.view.halted() => return Ok(Stop::Halted),
                 _ = self.wishes.changed() => match self.obey()? {
@@ -182,12 +181,48 @@ impl<'a> Run<'a> {
                 },
                 read = stdout.read(), if stdout.is_open => read.map(|()| self.check_streams())?,
                 read = stderr.read(), if stderr.is_open => read.map(|()| self.check_streams())?,
-                _ = checks.tick() => self.check_limits()?,
+                _ = checks.tick() => self.check_limits()?.or(self.check_inputs()),
             };
             if let Some(limit) = exceeded {
                 return Ok(Stop::Exceeded(limit));
             }
         }
+    }
+
+    /// Gives a reason to stop if this was process 1's last word.
+    fn hear(&mut self, (report, mut fds): (FullReport, Vec<OwnedFd>)) -> Option<Stop> {
+        match report.0 {
+            Report::Processes => {
+                let Ok([processes, network, upper]) = <[_; 3]>::try_from(fds) else {
+                    return Some(Stop::Failed(io::Error::other("no descriptor is free").into()));
+                };
+                self.view.view.proc.set_processes(processes);
+                (self.cell.network, self.spoiled.upper) = (Some(network), Some(upper));
+            }
+            Report::Mapped(path) => match self.view.view.found() {
+                Ok(mut found) => found.keep_mapped(path),
+                Err(why) => self.view.view.halt(why),
+            },
+            Report::Remade(path) => {
+                let folder = Some(Fragile::Folder(path)).filter(|it| !self.copied_up.has(it));
+                self.spoiled.inputs.extend(folder);
+            }
+            _ => return Some(Stop::Reported(report, fds.pop())),
+        }
+        None
+    }
+
+    fn hear_rest(&mut self) -> Option<Stop> {
+        let reports = Vec::from_iter(from_fn(|| protocol::receive(&self.report).ok()?));
+        reports.into_iter().find_map(|it| self.hear(it))
+    }
+
+    /// A spoiled run has less time, since it will be repeated.
+    fn check_inputs(&mut self) -> Option<Limit> {
+        let found = self.view.view.found().ok()?;
+        let files = self.spoiled.next_few(&found.fragile).iter();
+        self.spoiled.look_for(files.filter(|it| !self.copied_up.has(&it.1)));
+        self.spoiled.is_overdue(self.running_time()).then_some(Limit::Time)
     }
 
     fn obey(&mut self) -> io::Result<Option<Stop>> {
@@ -242,10 +277,6 @@ impl<'a> Run<'a> {
     /// counts only if there is no other.
     async fn conclude(mut self, stop: Stop) -> Result<Output, Error> {
         let stdin_offset = if let Stop::Reported((_, offset), _) = stop { offset } else { None };
-        let lost_folders = match &stop {
-            Stop::Reported((Report::LostFolders(paths), _), _) => paths.clone(),
-            _ => Vec::new(),
-        };
         let has_reported = matches!(stop, Stop::Reported(..));
         // This comes before the view is halted, so that no process runs on after a failed read.
         let killed = if has_reported { Ok(()) } else { self.kill() };
@@ -255,6 +286,7 @@ impl<'a> Run<'a> {
         let has_lease_ended = matches!(protocol::receive(&self.lease), Ok(Some((LeaseEnded, _))));
         if !has_reported {
             self.cell.cgroup.remove().await?;
+            self.hear_rest();
         }
         killed?;
         let (ending, upper) = match (stop, halt, counted?.or(self.check_streams())) {
@@ -271,7 +303,7 @@ impl<'a> Run<'a> {
                 ending_of_report(report, upper)?
             }
         };
-        Ok(Output { stdin_offset, lost_folders, ..self.output(ending, upper).await? })
+        Ok(Output { stdin_offset, ..self.output(ending, upper).await? })
     }
 
     /// The watchdog is told too, since it may not have forked the command yet.
@@ -290,22 +322,25 @@ impl<'a> Run<'a> {
     }
 
     async fn output(mut self, ending: Ending, upper: Option<OwnedFd>) -> Result<Output, Error> {
-        let mut found = self.view.view.take_found().ok_or(Error::Cancelled)?;
-        let (linked_names, time) = (std::mem::take(&mut found.linked_names), self.running_time());
+        let found = self.view.view.take_found().ok_or(Error::Cancelled)?;
+        let (spoiled, time) = (std::mem::take(&mut self.spoiled), self.running_time());
         let room_bytes = self.limits.memory_bytes;
         let lists_observed = self.view.view.lists_observed;
         let read = move || {
             let changes = upper.map(|it| Changes::read(it, &found, room_bytes)).transpose();
-            let dated = changes.iter().flatten().next().map_or(&[][..], |it| &it.dated);
+            let listed = changes.iter().flatten().next();
+            let dated = listed.map_or(&[][..], |it| &it.dated);
             let observed = lists_observed.then(|| found.observed(dated, room_bytes)).transpose();
             (
+                spoiled.finish(&found.fragile, listed),
                 changes.and_then(|it| Ok((it, observed?))),
                 found.may_have_seen_times(),
                 found.recorder,
             )
         };
-        let (left, compares_times, recorder) =
+        let (mut spoiled, left, compares_times, recorder) =
             spawn_blocking(read).await.map_err(io::Error::from)?;
+        spoiled.retain(|it| !self.copied_up.has(it));
         let (ending, mut changes, observed) = match left {
             Ok((changes, observed)) => (ending, changes.unwrap_or_default(), observed),
             Err(halt) => (ending_of(halt)?, Changes::default(), None),
@@ -330,8 +365,7 @@ impl<'a> Run<'a> {
             usage,
             stdin_offset: None,
             time,
-            linked_names,
-            lost_folders: Vec::new(),
+            spoiled,
         })
     }
 
@@ -347,6 +381,10 @@ impl<'a> Run<'a> {
         });
         sender
     }
+}
+
+fn killed() -> io::Error {
+    io::Error::other("its sandbox was killed")
 }
 
 fn ending_of(halt: Halt) -> Result<Ending, Error> {
@@ -366,13 +404,8 @@ fn ending_of_report(
 ) -> io::Result<(Ending, Option<OwnedFd>)> {
     match (report, upper) {
         (Report::Failed(why), _) => Err(io::Error::other(why)),
-        (Report::Processes, _) => Err(io::Error::other("its sandbox was killed")),
+        (Report::Processes | Report::Mapped(_) | Report::Remade(_), _) => Err(killed()),
         (Report::Misuse(why), _) => Ok((Ending::Misuse(why), None)),
-        // This stands only if the command cannot be run again.
-        (Report::LostFolders(_), _) => Ok((
-            Ending::Misuse("the command renamed too many folders that it was using".into()),
-            None,
-        )),
         (Report::WantedStdin, _) => Ok((Ending::WantedStdin, None)),
         (_, None) => Err(io::Error::other("no descriptor is free")),
         (Report::Exited(code), upper) => Ok((Ending::Exited(code), upper)),
@@ -383,6 +416,7 @@ fn ending_of_report(
 fn setup_file(
     command: &Command,
     copied_up: &CopiedUp,
+    umask: u32,
     view: u64,
     retired_views: Vec<u64>,
 ) -> io::Result<OwnedFd> {
@@ -392,7 +426,8 @@ fn setup_file(
         args: command.args.clone(),
         env: command.env.clone(),
         cwd: command.cwd.clone(),
-        hard_links: copied_up.paths(),
+        umask,
+        files: copied_up.files(),
         folders: copied_up.folders(),
         stdin_offset: command.stdin_offset,
         has_stdin: command.stdin.is_some(),

@@ -15,8 +15,8 @@ use crate::{
     Command, Control, Ending, Error, Limits, Missing, Output, Source, SourceError, Unsupported,
     cells::Cells,
     cgroup::{ParentPaths, Parents},
+    copied_up::CopiedUp,
     error::Doing,
-    hard_links::CopiedUp,
     platform,
     protocol::{Readiness, Socket},
     run,
@@ -95,9 +95,8 @@ impl Runner {
             )
             .await?;
             let limit_bytes = command.limits.memory_bytes;
-            let has_lost_folders = copied_up.add_lost_folders(&output, limit_bytes);
-            let parted = copied_up.add_parted(&mut output, &*source, limit_bytes);
-            if !parted.await.map_err(Error::Source)? && !has_lost_folders {
+            let is_spoiled = copied_up.add_spoiled(&mut output, &*source, limit_bytes);
+            if !is_spoiled.await.map_err(Error::Source)? {
                 return Ok(output);
             }
             // Each run may go on to change another file, so all but the first share one limit.

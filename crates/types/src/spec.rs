@@ -208,8 +208,9 @@ impl Spec {
 
     fn key(&self, context: &str, mut encoded: Vec<u8>) -> SpecHash {
         if self.grantable().allows(Cap::Native) {
-            // A command's labels may choose among the platforms.
-            let machines = (&self.platforms, self.is_native().then_some(&self.options.labels));
+            // A command's labels may choose among the platforms, and it is told of its memory.
+            let machine = (&self.options.labels, self.options.limits.memory_bytes);
+            let machines = (&self.platforms, self.is_native().then_some(machine));
             encoded = postcard::to_extend(&machines, encoded).expect("plain data always encodes");
         }
         SpecHash(blake3::derive_key(context, &encoded))

@@ -178,6 +178,7 @@ impl Job<'_, '_> {
             || self.is_misguessed
             || has_lacked_blanks
             || self.order.is_void(finished.step)
+            || self.has_lacked_modes(id, seen, effects)
             || self.new_links.matter_to(&seen.facts, &fetched.changes, &self.build.memory)
         {
             return true;
@@ -187,6 +188,7 @@ impl Job<'_, '_> {
         let is_unfit = is_unstorable
             || !unshown.is_empty()
             || self.may_have_parked(id, seen, fetched, effects)
+            || failure.is_some() && self.lacks_rights(id, seen)
             || self.lacks_odd_name(&seen.facts)
             || self.lacks_real_path(&seen.facts);
         self.is_sent_back(id, (seen, fetched), failure.is_some(), is_unfit)

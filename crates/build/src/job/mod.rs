@@ -8,6 +8,7 @@ mod guess;
 mod hide;
 mod later;
 mod links;
+mod modes;
 mod observed;
 mod order;
 mod plan;

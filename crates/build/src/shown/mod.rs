@@ -93,6 +93,8 @@ pub struct Shown {
     pub timed: AHashSet<EdgeId>,
     /// If there are any, the time of each file that is sent.
     pub times_ns: Mutex<BTreeMap<String, i64>>,
+    /// The modes of what is sent, which all steps but compiles see.
+    pub mode_table: Mutex<kiln_files::ModeTable>,
     /// Filled in as the folders are scanned.
     pub withheld: RwLock<BTreeMap<String, Withheld>>,
     /// Folders that would be withheld, but for something in them.

@@ -5,10 +5,11 @@ use std::{collections::BTreeMap, fs, os::unix::fs::MetadataExt, path::Path, sync
 use futures::{StreamExt, TryStreamExt, stream};
 use kiln_client::Client;
 use kiln_driver::Inputs;
-use kiln_files::{IGNORE_FILE, LocalFiles, LocalPath};
+use kiln_files::{IGNORE_FILE, LocalFiles, LocalPath, ModeTable};
 use kiln_format::{
     hard_links::{TABLE, Table, add_file},
-    times::{PathKey, row},
+    modes,
+    times::row,
 };
 use kiln_objects::Progress;
 use kiln_types::{Handle, Item, NATIVE_LABEL, Object, ObjectKind, TreeEntry};
@@ -65,7 +66,7 @@ impl Shown {
         mapping: &Mapping,
     ) -> Result<Inputs> {
         let send_folders = stream::iter(&self.choice.folders)
-            .map(async |place| Ok((place.clone(), self.send_folder(client, place).await?)))
+            .map(async |place| Ok((place.clone(), self.send_folder(client, place, mapping).await?)))
             .buffer_unordered(UPLOADS_AT_ONCE)
             .try_collect::<BTreeMap<_, _>>();
         let send_loose = stream::iter(&self.choice.loose)
@@ -106,9 +107,11 @@ impl Shown {
             folders.insert(format!("/{TABLE}"), put_tree(client, table).await?);
         }
         let image = folders.remove("/").unwrap_or(image);
-        let folders =
+        let mut folders =
             BTreeMap::from_iter(folders.into_iter().map(|it| (mapping.outward(&it.0), it.1)));
-        let times = self.send_times(client, mapping).await?;
+        let (times, modes) =
+            tokio::try_join!(self.send_times(client, mapping), self.send_modes(client, mapping))?;
+        folders.insert(format!("/{}", modes::TABLE), modes);
         Ok(Inputs { image, folders: folders.into_iter().collect(), times })
     }
 
@@ -165,21 +168,40 @@ impl Shown {
         let tops =
             tops.chain(&self.choice.loose).filter_map(|it| Some((it.clone(), modified_ns(it)?)));
         let rows = scanned.into_iter().chain(tops).map(|(place, time_ns)| {
-            let path =
-                mapping.outward(&place)[1..].split('/').fold(PathKey::root(), PathKey::child);
-            let TreeEntry { name, item } = row(path, time_ns.max(0) as u64);
+            let TreeEntry { name, item } = row(mapping.key(&place), time_ns.max(0) as u64);
             (name, item)
         });
         put_tree(client, rows.collect()).await.map(Some)
     }
 
-    async fn send_folder(self: &Arc<Self>, client: &Client, place: &str) -> Result<Object> {
-        if !Path::new(place).exists() {
-            return put_tree(client, BTreeMap::new()).await;
+    async fn send_modes(&self, client: &Client, mapping: &Mapping) -> Result<Object> {
+        for place in &self.choice.loose {
+            rustix::fs::lstat(place).iter().for_each(|it| self.note_mode(place, it, mapping));
         }
+        let rows = self.mode_table.lock().rows().into_iter().map(|it| (it.name, it.item)).collect();
+        put_tree(client, rows).await
+    }
+
+    fn note_mode(&self, place: &str, stat: &Stat, mapping: &Mapping) {
+        if !ModeTable::is_usual(stat.st_mode) {
+            self.mode_table.lock().insert(mapping.key(place), stat.st_mode);
+        }
+    }
+
+    async fn send_folder(
+        self: &Arc<Self>,
+        client: &Client,
+        place: &str,
+        mapping: &Mapping,
+    ) -> Result<Object> {
+        let Ok(stat) = rustix::fs::stat(place) else {
+            return put_tree(client, BTreeMap::new()).await;
+        };
         self.scanned.add_folder(place);
-        let shown = self.clone();
+        self.note_mode(place, &stat, mapping);
+        let (shown, mapping) = (self.clone(), mapping.clone());
         let note = move |place: &str, stat: &Stat| {
+            shown.note_mode(place, stat, &mapping);
             if !shown.timed.is_empty() {
                 let time_ns = nanoseconds(stat.st_mtime, stat.st_mtime_nsec as i64);
                 shown.times_ns.lock().insert(place.into(), time_ns);

@@ -20,7 +20,8 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::{
-    hard_links,
+    hard_links, modes,
+    overlaps::Overlaps,
     root::Root,
     run::until_interrupted,
     stdin::{self, StdinKind, StoredStdin},
@@ -147,6 +148,9 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
             Some(code) => break first.unwrap_or((task, joined, code, output)),
         }
     };
+    if let Some(overlaps) = Overlaps::of(&command.originals) {
+        overlaps.check(&client, &output).await?;
+    }
     if command.settings.stdin_is_file && stdin.is_some() {
         stdin::leave_at(output.stdin_offset)?;
     }
@@ -208,6 +212,11 @@ impl StoredCommand {
             let table = client.store().labelled("hard links").put_tree(entries(table)).await?;
             mounts.push((format!("/{TABLE}"), Mount::Folder(table.object.try_into()?)));
         }
+        if args.image.is_some() {
+            let is_compile = known.as_ref().is_some_and(Known::is_compile);
+            let table = modes::table(client, &originals, is_compile).await?;
+            mounts.extend(table.map(|(path, tree)| (path, Mount::Folder(tree))));
+        }
         let stdin_kind = StdinKind::of_this_process();
         let mut words = args.command.clone();
         match args.image {
@@ -217,6 +226,7 @@ impl StoredCommand {
         let settings = Settings {
             cwd: args.cwd(),
             cores: args.cores.unwrap_or(1),
+            observes: Overlaps::of(&originals).is_some(),
             more_args: store_if_long(client, &mut words).await?,
             more_env: store_if_long(client, &mut env).await?,
             stdin_is_file: args.image.is_some() && stdin_kind == StdinKind::File,
@@ -268,8 +278,8 @@ impl StoredCommand {
         let whole_stdin = stdin.as_ref().and_then(|it| it.whole.clone());
         let stdin = stdin.as_ref().filter(|_| !(is_native && *stdin_kind == StdinKind::Null));
         let stdin = stdin.map(|it| &it.unread);
-        let lists = [&settings.more_args, &settings.more_env];
-        if is_native || settings.repeats_luck || lists.iter().any(|it| it.is_some()) {
+        let has_lists = settings.more_args.is_some() || settings.more_env.is_some();
+        if is_native || settings.repeats_luck || settings.observes || has_lists {
             let checks_times = is_native && times.is_some();
             let settings = Settings { checks_times, whole_stdin, ..settings.clone() };
             JobRequest::new(*module, name, &(words, env, stdin, mounts, withholds, times, settings))

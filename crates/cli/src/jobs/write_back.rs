@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, Result};
 use kiln_client::{Blob, Client};
-use kiln_files::{Effects, Originals, modes_in};
+use kiln_command::LeftMode;
+use kiln_files::{Effects, Originals};
 
 use super::exec::CommandResult;
 use crate::objects::{fetch, fetch_progress};
@@ -26,7 +27,8 @@ pub async fn write_back(
     let effects = Effects {
         files: output.files.object().clone(),
         removed: removed.split_terminator('\0').map(PathBuf::from).collect(),
-        modes: is_native.then(|| modes_in(&modes).map(|(path, it)| (path.into(), it)).collect()),
+        modes: is_native
+            .then(|| LeftMode::in_rows(&modes).map(|(path, it)| (path.into(), it)).collect()),
     };
     let (local, unwritable) =
         (client.files(), || format!("cannot write the program's files in {}", folder.display()));
@@ -34,7 +36,7 @@ pub async fn write_back(
     fetch(stage).await.map(drop).with_context(unwritable)
 }
 
-async fn list(client: &Client, blob: &Option<Blob>) -> Result<String> {
+pub(super) async fn list(client: &Client, blob: &Option<Blob>) -> Result<String> {
     let Some(blob) = blob else { return Ok(String::new()) };
     Ok(String::from_utf8_lossy(&client.read(blob.object()).await?).into())
 }

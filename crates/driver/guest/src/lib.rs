@@ -23,6 +23,8 @@ const GRACE: Duration = Duration::from_secs(2);
 const STEP_TIME: Duration = Duration::from_hours(24);
 /// A failed command's last words are searched for the names of files that it missed.
 const COMPLAINT_BYTES: u64 = 16 << 10;
+/// Where the table of modes is among the folders. A compile does without it, so that checkouts share it.
+const MODES: &str = "/.kiln-modes";
 
 /// Returns how many reports it has logged.
 #[kiln::task(
@@ -87,7 +89,8 @@ impl Driver<'_> {
         command.arg0(start.action.task_name()).args(args).current_dir(&self.plan.cwd).observe(true);
         let env = self.plan.env.iter().chain(&start.action.env);
         command.envs(env.map(|(name, value)| (name, value)));
-        for (path, tree) in &start.mounts {
+        let sees_modes = start.action.times != Times::Derived;
+        for (path, tree) in start.mounts.iter().filter(|it| sees_modes || it.0 != MODES) {
             command.mount(path, self.objects.tree(*tree));
         }
         command.check_times(start.action.times != Times::Derived);

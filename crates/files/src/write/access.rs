@@ -3,6 +3,7 @@
 
 use std::{ffi::OsStr, fs::File, io};
 
+use kiln_command::LeftMode;
 use rustix::{
     fs::{FileType, Gid, Mode, Stat, Uid, fchmod, fchown, fstat},
     io::Errno,
@@ -38,6 +39,8 @@ pub enum Access {
     /// The command chose these. It was shown that all may read what is there, so those who could not
     /// gain nothing: `chmod u+x` must not make a private file public.
     Chosen(u32),
+    /// The command chose these, and was shown the real ones of what is there.
+    Exact(u32),
 }
 
 impl Access {
@@ -47,8 +50,9 @@ impl Access {
     }
 
     /// A file stays readable, and a folder writable, or no later command's changes could be made.
-    pub fn chosen(mode: u32, content: &Content) -> Self {
-        Self::Chosen(mode | if *content == Content::Folder { 0o700 } else { 0o400 })
+    pub fn chosen(mode: LeftMode, content: &Content) -> Self {
+        let bits = mode.bits | if *content == Content::Folder { 0o700 } else { 0o400 };
+        if mode.is_exact { Self::Exact(bits) } else { Self::Chosen(bits) }
     }
 
     /// The mode for something that stays in its place, and has `mode` now.
@@ -56,6 +60,7 @@ impl Access {
         match self {
             Self::Untouched => mode,
             Self::Inherited { limit, .. } => mode & limit,
+            Self::Exact(chosen) => chosen,
             Self::Chosen(chosen) => {
                 let shut_out = ((!mode & 0o044) >> 2) * 0o7;
                 chosen & (mode | !shut_out)
@@ -87,7 +92,7 @@ pub fn grant(
         && kind == Some(file_type(&stat))
     {
         keep_access(&new_folder.open_file(new)?, &stat, old_folder.open_file(old).ok(), access)
-    } else if let Access::Chosen(mode) = access {
+    } else if let Access::Chosen(mode) | Access::Exact(mode) = access {
         set_mode(&new_folder.open_file(new)?, mode)
     } else {
         Ok(())
@@ -122,12 +127,4 @@ fn keep_access(new: &File, old: &Stat, old_file: Option<File>, access: Access) -
     // Only root may give a file away.
     _ = fchown(new, Some(Uid::from_raw(old.st_uid)), None);
     new.sync_all()
-}
-
-/// The paths and the modes in the list that a command's result has of them.
-pub fn modes_in(list: &str) -> impl Iterator<Item = (&str, u32)> {
-    list.split_terminator('\0').filter_map(|row| {
-        let (mode, path) = row.split_at_checked(3)?;
-        Some((path, u32::from_str_radix(mode, 8).ok()?))
-    })
 }

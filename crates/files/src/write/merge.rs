@@ -11,6 +11,7 @@ use std::{
     path::{Component, Path, PathBuf},
 };
 
+use kiln_command::LeftMode;
 use kiln_types::{Item, Object, ObjectKind};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, FileType, Timespec, Timestamps, UTIME_NOW, utimensat};
@@ -43,7 +44,7 @@ pub struct Effects {
     /// What it removed first, with all that was below.
     pub removed: Vec<PathBuf>,
     /// The permissions that it chose. `None` if it is a program that cannot choose any.
-    pub modes: Option<HashMap<PathBuf, u32>>,
+    pub modes: Option<HashMap<PathBuf, LeftMode>>,
 }
 
 struct Merge<'a> {
@@ -152,7 +153,11 @@ impl<'a> Merge<'a> {
                 false => self.originals.mode_limit(&path),
             };
             let access = match effects.modes.as_ref().and_then(|it| it.get(&path)) {
-                Some(&mode) => Access::chosen(mode, &left),
+                Some(&mode) => {
+                    let was_shown =
+                        self.originals.showing(&path).is_some_and(|it| self.is_in_place(it.0));
+                    Access::chosen(LeftMode { is_exact: mode.is_exact && was_shown, ..mode }, &left)
+                }
                 None => Access::Inherited { executable, limit },
             };
             let staged = Some(staged).filter(|_| left != Content::Folder);

@@ -37,7 +37,7 @@ use std::{
     io,
 };
 
-pub use access::{Access, Executable, modes_in};
+pub use access::{Access, Executable};
 pub use apply::Applied;
 pub use change::{Change, Content, Found, Refusal};
 pub use download::{close, write_with_holes};

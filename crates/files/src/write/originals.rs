@@ -108,7 +108,7 @@ impl Originals {
     }
 
     /// The mount of which the program saw `path`, if that is from this machine.
-    pub(super) fn showing<'a>(&self, path: &'a Path) -> Option<(&Original, &'a Path)> {
+    pub fn showing<'a>(&self, path: &'a Path) -> Option<(&Original, &'a Path)> {
         let (mount, rest) = self.around(path).into_iter().next()?;
         let covers = |it: &PathBuf| path.starts_with(it) && it.starts_with(&mount.inside);
         (!self.other_mounts.iter().any(covers)).then_some((mount, rest))

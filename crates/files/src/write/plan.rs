@@ -93,7 +93,7 @@ impl Planner<'_> {
         } else if change.left == Content::Folder {
             self.new_folders.insert(path.into(), phase);
             let mode = change.access.of_existing(0o777);
-            let is_exact = matches!(change.access, Access::Chosen(_));
+            let is_exact = matches!(change.access, Access::Chosen(_) | Access::Exact(_));
             self.push(phase, path, Action::MakeFolder { mode, is_exact });
         }
         Ok(())

@@ -4,14 +4,19 @@
 //! machines of different sizes could then share nothing. None of this is part of the boundary, so it
 //! does not matter that a caller can change its arguments meanwhile.
 
-use std::{fs, io};
+use std::{
+    collections::HashSet,
+    fs, io,
+    os::fd::OwnedFd,
+    path::{Path, PathBuf},
+};
 
 use rustix::io::Errno;
 
 use super::rename;
 use crate::{
     platform::KERNEL_RELEASE,
-    protocol::{Report, Setup},
+    protocol::{Report, Setup, send},
     sys::{self, Listener},
     view::PROCESSES,
 };
@@ -26,11 +31,36 @@ pub(super) enum Answer {
     Proceed,
 }
 
+/// Tells the owner of what may spoil the run: see `spoiled.rs`.
+pub(super) struct Notices<'a> {
+    owner: &'a OwnedFd,
+    mapped: HashSet<PathBuf>,
+}
+
+impl<'a> Notices<'a> {
+    pub(super) fn new(owner: &'a OwnedFd) -> Self {
+        Self { owner, mapped: HashSet::new() }
+    }
+
+    pub(super) fn tell(&self, report: fn(String) -> Report, path: &Path) -> Result<(), Report> {
+        let path = PathBuf::from_iter(path.iter().skip(1)).to_string_lossy().into();
+        send(self.owner, &(report(path), None::<u64>), &[])
+            .map_err(|it| Report::Failed(it.to_string()))
+    }
+
+    fn tell_of_mapping(&mut self, pid: u32, fd: i32) -> Result<(), Report> {
+        let link = fs::read_link(format!("/proc/{PROCESSES}/{pid}/fd/{fd}")).unwrap_or_default();
+        let path =
+            link.to_str().and_then(|it| it.strip_suffix(" (deleted)")).map_or(&*link, Path::new);
+        if self.mapped.insert(path.into()) { self.tell(Report::Mapped, path) } else { Ok(()) }
+    }
+}
+
 /// An error ends the command.
 pub(super) fn answer_next(
     listener: &Listener,
     setup: &Setup,
-    lost_folders: &mut Vec<String>,
+    notices: &mut Notices,
 ) -> Result<(), Report> {
     let Ok(call) = listener.receive() else { return Ok(()) };
     let [a, b, c, d, e, _] = call.data.args;
@@ -39,7 +69,7 @@ pub(super) fn answer_next(
             sys::write_memory(call.pid, address, bytes).is_ok_and(|it| it == bytes.len());
         Answer::Return(if is_written { Ok(result) } else { Err(Errno::FAULT) })
     };
-    let mut rename = |from, to, flags| rename::answer(call.pid, from, to, flags, lost_folders);
+    let rename = |from, to, flags| rename::answer(call.pid, from, to, flags, notices);
     let answer = match call.data.nr.into() {
         libc::SYS_uname => give(a, &uname(), 0),
         libc::SYS_sysinfo => give(a, &sysinfo(setup.memory_bytes), 0),
@@ -52,6 +82,7 @@ pub(super) fn answer_next(
             _ = fs::metadata(format!("/proc/{PROCESSES}/{}/fd/{}", call.pid, a as i32));
             Answer::Proceed
         }
+        libc::SYS_mmap => notices.tell_of_mapping(call.pid, e as i32).map(|()| Answer::Proceed)?,
         libc::SYS_renameat2 => rename((a as i32, b), (c as i32, d), e as u32)?,
         SYS_RENAMEAT => rename((a as i32, b), (c as i32, d), 0)?,
         // All that is left is `rename`, which not every architecture has.

@@ -122,6 +122,7 @@ pub(super) fn program(withholds_file: bool) -> Vec<sock_filter> {
         program.push(verdict(action));
     }
     program.extend(keep_core_limit());
+    program.extend(notice_mappings());
     let (denied, no_family) = (fail(libc::EPERM), fail(libc::EAFNOSUPPORT));
     let unread_count = if withholds_file { ANSWER } else { ALLOW };
     // The call, an argument, a test of that, and what to do if it holds and if it does not.
@@ -157,6 +158,21 @@ fn keep_core_limit() -> [sock_filter; 9] {
         load(36),
         jump(EQUALS, 0, 1, 0),
         verdict(fail(0)),
+        load(0),
+    ]
+}
+
+/// Tells process 1 of each shared mapping of a file that is not for writing. A file that is open for
+/// writing has been copied up already.
+fn notice_mappings() -> [sock_filter; 8] {
+    [
+        jump(EQUALS, libc::SYS_mmap as u32, 0, 6),
+        load(40),
+        jump(HAS_ANY, libc::MAP_SHARED as u32, 0, 4),
+        jump(HAS_ANY, libc::MAP_ANONYMOUS as u32, 3, 0),
+        load(32),
+        jump(HAS_ANY, libc::PROT_WRITE as u32, 1, 0),
+        verdict(ANSWER),
         load(0),
     ]
 }

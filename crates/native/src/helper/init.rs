@@ -29,13 +29,21 @@ use rustix::{
     },
 };
 
-use super::{calls, filter, mounts, proc::Processes, rename, stdin::StdinPipe};
+use super::{
+    calls::{self, Notices},
+    filter, mounts,
+    proc::Processes,
+    rename,
+    stdin::StdinPipe,
+};
 use crate::{
     error::Doing,
     platform,
     protocol::{FullReport, InitFds, Report, Setup, send},
     sys::{self, Listener},
 };
+
+const FOR_STARTING: CapabilitySet = CapabilitySet::SYS_PTRACE.union(CapabilitySet::SYS_ADMIN);
 
 pub(super) fn run(fds: InitFds, watchdog: OwnedFd) -> ! {
     let InitFds { report, setup, writers, readers, v1_tasks, network } = fds;
@@ -90,7 +98,7 @@ fn supervise(
     send(
         owner,
         &(Report::Processes, None::<u64>),
-        &[outside.processes.folder.as_fd(), network.as_fd()],
+        &[outside.processes.folder.as_fd(), network.as_fd(), outside.upper.as_fd()],
     )?;
     let file = setup.stdin_offset.map(|_| outside.stdin.try_clone()).transpose()?;
     let (stdin, pipe) = if setup.withholds_stdin && file.is_none() {
@@ -100,10 +108,12 @@ fn supervise(
         (outside.stdin, None)
     };
     let listener = confine(file.is_some() && !setup.has_stdin)?;
-    setup.hard_links.iter().for_each(|paths| crate::hard_links::copy_up(paths));
+    setup.files.iter().for_each(|paths| crate::copied_up::copy_up(paths));
     if let Err(report) = setup.folders.iter().try_for_each(|it| rename::copy_up(it)) {
         return Ok(((report, None), outside.upper));
     }
+    keep_capabilities(FOR_STARTING)?;
+    umask(Mode::from(setup.umask));
     let started = start(&setup, stdin, writers)?;
     started.map_or(Ok(()), |first| finish_start(first, outside.processes))?;
     for view in &setup.retired_views {
@@ -111,16 +121,12 @@ fn supervise(
         _ = statat(&outside.views, view.to_string(), AtFlags::empty());
     }
     drop(outside.views);
-    let mut lost_folders = Vec::new();
     let report = match started {
-        Ok(first) => serve(&setup, &listener, first, readers, pipe, &mut lost_folders)?,
+        Ok(first) => serve(&setup, &listener, first, readers, pipe, Notices::new(owner))?,
         Err(code) => Report::Exited(code),
     };
     sys::kill_all_others();
     while !matches!(wait(WaitOptions::empty()), Err(Errno::CHILD)) {}
-    if !lost_folders.is_empty() {
-        return Ok(((Report::LostFolders(lost_folders), None), outside.upper));
-    }
     let offset = file.map(|mut it| it.stream_position()).transpose()?;
     // The view is not told of a seek.
     let is_wanted = !setup.has_stdin && offset != setup.stdin_offset;
@@ -136,7 +142,8 @@ fn confine(withholds_file: bool) -> io::Result<Listener> {
     for (resource, limit) in platform::resource_limits() {
         setrlimit(resource, limit)?;
     }
-    keep_capabilities(CapabilitySet::SYS_PTRACE | CapabilitySet::SYS_ADMIN)?;
+    // What it has to copy up may be in folders that are write-protected.
+    keep_capabilities(FOR_STARTING | CapabilitySet::DAC_OVERRIDE)?;
     set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     set_no_new_privs(true)?;
     Listener::install(&filter::program(withholds_file)).doing("filtering system calls")
@@ -194,7 +201,7 @@ fn serve(
     first: Pid,
     readers: &[OwnedFd; 2],
     mut stdin: Option<StdinPipe>,
-    lost_folders: &mut Vec<String>,
+    mut notices: Notices,
 ) -> io::Result<Report> {
     let mut signals = File::from(sys::child_signals()?);
     let mut open_streams = Vec::from_iter(readers);
@@ -221,7 +228,7 @@ fn serve(
         let mut still_open = fds[2..].iter().map(|it| it.revents().is_empty());
         open_streams.retain(|_| still_open.next() == Some(true));
         if !fds[0].revents().is_empty()
-            && let Err(report) = calls::answer_next(listener, setup, lost_folders)
+            && let Err(report) = calls::answer_next(listener, setup, &mut notices)
         {
             return Ok(report);
         }

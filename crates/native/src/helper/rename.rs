@@ -1,34 +1,32 @@
 //! Renames folders that came from a command's inputs.
 //!
 //! An overlay that is mounted without privilege refuses to, with `EXDEV`. So process 1 first
-//! replaces such a folder with a new one that has the same contents. A process that has the old
-//! folder open, or works in it, is left with one that has been removed. Such a command runs again, with
-//! the folder replaced before it starts.
+//! replaces such a folder with a new one that has the same contents. Other processes can see that half
+//! done, and one that is using the old folder loses it. So the command goes on only to show what else it
+//! renames, and then runs again, with those folders replaced before it starts.
 
 use std::{
     ffi::{CStr, CString},
     fs,
     os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd},
-    path::{Path, PathBuf},
+    path::PathBuf,
 };
 
 use rustix::{
     fs::{
-        AtFlags, Dir, FileType, Mode, OFlags, ResolveFlags, Stat, StatxFlags, Timespec, Timestamps,
-        chmod, fchmod, fstat, futimens, mkdirat, open, openat2, statat, statx,
+        Access, AtFlags, Dir, FileType, Mode, OFlags, ResolveFlags, Stat, StatxFlags, Timespec,
+        Timestamps, accessat, chmod, fchmod, fstat, futimens, mkdirat, open, openat2, statat,
+        statx,
     },
     io::{Errno, Result},
 };
 
-use super::calls::{Answer, is_shortage};
+use super::calls::{Answer, Notices, is_shortage};
 use crate::{MAX_PATH_BYTES, protocol::Report, sys, view::PROCESSES};
 
 const FOLDER: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
 /// The new folder's name until it is full. It is not random, since looking it up is recorded.
 const SPARE_NAME: &CStr = c".kiln-3f1c9a7e52d448b6";
-
-/// The paths must fit in one report. A later run finds the rest.
-const MAX_LOST_BYTES: usize = 16 << 10;
 
 /// A name in a folder.
 struct Place {
@@ -37,13 +35,12 @@ struct Place {
 }
 
 /// Each path is given as in `renameat`: a descriptor, and an address in the memory of `pid`.
-/// `lost_folders` gets the path of each folder that this takes from a process.
 pub(super) fn answer(
     pid: u32,
     from: (i32, u64),
     to: (i32, u64),
     flags: u32,
-    lost_folders: &mut Vec<String>,
+    notices: &Notices,
 ) -> std::result::Result<Answer, Report> {
     let is_exchange = flags & libc::RENAME_EXCHANGE != 0;
     let from = Place::find(pid, from).filter(|it| is_exchange || it.is_folder());
@@ -54,11 +51,8 @@ pub(super) fn answer(
     let mut renamed = rename();
     for place in [Some(&from), is_exchange.then_some(&to)].into_iter().flatten() {
         if renamed == Err(Errno::XDEV) && place.is_folder() && !place.is_mount() {
-            if lost_folders.iter().map(|it| it.len() + 2).sum::<usize>() < MAX_LOST_BYTES
-                && let Some(path) = place.path().filter(|it| is_in_use(it))
-            {
-                lost_folders.push(path.to_string_lossy().into());
-            }
+            let path = place.path().ok_or_else(|| give_up(&place.name, Errno::NAMETOOLONG))?;
+            notices.tell(Report::Remade, &path)?;
             remake(place.folder.as_fd(), &place.name).map_err(|it| give_up(&place.name, it))?;
             renamed = rename();
         }
@@ -68,10 +62,10 @@ pub(super) fn answer(
 
 /// Replaces an input folder before the command starts, so that the kernel can later rename it.
 pub(super) fn copy_up(path: &str) -> std::result::Result<(), Report> {
-    let (parent, name) = path.rsplit_once('/').unwrap_or_default();
+    let (parent, name) = path.rsplit_once('/').unwrap_or(("", path));
     let name = CString::new(name).unwrap_or_default();
     let replace = || {
-        let parent = open(format!("{parent}/"), FOLDER, Mode::empty())?;
+        let parent = open(format!("/{parent}"), FOLDER, Mode::empty())?;
         let before = fstat(&parent)?;
         remake(parent.as_fd(), &name)?;
         restore(parent, &before)
@@ -83,16 +77,6 @@ pub(super) fn copy_up(path: &str) -> std::result::Result<(), Report> {
 fn give_up(name: &CStr, error: Errno) -> Report {
     let why = format!("the folder {name:?} could not be renamed: {error}");
     if is_shortage(&error.into()) { Report::Failed(why) } else { Report::Misuse(why) }
-}
-
-/// Whether any of the command's processes works in this folder or one below it, or has that open.
-fn is_in_use(folder: &Path) -> bool {
-    let list = |it: PathBuf| fs::read_dir(it).into_iter().flatten().flatten().map(|it| it.path());
-    let is_own = |it: &PathBuf| ["1", "self", "thread-self"].iter().any(|name| it.ends_with(name));
-    list(format!("/proc/{PROCESSES}").into())
-        .filter(|process| !is_own(process))
-        .flat_map(|process| list(process.join("fd")).chain([process.join("cwd")]))
-        .any(|link| link.read_link().is_ok_and(|it| it.starts_with(folder)) && link.is_dir())
 }
 
 impl Place {
@@ -179,8 +163,8 @@ fn unlock(parent: BorrowedFd, name: &CStr) -> Result<Stat> {
     // It may not be readable yet, and `fchmod` refuses a descriptor that is only a path.
     let folder = open_folder(parent, name, FOLDER | OFlags::PATH)?;
     let before = fstat(&folder)?;
-    // No folder is locked before the command starts, when there is no /proc yet.
-    if !Mode::from_raw_mode(before.st_mode).contains(Mode::RWXU) {
+    // Before the command starts there is no /proc, but process 1 may do anything in any folder.
+    if accessat(&folder, c".", Access::READ_OK | Access::WRITE_OK, AtFlags::EACCESS).is_err() {
         chmod(format!("/proc/{PROCESSES}/self/fd/{}", folder.as_raw_fd()), Mode::RWXU)?;
     }
     Ok(before)

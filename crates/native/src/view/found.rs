@@ -15,7 +15,7 @@ use super::{
     layout::{Layout, Terms},
     wire::{Attributes, Listed},
 };
-use crate::hard_links::LinkedFile;
+use crate::copied_up::Fragile;
 
 /// Roughly how much memory each of these takes, including its share of the tables.
 const NODE_BYTES: u64 = 512;
@@ -29,8 +29,10 @@ pub(crate) struct Found {
     pub(super) nodes: Vec<Node>,
     /// The files that it may read, by their shared node ids.
     pub(super) files: HashMap<u64, Index>,
-    /// The paths that it has looked up whose files have several names.
-    pub(crate) linked_names: Vec<(String, LinkedFile)>,
+    /// The files that it has found at these paths, and must not change unless they were copied up.
+    pub(crate) fragile: Vec<(String, Fragile)>,
+    /// Its umask, if it has a table of modes.
+    pub(super) umask: Option<u32>,
     /// Whether process 1 has finished opening a standard input that is withheld.
     pub(super) is_stdin_open: bool,
     pub(super) own_bytes: u64,
@@ -112,7 +114,8 @@ impl Found {
             recorder,
             nodes: vec![top],
             files: HashMap::new(),
-            linked_names: Vec::new(),
+            fragile: Vec::new(),
+            umask: None,
             is_stdin_open: false,
             own_bytes: 0,
             lists_times_since_ns: None,
@@ -164,6 +167,23 @@ impl Found {
     pub(super) fn keep_listing(&mut self, folder: Index, listing: Arc<[Listed]>) {
         self.own_bytes += listing.iter().map(|it| LISTED_BYTES + it.name.len() as u64).sum::<u64>();
         self.nodes[folder].listing = Some(listing);
+    }
+
+    pub(super) fn keep_fragile(&mut self, path: String, file: Fragile) {
+        self.own_bytes += (size_of::<(String, Fragile)>() + 2 * path.len()) as u64;
+        self.fragile.push((path, file));
+    }
+
+    /// Notes that the command has mapped the file at `path`, if the inputs have one there.
+    pub(crate) fn keep_mapped(&mut self, path: String) {
+        let walk = |root| path.split('/').try_fold(root, |folder, name| self.child(folder, name));
+        if self
+            .root()
+            .and_then(walk)
+            .is_some_and(|it| matches!(self.nodes[it].body, Body::File(..)))
+        {
+            self.keep_fragile(path.clone(), Fragile::Mapped(path));
+        }
     }
 
     /// The command's root folder.

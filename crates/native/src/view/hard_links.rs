@@ -7,8 +7,11 @@ use kiln_format::{
 use kiln_observation::ObjectId;
 use kiln_types::{Handle, Item};
 
-use super::{Attributes, Body, Folder, Found, Halt, Node, View};
-use crate::{MAX_PATH_BYTES, hard_links::LinkedFile};
+use super::{Attributes, Body, Folder, Halt, Node, View};
+use crate::{
+    MAX_PATH_BYTES,
+    copied_up::{Fragile, LinkedFile},
+};
 
 /// A table that may list the files in some folder.
 #[derive(Clone, Copy)]
@@ -30,13 +33,6 @@ impl Link {
     /// The bytes count, so that no table can make one file of two that differ.
     pub(super) fn inode(&self, content: Handle) -> PathKey {
         self.first.child(&content.to_string())
-    }
-}
-
-impl Found {
-    fn keep_link(&mut self, path: String, file: LinkedFile) {
-        self.own_bytes += (size_of::<(String, LinkedFile)>() + 2 * path.len()) as u64;
-        self.linked_names.push((path, file));
     }
 }
 
@@ -65,7 +61,7 @@ impl View {
         {
             let (path, time_ns) = (link.inode(object.handle), link.first.time_of(object.handle));
             file.attributes = Attributes { path, time_ns, links: link.count, ..file.attributes };
-            self.found()?.keep_link(format!("{prefix}{name}"), link.file);
+            self.found()?.keep_fragile(format!("{prefix}{name}"), Fragile::Linked(link.file));
         }
         Ok(file)
     }

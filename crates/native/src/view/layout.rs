@@ -2,10 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use kiln_format::{
-    hard_links::{TABLE, check_mount},
-    image,
-};
+use kiln_format::{hard_links::check_mount, image, modes};
 use kiln_observation::{ObjectId, Recorder};
 use kiln_types::ObjectKind;
 
@@ -48,6 +45,8 @@ pub(super) enum Content {
 pub(super) struct Terms {
     pub(super) times: Option<ObjectId>,
     pub(super) notes_reads: bool,
+    /// Whether the table of modes applies, as it does to all but the image.
+    pub(super) has_modes: bool,
 }
 
 impl Layout {
@@ -77,12 +76,17 @@ impl Layout {
                 return Err(refuse("the command does not hold that object"));
             } else if times.is_some_and(|it| !is_a(it, ObjectKind::Tree)) {
                 return Err(refuse("its table of times is not a tree"));
+            } else if names.get(1) == Some(&modes::TABLE)
+                && (names.len() > 2 || !is_a(object, ObjectKind::Tree))
+            {
+                return Err(refuse("only a table of modes can be there"));
             }
             recorder
                 .granted(object)
                 .map_or(Ok(()), |it| check_mount(path, it.handle))
                 .map_err(refuse)?;
-            place.content = Content::Mounted { object, terms: Terms { times, notes_reads } };
+            let terms = Terms { times, notes_reads, has_modes: names != [ROOT] };
+            place.content = Content::Mounted { object, terms };
             files.extend(is_a(object, ObjectKind::Blob).then_some((path, names)));
         }
         match files.iter().find(|(_, names)| !top.at(names).inner.is_empty()) {
@@ -91,13 +95,12 @@ impl Layout {
         }
     }
 
-    /// Hides and returns the table of the files that have names in several mounts.
-    pub(super) fn take_table(&mut self) -> Option<ObjectId> {
-        let Content::Mounted { object, .. } = self.inner.get(ROOT)?.inner.get(TABLE)?.content
-        else {
+    /// Hides and returns the table that is mounted at this name in the root.
+    pub(super) fn take_table(&mut self, name: &str) -> Option<ObjectId> {
+        let Content::Mounted { object, .. } = self.inner.get(ROOT)?.inner.get(name)?.content else {
             return None;
         };
-        *self.at(&[ROOT, TABLE]) = Self { content: Content::Hidden, ..Self::default() };
+        *self.at(&[ROOT, name]) = Self { content: Content::Hidden, ..Self::default() };
         Some(object)
     }
 

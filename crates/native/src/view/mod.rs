@@ -14,6 +14,7 @@ mod found;
 mod hard_links;
 mod layout;
 mod left_times;
+mod modes;
 mod observed;
 mod proc;
 mod server;
@@ -91,6 +92,8 @@ pub(crate) struct View {
     pub(crate) lists_observed: bool,
     /// The table of the files that have names in several mounts.
     between_mounts: Option<PlacedTable>,
+    /// The table of modes.
+    modes: Option<ObjectId>,
     /// This is `None` once the command has ended.
     found: Mutex<Option<Found>>,
     halt: Mutex<Option<Halt>>,
@@ -107,7 +110,9 @@ impl View {
         source: Arc<dyn Source>,
     ) -> Result<Self, Error> {
         let mut layout = Layout::of(command, &recorder)?;
-        let between_mounts = layout.take_table().map(|rows| PlacedTable { rows, prefix_bytes: 0 });
+        let between_mounts =
+            layout.take_table(TABLE).map(|rows| PlacedTable { rows, prefix_bytes: 0 });
+        let modes = layout.take_table(kiln_format::modes::TABLE);
         let top = Folder {
             tree: None,
             layout: Some(Arc::new(layout)),
@@ -128,6 +133,7 @@ impl View {
             proc: Proc::new(processor, command.limits),
             lists_observed: command.lists_observed,
             between_mounts,
+            modes,
             found: Mutex::new(Some(found)),
             halt: Mutex::default(),
             halted: CancellationToken::new(),
@@ -163,7 +169,7 @@ impl View {
         self.found.lock().as_ref().map_or(0, Found::size_bytes)
     }
 
-    fn found(&self) -> Result<MappedMutexGuard<'_, Found>, Halt> {
+    pub(crate) fn found(&self) -> Result<MappedMutexGuard<'_, Found>, Halt> {
         let found = MutexGuard::try_map(self.found.lock(), Option::as_mut).or(Err(Halt::Ended))?;
         if found.size_bytes() > self.limit_bytes { Err(Halt::Memory) } else { Ok(found) }
     }
@@ -234,6 +240,7 @@ impl View {
             _ => return self.miss(parent, name),
         };
         self.date(&mut node, path, terms).await?;
+        self.give_mode(&mut node, path, terms).await?;
         self.found()?.add(parent, name, node).map(Some)
     }
 

@@ -11,6 +11,8 @@ tests![
     a_folder_of_the_inputs_can_be_renamed,
     a_renamed_folder_keeps_the_modes_and_times_of_all_that_is_in_it,
     a_process_keeps_an_input_folder_that_is_renamed_while_it_is_in_use,
+    an_input_folder_is_renamed_in_one_step,
+    a_mapping_of_an_input_sees_what_is_written_to_it,
     the_root_has_the_time_of_any_other_mounted_folder,
     holes_take_no_memory_and_are_reported,
     mounts_nest_and_only_what_leads_to_them_is_kept_under_tmp,
@@ -89,6 +91,8 @@ async fn a_process_keeps_an_input_folder_that_is_renamed_while_it_is_in_use() {
         ("cd a/b; mv /src/a /src/z; ls; pwd -P", "c\n/src/z/b\n"),
         ("exec 3<d; mv d z; ls /dev/fd/3/", "e\n"),
         ("stat -c %Y /; mv /src /z; ls", "946684800\na\nd\n"),
+        ("cd d; mv ../d ../z; until [ -e e ]; do sleep .1; done", ""),
+        ("before=$(stat -c %i d); mv d/ z; [ $(stat -c %i z) = $before ]", ""),
         // Only the second run gets as far as the second folder.
         ("cd d; mv ../d ../z; cat e && cd ../a && mv ../a ../y && ls", "2b\n"),
     ];
@@ -97,6 +101,32 @@ async fn a_process_keeps_an_input_folder_that_is_renamed_while_it_is_in_use() {
     }
     let output = job().await.sh("cd d; mv ../d ../z; printf 3 >new").succeed().await;
     assert_eq!(changes(&output).join("|"), "src/d removed|src/z/|src/z/e: 2|src/z/new: 3");
+}
+
+async fn an_input_folder_is_renamed_in_one_step() {
+    let names = Vec::from_iter((0..500).map(|number| format!("d/{number}")));
+    let files = Vec::from_iter(names.iter().map(|name| (&**name, "")));
+    let script = "mv d z & while set -- d/*; [ -d d ]; do [ $# = 500 ]; done; wait";
+    Job::start().await.files(&files).sh(script).succeed().await;
+}
+
+async fn a_mapping_of_an_input_sees_what_is_written_to_it() {
+    let job = Job::start().await.files(&[("f", "old")]).with_python();
+    let start = "import mmap, os, time\n\
+                 f = open('f'); view = lambda: mmap.mmap(f.fileno(), 0, prot=mmap.PROT_READ)\n\
+                 write = lambda: os.write(os.open('f', os.O_WRONLY), b'new')";
+    let cases = [
+        "m = view(); write()",
+        "write(); m = view()",
+        "m = view(); write(); os.remove('f')",
+        "m = view(); write()\nwhile m[:] == b'old': time.sleep(.1)",
+    ];
+    for case in cases {
+        let script = format!("{start}\n{case}\nprint(m[:].decode())");
+        assert_eq!(printed(job.program(&["python3", "-SBc", &script])).await, "new\n", "{case}");
+    }
+    let only_read = job.program(&["python3", "-SBc", &format!("{start}\nview()")]);
+    assert_eq!(changes(&only_read.succeed().await), [""; 0]);
 }
 
 async fn the_root_has_the_time_of_any_other_mounted_folder() {

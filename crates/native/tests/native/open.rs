@@ -1,15 +1,13 @@
 //! Open bugs, which `docs/known-issues.md` describes. Each test passes only while its bug is there.
 
-use kiln_native::{Ending, Limit};
+use kiln_native::Ending;
 
 use crate::{Job, printed};
 
 tests![
     a_killed_process_stays_until_its_paused_owner_answers_it,
     a_signal_can_interrupt_a_call_that_process_1_answers,
-    proc_has_the_wrong_type,
-    a_process_that_waits_in_a_renamed_input_folder_never_ends,
-    a_renamed_input_folder_has_another_inode_number
+    proc_has_the_wrong_type
 ];
 
 /// It can never run again, but it keeps its memory.
@@ -36,18 +34,4 @@ async fn a_signal_can_interrupt_a_call_that_process_1_answers() {
 async fn proc_has_the_wrong_type() {
     let kind = printed(Job::start().await.sh("stat -fc %T /proc")).await;
     assert!(kind.starts_with("fuse"), "if this is fixed, make it an ordinary test");
-}
-
-async fn a_process_that_waits_in_a_renamed_input_folder_never_ends() {
-    let script = "cd d; mv ../d ../z; until [ -e f ]; do sleep .1; done";
-    let mut job = Job::start().await.files(&[("d/f", "")]).sh(script);
-    job.command.limits.time = std::time::Duration::from_secs(2);
-    let ending = job.run().await.ending;
-    assert_eq!(ending, Ending::Exceeded(Limit::Time), "if this is fixed, make it an ordinary test");
-}
-
-async fn a_renamed_input_folder_has_another_inode_number() {
-    let script = "before=$(stat -c %i d); mv d z; [ $(stat -c %i z) = $before ] || printf other";
-    let said = printed(Job::start().await.files(&[("d/f", "")]).sh(script)).await;
-    assert_eq!(said, "other", "if this is fixed, make it an ordinary test");
 }

@@ -111,9 +111,8 @@ impl Guest {
         let spec = self.spec.clone();
         let Invocation { mut args, mut env, stdin, mounts, withholds_stdin, times, settings } =
             Invocation::decode(&spec.args)?;
-        if settings.cwd != "/" || settings.cores != 1 || settings.observes {
-            let message = "only a native command has a working folder, several cores or a list \
-                           of what it observed";
+        if settings.cwd != "/" || settings.cores != 1 {
+            let message = "only a native command has a working folder or several cores";
             return Err(misuse(message).into());
         }
         // The id of each object argument is its index in the payload's table.
@@ -151,6 +150,7 @@ impl Guest {
             stdin,
             mounts: mounts.chain(table).collect(),
             times: times.map(ObjectId),
+            observes: settings.observes,
             prints_to_log: false,
             ..self.task_setup()
         })
@@ -201,7 +201,7 @@ impl Guest {
             moves: made.moves.map(|it| it.0),
             compares_times: made.compares_times,
             removed: None,
-            observed: None,
+            observed: made.observed.map(|it| it.0),
             modes: None,
             hard_links: None,
             stdin_offset: None,

@@ -40,6 +40,17 @@ impl FileSystem {
         id: FsNodeId,
         name: &str,
     ) -> Result<Option<FsNodeId>> {
+        let found = self.look_up(host, id, name).await?;
+        self.observe(host, self.letter_for(found), id, Some(name))?;
+        Ok(found)
+    }
+
+    async fn look_up(
+        &mut self,
+        host: &mut impl WasiHost,
+        id: FsNodeId,
+        name: &str,
+    ) -> Result<Option<FsNodeId>> {
         if name == TABLE {
             // Only a listing tells a user's entry from a table.
             Box::pin(self.load(host, id)).await?;
@@ -63,6 +74,7 @@ impl FileSystem {
         id: FsNodeId,
     ) -> Result<Vec<DirEntry>> {
         self.load(host, id).await?;
+        self.observe(host, 'l', id, None)?;
         let folder = self.folder(id)?;
         let dots = [(".".into(), id), ("..".into(), folder.parent.unwrap_or(id))];
         let named = folder.names.iter().filter_map(|(name, it)| Some((name.clone(), it.node()?)));
@@ -123,6 +135,9 @@ impl FileSystem {
         name: &str,
         new: NameBinding,
     ) -> Result<()> {
+        if new == NameBinding::Removed {
+            self.observe(host, 'r', id, Some(name))?;
+        }
         let folder = self.folder_mut(id)?;
         // A name is looked up before it is written, so one that is not known then is not stored.
         let is_added = matches!(folder.names.get(name), None | Some(NameBinding::Added(_)));

@@ -12,12 +12,16 @@ mod folders;
 mod hard_links;
 mod names;
 mod node;
+mod observed;
 mod origins;
 mod pages;
 mod paths;
 mod times;
 
-use std::ops::{Index, IndexMut};
+use std::{
+    collections::BTreeSet,
+    ops::{Index, IndexMut},
+};
 
 pub(crate) use account::MemoryAccount;
 pub(crate) use capture::Capture;
@@ -44,6 +48,8 @@ pub(crate) struct FileSystem {
     made_count: u64,
     origins: Vec<origins::Origin>,
     hard_links: hard_links::HardLinks,
+    /// The rows of the list of what the guest looked at, if that was asked for.
+    observed: Option<BTreeSet<String>>,
     pub(crate) account: MemoryAccount,
     pub(crate) times: Times,
 }
@@ -57,6 +63,7 @@ impl FileSystem {
             made_count: 0,
             origins: Vec::new(),
             hard_links: Default::default(),
+            observed: None,
             account: MemoryAccount::default(),
             times,
         }

@@ -45,6 +45,8 @@ pub struct ProcessSetup {
     pub has_real_clocks: bool,
     /// A table of times for what is mounted, as `kiln_format::times` describes it.
     pub times: Option<ObjectId>,
+    /// Whether to give [`ProcessOutput::observed`].
+    pub observes: bool,
 }
 
 /// What a process reads from descriptor 0.
@@ -69,6 +71,8 @@ pub struct ProcessOutput {
     pub stderr: ObjectId,
     /// A tree of the files that it made or changed, at their paths from the root.
     pub files: ObjectId,
+    /// A blob that lists what it looked at, as `docs/native.md` describes it, if there is anything.
+    pub observed: Option<ObjectId>,
     /// A blob that lists what it moved or linked there from its mounts, if anything: each new path
     /// and then the old one, each followed by a NUL.
     pub moves: Option<ObjectId>,
@@ -93,8 +97,16 @@ pub struct Process {
 impl Process {
     /// Mounts what `setup` says, over a root that is otherwise empty but for `/tmp`.
     pub async fn new(host: &mut impl WasiHost, setup: ProcessSetup) -> Result<Self, Halt> {
-        let ProcessSetup { args, env, stdin, mounts, prints_to_log, has_real_clocks, times } =
-            setup;
+        let ProcessSetup {
+            args,
+            env,
+            stdin,
+            mounts,
+            prints_to_log,
+            has_real_clocks,
+            times,
+            observes,
+        } = setup;
         let mut fs = FileSystem::new(Times::new(times, has_real_clocks));
         let input = DescriptorKind::Input { is_withheld: matches!(stdin, Stdin::Withheld) };
         let stdin = match stdin {
@@ -125,6 +137,9 @@ impl Process {
             process.open(host, Descriptor::new(node, target)).map_err(halt("open", "a stream"))?;
         }
         process.preopen(host, mounts).await?;
+        if observes {
+            process.fs.begin_observing();
+        }
         Ok(process)
     }
 
@@ -202,6 +217,7 @@ impl Process {
             Ok(ProcessOutput {
                 stdout: self.fs.capture_file(host, self.streams[0]).await?,
                 stderr: self.fs.capture_file(host, self.streams[1]).await?,
+                observed: blob_unless_empty(host, &self.fs.observed()).await?,
                 files: self
                     .fs
                     .capture_folder(host, ROOT, Capture::Changes, Some(&mut moves))

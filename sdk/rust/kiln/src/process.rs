@@ -240,7 +240,7 @@ impl Command {
         self
     }
 
-    /// Asks for a native program's [`Details::observations`].
+    /// Asks for the program's [`Details::observations`].
     pub fn observe(&mut self, observes: bool) -> &mut Self {
         self.settings.observes = observes;
         self
@@ -340,7 +340,8 @@ impl Details {
             Some(("m", path)) => Ok((Seen::Missing, path.into())),
             _ => Err(Error::msg(format_args!("`{row}` is not an observation"))),
         };
-        text_of(self.observed).await?.split_terminator('\0').map(parse).collect()
+        let text = text_of(self.observed).await?;
+        text.split_terminator('\0').filter(|it| !it.starts_with('r')).map(parse).collect()
     }
 }
 

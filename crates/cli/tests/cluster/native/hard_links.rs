@@ -162,3 +162,13 @@ async fn what_an_earlier_release_stored_under_the_name_of_the_table_is_whole() {
     fs::hard_link(cluster.write("src/a", ""), cluster.path("src/b")).unwrap();
     assert_eq!(farm.printed(&[], &format!("test -e {TABLE} || ls -A")), "a\nb\n");
 }
+
+#[test]
+fn a_command_that_waits_to_see_its_write_by_another_name_ends() {
+    let farm = Farm::start("--nodes 1");
+    fs::hard_link(farm.cluster.write("src/a", "1"), farm.cluster.path("src/b")).unwrap();
+    for meanwhile in ["sleep .1", "head -c 99M /dev/zero >/tmp/large"] {
+        let script = format!("printf 2 >a; until [ $(cat b) = 2 ]; do {meanwhile}; done");
+        farm.printed(&["--memory=64MiB", "--time-limit=30s"], &script);
+    }
+}

@@ -1,7 +1,9 @@
 //! Native commands on real nodes, from a shell and from a task. These tests need root.
 
 mod hard_links;
+mod modes;
 mod open;
+mod overlaps;
 mod promises;
 mod reuse;
 mod running;
@@ -14,8 +16,10 @@ use crate::{
     trace::traced,
 };
 
-const PROGRAMS: [&str; 11] =
-    ["sh", "cat", "env", "head", "ln", "ls", "mkdir", "nproc", "rm", "sleep", "truncate"];
+const PROGRAMS: [&str; 14] = [
+    "sh", "cat", "chmod", "cp", "env", "head", "ln", "ls", "mkdir", "mv", "nproc", "rm", "sleep",
+    "truncate",
+];
 
 /// A cluster that runs native commands, and an image of a few of this machine's programs.
 struct Farm {

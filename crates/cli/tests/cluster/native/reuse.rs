@@ -162,3 +162,13 @@ fn a_command_that_may_draw_a_key_is_reused_only_on_request_and_never_by_another_
         users.map(|it| farm.reused_and_printed(&["--cache", "--user", it], "head -c0 seed").0);
     assert_eq!(plain, [false, true, false]);
 }
+
+#[test]
+fn a_result_is_not_reused_under_another_limit_on_memory() {
+    let farm = Farm::start("--nodes 1");
+    for (limit, expected) in [("--memory=256MiB", " 262144 kB"), ("--memory=512MiB", " 524288 kB")]
+    {
+        let said = farm.printed(&["--cache", limit], "head -n1 /proc/meminfo");
+        assert!(said.contains(expected), "{said}");
+    }
+}

@@ -136,10 +136,13 @@ fn commands_share_the_position_in_a_file_that_is_their_input() {
 #[test]
 fn a_folder_can_be_mounted_wherever_people_build() {
     let farm = Farm::start("--nodes 1");
-    let (folder, out) = (farm.cluster.path("other"), farm.cluster.path("out"));
-    farm.cluster.write("other/a", "x");
+    let out = farm.cluster.path("out");
     let places = ["/tmp/t/build", "/dev/shm/build", "/bin/more", "/linked/sdk", "../relative"];
-    let dirs = places.map(|place| format!("--dir={folder}::{place}"));
+    let dirs = places.map(|place| {
+        let folder = farm.cluster.path(&format!("other/{place}"));
+        farm.cluster.write(&format!("{folder}/a"), "x");
+        format!("--dir={folder}::{place}")
+    });
     let flags = Vec::from_iter(dirs.iter().map(String::as_str).chain(["-o", &out]));
     let script = format!("for p in {}; do cat $p/a; echo > $p/b; done", places.join(" "));
     assert_eq!(farm.printed(&flags, &script), "xxxxx");

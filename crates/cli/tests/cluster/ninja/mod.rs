@@ -6,6 +6,7 @@ mod generators;
 mod graph;
 mod hard_links;
 mod keeping;
+mod modes;
 mod odd_files;
 mod open;
 mod order;

@@ -1,7 +1,5 @@
 //! Open bugs, which `docs/known-issues.md` describes. Each test is expected to fail.
 
-use std::{fs, os::unix::fs::PermissionsExt};
-
 use super::Site;
 
 #[test]
@@ -15,16 +13,6 @@ fn a_step_comes_after_a_local_one_whose_undeclared_output_it_reads() {
     );
     site.kiln(&["--local", "local"]);
     assert_eq!(site.read("build/out"), "made\n", "it ran too soon");
-}
-
-#[test]
-#[should_panic = "out\"] differ"]
-fn a_copy_has_the_permissions_of_its_source() {
-    let site = Site::start();
-    site.write("src/a", "text");
-    fs::set_permissions(site.path("src/a"), fs::Permissions::from_mode(0o440)).unwrap();
-    site.describe("build out: do ../src/a\n  line = cp ../src/a out");
-    site.assert_same_as_ninja(&[]);
 }
 
 #[test]

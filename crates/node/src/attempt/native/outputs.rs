@@ -51,8 +51,7 @@ pub(super) async fn store(
         let list = String::from_iter(listed.iter().map(|paths| paths.join("\0") + "\0\0"));
         result.hard_links = Some(store_bytes(host, list.into()).await?);
     }
-    let modes =
-        String::from_iter(output.changes.modes().map(|(path, mode)| format!("{mode:03o}{path}\0")));
+    let modes = String::from_iter(output.changes.modes().map(|(path, mode)| mode.row(path)));
     if !modes.is_empty() {
         result.modes = Some(store_bytes(host, modes.into()).await?);
     }

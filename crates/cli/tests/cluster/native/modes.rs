@@ -1,0 +1,49 @@
+//! The permissions that a command sees and leaves.
+
+use std::process::Command;
+
+use super::Farm;
+
+fn here(folder: &str, script: &str) -> String {
+    let ran = Command::new("sh").args(["-ec", script]).current_dir(folder).output().unwrap();
+    assert!(ran.status.success(), "{ran:?}");
+    String::from_utf8(ran.stdout).unwrap()
+}
+
+#[test]
+fn a_command_leaves_the_modes_that_it_would_here() {
+    let farm = Farm::start("--nodes 1");
+    let (top, src) = (farm.cluster.path(""), farm.cluster.path("src"));
+    let prepare =
+        "rm -rf *; mkdir open; echo 1 >public; echo 2 >open/a; echo 3 >tool; chmod +x tool
+                   umask 077; mkdir keys; echo 4 >token; echo 5 >keys/a";
+    let describe = "find . -printf '%p %m\n' | sort";
+    for script in [
+        "cp token copy; cp -r keys copies; mv token moved; mv keys safe",
+        "mv token t; mv public token; mv t public; mv keys k; mv open keys; mv k open",
+        "umask 077; : >made; mkdir shut; chmod 644 token; chmod a-x tool; chmod 1750 open; chmod 711 .",
+    ] {
+        let expected = here(&src, &format!("({prepare}); {script}; {describe}"));
+        here(&src, &format!("chmod 755 .; {prepare}"));
+        farm.printed(&["-o", &top], script);
+        assert_eq!(here(&src, describe), expected, "{script}");
+    }
+}
+
+#[test]
+fn a_file_that_is_mounted_alone_has_its_own_mode() {
+    let farm = Farm::start("--nodes 1");
+    let mount = format!("--dir={}::/file", farm.cluster.write("file", ""));
+    for (mode, expected) in [("644", "w"), ("555", "x")] {
+        here(&farm.cluster.path(""), &format!("chmod {mode} file"));
+        let script = "for it in w x; do if [ -$it /file ]; then printf $it; fi; done";
+        assert_eq!(farm.printed(&[&mount], script), expected);
+    }
+}
+
+#[test]
+fn links_and_renames_work_in_a_write_protected_folder() {
+    let farm = Farm::start("--nodes 1");
+    here(&farm.cluster.path("src"), "mkdir -p d/e; printf 1 >d/a; ln d/a d/e/b; chmod 555 d d/e");
+    assert_eq!(farm.printed(&[], "printf 2 >>d/a; mv d z; cat z/e/b"), "12");
+}
