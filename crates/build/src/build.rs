@@ -91,6 +91,8 @@ pub struct Build<'a> {
     pub(crate) put_off: AHashMap<EdgeId, Delays>,
     /// The steps for which those wait, which are not held back themselves.
     pub(crate) awaited: AHashSet<EdgeId>,
+    /// The steps that have ended, and for which a step on this machine may since have made something.
+    pub(crate) overtaken: AHashSet<EdgeId>,
     /// How often each step has ended.
     pub(crate) end_counts: AHashMap<EdgeId, u32>,
     /// The steps that ran in this build, but whose results were thrown away. A later job may reuse those.
@@ -141,6 +143,7 @@ impl<'a> Build<'a> {
             retried: AHashSet::new(),
             end_counts: AHashMap::new(),
             put_off: AHashMap::new(),
+            overtaken: AHashSet::new(),
             awaited: AHashSet::new(),
             ran_in_vain: AHashSet::new(),
             warned: AHashSet::new(),
@@ -214,6 +217,7 @@ impl<'a> Build<'a> {
         let mut logs = Logs::open(&self.project, self.options.is_dry_run)?;
         loop {
             let survey = self.survey(targets, &logs)?;
+            self.overtaken.retain(|&it| survey.status(it).is_stale);
             self.take_stock(&survey);
             let (here, for_cluster) = self.runnable(&survey);
             if self.interrupt.is_cancelled() {
@@ -239,6 +243,9 @@ impl<'a> Build<'a> {
                         ids.push(id);
                     }
                 }
+                let before = self.project.with_all_ancestors(ids.clone());
+                self.overtaken
+                    .extend(self.fates.keys().filter(|it| !ids.is_empty() && !before.contains(it)));
                 // A step may itself build in this folder, as `meson test` does.
                 drop(lock);
                 let spare = self.outputs_to_hide(&survey, &ids);

@@ -99,7 +99,11 @@ impl Project {
 
     /// An edge, and all that it follows.
     pub fn with_ancestors(&self, id: EdgeId) -> AHashSet<EdgeId> {
-        let (mut found, mut unvisited) = (AHashSet::from([id]), vec![id]);
+        self.with_all_ancestors(vec![id])
+    }
+
+    pub fn with_all_ancestors(&self, mut unvisited: Vec<EdgeId>) -> AHashSet<EdgeId> {
+        let mut found = AHashSet::from_iter(unvisited.iter().copied());
         while let Some(id) = unvisited.pop() {
             unvisited.extend(self.before(id).filter(|&it| found.insert(it)));
         }

@@ -48,10 +48,20 @@ fn clean(
     targets: &[String],
     with_generated: bool,
 ) -> Result<String> {
-    let steps =
-        if targets.is_empty() { project.steps().collect() } else { needed(project, targets)? };
-    let steps = steps.into_iter().filter(|it| with_generated || !it.command.generator);
-    remove(project, options, steps.flat_map(Step::files).collect())
+    if targets.is_empty() {
+        let steps = project.steps().filter(|it| with_generated || !it.command.generator);
+        return remove(project, options, steps.flat_map(Step::files).collect());
+    }
+    // Of a step's outputs, Ninja removes only those that the targets are made from.
+    let (manifest, targets) = (&project.manifest, project.targets(targets)?);
+    let edges = manifest.order_without_validations(&targets)?;
+    let used = targets.iter().chain(edges.iter().flat_map(|&it| manifest.edge(it).inputs()));
+    let made =
+        used.filter_map(|&it| Some((manifest.path(it), project.step(manifest.producer(it)?)?)));
+    let files = made.flat_map(|(path, step)| {
+        [Some(path), step.command.depfile.as_deref(), step.response_file()]
+    });
+    remove(project, options, files.flatten().collect())
 }
 
 /// Removes the outputs that the build file no longer names.

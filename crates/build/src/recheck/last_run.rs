@@ -3,18 +3,18 @@
 //! If Kiln ran it, its memory says. Otherwise only files' times can. They never decide that a step
 //! on the cluster is fresh, only how much of its new result is written.
 
-use std::fs;
+use std::{fs, os::unix::fs::MetadataExt};
 
 use ahash::{AHashMap, AHashSet};
 
 use crate::{
     build::Build,
-    disk::{State, changed_ns, modified_ns},
+    disk::{State, changed_ns, modified_ns, nanoseconds},
     environment::SEARCH_MARKER,
     logs::Logs,
     memory::FactId,
     paths::{self, Resolver},
-    project::Step,
+    project::{Step, timed_inputs},
     shown::{REPOSITORIES, is_system},
     stale::Survey,
 };
@@ -59,6 +59,8 @@ pub(super) struct LastRun<'a> {
     build: &'a Build<'a>,
     /// The places of its outputs, its depfile and its response file.
     pub files: AHashSet<String>,
+    /// The folders of those, but for any that a stamp shares with its sources.
+    folders: AHashSet<String>,
     /// What it left, if Kiln has ever run it.
     pub left: AHashMap<&'a str, &'a State>,
     /// The user's files that an earlier recheck would have replaced.
@@ -88,9 +90,18 @@ impl<'a> LastRun<'a> {
         let is_stamp = project.is_stamp(step);
         let mut resolver = Resolver::new(&project.folder);
         let left = past.into_iter().flat_map(|it| it.left.iter());
+        let files = AHashSet::from_iter(step.files().map(|it| resolver.place(it)));
+        let mut folders = AHashSet::from_iter(files.iter().map(|it| paths::parent(it).to_owned()));
+        let manifest = &project.manifest;
+        for source in
+            timed_inputs(step.edge).filter(|&it| is_stamp && manifest.producer(it).is_none())
+        {
+            folders.remove(paths::parent(&resolver.place(manifest.path(source))));
+        }
         Self {
             build,
-            files: step.files().map(|it| resolver.place(it)).collect(),
+            files,
+            folders,
             left: left.map(|it| build.memory.fact(it)).collect(),
             spared: past.map_or(&[], |it| &it.spared),
             is_stamp,
@@ -114,7 +125,12 @@ impl<'a> LastRun<'a> {
             let found =
                 paths::ancestors(place).take(2).find_map(|it| fs::symlink_metadata(it).ok());
             let is_busy = paths::is_within(place, &self.build.project.folder);
-            found.is_some_and(|it| changed_ns(&it) > self.wrote_ns && !(is_busy && it.is_dir()))
+            // Copying or renaming a file changes its status, which is too little reason to unpack again.
+            let time_ns = |it: &fs::Metadata| match self.is_stamp {
+                true => nanoseconds(it.mtime(), it.mtime_nsec()),
+                false => changed_ns(it),
+            };
+            found.is_some_and(|it| time_ns(&it) > self.wrote_ns && !(is_busy && it.is_dir()))
         };
         let has_changed = |place: &&str| {
             self.build.rechecks.rewritten.contains_key(*place)
@@ -153,8 +169,7 @@ impl<'a> LastRun<'a> {
     /// again if they have been tampered with.
     pub fn is_product(&self, place: &str) -> bool {
         paths::is_within(place, &self.build.project.folder)
-            && (self.files.contains(place)
-                || self.files.iter().any(|it| paths::parent(it) == paths::parent(place)))
+            && (self.files.contains(place) || self.folders.contains(paths::parent(place)))
     }
 }
 

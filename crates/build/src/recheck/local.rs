@@ -3,6 +3,11 @@
 //! Nothing can hold back a part of what it does here. So it runs only if something that it is known
 //! to depend on has changed, and otherwise its last run stands.
 
+use std::{
+    fs::File,
+    time::{Duration, UNIX_EPOCH},
+};
+
 use ahash::AHashSet;
 use kiln_ninja::EdgeId;
 
@@ -13,10 +18,11 @@ use super::{
 use crate::{
     build::{Build, Fate},
     disk::State,
-    error::Result,
+    error::{At, Result},
     logs::Logs,
     paths::{self, Resolver},
     project::Step,
+    record::{InputTimes, Success},
     stale::Survey,
 };
 
@@ -65,11 +71,30 @@ impl Build<'_> {
                 self.pass_on(survey, id, false);
                 return Ok(true);
             }
+            if survey.status(id).is_old {
+                self.keep_fresh_for_ninja(step, discovered.clone(), logs)?;
+            }
+            self.pass_on(survey, id, false);
             self.remember_unobserved(id, &discovered, logs);
             self.fates.entry(id).or_insert(Fate::Reused);
         }
         self.memory.steps.entry(name).and_modify(|it| it.runs_here = false);
         Ok(false)
+    }
+
+    /// A recheck has renewed an input of this step, which must not make Ninja run it.
+    fn keep_fresh_for_ninja(
+        &self,
+        step: Step,
+        discovered: Vec<String>,
+        logs: &mut Logs,
+    ) -> Result<()> {
+        let inputs_ns = InputTimes::default().newest_ns(&self.project, step, &discovered);
+        let time = UNIX_EPOCH + Duration::from_nanos(inputs_ns as u64);
+        for path in step.outputs().map(|it| self.project.absolute(it)) {
+            File::open(&path).and_then(|it| it.set_modified(time)).at(path)?;
+        }
+        self.log_success(step, &Success { duration: Duration::ZERO, inputs_ns, discovered }, logs)
     }
 
     /// A step that gave up on the cluster may not read the folders that it missed, but unpack into

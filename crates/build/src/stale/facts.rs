@@ -95,6 +95,20 @@ impl<'a> Facts<'a> {
         changed.map(|it| Grounds::at(self.memory.fact(it).0)).fold(Grounds::None, Grounds::max)
     }
 
+    /// Whether something that a step looked at has been made since. It is right to come before a removal.
+    pub fn was_overtaken(&self, id: EdgeId, past: &PastStep) -> bool {
+        let is_made = |&fact: &FactId| match self.memory.fact(fact) {
+            (_, State::Lost) => false,
+            (place, State::Listing(old)) => {
+                let is_new = |name: &String| old.binary_search(name).is_err();
+                matches!(self.disk.listing(place), State::Listing(new) if new.iter().any(is_new))
+            }
+            (place, _) => self.disk.state(place) != State::Missing,
+        };
+        let broken = past.saw.iter().filter(|&it| !self.holds[it as usize]);
+        broken.filter(is_made).any(|it| self.judge_sight(id, it) != Verdict::Holds)
+    }
+
     /// `fact` does not hold.
     fn judge_sight(&self, id: EdgeId, fact: FactId) -> Verdict {
         let blame = |place: &str, verdict| {

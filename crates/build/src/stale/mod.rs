@@ -211,12 +211,15 @@ impl Build<'_> {
         let (is_disproved, fate) = (verdict != Verdict::Holds, self.fates.get(&id));
         let may_change_nothing =
             step.command.restat || verdict == Verdict::AddedTo && (fate.is_some() || !is_stale);
+        let grounds = facts.filter(|_| !is_old).and_then(|it| self.grounds(step, times, it));
+        let is_overtaken = self.overtaken.contains(&id)
+            && facts.zip(past).is_some_and(|(facts, past)| facts.was_overtaken(id, past));
         let is_stale = match fate {
             None => is_stale || is_disproved || lacks_source,
             Some(Fate::Failed) => true,
             // A job orders its own steps, but not those of other jobs, or of this machine.
             Some(_) => {
-                matches!(verdict, Verdict::AddedTo | Verdict::Replaced)
+                (is_overtaken || matches!(verdict, Verdict::AddedTo | Verdict::Replaced))
                     && self.end_counts.get(&id) < Some(&MAX_ENDS)
                     && (!self.runs_here(step) || is_old || self.follows_a_repeat(id))
             }
@@ -229,7 +232,7 @@ impl Build<'_> {
             restat_ns: restats.map(|&it| times.of(it)).collect(),
             is_endless,
             lacks_source,
-            grounds: facts.filter(|_| !is_old).and_then(|it| self.grounds(step, times, it)),
+            grounds,
             may_change_nothing,
             generated_inputs,
             ..Status::default()

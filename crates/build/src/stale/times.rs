@@ -121,5 +121,18 @@ impl<'a> Times<'a> {
 fn discover(project: &Project, path: &str) -> Discovered {
     let manifest = &project.manifest;
     let generated = manifest.find(path).filter(|&it| manifest.producer(it).is_some());
-    Discovered { time_ns: project.modified_ns(path), generated }
+    let time_ns = project.modified_ns(path).or_else(|| phony_ns(project, generated?));
+    Discovered { time_ns, generated }
+}
+
+/// The time of the newest file that a phony output stands for, unless one is missing.
+fn phony_ns(project: &Project, path: PathId) -> Option<i64> {
+    let manifest = &project.manifest;
+    let alias = |path| {
+        let edge = manifest.producer(path).map(|it| manifest.edge(it));
+        edge.filter(|it| it.is_phony() && !it.inputs().is_empty())
+    };
+    let time_ns = |it| project.modified_ns(manifest.path(it)).or(alias(it).map(|_| 0));
+    let mut inputs = project.inputs_behind_phonies(alias(path)?).into_iter();
+    inputs.try_fold(0, |newest_ns, it| Some(time_ns(it)?.max(newest_ns)))
 }

@@ -38,16 +38,21 @@ fn a_file_at_the_path_of_a_forgotten_output_is_not_dead() {
 }
 
 #[test]
-fn cleaning_a_target_removes_its_modules_and_keeps_what_validates_it() {
+fn cleaning_a_target_removes_only_what_it_is_made_from_and_cleaning_all_removes_modules() {
     let site = Site::start();
     site.write("build/dd", "ninja_dyndep_version = 1\nbuild out | module: dyndep\n");
     site.describe(
-        "build out: do || dd |@ report\n  line = touch out module\n  dyndep = dd\n\
+        "build out other: do || dd |@ report\n  line = touch out other module\n  dyndep = dd\n\
          build report: do\n  line = touch report",
     );
     assert!(site.ninja(&[]).0);
     site.tool(&["cleandead"]);
     assert!(site.has("build/module"));
     site.tool(&["clean", "out"]);
-    assert_eq!((site.has("build/module"), site.has("build/report")), (false, true));
+    assert_eq!(
+        ["out", "other", "report"].map(|it| site.has(&format!("build/{it}"))),
+        [false, true, true]
+    );
+    site.tool(&["clean"]);
+    assert!(!site.has("build/module"));
 }

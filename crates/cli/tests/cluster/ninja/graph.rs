@@ -119,3 +119,27 @@ fn the_folder_for_ninjas_logs_is_made_before_any_step() {
     site.describe("builddir = logs\nbuild out: do\n  line = touch logs/mine out");
     assert!(site.assert_same_as_ninja(&[]));
 }
+
+#[test]
+fn a_step_comes_after_a_local_one_whose_undeclared_output_it_reads() {
+    let site = Site::start();
+    site.describe(
+        "build out: do\n  line = cat side >out || : >out\n\
+         build first: do\n  line = : >first\n\
+         build local: do first\n  line = echo made >side; : >local",
+    );
+    site.kiln(&["--local", "local"]);
+    assert_eq!(site.read("build/out"), "made\n", "it ran too soon");
+}
+
+#[test]
+fn a_depfile_may_name_a_phony_output() {
+    let site = Site::start();
+    site.describe(
+        "build alias: phony ../src/a\n\
+         build out: do\n  line = cp ../src/a out; echo out: alias >d\n  depfile = d",
+    );
+    site.write("src/a", "text");
+    site.kiln(&[]);
+    site.assert_settled();
+}

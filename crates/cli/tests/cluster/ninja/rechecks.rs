@@ -151,7 +151,6 @@ fn a_change_by_a_target_that_is_not_wanted_is_noticed() {
 }
 
 #[test]
-#[should_panic = "NotFound"]
 fn a_step_that_only_makes_a_folder_outside_does_not_have_it_unpacked_again() {
     let site = Site::start();
     site.write("src/lib/a", "upstream");

@@ -114,7 +114,10 @@ impl History<'_> {
     fn fail_a_step(&mut self, round: usize) {
         let Some(index) = self.pick(|it| it.has_gate) else { return };
         self.edit(round);
-        self.save(&format!("src/gate{index}"), &format!("echo half >o{index}; exit 1"));
+        self.save(
+            &format!("src/gate{index}"),
+            &format!("rm -f o{index}; echo half >o{index}; exit 1"),
+        );
         self.build_some();
         sleep(TICK);
         self.save(&format!("src/gate{index}"), "");
@@ -220,8 +223,7 @@ impl History<'_> {
         assert_eq!(self.ninja(CLEAN, targets), has_succeeded, "{}", self.log);
         let found = self.files(BY_KILN);
         for (path, expected) in self.files(CLEAN) {
-            // What a failed step leaves has the mode of its old output.
-            if path.starts_with("build/") && path != "build/build.ninja" && expected.1 != "half\n" {
+            if path.starts_with("build/") && path != "build/build.ninja" {
                 assert_eq!(found.get(&path), Some(&expected), "{}a clean {path} differs", self.log);
             }
         }
