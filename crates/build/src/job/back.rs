@@ -19,6 +19,8 @@ use crate::{
 /// Every build checks what a step missed, so a step that missed a larger folder runs every time instead.
 const MAX_FOLLOWED: usize = 20_000;
 const MAX_FOLLOWED_BYTES: u64 = 1 << 30;
+/// The sandbox mounts apart folders that may share a file system here, such as the temporary one.
+const CROSSED_MOUNTS: &str = "cross-device link";
 /// A listing can lack thousands of names.
 const MAX_WARNINGS: usize = 5;
 
@@ -84,6 +86,7 @@ impl Job<'_, '_> {
         let shown = &self.fetcher.shown;
         let Some(step) = self.build.project.step(id) else { return true };
         let messages = String::from_utf8_lossy(if has_failed { &fetched.messages } else { &[] });
+        let is_unfit = is_unfit || messages.to_lowercase().contains(CROSSED_MOUNTS);
         let words = || {
             let words = [&*step.command.line, &messages].into_iter().flat_map(paths::words);
             words.chain(in_scripts.iter().map(String::as_str))

@@ -143,3 +143,14 @@ fn a_depfile_may_name_a_phony_output() {
     site.kiln(&[]);
     site.assert_settled();
 }
+
+#[test]
+fn a_step_that_fails_to_link_across_the_sandboxs_mounts_runs_here() {
+    let site = Site::start();
+    site.write("src/a", "text");
+    site.describe(
+        "build out: do ../src/a\n  line = t=$${XDG_CACHE_HOME}/t; cp ../src/a $$t && ln $$t out",
+    );
+    site.kiln(&[]);
+    assert_eq!(site.read("build/out"), "text");
+}
