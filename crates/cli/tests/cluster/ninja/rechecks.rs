@@ -164,19 +164,31 @@ fn a_step_that_only_makes_a_folder_outside_does_not_have_it_unpacked_again() {
     site.doubt(&[], || assert_eq!(site.read("../third/mine"), "mine"));
 }
 
-#[test]
-fn a_file_that_is_saved_while_a_step_runs_here_makes_that_stale() {
+/// Saves a private file that has `old`, after a step has read it and before that ends.
+fn check_a_save_during_a_local_step(text: &str) {
     let site = Site::start();
     ["src/a", "src/.env"].iter().for_each(|it| site.write(it, "old"));
     site.describe(
         "build out: do ../src/a\n  line = cat ../src/.env >out && \
-           until [ `cat ../src/.env` = new ]; do sleep 0.01; done",
+           until [ `cat ../src/.env` != old ]; do sleep 0.01; done",
     );
     let running = site.start_kiln(&[]);
     let out = site.path("build/out");
     wait_until("it has read the file", || fs::read(&out).is_ok_and(|it| it == b"old"));
-    site.write("src/.env", "new");
+    site.write("src/.env", text);
     running.ok();
     site.kiln(&[]);
-    assert_eq!(site.read("build/out"), "new");
+    assert_eq!(site.read("build/out"), text, "the save was missed");
+}
+
+#[test]
+fn a_file_that_is_saved_while_a_step_runs_here_makes_that_stale() {
+    check_a_save_during_a_local_step("new");
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic = "the save was missed"]
+fn a_line_that_is_added_while_a_step_runs_here_makes_that_stale() {
+    check_a_save_during_a_local_step("older");
 }
