@@ -164,8 +164,8 @@ impl Graph {
     pub(crate) fn make_way_for_lister(&mut self, step: usize, makers: &BTreeSet<usize>) {
         let count = *self.move_counts.entry(step).and_modify(|it| *it += 1).or_default();
         if count <= MAX_MOVES.min(2 * self.move_counts.len()) {
-            self.listings.retain(|it| it.1 != step);
             self.give_way(makers, step);
+            self.listings.retain(|it| it.1 != step || self.added.get(it) == Some(&Link::Listing));
         }
     }
 
