@@ -26,3 +26,4 @@ Kiln differs on purpose in one place: after an interruption it keeps an untouche
 
 `crates/cli/tests/cluster/ninja/differential` fails with de893528 at its first seed. On the new code, further seeds found that [a depfile may name a phony output](bugs/depfile-that-names-a-phony.md).
 They also showed that a failed step's partial output has a clean build's mode where Ninja's has the old file's. The failing step now removes its output first, so that the two references agree.
+Seeds 10 to 82 and 90 to 105 now pass. At seed 83 the real Ninja stops with no message after a `restat` step that precedes a dyndep file. That was not traced.
