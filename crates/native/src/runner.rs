@@ -8,7 +8,10 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use kiln_observation::Recorder;
 use kiln_types::{Item, Object, Platform, TreeEntry};
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    io::retry_on_intr,
+};
 use tokio::{sync::Mutex, task::spawn_blocking};
 
 use crate::{
@@ -110,7 +113,7 @@ impl Runner {
     async fn live_helper(&self) -> io::Result<Arc<Helper>> {
         let mut helper = self.helper.lock().await;
         let mut hung_up = [PollFd::new(&helper.socket, PollFlags::empty())];
-        if poll(&mut hung_up, Some(&Timespec::default()))? > 0 {
+        if retry_on_intr(|| poll(&mut hung_up, Some(&Timespec::default())))? > 0 {
             *helper = Helper::start(&self.command).await.map_err(io::Error::other)?;
         }
         Ok(helper.clone())
