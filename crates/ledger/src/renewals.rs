@@ -241,10 +241,16 @@ impl Ledger {
     }
 
     /// Promise 4, across restarts: a client's cancel ends the task under each id that it has had, and
-    /// under any that it gets later.
+    /// under any that it gets later. If the task has its result already, the cancel changes nothing, then or later.
     pub(crate) fn cancel(&mut self, id: TaskId) -> Option<()> {
         let is_known = |job: &&Job| job.tasks.contains_key(&id) || job.has_forgotten(id);
-        self.job(id.job).filter(is_known).filter(|job| job.outcome().is_none())?;
+        let job = self.job(id.job).filter(is_known).filter(|job| job.outcome().is_none())?;
+        let outcome = job.tasks.get(&id).and_then(Task::decided);
+        let is_too_late = outcome.is_some_and(|it| *it != Outcome::Cancelled)
+            && job.selves_of(id).all(|it| it.decided().is_some());
+        if is_too_late && self.rules >= Rules::Format11 {
+            return None;
+        }
         let job = self.jobs.get_mut(&id.job).map(Arc::make_mut)?;
         let (mut cancelled, old_bytes) = (vec![id], job.lookalikes.room_bytes());
         if self.rules >= Rules::Format11 {

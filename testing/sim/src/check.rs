@@ -193,10 +193,14 @@ fn restarts_leave_no_trace(record: &HistoryData, accepted: &AcceptedAttempts) ->
 fn cancels_are_bounded(record: &HistoryData) -> CheckResult {
     for cancel in &record.cancels {
         let (task, Some(at)) = (cancel.task, cancel.acknowledged) else { continue };
+        // A cancel that found its task finished does not bind one that takes its place afterwards.
+        let is_too_late =
+            record.joins.iter().any(|it| it.task == task && it.outcome != Outcome::Cancelled);
+        let had_begun =
+            |it| it == task || runs_of(record, it).any(|(_, run)| run.started <= cancel.sent);
+        let is_bound = |it| record.is_cancel_of(cancel, it) && (!is_too_late || had_begun(it));
         let runs = record.runs.iter().filter(|(id, _)| id.task.job == task.job);
-        for (id, run) in
-            runs.filter(|(id, _)| record.lineage(id.task).any(|it| record.is_cancel_of(cancel, it)))
-        {
+        for (id, run) in runs.filter(|(id, _)| record.lineage(id.task).any(is_bound)) {
             let AttemptRun { started, active, ended, .. } = *run;
             let cancel = || format!("promise 4: the cancel of {task} was acknowledged at {at:?}");
             ensure!(started <= at, "{}, but {id} started at {started:?}", cancel());

@@ -84,6 +84,7 @@ pub(crate) struct CancelRecord {
     pub task: TaskId,
     /// `None` for a client.
     pub by: Option<AttemptId>,
+    pub sent: Duration,
     pub acknowledged: Option<Duration>,
 }
 
@@ -125,7 +126,7 @@ impl History {
         tracing::debug!(%task, ?by, "cancelling");
         let mut record = self.lock();
         let index = record.cancels.len();
-        record.cancels.push(CancelRecord { task, by, acknowledged: None });
+        record.cancels.push(CancelRecord { task, by, sent: now(), acknowledged: None });
         move || {
             tracing::debug!(%task, "cancelled");
             self.lock().cancels[index].acknowledged = Some(now());

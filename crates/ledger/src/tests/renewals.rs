@@ -162,3 +162,17 @@ fn a_renewed_task_keeps_its_seed_unless_its_job_began_in_an_earlier_format() {
         assert_eq!(rig.ledger.job(JOB).unwrap().seed_id(new), expected);
     }
 }
+
+#[test]
+fn a_clients_cancel_that_came_too_late_does_not_take_effect_at_a_restart() {
+    for rules in [Rules::Format10, Rules::Format11] {
+        let mut rig = Rig::new();
+        rig.ledger.enter_rules(rules);
+        let [helper, step, _] = release(&mut rig);
+        finish_after_watching(&mut rig, step, &[helper]);
+        cancel(&mut rig, step);
+        let renewed = release(&mut rig)[1];
+        assert_ne!(renewed, step);
+        assert_eq!(is_cancelled(&rig, renewed), rules == Rules::Format10);
+    }
+}
