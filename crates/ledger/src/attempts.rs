@@ -200,6 +200,10 @@ impl Ledger {
                 return self.requeue(attempt, AttemptExit::Fenced);
             }
         }
+        self.act(attempt, action);
+    }
+
+    fn act(&mut self, attempt: AttemptId, action: Action) {
         match action {
             Action::Spawn(spawn) => self.spawn(attempt, spawn),
             Action::Cancel(child) => self.cancel_child(attempt, child),
