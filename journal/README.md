@@ -18,6 +18,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [modelling-changes](modelling-changes.md) | A model of those rules, and the seven losses that it found in their draft |
 | [simulating-changes](simulating-changes.md) | Aimed faults at changes of members, and which old losses they find again |
 | [renewals](renewals.md) | Keeping a client's cancel, and finished siblings, through a parent's restart |
+| [transcripts](transcripts.md) | Showing a restarted parent what its earlier attempts saw |
 | [fresh-starts](fresh-starts.md) | Restarting an ancestor when lost data cannot be made again |
 | [ledger-room](ledger-room.md) | What a job does when the ledger's disk is short, and the simpler rules that lost |
 | [blame](blame.md) | When a task is said to kill nodes |
@@ -37,6 +38,8 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [object-format](object-format.md) | Chunks, Merkle nodes and packs |
 | [spreading](spreading.md) | Where packs go, and how a hot chunk reaches many nodes |
 | [racks](racks.md) | Racks, and few groups of copies |
+| [keepers](keepers.md) | One rule for which nodes keep copies |
+| [pools-need-the-authority](pools-need-the-authority.md) | Who may make a pool |
 | [compression](compression.md) | Compression |
 | [lost-results](lost-results.md) | When a lost result is computed again |
 | [repeated-runs](repeated-runs.md) | What a run that changes nothing keeps |
@@ -59,6 +62,12 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 
 | Running tasks | |
 |---|---|
+| [one-writer](one-writer.md) | Writing a result only over what its command found |
+| [ninja-graph](ninja-graph.md) | One owner for a build's graph |
+| [ninja-rechecks](ninja-rechecks.md) | Running a step that Ninja would not, at no cost to the user |
+| [ninja-secrets](ninja-secrets.md) | Which files a build withholds |
+| [file-modes](file-modes.md) | Showing and returning whole modes |
+| [overlay-and-linux](overlay-and-linux.md) | Renames, mappings and links that behave as Linux's do |
 | [sandbox](sandbox.md) | Starting, preempting and compiling guests |
 | [wasi](wasi.md) | One file system for existing programs and for Rust tasks, and the compilers for it |
 | [native-commands](native-commands.md) | Wiring native commands into nodes, with one result for both kinds |

@@ -47,3 +47,10 @@ and 280 bytes of that job remained. It now archives nothing.
 
 The fence's sabotage was then caught in 15 runs of 15. In runs of their own, the hash check's was in 60 of 60, the restart's in 10 of 10, and
 the second copy's in 8 of 8.
+
+## A full disk
+
+CI refused 87e0a850 with over 30 failures, and its output ended in "No space left on device". One run left 29 GB, mostly incremental builds, which a fresh clone never uses.
+`cargo xtask test` now turns those off, and stops at once if the disk lacks room. A test whose clean-up panicked was aborted with its nodes running, so that clean-up now catches its own panic.
+
+That commit's fixes, tests and documents were kept as 79287ab4, without its looser `nothing_lost.rs`. Its only changes that are not fixes are `examples/hello`, which the README uses, and two options of the benchmark scripts.

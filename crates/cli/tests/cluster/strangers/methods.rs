@@ -43,6 +43,7 @@ const FOR_USERS: &[&str] = &[
     "store.fetch",
     "store.find_last_rack",
     "store.find_room",
+    "store.find_whole_copy",
     "store.fingerprints",
     "store.keep",
     "store.pin",
