@@ -57,6 +57,9 @@ pub struct Settings<B> {
     /// All of that file, if the command's input is only the end of it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub whole_stdin: Option<B>,
+    /// Whether a WASI program's result lists what it removed, as a native command's always does.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub lists_removals: bool,
     /// Whether a WASI command that is a whole job may be reused although it read a clock or drew random bytes.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub repeats_luck: bool,
@@ -77,6 +80,7 @@ impl<B> Default for Settings<B> {
             more_env: None,
             stdin_is_file: false,
             whole_stdin: None,
+            lists_removals: false,
             repeats_luck: false,
             hard_links: None,
         }
@@ -136,6 +140,7 @@ impl Invocation {
                 more_env: list(settings.more_env)?,
                 stdin_is_file: settings.stdin_is_file,
                 whole_stdin: input(settings.whole_stdin)?,
+                lists_removals: settings.lists_removals,
                 repeats_luck: settings.repeats_luck,
                 hard_links: list(settings.hard_links)?,
             },

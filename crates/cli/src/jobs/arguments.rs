@@ -5,12 +5,12 @@ use std::{
     collections::BTreeMap,
     convert::Infallible,
     ffi::{OsStr, OsString},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use anyhow::Result;
 use kiln_client::{Client, Error, JobRequest, json};
-use kiln_types::{Handle, Manifest, ObjectKind, Param};
+use kiln_types::{Handle, Manifest, Object, ObjectKind, Param};
 use serde_json::Value;
 
 use crate::{
@@ -117,8 +117,8 @@ impl CallArgs {
 }
 
 impl PreparedCall {
-    /// Stores the module, and each file or folder that is named as an argument.
-    pub async fn store(self, client: &Client) -> Result<JobRequest> {
+    /// Stores the module, and each file or folder that is named as an argument. Also gives those.
+    pub async fn store(self, client: &Client) -> Result<(JobRequest, Vec<(PathBuf, Object)>)> {
         let Self { mut words, source } = self;
         let (module, manifest) = match source {
             ModuleSource::Here(module) => (module.store(client).await?, module.manifest),
@@ -131,16 +131,20 @@ impl PreparedCall {
             }
         };
         let params = &manifest.entrypoint(&words.entrypoint).map_err(Error::from)?.params;
-        let (mut values, mut names) = (words.values(params)?, BTreeMap::new());
+        let (mut values, mut names, mut inputs) =
+            (words.values(params)?, BTreeMap::new(), Vec::new());
         for (param, value) in params.iter().zip(&mut values) {
             for (_, path) in paths_in(&param.shape, value) {
-                let handle = upload(client, path.as_ref()).await?.object.handle;
+                let object = upload(client, path.as_ref()).await?.object;
+                let handle = object.handle;
+                inputs.push((PathBuf::from(&*path), object));
                 names.insert(handle, shown_name(path.as_ref()));
                 *path = handle.to_string();
             }
         }
         let args = json::encode_args(params, &values)?;
-        Ok(JobRequest { names, ..JobRequest::with_payload(module, &words.entrypoint, args) })
+        let job = JobRequest::with_payload(module, &words.entrypoint, args);
+        Ok((JobRequest { names, ..job }, inputs))
     }
 }
 

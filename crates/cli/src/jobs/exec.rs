@@ -51,7 +51,7 @@ pub struct ExecArgs {
     #[arg(long, value_name = "N", requires = "image", value_parser = clap::value_parser!(u32).range(1..=1024))]
     cores: Option<u32>,
     /// Mounts a folder, a file or a handle at the path GUEST, which defaults to PATH. The original
-    /// is never changed. May be repeated.
+    /// is changed only if -o leads back to it. May be repeated.
     #[arg(long = "dir", value_name = "PATH[::GUEST]")]
     dirs: Vec<String>,
     /// Sets an environment variable. With no value, passes on this shell's value. May be repeated.
@@ -223,7 +223,9 @@ impl StoredCommand {
             Some(_) => mounts.insert(0, ("/".into(), Mount::Folder(module.clone().try_into()?))),
             None => drop(words.remove(0)),
         }
+        let is_in_place = |it: &Original| args.output.iter().any(|out| it.is_in_place(out));
         let settings = Settings {
+            lists_removals: args.image.is_none() && originals.mounts.iter().any(is_in_place),
             cwd: args.cwd(),
             cores: args.cores.unwrap_or(1),
             observes: Overlaps::of(&originals).is_some(),
@@ -279,7 +281,8 @@ impl StoredCommand {
         let stdin = stdin.as_ref().filter(|_| !(is_native && *stdin_kind == StdinKind::Null));
         let stdin = stdin.map(|it| &it.unread);
         let has_lists = settings.more_args.is_some() || settings.more_env.is_some();
-        if is_native || settings.repeats_luck || settings.observes || has_lists {
+        let asks_more = settings.observes || settings.lists_removals;
+        if is_native || settings.repeats_luck || asks_more || has_lists {
             let checks_times = is_native && times.is_some();
             let settings = Settings { checks_times, whole_stdin, ..settings.clone() };
             JobRequest::new(*module, name, &(words, env, stdin, mounts, withholds, times, settings))

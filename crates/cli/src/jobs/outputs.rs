@@ -38,7 +38,12 @@ impl OutputArgs {
 
     /// Fetches the outputs, and returns their paths. Earlier outputs stay until all the new ones
     /// have arrived, and files that are already up to date are not touched.
-    pub async fn fetch(&self, client: &Client, joined: &Joined) -> Result<Vec<PathBuf>> {
+    pub async fn fetch(
+        &self,
+        client: &Client,
+        joined: &Joined,
+        inputs: &[(PathBuf, Object)],
+    ) -> Result<Vec<PathBuf>> {
         let outputs = outputs_of(joined);
         if self.no_fetch || outputs.is_empty() {
             return Ok(Vec::new());
@@ -52,7 +57,13 @@ impl OutputArgs {
         }
         self.check()?;
         let local = LocalPath { honours_ignore_files: false, ..client.local_path(&self.output) };
-        fetch(client.files().stage_sync(local, entries, fetch_progress())).await?;
+        let (files, tops) =
+            (client.files(), Vec::from_iter(entries.keys().map(|it| self.output.join(it))));
+        let stage = async {
+            let staged = files.stage_sync(local, entries, fetch_progress()).await?;
+            files.check_inputs_unchanged(inputs, &tops).await.map(|()| staged)
+        };
+        fetch(stage).await?;
         ensure!(
             left_out.is_empty(),
             "other outputs, which have been written, are in the way of {}; `kiln get` can fetch {}",

@@ -41,7 +41,8 @@ pub async fn run(context: &Context, RunArgs { submit, outputs, detach }: RunArgs
         cluster::start_local(context).await?;
     }
     let client = context.connect().await?;
-    let job = submit.options.apply(call.store(&client).await?);
+    let (job, inputs) = call.store(&client).await?;
+    let job = submit.options.apply(job);
     let announce = |task: TaskId| {
         note(format!("job {task}"));
         web::print_link(context, &client, task.job);
@@ -49,7 +50,7 @@ pub async fn run(context: &Context, RunArgs { submit, outputs, detach }: RunArgs
     let wait = async |task| wait(context, &client, task).await;
     let (task, (joined, JoinReport { mut json, text })) =
         until_interrupted(&client, submit_job(&client, &job), detach, announce, wait).await?;
-    let paths = outputs.fetch(&client, &joined).await.with_context(|| {
+    let paths = outputs.fetch(&client, &joined, &inputs).await.with_context(|| {
         let advice = format!("`kiln join {task}` lists them for `kiln get`");
         format!("the job succeeded, but its outputs were not fetched ({advice})")
     })?;

@@ -90,7 +90,7 @@ impl JobArgs {
 pub async fn submit(context: &Context, SubmitArgs { call, options }: SubmitArgs) -> Result<()> {
     let call = call.prepare()?;
     let client = context.connect().await?;
-    let id = submit_job(&client, &options.apply(call.store(&client).await?)).await?;
+    let id = submit_job(&client, &options.apply(call.store(&client).await?.0)).await?;
     web::print_link(context, &client, id.job);
     context.print(json!({ "job": id.to_string() }), id)
 }

@@ -20,6 +20,7 @@ mod change;
 mod download;
 mod get;
 mod hard_links;
+mod inputs;
 mod journal;
 mod lock;
 pub(super) mod mark;

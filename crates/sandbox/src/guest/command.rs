@@ -192,6 +192,10 @@ impl Guest {
             let report = format!("the program crashed: {message}\n{frames}");
             process.print_error(self, &report).await.map_err(unexpected)?;
         }
+        let removed = match Invocation::decode(&self.spec.args)?.settings.lists_removals {
+            true => process.store_removals(self).await.map_err(halt_to_error)?,
+            false => None,
+        };
         let made = process.finish(self).await.map_err(halt_to_error)?;
         let result = CommandResult {
             code,
@@ -200,7 +204,7 @@ impl Guest {
             files: made.files.0,
             moves: made.moves.map(|it| it.0),
             compares_times: made.compares_times,
-            removed: None,
+            removed: removed.map(|it| it.0),
             observed: made.observed.map(|it| it.0),
             modes: None,
             hard_links: None,

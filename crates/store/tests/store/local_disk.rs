@@ -470,3 +470,19 @@ async fn outputs_are_joined_and_parted_as_their_tree_says_but_never_given_other_
         assert_eq!(fs::read_to_string(path("c")).unwrap(), last_text);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_output_may_replace_an_input_only_as_it_was_stored() {
+    let disk = Disk::new();
+    disk.write("out/site/page", "old");
+    let (out, site) = (disk.path("out"), [disk.path("out/site")]);
+    let inputs = [(out.clone(), disk.files.put_path(&out, |_| {}).await.unwrap().object)];
+    disk.write("out/beside", "mine");
+    disk.files.check_inputs_unchanged(&inputs, &site).await.unwrap();
+    for name in ["out/site/added", "out/site/page"] {
+        disk.write(name, "mine");
+        let refusal = disk.files.check_inputs_unchanged(&inputs, &site).await.unwrap_err();
+        assert!(refusal.to_string().contains(name), "{refusal}");
+        fs::remove_file(disk.path(name)).unwrap();
+    }
+}

@@ -162,6 +162,13 @@ impl FileSystem {
         if matches!(new, NameBinding::Written(_) | NameBinding::Added(_) | NameBinding::Removed) {
             self.touch(host, id);
         }
+        if matches!(old, Some(NameBinding::Stored(_) | NameBinding::Mounted(_)))
+            && matches!(new, NameBinding::Written(_) | NameBinding::Removed)
+        {
+            // A file with several names has the origin of only one.
+            let origin = self.add_origin(host, id, name)?;
+            self.displaced.push(origin);
+        }
         if let Some(child) = new.node() {
             self[child].links += 1;
             if let Ok(child) = self.folder_mut(child) {

@@ -47,6 +47,8 @@ pub(crate) struct FileSystem {
     /// How many files, folders and symlinks have been made. Each takes its inode from this.
     made_count: u64,
     origins: Vec<origins::Origin>,
+    /// The entries of the mounts that have lost their first names.
+    displaced: Vec<origins::OriginId>,
     hard_links: hard_links::HardLinks,
     /// The rows of the list of what the guest looked at, if that was asked for.
     observed: Option<BTreeSet<String>>,
@@ -62,6 +64,7 @@ impl FileSystem {
             free: Vec::new(),
             made_count: 0,
             origins: Vec::new(),
+            displaced: Vec::new(),
             hard_links: Default::default(),
             observed: None,
             account: MemoryAccount::default(),

@@ -44,11 +44,27 @@ impl FileSystem {
         Ok(())
     }
 
+    /// The first path of each entry that the guest removed, replaced or moved, each ending with a NUL.
+    pub(crate) fn removals(&mut self, host: &mut impl WasiHost) -> Result<Pages, Halt> {
+        let mut list = Pages::default();
+        for origin in std::mem::take(&mut self.displaced) {
+            if let Some(path) = self.path_of(Some(origin), None) {
+                self.account.charge(host, path.len() as u64 + 1)?;
+                list.write(list.len(), (path + "\0").as_bytes());
+            }
+        }
+        Ok(list)
+    }
+
     /// The path that `id` first had, from a folder that was above it or else from the root.
     pub(super) fn first_path(&self, id: FsNodeId, from: Option<OriginId>) -> Option<String> {
+        self.path_of(self[id].origin, from)
+    }
+
+    fn path_of(&self, last: Option<OriginId>, from: Option<OriginId>) -> Option<String> {
         let origin =
             |id: Option<OriginId>| Some(&self.origins[id.filter(|_| id != from)?.0 as usize]);
-        let upwards = std::iter::successors(origin(self[id].origin), |it| origin(it.folder));
+        let upwards = std::iter::successors(origin(last), |it| origin(it.folder));
         let (mut names, mut path_bytes) = (Vec::new(), 0);
         for origin in upwards {
             path_bytes += origin.name.len() + 1;

@@ -206,6 +206,15 @@ impl Process {
         self.fs.capture_folder(host, folder, Capture::Whole, None).await
     }
 
+    /// Stores the paths of the mounts that the process has removed, each followed by a NUL, if it has any.
+    pub async fn store_removals(
+        &mut self,
+        host: &mut impl WasiHost,
+    ) -> Result<Option<ObjectId>, Halt> {
+        let list = self.fs.removals(host)?;
+        blob_unless_empty(host, &list).await
+    }
+
     async fn find(&mut self, host: &mut impl WasiHost, path: &str) -> Result<FsNodeId> {
         self.fs.find(host, PathBase::ROOT, &format!("./{path}"), FinalSymlink::Follow).await
     }

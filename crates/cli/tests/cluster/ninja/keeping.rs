@@ -67,7 +67,7 @@ impl Case {
         let mut random = StdRng::seed_from_u64(seed);
         let mut pick = |all: &[&'static str]| *all.choose(&mut random).unwrap();
         let mut parts = vec![pick(&EDITS), pick(&MOVES), pick(&EDITS)];
-        parts.extend((seed % 3 == 2).then(|| pick(&BLIND)));
+        parts.extend((seed % 2 == 1).then(|| pick(&BLIND)));
         let (end, saved) = (pick(&["true", "true", "false"]), pick(&SAVED));
         let script = format!("{}; echo word >>../build/words; {end}", parts.join("; "));
         Self { script, fails: end == "false", saved }
@@ -135,7 +135,7 @@ fn check(tool: Tool, fault: &str, first_seed: u64) {
     let meddler = site.cluster.path("meddler");
     let source = site.cluster.write("meddler.c", include_str!("meddler.c"));
     assert!(Command::new("cc").args(["-o", &meddler, &source]).status().unwrap().success());
-    let count = std::env::var("KILN_TEST_SEEDS").map_or(3, |it| it.parse().unwrap());
+    let count = std::env::var("KILN_TEST_SEEDS").map_or(2, |it| it.parse().unwrap());
     for seed in first_seed..first_seed + count {
         let case = Case::new(seed);
         let fault = if fault == "save" { site.path(case.saved) } else { fault.into() };

@@ -12,6 +12,7 @@ mod open;
 mod order;
 mod rechecks;
 mod repeats;
+mod replacing;
 mod shown;
 mod times;
 mod turns;
