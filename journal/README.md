@@ -165,18 +165,26 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [abandoned-nodes-outvote-the-forced](bugs/abandoned-nodes-outvote-the-forced.md) | After two of four were forced, the other two returned beside one old disk, and the jobs accepted since were lost |
 | [advice-says-wait-for-replicas-that-are-cut](bugs/advice-says-wait-for-replicas-that-are-cut.md) | When two restarted replicas could not reach each other, every command said to wait for them to catch up |
 | [advised-force-recover-is-refused](bugs/advised-force-recover-is-refused.md) | On five or six machines, each `force-recover` command that `status` advised was refused |
+| [anyone-can-compute-a-tasks-random-key](bugs/anyone-can-compute-a-tasks-random-key.md) | Anyone could compute a task's random key |
 | [audit-misses-repeated-unpin](bugs/audit-misses-repeated-unpin.md) | An operator ended a user's pin three times, and the audit log recorded it once |
 | [authority-cannot-make-an-operator](bugs/authority-cannot-make-an-operator.md) | Once the last operator's credential was revoked or lost, the authority's key could not make another |
 | [blob-in-json-like-enum-still-becomes-a-map](bugs/blob-in-json-like-enum-still-becomes-a-map.md) | A blob in a JSON-like untagged enum still silently becomes a map |
 | [blob-in-tagged-enum-becomes-another-blob](bugs/blob-in-tagged-enum-becomes-another-blob.md) | A `Blob` in a newtype variant of an enum with a `tag` reached the other task as a different blob |
 | [blob-in-untagged-enum-becomes-another-variant](bugs/blob-in-untagged-enum-becomes-another-variant.md) | Between tasks, a `Blob` in an untagged enum can arrive as an earlier variant |
 | [broken-json-becomes-text](bugs/broken-json-becomes-text.md) | A JSON argument with a typing error reached the task as a string |
+| [build-after-ninja-wipes-unpacked-sources](bugs/build-after-ninja-wipes-unpacked-sources.md) | A build after Ninja wiped edits in unpacked sources |
 | [build-leaves-cut-off-module](bugs/build-leaves-cut-off-module.md) | `kiln build -o` on a full disk left a cut-off module, which `make` would take for built |
 | [busy-farm-never-notices-a-stuck-session](bugs/busy-farm-never-notices-a-stuck-session.md) | On a farm in use, a node that lost large packets still kept its tasks |
 | [call-into-a-module-runs-a-namesake](bugs/call-into-a-module-runs-a-namesake.md) | `texture::cook(png).module(&blob)` ran another crate's `cook` |
 | [cancel-acknowledged-to-another-attempt](bugs/cancel-acknowledged-to-another-attempt.md) | An attempt could take the acknowledgement of its predecessor's cancel for its own |
+| [cancel-of-a-finished-task-fails-the-restarted-job](bugs/cancel-of-a-finished-task-fails-the-restarted-job.md) | A cancel that had come too late took effect after a restart |
 | [cancel-waits-a-lease-for-many-silent-nodes](bugs/cancel-waits-a-lease-for-many-silent-nodes.md) | A cancel took 8 s once 129 nodes were silent |
+| [cancelled-workers-run-on-and-hang-the-job](bugs/cancelled-workers-run-on-and-hang-the-job.md) | Workers that their parent had cancelled ran on under their old ids |
 | [cargo-test-leaves-mounts-in-tmp](bugs/cargo-test-leaves-mounts-in-tmp.md) | `cargo test` left copies of mounted trees in the temporary folder |
+| [carry-says-done-too-soon](bugs/carry-says-done-too-soon.md) | `carry.py` exited 0 with pins and jobs left behind |
+| [change-by-another-target-is-never-noticed](bugs/change-by-another-target-is-never-noticed.md) | A change by another target was never noticed |
+| [clean-leaves-modules](bugs/clean-leaves-modules.md) | `-t clean` left modules, and removed too much of a target |
+| [cleandead-deletes-a-hand-written-file](bugs/cleandead-deletes-a-hand-written-file.md) | `-t cleandead` deleted a hand-written file |
 | [client-build-hangs-on-folder-lock](bugs/client-build-hangs-on-folder-lock.md) | `flock PROJECT kiln build PROJECT` waited for ever, and said nothing |
 | [client-connection-limit-deadlock](bugs/client-connection-limit-deadlock.md) | Past a user's limit on connections, commands blocked each other and reported no quorum |
 | [client-exec-ignores-signals](bugs/client-exec-ignores-signals.md) | `kiln exec` ignored Ctrl-C and SIGTERM while it waited for its input or wrote its output |
@@ -223,12 +231,16 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [clients-reader-depends-on-length](bugs/clients-reader-depends-on-length.md) | A cached task that read a header with `blob.reader()` ran again whenever the blob grew |
 | [clients-resolver-1-turns-features-on](bugs/clients-resolver-1-turns-features-on.md) | Under Cargo's first resolver, a task crate ran with default features that had been turned off |
 | [clients-test-host-limits-differ](bugs/clients-test-host-limits-differ.md) | `cargo test` failed tasks that a cluster runs, and passed tasks that a cluster fails |
+| [cluster-commands-destroy-the-operators-files](bugs/cluster-commands-destroy-the-operators-files.md) | `kiln cluster` commands overwrote keys, and deleted the operator's files |
 | [collected-garbage-is-forgiven-again](bugs/collected-garbage-is-forgiven-again.md) | Garbage that was no longer charged was still taken off a user's usage |
+| [command-gives-another-users-key](bugs/command-gives-another-users-key.md) | A command gave another user's key, and an old date |
 | [commands-differ-from-local-runs](bugs/commands-differ-from-local-runs.md) | A command had no devices, paid for holes, and outlived most signals (*partly*) |
 | [commands-fail-on-non-blocking-pipes](bugs/commands-fail-on-non-blocking-pipes.md) | `kiln exec` and `kiln put -` failed on a pipe that was non-blocking |
 | [compactor-trusts-an-overpruned-copy](bugs/compactor-trusts-an-overpruned-copy.md) | Compaction deleted a pinned upload from every node, on the word of a copy that lacked it |
+| [copied-header-fails-under-pragma-once](bugs/copied-header-fails-under-pragma-once.md) | A copied `#pragma once` header failed the compile |
 | [copied-local-cluster-takes-over](bugs/copied-local-cluster-takes-over.md) | A copy of a local cluster, given other ports, takes the original's place |
 | [copied-node-votes-twice-and-loses-jobs](bugs/copied-node-votes-twice-and-loses-jobs.md) | A node's folder was copied to a new machine, the old one booted again, and accepted jobs were lost |
+| [copies-count-on-a-node-that-loses-large-packets](bugs/copies-count-on-a-node-that-loses-large-packets.md) | Copies count on a node that cannot serve them |
 | [copy-loses-executable-only-on-cluster](bugs/copy-loses-executable-only-on-cluster.md) | `cargo test` kept a copied script executable, and let a task catch a panic |
 | [core-client-aborts-at-exit](bugs/core-client-aborts-at-exit.md) | A client that had done its work sometimes died of SIGABRT as it exited |
 | [core-large-farm-falsely-full](bugs/core-large-farm-falsely-full.md) | A put called a large farm full although its new nodes were empty |
@@ -240,12 +252,19 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [cut-link-stops-submits-once-contacts-are-replaced](bugs/cut-link-stops-submits-once-contacts-are-replaced.md) | One cut link stopped submits, once the contacts that the nodes began with had been retired |
 | [damaged-copy-admits-an-argument](bugs/damaged-copy-admits-an-argument.md) | A job was accepted with an argument whose only copy was damaged |
 | [damaged-reuse-store-aborts-every-start](bugs/damaged-reuse-store-aborts-every-start.md) | One flipped bit in the reuse store aborted its node at every start |
+| [deleted-clusters-nodes-overwrite-the-next](bugs/deleted-clusters-nodes-overwrite-the-next.md) | A deleted cluster's nodes overwrote the next one's ledger |
+| [depfile-that-names-a-phony](bugs/depfile-that-names-a-phony.md) | A depfile that named a phony output made its step stale for ever |
+| [diskless-machine-makes-empty-disks-full](bugs/diskless-machine-makes-empty-disks-full.md) | A second machine without a disk makes every write fail as if the disks were full |
+| [diskless-rack-stops-all-repair](bugs/diskless-rack-stops-all-repair.md) | A rack of nodes without disks stops all repair |
 | [dotdot-mount-overwrites-ignored-file](bugs/dotdot-mount-overwrites-ignored-file.md) | `kiln exec --dir tools/../game` overwrote a file that `.kilnignore` hid, and made a private file readable by all |
 | [drain-hangs-while-a-shard-of-two-grows](bugs/drain-hangs-while-a-shard-of-two-grows.md) | In a farm of two, a drain that begins while the new node's replica catches up never ends |
+| [drain-leaves-too-few-stores](bugs/drain-leaves-too-few-stores.md) | A drain that leaves one store, or too little room, never ends |
 | [drain-miscounts-changing-members](bugs/drain-miscounts-changing-members.md) | While every shard changed members, `drain` let one node too many go |
 | [drain-misses-a-shard-not-yet-joined](bugs/drain-misses-a-shard-not-yet-joined.md) | A node that was drained before it had joined one shard went on to get that shard's tasks |
 | [drain-of-a-hung-disk-never-returns](bugs/drain-of-a-hung-disk-never-returns.md) | `cluster drain` never returned for a node whose disk hung, once one of its packs had been collected |
 | [drain-waits-for-an-overpruned-copy](bugs/drain-waits-for-an-overpruned-copy.md) | `cluster drain` never returned for a node whose copy of a pack had been pruned before the pack came back whole |
+| [drained-nodes-result-is-lost-with-one-rack](bugs/drained-nodes-result-is-lost-with-one-rack.md) | A draining node's result is joined with every copy in one rack |
+| [dyndep-build-fails-unless-every-step-is-sent](bugs/dyndep-build-fails-unless-every-step-is-sent.md) | A dyndep file failed the build unless all its steps were sent |
 | [each-publisher-pays-for-the-same-data](bugs/each-publisher-pays-for-the-same-data.md) | Each task that published a part of one free result was charged for all of it |
 | [each-read-waits-for-dead-holders](bugs/each-read-waits-for-dead-holders.md) | After a lost input had been stored again, each read of it still waited for its dead holders |
 | [early-failures-fill-a-parents-memory](bugs/early-failures-fill-a-parents-memory.md) | One late child still filled the memory of a parent that joins in order, if the others failed |
@@ -253,9 +272,14 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [eviction-for-another-user-fails-a-quota](bugs/eviction-for-another-user-fails-a-quota.md) | Another user's use of memory made a task that fitted its quota fail with over_quota |
 | [exec-drops-a-variable-that-is-not-utf8](bugs/exec-drops-a-variable-that-is-not-utf8.md) | `kiln exec --env NAME` ran the program without a variable whose value was not UTF-8 |
 | [exec-eats-stdin](bugs/exec-eats-stdin.md) | `kiln exec` in a `while read` loop swallowed the list |
+| [exec-keeps-removed-files](bugs/exec-keeps-removed-files.md) | `kiln exec -o .` kept what the program had removed or renamed |
 | [exec-output-fails-across-mounts](bugs/exec-output-fails-across-mounts.md) | `kiln exec -o` cannot write into a subfolder that is a mount |
+| [exec-overwrites-a-later-save](bugs/exec-overwrites-a-later-save.md) | `kiln exec -o .` overwrote a save that was made while it ran |
 | [exec-overwrites-ignored-file](bugs/exec-overwrites-ignored-file.md) | `kiln exec --dir .::/ -o .` overwrote a file that `.kilnignore` had hidden from the program |
 | [exec-refuses-folder-above](bugs/exec-refuses-folder-above.md) | `kiln exec --dir ../src` failed with a backtrace of the program |
+| [exec-refuses-its-own-key](bugs/exec-refuses-its-own-key.md) | `kiln exec` refused its own key |
+| [exec-replaces-a-file-behind-a-symlink](bugs/exec-replaces-a-file-behind-a-symlink.md) | `kiln exec -o` replaced a file behind a mounted symlink |
+| [exec-reverts-a-file-that-was-only-read](bugs/exec-reverts-a-file-that-was-only-read.md) | `kiln exec -o` reverted a file that the program had only read |
 | [failed-archiving-eats-the-quota](bugs/failed-archiving-eats-the-quota.md) | Failed tries to archive a finished job kept its user's quota full of garbage |
 | [failed-detour-panics](bugs/failed-detour-panics.md) | A node panicked if a call's detour failed, and then its stalled direct link did too |
 | [failed-join-deletes-a-nodes-config](bugs/failed-join-deletes-a-nodes-config.md) | A `cluster join` that was refused deleted a running node's `node.toml` |
@@ -264,19 +288,27 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [farm-begun-on-two-keeps-two-replicas](bugs/farm-begun-on-two-keeps-two-replicas.md) | A farm that was planned on two machines kept two replicas however far it grew, so one lost disk ended it |
 | [farm-of-two-cannot-give-back-a-third-node](bugs/farm-of-two-cannot-give-back-a-third-node.md) | A farm of two that has gained a third node cannot go back to two |
 | [file-called-dash-is-standard-input](bugs/file-called-dash-is-standard-input.md) | A file called `-` was replaced by standard input |
+| [file-mounted-alone-becomes-executable](bugs/file-mounted-alone-becomes-executable.md) | A file that was mounted alone became executable |
+| [file-name-is-pasted-as-a-command](bugs/file-name-is-pasted-as-a-command.md) | A file's name was pasted as a command |
 | [file-named-like-the-table-is-dropped](bugs/file-named-like-the-table-is-dropped.md) | A file named `.kiln-hard-links` is dropped without a word |
+| [file-saved-during-a-local-step](bugs/file-saved-during-a-local-step.md) | A file that was saved during a local step was never noticed |
 | [finished-change-after-cut-off-undo-loses-jobs](bugs/finished-change-after-cut-off-undo-loses-jobs.md) | A new leader finished a change that a cut-off leader had undone, and one old disk then lost jobs |
+| [finished-child-runs-again-after-a-clients-cancel](bugs/finished-child-runs-again-after-a-clients-cancel.md) | A finished child that had seen only a client's cancel ran again |
 | [firewalled-nodes-quarantine-the-healthy](bugs/firewalled-nodes-quarantine-the-healthy.md) | Two nodes that only the leader could dial put every healthy node in quarantine |
+| [flattened-enum-loses-fields](bugs/flattened-enum-loses-fields.md) | A flattened enum lost fields |
+| [folder-in-two-mounts-reads-stale](bugs/folder-in-two-mounts-reads-stale.md) | A folder in two mounts gave stale bytes |
 | [force-recover-by-node-key-is-not-audited](bugs/force-recover-by-node-key-is-not-audited.md) | A `force-recover` with the node's own credential never reached the audit log |
 | [force-recover-fails-beside-a-learner](bugs/force-recover-fails-beside-a-learner.md) | `force-recover` could not recover a shard from two of four if a lost voter's node had a learner |
 | [force-recover-waits-behind-invite](bugs/force-recover-waits-behind-invite.md) | `force-recover` hung behind commands that were waiting for the quorum |
 | [forced-half-of-unfinished-growth-drops-jobs](bugs/forced-half-of-unfinished-growth-drops-jobs.md) | `status` called it safe to force two replicas after a growth that never committed, and that dropped joined jobs |
 | [forced-stale-half-drops-jobs](bugs/forced-stale-half-drops-jobs.md) | Forcing two replicas of four, which `status` called safe, dropped accepted jobs |
 | [forcing-is-not-atomic](bugs/forcing-is-not-atomic.md) | A forcing that is overtaken loses commits, and one that is interrupted warns of a loss that there is not |
+| [forcing-one-shard-loses-anothers-pins](bugs/forcing-one-shard-loses-anothers-pins.md) | Forcing one shard makes another's pins unreadable |
 | [forgotten-task-changes-its-answer](bugs/forgotten-task-changes-its-answer.md) | A task that was joined as cancelled is later unknown |
 | [forgotten-task-stops-the-ledger](bugs/forgotten-task-stops-the-ledger.md) | A root's restart panicked the ledger, after a child that it had cancelled was forgotten |
 | [forward-speaks-in-another-nodes-name](bugs/forward-speaks-in-another-nodes-name.md) | A node could send a Raft message in another's name, by having that one forward it |
 | [fourth-replica-makes-two-deaths-fatal](bugs/fourth-replica-makes-two-deaths-fatal.md) | A farm that had grown from three machines was lost if one of those and the newest died together |
+| [fresh-start-undoes-a-clients-cancel](bugs/fresh-start-undoes-a-clients-cancel.md) | A fresh start ran a step that a client had cancelled |
 | [full-disks-give-memory-limit](bugs/full-disks-give-memory-limit.md) | While the disks were full, a task that held many small blobs failed with `memory_limit` |
 | [full-nodes-multiply-a-puts-charge](bugs/full-nodes-multiply-a-puts-charge.md) | A put was charged for a copy on each full node that refused it |
 | [gatherer-of-small-blobs-cannot-be-recomputed](bugs/gatherer-of-small-blobs-cannot-be-recomputed.md) | A task that gathered many small blobs into a tree could no longer be computed again |
@@ -304,7 +336,10 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [hashmap-argument-defeats-reuse](bugs/hashmap-argument-defeats-reuse.md) | A cached task that was given a `HashMap` ran again in every job |
 | [host-name-with-ipv6-never-starts](bugs/host-name-with-ipv6-never-starts.md) | A farm that was planned with host names never started, if they also had IPv6 addresses |
 | [hung-disk-is-never-quarantined](bugs/hung-disk-is-never-quarantined.md) | A node whose disk hung was never quarantined, and its tasks hung with it |
+| [image-file-changed-through-a-mapping](bugs/image-file-changed-through-a-mapping.md) | An image kept the old bytes of a file that was changed through a mapping |
+| [image-import-garbles-sparse-files](bugs/image-import-garbles-sparse-files.md) | `kiln image import` garbled sparse files |
 | [interrupted-build-leaves-stale-code](bugs/interrupted-build-leaves-stale-code.md) | After a build was interrupted, the next could keep the code of a folder that had been replaced |
+| [interrupted-generator-leaves-half-an-output](bugs/interrupted-generator-leaves-half-an-output.md) | An interrupted generator left half an output |
 | [interrupted-remove-cannot-be-finished](bugs/interrupted-remove-cannot-be-finished.md) | A `cluster remove` that was interrupted near its end could never be finished |
 | [joined-small-blobs-fail-a-parents-log](bugs/joined-small-blobs-fail-a-parents-log.md) | A task that held many small blobs failed with `over_quota` for a log of 6 KB |
 | [joint-swap-cannot-be-forced](bugs/joint-swap-cannot-be-forced.md) | A shard that loses its newcomer and one other voter during a drain cannot be forced to recover |
@@ -314,6 +349,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [k11-crowded-out-parent-fails](bugs/k11-crowded-out-parent-fails.md) | Other users' need for memory could fail a parent |
 | [k11-others-data-fails-a-job](bugs/k11-others-data-fails-a-job.md) | A job failed with `over_quota` for what another user stored while it ran |
 | [k12-more-bytes-unread-than-moved](bugs/k12-more-bytes-unread-than-moved.md) | The count of prefetched bytes that were never read exceeded all that was fetched |
+| [k12-steps-with-patterns-run-in-the-wrong-order](bugs/k12-steps-with-patterns-run-in-the-wrong-order.md) | Steps with patterns ran in the wrong order |
 | [k13-compiler-dies-everywhere](bugs/k13-compiler-dies-everywhere.md) | A task was handed back for ever if the compiler died of its module on every node |
 | [k14-lost-data-never-fails](bugs/k14-lost-data-never-fails.md) | A task whose data was lost for good never ended, if each attempt started a new child |
 | [k15-moved-and-wiped-node-stops-shard](bugs/k15-moved-and-wiped-node-stops-shard.md) | A shard had no leader after one node came back empty at a new address and the others restarted |
@@ -358,6 +394,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [k8-nans-after-upgrade](bugs/k8-nans-after-upgrade.md) | K8: after an upgrade of Wasmtime, a reused result's NaNs could differ from a new run's |
 | [k9-unversioned-frames](bugs/k9-unversioned-frames.md) | A change to openraft's types, or to a frame that is written by hand, needed no new version |
 | [key-finds-a-job-with-other-flags](bugs/key-finds-a-job-with-other-flags.md) | `--key K --no-cache` gave the result of a job that reused results, and an empty key was a key |
+| [killed-build-vouches-for-a-stale-output](bugs/killed-build-vouches-for-a-stale-output.md) | A killed build told Ninja that a stale output was fresh |
 | [large-task-over-a-minute-starves](bugs/large-task-over-a-minute-starves.md) | A large task that takes over a minute was evicted after a minute of every turn |
 | [late-child-fills-its-parents-memory](bugs/late-child-fills-its-parents-memory.md) | One late child made a parent that joins its children in order fail with `memory_limit` |
 | [late-drain-undoes-undrain](bugs/late-drain-undoes-undrain.md) | A late copy of a drain or an undrain could undo a later one |
@@ -374,6 +411,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [ledger-restarted-parent-no-memory](bugs/ledger-restarted-parent-no-memory.md) | A restarted parent never ran again if its own children filled the nodes' memory |
 | [ledger-restarted-parent-no-slot](bugs/ledger-restarted-parent-no-slot.md) | A restarted parent never got a slot if the children that held them had children of their own |
 | [ledger-similar-memory-blocks](bugs/ledger-similar-memory-blocks.md) | A task that idle nodes could run waited behind a sibling whose only node was down |
+| [ledger-stays-in-one-rack-of-three](bugs/ledger-stays-in-one-rack-of-three.md) | All four replicas stay in one rack of three |
 | [ledger-steady-parent-blamed](bugs/ledger-steady-parent-blamed.md) | A parent that always spawned the same children failed for spawning different ones |
 | [ledger-timer-parents-starve](bugs/ledger-timer-parents-starve.md) | Parents that waited with a timer restarted for ever, and their children never started |
 | [ledger-twin-recomputations-hang](bugs/ledger-twin-recomputations-hang.md) | Two recomputations of one reused task shared children, and one waited for ever |
@@ -394,30 +432,58 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [local-run-trusts-mapped-files](bugs/local-run-trusts-mapped-files.md) | On an overlay over a tmpfs, `kiln run` sent a mapped file's old bytes, and left a changed output as it was |
 | [local-shared-target-dir](bugs/local-shared-target-dir.md) | Two checkouts that shared `build.target-dir` ran each other's code |
 | [local-signal-tears-outputs](bugs/local-signal-tears-outputs.md) | A signal while `kiln run` moved its outputs into place deleted the old ones and the new ones |
+| [local-step-runs-before-its-depfile-input](bugs/local-step-runs-before-its-depfile-input.md) | A local step ran before its depfile's input was made |
 | [logs-of-a-running-task-stop-short](bugs/logs-of-a-running-task-stop-short.md) | `kiln logs` printed only the start of a running task's log, and exited 0 |
 | [lone-suspect-closes-its-node](bugs/lone-suspect-closes-its-node.md) | A lone suspect closes its node while its shard has no leader, and one that joined first never failed (*partly*) |
 | [lost-fourth-replica-on-a-bad-disk-is-never-given-up](bugs/lost-fourth-replica-on-a-bad-disk-is-never-given-up.md) | A fourth replica that was lost on a disk that could not be written was never given up |
+| [lost-part-of-a-reused-result-fails-the-job](bugs/lost-part-of-a-reused-result-fails-the-job.md) | A job fails if a part of a reused result is lost |
+| [lost-result-is-called-unknown](bugs/lost-result-is-called-unknown.md) | A lost result is said never to have existed |
 | [machine-error-reused](bugs/machine-error-reused.md) | A machine's error could become part of a reused result |
 | [macro-task-error-is-success](bugs/macro-task-error-is-success.md) | A task that `macro_rules!` declared succeeded when it returned an error |
+| [mapped-input-keeps-old-bytes](bugs/mapped-input-keeps-old-bytes.md) | A mapping of an input kept its old bytes |
 | [memory-turns-keep-out-small-jobs](bugs/memory-turns-keep-out-small-jobs.md) | A greedy user's turns at memory kept out another user's small jobs (*partly*) |
 | [missed-move-stops-a-shard-after-wait-says-ready](bugs/missed-move-stops-a-shard-after-wait-says-ready.md) | A replica that missed another's move keeps its old claim, and the shard can stop when its leader does |
 | [missing-blob-becomes-text](bugs/missing-blob-becomes-text.md) | A handle that the cluster lacked reached a task as text, and the job succeeded |
+| [module-cache-deletes-users-files](bugs/module-cache-deletes-users-files.md) | The cache of modules deleted a user's files |
 | [mount-at-refuses-empty-folder](bugs/mount-at-refuses-empty-folder.md) | `mount_at` refused an empty folder of a mounted tree |
+| [mount-behind-a-symlink-loses-its-times](bugs/mount-behind-a-symlink-loses-its-times.md) | A mount behind a symlink of the image lost its real times |
 | [nan-text-becomes-null](bugs/nan-text-becomes-null.md) | The text `"NaN"` in one argument became null, if another had `"inf"` in a tagged enum |
 | [native-commands-differ-from-local-runs](bugs/native-commands-differ-from-local-runs.md) | Native commands gave other answers than they do locally (*partly*) |
 | [nested-mount-overwrites-ignored-file](bugs/nested-mount-overwrites-ignored-file.md) | With one mount inside another, `kiln exec -o .` overwrote a file that `.kilnignore` hid |
 | [nested-recomputations-stall-for-minutes](bugs/nested-recomputations-stall-for-minutes.md) | Nested recomputations that read each other's packs stood still for a minute at a time |
 | [new-replica-votes-with-the-old-twin](bugs/new-replica-votes-with-the-old-twin.md) | A new replica knew no claims, led with an old twin of a moved node, and joined jobs were lost |
+| [new-result-cannot-be-pinned-after-abandon](bugs/new-result-cannot-be-pinned-after-abandon.md) | After `--abandon-data`, a newly joined result cannot be read or pinned |
+| [ninja-backed-up-folder-loses-its-key](bugs/ninja-backed-up-folder-loses-its-key.md) | A step that moved a folder aside destroyed the key in it |
 | [ninja-computed-path-missed-silently](bugs/ninja-computed-path-missed-silently.md) | A step silently misses a file whose path its script puts together |
+| [ninja-deleted-file-comes-back](bugs/ninja-deleted-file-comes-back.md) | A file that was deleted during a build came back |
+| [ninja-drops-a-steps-chmod](bugs/ninja-drops-a-steps-chmod.md) | `kiln ninja` dropped a step's `chmod` |
 | [ninja-drops-the-times-that-a-step-set](bugs/ninja-drops-the-times-that-a-step-set.md) | A step that goes by times sees wrong ones on an earlier step's files (*partly*) |
+| [ninja-edit-saved-during-write-back](bugs/ninja-edit-saved-during-write-back.md) | A save was overwritten while results were being written |
+| [ninja-failed-step-overwrites-unsent-file](bugs/ninja-failed-step-overwrites-unsent-file.md) | A failed step overwrote a private file with its default |
+| [ninja-forgets-a-large-unsent-folder](bugs/ninja-forgets-a-large-unsent-folder.md) | `kiln ninja` never noticed an edit in a large unsent folder |
+| [ninja-ignores-caches-and-settings](bugs/ninja-ignores-caches-and-settings.md) | `kiln ninja` missed files in `~/.cache`, and dropped those written there |
+| [ninja-incremental-step-drops-members](bugs/ninja-incremental-step-drops-members.md) | A step that updates its output lost what had not changed |
 | [ninja-keys-uploaded](bugs/ninja-keys-uploaded.md) | `kiln ninja` uploaded keys (*partly*) |
 | [ninja-leaves-private-files-in-a-moved-folder](bugs/ninja-leaves-private-files-in-a-moved-folder.md) | A step that moves, removes or lists a folder passes over its private files |
+| [ninja-loses-odd-include-folders](bugs/ninja-loses-odd-include-folders.md) | `kiln ninja` did not send an include folder with a space or `..` in its path |
 | [ninja-misses-a-computed-path-in-dev-shm](bugs/ninja-misses-a-computed-path-in-dev-shm.md) | For a project in `/dev/shm`, a computed path beside it is missed silently |
+| [ninja-moved-files-vanish](bugs/ninja-moved-files-vanish.md) | Moved files were nowhere if writing stopped halfway |
+| [ninja-moved-folder-lacks-an-edit](bugs/ninja-moved-folder-lacks-an-edit.md) | A moved folder lacked an edit that was saved meanwhile |
+| [ninja-moved-in-folder-is-destroyed](bugs/ninja-moved-in-folder-is-destroyed.md) | A folder that was moved in during a build was destroyed |
 | [ninja-never-freshens-a-linked-output](bugs/ninja-never-freshens-a-linked-output.md) | A step that hard-links its own output can be stale for ever |
 | [ninja-order-and-times](bugs/ninja-order-and-times.md) | Where `kiln ninja` differs from Ninja: order and times (*partly*) |
+| [ninja-removed-output-stays](bugs/ninja-removed-output-stays.md) | An output that its step removed stayed, and was used |
+| [ninja-repeats-a-key-or-a-date](bugs/ninja-repeats-a-key-or-a-date.md) | `kiln ninja` gave a step an earlier build's key or date |
 | [ninja-repeats-a-step-that-fell-back](bugs/ninja-repeats-a-step-that-fell-back.md) | A step that looked for something unsent runs in every build |
+| [ninja-step-follows-a-refused-one](bugs/ninja-step-follows-a-refused-one.md) | A step was written although the one before it had been refused |
+| [ninja-suspend-hides-an-edit](bugs/ninja-suspend-hides-an-edit.md) | An edit could be overwritten after the machine had been suspended |
+| [ninja-swapped-sdk-leaves-a-stale-output](bugs/ninja-swapped-sdk-leaves-a-stale-output.md) | An SDK that was swapped during a build left a stale output for good |
 | [ninja-trust-outlives-a-change](bugs/ninja-trust-outlives-a-change.md) | After plain Ninja, `kiln ninja` can keep a stale output |
+| [ninja-uploads-a-key-with-an-ordinary-name](bugs/ninja-uploads-a-key-with-an-ordinary-name.md) | `kiln ninja` uploaded a key with an ordinary name |
+| [ninja-uploads-what-was-made-from-a-secret](bugs/ninja-uploads-what-was-made-from-a-secret.md) | `kiln ninja` uploaded what had been made from a secret |
+| [ninja-wipes-translations](bugs/ninja-wipes-translations.md) | A hand-edited output was hidden from its step, and replaced |
 | [node-cut-from-a-leader-gets-no-work](bugs/node-cut-from-a-leader-gets-no-work.md) | A shard's jobs wait for a node that is cut from that shard's leader |
+| [node-folder-is-not-synced](bugs/node-folder-is-not-synced.md) | A new node's folder can vanish in a power cut, with copies that had counted |
 | [node-never-finds-farm-although-dns-contacts-moved](bugs/node-never-finds-farm-although-dns-contacts-moved.md) | A node that missed the replacement of the first machines never found the farm again |
 | [node-that-loses-large-packets-keeps-its-task](bugs/node-that-loses-large-packets-keeps-its-task.md) | A node whose link to a leader lost only large packets kept its task for ever |
 | [node-waits-for-its-own-answer](bugs/node-waits-for-its-own-answer.md) | A node behind a forwarder waited two seconds for itself at each start |
@@ -431,12 +497,14 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [old-twin-stops-a-degraded-shard](bugs/old-twin-stops-a-degraded-shard.md) | An old machine that boots while another replica is away stops the shard |
 | [older-file-during-build-stays-stale](bugs/older-file-during-build-stays-stale.md) | If an older file replaced a source during a build, every later build gave the code that was gone |
 | [oldest-jobs-keep-scarce-slots](bugs/oldest-jobs-keep-scarce-slots.md) | The oldest jobs kept slots that were too few to share (*partly*) |
+| [one-failed-disk-stops-every-write](bugs/one-failed-disk-stops-every-write.md) | One failed disk stops every write, if its node is all of the second rack |
 | [one-file-is-charged-as-its-folder](bugs/one-file-is-charged-as-its-folder.md) | A job that returned one large file of a folder was charged for the whole folder |
 | [one-full-disk-stops-expiry](bugs/one-full-disk-stops-expiry.md) | On three machines, one full disk kept every finished job in the ledger |
 | [one-shared-name-makes-a-set-depend-on-all-its-trees](bugs/one-shared-name-makes-a-set-depend-on-all-its-trees.md) | If two keys of a set differ only in their trees, a cached task that passes it on depends on every key's tree |
 | [only-job-waits-for-other-jobs-for-ever](bugs/only-job-waits-for-other-jobs-for-ever.md) | A farm's only job waited for ever for the ledger's room, once its own results had filled the disks |
 | [operator-deleting-reuse-does-not-forget](bugs/operator-deleting-reuse-does-not-forget.md) | Deleting `reuse` on every stopped node did not forget the latest results |
 | [operator-invited-node-forgets-history](bugs/operator-invited-node-forgets-history.md) | An invited node did not inherit `history`, and expired jobs by its own when it led |
+| [operator-makes-a-node-unaudited](bugs/operator-makes-a-node-unaudited.md) | An operator could become a node, and the audit log did not show it |
 | [operator-no-invite-after-replacing-all](bugs/operator-no-invite-after-replacing-all.md) | Once the planned machines had all been replaced, no machine could be added |
 | [operator-replicas-share-a-machine](bugs/operator-replicas-share-a-machine.md) | After one slow reboot a shard kept two replicas on one machine, and `wait` said that it may go |
 | [operator-restored-folder-forks-shard](bugs/operator-restored-folder-forks-shard.md) | `bootstrap` from an old backup of the cluster's folder made a second shard 0 |
@@ -464,12 +532,19 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [panic-in-debug-information-refuses-a-module](bugs/panic-in-debug-information-refuses-a-module.md) | A panic while reading debug information would have refused a sound module |
 | [parents-turns-evict-a-child-for-ever](bugs/parents-turns-evict-a-child-for-ever.md) | A parent's turns at memory evicted its child for ever (*partly*) |
 | [parked-parent-that-cancels-blamed](bugs/parked-parent-that-cancels-blamed.md) | A parent that cancelled one child in each attempt failed after ten parkings, although its other children were ending |
+| [pin-counts-a-wiped-holder](bugs/pin-counts-a-wiped-holder.md) | A pin is confirmed with one copy, if the other holder has just been wiped |
 | [pin-of-an-object-without-a-name](bugs/pin-of-an-object-without-a-name.md) | A pin was confirmed on an object that could not be fetched |
+| [plain-struct-arrives-changed](bugs/plain-struct-arrives-changed.md) | A plain struct arrived changed |
 | [plan-overwrites-the-authority](bugs/plan-overwrites-the-authority.md) | `cluster plan` replaced the authority's key in a folder that lacked only `cluster.json` |
 | [polled-stream-of-tasks-never-ends](bugs/polled-stream-of-tasks-never-ends.md) | A parent that polls a `FuturesUnordered` in a loop with no `.await` never sees its children end (*open*) |
+| [pool-node-outlives-its-credential](bugs/pool-node-outlives-its-credential.md) | A pool's node worked on after its credential had expired |
 | [printed-handle-in-a-tree-not-gettable](bugs/printed-handle-in-a-tree-not-gettable.md) | `kiln get` does not find the handle that a task printed for a file inside a tree |
 | [printed-map-loses-an-entry](bugs/printed-map-loses-an-entry.md) | A printed result lost an entry of a map whose keys print alike |
+| [private-files-come-back-public](bugs/private-files-come-back-public.md) | Private files came back readable by all |
 | [proc-is-not-procfs](bugs/proc-is-not-procfs.md) | A program that checks the type of `/proc` takes it for unmounted (*partly*) |
+| [project-in-tmp-reruns-reusable-steps](bugs/project-in-tmp-reruns-reusable-steps.md) | Steps of a project under `/tmp` were not reused |
+| [read-only-disk-hides-its-copies](bugs/read-only-disk-hides-its-copies.md) | A node that starts on a read-only disk serves none of its copies |
+| [real-times-leave-out-symlinks-and-the-image](bugs/real-times-leave-out-symlinks-and-the-image.md) | `--times real` left out symlinks, folders and the image |
 | [rebooting-machine-fails-task](bugs/rebooting-machine-fails-task.md) | A machine that kept rebooting could fail a task on each of its nodes in turn |
 | [recalls-wait-behind-siblings](bugs/recalls-wait-behind-siblings.md) | A parent took half a minute to join children that had all ended |
 | [recomputation-cuts-where-the-original-did-not](bugs/recomputation-cuts-where-the-original-did-not.md) | A parent still could not be computed again if its last spawns had been sent after their pack filled |
@@ -479,12 +554,17 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [recomputation-undoes-a-clients-cancel](bugs/recomputation-undoes-a-clients-cancel.md) | A recomputation runs a task that a client has cancelled |
 | [recomputation-waits-at-every-spawn](bugs/recomputation-waits-at-every-spawn.md) | A recomputation waited 2 s at every spawn while the lost result's holders were silent |
 | [recomputations-wait-for-each-other](bugs/recomputations-wait-for-each-other.md) | A job never ended if a lost result linked to a blob that its task's parent had written |
+| [reconfiguring-wipes-fetched-sources](bugs/reconfiguring-wipes-fetched-sources.md) | Configuring again wiped edits in fetched sources |
 | [record-late-unpin-removes-new-pin](bugs/record-late-unpin-removes-new-pin.md) | A finished `kiln unpin` struck again, and removed the pin of a later put |
 | [record-link-between-leaders](bugs/record-link-between-leaders.md) | One cut link between two leaders failed jobs with `no_quorum` |
 | [record-unpinned-pin-returns](bugs/record-unpinned-pin-returns.md) | A pin that had been removed came back when a cut healed |
+| [regenerated-gn-build-uses-old-commands](bugs/regenerated-gn-build-uses-old-commands.md) | A GN project was built with its old commands |
 | [reinstated-task-evicts-the-one-its-job-needs](bugs/reinstated-task-evicts-the-one-its-job-needs.md) | An endless task that had lost its node evicted the sibling that its job waited for, for good |
 | [rejected-packets-count-as-crashes](bugs/rejected-packets-count-as-crashes.md) | A firewall that rejected a leader's packets ten times failed a task with `kills_nodes` |
+| [removed-node-vouches-for-a-stale-list](bugs/removed-node-vouches-for-a-stale-list.md) | A removed node let a revoked operator back in |
+| [renamed-folder-is-seen-half-empty](bugs/renamed-folder-is-seen-half-empty.md) | A renamed folder was seen half empty |
 | [renamed-working-folder-is-empty](bugs/renamed-working-folder-is-empty.md) | A native command saw an empty folder if it renamed the one that it worked in (*partly*) |
+| [renaming-a-temporary-file-fails-the-step](bugs/renaming-a-temporary-file-fails-the-step.md) | Renaming a temporary file failed the step |
 | [renew-replaces-a-symlink](bugs/renew-replaces-a-symlink.md) | `kiln cluster renew FILE` replaced a symlink, and left the credential that it led to |
 | [renew-reports-a-node-it-never-reached](bugs/renew-reports-a-node-it-never-reached.md) | `cluster renew` listed a node that was down, if another had its address |
 | [repeated-spend-charged-twice](bugs/repeated-spend-charged-twice.md) | A task's write was charged twice, and could fail with `over_quota` |
@@ -504,10 +584,14 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [rest-operators-list-misses-latest-jobs](bugs/rest-operators-list-misses-latest-jobs.md) | An operator's `kiln jobs` showed older jobs in place of the latest |
 | [rest-returned-data-beats-quota](bugs/rest-returned-data-beats-quota.md) | A user kept any multiple of their quota by having jobs return what had become free |
 | [restart-of-a-replica-fails-a-job](bugs/restart-of-a-replica-fails-a-job.md) | A clean restart of one replica failed a running job, if another replica's disk was small |
+| [restart-reseeds-a-task-and-undoes-a-cancel](bugs/restart-reseeds-a-task-and-undoes-a-cancel.md) | A renewed task drew other random bytes, and so undid a client's cancel |
+| [restart-swaps-two-branches-results](bugs/restart-swaps-two-branches-results.md) | After a restart, two branches of a parent got each other's children |
 | [restart-with-a-cut-link-locks-users-out](bugs/restart-with-a-cut-link-locks-users-out.md) | After a restart, one cut link between two leaders locked every user out |
 | [restarted-parent-pays-twice](bugs/restarted-parent-pays-twice.md) | A parent that was restarted between two children paid twice for what it gave them |
+| [result-reused-under-another-memory-limit](bugs/result-reused-under-another-memory-limit.md) | A result was reused under another limit on memory |
 | [reuse-another-user-stalls-a-chain](bugs/reuse-another-user-stalls-a-chain.md) | One user's queued tasks held another's job up for 2 s a step |
 | [reuse-equal-tasks-run-many-times](bugs/reuse-equal-tasks-run-many-times.md) | Two equal builds that started together both ran nearly everything |
+| [reuse-gives-different-assets-one-id](bugs/reuse-gives-different-assets-one-id.md) | Reuse gave different assets one id |
 | [reuse-record-of-another-run](bugs/reuse-record-of-another-run.md) | A parent was reused on the record of another run of its child |
 | [reuse-waits-for-unplaceable-equal-task](bugs/reuse-waits-for-unplaceable-equal-task.md) | A cached task waited ten minutes for an equal task that could not be placed |
 | [rev2client-buffered-handle-text-becomes-id](bugs/rev2client-buffered-handle-text-becomes-id.md) | A handle's text reached a task as an id, or as another variant, if Serde buffered it |
@@ -536,12 +620,14 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [run-empties-a-mount-again-and-again](bugs/run-empties-a-mount-again-and-again.md) | `kiln run` moved a mount into its staging folder, and every later run emptied it |
 | [same-bytes-made-older-stay-stale](bugs/same-bytes-made-older-stay-stale.md) | A build gave stale code if an edit got an older time after a build with other flags had seen it |
 | [scatter-parent-cannot-be-recomputed](bugs/scatter-parent-cannot-be-recomputed.md) | A parent that wrote its children's arguments as it spawned them could not be computed again |
+| [scripts-see-made-up-times](bugs/scripts-see-made-up-times.md) | Scripts went by made-up times |
 | [scrub-takes-no-descriptors-for-damage](bugs/scrub-takes-no-descriptors-for-damage.md) | A node that had run out of file descriptors called its sound copies damaged |
 | [seal-leaks-into-a-value](bugs/seal-leaks-into-a-value.md) | A task was given the SDK's private bytes in place of a handle's text |
 | [sealed-handle-picks-another-variant](bugs/sealed-handle-picks-another-variant.md) | A task was silently given the wrong variant of an untagged enum |
 | [second-put-writes-a-root-pack](bugs/second-put-writes-a-root-pack.md) | A put of a file of over 2 MiB that is stored already still writes a small pack |
 | [set-keyed-by-name-depends-on-whole-trees](bugs/set-keyed-by-name-depends-on-whole-trees.md) | A cached task that passed on a set of named trees ran again after every edit |
 | [set-of-blobs-defeats-reuse](bugs/set-of-blobs-defeats-reuse.md) | Equal `HashSet<Blob>`s were not reused if the parent had got the blobs in another order |
+| [signal-fails-the-start-of-a-sandbox](bugs/signal-fails-the-start-of-a-sandbox.md) | A signal could fail the start of a sandbox |
 | [slow-newcomer-keeps-a-dead-replica-from-being-replaced](bugs/slow-newcomer-keeps-a-dead-replica-from-being-replaced.md) | A replica on a link of under 3 Mbit/s never catches up, and while it is a newcomer no dead replica is replaced |
 | [slow-reader-of-logs-loses-lines](bugs/slow-reader-of-logs-loses-lines.md) | `kiln logs / less` on a running job lost lines, and exited 0 |
 | [slow-sync-taken-for-a-hang](bugs/slow-sync-taken-for-a-hang.md) | With little patience, one slow sync failed a sound disk |
@@ -552,8 +638,10 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [stale-replica-makes-advice-call-a-shard-lost](bugs/stale-replica-makes-advice-call-a-shard-lost.md) | A replica that was replaced long ago made the advice in an outage say that a lost disk must return |
 | [stall-makes-a-leader-skip-its-witnesses](bugs/stall-makes-a-leader-skip-its-witnesses.md) | A short stall made a leader finish a drain with no witness, and one old disk then lost jobs |
 | [stalled-put-waits-out-its-timeout](bugs/stalled-put-waits-out-its-timeout.md) | A put whose packs were collected while it was paused waited for its whole timeout before it said so |
+| [stamp-hides-a-change-from-local-steps](bugs/stamp-hides-a-change-from-local-steps.md) | A stamp hid a change from local steps |
 | [starved-shard-serves-the-revoked](bugs/starved-shard-serves-the-revoked.md) | `revoke` took starved nodes for paused ones, and their shard then served the revoked user |
 | [status-healthy-while-a-shard-lacks-a-node](bugs/status-healthy-while-a-shard-lacks-a-node.md) | Status said healthy while one shard could not reach a node, and jobs waited for it |
+| [stopping-node-stops-every-write](bugs/stopping-node-stops-every-write.md) | A node that waits for its tasks to end stops every write |
 | [store-failed-disk-counts-again](bugs/store-failed-disk-counts-again.md) | A writer's report made a copy on a failed disk count again |
 | [store-full-file-system-cannot-prune](bugs/store-full-file-system-cannot-prune.md) | A full file system could never free what was unused in its packs |
 | [store-inner-result-unfetchable](bugs/store-inner-result-unfetchable.md) | A joined inner result could not be fetched |
@@ -579,16 +667,20 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [suspect-timed-pin-ends-early](bugs/suspect-timed-pin-ends-early.md) | A leader's death could take a period off every timed pin |
 | [suspect-trim-deletes-readable-copy](bugs/suspect-trim-deletes-readable-copy.md) | Trimming deleted a good copy in favour of one that could not be read |
 | [suspect-unwaited-name-has-no-copy](bugs/suspect-unwaited-name-has-no-copy.md) | A job succeeded with a published name that had no live copy |
+| [suspected-losses-that-cannot-happen](bugs/suspected-losses-that-cannot-happen.md) | Suspected losses of data that cannot happen |
 | [swapped-parent-of-watched-folder-stays-stale](bugs/swapped-parent-of-watched-folder-stays-stale.md) | A build gave stale code if a folder above one that a build script watches was swapped for an older one |
 | [symlinked-cargo-home-changes-module](bugs/symlinked-cargo-home-changes-module.md) | A module had other bytes if `CARGO_HOME` was reached through a symlink |
 | [tagged-hashmap-defeats-reuse](bugs/tagged-hashmap-defeats-reuse.md) | A cached task runs again if its argument has a `HashMap` directly inside a tagged enum |
 | [test-host-publishes-other-names](bugs/test-host-publishes-other-names.md) | `cargo test` gave a job other outputs than a cluster does |
+| [timed-parents-of-two-users-evict-each-other](bugs/timed-parents-of-two-users-evict-each-other.md) | Two users' parents that waited with timers evicted each other for ever |
+| [transient-nodes-task-runs-without-end](bugs/transient-nodes-task-runs-without-end.md) | A transient node's task runs without end |
 | [tree-of-small-blobs-is-charged-twice](bugs/tree-of-small-blobs-is-charged-twice.md) | A tree of many small blobs counts twice against its user's quota |
 | [tree-with-too-long-a-path](bugs/tree-with-too-long-a-path.md) | `Tree::from_paths` made a tree that could never be fetched |
 | [twin-fails-task-for-quota](bugs/twin-fails-task-for-quota.md) | A speculative attempt could fail a task that would have fitted in its quota |
 | [twin-with-a-late-network-stops-a-degraded-shard](bugs/twin-with-a-late-network-stops-a-degraded-shard.md) | A copy of a node that starts before its network still stops a shard that has another replica away |
 | [twins-wait-for-each-other-and-fail](bugs/twins-wait-for-each-other-and-fail.md) | A task and its speculative attempt waited for each other's room, and then failed |
 | [two-add-users-share-one-folder](bugs/two-add-users-share-one-folder.md) | Two `add-user` at once with one output folder both succeeded, so one user was handed the other's credential |
+| [two-joins-disagree-after-a-restart](bugs/two-joins-disagree-after-a-restart.md) | Two joins of one task disagreed after its parent restarted |
 | [two-moved-nodes-stop-a-shard](bugs/two-moved-nodes-stop-a-shard.md) | A shard had no leader after two nodes restarted at new addresses |
 | [two-slow-nodes-hold-up-a-put](bugs/two-slow-nodes-hold-up-a-put.md) | Two nodes behind a slow link held up a put from a client whose own link was fast |
 | [unarchived-job-holds-anothers-for-ever](bugs/unarchived-job-holds-anothers-for-ever.md) | One user's finished job could not be archived, and another's then waited for ever with the ledger half empty |
@@ -598,6 +690,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [untagged-value-that-arrived-whole-is-refused](bugs/untagged-value-that-arrived-whole-is-refused.md) | A value that decodes rightly is refused, if an earlier untagged variant has a list where a later one has a handle |
 | [upgrade-renew-fails-on-expired-node](bugs/upgrade-renew-fails-on-expired-node.md) | `kiln cluster renew` could not renew a running node that had expired, and nothing warned of it |
 | [upgrade-renew-signs-forgery](bugs/upgrade-renew-signs-forgery.md) | `kiln cluster renew FILE` signed a forged credential |
+| [upgrade-reuses-a-listing-that-lacks-a-file](bugs/upgrade-reuses-a-listing-that-lacks-a-file.md) | An upgrade reused a listing that lacked a file |
 | [upgrade-second-revoke-says-revoked](bugs/upgrade-second-revoke-says-revoked.md) | A mistaken `revoke` failed, was recorded, and succeeded when it was repeated |
 | [upgrade-unlisted-packs-never-found](bugs/upgrade-unlisted-packs-never-found.md) | A node that could not list its packs took its store for empty |
 | [upgrade-unrevocable-credential](bugs/upgrade-unrevocable-credential.md) | An `add-user` beside a `revoke` made a credential that could never be revoked |
@@ -621,4 +714,6 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [why-blames-a-task-that-has-ended](bugs/why-blames-a-task-that-has-ended.md) | `kiln why` said that a task waited for other tasks, when they had ended and it waited for a timer |
 | [woken-task-crawls-behind-a-parent](bugs/woken-task-crawls-behind-a-parent.md) | A task that woke behind a sibling that had once had a child ran at a twentieth of its speed |
 | [working-parent-hides-a-stuck-session](bugs/working-parent-hides-a-stuck-session.md) | While a parent computes on a node, large orders that do not reach it are not noticed |
+| [write-protected-file-is-replaced](bugs/write-protected-file-is-replaced.md) | A write-protected file was replaced |
+| [write-to-a-linked-file-hangs](bugs/write-to-a-linked-file-hangs.md) | A write to a linked file could hang its command |
 | [wrong-task-is-recomputed](bugs/wrong-task-is-recomputed.md) | The wrong task was run again for a lost result |
