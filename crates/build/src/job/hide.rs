@@ -49,12 +49,15 @@ impl Build<'_> {
         let mut files = Vec::from_iter(files.map(|(state, place)| (place, state)));
         let is_inside = |place: &str| is_within(place, &self.project.folder);
         let is_blind = |path| overwrites(&step.command.line, path) && self.known(step).is_some();
-        let restats = step.command.restat && !self.is_compile(step);
+        // Any other program may add to its output what can no longer be made again, as `tar r` does.
+        let is_remade = |place| {
+            self.is_compile(step)
+                || !step.command.restat && self.memory.habits.derived.contains(place)
+        };
         let are_spare = step.files().zip(&files).all(|(path, (place, state))| match state {
             State::Missing => true,
-            // A `restat` step must be able to leave its outputs alone.
             State::File { .. } if is_inside(place) => {
-                self.is_own(place, state) && !restats || is_blind(path)
+                self.is_own(place, state) && is_remade(place) || is_blind(path)
             }
             _ => false,
         });

@@ -130,9 +130,7 @@ impl Comparison<'_> {
             _ if self.last.cannot_repeat => false,
             Some(_) => self.grounds == Grounds::Files || self.last.left.keys().all(is_own),
             None => {
-                self.grounds == Grounds::Files
-                    && !self.last.is_stamp
-                    && self.differences.iter().all(|it| it.is_declared)
+                self.grounds == Grounds::Files && self.differences.iter().all(|it| it.is_declared)
             }
         }
     }

@@ -192,3 +192,15 @@ fn a_file_that_is_saved_while_a_step_runs_here_makes_that_stale() {
 fn a_line_that_is_added_while_a_step_runs_here_makes_that_stale() {
     check_a_save_during_a_local_step("older");
 }
+
+#[test]
+fn a_check_that_ninja_ran_fails_once_its_undeclared_input_is_broken() {
+    let site = Site::start();
+    site.write("src/check", "true");
+    site.describe("build stamp: do\n  line = sh ../src/check && touch stamp");
+    assert!(site.ninja(&[]).0);
+    site.write("src/check", "false");
+    let later = std::time::SystemTime::now() + std::time::Duration::from_secs(5);
+    std::fs::File::open(site.path("src/check")).unwrap().set_modified(later).unwrap();
+    site.kiln_fails(&[]);
+}

@@ -149,3 +149,14 @@ fn sources_on_another_file_system_are_moved_and_edited() {
     assert_eq!(["shelf/a", "b"].map(read), ["notes/a", "b2"]);
     assert_eq!(far.path().read_dir().unwrap().count(), 2);
 }
+
+#[test]
+fn an_output_that_a_step_adds_to_keeps_what_earlier_builds_put_there() {
+    let site = Site::start();
+    site.describe("build out: do ../src/inbox\n  line = cat ../src/inbox >>out");
+    for text in ["first ", "second"] {
+        site.write("src/inbox", text);
+        site.kiln(&[]);
+    }
+    assert_eq!(site.read("build/out"), "first second");
+}
