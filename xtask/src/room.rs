@@ -6,9 +6,9 @@ use crate::{Result, root};
 
 const GB: u64 = 1_000_000_000;
 /// What a first run builds and installs.
-const BUILDS_GB: u64 = 11;
+const BUILDS_GB: u64 = 13;
 /// What the tests' clusters and projects take at once.
-const SCRATCH_GB: u64 = 4;
+const SCRATCH_GB: u64 = 2;
 
 pub fn require() -> Result {
     let has_run_before = root().join("target/faults").exists();

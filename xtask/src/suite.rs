@@ -45,7 +45,7 @@ pub fn test() -> Result {
     let build_sabotaged = harness::command(&apart, &["sabotage", "--only-build"]);
     let mut lanes: Vec<Lane> = vec![
         Box::new(build_and_run_patient_tests),
-        Box::new(|| in_turn([harness::build(&apart), build_sabotaged])),
+        Box::new(|| in_turn([harness::build(&apart), build_sabotaged].map(without_debug_info))),
         // Both may use apt, which takes a lock.
         Box::new(|| [in_turn(install_browser), Vec::from_iter(alert_rules().err())].concat()),
         Box::new(|| Vec::from_iter(tools::set_up_generators().err())),
@@ -132,7 +132,18 @@ fn fault_tests(target: &Path) -> Failures {
         &["run", "--seed=1", "--duration=45s", "--edits"],
     ];
     let native = is_root().then_some(&["run", "--seed=1", "--duration=25s", "--native"][..]);
-    in_turn(steps.into_iter().chain(native).map(|args| harness::command(target, args)))
+    in_turn(
+        steps
+            .into_iter()
+            .chain(native)
+            .map(|args| without_debug_info(harness::command(target, args))),
+    )
+}
+
+/// It would double the size of a build.
+fn without_debug_info(mut command: Command) -> Command {
+    command.env("CARGO_PROFILE_DEV_DEBUG", "0");
+    command
 }
 
 fn alert_rules() -> Result {
@@ -186,7 +197,7 @@ fn cargo_apart(subcommand: &str, flags: &str) -> Command {
 fn check_guests(workspace: &str) -> Failures {
     let checks = [FORMAT, &format!("clippy {CLIPPY}"), "test --workspace --no-fail-fast"];
     in_turn(checks.map(|words| {
-        let mut command = cargo(words);
+        let mut command = without_debug_info(cargo(words));
         command.current_dir(root().join(workspace));
         command
     }))
