@@ -166,6 +166,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [advice-says-wait-for-replicas-that-are-cut](bugs/advice-says-wait-for-replicas-that-are-cut.md) | When two restarted replicas could not reach each other, every command said to wait for them to catch up |
 | [advised-force-recover-is-refused](bugs/advised-force-recover-is-refused.md) | On five or six machines, each `force-recover` command that `status` advised was refused |
 | [anyone-can-compute-a-tasks-random-key](bugs/anyone-can-compute-a-tasks-random-key.md) | Anyone could compute a task's random key |
+| [appended-archive-loses-earlier-members](bugs/appended-archive-loses-earlier-members.md) | An archive that a step appends to lost its earlier members |
 | [audit-misses-repeated-unpin](bugs/audit-misses-repeated-unpin.md) | An operator ended a user's pin three times, and the audit log recorded it once |
 | [authority-cannot-make-an-operator](bugs/authority-cannot-make-an-operator.md) | Once the last operator's credential was revoked or lost, the authority's key could not make another |
 | [blob-in-json-like-enum-still-becomes-a-map](bugs/blob-in-json-like-enum-still-becomes-a-map.md) | A blob in a JSON-like untagged enum still silently becomes a map |
@@ -285,6 +286,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [failed-join-deletes-a-nodes-config](bugs/failed-join-deletes-a-nodes-config.md) | A `cluster join` that was refused deleted a running node's `node.toml` |
 | [failed-run-deletes-output-on-a-mount](bugs/failed-run-deletes-output-on-a-mount.md) | A `kiln run` that could not write into a mounted subfolder first deleted old outputs there |
 | [failed-write-across-mounts-is-not-undone](bugs/failed-write-across-mounts-is-not-undone.md) | A failed `kiln exec -o` left a file on another mount overwritten |
+| [failing-check-passes-after-ninja](bugs/failing-check-passes-after-ninja.md) | A failing check passed after plain Ninja |
 | [farm-begun-on-two-keeps-two-replicas](bugs/farm-begun-on-two-keeps-two-replicas.md) | A farm that was planned on two machines kept two replicas however far it grew, so one lost disk ended it |
 | [farm-of-two-cannot-give-back-a-third-node](bugs/farm-of-two-cannot-give-back-a-third-node.md) | A farm of two that has gained a third node cannot go back to two |
 | [file-called-dash-is-standard-input](bugs/file-called-dash-is-standard-input.md) | A file called `-` was replaced by standard input |
@@ -440,6 +442,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [lost-result-is-called-unknown](bugs/lost-result-is-called-unknown.md) | A lost result is said never to have existed |
 | [machine-error-reused](bugs/machine-error-reused.md) | A machine's error could become part of a reused result |
 | [macro-task-error-is-success](bugs/macro-task-error-is-success.md) | A task that `macro_rules!` declared succeeded when it returned an error |
+| [many-timeouts-let-a-restart-undo-a-cancel](bugs/many-timeouts-let-a-restart-undo-a-cancel.md) | Many timeouts let a restart undo a cancel |
 | [mapped-input-keeps-old-bytes](bugs/mapped-input-keeps-old-bytes.md) | A mapping of an input kept its old bytes |
 | [memory-turns-keep-out-small-jobs](bugs/memory-turns-keep-out-small-jobs.md) | A greedy user's turns at memory kept out another user's small jobs (*partly*) |
 | [missed-move-stops-a-shard-after-wait-says-ready](bugs/missed-move-stops-a-shard-after-wait-says-ready.md) | A replica that missed another's move keeps its old claim, and the shard can stop when its leader does |

@@ -32,7 +32,7 @@ The next attempt gets the same answers without waiting, so it repeats the cancel
 |---|---|
 | It is a retry or a recomputation | Repeats waits up to its first clock or sleep, and keeps the order of ends after that. Cancels are renewed. |
 | The guest has read `processor()` | Repeats all until it does something else. Later cancels are renewed. |
-| The guest has read clocks 4,096 times in a row, or past 3 MiB | Keeps the order of ends from there. Later cancels are renewed. |
+| The guest has read clocks 131,072 times in a row, or past 3 MiB | Keeps the order of ends from there. Later cancels are renewed. |
 | It departs before a cancel that stands, or its node is of format 10 | Gives way to one more attempt, for which the cancels are renewed. |
 | It makes a fresh start | Has no transcript, and all new children. |
 
@@ -68,6 +68,9 @@ attempt did not spawn. Each fix was switched off in turn, for 24 seeds.
 
 The simulation has no sweeps and no lost data, and its client cancels no task whose handle is shared. Only the ledger's own tests show those three bugs.
 In the older scenarios each plan now has an entrypoint of its own, or all their tasks would be lookalikes.
+An independent reader found that less strict, and was right: with one entrypoint again, seeds 9 and 35 of `faults` and seed 9 of `half-working` fail, by an unwanted cancel or a repeated child.
+So the rule for lookalikes has traded an undone cancel for a spurious one. That workload is kept in `testing/sim/tests/open.rs`, which is expected to fail.
+The check of promise 4 also no longer binds a task that replaces one which had finished before the cancel. Nobody has checked that change independently.
 
 ## Left
 

@@ -138,6 +138,8 @@ class Upgrade:
         assert self.new.kiln("join", facts["live"][0])["tasks"] == 4
         # The old client marked this output folder.
         call = ["tasks.wasm", "report", "files/ada", '["a","b"]', "false", "-o", "outputs/ada"]
+        # No result from before random bytes were secret is reused, so only the second run reuses any.
+        self.new.kiln("run", *call, user="users/ada")
         assert self.new.kiln("run", *call, user="users/ada")["tasks_reused"] == 2
         self.stop("n0")
         assert self.start(self.old, "n0").wait(30) != 0, "the old release opened an upgraded folder"

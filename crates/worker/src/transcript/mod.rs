@@ -29,7 +29,7 @@ use self::{
 };
 
 /// A guest that reads clocks this often without waiting, spawning or cancelling is spinning on them.
-const MAX_READINGS_IN_A_ROW: u32 = 4_096;
+const MAX_READINGS_IN_A_ROW: u32 = 131_072;
 /// Clocks' readings stop here, which leaves the rest of a transcript for the order of ends.
 const MAX_TIMED_BYTES: usize = MAX_TRANSCRIPT_BYTES / 2;
 /// About what a task takes in one of the maps here.

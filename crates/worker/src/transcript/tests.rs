@@ -118,14 +118,14 @@ fn a_guest_that_spins_on_a_clock_leaves_a_short_transcript_that_still_has_the_or
     let mut kept = Kept::default();
     let begin = |kept: &mut Kept| {
         let mut attempt = kept.start(true);
-        (0..100_000).for_each(|it| _ = attempt.read(ClockKind::Wall, Duration::from_micros(it)));
+        (0..900_000).for_each(|it| _ = attempt.read(ClockKind::Wall, Duration::from_micros(it)));
         kept.begin(&mut attempt, SECOND);
         attempt
     };
     let mut first = begin(&mut kept);
     [1, 0].into_iter().for_each(|it| first.note_heard(&[child(it)]));
     first.note_cancel(child(2));
-    assert!(!kept.take_from(&mut first) && kept.0.len() < 16 << 10);
+    assert!(!kept.take_from(&mut first) && kept.0.len() < 4 * MAX_READINGS_IN_A_ROW as usize);
     let mut second = begin(&mut kept);
     assert_eq!(second.repeat_wait(None), None);
     assert_eq!(hear_in_order(&mut second), [1, 0].map(child));

@@ -202,7 +202,8 @@ impl SimGuest {
     }
 
     async fn spawn(&mut self, plan: Plan, sibling: Option<TaskId>) -> Result<TaskId, Stopped> {
-        let entrypoint = format!("{PREFIX}{}", plan.seed);
+        let is_shared = crate::PLANS_SHARE_AN_ENTRYPOINT.get().is_some();
+        let entrypoint = if is_shared { String::new() } else { format!("{PREFIX}{}", plan.seed) };
         let spec = Spec { entrypoint, ..spec(plan.args(sibling)) };
         self.spawn_as(spec.clone(), spec).await
     }
