@@ -531,3 +531,17 @@ Each of these was allowed at bdb6977, where it could lose data, answer wrongly o
 | A node's folder, to any other node or cluster | A shard could fork. |
 
 Modules that guests keep mapped now get 896 MiB a node, and what guests leave of its memory, where they had 2.25 GiB a user. [bounds.md](../docs/bounds.md) has every limit.
+
+## Format 11, at d2047b0c and 0bb03aea
+
+Three independent testers of the core, the clients and the operator's tools found 23 bugs in 79287ab4. Four more, aimed at the fixes, found 15. This is not a final check: the last of them still found bugs.
+
+| Run | Result |
+|---|---|
+| The scripts of de893528's 66 losses, wrong answers and leaks, on d2047b0c, without controls | 64 held. Untagged variants still arrive as the first. The script of a pool's expiry needs an operator to make a pool, so `pool-node-expiry-with-the-authority` replaces it, and was independently found as strict. |
+| 87 scripts of earlier losses, wrong answers and leaks | 85 held. `half-caught-up-witness-loses-jobs` is outdated, as before, and `suspect-cancels-count-twice` timed out on a busy machine. |
+| `under_load.py` and `rolling.py` from de893528, on 0bb03aea | 245 uploads and 242 jobs were whole, and no command failed. |
+| The README's first build and `cargo xtask demo`, in a fresh clone | Both worked. |
+| The four seeds of [the last check](final-check.md#four-simulated-seeds) | All still fail, and are now a test that is expected to. |
+
+Not run on this code: the recorded load, the 30-minute fault harness, the earlier scripts of hangs and smaller promises, and 20 repeats of most new cluster tests. The store's fixes had only light independent testing.

@@ -11,4 +11,4 @@ The options were reasoned about, and only the last was built.
 | The authority certifies the pool's key directly | The previous release reads such a chain as an invitation's, so no pool could work during an upgrade. Nor would the pool end with its operator. |
 | **The authority certifies a throwaway key in the operator's name, with a mark, and that key certifies the pool's** | Chosen. |
 
-The chain keeps its shape, and the previous release ignores the mark. So a new token works with both releases, and a farm can replace its pools' nodes first and then upgrade the rest.
+The chain keeps its shape, and the previous release ignores the mark. The plan was that a farm would replace its pools' nodes first. Independent testing showed that it cannot, since an old leader does not answer the new `add-pool`. So pools have no nodes from the replicas' upgrade until they have new tokens.
