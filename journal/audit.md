@@ -545,3 +545,17 @@ Three independent testers of the core, the clients and the operator's tools foun
 | The four seeds of [the last check](final-check.md#four-simulated-seeds) | All still fail, and are now a test that is expected to. |
 
 Not run on this code: the recorded load, the 30-minute fault harness, the earlier scripts of hangs and smaller promises, and 20 repeats of most new cluster tests. The store's fixes had only light independent testing.
+
+**What the fixes cost.** de893528 and 0bb03aea ran in turn, three times each, on 32 cores, by `bench/run.py release warm` and `bench/ninja_project.py` on GoogleTest with its samples. Every answer was right, and every file equalled Ninja's.
+
+| Seconds | de893528 | 0bb03aea |
+|---|---|---|
+| `release`, cold | 33.3, 32.8, 34.2 | 35.9, 32.6, 34.1 |
+| `release`, warm | 33.0, 31.9, 33.1 | 36.0, 34.0, 33.4 |
+| `kiln ninja`, cold | 8.75, 7.45, 8.16 | 7.86, 8.30, 7.62 |
+| After one edit, nine builds | 0.39 to 0.47 | 0.39 to 0.51 |
+| With no change | 0.02 to 0.03 | 0.02 to 0.03 |
+| In an empty folder, all 32 steps reused | 0.26, 0.30, 0.26 | 0.32, 0.38, 0.31 |
+
+Everyday jobs' median in the warm release rose from 39-44 ms to 56-90. The new code's runs waited 3.5 times as long for their host's processors, so the differences may be noise.
+This project has no generators, which are never reused now, so their cost is not measured. Nor is a second checkout's.
