@@ -235,6 +235,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [cluster-commands-destroy-the-operators-files](bugs/cluster-commands-destroy-the-operators-files.md) | `kiln cluster` commands overwrote keys, and deleted the operator's files |
 | [collected-garbage-is-forgiven-again](bugs/collected-garbage-is-forgiven-again.md) | Garbage that was no longer charged was still taken off a user's usage |
 | [command-gives-another-users-key](bugs/command-gives-another-users-key.md) | A command gave another user's key, and an old date |
+| [command-of-48-bytes-is-always-stale](bugs/command-of-48-bytes-is-always-stale.md) | A command of 48 bytes was always stale to the other tool |
 | [commands-differ-from-local-runs](bugs/commands-differ-from-local-runs.md) | A command had no devices, paid for holes, and outlived most signals (*partly*) |
 | [commands-fail-on-non-blocking-pipes](bugs/commands-fail-on-non-blocking-pipes.md) | `kiln exec` and `kiln put -` failed on a pipe that was non-blocking |
 | [compactor-trusts-an-overpruned-copy](bugs/compactor-trusts-an-overpruned-copy.md) | Compaction deleted a pinned upload from every node, on the word of a copy that lacked it |

@@ -80,7 +80,7 @@ impl CommandLog {
     pub fn hash(&self, command: &str, response: &str) -> u64 {
         match response {
             "" if self.version < VERSIONS[2] => murmur2::murmur64a(command.as_bytes(), MURMUR_SEED),
-            "" => rapidhash::rapidhash(command.as_bytes()),
+            "" => rapidhash::v1::rapidhash_v1(command.as_bytes()),
             _ => self.hash(&format!("{command};rspfile={response}"), ""),
         }
     }

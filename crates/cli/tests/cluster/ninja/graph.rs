@@ -154,3 +154,12 @@ fn a_step_that_fails_to_link_across_the_sandboxs_mounts_runs_here() {
     site.kiln(&[]);
     assert_eq!(site.read("build/out"), "text");
 }
+
+#[test]
+fn ninja_accepts_the_log_for_commands_of_every_length() {
+    let site = Site::start();
+    let edge = |len| format!("build o{len}: do\n  line = {:<len$}o{len}\n", "touch");
+    site.describe(&String::from_iter((6..110).map(edge)));
+    site.kiln(&[]);
+    site.assert_settled();
+}
