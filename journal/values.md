@@ -102,19 +102,26 @@ It costs a third pass over every typed value, which was not timed. `Resize(Some(
 
 ## Variants that write the same
 
-`Pixels(u32)` and `Percent(u32)` of an untagged enum are still open. These were thought through, and none was built.
+`Pixels(u32)` and `Percent(u32)` of an untagged enum make the same calls of any serializer. So `#[kiln::task]`, which knows each type, also
+hands over its `Debug`, or `mem::discriminant` if it has none. If Serde has chosen a variant, the value and its copy are both shown, and the value
+is refused if the same content stands under another name (`shown.rs`). A skipped field changes its content too, so it passes.
 
-| Option | Why it is not enough |
+| Not chosen | Why |
 |---|---|
-| `mem::discriminant` in the serializer | It needs `Sized`, and Serde passes every field as `?Sized`. |
-| The same in `#[kiln::task]`, which knows each argument's type | It sees only an enum that is a whole argument, and none inside a struct or a list. |
-| Count the variants that refuse a poisoned value with the same words | That finds the ambiguous type but not which variant was sent, so it would refuse the first as well. |
-| `PartialEq` or `Debug`, where the macro finds one | Both see `skip` fields and conversions, so they would refuse values that are documented to work. Comparing only variants' names in `Debug` is the one left to try. |
+| `mem::discriminant` in the serializer | It needs `Sized`, and Serde passes every field as `?Sized`. A `Box` or a flattened field never reaches the serializer as itself. |
+| Compare the two values' memory | Padding and pointers differ between equal values. |
+| Count the variants that refuse a poisoned value with the same words | That finds the ambiguous type but not which variant was sent, so it would refuse the first as well. `String` and `PathBuf` refuse in different words. |
+| `PartialEq`, or all of the `Debug` text | Both see `skip` fields and conversions, so they would refuse values that are documented to work. |
+| Require `Debug` of every type | It would break released programs that have no such enum. |
+
+No fix is possible for an enum inside a type that offers only Serde's traits: safe Rust then has no way to tell the two values apart.
+
+`Debug` also gives fields' names in Rust, by which a field that is renamed for writing is read. The first try took any change under such a name
+as proof. The property test refuted that: a skipped field, written under its sibling's name, made an enclosing untagged enum pick another variant.
 
 ## What is left
 
 - A type that normalises text or integers is still refused if any part of the value is buffered or untyped. So is a flattened `skip_deserializing` field whose name another flattened field has.
-- Two variants of an untagged enum that write exactly the same, such as `A(u32)` and `B(u32)`, are one value to Serde. No serializer can tell them apart.
 - `Call::named`, the client library and a join with another type do not know both types, so there the reader's type decides, as it does for JSON.
 - Many identical small hash maps under `flatten` or `tag` in one value come back in every order, so none is sorted. That costs only reuse.
 - [Text that is the handle of nothing stored](bugs/valid-arguments-refused.md) is still refused. Only the task knows whether a `String` wants it. To let the task decide, every

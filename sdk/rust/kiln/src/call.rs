@@ -4,7 +4,7 @@ use std::{marker::PhantomData, ops::RangeBounds, time::Duration};
 
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Blob, Object, Result, payload, sys};
+use crate::{Blob, Object, Result, payload, show::Show, sys};
 
 /// An entrypoint with its arguments. Give it to [`spawn`](crate::spawn), or await it to spawn and
 /// join in one step. Its methods override what the entrypoint declares.
@@ -51,8 +51,10 @@ impl<T> Call<T> {
         home: (&'static str, bool),
         entrypoint: &str,
         args: &A,
+        show: Show<A>,
     ) -> Self {
-        Self { home: Some(home), ..Self::with_args(entrypoint, payload::encode_arguments(args)) }
+        let args = payload::encode_arguments(args, show);
+        Self { home: Some(home), ..Self::with_args(entrypoint, args) }
     }
 
     fn with(mut self, change: impl FnOnce(&mut sys::Child)) -> Self {

@@ -28,6 +28,7 @@ mod overlap;
 mod payload;
 pub mod process;
 mod shape;
+mod show;
 mod sys;
 mod task;
 #[cfg(not(target_family = "wasm"))]
@@ -86,6 +87,7 @@ pub mod __private {
     pub use crate::{
         entrypoint::{Entrypoint, Fallible, Received, TaskFuture, enter, travels},
         shape::{Shape, ShapeOf, Unknown},
+        show::{Opaque, ShowOf},
         sys::log,
     };
 

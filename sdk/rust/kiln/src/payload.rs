@@ -10,7 +10,7 @@ use std::{
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
 };
 
-use kiln_sdk_value::{Checked, Form, Handle, Kind, Mention, Receiver, Sender};
+use kiln_sdk_value::{Checked, Form, Handle, Kind, Mention, Receiver, Sender, Show};
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{DeserializeOwned, Error as _},
@@ -213,20 +213,27 @@ pub(crate) fn encode_for(reader: Reader, value: &impl Serialize) -> Result<sys::
 }
 
 /// Encodes the arguments of a task that takes this very type, unless they would arrive changed.
-pub(crate) fn encode_arguments<T: Serialize + DeserializeOwned>(args: &T) -> Result<sys::Sent> {
-    encode_checked(args, |checked| checked.change.map_or(Ok(checked.bytes), Err))
+pub(crate) fn encode_arguments<T: Serialize + DeserializeOwned>(
+    args: &T,
+    show: Show<T>,
+) -> Result<sys::Sent> {
+    encode_checked(args, show, |checked| checked.change.map_or(Ok(checked.bytes), Err))
 }
 
 /// A result that would arrive changed is left for a join to refuse, since it may only be printed.
-pub(crate) fn encode_result<T: Serialize + DeserializeOwned>(result: &T) -> Result<sys::Sent> {
-    encode_checked(result, |checked| Ok(checked.with_warning()))
+pub(crate) fn encode_result<T: Serialize + DeserializeOwned>(
+    result: &T,
+    show: Show<T>,
+) -> Result<sys::Sent> {
+    encode_checked(result, show, |checked| Ok(checked.with_warning()))
 }
 
 fn encode_checked<T: Serialize + DeserializeOwned>(
     value: &T,
+    show: Show<T>,
     finish: fn(Checked) -> Result<Vec<u8>, kiln_sdk_value::Error>,
 ) -> Result<sys::Sent> {
-    let encode = || kiln_sdk_value::encode_checked(value, &Reader::Task, &Incoming);
+    let encode = || kiln_sdk_value::encode_checked(value, show, &Reader::Task, &Incoming);
     let (checked, tables) = with_tables(Tables::default(), encode);
     tables.sent_with(checked.and_then(finish))
 }
@@ -351,7 +358,10 @@ macro_rules! object {
 
         impl std::fmt::Debug for $name {
             fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-                std::fmt::Display::fmt(self, f)
+                match $crate::show::is_showing() {
+                    true => write!(f, "{}", self.id),
+                    false => std::fmt::Display::fmt(self, f),
+                }
             }
         }
     };

@@ -25,6 +25,7 @@ mod handle;
 mod order;
 mod read_back;
 mod ser;
+mod shown;
 mod summary;
 
 use std::fmt;
@@ -34,6 +35,7 @@ pub use de::{Form, Receiver, decode, decode_to_print};
 pub use handle::{Handle, Kind, Mention};
 pub use read_back::{Checked, encode_checked};
 pub use ser::{Sender, encode};
+pub use shown::Show;
 
 const SOME: &str = "$some";
 const INT: &str = "$int";

@@ -1,6 +1,6 @@
 //! The sender's half of the rule: it reads its own bytes back, and compares what it gets with what
 //! it has. Serde does not say which variant of an untagged enum it picks, nor what it drops, but
-//! writing the value again shows both.
+//! writing the value again shows both. Variants that write the same differ only in `Debug`.
 //!
 //! Only two differences are the type's own wish. It may decline to read a field, under any name. And
 //! if it gets each part where it wrote it, it may convert that, as with `deserialize_with`.
@@ -13,6 +13,7 @@ use crate::{
     Error, Receiver, Result, Sender,
     de::{Decoder, Reading},
     ser::{Encoder, Plan, Source, write},
+    shown::{Show, Shown},
     summary::{Digest, Field, Summary, Tuple},
 };
 
@@ -73,15 +74,26 @@ impl Checked {
 /// may only ever be printed.
 pub fn encode_checked<T: Serialize + DeserializeOwned>(
     value: &T,
+    show: Show<T>,
     sender: &dyn Sender,
     receiver: &dyn Receiver,
 ) -> Result<Checked> {
-    let value: &Source = &|encoder| value.serialize(encoder);
-    ReadBack { value, slot: &mut None::<T>, sender, receiver, other_names: BTreeSet::new() }.check()
+    let read_back = ReadBack {
+        value: &|encoder| value.serialize(encoder),
+        show_value: &|| Shown::of(value, show),
+        show_read: &|decoder| Ok(Shown::of(&T::deserialize(decoder)?, show)),
+        slot: &mut None::<T>,
+        sender,
+        receiver,
+        other_names: BTreeSet::new(),
+    };
+    read_back.check()
 }
 
 struct ReadBack<'a> {
     value: &'a Source<'a>,
+    show_value: &'a dyn Fn() -> Shown,
+    show_read: &'a dyn Fn(&mut Decoder) -> Result<Shown>,
     slot: &'a mut dyn Slot,
     sender: &'a dyn Sender,
     receiver: &'a dyn Receiver,
@@ -111,9 +123,24 @@ impl ReadBack<'_> {
         let Ok(Some((sent, back))) = compared else {
             return Ok(Checked { bytes, change: compared.err() });
         };
+        if !may_convert && let Err(change) = self.check_variants(&bytes, sent.has_unit) {
+            return Ok(Checked { bytes, change: Some(change) });
+        }
         plan.unordered = self.unordered_runs(&bytes, &plan, sent, back);
         let bytes = if plan.unordered.is_empty() { bytes } else { self.write_sorted(&plan)? };
         Ok(Checked { bytes, change: None })
+    }
+
+    /// Fails if a variant is read as another that writes the same.
+    fn check_variants(&self, bytes: &[u8], with_units: bool) -> Result<()> {
+        let back = (self.show_read)(&mut Decoder::new(bytes, self.receiver, &Reading::default()))?;
+        match (self.show_value)().swap(&back, with_units) {
+            Some([sent, read]) => Err(Error::new(format_args!(
+                "`{sent}` would arrive changed, as `{read}`, since the two are written alike; \
+                 give their enum a tag"
+            ))),
+            None => Ok(()),
+        }
     }
 
     fn read(&mut self, bytes: &[u8], plan: &Plan) -> Result<Summary> {
@@ -186,17 +213,17 @@ impl ReadBack<'_> {
     ) -> Result<()> {
         let mut names = BTreeSet::from_iter(self.other_names.iter().map(|it| it.to_string()));
         // Serde does not list the names of a struct that it reads from a buffer.
-        names.extend(
-            unread_in.into_iter().flat_map(|_| {
-                [false, true].into_iter().flat_map(|it| in_every_case(&field.name, it))
-            }),
-        );
-        for name in names.into_iter().filter(|it| *it != field.name) {
+        let mut shown_names = BTreeSet::new();
+        if unread_in.is_some() {
+            names.extend([false, true].into_iter().flat_map(|it| in_every_case(&field.name, it)));
+            shown_names = (self.show_value)().fields;
+        }
+        for name in names.union(&shown_names).filter(|it| **it != field.name) {
             let plan = Plan { renamed: Some((id, name.clone())), ..Plan::default() };
             let Ok(values) = self.probe(&plan).map(|it| it.values_of(id)) else { continue };
-            if values == Some(field.values)
-                || unread_in.is_some_and(|it| it.values_of(id) != values)
-            {
+            // A name from `Debug` may be any other field's, so there a mere change proves nothing.
+            let is_read = unread_in.is_some_and(|it| it.values_of(id) != values);
+            if values == Some(field.values) || is_read && names.contains(name) {
                 return Err(Error::new(format_args!(
                     "{} would arrive changed, since its type reads it only as `{name}`; \
                      give it one name for both",

@@ -160,7 +160,7 @@ fn a_flattened_value_loses_no_field() {
 /// Expected to fail: see `docs/known-issues.md`.
 #[test]
 #[should_panic = "it arrived"]
-fn an_untagged_variant_does_not_arrive_as_another_that_writes_the_same() {
+fn a_nested_untagged_variant_without_debug_does_not_arrive_as_another() {
     #[derive(Clone, Serialize, Deserialize)]
     #[serde(untagged)]
     enum Size {
@@ -176,8 +176,8 @@ fn an_untagged_variant_does_not_arrive_as_another_that_writes_the_same() {
 fn a_buffered_field_with_two_unrelated_names_is_refused() {
     #[derive(Clone, Serialize, Deserialize)]
     struct Renamed {
-        #[serde(rename(serialize = "colour"))]
+        #[serde(rename(deserialize = "colour"))]
         tint: Option<u8>,
     }
-    assert_refused(Renamed { tint: Some(1) }, "only as `tint`");
+    assert_refused(Renamed { tint: Some(1) }, "only as `colour`");
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use serde_json::{Value, json};
 
 use super::{tests::delivered, *};
-use crate::Blob;
+use crate::{Blob, show::ShowOf};
 
 const CASES: u64 = 10_000;
 
@@ -258,8 +258,9 @@ fn a_value_arrives_as_it_was_sent_or_is_refused_and_never_without_need() {
     for_all(|make, is_doubtful| {
         let value = make();
         let unchecked = decode::<Any>(&delivered(encode(&value).unwrap()));
-        let as_argument = encode_arguments(&value).and_then(|it| decode_arguments(&delivered(it)));
-        let as_result = decode(&delivered(encode_result(&value).unwrap()));
+        let as_argument =
+            encode_arguments(&value, ShowOf::SHOW).and_then(|it| decode_arguments(&delivered(it)));
+        let as_result = decode(&delivered(encode_result(&value, ShowOf::SHOW).unwrap()));
         for arrived in [as_argument, as_result] {
             match arrived {
                 Ok::<Any, _>(arrived) => assert_eq!(arrived, value),
@@ -275,7 +276,7 @@ fn a_value_arrives_as_it_was_sent_or_is_refused_and_never_without_need() {
 #[test]
 fn equal_values_are_equal_arguments() {
     for_all(|make, is_doubtful| {
-        let sent = || encode_arguments(&make()).map(|it| (it.value, it.objects)).ok();
+        let sent = || encode_arguments(&make(), ShowOf::SHOW).map(|it| (it.value, it.objects)).ok();
         assert!(is_doubtful || sent() == sent(), "{:?}", make());
     });
 }

@@ -1,5 +1,16 @@
 use super::*;
-use crate::Blob;
+use crate::{
+    Blob,
+    show::{Opaque, ShowOf},
+};
+
+fn encode_arguments<T: Serialize + DeserializeOwned>(args: &T) -> Result<sys::Sent> {
+    super::encode_arguments(args, <ShowOf<T> as Opaque<T>>::SHOW)
+}
+
+fn encode_result<T: Serialize + DeserializeOwned>(result: &T) -> Result<sys::Sent> {
+    super::encode_result(result, <ShowOf<T> as Opaque<T>>::SHOW)
+}
 
 #[test]
 fn a_handle_is_a_map_of_one_index_in_order_of_first_mention() {
