@@ -77,9 +77,9 @@ class Cluster:
         """It never shortens a pin, and an empty label leaves the one that is there."""
         self.ask("pin", handle, f"--label={label}", *([] if left_ms is None else [f"--for={max(left_ms, 1)}ms"]))
 
-    def has_every_copy(self) -> bool:
+    def can_read_every_pack(self) -> bool:
         packs = self.ask("status").get("packs")
-        return bool(packs) and packs["short"] == 0
+        return bool(packs) and packs["unreadable"] == 0
 
 
 def is_same(a: Path, b: Path) -> bool:
@@ -169,20 +169,20 @@ def list_pins(old: Cluster) -> dict[str, Json]:
 
 def list_jobs(old: Cluster) -> tuple[dict[str, Json], bool]:
     """Also says whether that is surely all. The old `kiln jobs` passes over records that it cannot read, in silence."""
-    was_whole = old.has_every_copy()
+    was_whole = old.can_read_every_pack()
     listed = old.ask("jobs", "-n", ALL_JOBS)
-    return {f"job {it['job']}": it for it in listed["jobs"]}, was_whole and old.has_every_copy() and not listed.get("incomplete")
+    return {f"job {it['job']}": it for it in listed["jobs"]}, was_whole and old.can_read_every_pack() and not listed.get("incomplete")
 
 
 def check_nothing_else(old: Cluster, jobs: dict[str, Json], pins: dict[str, Json]) -> None:
     """Fails unless `jobs` and `pins` are all that the old cluster has now."""
     for _ in range(LOOKS_AT_PACKS):
-        jobs_now, is_all = list_jobs(old) if old.has_every_copy() else ({}, False)
+        jobs_now, is_all = list_jobs(old) if old.can_read_every_pack() else ({}, False)
         if is_all:
             break
         time.sleep(1)
     else:
-        raise NotCarried("the old cluster lacks copies of some packs, so it may have jobs that it does not list; "
+        raise NotCarried("the old cluster cannot read some packs, so it may have jobs that it does not list; "
                          "see its `kiln status`, bring its disks back, and run this again")
 
     def lasts(pin: Json) -> float:

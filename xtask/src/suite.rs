@@ -45,7 +45,7 @@ pub fn test() -> Result {
     let build_sabotaged = harness::command(&apart, &["sabotage", "--only-build"]);
     let mut lanes: Vec<Lane> = vec![
         Box::new(build_and_run_patient_tests),
-        Box::new(|| in_turn([harness::build(&apart), build_sabotaged].map(without_debug_info))),
+        Box::new(|| in_turn([harness::build(&apart), build_sabotaged])),
         // Both may use apt, which takes a lock.
         Box::new(|| [in_turn(install_browser), Vec::from_iter(alert_rules().err())].concat()),
         Box::new(|| Vec::from_iter(tools::set_up_generators().err())),
@@ -55,6 +55,7 @@ pub fn test() -> Result {
     let mut failures = side_by_side(lanes);
     failures.extend(nextest::test("parts", without_what_needs_root()).err());
     failures.extend(nextest::test("cluster", without_what_needs_root()).err());
+    failures.extend(in_turn([script("tools/test_carry.py")]));
     failures.extend(fault_tests(&apart));
     failures.extend(is_root().then(known_bugs).and_then(Result::err));
     say_what_needed_root();
@@ -117,7 +118,6 @@ fn build_and_run_patient_tests() -> Failures {
         Box::new(|| Vec::from_iter(nextest::test("patient", &[]).err())),
         // nextest runs no documentation tests.
         Box::new(|| in_turn([cargo("test --workspace --no-fail-fast --doc")])),
-        Box::new(|| in_turn([script("tools/test_carry.py")])),
     ]);
     [built, tested].concat()
 }
@@ -132,12 +132,7 @@ fn fault_tests(target: &Path) -> Failures {
         &["run", "--seed=1", "--duration=45s", "--edits"],
     ];
     let native = is_root().then_some(&["run", "--seed=1", "--duration=25s", "--native"][..]);
-    in_turn(
-        steps
-            .into_iter()
-            .chain(native)
-            .map(|args| without_debug_info(harness::command(target, args))),
-    )
+    in_turn(steps.into_iter().chain(native).map(|args| harness::command(target, args)))
 }
 
 /// It would double the size of a build.
