@@ -38,6 +38,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [object-format](object-format.md) | Chunks, Merkle nodes and packs |
 | [spreading](spreading.md) | Where packs go, and how a hot chunk reaches many nodes |
 | [racks](racks.md) | Racks, and few groups of copies |
+| [two-racks](two-racks.md) | Commits wait for the smaller of two racks |
 | [keepers](keepers.md) | One rule for which nodes keep copies |
 | [pools-need-the-authority](pools-need-the-authority.md) | Who may make a pool |
 | [compression](compression.md) | Compression |

@@ -25,6 +25,4 @@ Independent testing met neither in 36 forcings, two of which hit the race and we
 ## One that can: a small result in a farm of two racks
 
 A result's value, unlike its objects, is only in its shard's log. With three replicas in two racks, the two that share a rack are a majority, and can commit it alone.
-To wait for the third would stop the shard whenever that one node is slow or down. So such a farm does not outlive its larger rack, and the guarantees ask for three racks.
-Nothing is lost silently: the shard stops, and `force-recover` refuses without `--accept-loss`.
-With three racks it could happen too, and that is [fixed](ledger-stays-in-one-rack-of-three.md).
+That is [fixed](pin-is-lost-with-the-larger-of-two-racks.md), and so is [a case with three racks](ledger-stays-in-one-rack-of-three.md).

@@ -8,9 +8,10 @@ use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use kiln_net::{Call, NetError, Network};
+use kiln_types::ShardId;
 
-use self::wire::{Probe, ProbeReply};
-use crate::raft::RaftMember;
+use self::wire::{Probe, ProbeReply, RaftEnvelope};
+use crate::raft::{RaftMember, ReplicaId};
 
 pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -63,4 +64,11 @@ pub(crate) async fn ask_around(
 pub(crate) struct Peers {
     pub network: Network,
     pub me: RaftMember,
+    pub rack: Option<String>,
+}
+
+impl Peers {
+    pub fn envelope(&self, shard: ShardId, lineage: u64, to: ReplicaId) -> RaftEnvelope {
+        RaftEnvelope { shard, lineage, to, from: self.me.clone(), rack: self.rack.clone() }
+    }
 }

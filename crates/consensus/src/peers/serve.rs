@@ -10,9 +10,9 @@ use openraft::raft::{
 };
 
 use super::wire::{
-    Append, Appended, Appends, CreateReplica, DiskState, ForceRecover, ForceReplica, ForcingStep,
-    GetRoom, GetStatus, Initialize, InstallSnapshot, MakeWay, Probe, ProbeReply, RaftEnvelope,
-    RequestVote, SendCanary, SnapshotChunk, TransferLeader,
+    Append, AppendAnswer, Appended, Appends, CreateReplica, DiskState, ForceRecover, ForceReplica,
+    ForcingStep, GetRoom, GetStatus, Initialize, InstallSnapshot, MakeWay, Probe, ProbeReply,
+    RaftEnvelope, RequestVote, SendCanary, SnapshotChunk, TransferLeader,
 };
 use crate::{
     LogCommand, ReplicaStatus, Replicas,
@@ -83,7 +83,9 @@ impl<C: LogCommand> Replicas<C> {
     fn recipient(&self, envelope: &RaftEnvelope) -> Option<Arc<RunningReplica>> {
         let handle = self.handle(envelope.shard)?;
         handle.heard_from(&envelope.from);
-        handle.running().filter(|it| it.id() == envelope.to && it.lineage.key() == envelope.lineage)
+        let running = handle.running()?;
+        running.racks.note(envelope.from.node, &envelope.rack);
+        Some(running).filter(|it| it.id() == envelope.to && it.lineage.key() == envelope.lineage)
     }
 
     async fn on_request_vote(self, vote: RequestVote) -> Option<VoteResponse<Types>> {
@@ -120,18 +122,20 @@ impl<C: LogCommand> Replicas<C> {
     async fn on_appends(
         self,
         peer: &Peer,
-        answers: Sender<Appended>,
+        answers: Sender<AppendAnswer>,
         mut appends: Receiver<Append>,
     ) -> Option<()> {
         let first = appends.recv().await.filter(|first| is_sender(peer, &first.envelope.from))?;
         let running = self.recipient(&first.envelope)?;
+        let rack = self.handle(first.envelope.shard)?.peers.rack.clone();
         let rest =
             stream::unfold(appends, async |mut appends| Some((appends.recv().await?, appends)));
         let requests = stream::iter([first]).chain(rest).map(|append| append.request);
         let mut results = std::pin::pin!(running.raft.stream_append(requests));
         drop(running);
         loop {
-            answers.send(&results.next().await?.ok()?.into()).ok()?;
+            let appended = results.next().await?.ok()?.into();
+            answers.send(&AppendAnswer { appended, rack: rack.clone() }).ok()?;
         }
     }
 

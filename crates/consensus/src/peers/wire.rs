@@ -60,7 +60,14 @@ impl Stream for Appends {
     const ACCESS: Access = Access::Node;
     const SKEW: Skew = Skew::Never;
     type Up = Append;
-    type Down = Appended;
+    type Down = AppendAnswer;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AppendAnswer {
+    pub appended: Appended,
+    /// The rack of the replica that answers.
+    pub rack: Option<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -70,6 +77,8 @@ pub(crate) struct RaftEnvelope {
     pub lineage: u64,
     pub to: ReplicaId,
     pub from: RaftMember,
+    /// The sender's rack.
+    pub rack: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]

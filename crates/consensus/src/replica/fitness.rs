@@ -23,7 +23,7 @@ use crate::{
     config::ELECTION_MAX,
     peers::{
         call,
-        wire::{MakeWay, RaftEnvelope, SendCanary},
+        wire::{MakeWay, SendCanary},
     },
     raft::ReplicaId,
 };
@@ -126,8 +126,7 @@ async fn make_way(handle: &ReplicaHandle, running: &RunningReplica, successor: R
     running.abstain(true);
     let vote = running.metric(|it| it.vote);
     let tell = |(to, address): Voter| async move {
-        let (lineage, from) = (running.lineage.key(), handle.peers.me.clone());
-        let envelope = RaftEnvelope { shard: handle.shard(), lineage, to, from };
+        let envelope = handle.peers.envelope(handle.shard(), running.lineage.key(), to);
         let request = TransferLeaderRequest::new(vote, successor, None);
         sleep(CATCH_UP_WITHIN).await;
         _ = call(&running.network, address, &MakeWay { envelope, request }, ELECTION_MAX).await;

@@ -127,6 +127,9 @@ impl<C> Leadership<C> {
             };
         }
         drop(racks);
+        if !*self.leader.over.borrow() {
+            self.leader.running.racks.offer(self.node(), &live);
+        }
         *self.leader.hosts.lock() = live.iter().map(RaftMember::from).collect();
     }
 

@@ -110,13 +110,23 @@ impl MembershipKeeper<'_> {
         self.failing.lock().retain(|&id, Failing { goal, .. }| {
             members.get_node(&id).is_some() && self.running.matched(id) < *goal
         });
-        let voters = join_all(members.nodes().map(|(&id, member)| self.examine(id, member))).await;
-        let (hosts, mut racks) =
+        let mut voters =
+            join_all(members.nodes().map(|(&id, member)| self.examine(id, member))).await;
+        let (mut hosts, mut racks) =
             (self.leader.hosts.lock().clone(), self.leader.racks.lock().clone());
         // In a farm of one rack, it is machines that replicas must be spread over.
         let is_one = racks.values().min() == racks.values().max();
         if is_one && hosts.iter().all(|it| racks.contains_key(&it.node)) {
             racks.clear();
+        }
+        // Every commit waits while no replica outside this rack is up, so those get no time to return.
+        let spares = self.running.racks.awaited_spares(self.running.id(), members);
+        if !spares.is_empty() {
+            for voter in &mut voters {
+                voter.is_overdue |=
+                    !voter.is_sound || self.running.racks.is_down(voter.member.node);
+            }
+            hosts = spares;
         }
         Placement {
             voters,

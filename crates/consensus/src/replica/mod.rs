@@ -5,7 +5,7 @@
 //!   `watchdog` notices a dead leader, `compaction` keeps the log short, and `scrub` checks the files.
 //! - While it leads, `proposer` passes the commands of its `leadership` to Raft, `membership`
 //!   changes the voters as `placement` chooses, `room` watches the disks, and `transfer` can hand the shard to another voter.
-//!   `fitness` does so if the leader only half works.
+//!   `fitness` does so if the leader only half works. `racks` keeps each commit in two racks.
 
 mod compaction;
 mod event_sender;
@@ -16,6 +16,7 @@ mod lifecycle;
 mod membership;
 mod placement;
 mod proposer;
+mod racks;
 mod room;
 mod running;
 mod scrub;

@@ -57,6 +57,8 @@ pub(super) async fn run<C: LogCommand>(
         }
         tracing::info!(shard = %handle.shard(), term, leadership_id = leader.leadership_id, "no longer leading");
         leader.end();
+        // Only a leadership gives a spare a replica, so the next cannot wait for that to begin.
+        running.racks.offer(running.node, &[]);
         event_sender.follow().await;
     }
 }

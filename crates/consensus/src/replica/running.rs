@@ -13,7 +13,7 @@ use openraft::{Instant as _, ReadPolicy, ServerState, async_runtime::WatchReceiv
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::sleep};
 
-use super::{fitness::HandOvers, placement::SizeRange, state_machine::Raft};
+use super::{fitness::HandOvers, placement::SizeRange, racks::Racks, state_machine::Raft};
 use crate::{
     ConsensusConfig,
     config::{HEARTBEAT, QUORUM_TIMEOUT},
@@ -48,6 +48,7 @@ pub(crate) struct RunningReplica {
     /// Whether it has found itself unfit to lead, and lets the others elect one of themselves.
     pub abstains: AtomicBool,
     pub hand_overs: Mutex<HandOvers>,
+    pub racks: Racks,
     /// See [`ReplicaIdentity::owed`].
     owed: Option<LogId>,
     /// See [`rule::Floor::log`]. It is cleared once it has been reached.
@@ -79,6 +80,7 @@ impl RunningReplica {
             is_alone: AtomicBool::new(false),
             abstains: AtomicBool::new(false),
             hand_overs: Mutex::default(),
+            racks: Racks::new(peers.me.node, peers.rack.clone()),
             floor: Mutex::new(floor),
         }
     }

@@ -76,6 +76,15 @@ async fn apply(mut replica: Replica<String>, applied: &Mutex<Applied>) {
 impl Cluster {
     /// `node_count` nodes, of which the first `replica_count` hold the shard.
     pub async fn new(node_count: usize, replica_count: usize) -> Self {
+        Self::new_with(node_count, replica_count, |_, _| ()).await
+    }
+
+    /// The same, with each node as `edit` leaves it.
+    pub async fn new_with(
+        node_count: usize,
+        replica_count: usize,
+        edit: impl Fn(usize, &mut NodeInfo),
+    ) -> Self {
         let config =
             ConsensusConfig { snapshot_after_bytes: 64 << 10, ..ConsensusConfig::default() };
         let mut cluster = Self { hub: Hub::new(), nodes: Vec::new(), config };
@@ -83,7 +92,7 @@ impl Cluster {
             let name = format!("n{index}");
             let endpoint = cluster.hub.endpoint(&name, Role::Node);
             let (id, address) = (NodeId::from_name(&name), endpoint.address());
-            let info = NodeInfo {
+            let mut info = NodeInfo {
                 node: NodeRef { id, incarnation: Incarnation(0), address },
                 machine: name.clone(),
                 rack: None,
@@ -94,6 +103,7 @@ impl Cluster {
                 disk_bytes: 0,
                 labels: Default::default(),
             };
+            edit(index, &mut info);
             let (disk, applied) = <(MemoryDisk, _)>::default();
             disk.set_sync_time(Duration::from_millis(1));
             let network = endpoint.network();

@@ -10,6 +10,7 @@ mod identity;
 mod leading;
 mod left_behind;
 mod moving;
+mod racks;
 mod replacing;
 mod snapshots;
 mod stuck;
