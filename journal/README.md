@@ -63,6 +63,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 
 | Running tasks | |
 |---|---|
+| [scratch-folders](scratch-folders.md) | Not removing a file that a command may have moved to its `/tmp` |
 | [one-writer](one-writer.md) | Writing a result only over what its command found |
 | [ninja-graph](ninja-graph.md) | One owner for a build's graph |
 | [ninja-rechecks](ninja-rechecks.md) | Running a step that Ninja would not, at no cost to the user |
@@ -292,8 +293,10 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [failing-check-passes-after-ninja](bugs/failing-check-passes-after-ninja.md) | A failing check passed after plain Ninja |
 | [farm-begun-on-two-keeps-two-replicas](bugs/farm-begun-on-two-keeps-two-replicas.md) | A farm that was planned on two machines kept two replicas however far it grew, so one lost disk ended it |
 | [farm-of-two-cannot-give-back-a-third-node](bugs/farm-of-two-cannot-give-back-a-third-node.md) | A farm of two that has gained a third node cannot go back to two |
+| [fifo-is-dropped-in-silence](bugs/fifo-is-dropped-in-silence.md) | A FIFO that a command left was dropped in silence |
 | [file-called-dash-is-standard-input](bugs/file-called-dash-is-standard-input.md) | A file called `-` was replaced by standard input |
 | [file-mounted-alone-becomes-executable](bugs/file-mounted-alone-becomes-executable.md) | A file that was mounted alone became executable |
+| [file-moved-to-scratch-is-deleted](bugs/file-moved-to-scratch-is-deleted.md) | A file that a command moved to its scratch folder was deleted |
 | [file-name-is-pasted-as-a-command](bugs/file-name-is-pasted-as-a-command.md) | A file's name was pasted as a command |
 | [file-named-like-the-table-is-dropped](bugs/file-named-like-the-table-is-dropped.md) | A file named `.kiln-hard-links` is dropped without a word |
 | [file-saved-during-a-local-step](bugs/file-saved-during-a-local-step.md) | A file that was saved during a local step was never noticed |
@@ -622,6 +625,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [revops-spread-makes-new-machine-fatal](bugs/revops-spread-makes-new-machine-fatal.md) | Spreading replicas gave an added machine half of each shard, so that losing it stopped the farm |
 | [room-of-an-ended-pin-never-comes-back](bugs/room-of-an-ended-pin-never-comes-back.md) | The room of an ended pin never came back while its user went on putting shared data |
 | [root-cannot-end-while-children-publish](bugs/root-cannot-end-while-children-publish.md) | A root could not end while children that it had not waited for kept publishing |
+| [root-mounts-tmp-is-dropped](bugs/root-mounts-tmp-is-dropped.md) | Writes to `tmp/` of a folder that was mounted at `/` were dropped |
 | [rotten-snapshot-stops-shard](bugs/rotten-snapshot-stops-shard.md) | Rot in a leader's snapshot stopped its shard when it began to replace a dead replica |
 | [run-empties-a-mount-again-and-again](bugs/run-empties-a-mount-again-and-again.md) | `kiln run` moved a mount into its staging folder, and every later run emptied it |
 | [same-bytes-made-older-stay-stale](bugs/same-bytes-made-older-stay-stale.md) | A build gave stale code if an edit got an older time after a build with other flags had seen it |

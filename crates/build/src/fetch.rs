@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use kiln_client::Client;
-use kiln_command::LeftMode;
+use kiln_command::{LeftInScratch, LeftMode};
 use kiln_driver::Output;
 use kiln_types::{Item, Object, TreeEntry};
 use tokio::task::spawn_blocking;
@@ -62,6 +62,9 @@ pub struct Fetched {
     pub elsewhere: Option<String>,
     /// Whether it left a file in a cache or the like, which is not written here.
     pub has_dropped_any: bool,
+    pub in_scratch: LeftInScratch,
+    /// Whether it left a FIFO, which no result can hold.
+    pub has_fifo: bool,
 }
 
 pub struct Fetcher {
@@ -76,14 +79,23 @@ pub struct Fetcher {
 
 impl Fetcher {
     pub async fn fetch(&self, output: &Output) -> Result<Fetched> {
-        let (stdout, stderr, observed, fetched) = tokio::try_join!(
+        let (stdout, stderr, observed, sources, fetched) = tokio::try_join!(
             self.read(Some(&output.stdout)),
             self.read(Some(&output.stderr)),
             self.read(output.observed.as_ref()),
+            self.read(output.scratch_sources.as_ref()),
             self.changes(output),
         )?;
         let removed = self.look_up_sent(&observed, &fetched.changes).await?;
-        Ok(Fetched { messages: [stdout, stderr].concat(), observed, removed, ..fetched })
+        let sources = output.scratch_sources.as_ref().map(|_| String::from_utf8_lossy(&sources));
+        Ok(Fetched {
+            messages: [stdout, stderr].concat(),
+            observed,
+            removed,
+            in_scratch: LeftInScratch::new(output.has_empty_scratch, sources.as_deref()),
+            has_fifo: output.fifo.is_some(),
+            ..fetched
+        })
     }
 
     /// Finds what was sent at each place that a step read or changed. Returns those that it removed.
@@ -140,7 +152,8 @@ impl Fetcher {
             } else if self.shown.is_elsewhere(&place) {
                 fetched.elsewhere.get_or_insert(in_users_home(&place).unwrap_or(place));
             } else {
-                fetched.has_dropped_any |= matches!(change, Change::File { .. });
+                fetched.has_dropped_any |=
+                    matches!(change, Change::File { .. } | Change::Symlink(_));
             }
         }
         fetched.changes = stream::iter(changes).buffered(FILES_AT_ONCE).try_collect().await?;

@@ -60,6 +60,9 @@ pub struct Settings<B> {
     /// Whether a WASI program's result lists what it removed, as a native command's always does.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub lists_removals: bool,
+    /// Whether what a WASI program leaves in `/tmp` is in its result, like any other file.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_tmp: bool,
     /// Whether a WASI command that is a whole job may be reused although it read a clock or drew random bytes.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub repeats_luck: bool,
@@ -81,6 +84,7 @@ impl<B> Default for Settings<B> {
             stdin_is_file: false,
             whole_stdin: None,
             lists_removals: false,
+            keeps_tmp: false,
             repeats_luck: false,
             hard_links: None,
         }
@@ -141,6 +145,7 @@ impl Invocation {
                 stdin_is_file: settings.stdin_is_file,
                 whole_stdin: input(settings.whole_stdin)?,
                 lists_removals: settings.lists_removals,
+                keeps_tmp: settings.keeps_tmp,
                 repeats_luck: settings.repeats_luck,
                 hard_links: list(settings.hard_links)?,
             },

@@ -11,7 +11,7 @@ mod streams;
 
 pub use invocation::{Invocation, MAX_CORES, MAX_LIST_BYTES, Settings, cores_of, strings_in};
 pub use known::Known;
-pub use result::{CommandResult, LeftMode};
+pub use result::{CommandResult, LeftInScratch, LeftMode};
 use serde::{Deserialize, Serialize};
 pub use shell::commands_in;
 pub use streams::{KEPT_STREAM_BYTES, KeptStreams, without_quote};

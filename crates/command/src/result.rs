@@ -1,5 +1,10 @@
 //! A command's result.
 
+use std::{
+    collections::HashSet,
+    path::{Path, PathBuf},
+};
+
 use serde::{Deserialize, Serialize};
 
 use crate::HandleIndex;
@@ -38,6 +43,50 @@ pub struct CommandResult<B, T = B> {
     /// its umask gives, or than it found there.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub modes: Option<B>,
+    /// Whether it is known to have left no data in its scratch folders, which no result keeps. A WASI
+    /// program's result says so only if it lists removals, and that of a node of format 10 never does.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_empty_scratch: bool,
+    /// If it is known to have left data there: the mounted paths that it may have read or moved, each
+    /// followed by a NUL.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub scratch_sources: Option<B>,
+    /// The path of a FIFO that it left outside those folders. No tree can hold one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub fifo: Option<String>,
+}
+
+/// What a command left in its scratch folders, which ended with it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum LeftInScratch {
+    /// At most empty files and folders.
+    #[default]
+    Nothing,
+    /// Data that may derive from what was mounted at these paths, or below them.
+    DataFrom(HashSet<PathBuf>),
+    /// Its node did not say.
+    Unknown,
+}
+
+impl LeftInScratch {
+    /// Reads [`CommandResult::has_empty_scratch`] and [`CommandResult::scratch_sources`].
+    pub fn new(is_empty: bool, sources: Option<&str>) -> Self {
+        match sources {
+            Some(paths) => Self::DataFrom(paths.split_terminator('\0').map(Into::into).collect()),
+            None if is_empty => Self::Nothing,
+            None => Self::Unknown,
+        }
+    }
+
+    /// Whether the only copy may have been there of a file that the command replaced or removed. It
+    /// may have been given a removed file's bytes in another way, such as on its standard input.
+    pub fn may_hold(&self, path: &Path, is_removed: bool) -> bool {
+        match self {
+            Self::Nothing => false,
+            Self::DataFrom(paths) => is_removed || path.ancestors().any(|it| paths.contains(it)),
+            Self::Unknown => is_removed,
+        }
+    }
 }
 
 /// The permissions that a native command left on a file or a folder.
@@ -73,8 +122,15 @@ impl<O> CommandResult<O> {
     /// Gives a payload's value and its objects.
     pub fn encode(self) -> (Vec<u8>, Vec<O>) {
         let mut objects = vec![self.stdout, self.stderr, self.files];
-        let lists = [self.moves, self.removed, self.observed, self.hard_links, self.modes];
-        let [moves, removed, observed, hard_links, modes] = lists.map(|blob| {
+        let lists = [
+            self.moves,
+            self.removed,
+            self.observed,
+            self.hard_links,
+            self.modes,
+            self.scratch_sources,
+        ];
+        let [moves, removed, observed, hard_links, modes, scratch_sources] = lists.map(|blob| {
             objects.push(blob?);
             Some(HandleIndex::Blob(objects.len() as u32 - 1))
         });
@@ -90,6 +146,9 @@ impl<O> CommandResult<O> {
             hard_links,
             stdin_offset: self.stdin_offset,
             modes,
+            has_empty_scratch: self.has_empty_scratch,
+            scratch_sources,
+            fifo: self.fifo,
         };
         (rmp_serde::to_vec_named(&indexed).expect("plain data always encodes"), objects)
     }

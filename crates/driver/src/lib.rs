@@ -74,8 +74,11 @@ pub struct Output {
     pub files: Object,
     pub removed: Option<Object>,
     pub observed: Option<Object>,
-    /// As `CommandResult` in `command/result.rs` describes it.
+    /// This and the rest are as `CommandResult` in `command/result.rs` describes them.
     pub modes: Option<Object>,
+    pub has_empty_scratch: bool,
+    pub scratch_sources: Option<Object>,
+    pub fifo: Option<String>,
 }
 
 /// Gives a job's steps as they end, in the order in which their results are to be applied.

@@ -72,6 +72,10 @@ struct Details {
     removed: Option<Blob>,
     observed: Option<Blob>,
     modes: Option<Blob>,
+    #[serde(default)]
+    has_empty_scratch: bool,
+    scratch_sources: Option<Blob>,
+    fifo: Option<String>,
 }
 
 impl Watcher {
@@ -243,6 +247,9 @@ async fn join(client: &Client, task: TaskView) -> Result<((String, u64), Exited)
         removed: details.removed.map(object),
         observed: details.observed.map(object),
         modes: details.modes.map(object),
+        has_empty_scratch: details.has_empty_scratch,
+        scratch_sources: details.scratch_sources.map(object),
+        fifo: details.fifo,
     };
     let blobs =
         [&output.stdout, &output.stderr].into_iter().chain(&output.removed).chain(&output.observed);

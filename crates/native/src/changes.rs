@@ -22,6 +22,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     MAX_PATH_BYTES,
+    scratch::may_hold_data,
     view::{Dated, Found, Halt, Index},
 };
 
@@ -39,6 +40,8 @@ pub struct Changes {
     list: Vec<Change>,
     modes: Vec<(usize, LeftMode)>,
     pub(crate) dated: Vec<Dated>,
+    scratch_sources: Option<String>,
+    fifo: Option<String>,
     /// It is dropped after `upper`, and so says that the written files no longer take memory.
     pub(crate) freed: Option<oneshot::Sender<()>>,
 }
@@ -85,6 +88,17 @@ impl Changes {
         self.modes.iter().map(|&(index, mode)| (self.list[index].path.as_str(), mode))
     }
 
+    /// If the command left data in its scratch folders: the paths of the files and symlinks, other
+    /// than the image's, that it may have read. A NUL follows each.
+    pub fn scratch_sources(&self) -> Option<&str> {
+        self.scratch_sources.as_deref()
+    }
+
+    /// The first FIFO that it left outside those folders.
+    pub fn fifo(&self) -> Option<&str> {
+        self.fifo.as_deref()
+    }
+
     /// Opens a file that is in the list.
     pub fn open(&self, path: &str) -> io::Result<File> {
         let upper = self.upper.as_ref().ok_or(io::ErrorKind::NotFound)?;
@@ -113,6 +127,8 @@ impl Changes {
             dated,
             stack,
             first_names,
+            has_scratch_data: false,
+            fifo: None,
         };
         walk.enter(
             open(upper.as_fd(), ".", OFlags::DIRECTORY)?,
@@ -126,8 +142,9 @@ impl Changes {
                 None => drop(walk.stack.pop()),
             }
         }
-        let Walk { list, modes, dated, .. } = walk;
-        Ok(Self { upper: Some(upper), list, modes, dated, freed: None })
+        let scratch_sources = walk.has_scratch_data.then(|| walk.sources()).transpose()?;
+        let Walk { list, modes, dated, fifo, .. } = walk;
+        Ok(Self { upper: Some(upper), list, modes, dated, scratch_sources, fifo, freed: None })
     }
 }
 
@@ -144,6 +161,8 @@ struct Walk<'a> {
     stack: Vec<Frame>,
     /// The first path of each inode that has several.
     first_names: HashMap<u64, String>,
+    has_scratch_data: bool,
+    fifo: Option<String>,
 }
 
 struct Frame {
@@ -184,7 +203,16 @@ impl Walk<'_> {
             Some(input) => self.inputs.is_all_scratch(input),
             None => frame.input.is_some_and(|it| frame.is_merged && self.inputs.is_scratch(it)),
         };
+        let folder = match frame.folder.take() {
+            Some(folder) => folder,
+            None => {
+                open(self.upper, frame.path.strip_suffix('/').unwrap_or("."), OFlags::DIRECTORY)?
+            }
+        };
+        let folder = &*frame.folder.insert(folder);
         if is_scratch {
+            self.has_scratch_data =
+                self.has_scratch_data || may_hold_data(folder.as_fd(), raw_name);
             return Ok(());
         }
         let path = format!("{}{}", frame.path, raw_name.to_string_lossy());
@@ -197,14 +225,8 @@ impl Walk<'_> {
                 "the command left /{path}, whose name is Kiln's own"
             )));
         }
-        let folder = match frame.folder.take() {
-            Some(folder) => folder,
-            None => {
-                open(self.upper, frame.path.strip_suffix('/').unwrap_or("."), OFlags::DIRECTORY)?
-            }
-        };
-        let stat = statat(&folder, raw_name, AtFlags::SYMLINK_NOFOLLOW)?;
-        let (folder, kind) = (&*frame.folder.insert(folder), FileType::from_raw_mode(stat.st_mode));
+        let stat = statat(folder, raw_name, AtFlags::SYMLINK_NOFOLLOW)?;
+        let kind = FileType::from_raw_mode(stat.st_mode);
         // An owner that is not root can read only what the modes allow.
         let needed = if kind.is_dir() { 0o500 } else { 0o400 };
         if (kind.is_dir() || kind.is_file()) && stat.st_mode & needed != needed {
@@ -223,6 +245,10 @@ impl Walk<'_> {
                 let target = readlinkat(folder, raw_name, Vec::new())?.into_string();
                 let why = |_| format!("the command left a symlink that is not UTF-8: /{path}");
                 Some(ChangeKind::Symlink(target.map_err(why).map_err(Halt::Misuse)?))
+            }
+            FileType::Fifo => {
+                self.fifo.get_or_insert_with(|| path.clone());
+                None
             }
             // A whiteout is a device, and neither that nor anything else here can be in a tree.
             _ => None,
@@ -278,6 +304,16 @@ impl Walk<'_> {
         self.take_room(path.len())
     }
 
+    fn sources(&mut self) -> Result<String, Halt> {
+        let mut rows = Vec::new();
+        for (prefix, name) in self.inputs.possibly_read() {
+            self.take_room(2 * (prefix.len() + name.len()))?;
+            rows.push(format!("{prefix}{name}\0"));
+        }
+        rows.sort_unstable();
+        Ok(rows.concat())
+    }
+
     fn take_room(&mut self, text_bytes: usize) -> Result<(), Halt> {
         let size_bytes = CHANGE_BYTES + text_bytes as u64;
         self.room_bytes = self.room_bytes.checked_sub(size_bytes).ok_or(Halt::Memory)?;
@@ -296,7 +332,11 @@ impl Walk<'_> {
 }
 
 /// A command chose these names, so no symlink is followed.
-pub(crate) fn open(folder: BorrowedFd, path: &str, flags: OFlags) -> rustix::io::Result<OwnedFd> {
+pub(crate) fn open(
+    folder: BorrowedFd,
+    path: impl rustix::path::Arg,
+    flags: OFlags,
+) -> rustix::io::Result<OwnedFd> {
     let safely = ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS;
     openat2(folder, path, flags | OFlags::CLOEXEC, Mode::empty(), safely)
 }

@@ -34,6 +34,7 @@ mod platform;
 mod protocol;
 mod run;
 mod runner;
+mod scratch;
 mod spoiled;
 mod sys;
 mod view;

@@ -187,7 +187,8 @@ impl Job<'_, '_> {
         let is_unstorable = failure.iter().any(|why| UNSTORABLE.iter().any(|it| why.contains(it)));
         let is_unfit = is_unstorable
             || !unshown.is_empty()
-            || self.may_have_parked(id, seen, fetched, effects)
+            || fetched.has_fifo
+            || self.would_lose_a_file(fetched, effects)
             || failure.is_some() && self.lacks_rights(id, seen)
             || self.lacks_odd_name(&seen.facts)
             || self.lacks_real_path(&seen.facts);

@@ -4,16 +4,13 @@ use std::fs;
 
 use kiln_ninja::EdgeId;
 
-use super::{Job, observed::Seen};
+use super::Job;
 use crate::{
     disk::{PYTHON_CACHE, State, is_bookkeeping},
     fetch::{Change, Fetched},
     paths,
     write::{Effect, Effects},
 };
-
-/// Nothing that a step does in its scratch folder is reported.
-const WAYS_TO_SCRATCH: [&str; 3] = ["TMPDIR", "XDG_CACHE_HOME", "mktemp"];
 
 impl Job<'_, '_> {
     pub(super) fn effects(&mut self, id: EdgeId, fetched: &Fetched) -> Effects {
@@ -72,24 +69,18 @@ impl Job<'_, '_> {
         }
     }
 
-    /// Whether a step may have put the only copy of a file where the sandbox keeps nothing.
-    pub(super) fn may_have_parked(
-        &mut self,
-        id: EdgeId,
-        seen: &Seen,
-        fetched: &Fetched,
-        effects: &Effects,
-    ) -> bool {
+    /// Whether a step may have left the only copy of a file where no result keeps it.
+    pub(super) fn would_lose_a_file(&self, fetched: &Fetched, effects: &Effects) -> bool {
         let is_displaced = |it: &Effect| {
-            matches!(it.found, State::File { .. }) && it.found != it.left && !it.is_spare
+            matches!(it.found, State::File { .. } | State::Symlink(_))
+                && it.found != it.left
+                && !it.is_spare
         };
-        if !effects.values().any(is_displaced) {
-            return false;
-        }
-        let mut texts = self.paths_in_scripts(&seen.facts);
-        texts.extend(self.build.project.step(id).map(|it| it.command.line.to_string()));
-        fetched.has_dropped_any
-            || texts.iter().any(|text| WAYS_TO_SCRATCH.iter().any(|it| text.contains(it)))
+        effects.iter().filter(|it| is_displaced(it.1)).any(|(place, effect)| {
+            let path = self.build.mapping.outward(place);
+            fetched.has_dropped_any
+                || fetched.in_scratch.may_hold(path[1..].as_ref(), effect.left == State::Missing)
+        })
     }
 
     /// What is here and was kept from the step, but would be replaced, or would go with its folder.

@@ -100,7 +100,7 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
     }
     let client = context.connect().await?;
     args.recover()?;
-    let command = StoredCommand::store(&client, &mut args, name, env).await?;
+    let mut command = StoredCommand::store(&client, &mut args, name, env).await?;
 
     // Standard input may never end, or be meant for the next command. So the program gets it only once
     // it has shown that it needs it.
@@ -137,6 +137,11 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
             None => {
                 stdin = Some(command.store_stdin(&client).await?);
                 key_suffix += "-with-input";
+            }
+            // Otherwise each file that it overwrote would count as read, and could not be replaced.
+            Some(_) if output.scratch_sources.is_some() && command.lacks_reads(&times) => {
+                command.settings.checks_times = true;
+                key_suffix += "-noting-reads";
             }
             Some(0) => break (task, joined, 0, output),
             // GCC's `#pragma once` goes by times, as does a header that was precompiled without Kiln.
@@ -176,6 +181,8 @@ struct StoredCommand {
     stdin_kind: StdinKind,
     originals: Originals,
     known: Option<Known>,
+    /// Whether any mount is written back in place.
+    is_in_place: bool,
 }
 
 impl StoredCommand {
@@ -224,8 +231,11 @@ impl StoredCommand {
             None => drop(words.remove(0)),
         }
         let is_in_place = |it: &Original| args.output.iter().any(|out| it.is_in_place(out));
+        let is_in_place = originals.mounts.iter().any(is_in_place);
         let settings = Settings {
-            lists_removals: args.image.is_none() && originals.mounts.iter().any(is_in_place),
+            lists_removals: args.image.is_none() && is_in_place,
+            // The program cannot tell `/tmp` from the `tmp` of a folder that is mounted at its root.
+            keeps_tmp: originals.mounts.iter().any(|it| it.inside == Path::new("")),
             cwd: args.cwd(),
             cores: args.cores.unwrap_or(1),
             observes: Overlaps::of(&originals).is_some(),
@@ -245,6 +255,7 @@ impl StoredCommand {
             stdin_kind,
             originals,
             known,
+            is_in_place,
         })
     }
 
@@ -264,6 +275,12 @@ impl StoredCommand {
         Ok((Some(self.store_stdin(client).await?), key_suffix.into()))
     }
 
+    /// Whether a native program's result is written in place, and does not say which files were read.
+    fn lacks_reads(&self, times: &Option<Tree>) -> bool {
+        let notes_reads = self.settings.checks_times || times.is_some();
+        self.is_in_place && self.module.kind == ObjectKind::Tree && !notes_reads
+    }
+
     async fn store_stdin(&self, client: &Client) -> Result<StoredStdin> {
         match self.settings.stdin_is_file {
             true => StoredStdin::of_file(client).await,
@@ -281,9 +298,9 @@ impl StoredCommand {
         let stdin = stdin.as_ref().filter(|_| !(is_native && *stdin_kind == StdinKind::Null));
         let stdin = stdin.map(|it| &it.unread);
         let has_lists = settings.more_args.is_some() || settings.more_env.is_some();
-        let asks_more = settings.observes || settings.lists_removals;
+        let asks_more = settings.observes || settings.lists_removals || settings.keeps_tmp;
         if is_native || settings.repeats_luck || asks_more || has_lists {
-            let checks_times = is_native && times.is_some();
+            let checks_times = settings.checks_times || is_native && times.is_some();
             let settings = Settings { checks_times, whole_stdin, ..settings.clone() };
             JobRequest::new(*module, name, &(words, env, stdin, mounts, withholds, times, settings))
         } else if times.is_some() {

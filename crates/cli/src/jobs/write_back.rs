@@ -2,9 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, bail};
 use kiln_client::{Blob, Client};
-use kiln_command::LeftMode;
+use kiln_command::{LeftInScratch, LeftMode};
 use kiln_files::{Effects, Originals};
 
 use super::exec::CommandResult;
@@ -17,23 +17,32 @@ pub async fn write_back(
     mut originals: Originals,
     is_native: bool,
 ) -> Result<()> {
-    let (moves, removed, modes) = tokio::try_join!(
+    let (moves, removed, modes, sources) = tokio::try_join!(
         list(client, &output.moves),
         list(client, &output.removed),
-        list(client, &output.modes)
+        list(client, &output.modes),
+        list(client, &output.scratch_sources)
     )?;
     let mut paths = moves.split('\0').map(PathBuf::from);
     originals.moves = std::iter::from_fn(|| paths.next().zip(paths.next())).collect();
+    let sources = output.scratch_sources.as_ref().map(|_| &*sources);
     let effects = Effects {
         files: output.files.object().clone(),
         removed: removed.split_terminator('\0').map(PathBuf::from).collect(),
         modes: is_native
             .then(|| LeftMode::in_rows(&modes).map(|(path, it)| (path.into(), it)).collect()),
+        in_scratch: LeftInScratch::new(output.has_empty_scratch, sources),
     };
     let (local, unwritable) =
         (client.files(), || format!("cannot write the program's files in {}", folder.display()));
     let stage = local.stage_merge(&effects, folder, originals, fetch_progress());
-    fetch(stage).await.map(drop).with_context(unwritable)
+    fetch(stage).await.with_context(unwritable)?;
+    let Some(fifo) = &output.fifo else { return Ok(()) };
+    bail!(
+        "the program left a FIFO at {:?}, which Kiln cannot fetch, so only its other files were \
+         written; have it remove that, or make it in /tmp",
+        format!("/{fifo}")
+    )
 }
 
 pub(super) async fn list(client: &Client, blob: &Option<Blob>) -> Result<String> {

@@ -395,3 +395,37 @@ fn a_command_stops_within_two_seconds_of_ctrl_c_whatever_call_it_is_in() {
         assert!(late < Duration::from_secs(2), "`{step}` stopped {late:?} after Ctrl-C");
     }
 }
+
+#[test]
+fn a_file_that_a_program_moves_to_its_scratch_folder_is_kept_and_named() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let (file, flags) = (cluster.write("src/d/a", "the only copy"), ["-o", &cluster.path("")]);
+    for steps in [
+        &["mv /src/d/a /tmp/a"][..],
+        &["mv /src/d /tmp/d", "mkdir /src/d", "write /src/d/a new"],
+        &["cat /src/d/a", "write /tmp/a copy", "write /src/d/a new"],
+    ] {
+        let mut running = exec(&cluster, &flags, steps);
+        assert!(!running.finish().0 && running.stderr().contains("src/d/a"), "{steps:?}");
+        assert_eq!(fs::read_to_string(&file).unwrap(), "the only copy");
+    }
+    assert!(exec(&cluster, &flags, &["write /tmp/a litter", "write /src/d/a new"]).finish().0);
+    assert_eq!(fs::read_to_string(&file).unwrap(), "new");
+}
+
+#[test]
+fn a_folder_that_is_mounted_at_the_root_has_no_scratch_folder() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let (src, dir) = (cluster.path("src"), format!("--dir={}::/", cluster.path("src")));
+    cluster.write("src/.kilnignore", "tmp/\n");
+    let exec = |steps: &[&str]| {
+        let mut command = cluster.command(&["exec", &dir, "-o", &src, &TOOL]);
+        assert!(Running::start(command.args(steps)).finish().0);
+    };
+    exec(&["write /tmp/a brief", "rm /tmp/a"]);
+    assert!(!fs::exists(cluster.path("src/tmp")).unwrap());
+    for name in ["absent", "ignored"] {
+        exec(&["mkdir tmp", &format!("write tmp/{name} text")]);
+        assert!(fs::exists(cluster.path(&format!("src/tmp/{name}"))).unwrap(), "{name}");
+    }
+}

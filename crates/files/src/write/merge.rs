@@ -11,7 +11,7 @@ use std::{
     path::{Component, Path, PathBuf},
 };
 
-use kiln_command::LeftMode;
+use kiln_command::{LeftInScratch, LeftMode};
 use kiln_types::{Item, Object, ObjectKind};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, FileType, Timespec, Timestamps, UTIME_NOW, utimensat};
@@ -45,6 +45,8 @@ pub struct Effects {
     pub removed: Vec<PathBuf>,
     /// The permissions that it chose. `None` if it is a program that cannot choose any.
     pub modes: Option<HashMap<PathBuf, LeftMode>>,
+    /// What it left where no result keeps it.
+    pub in_scratch: LeftInScratch,
 }
 
 struct Merge<'a> {
@@ -64,6 +66,8 @@ struct Draft {
     /// The files that have the bytes that they were given with, with their executable bits then and now.
     unchanged: Vec<(PathBuf, [bool; 2])>,
     removed_folders: Vec<PathBuf>,
+    /// The files that the program saw under other paths.
+    seen_as: HashMap<PathBuf, PathBuf>,
 }
 
 impl LocalFiles {
@@ -84,6 +88,9 @@ impl LocalFiles {
         let download = Download::new(&self.store, &staging, originals.clone());
         download.noting(&noted).run(items, progress).await?;
         let draft = Merge::new(self, &originals, path).draft(effects, noted.into_inner()).await?;
+        if let Some(lost) = draft.first_lost(&effects.in_scratch) {
+            return Err(local_error(&path.join(lost), why_lost(&effects.in_scratch)));
+        }
         staging.target_lock = Some(Lock::take(&to_lock, path).await?);
         Ok(Staged { staging, plan: Box::new(move |site| draft.carry_out(site, &originals)) })
     }
@@ -136,7 +143,7 @@ impl<'a> Merge<'a> {
             let found = match &given {
                 Some(given) => Found::Shown(given.into()),
                 None if left == Content::Folder => Found::AnyFile,
-                None => self.unseen_at(&path).await?,
+                None => self.unseen_at(&path, &mut draft).await?,
             };
             if let Some(given) = given.as_ref().filter(|it| left == (*it).into())
                 && left != Content::Folder
@@ -201,13 +208,14 @@ impl<'a> Merge<'a> {
 
     /// What may be replaced at a path where the program was given nothing of the target's. It may have
     /// seen that file under another path.
-    async fn unseen_at(&self, path: &Path) -> Result<Found> {
+    async fn unseen_at(&self, path: &Path, draft: &mut Draft) -> Result<Found> {
         let real_path = self.real_path.join(path);
         for mount in &self.originals.mounts {
             if let Ok(rest) = real_path.strip_prefix(&self.real_mounts[&*mount.path])
                 && let Some(item @ (Item::File { .. } | Item::Symlink(_))) =
                     self.stored(mount, rest).await?
             {
+                draft.seen_as.insert(path.into(), mount.inside.join(rest));
                 return Ok(Found::Shown((&item).into()));
             }
         }
@@ -217,6 +225,19 @@ impl<'a> Merge<'a> {
 }
 
 impl Draft {
+    /// A file that is to go, although the program may have put it aside.
+    fn first_lost(&self, in_scratch: &LeftInScratch) -> Option<&PathBuf> {
+        let mut displaced = self.changes.iter().filter(|(_, change)| match &change.found {
+            Found::Shown(it @ (Content::File(_) | Content::Symlink(_))) => *it != change.left,
+            _ => false,
+        });
+        let is_lost = |(path, change): &(&PathBuf, &Change)| {
+            in_scratch
+                .may_hold(self.seen_as.get(*path).unwrap_or(path), change.left == Content::Nothing)
+        };
+        displaced.find(is_lost).map(|it| it.0)
+    }
+
     fn carry_out(mut self, site: &Site, originals: &Originals) -> io::Result<()> {
         let mut listings = Listings::default();
         for (path, change) in &mut self.changes {
@@ -305,6 +326,20 @@ impl Draft {
 
 fn removal(found: Found) -> Change {
     Change { found, left: Content::Nothing, staged: None, access: Access::Untouched }
+}
+
+fn why_lost(in_scratch: &LeftInScratch) -> &'static str {
+    match in_scratch {
+        LeftInScratch::Unknown => {
+            "the program removed this file, and its node is too old to say whether it put a copy in \
+             its /tmp, so nothing was written; upgrade the nodes, or choose another folder"
+        }
+        _ => {
+            "the program removed or replaced this file, and may have put the only copy in its /tmp or \
+             /dev/shm, which are not kept, so nothing was written; mount a folder there with --dir, \
+             or choose another folder"
+        }
+    }
 }
 
 fn hidden(path: &Path) -> io::Error {

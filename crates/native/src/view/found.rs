@@ -50,6 +50,8 @@ pub(super) struct Node {
     pub(super) listing: Option<Arc<[Listed]>>,
     /// This is known only of a file whose mount notes reads. No other view shares such a file.
     pub(super) was_read: Option<bool>,
+    /// Whether it is in a mount other than the image.
+    pub(super) is_mounted: bool,
 }
 
 pub(super) enum Body {
@@ -104,7 +106,7 @@ impl Node {
 
     fn new(attributes: Attributes, body: Body) -> Self {
         let (names, missing_names, listing, was_read) = Default::default();
-        Self { attributes, body, names, missing_names, listing, was_read }
+        Self { attributes, body, names, missing_names, listing, was_read, is_mounted: false }
     }
 }
 
@@ -184,6 +186,17 @@ impl Found {
         {
             self.keep_fragile(path.clone(), Fragile::Mapped(path));
         }
+    }
+
+    /// All that has been found, each after its folder's prefix and its name.
+    pub(super) fn entries(&self) -> impl Iterator<Item = (&str, &str, &Node)> {
+        let folders = self.nodes.iter().filter_map(|node| match &node.body {
+            Body::Folder(folder) => Some((&*folder.prefix, &node.names)),
+            _ => None,
+        });
+        folders.flat_map(move |(prefix, names)| {
+            names.iter().map(move |(name, &it)| (prefix, &**name, &self.nodes[it]))
+        })
     }
 
     /// The command's root folder.

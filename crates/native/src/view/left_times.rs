@@ -69,16 +69,13 @@ impl Found {
     /// derived times may be equal, so each is also there with its size.
     fn files_by_time(&self) -> HashMap<(i64, Option<u64>), (&str, &str)> {
         let mut files = HashMap::new();
-        for node in &self.nodes {
-            let Body::Folder(folder) = &node.body else { continue };
-            let children = node.names.iter().map(|(name, &it)| (name, &self.nodes[it]));
-            for (name, file) in children.filter(|it| matches!(it.1.body, Body::File(..))) {
-                let path = (&*folder.prefix, &**name);
-                for size_bytes in [Some(file.attributes.size_bytes), None] {
-                    let known =
-                        files.entry((file.attributes.time_ns as i64, size_bytes)).or_insert(path);
-                    *known = path.min(*known);
-                }
+        for (prefix, name, file) in self.entries().filter(|it| matches!(it.2.body, Body::File(..)))
+        {
+            let path = (prefix, name);
+            for size_bytes in [Some(file.attributes.size_bytes), None] {
+                let known =
+                    files.entry((file.attributes.time_ns as i64, size_bytes)).or_insert(path);
+                *known = path.min(*known);
             }
         }
         files

@@ -239,6 +239,7 @@ impl View {
             }
             _ => return self.miss(parent, name),
         };
+        node.is_mounted = terms.has_modes;
         self.date(&mut node, path, terms).await?;
         self.give_mode(&mut node, path, terms).await?;
         self.found()?.add(parent, name, node).map(Some)

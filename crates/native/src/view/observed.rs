@@ -54,6 +54,15 @@ impl Found {
         })
     }
 
+    /// The folder and name of each file and symlink outside the image that the command may have read.
+    pub(crate) fn possibly_read(&self) -> impl Iterator<Item = (&str, &str)> {
+        let entries = self.entries().filter(|(.., node)| {
+            let is_entry = matches!(node.body, Body::File(..) | Body::Symlink(_));
+            is_entry && node.is_mounted && node.was_read != Some(false)
+        });
+        entries.map(|(prefix, name, _)| (prefix, name))
+    }
+
     /// Whether the command found any file in the mounts whose reads are noted.
     pub(crate) fn may_have_seen_times(&self) -> bool {
         self.nodes.iter().any(|it| it.was_read.is_some())

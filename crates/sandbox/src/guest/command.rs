@@ -151,6 +151,7 @@ impl Guest {
             mounts: mounts.chain(table).collect(),
             times: times.map(ObjectId),
             observes: settings.observes,
+            keeps_tmp: settings.keeps_tmp,
             prints_to_log: false,
             ..self.task_setup()
         })
@@ -192,10 +193,12 @@ impl Guest {
             let report = format!("the program crashed: {message}\n{frames}");
             process.print_error(self, &report).await.map_err(unexpected)?;
         }
-        let removed = match Invocation::decode(&self.spec.args)?.settings.lists_removals {
-            true => process.store_removals(self).await.map_err(halt_to_error)?,
-            false => None,
-        };
+        let lists_removals = Invocation::decode(&self.spec.args)?.settings.lists_removals;
+        let (mut removed, mut scratch_sources) = (None, None);
+        if lists_removals {
+            removed = process.store_removals(self).await.map_err(halt_to_error)?;
+            scratch_sources = process.store_scratch_sources(self).await.map_err(halt_to_error)?;
+        }
         let made = process.finish(self).await.map_err(halt_to_error)?;
         let result = CommandResult {
             code,
@@ -209,6 +212,9 @@ impl Guest {
             modes: None,
             hard_links: None,
             stdin_offset: None,
+            has_empty_scratch: lists_removals && scratch_sources.is_none(),
+            scratch_sources: scratch_sources.map(|it| it.0),
+            fifo: None,
         };
         let (value, objects) = result.encode();
         Ok(wit::Sent { value, objects, tasks: Vec::new() })
@@ -217,7 +223,7 @@ impl Guest {
     /// A failed task has no result, so its output goes to its log, and to the end of `error`.
     async fn keeping_streams(&mut self, error: Error) -> Error {
         let process = self.wasi.process.take().filter(|_| !error.is::<kiln_types::Stopped>());
-        let Some(process) = process else { return error };
+        let Some(mut process) = process else { return error };
         let Ok([stdout, stderr]) = &process.stream_tails(self, KEPT_STREAM_BYTES).await else {
             return error;
         };

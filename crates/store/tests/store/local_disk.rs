@@ -324,7 +324,12 @@ async fn a_private_folder_that_was_moved_onto_a_public_one_stays_private() {
     let mounts = vec![Original { inside: "".into(), path: work.clone(), object }];
     let moves = [("public".into(), "private".into())].into();
     let originals = Originals { mounts, moves, ..Originals::default() };
-    let effects = kiln_files::Effects { files: tree, removed: Vec::new(), modes: None };
+    let effects = kiln_files::Effects {
+        files: tree,
+        removed: Vec::new(),
+        modes: None,
+        in_scratch: Default::default(),
+    };
     disk.files
         .stage_merge(&effects, &work, originals, |_| {})
         .await

@@ -19,12 +19,13 @@ impl FileSystem {
 
     /// Fills `buffer` unless the file ends first, and says how much was read.
     pub(crate) async fn read(
-        &self,
+        &mut self,
         host: &mut impl WasiHost,
         id: FsNodeId,
         offset: u64,
         buffer: &mut [u8],
     ) -> Result<usize> {
+        self.note_taken(id);
         let NodeData::File { content, .. } = &self[id].body else {
             return Err(Errno::Isdir.into());
         };

@@ -4,7 +4,7 @@
 use kiln_format::hard_links::TABLE;
 
 use super::{
-    FileSystem, FileType, FolderData, FsNodeId, NodeData, ROOT, ResolvedPath,
+    FileData, FileSystem, FileType, FolderData, FsNodeId, NodeData, ROOT, ResolvedPath,
     node::NameBinding,
     paths::{FinalSymlink, MAX_NAME_BYTES, PathBase, check_path},
 };
@@ -41,6 +41,7 @@ impl FileSystem {
             return Err(Errno::Perm.into());
         }
         let name = self.vacant(resolved, false)?;
+        self.note_taken(id);
         // All of its names are then output, or they could not come back as one file.
         self[id].is_written |= self[id].kind() == FileType::File;
         self.set_name(host, resolved.folder, name, NameBinding::Written(id))
@@ -121,6 +122,7 @@ impl FileSystem {
             Some(_) => {}
         }
         [id].into_iter().chain(to.node).try_for_each(|id| self.ensure_movable(id))?;
+        self.note_taken(id);
         self[id].is_written |= self[id].links > 1;
         if is_folder && self[id].origin.is_some() {
             let inode = self[id].inode;
@@ -272,11 +274,33 @@ impl FileSystem {
         Ok(found.is_some_and(|id| self[id].is_written || !self.has_no_tree(id)))
     }
 
-    /// Makes `/tmp`, whose contents are never output, unless a mount has put something there.
-    pub(crate) async fn make_scratch_folder(&mut self, host: &mut impl WasiHost) -> Result<()> {
+    /// Makes `/tmp`, unless a mount has put something there. Its contents are output only if it `is_kept`.
+    pub(crate) async fn make_scratch_folder(
+        &mut self,
+        host: &mut impl WasiHost,
+        is_kept: bool,
+    ) -> Result<()> {
         if self.child(host, ROOT, SCRATCH).await?.is_none() {
-            self.add(host, ROOT, SCRATCH, FolderData::empty().into(), NameBinding::Scratch)?;
+            let how = if is_kept { NameBinding::Mounted } else { NameBinding::Scratch };
+            self.add(host, ROOT, SCRATCH, FolderData::empty().into(), how)?;
         }
         Ok(())
+    }
+
+    /// Whether the scratch folder has more than empty files and folders that the guest has made.
+    pub(super) fn has_scratch_data(&self) -> bool {
+        let name = self.folder(ROOT).ok().and_then(|it| it.names.get(SCRATCH));
+        let Some(&NameBinding::Scratch(scratch)) = name else { return false };
+        let mut unvisited = vec![scratch];
+        while let Some(id) = unvisited.pop() {
+            match &self[id].body {
+                NodeData::Folder(folder) if folder.tree.is_none() => {
+                    unvisited.extend(folder.names.values().filter_map(|it| it.node()));
+                }
+                NodeData::File { content: FileData::Written(pages), .. } if pages.len() == 0 => {}
+                _ => return true,
+            }
+        }
+        false
     }
 }

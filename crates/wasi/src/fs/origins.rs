@@ -12,6 +12,8 @@ pub(super) struct Origin {
     /// None for an entry of the root.
     folder: Option<OriginId>,
     name: Box<str>,
+    /// Whether the guest has read, moved or linked what was there.
+    is_taken: bool,
 }
 
 impl FileSystem {
@@ -23,7 +25,11 @@ impl FileSystem {
         name: &str,
     ) -> Result<OriginId, Halt> {
         self.account.charge(host, (2 * size_of::<Origin>() + name.len()) as u64)?;
-        self.origins.push(Origin { folder: self[folder].origin, name: name.into() });
+        self.origins.push(Origin {
+            folder: self[folder].origin,
+            name: name.into(),
+            is_taken: false,
+        });
         Ok(OriginId(self.origins.len() as u32 - 1))
     }
 
@@ -46,8 +52,30 @@ impl FileSystem {
 
     /// The first path of each entry that the guest removed, replaced or moved, each ending with a NUL.
     pub(crate) fn removals(&mut self, host: &mut impl WasiHost) -> Result<Pages, Halt> {
+        let displaced = std::mem::take(&mut self.displaced);
+        self.list_of(host, displaced)
+    }
+
+    pub(super) fn note_taken(&mut self, id: FsNodeId) {
+        if let Some(origin) = self[id].origin {
+            self.origins[origin.0 as usize].is_taken = true;
+        }
+    }
+
+    /// If the guest has left data in its scratch folder: the first path of each entry that it read,
+    /// moved or linked, each ending with a NUL.
+    pub(crate) fn scratch_sources(
+        &mut self,
+        host: &mut impl WasiHost,
+    ) -> Result<Option<Pages>, Halt> {
+        let taken = self.origins.iter().zip(0..).filter(|it| it.0.is_taken);
+        let taken = taken.map(|it| OriginId(it.1)).collect();
+        self.has_scratch_data().then(|| self.list_of(host, taken)).transpose()
+    }
+
+    fn list_of(&mut self, host: &mut impl WasiHost, origins: Vec<OriginId>) -> Result<Pages, Halt> {
         let mut list = Pages::default();
-        for origin in std::mem::take(&mut self.displaced) {
+        for origin in origins {
             if let Some(path) = self.path_of(Some(origin), None) {
                 self.account.charge(host, path.len() as u64 + 1)?;
                 list.write(list.len(), (path + "\0").as_bytes());

@@ -277,7 +277,7 @@ impl Process {
 
     /// The last `len_bytes` of standard output and of standard error, for a command that has failed.
     pub async fn stream_tails(
-        &self,
+        &mut self,
         host: &mut impl WasiHost,
         len_bytes: usize,
     ) -> Result<[Vec<u8>; 2]> {

@@ -47,6 +47,8 @@ pub struct ProcessSetup {
     pub times: Option<ObjectId>,
     /// Whether to give [`ProcessOutput::observed`].
     pub observes: bool,
+    /// Whether what it leaves in `/tmp` is output.
+    pub keeps_tmp: bool,
 }
 
 /// What a process reads from descriptor 0.
@@ -106,6 +108,7 @@ impl Process {
             has_real_clocks,
             times,
             observes,
+            keeps_tmp,
         } = setup;
         let mut fs = FileSystem::new(Times::new(times, has_real_clocks));
         let input = DescriptorKind::Input { is_withheld: matches!(stdin, Stdin::Withheld) };
@@ -137,6 +140,7 @@ impl Process {
             process.open(host, Descriptor::new(node, target)).map_err(halt("open", "a stream"))?;
         }
         process.preopen(host, mounts).await?;
+        process.fs.make_scratch_folder(host, keeps_tmp).await.map_err(halt("make", "/tmp"))?;
         if observes {
             process.fs.begin_observing();
         }
@@ -181,7 +185,7 @@ impl Process {
                 DescriptorKind::Folder { preopened_as: Some(path.clone()), listing: Vec::new() };
             self.open(host, Descriptor::new(node, target)).map_err(halt("open", &path))?;
         }
-        self.fs.make_scratch_folder(host).await.map_err(halt("make", "/tmp"))
+        Ok(())
     }
 
     /// Puts a stored file or tree at an unused `path`, for a guest that is already running.
@@ -213,6 +217,16 @@ impl Process {
     ) -> Result<Option<ObjectId>, Halt> {
         let list = self.fs.removals(host)?;
         blob_unless_empty(host, &list).await
+    }
+
+    /// If the process has left data in its scratch folder, stores the paths of the mounts that it read or
+    /// moved, each followed by a NUL.
+    pub async fn store_scratch_sources(
+        &mut self,
+        host: &mut impl WasiHost,
+    ) -> Result<Option<ObjectId>, Halt> {
+        let Some(list) = self.fs.scratch_sources(host)? else { return Ok(None) };
+        host.make_blob(list.pieces()).await.map(Some)
     }
 
     async fn find(&mut self, host: &mut impl WasiHost, path: &str) -> Result<FsNodeId> {

@@ -7,6 +7,7 @@ mod overlaps;
 mod promises;
 mod reuse;
 mod running;
+mod scratch;
 mod times;
 
 use std::{fs, os::unix::fs::symlink, path::Path, process::Command};
@@ -16,9 +17,9 @@ use crate::{
     trace::traced,
 };
 
-const PROGRAMS: [&str; 14] = [
-    "sh", "cat", "chmod", "cp", "env", "head", "ln", "ls", "mkdir", "mv", "nproc", "rm", "sleep",
-    "truncate",
+const PROGRAMS: [&str; 15] = [
+    "sh", "cat", "chmod", "cp", "env", "head", "ln", "ls", "mkdir", "mkfifo", "mv", "nproc", "rm",
+    "sleep", "truncate",
 ];
 
 /// A cluster that runs native commands, and an image of a few of this machine's programs.

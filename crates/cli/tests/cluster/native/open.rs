@@ -25,13 +25,3 @@ async fn what_an_earlier_release_stored_under_the_name_of_the_table_can_be_remov
     let tree = farm.cluster.client().await.store().put_tree(vec![entry]).await.unwrap().object;
     farm.printed(&[&format!("--dir={}::/in", tree.handle)], "rm /in/.kiln-hard-links");
 }
-
-#[test]
-#[should_panic = "the file is nowhere"]
-fn a_file_that_is_moved_to_the_scratch_folder_is_kept() {
-    let farm = Farm::start("--nodes 1");
-    let file = farm.cluster.write("src/art", "the only copy");
-    farm.printed(&["-o", &farm.cluster.path("")], "cat art >/tmp/art && rm art");
-    let is_kept = [file, farm.cluster.path("tmp/art")].map(|it| std::fs::exists(it).unwrap());
-    assert!(is_kept.contains(&true), "the file is nowhere");
-}

@@ -13,6 +13,7 @@ mod order;
 mod rechecks;
 mod repeats;
 mod replacing;
+mod scratch;
 mod shown;
 mod times;
 mod turns;

@@ -43,6 +43,9 @@ pub(super) async fn store(
         hard_links: None,
         stdin_offset: output.stdin_offset,
         modes: None,
+        has_empty_scratch: output.changes.scratch_sources().is_none(),
+        scratch_sources: None,
+        fifo: output.changes.fifo().map(String::from),
     };
     if !removed.is_empty() {
         result.removed = Some(store_bytes(host, removed.into()).await?);
@@ -54,6 +57,9 @@ pub(super) async fn store(
     let modes = String::from_iter(output.changes.modes().map(|(path, mode)| mode.row(path)));
     if !modes.is_empty() {
         result.modes = Some(store_bytes(host, modes.into()).await?);
+    }
+    if let Some(paths) = output.changes.scratch_sources() {
+        result.scratch_sources = Some(store_bytes(host, paths.to_owned().into()).await?);
     }
     if let Some(observed) = output.observed {
         result.observed = Some(store_bytes(host, observed).await?);

@@ -1,0 +1,60 @@
+//! Programs that leave something which no result keeps.
+
+use std::fs;
+
+use super::Farm;
+
+#[test]
+fn a_file_that_a_program_puts_in_a_scratch_folder_is_kept_and_named() {
+    let farm = Farm::start("--nodes 1");
+    let file = farm.cluster.write("src/takes/art", "the only copy");
+    for script in [
+        "cat takes/art >/tmp/art && rm takes/art",
+        "mv takes /dev/shm",
+        "mv takes/art /tmp; echo new >takes/art",
+        "mkdir -p /tmp/a/b; cat takes/art takes/art >/tmp/a/b/packed; echo new >takes/art",
+    ] {
+        let mut running = farm.sh(&["-o", &farm.cluster.path("")], script);
+        let (succeeded, said) = (running.finish().0, running.stderr());
+        assert!(!succeeded && said.contains("src/takes/art: the program"), "{script}: {said}");
+        assert_eq!(fs::read_to_string(&file).unwrap(), "the only copy");
+    }
+}
+
+#[test]
+fn litter_that_cannot_be_a_copy_of_a_file_does_not_keep_it_from_being_replaced() {
+    let farm = Farm::start("--nodes 1");
+    farm.cluster.write("src/in", "new");
+    for script in [
+        "cp in /tmp; cat in >out",
+        "cp in /dev/shm; for it in out; do rm $it; cp in $it; done",
+        "mkdir /tmp/a; : >/tmp/a/lock; cp out /tmp; rm /tmp/out; cp in out",
+    ] {
+        let file = farm.cluster.write("src/out", "old");
+        farm.printed(&["-o", &farm.cluster.path("")], script);
+        assert_eq!(fs::read_to_string(&file).unwrap(), "new");
+    }
+}
+
+#[test]
+fn a_folder_that_is_mounted_over_a_scratch_folder_keeps_what_is_moved_there() {
+    let farm = Farm::start("--nodes 1");
+    fs::create_dir(farm.cluster.path("empty")).unwrap();
+    for scratch in ["tmp", "dev/shm"] {
+        let file = farm.cluster.write("src/art", "the only copy");
+        let dir = format!("--dir={}::/{scratch}", farm.cluster.path("empty"));
+        farm.printed(&[&dir, "-o", &farm.cluster.path("")], &format!("mv art /{scratch}"));
+        let moved = fs::read_to_string(farm.cluster.path(&format!("{scratch}/art"))).unwrap();
+        assert_eq!((&*moved, fs::exists(file).unwrap()), ("the only copy", false));
+    }
+}
+
+#[test]
+fn a_fifo_that_cannot_be_fetched_is_named() {
+    let farm = Farm::start("--nodes 1");
+    let flags = ["-o", &farm.cluster.path("out")];
+    farm.printed(&flags, "mkfifo /tmp/pipe");
+    let mut running = farm.sh(&flags, "mkfifo pipe; echo >file");
+    assert!(!running.finish().0 && running.stderr().contains("/src/pipe"));
+    assert!(fs::exists(farm.cluster.path("out/src/file")).unwrap());
+}

@@ -1,0 +1,22 @@
+# Files that a command leaves in its scratch folders
+
+**The problem.** A result has a command's removals, and not what it left in `/tmp` or `/dev/shm`. So `mv art $TMPDIR` deleted the user's file. Two expected-failure tests showed it, for `kiln ninja` and for `kiln exec -o`.
+
+| Design | What became of it |
+|---|---|
+| Search the command and its scripts for `TMPDIR` and `mktemp` | This was `may_have_parked`. It missed computed paths, and `exec` had nothing like it. Deleted. |
+| Compare the scratch files' hashes with those of the displaced files | Not built. A packed or compressed copy has another hash. |
+| Return the scratch folders in the result | Not built. It stores all litter, puts random names in results, and ends a promise. |
+| Report one bit, that data was left, and then let no file of the user's be displaced | Not built. A tool that leaves a log in `/tmp` could never overwrite its own old output under `exec -o .`. |
+| Report that data was left, and which inputs were read | Chosen. |
+
+A file that was overwritten unread cannot have been copied by the command. A removed file always counts, since its bytes may have come on standard input.
+
+The native sandbox notes reads only when it is asked to, since such files' pages are not shared. `kiln ninja` asks for every step that gets real times. `exec` runs a known program once more with that setting, and only if it
+left data and writes in place. Asking always would have given `-o .` another key than `-o out`. Without the setting, every file that was found counts as read.
+
+The result says that the scratch folders were empty, and not that they were used. So the silence of a node of format 10 is not taken for a clean result: its removals are refused, and its replacements are made, as under that release.
+
+**Costs.** A program that edits a file in place and also leaves data in `/tmp` fails under `exec -o .` until a folder is mounted there, and such a step runs on the client. `SANDBOX_VERSION` was raised.
+
+**Not covered.** A program that is given a file on standard input, puts that in `/tmp`, and overwrites the same file without reading it.
