@@ -541,6 +541,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [panic-in-debug-information-refuses-a-module](bugs/panic-in-debug-information-refuses-a-module.md) | A panic while reading debug information would have refused a sound module |
 | [parents-turns-evict-a-child-for-ever](bugs/parents-turns-evict-a-child-for-ever.md) | A parent's turns at memory evicted its child for ever (*partly*) |
 | [parked-parent-that-cancels-blamed](bugs/parked-parent-that-cancels-blamed.md) | A parent that cancelled one child in each attempt failed after ten parkings, although its other children were ending |
+| [password-copied-from-env-is-uploaded](bugs/password-copied-from-env-is-uploaded.md) | A password that the generator copied from `.env` was uploaded (*partly*) |
 | [pin-counts-a-wiped-holder](bugs/pin-counts-a-wiped-holder.md) | A pin is confirmed with one copy, if the other holder has just been wiped |
 | [pin-of-an-object-without-a-name](bugs/pin-of-an-object-without-a-name.md) | A pin was confirmed on an object that could not be fetched |
 | [plain-struct-arrives-changed](bugs/plain-struct-arrives-changed.md) | A plain struct arrived changed |

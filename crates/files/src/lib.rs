@@ -24,7 +24,8 @@ pub use folder::Folder;
 use kiln_objects::{StoreClient, StoreError};
 pub use linux::boot_id;
 pub use local::{
-    Filter, IGNORE_FILE, LinkedName, LocalPath, Mount, Stamp, Verdict, handle_of, is_ignored,
+    Filter, GitIgnores, IGNORE_FILE, LinkedName, LocalPath, Mount, Stamp, Verdict, handle_of,
+    is_ignored,
 };
 pub use modes::ModeTable;
 pub use put_image::ImageAdditions;

@@ -185,10 +185,14 @@ pub fn is_named_like_a_secret(name: &str, is_folder: bool) -> bool {
 
 /// Whether a file has a private key in one of the usual forms of text, given what `stat` says of it.
 pub fn holds_private_key(path: &Path, mode: u32, len_bytes: u64) -> bool {
-    let is_code = path.extension().is_some_and(|it| CODE_ENDINGS.iter().any(|code| it == *code));
     let may_be_key =
-        FileType::from_raw_mode(mode).is_file() && KEY_BYTES.contains(&len_bytes) && !is_code;
+        FileType::from_raw_mode(mode).is_file() && KEY_BYTES.contains(&len_bytes) && !is_code(path);
     may_be_key && fs::read(path).is_ok_and(|it| has_private_key(&String::from_utf8_lossy(&it)))
+}
+
+/// Whether a file is named as sources, and what is built from them, are.
+pub fn is_code(path: &Path) -> bool {
+    path.extension().is_some_and(|it| CODE_ENDINGS.iter().any(|code| it == *code))
 }
 
 fn has_private_key(text: &str) -> bool {

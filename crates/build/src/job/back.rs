@@ -9,11 +9,13 @@ use kiln_ninja::EdgeId;
 use super::{Job, observed::Seen};
 use crate::{
     Event,
+    build::Build,
     disk::{State, modified_ns},
     fetch::{Change, Fetched},
     here::Returned,
     paths::{self, Resolver},
-    shown::{Miss, Withheld, named_files, paths_in_script, script_ending},
+    shown::{Miss, Shown, Withheld, named_files, paths_in_script, script_ending},
+    stale::Survey,
 };
 
 /// Every build checks what a step missed, so a step that missed a larger folder runs every time instead.
@@ -23,6 +25,29 @@ const MAX_FOLLOWED_BYTES: u64 = 1 << 30;
 const CROSSED_MOUNTS: &str = "cross-device link";
 /// A listing can lack thousands of names.
 const MAX_WARNINGS: usize = 5;
+
+impl Build<'_> {
+    /// Notes the steps whose commands have a secret in them, since a job's commands are sent too.
+    pub(super) fn keeps_secret_commands_here(
+        &mut self,
+        survey: &Survey,
+        edges: &[EdgeId],
+        shown: &Shown,
+    ) -> bool {
+        let staying = self.stale_steps(survey, edges).filter(|it| shown.traces.are_in_command(*it));
+        let staying = Vec::from_iter(staying.map(|it| it.id));
+        let Some(first) = staying.first().and_then(|&it| self.project.step(it)) else {
+            return false;
+        };
+        let why = "because its command has a value from a private file; if that is no secret, add the file with `--dir`";
+        if self.warned.insert(why.into()) {
+            (self.tell)(Event::Warning(format!("{} runs on this machine, {why}", first.name)));
+        }
+        let returned = || Returned { reads_secrets: true, ..Returned::default() };
+        self.returned.extend(staying.into_iter().map(|it| (it, returned())));
+        true
+    }
+}
 
 impl Job<'_, '_> {
     /// Whether a step listed a folder that the next job will show more of.
@@ -107,6 +132,10 @@ impl Job<'_, '_> {
         if !is_unfit && seen.misses.is_empty() && fetched.elsewhere.is_none() && !uses_scratch() {
             return false;
         }
+        if self.build.memory.habits.grants(id, &seen.misses) {
+            self.build.doubts_failures |= has_failed;
+            return true;
+        }
         let (repositories, unsent): (Vec<_>, Vec<_>) =
             seen.misses.iter().partition(|it| it.why == Some(Withheld::Repository));
         let named = named_files(words(), &shown.build_folder);
@@ -162,7 +191,9 @@ impl Job<'_, '_> {
     fn tell_of_misses(&mut self, id: EdgeId, misses: &[&Miss]) {
         let build = &mut *self.build;
         let Some(step) = build.project.step(id) else { return };
-        for miss in misses.iter().take(MAX_WARNINGS) {
+        let (unasked, others): (Vec<&Miss>, Vec<_>) =
+            misses.iter().partition(|it| it.why == Some(Withheld::Unasked));
+        for miss in if others.is_empty() { unasked } else { others }.iter().take(MAX_WARNINGS) {
             // Thousands of files can derive from one secret, so they share a warning.
             let is_derived = matches!(miss.why, Some(Withheld::Derived | Withheld::Unwatched));
             let subject = if is_derived { "" } else { &miss.place };

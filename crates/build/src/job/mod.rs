@@ -117,6 +117,9 @@ impl Build<'_> {
             (self.image, self.old_capture) = capture::recall(client).await.unzip();
         }
         let shown = Arc::new(self.show(choice, survey, &edges, logs));
+        if self.keeps_secret_commands_here(survey, &edges, &shown) {
+            return Ok(());
+        }
         let plan = self.plan(survey, &edges, &shown, logs);
         let sent_ns = next_tick_ns().await;
         (self.tell)(Event::Sending { read_bytes: 0 });

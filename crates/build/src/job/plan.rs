@@ -53,6 +53,7 @@ impl Build<'_> {
             hidden: self.outputs_to_hide(survey, edges),
             unwatched: self.unwatched_outputs(survey, logs),
             expected,
+            needs: Some(self.needs(self.stale_steps(survey, edges))),
             timed: timed.map(|it| it.id).collect(),
             ..shown
         }

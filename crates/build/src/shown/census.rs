@@ -11,7 +11,12 @@ use super::{
     choose::{HOME, is_broad},
     private,
 };
-use crate::{build::Build, disk::nanoseconds, paths};
+use crate::{
+    build::Build,
+    disk::{modified_ns, nanoseconds},
+    paths,
+    project::Step,
+};
 
 /// The inode, length and time of each file that would be sent.
 type Files = AHashMap<String, (u64, i64, i64)>;
@@ -25,19 +30,22 @@ impl Build<'_> {
     /// Also remembers the secrets that it finds.
     pub(super) fn take_census(&mut self, choice: Choice) -> Census {
         let shown = Arc::new(self.shown(choice));
-        let census = Census { files: shown.files(), shown };
+        let mut census = Census { files: shown.files(), shown };
         let mut secrets = census.withheld_secrets();
         secrets.retain(|_, why| *why != Withheld::Derived);
         let habits = &mut self.memory.habits;
         (habits.census_ns, habits.has_new_census) =
             (self.project.modified_ns(&self.options.file), true);
-        if habits.secrets == secrets {
-            return census;
+        if habits.secrets != secrets {
+            // Only now can copies of the new ones be told.
+            habits.secrets = secrets;
+            let shown = Arc::new(self.shown(census.shown.choice.clone()));
+            census = Census { files: shown.files(), shown };
         }
-        // Only now can copies of the new ones be told.
-        habits.secrets = secrets;
-        let shown = Arc::new(self.shown(census.shown.choice.clone()));
-        Census { files: shown.files(), shown }
+        let mut copies = census.shown.copies.read().clone();
+        copies.retain(|place, time_ns| modified_ns(place) == Some(*time_ns));
+        self.memory.habits.copies = copies;
+        census
     }
 
     /// Sees to it that the secrets are known before anything is sent. A job that sends only what its
@@ -56,6 +64,10 @@ impl Census {
     pub fn secrets(&self) -> Vec<PathBuf> {
         let at_home = HOME.iter().flat_map(|it| self.private_in(it));
         self.withheld_secrets().into_keys().chain(at_home).map(PathBuf::from).collect()
+    }
+
+    pub fn has_secret_in_command(&self, step: Step) -> bool {
+        self.shown.traces.are_in_command(step)
     }
 
     pub fn written_since(self) -> impl Iterator<Item = String> {

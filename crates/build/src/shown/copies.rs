@@ -1,71 +1,58 @@
 //! Keeps on this machine what Ninja or a generator may have made from something private.
 //!
 //! Nothing watched them. So the outputs that Ninja left are withheld until Kiln has made them
-//! again, and the other files of the build folder are searched for parts of the secrets.
-
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fs,
-};
+//! again, and other files and the steps' commands are searched for [`Traces`] of the secrets.
 
 use ahash::AHashSet;
+use rustix::fs::{FileType, Stat};
 
-use super::Withheld;
-use crate::{build::Build, logs::Logs, paths::Resolver, project::Step, stale::Survey};
+use super::{Shown, asked::is_included, traces::Traces};
+use crate::{
+    build::Build,
+    disk::nanoseconds,
+    logs::Logs,
+    paths::{self, Resolver},
+    project::Step,
+    stale::Survey,
+};
 
-const MAX_SECRET_BYTES: u64 = 64 << 10;
-/// Most larger files are ignored for their bulk.
-const MAX_IGNORED_BYTES: u64 = 4 << 10;
-const MAX_SEARCHED_BYTES: u64 = 1 << 20;
-/// Shorter texts turn up by chance.
-const MIN_TRACE_BYTES: usize = 16;
+/// What a generator writes among the sources is small.
+const MAX_SOURCE_BYTES: i64 = 64 << 10;
+/// Most larger files of a build folder are programs and archives.
+const MAX_DATA_BYTES: i64 = 16 << 20;
+const MAX_OUTPUT_BYTES: i64 = 1 << 20;
 
-/// What gives away a copy of a secret.
-#[derive(Default)]
-pub struct Traces {
-    tokens: AHashSet<Vec<u8>>,
-    /// The texts of the secrets that have no token.
-    texts: BTreeSet<Vec<u8>>,
+impl Shown {
+    /// Whether a file has a secret, or had one that has been changed since.
+    pub(super) fn is_copy(&self, place: &str, stat: &Stat) -> bool {
+        let time_ns = nanoseconds(stat.st_mtime, stat.st_mtime_nsec as i64);
+        let is_known = self.copies.read().get(place) == Some(&time_ns);
+        let is_copy = is_known || self.has_traces(place, stat);
+        if is_copy {
+            self.copies.write().insert(place.into(), time_ns);
+        }
+        is_copy
+    }
+
+    fn has_traces(&self, place: &str, stat: &Stat) -> bool {
+        if self.traces.is_empty() || !FileType::from_raw_mode(stat.st_mode).is_file() {
+            false
+        } else if self.made.contains(place) {
+            let is_small = stat.st_size <= MAX_OUTPUT_BYTES && !place.ends_with(".o");
+            is_small && self.traces.are_in_output(place)
+        } else if paths::is_within(place, &self.build_folder) {
+            (stat.st_size <= MAX_DATA_BYTES || is_included(place))
+                && self.traces.are_in_made_file(place)
+        } else {
+            stat.st_size <= MAX_SOURCE_BYTES && self.traces.are_in_source(place)
+        }
+    }
 }
 
 impl Traces {
-    pub fn of(secrets: &BTreeMap<String, Withheld>) -> Self {
-        let mut traces = Self::default();
-        for (place, &why) in secrets {
-            let is_private = why == Withheld::Private;
-            let max_bytes = if is_private { MAX_SECRET_BYTES } else { MAX_IGNORED_BYTES };
-            let text = read_if_small(place, max_bytes);
-            traces.tokens.extend(tokens(&text).map(Vec::from));
-            let text = text.trim_ascii();
-            if is_private && text.len() >= MIN_TRACE_BYTES && tokens(text).next().is_none() {
-                traces.texts.insert(text.into());
-            }
-        }
-        traces
+    pub fn are_in_command(&self, step: Step) -> bool {
+        [&*step.command.line, step.response()].iter().any(|it| self.are_in(it.as_bytes()))
     }
-
-    pub fn are_in(&self, place: &str) -> bool {
-        if self.tokens.is_empty() && self.texts.is_empty() || place.ends_with(".o") {
-            return false;
-        }
-        let text = read_if_small(place, MAX_SEARCHED_BYTES);
-        tokens(&text).any(|it| self.tokens.contains(it))
-            || self.texts.iter().any(|it| memchr::memmem::find(&text, it).is_some())
-    }
-}
-
-/// The long words that look random, as a key's or a token's do.
-fn tokens(text: &[u8]) -> impl Iterator<Item = &[u8]> {
-    text.split(|it| it.is_ascii() && !it.is_ascii_alphanumeric()).filter(|word| {
-        word.len() >= MIN_TRACE_BYTES
-            && word.iter().any(u8::is_ascii_digit)
-            && word.iter().any(u8::is_ascii_alphabetic)
-    })
-}
-
-fn read_if_small(place: &str, max_bytes: u64) -> Vec<u8> {
-    let is_small = fs::metadata(place).is_ok_and(|it| it.is_file() && it.len() <= max_bytes);
-    is_small.then(|| fs::read(place).ok()).flatten().unwrap_or_default()
 }
 
 impl Build<'_> {

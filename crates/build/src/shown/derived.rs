@@ -44,12 +44,16 @@ impl Build<'_> {
     /// Chooses which of these steps run now. Those that are known to read secrets run apart from the
     /// others, so that all which changes meanwhile is theirs.
     pub(crate) fn watch_secrets(&mut self, ids: &[EdgeId]) -> Watch {
-        let (secretive, others): (Vec<_>, _) = ids.iter().partition(|&&it| self.reads_secrets(it));
+        let (secretive, others): (Vec<_>, Vec<_>) =
+            ids.iter().partition(|&&it| self.reads_secrets(it));
         // A generator's files have been sent since its first run, which was not Kiln's.
         let choice = (!self.is_all_here || !secretive.is_empty())
             .then(|| Choice::make(&self.project, &self.options.dirs).ok());
         let before = choice.flatten().map(|it| self.take_census(it));
-        let watched = before.as_ref().filter(|_| secretive.is_empty());
+        let mut steps = others.iter().filter_map(|&it| self.project.step(it));
+        let watched = before.as_ref().filter(|census| {
+            secretive.is_empty() && !steps.any(|it| census.has_secret_in_command(it))
+        });
         let reads = watched.and_then(|it| watch_reads(it.secrets()).ok());
         Watch { steps: if secretive.is_empty() { others } else { secretive }, before, reads }
     }

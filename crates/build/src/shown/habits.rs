@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ahash::AHashMap;
+use kiln_ninja::EdgeId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,13 @@ pub struct Habits {
     dirs: Vec<String>,
     /// What the last census found to be private or ignored, in the project or beside it.
     pub(super) secrets: BTreeMap<String, Withheld>,
+    /// The time of each file in which that census found a secret.
+    pub(super) copies: BTreeMap<String, i64>,
+    /// What was [`Withheld::Unasked`] until a step looked for it.
+    pub(super) asked: BTreeSet<String>,
+    /// How often each step has asked in this build.
+    #[serde(skip)]
+    pub(super) ask_counts: AHashMap<EdgeId, u32>,
     /// The build file's time at that census.
     pub(super) census_ns: Option<i64>,
     /// Whether that census was taken in this build.
@@ -47,6 +55,7 @@ impl Build<'_> {
         if habits.dirs != self.options.dirs {
             habits.dirs.clone_from(&self.options.dirs);
             habits.census_ns = None;
+            habits.copies.clear();
             self.memory.steps.retain(|name, _| !habits.saw_less.remove(name));
         }
     }

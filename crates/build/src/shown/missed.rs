@@ -308,7 +308,7 @@ impl fmt::Display for Miss {
             return write!(f, "something in {place}, which was not sent; add that with `--dir`");
         }
         let why = match self.why {
-            None | Some(Withheld::Unexpected) => "",
+            None | Some(Withheld::Unexpected | Withheld::Unasked) => "",
             Some(Withheld::Ignored) => ", because a .kilnignore names it",
             Some(Withheld::Private | Withheld::Repository) => ", because it may be private",
             Some(Withheld::Derived) => ", because it was made from what may be private",

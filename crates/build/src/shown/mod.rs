@@ -1,5 +1,6 @@
 //! What steps are shown of this machine, and what is kept from them.
 
+mod asked;
 mod blanks;
 pub mod capture;
 mod census;
@@ -14,6 +15,8 @@ mod private;
 mod scanned;
 mod send;
 mod times;
+mod traces;
+mod values;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -54,6 +57,8 @@ pub enum Withheld {
     Unreadable,
     /// No step was expected to look at it.
     Unexpected,
+    /// It could be a secret, and no step is known to need it.
+    Unasked,
 }
 
 impl Withheld {
@@ -72,8 +77,12 @@ pub struct Shown {
     pub made: BTreeSet<String>,
     /// The files that are [`Withheld::Derived`].
     pub derived: BTreeSet<String>,
-    /// So is a file of the build folder that has one of these.
-    pub traces: copies::Traces,
+    /// So is a file that has one of these.
+    pub traces: traces::Traces,
+    /// The time of each file that has been found to.
+    pub copies: RwLock<BTreeMap<String, i64>>,
+    /// Without these, nothing is [`Withheld::Unasked`].
+    pub needs: Option<asked::Needs>,
     /// The files that are [`Withheld::Unwatched`].
     pub unwatched: AHashSet<String>,
     pub modes: private::Modes,
@@ -113,18 +122,30 @@ impl Build<'_> {
         let made =
             left.map(|it| memory.fact(it).0).chain(choice.outputs.iter().map(String::as_str));
         let own = self.options.private.iter().cloned().chain(kiln_client::cache_dir());
-        Shown {
+        let is_public = |word: &str| {
+            let mut places = choice.named.iter().chain(&choice.outputs);
+            places.any(|it| it.split(['/', '.']).any(|name| name == word))
+        };
+        let mut shown = Shown {
             build_folder: self.project.folder.clone(),
             made: BTreeSet::from_iter(made.map(String::from)),
             own: own.filter_map(|it| Some(it.canonicalize().ok()?.to_str()?.into())).collect(),
             has_own_image: self.options.image.is_none(),
             old_capture: self.old_capture,
             derived: memory.habits.derived.clone(),
-            traces: copies::Traces::of(&memory.habits.secrets),
+            traces: traces::Traces::of(&memory.habits.secrets, is_public),
+            copies: memory.habits.copies.clone().into(),
             listed: memory.habits.listed.clone(),
             choice,
             ..Shown::default()
+        };
+        for place in &shown.choice.loose - &shown.choice.requested {
+            if rustix::fs::lstat(&place).is_ok_and(|it| shown.is_copy(&place, &it)) {
+                shown.choice.loose.remove(&place);
+                shown.withheld.get_mut().insert(place, Withheld::Derived);
+            }
         }
+        shown
     }
 }
 
@@ -156,9 +177,11 @@ impl Shown {
         let is_wanted =
             || has_any_within(&self.choice.requested, place) || has_any_within(&self.made, place);
         let is_requested = self.choice.requested.contains(place);
-        let by_origin = || (!is_folder && !is_requested).then(|| self.why_tainted(place)).flatten();
+        let by_origin =
+            || (!is_folder && !is_requested).then(|| self.why_tainted(place, stat)).flatten();
         let withheld = why.filter(|&it| it == Withheld::Unreadable || !is_wanted());
-        if let Some(why) = withheld.or_else(by_origin) {
+        let by_need = || self.is_unasked(place, stat).then_some(Withheld::Unasked);
+        if let Some(why) = withheld.or_else(by_origin).or_else(by_need) {
             self.withheld.write().insert(place.into(), why);
             return false;
         }
@@ -173,9 +196,8 @@ impl Shown {
     }
 
     /// Why a file may hold a secret, although it is none itself.
-    fn why_tainted(&self, place: &str) -> Option<Withheld> {
-        let is_made = || paths::is_within(place, &self.build_folder) || self.made.contains(place);
-        if self.derived.contains(place) || is_made() && self.traces.are_in(place) {
+    fn why_tainted(&self, place: &str, stat: &Stat) -> Option<Withheld> {
+        if self.derived.contains(place) || self.is_copy(place, stat) {
             return Some(Withheld::Derived);
         }
         self.unwatched.contains(place).then_some(Withheld::Unwatched)
@@ -217,14 +239,18 @@ impl Shown {
         has_any_within(&self.choice.folders, place) || has_any_within(&self.choice.loose, place)
     }
 
-    /// Whether something of this name is beside what was sent.
+    /// Whether something of this name, or that may fit this pattern, is beside what was sent.
     pub fn leaves_out_any(&self, name: &str) -> bool {
         let (blanks, tops) =
             (self.blanks.read(), self.choice.folders.iter().chain(&self.choice.loose));
         let above = tops.flat_map(|it| paths::ancestors(it)).filter(|it| !self.choice.has(it));
         let mut unsent = above.chain(blanks.iter().map(String::as_str));
         unsent.any(|it| Path::new(it).join(name).exists())
-            || self.withheld.read().keys().any(|it| paths::split(it).1 == name)
+            || self
+                .withheld
+                .read()
+                .keys()
+                .any(|it| paths::split(it).1 == name || name.contains('*'))
     }
 
     /// Whether less, or something older, may have been sent than a step should see.

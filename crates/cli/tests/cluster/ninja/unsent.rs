@@ -24,7 +24,11 @@ impl Site {
     }
 
     fn has_sent_secret(&self) -> bool {
-        let pattern = self.cluster.write("pattern", &secret()[100..132]);
+        self.has_sent(&secret()[100..132])
+    }
+
+    fn has_sent(&self, bytes: &[u8]) -> bool {
+        let pattern = self.cluster.write("pattern", bytes);
         let mut grep = Command::new("grep");
         grep.env("LC_ALL", "C").args(["-rqsFf", &pattern]).arg(&self.cluster.dir);
         grep.status().unwrap().success()
@@ -164,9 +168,7 @@ fn what_is_made_from_a_secret_is_not_sent_after_ninja_or_the_loss_of_the_cache()
     assert!(!site.has_sent_secret());
 }
 
-/// This is an open bug: see journal/ninja-secrets.md.
 #[test]
-#[should_panic = "it was sent"]
 fn a_secret_that_ninja_encoded_into_an_undeclared_file_is_not_sent() {
     let site = Site::start();
     site.cluster.write(&site.path("build/a.key"), swapped_secret());
@@ -176,6 +178,72 @@ fn a_secret_that_ninja_encoded_into_an_undeclared_file_is_not_sent() {
     assert!(site.ninja(&["a"]).0);
     site.kiln(&["b"]);
     assert!(!site.has_sent_secret(), "it was sent");
+}
+
+/// This is an open bug: see journal/ninja-secrets.md.
+#[test]
+#[should_panic = "it was sent"]
+fn a_secret_that_the_generator_scrambled_into_a_steps_input_is_not_sent() {
+    let site = Site::start();
+    site.cluster.write(&site.path("build/a.key"), swapped_secret());
+    site.write_secret("build/table");
+    site.describe("build out: do table\n  line = cp table out");
+    site.kiln(&[]);
+    assert!(!site.has_sent_secret(), "it was sent");
+}
+
+#[test]
+fn a_password_that_the_generator_copied_stays_here_and_a_setting_does_not() {
+    let site = Site::start();
+    let password = "Zq7Xk-29fLm4Pw";
+    site.write(".env", &format!("DEBUG=true\nHOST=localhost\nDB_PASSWORD={password}\n"));
+    site.write("build/plain.h", &format!("#define PASSWORD \"{password}\"\n"));
+    site.write("build/encoded.h", "WnE3WGstMjlmTG00UHc=");
+    site.write("src/config.h", password);
+    site.write("build/settings.h", "#define DEBUG true\n#define HOST \"localhost\"\n");
+    let echo = format!("echo {password}");
+    let lines = ["cat plain.h", "cat encoded.h", "cat ../src/config.h", &echo, "cat settings.h"];
+    let edges = lines.iter().enumerate().map(|(index, line)| {
+        format!("build out{index}: do\n  line = {line} >out{index}; {WHERE}:{index}\n")
+    });
+    site.describe(&String::from_iter(edges));
+    let (succeeded, said) = site.compare_with_ninja(&[]);
+    assert!(succeeded && said.contains("place=1:4"), "{said}");
+    assert_eq!(said.matches("\nplace=:").count(), 4, "{said}");
+    site.assert_settled();
+
+    // The old password may still open something.
+    site.write(".env", "DB_PASSWORD=another-one\n");
+    site.describe("build last: do\n  line = touch last");
+    site.kiln(&[]);
+    assert!(!site.has_sent(password.as_bytes()));
+}
+
+#[test]
+fn what_git_ignores_or_the_generator_left_is_sent_only_if_a_step_needs_it() {
+    let site = Site::start();
+    site.write(".git/HEAD", "");
+    site.write(".gitignore", "*.local\nvault/\nsdk/\nbuild/\n");
+    site.write(".env", "DEBUG=true");
+    for name in ["src/mine.local", "src/vault/notes", "build/cache.txt"] {
+        site.write_secret(name);
+    }
+    for name in ["src/used.local", "src/sdk/deep/a", "build/table"] {
+        site.write(name, name);
+    }
+    (0..20).for_each(|it| site.write(&format!("build/parts/{it}.txt"), "part\n"));
+    site.write(
+        "src/make.sh",
+        "set -e; ls ../src; cat table; for it in parts/*; do read a <$it; test $a = part; done\n\
+         cd ../src; cat used.local; cat sdk/deep/a",
+    );
+    site.describe(&format!(
+        "build out: do ../src/make.sh\n  line = sh ../src/make.sh >out && {WHERE}"
+    ));
+    let (succeeded, said) = site.compare_with_ninja(&[]);
+    assert!(succeeded && said.contains("place=1") && !said.contains("warning"), "{said}");
+    site.assert_settled();
+    assert!(!site.has_sent_secret());
 }
 
 #[test]

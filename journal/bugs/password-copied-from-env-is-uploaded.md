@@ -1,0 +1,16 @@
+# A password that the generator copied from `.env` was uploaded
+
+**Found** by independent testing of builds.
+
+**How it showed.** `build/config.h` had a password of 14 characters from `.env`, and a node's disk then had it too, with no warning.
+By reading, so it was with a copy in a command's `-D`, among the sources or in Base64, and with a copy of a password that had since been changed.
+
+**Cause.** Only runs of 16 letters and digits were traced, and only in the build folder's files. Whole folders were sent, whether or not any step needed them.
+
+**Fix.** Each secret value of a private file is traced, in files and in commands. What Git ignores, and what others left in the build folder, is sent only when a step needs it. [ninja-secrets](../ninja-secrets.md) has the options.
+
+**Cost.** In a project with a password, each scan reads the sources of up to 64 KiB. A step takes a further job when it first looks for a file that was kept back. A build's memory starts afresh once. None of this was timed.
+
+**Test.** `a_password_that_the_generator_copied_stays_here`, `what_git_ignores_or_the_generator_left_is_sent_only` and `a_secret_that_ninja_encoded_into`, in `crates/cli/tests/cluster/ninja/unsent.rs`.
+
+**Still open.** A secret that the generator scrambled into what a step reads, which [no rule can tell from data](../ninja-secrets.md#why-the-rest-cannot-be-fixed).
