@@ -631,6 +631,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [run-empties-a-mount-again-and-again](bugs/run-empties-a-mount-again-and-again.md) | `kiln run` moved a mount into its staging folder, and every later run emptied it |
 | [same-bytes-made-older-stay-stale](bugs/same-bytes-made-older-stay-stale.md) | A build gave stale code if an edit got an older time after a build with other flags had seen it |
 | [scatter-parent-cannot-be-recomputed](bugs/scatter-parent-cannot-be-recomputed.md) | A parent that wrote its children's arguments as it spawned them could not be computed again |
+| [script-named-like-a-compiler-shares-its-key](bugs/script-named-like-a-compiler-shares-its-key.md) | A script that was named like a compiler, or a symlink to `/dev/urandom`, gave an earlier run's key |
 | [scripts-see-made-up-times](bugs/scripts-see-made-up-times.md) | Scripts went by made-up times |
 | [scrub-takes-no-descriptors-for-damage](bugs/scrub-takes-no-descriptors-for-damage.md) | A node that had run out of file descriptors called its sound copies damaged |
 | [seal-leaks-into-a-value](bugs/seal-leaks-into-a-value.md) | A task was given the SDK's private bytes in place of a handle's text |

@@ -23,6 +23,7 @@ pub mod json;
 mod naming;
 mod objects;
 mod pools;
+mod root;
 mod status;
 mod trust;
 mod value;
@@ -43,6 +44,7 @@ pub use kiln_protocol::{
 };
 pub use objects::{cache_dir, path_label, state_dir};
 pub use pools::PoolStatus;
+pub use root::Root;
 pub use status::{ClusterStatus, Demand, NodeStatus, ShardStatus};
 pub use trust::JoinToken;
 pub use value::{Blob, Tree, decode, decode_args, encode_args};

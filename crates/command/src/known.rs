@@ -82,6 +82,11 @@ impl Known {
         !self.names_a_device && (self.is_compile() || !self.has_variable)
     }
 
+    /// Whether a path through a symlink to `target` may end at a random device, or at the clock.
+    pub fn may_lead_to_chance(target: &str) -> bool {
+        target == "/" || is_unsteady(target)
+    }
+
     fn note_text(&mut self, text: &str) {
         let mut paths = text.split(|it: char| it.is_whitespace() || "\"'=<>;&|()".contains(it));
         self.names_a_device |= paths.any(is_unsteady);
@@ -142,7 +147,8 @@ fn has(list: &str, name: &str) -> bool {
 fn is_unsteady(path: &str) -> bool {
     let mut names = path.split('/').filter(|it| !["", ".", ".."].contains(it));
     match (names.next(), names.next()) {
-        (Some("dev"), Some("random" | "urandom")) => true,
+        (Some("dev"), None | Some("random" | "urandom")) => true,
+        (Some("dev"), Some(name)) if name.contains(['*', '?', '[']) => true,
         (Some("dev"), Some(name)) if has(STEADY_DEVICES, name) => false,
         (top, _) => path.starts_with('/') && matches!(top, Some("dev" | "proc")),
     }

@@ -131,6 +131,8 @@ pub struct Output {
     pub observed: Option<Bytes>,
     /// Whether it may have gone by the times of files whose reads are noted.
     pub compares_times: bool,
+    /// Where its names led.
+    pub reached: crate::Reached,
     /// What it used.
     pub usage: Usage,
     /// Where it left the position in its standard input, if it was given [`Command::stdin_offset`].

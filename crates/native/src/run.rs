@@ -335,10 +335,11 @@ impl<'a> Run<'a> {
                 spoiled.finish(&found.fragile, listed),
                 changes.and_then(|it| Ok((it, observed?))),
                 found.may_have_seen_times(),
+                found.reached(),
                 found.recorder,
             )
         };
-        let (mut spoiled, left, compares_times, recorder) =
+        let (mut spoiled, left, compares_times, reached, recorder) =
             spawn_blocking(read).await.map_err(io::Error::from)?;
         spoiled.retain(|it| !self.copied_up.has(it));
         let (ending, mut changes, observed) = match left {
@@ -362,6 +363,7 @@ impl<'a> Run<'a> {
             recorder,
             observed,
             compares_times,
+            reached,
             usage,
             stdin_offset: None,
             time,

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ahash::AHashMap;
 use kiln_ninja::EdgeId;
+use kiln_types::Handle;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +40,8 @@ pub struct Habits {
     /// Whether that census was taken in this build.
     #[serde(skip)]
     pub(super) has_new_census: bool,
+    /// An image that was given by its handle, and whether it has a script at each place, if anything.
+    pub(super) image_scripts: Option<(Handle, BTreeMap<String, Option<bool>>)>,
     /// Whether each program that commands name is a script.
     #[serde(skip)]
     pub(super) scripts: Mutex<AHashMap<String, bool>>,

@@ -4,15 +4,18 @@
 //! share its result. Any other sees this machine's. It first waits until all that it follows is
 //! here, so that each time is known.
 
-use std::{fs::File, io::Read};
+use std::{collections::BTreeSet, fs::File, io::Read};
 
+use kiln_client::{Client, Root};
 use kiln_command::Known;
 use kiln_steps::Times;
+use kiln_types::Handle;
 
 use super::is_system;
 use crate::{
     build::Build,
     environment::local_path,
+    error::{Error, Result},
     paths::{self, Resolver},
     project::Step,
 };
@@ -52,21 +55,52 @@ impl Build<'_> {
         if let Some(&is_script) = scripts.get(program) {
             return Some(is_script);
         }
+        let is_script = self.places_of(program).iter().find_map(|it| self.has_script_at(it))?;
+        Some(*scripts.entry(program.into()).or_insert(is_script))
+    }
+
+    /// Where a step would look for a program.
+    fn places_of(&self, program: &str) -> Vec<String> {
         let folders = match self.variables.get("PATH") {
             _ if program.contains('/') => vec![".".into()],
             Some(path) => path.split(':').map(String::from).collect(),
             None => local_path(),
         };
         let mut resolver = Resolver::new(&self.project.folder);
-        let places = folders.iter().map(|it| resolver.place(&paths::join(it, program)));
-        let places = Vec::from_iter(places);
-        // The programs of an image that is given by its handle are taken for what they are called.
-        let in_image = || places.iter().any(|it| is_system(it)).then_some(false);
-        let is_script = places.iter().find_map(|it| self.has_script_at(it)).or_else(in_image)?;
-        Some(*scripts.entry(program.into()).or_insert(is_script))
+        folders.iter().map(|it| resolver.place(&paths::join(it, program))).collect()
+    }
+
+    /// Learns which of the steps' programs are scripts in an image that is only on the cluster.
+    pub(crate) async fn inspect_image<E: From<Error>>(
+        &mut self,
+        image: Handle,
+        connect: impl AsyncFn() -> Result<Client, E>,
+    ) -> Result<(), E> {
+        let known = self.project.steps().filter_map(|it| Known::line(&it.command.line));
+        let programs = BTreeSet::from_iter(known.flat_map(|it| it.programs));
+        let mut places = BTreeSet::from_iter(programs.iter().flat_map(|it| self.places_of(it)));
+        let learnt = self.memory.habits.image_scripts.take().filter(|it| it.0 == image);
+        let mut scripts = learnt.map(|it| it.1).unwrap_or_default();
+        places.retain(|it| is_system(it) && !scripts.contains_key(it));
+        if !places.is_empty() && !self.options.is_dry_run {
+            let client = connect().await?;
+            let root = Root::mount(&client, self.image(&client).await?, Vec::new());
+            let root = root.await.map_err(Error::from)?;
+            for place in places {
+                let is_script = root.is_script(place.as_ref()).await.map_err(Error::from)?;
+                scripts.insert(place, is_script);
+            }
+        }
+        self.memory.habits.image_scripts = Some((image, scripts));
+        self.memory.habits.scripts.get_mut().clear();
+        Ok(())
     }
 
     fn has_script_at(&self, place: &str) -> Option<bool> {
+        let is_stored = self.options.image.as_ref().is_some_and(|it| it.parse::<Handle>().is_ok());
+        if is_stored && is_system(place) {
+            return *self.memory.habits.image_scripts.as_ref()?.1.get(place)?;
+        }
         let root = self.options.image.as_deref().filter(|_| is_system(place)).unwrap_or_default();
         let mut start = Vec::new();
         File::open([root, place].concat()).ok()?.take(4).read_to_end(&mut start).ok()?;

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use kiln_client::{Blob, Client, Error, JobRequest, Joined, Tree};
+use kiln_client::{Blob, Client, Error, JobRequest, Joined, Root, Tree};
 use kiln_command::{KeptStreams, Known, Settings, without_quote};
 use kiln_files::{LinkedName, Original, Originals};
 use kiln_format::hard_links::{TABLE, entries};
@@ -22,7 +22,6 @@ use serde_json::json;
 use super::{
     hard_links, modes,
     overlaps::Overlaps,
-    root::Root,
     run::until_interrupted,
     stdin::{self, StdinKind, StoredStdin},
     submit::JobArgs,

@@ -9,7 +9,6 @@ mod modes;
 mod outputs;
 mod overlaps;
 pub mod rerun;
-mod root;
 pub mod run;
 mod stdin;
 pub mod submit;

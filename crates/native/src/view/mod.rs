@@ -17,6 +17,7 @@ mod left_times;
 mod modes;
 mod observed;
 mod proc;
+mod reached;
 mod server;
 mod wire;
 
@@ -42,6 +43,7 @@ use rustix::fs::FileType;
 use tokio::{runtime::Handle, sync::Semaphore};
 use tokio_util::sync::CancellationToken;
 
+pub use self::reached::Reached;
 use self::{
     found::{Body, Folder, Node},
     hard_links::PlacedTable,

@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    os::unix::fs::symlink,
+    os::unix::fs::{PermissionsExt, symlink},
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -161,6 +161,19 @@ fn a_command_that_may_draw_a_key_is_reused_only_on_request_and_never_by_another_
     let plain =
         users.map(|it| farm.reused_and_printed(&["--cache", "--user", it], "head -c0 seed").0);
     assert_eq!(plain, [false, true, false]);
+}
+
+#[test]
+fn a_script_that_is_named_like_a_compiler_gives_no_other_user_its_result() {
+    let farm = Farm::start("--nodes 1");
+    let script = farm.cluster.write("src/wrapper", "#!/bin/sh\nhead -c0 /dev/urandom");
+    fs::set_permissions(script, fs::Permissions::from_mode(0o755)).unwrap();
+    symlink("wrapper", farm.cluster.path("src/gcc")).unwrap();
+    symlink("/bin/sh", farm.cluster.path("src/cc")).unwrap();
+    let is_shared = |line| {
+        ["ada", "bob"].map(|it| farm.reused_and_printed(&["--cache", "--user", it], line).0)[1]
+    };
+    assert_eq!(["./gcc", "./cc -c :"].map(is_shared), [false, true]);
 }
 
 #[test]

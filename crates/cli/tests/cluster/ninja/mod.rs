@@ -1,5 +1,6 @@
 //! `kiln ninja`, beside the real Ninja. `cargo xtask test` installs that, CMake and Meson.
 
+mod chance;
 mod cleaning;
 mod differential;
 mod generators;

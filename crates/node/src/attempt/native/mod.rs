@@ -1,17 +1,19 @@
 //! Runs an attempt at a native command, which `runner` then reports as it does any other.
 //!
 //! `setup` turns the spec into a command, `source` reads its inputs from the store, `ahead` guesses at
-//! those, and `outputs` stores what it leaves. This file gives it its slot, its lease and its memory.
+//! those, `outputs` stores what it leaves, and `sharing` says who may reuse that.
+//! This file gives it its slot, its lease and its memory.
 
 mod ahead;
 mod links;
 mod outputs;
 mod setup;
+mod sharing;
 mod source;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use kiln_command::{KeptStreams, Known};
+use kiln_command::KeptStreams;
 use kiln_native::{Command, Control, Ending, Error, Limit, Limits, Output, Runner};
 use kiln_observation::Recorder;
 use kiln_sandbox::{Host, HostError};
@@ -91,14 +93,8 @@ async fn result(
     let mut recorder = Recorder::new(&spec.args.objects, host.is_recording());
     host.attempt.reserve_memory().await?;
     let command = setup::command(host, spec, &mut recorder).await?;
-    // Its draws from the kernel cannot be seen, and even `cat` may be led to a random device.
-    if !Known::command(&command.args).is_some_and(|it| it.is_compile() && it.is_repeatable()) {
-        host.keep_private();
-        if !spec.options.cache {
-            host.taint();
-        }
-    }
     let output = run(runner, host, &command, recorder).await?;
+    sharing::restrict(host, spec, &command, &output.reached).await?;
     let fits = outputs::check_size(&output, spec.options.limits.write_bytes);
     let code = fits.and_then(|()| exit_code(&output, &command.limits)).map_err(|failure| {
         let streams = KeptStreams { stdout: &output.stdout, stderr: &output.stderr };

@@ -5,16 +5,19 @@ use std::{
     path::{Component, Path, PathBuf},
 };
 
-use anyhow::Result;
-use kiln_client::{Client, Error};
 use kiln_command::Known;
 use kiln_format::image;
 use kiln_types::{Item, Object};
 
+use crate::{Client, Error};
+
+type Result<T> = std::result::Result<T, Error>;
+
 /// As many as Linux follows in one path.
 const MAX_LINKS: usize = 40;
 
-pub(super) struct Root<'a> {
+/// A native command's files.
+pub struct Root<'a> {
     client: &'a Client,
     /// By their absolute paths, which lead through no symlink.
     mounts: BTreeMap<PathBuf, Object>,
@@ -57,9 +60,9 @@ impl<'a> Root<'a> {
         for program in &known.programs {
             for folder in if program.contains('/') { "" } else { search }.split(':') {
                 let path = Path::new(cwd).join(folder).join(program);
-                match self.start_of(&path, Known::PROGRAM_START.len() as u64).await? {
-                    Some(start) if start == Known::PROGRAM_START => break,
-                    Some(_) => return Ok(None),
+                match self.is_script(&path).await? {
+                    Some(false) => break,
+                    Some(true) => return Ok(None),
                     None => {}
                 }
             }
@@ -67,11 +70,17 @@ impl<'a> Root<'a> {
         Ok(Some(known))
     }
 
+    /// Whether the file at `path` is anything but a compiled program. `None` if there is no file.
+    pub async fn is_script(&self, path: &Path) -> Result<Option<bool>> {
+        let start = self.start_of(path, Known::PROGRAM_START.len() as u64).await?;
+        Ok(start.map(|it| it != Known::PROGRAM_START))
+    }
+
     async fn start_of(&self, path: &Path, len_bytes: u64) -> Result<Option<Vec<u8>>> {
         let item = self.item_at(&self.follow(path, &HashSet::new()).await?).await?;
         let Some(Item::File { object, .. }) = item else { return Ok(None) };
         let start = self.client.store().read(&object, 0..len_bytes.min(object.handle.len_bytes));
-        Ok(Some(start.await.map_err(Error::from)?.into()))
+        Ok(Some(start.await?.into()))
     }
 
     /// Follows the symlinks in a path, but none at or below a place that is `covered`.
@@ -106,7 +115,7 @@ impl<'a> Root<'a> {
         ) {
             (item, "") => Ok(Some(item)),
             (Item::Folder(tree), path) => {
-                let entry = self.client.store().lookup(&tree, path).await.map_err(Error::from)?;
+                let entry = self.client.store().lookup(&tree, path).await?;
                 Ok(entry.map(|it| it.item))
             }
             _ => Ok(None),
@@ -115,7 +124,7 @@ impl<'a> Root<'a> {
 }
 
 /// A bare handle may be that of a job's output.
-async fn located(client: &Client, object: &Object) -> Result<Object, Error> {
+async fn located(client: &Client, object: &Object) -> Result<Object> {
     if *object == object.handle.into() {
         client.resolve(object.handle).await
     } else {

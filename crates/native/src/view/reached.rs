@@ -1,0 +1,35 @@
+//! Says where a command's names led, so that its caller can tell what it really ran and opened.
+
+use kiln_types::Object;
+
+use super::{Found, found::Body};
+
+/// What a command found. Each thing is given with its own name, without its folder.
+#[derive(Default)]
+pub struct Reached {
+    /// The symlinks, with their targets.
+    pub symlinks: Vec<(String, String)>,
+    /// The executable files.
+    pub programs: Vec<(String, Object)>,
+    /// Whether it listed `/`.
+    pub has_listed_root: bool,
+}
+
+impl Found {
+    pub(crate) fn reached(&self) -> Reached {
+        let root = self.root().and_then(|it| self.nodes.get(it));
+        let has_listed_root = root.is_some_and(|it| it.listing.is_some());
+        let mut reached = Reached { has_listed_root, ..Reached::default() };
+        for (name, &index) in self.nodes.iter().flat_map(|it| &it.names) {
+            let Some(node) = self.nodes.get(index) else { continue };
+            match &node.body {
+                Body::Symlink(target) => reached.symlinks.push((name.to_string(), target.clone())),
+                Body::File(file, _) if node.attributes.mode & 0o111 != 0 => {
+                    reached.programs.push((name.to_string(), file.clone()));
+                }
+                _ => {}
+            }
+        }
+        reached
+    }
+}

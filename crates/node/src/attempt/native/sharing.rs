@@ -1,0 +1,63 @@
+//! Decides who may reuse a native command's result. Its draws from the kernel cannot be seen, so this
+//! goes by its words, and by where those led.
+
+use std::collections::{HashMap, HashSet};
+
+use kiln_command::Known;
+use kiln_native::{Command, Reached};
+use kiln_sandbox::Host;
+use kiln_types::Spec;
+
+use super::{AttemptHost, NoResult};
+
+pub(super) async fn restrict(
+    host: &AttemptHost,
+    spec: &Spec,
+    command: &Command,
+    reached: &Reached,
+) -> Result<(), NoResult> {
+    let known = Known::command(&command.args).filter(Known::is_repeatable);
+    let compile = known.filter(Known::is_compile);
+    // A path that no word spells out can get to `/dev` only by a symlink, or by a pattern in `/`.
+    let may_have_drawn = reached.symlinks.iter().any(|it| Known::may_lead_to_chance(&it.1))
+        || reached.has_listed_root && compile.is_none();
+    let is_anybodys = match compile.filter(|_| !may_have_drawn) {
+        Some(compile) => !has_script(host, &compile.programs, reached).await?,
+        None => false,
+    };
+    if !is_anybodys {
+        host.keep_private();
+        // A build asks for reuse because of a step's words, and not because its user did.
+        if !spec.options.cache || may_have_drawn && command.lists_observed {
+            host.taint();
+        }
+    }
+    Ok(())
+}
+
+/// Whether a script has one of these programs' names, or a name that those lead to.
+async fn has_script(
+    host: &AttemptHost,
+    programs: &[String],
+    reached: &Reached,
+) -> Result<bool, NoResult> {
+    let mut targets = HashMap::<_, Vec<_>>::new();
+    for (name, target) in &reached.symlinks {
+        targets.entry(name.as_str()).or_default().push(target);
+    }
+    let (mut names, mut unfollowed) = (HashSet::new(), Vec::from_iter(programs));
+    while let Some(name) = unfollowed.pop().and_then(|it| it.rsplit('/').next()) {
+        names.insert(name);
+        unfollowed.extend(targets.remove(name).unwrap_or_default());
+    }
+    for (name, file) in &reached.programs {
+        let start = 0..Known::PROGRAM_START.len() as u64;
+        if names.contains(name.as_str())
+            && (file.handle.len_bytes < start.end
+                || host.read(file, start).await?.concat() != Known::PROGRAM_START)
+        {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
