@@ -40,6 +40,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [racks](racks.md) | Racks, and few groups of copies |
 | [two-racks](two-racks.md) | Commits wait for the smaller of two racks |
 | [keepers](keepers.md) | One rule for which nodes keep copies |
+| [limits-of-revocation](limits-of-revocation.md) | Which access can outlive its end, and why |
 | [pools-need-the-authority](pools-need-the-authority.md) | Who may make a pool |
 | [compression](compression.md) | Compression |
 | [lost-results](lost-results.md) | When a lost result is computed again |
@@ -178,6 +179,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [build-after-ninja-wipes-unpacked-sources](bugs/build-after-ninja-wipes-unpacked-sources.md) | A build after Ninja wiped edits in unpacked sources |
 | [build-leaves-cut-off-module](bugs/build-leaves-cut-off-module.md) | `kiln build -o` on a full disk left a cut-off module, which `make` would take for built |
 | [busy-farm-never-notices-a-stuck-session](bugs/busy-farm-never-notices-a-stuck-session.md) | On a farm in use, a node that lost large packets still kept its tasks |
+| [byte-order-mark-breaks-credentials](bugs/byte-order-mark-breaks-credentials.md) | A byte order mark made a cluster file, a credential or a JSON argument fail with no word of it |
 | [call-into-a-module-runs-a-namesake](bugs/call-into-a-module-runs-a-namesake.md) | `texture::cook(png).module(&blob)` ran another crate's `cook` |
 | [cancel-acknowledged-to-another-attempt](bugs/cancel-acknowledged-to-another-attempt.md) | An attempt could take the acknowledgement of its predecessor's cancel for its own |
 | [cancel-of-a-finished-task-fails-the-restarted-job](bugs/cancel-of-a-finished-task-fails-the-restarted-job.md) | A cancel that had come too late took effect after a restart |
@@ -235,6 +237,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [clients-reader-depends-on-length](bugs/clients-reader-depends-on-length.md) | A cached task that read a header with `blob.reader()` ran again whenever the blob grew |
 | [clients-resolver-1-turns-features-on](bugs/clients-resolver-1-turns-features-on.md) | Under Cargo's first resolver, a task crate ran with default features that had been turned off |
 | [clients-test-host-limits-differ](bugs/clients-test-host-limits-differ.md) | `cargo test` failed tasks that a cluster runs, and passed tasks that a cluster fails |
+| [clients-trust-revoked-nodes](bugs/clients-trust-revoked-nodes.md) | Clients were never told of revoked nodes (*partly*) |
 | [cluster-commands-destroy-the-operators-files](bugs/cluster-commands-destroy-the-operators-files.md) | `kiln cluster` commands overwrote keys, and deleted the operator's files |
 | [collected-garbage-is-forgiven-again](bugs/collected-garbage-is-forgiven-again.md) | Garbage that was no longer charged was still taken off a user's usage |
 | [command-gives-another-users-key](bugs/command-gives-another-users-key.md) | A command gave another user's key, and an old date |
@@ -242,6 +245,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [commands-differ-from-local-runs](bugs/commands-differ-from-local-runs.md) | A command had no devices, paid for holes, and outlived most signals (*partly*) |
 | [commands-fail-on-non-blocking-pipes](bugs/commands-fail-on-non-blocking-pipes.md) | `kiln exec` and `kiln put -` failed on a pipe that was non-blocking |
 | [compactor-trusts-an-overpruned-copy](bugs/compactor-trusts-an-overpruned-copy.md) | Compaction deleted a pinned upload from every node, on the word of a copy that lacked it |
+| [compile-gives-another-users-random-key](bugs/compile-gives-another-users-random-key.md) | A compile gave one user another's random bytes (*partly*) |
 | [copied-header-fails-under-pragma-once](bugs/copied-header-fails-under-pragma-once.md) | A copied `#pragma once` header failed the compile |
 | [copied-local-cluster-takes-over](bugs/copied-local-cluster-takes-over.md) | A copy of a local cluster, given other ports, takes the original's place |
 | [copied-node-votes-twice-and-loses-jobs](bugs/copied-node-votes-twice-and-loses-jobs.md) | A node's folder was copied to a new machine, the old one booted again, and accepted jobs were lost |
@@ -494,10 +498,12 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [node-cut-from-a-leader-gets-no-work](bugs/node-cut-from-a-leader-gets-no-work.md) | A shard's jobs wait for a node that is cut from that shard's leader |
 | [node-folder-is-not-synced](bugs/node-folder-is-not-synced.md) | A new node's folder can vanish in a power cut, with copies that had counted |
 | [node-never-finds-farm-although-dns-contacts-moved](bugs/node-never-finds-farm-although-dns-contacts-moved.md) | A node that missed the replacement of the first machines never found the farm again |
+| [node-stores-private-files-readable-by-all](bugs/node-stores-private-files-readable-by-all.md) | Any account on a node's machine could read the files that it stored |
 | [node-that-loses-large-packets-keeps-its-task](bugs/node-that-loses-large-packets-keeps-its-task.md) | A node whose link to a leader lost only large packets kept its task for ever |
 | [node-waits-for-its-own-answer](bugs/node-waits-for-its-own-answer.md) | A node behind a forwarder waited two seconds for itself at each start |
 | [number-picks-another-variant-when-nested](bugs/number-picks-another-variant-when-nested.md) | A number given as the tag of a flattened or nested enum still picked another variant |
 | [number-picks-another-variant](bugs/number-picks-another-variant.md) | `kiln run . TASK 2` gave an enum the variant called `3` |
+| [old-add-pool-replaces-a-good-token](bugs/old-add-pool-replaces-a-good-token.md) | The previous release's `add-pool` replaced a pool's token with one that is refused |
 | [old-disk-after-drain-loses-jobs](bugs/old-disk-after-drain-loses-jobs.md) | One old disk lost every job since a drain, if a shard of three had drained a replica while another was down |
 | [old-disk-after-split-growth-loses-jobs](bugs/old-disk-after-split-growth-loses-jobs.md) | One old disk and a pause lost joined jobs, if the farm was split while it added a fourth replica |
 | [old-disk-after-unjoint-change-loses-jobs](bugs/old-disk-after-unjoint-change-loses-jobs.md) | One old disk lost accepted jobs, after a shard of four had changed its voters with two of them away |
@@ -546,6 +552,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [pin-of-an-object-without-a-name](bugs/pin-of-an-object-without-a-name.md) | A pin was confirmed on an object that could not be fetched |
 | [plain-struct-arrives-changed](bugs/plain-struct-arrives-changed.md) | A plain struct arrived changed |
 | [plan-overwrites-the-authority](bugs/plan-overwrites-the-authority.md) | `cluster plan` replaced the authority's key in a folder that lacked only `cluster.json` |
+| [planned-farm-with-a-transient-node-never-starts](bugs/planned-farm-with-a-transient-node-never-starts.md) | A farm whose plan named a transient node first never started |
 | [polled-stream-of-tasks-never-ends](bugs/polled-stream-of-tasks-never-ends.md) | A parent that polls a `FuturesUnordered` in a loop with no `.await` never sees its children end (*open*) |
 | [pool-node-outlives-its-credential](bugs/pool-node-outlives-its-credential.md) | A pool's node worked on after its credential had expired |
 | [printed-handle-in-a-tree-not-gettable](bugs/printed-handle-in-a-tree-not-gettable.md) | `kiln get` does not find the handle that a task printed for a file inside a tree |
@@ -571,6 +578,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [regenerated-gn-build-uses-old-commands](bugs/regenerated-gn-build-uses-old-commands.md) | A GN project was built with its old commands |
 | [reinstated-task-evicts-the-one-its-job-needs](bugs/reinstated-task-evicts-the-one-its-job-needs.md) | An endless task that had lost its node evicted the sibling that its job waited for, for good |
 | [rejected-packets-count-as-crashes](bugs/rejected-packets-count-as-crashes.md) | A firewall that rejected a leader's packets ten times failed a task with `kills_nodes` |
+| [remove-cannot-keep-out-a-forgotten-desktop](bugs/remove-cannot-keep-out-a-forgotten-desktop.md) | `remove` could not keep out a transient node that had been down for 15 s |
 | [removed-node-vouches-for-a-stale-list](bugs/removed-node-vouches-for-a-stale-list.md) | A removed node let a revoked operator back in |
 | [renamed-folder-is-seen-half-empty](bugs/renamed-folder-is-seen-half-empty.md) | A renamed folder was seen half empty |
 | [renamed-working-folder-is-empty](bugs/renamed-working-folder-is-empty.md) | A native command saw an empty folder if it renamed the one that it worked in (*partly*) |
@@ -598,6 +606,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [restart-swaps-two-branches-results](bugs/restart-swaps-two-branches-results.md) | After a restart, two branches of a parent got each other's children |
 | [restart-with-a-cut-link-locks-users-out](bugs/restart-with-a-cut-link-locks-users-out.md) | After a restart, one cut link between two leaders locked every user out |
 | [restarted-parent-pays-twice](bugs/restarted-parent-pays-twice.md) | A parent that was restarted between two children paid twice for what it gave them |
+| [restored-folder-waits-for-a-removed-node](bugs/restored-folder-waits-for-a-removed-node.md) | `bootstrap` failed in a restored folder that listed a removed node |
 | [result-reused-under-another-memory-limit](bugs/result-reused-under-another-memory-limit.md) | A result was reused under another limit on memory |
 | [reuse-another-user-stalls-a-chain](bugs/reuse-another-user-stalls-a-chain.md) | One user's queued tasks held another's job up for 2 s a step |
 | [reuse-equal-tasks-run-many-times](bugs/reuse-equal-tasks-run-many-times.md) | Two equal builds that started together both ran nearly everything |

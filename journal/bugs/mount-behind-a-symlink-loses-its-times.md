@@ -4,7 +4,7 @@ Found by independent testing of `kiln exec`. With `--dir src::/lib/sdk --times r
 
 **Cause.** The client keyed the times, and the guards of `-o`, by the path that it was given. The node then moved the mount to `/usr/lib/sdk`.
 
-**Fix.** The client follows the image's symlinks first, so everything goes by one path (`cli/jobs/root.rs`).
+**Fix.** The client follows the image's symlinks first, so everything goes by one path (`client/root.rs`).
 
 **Test.** `a_mount_has_real_times_where_a_symlink_of_the_image_leads_it`.
 

@@ -167,11 +167,11 @@ impl<'a> Build<'a> {
         self.is_all_here = PROBE_FOLDERS.iter().any(|it| self.project.folder.contains(it));
         if let Some(image) = &self.options.image {
             let handle = match image.parse() {
-                Ok(handle) if self.is_all_here => handle,
-                Ok(handle) => self.inspect_image(handle, &connect).await.map(|()| handle)?,
+                Ok(handle) => handle,
                 Err(_) => self.image(&connect().await?).await?.handle,
             };
             self.settings.update(&handle.hash);
+            self.inspect_image(handle, &connect).await?;
         }
         self.note_dirs();
         let targets = self.project.targets(&self.options.targets)?;

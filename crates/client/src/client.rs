@@ -18,6 +18,7 @@ use kiln_types::{JobId, JobKey, MAX_PAYLOAD_BYTES, Refusal, ShardId, TaskId};
 use serde::de::DeserializeOwned;
 use tokio::{
     sync::Semaphore,
+    task::JoinSet,
     time::{Instant, timeout},
 };
 
@@ -72,6 +73,7 @@ pub struct Client {
     windows: Arc<[SubmitWindow]>,
     join_turns: Arc<Semaphore>,
     pub(crate) store: Arc<StoreClient>,
+    _following_revoked: Arc<JoinSet<()>>,
 }
 
 impl Client {
@@ -87,7 +89,11 @@ impl Client {
     pub async fn connect(settings: Settings) -> Result<Self, Error> {
         let Settings { contacts, shards, credential, max_wait } = settings;
         let network = Tls::network(&credential, Runtimes::current());
-        timeout(PROBE_TIMEOUT, probe(&network, &contacts, &credential)).await.unwrap_or(Ok(()))?;
+        let (probed, following) = tokio::join!(
+            timeout(PROBE_TIMEOUT, probe(&network, &contacts, &credential)),
+            crate::revoked::follow(network.clone(), &contacts, credential.revocations().clone()),
+        );
+        probed.unwrap_or(Ok(()))?;
         let leaders =
             Leaders::new(network.clone(), contacts.clone(), shards).with_patience(max_wait);
         let patience_ms = max_wait.as_millis().min(u32::MAX.into()) as u64;
@@ -95,7 +101,15 @@ impl Client {
             StoreClient::with_patience_ms(network, Arc::new(leaders.clone()), patience_ms).into();
         let windows = (0..leaders.shard_count()).map(|_| SubmitWindow::default()).collect();
         let join_turns = Arc::new(Semaphore::new(JOINS_AT_ONCE));
-        Ok(Self { credential, contacts: contacts.into(), leaders, windows, join_turns, store })
+        Ok(Self {
+            credential,
+            contacts: contacts.into(),
+            leaders,
+            windows,
+            join_turns,
+            store,
+            _following_revoked: following.into(),
+        })
     }
 
     /// The credential that identifies this client.

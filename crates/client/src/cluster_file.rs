@@ -60,7 +60,8 @@ impl ClusterFile {
         let path = Self::path(dir);
         let error = |reason: String| Error::BadClusterFile { path: path.clone(), reason };
         let text = std::fs::read(&path).map_err(|cause| error(cause.to_string()))?;
-        serde_json::from_slice(&text).map_err(|cause| error(cause.to_string()))
+        let text = kiln_types::saved_text(&text).map_err(|cause| error(cause.to_string()))?;
+        serde_json::from_str(text).map_err(|cause| error(cause.to_string()))
     }
 
     /// Where the contacts are now. One that has left DNS, as a retired machine may, is skipped.
@@ -74,12 +75,15 @@ impl ClusterFile {
         let own = dir.join(&self.credential);
         let credential = Credential::load(named.unwrap_or(&own))?;
         let endorse = || {
-            let authority = std::fs::read_to_string(dir.join(AUTHORITY_FILE)).ok()?;
+            let authority = std::fs::read(dir.join(AUTHORITY_FILE)).ok()?;
             let holder = credential.holder();
             let is_own =
                 named.is_none() || !own.exists() || Credential::load(&own).ok()?.holder() == holder;
             (is_own && holder.role == Role::Operator).then_some(())?;
-            Authority::from_pem(&authority).ok()?.endorse(&credential).ok()
+            Authority::from_pem(kiln_types::saved_text(&authority).ok()?)
+                .ok()?
+                .endorse(&credential)
+                .ok()
         };
         Ok(endorse().unwrap_or(credential))
     }

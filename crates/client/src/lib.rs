@@ -23,6 +23,7 @@ pub mod json;
 mod naming;
 mod objects;
 mod pools;
+mod revoked;
 mod root;
 mod status;
 mod trust;

@@ -111,7 +111,7 @@ impl<'a> Root<'a> {
         };
         match (
             Item::from(located(self.client, object).await?),
-            &*place.strip_prefix(top)?.to_string_lossy(),
+            &*place.strip_prefix(top).unwrap_or(place).to_string_lossy(),
         ) {
             (item, "") => Ok(Some(item)),
             (Item::Folder(tree), path) => {

@@ -32,6 +32,10 @@ const LLVM_TOOLS: &str = "ar clang clang++ ranlib wasm-ld";
 /// These give the same bytes in every run.
 const STEADY_DEVICES: &str = "null shm stderr stdin stdout zero";
 
+/// Of a shell's own variables, these differ from run to run.
+const UNSTEADY_VARIABLES: &str =
+    "BASHPID BASH_MONOSECONDS EPOCHREALTIME EPOCHSECONDS RANDOM SECONDS SRANDOM";
+
 /// A command that runs only known programs, to judge by their names.
 #[derive(Debug, Default)]
 pub struct Known {
@@ -41,7 +45,7 @@ pub struct Known {
     has_plain_tool: bool,
     has_changed_folder: bool,
     is_in_shell: bool,
-    names_a_device: bool,
+    is_unsteady: bool,
     has_variable: bool,
 }
 
@@ -78,8 +82,8 @@ impl Known {
 
     /// Whether it can see neither the clock nor chance, so that anybody's result for it will do.
     pub fn is_repeatable(&self) -> bool {
-        // A shell has variables such as `$RANDOM` and `$$`.
-        !self.names_a_device && (self.is_compile() || !self.has_variable)
+        // A plain tool's variable may name a device. A link's is usually `$ORIGIN`.
+        !self.is_unsteady && (self.is_compile() || !self.has_variable)
     }
 
     /// Whether a path through a symlink to `target` may end at a random device, or at the clock.
@@ -89,7 +93,9 @@ impl Known {
 
     fn note_text(&mut self, text: &str) {
         let mut paths = text.split(|it: char| it.is_whitespace() || "\"'=<>;&|()".contains(it));
-        self.names_a_device |= paths.any(is_unsteady);
+        self.is_unsteady |= paths.any(is_unsteady)
+            || text.split('$').skip(1).any(is_unsteady_expansion)
+            || text.contains("build-id=uuid");
         self.has_variable |= text.contains('$');
     }
 
@@ -130,7 +136,12 @@ impl Known {
             let line = after("-c").filter(|it| !(self.is_in_shell && it.contains('$')))?;
             return self.add_line(line);
         } else if is_tool(name, COMPILERS) || is_tool(name, "ar") && only_archives(args) {
+            // This would run any other program.
+            args.iter().all(|it| it != "-wrapper").then_some(())?;
             self.has_compiler = true;
+            // A procedural macro is a program too.
+            self.is_unsteady |=
+                name == "rustc" && args.iter().any(|it| it.contains('=') && it.ends_with(".so"));
         } else if has(PLAIN, name) || cmake_has(CMAKE_PLAIN) || PLAIN_WITH.iter().any(is_plain) {
             self.has_plain_tool = true;
         } else if !has(CHORES, name) && !cmake_has(CMAKE_CHORES) {
@@ -152,6 +163,17 @@ fn is_unsteady(path: &str) -> bool {
         (Some("dev"), Some(name)) if has(STEADY_DEVICES, name) => false,
         (top, _) => path.starts_with('/') && matches!(top, Some("dev" | "proc")),
     }
+}
+
+/// Whether what follows a `$` is anything but a variable that the command was given.
+fn is_unsteady_expansion(text: &str) -> bool {
+    let braced = text.strip_prefix('{');
+    let text = braced.unwrap_or(text);
+    let rest = text.trim_start_matches(|it: char| it.is_ascii_alphanumeric() || it == '_');
+    let name = &text[..text.len() - rest.len()];
+    has(UNSTEADY_VARIABLES, name)
+        || text.starts_with('[')
+        || braced.is_some() && !rest.starts_with('}')
 }
 
 fn is_tool(name: &str, list: &str) -> bool {
@@ -196,6 +218,7 @@ fn a_line_is_known_only_if_each_of_its_programs_is() {
         "ar ru a.a a.o",
         "ar -r -u a.a a.o",
         "cc `ls -t`",
+        "gcc -wrapper ./script a.c",
         "cd a && ./cc b.c",
         "cmake --build sub",
         "gen -MD -MF a.d",
@@ -214,6 +237,16 @@ fn a_line_is_known_only_if_each_of_its_programs_is() {
 fn a_line_that_can_see_chance_or_the_clock_is_not_repeatable() {
     let is_repeatable = |line| Known::line(line).unwrap().is_repeatable();
     let steady = ["cc -I/a/dev/b -I../proc '-Wl,$ORIGIN' /dev/shm/a.c", "cat a >/dev/null"];
-    let unsteady = ["head </dev/urandom", "dd if=/proc/uptime", "cd /dev; head random", "echo $$"];
+    let unsteady = [
+        "head </dev/urandom",
+        "dd if=/proc/uptime",
+        "cd /dev; head random",
+        "echo $$",
+        "cc -DKEY=$SRANDOM a.c",
+        "cc -DKEY=${RANDOM} a.c",
+        "cc -DKEY=${!name} a.c",
+        "cc -Wl,--build-id=uuid a.o",
+        "rustc --extern draw=libdraw.so a.rs",
+    ];
     assert!(steady.into_iter().all(is_repeatable) && !unsteady.into_iter().any(is_repeatable));
 }

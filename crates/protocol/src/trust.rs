@@ -89,6 +89,19 @@ impl Call for CompareRevoked {
     type Reply = PeersRevoked;
 }
 
+/// A client asks one node which nodes it knows to be revoked. Single nodes of pools are left out,
+/// since there may be thousands, and none is a contact.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRevokedNodes;
+
+impl Call for GetRevokedNodes {
+    const METHOD: &'static str = "node.revoked_nodes";
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Anyone;
+    const SKEW: kiln_net::Skew = kiln_net::Skew::CallerBehind;
+    type Reply = Revoked;
+}
+
 /// Asks for every revocation so far.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListRevoked;

@@ -35,7 +35,8 @@ pub(crate) fn build(folder: &Path, messages: CompilerMessages) -> Result<BuiltMo
     messages.compile(compiler.linker(&objects).arg("-o").arg(&core), |_| None)?;
     let mut wasm = component(&fs::read(&core).map_err(io_error(&core))?)?;
     let entrypoints = folder.join(ENTRYPOINTS_FILE);
-    let data = fs::read(&entrypoints).map_err(io_error(&entrypoints))?.into();
+    let bytes = fs::read(&entrypoints).map_err(io_error(&entrypoints))?;
+    let data = kiln_types::saved_text(&bytes).map_err(io_error(&entrypoints))?.as_bytes().into();
     CustomSection { name: "kiln.entrypoints".into(), data }.append_to_component(&mut wasm);
     sources.extend(files_in(folder, &["h"])?.into_iter().chain([entrypoints]));
     Ok(BuiltModule { wasm, sources })

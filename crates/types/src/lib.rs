@@ -16,6 +16,7 @@ mod records;
 mod rules;
 mod site;
 mod spec;
+mod text;
 mod timing;
 mod tree;
 
@@ -44,5 +45,6 @@ pub use spec::{
     Equivalent, HANDLE_BYTES, Limits, MAX_PAYLOAD_BYTES, MAX_SHOWN_PATH_BYTES, NAMED_OBJECTS,
     Options, Payload, Read, ResultDigest, Spec,
 };
+pub use text::{BYTE_ORDER_MARK, saved_text};
 pub use timing::{ClockKind, Phase, Phases, Span};
 pub use tree::{Ancestors, Item, TreeEntry};

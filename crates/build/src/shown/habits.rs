@@ -40,7 +40,7 @@ pub struct Habits {
     /// Whether that census was taken in this build.
     #[serde(skip)]
     pub(super) has_new_census: bool,
-    /// An image that was given by its handle, and whether it has a script at each place, if anything.
+    /// The image that `--image` named, and whether it has a script at each place, if anything.
     pub(super) image_scripts: Option<(Handle, BTreeMap<String, Option<bool>>)>,
     /// Whether each program that commands name is a script.
     #[serde(skip)]

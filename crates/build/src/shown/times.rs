@@ -67,10 +67,12 @@ impl Build<'_> {
             None => local_path(),
         };
         let mut resolver = Resolver::new(&self.project.folder);
-        folders.iter().map(|it| resolver.place(&paths::join(it, program))).collect()
+        let paths = folders.iter().map(|it| paths::join(it, program));
+        // An image has symlinks of its own.
+        paths.map(|it| if is_system(&it) { it } else { resolver.place(&it) }).collect()
     }
 
-    /// Learns which of the steps' programs are scripts in an image that is only on the cluster.
+    /// Learns which of the steps' programs are scripts in an image that is not this machine's.
     pub(crate) async fn inspect_image<E: From<Error>>(
         &mut self,
         image: Handle,
@@ -82,7 +84,7 @@ impl Build<'_> {
         let learnt = self.memory.habits.image_scripts.take().filter(|it| it.0 == image);
         let mut scripts = learnt.map(|it| it.1).unwrap_or_default();
         places.retain(|it| is_system(it) && !scripts.contains_key(it));
-        if !places.is_empty() && !self.options.is_dry_run {
+        if !places.is_empty() && !self.options.is_dry_run && !self.is_all_here {
             let client = connect().await?;
             let root = Root::mount(&client, self.image(&client).await?, Vec::new());
             let root = root.await.map_err(Error::from)?;
@@ -97,13 +99,11 @@ impl Build<'_> {
     }
 
     fn has_script_at(&self, place: &str) -> Option<bool> {
-        let is_stored = self.options.image.as_ref().is_some_and(|it| it.parse::<Handle>().is_ok());
-        if is_stored && is_system(place) {
+        if self.options.image.is_some() && is_system(place) {
             return *self.memory.habits.image_scripts.as_ref()?.1.get(place)?;
         }
-        let root = self.options.image.as_deref().filter(|_| is_system(place)).unwrap_or_default();
         let mut start = Vec::new();
-        File::open([root, place].concat()).ok()?.take(4).read_to_end(&mut start).ok()?;
+        File::open(place).ok()?.take(4).read_to_end(&mut start).ok()?;
         Some(start != Known::PROGRAM_START)
     }
 }

@@ -13,7 +13,7 @@ use kiln_client::{
     AUTHORITY_FILE, Client, ClusterFile, NodeEntry, Settings, addresses_of, resolve,
 };
 use kiln_consensus::OperatorError;
-use kiln_net::{Network, Runtimes, Tls};
+use kiln_net::{Credential, Network, Principal, Runtimes, Tls};
 use kiln_protocol::session::PROBE_TIMEOUT;
 use kiln_types::ShardId;
 use tokio::{
@@ -21,7 +21,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::folder::ClusterFolder;
+use super::folder::{CREDENTIAL_FILE, ClusterFolder};
 use crate::{
     Context,
     operate::replicas::ReplicaSurvey,
@@ -39,16 +39,16 @@ pub async fn run(context: &Context, folder: &ClusterFolder) -> Result<()> {
     let names = Vec::from_iter(file.nodes.iter().map(|node| node.name.clone()));
     let mut awaited = String::new();
     let ready = until_ready(folder, context.credential.as_deref(), &mut file, &names, &mut awaited);
-    timeout(context.timeout, ready).await.map_err(|_| {
+    let count = timeout(context.timeout, ready).await.map_err(|_| {
         anyhow!("gave up waiting for {awaited}; check that the nodes run and can reach each other")
     })??;
-    context.print(serde_json::to_value(&file)?, format!("{} nodes are ready", file.nodes.len()))
+    context.print(serde_json::to_value(&file)?, format!("{count} nodes are ready"))
 }
 
 /// Bootstraps the shards if that was never done, then waits until every replica can vote and every
 /// shard can give work to each node in `names`. It has no timeout of its own, and keeps a
 /// description of what it is waiting for in `awaited`. It uses the folder's credential unless
-/// `credential` names another.
+/// `credential` names another. It returns how many nodes it waited for.
 ///
 /// Bootstrapping a shard again after its initial members lost their disks would fork its history. So `bootstrapped`
 /// is recorded before any client can use the cluster, and nothing is bootstrapped after that. The
@@ -59,7 +59,7 @@ pub async fn until_ready(
     file: &mut ClusterFile,
     names: &[String],
     awaited: &mut String,
-) -> Result<()> {
+) -> Result<usize> {
     if !file.bootstrapped {
         *awaited = "the shards to be bootstrapped".into();
         let credential = file.credential(folder.path(), credential)?;
@@ -78,11 +78,28 @@ pub async fn until_ready(
     }
     *awaited = "the shards to elect leaders".into();
     let client = Client::connect(Settings::read(folder.path(), credential)?).await?;
-    while let Some(unready_reason) = unready_reason(&client, names).await {
-        *awaited = unready_reason;
+    // A folder that was restored may list a node that has been removed since, and can never join.
+    let is_revoked = |name: &String| {
+        let (list, node) = (client.credential().revocations(), Principal::Node(name.clone()));
+        let own = || Credential::load(&folder.config(name).with_file_name(CREDENTIAL_FILE));
+        list.has(&node, 1)
+            && own()
+                .ok()
+                .is_none_or(|it| list.has(&node, it.identity().generation.saturating_add(1)))
+    };
+    loop {
+        let (revoked, names): (Vec<_>, Vec<_>) = names.iter().cloned().partition(is_revoked);
+        let Some(reason) = unready_reason(&client, &names).await else {
+            for name in revoked {
+                note(format!(
+                    "{name} has been revoked; take it out of this folder with `kiln cluster remove`"
+                ));
+            }
+            return Ok(names.len());
+        };
+        *awaited = reason;
         sleep(POLL_INTERVAL).await;
     }
-    Ok(())
 }
 
 async fn bootstrap_all(network: &Network, file: &ClusterFile) -> Result<()> {

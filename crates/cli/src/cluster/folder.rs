@@ -175,7 +175,9 @@ impl ClusterFolder {
         let path = self.path.join(AUTHORITY_FILE);
         let hint =
             || format!("cannot read {}; run this where the cluster was made", path.display());
-        Ok(Authority::from_pem(&fs::read_to_string(&path).with_context(hint)?)?)
+        let bytes = fs::read(&path).with_context(hint)?;
+        let text = kiln_types::saved_text(&bytes).with_context(|| path.display().to_string())?;
+        Ok(Authority::from_pem(text)?)
     }
 
     /// Writes a node's configuration and a new credential for it.

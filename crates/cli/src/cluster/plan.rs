@@ -157,7 +157,7 @@ pub fn write(
             },
         )
     };
-    let names = |shard: &Vec<usize>| shard.iter().map(|&node| nodes[node].name.clone()).collect();
+    let names = |shard: &Vec<usize>| shard.iter().map(|&node| steady[node].name.clone()).collect();
     let file = ClusterFile {
         shards: replicas.iter().map(names).collect(),
         bootstrapped: false,

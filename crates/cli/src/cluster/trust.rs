@@ -99,6 +99,7 @@ pub async fn join(context: &Context, args: JoinArgs) -> Result<()> {
     if token.is_for_pool() {
         config = pools::config_of_member(&config, address, &set)?;
         token.config = toml::to_string(&config)?;
+        token.contacts.clone_from(&config.contacts);
     } else {
         ensure!(
             address.is_none() && set.is_empty(),
@@ -129,6 +130,12 @@ pub async fn join(context: &Context, args: JoinArgs) -> Result<()> {
     let redeemed = token.redeem(context.timeout).await;
     if redeemed.is_err() && old_config.is_none() {
         _ = fs::remove_file(&config_path);
+    }
+    if token.is_for_pool() && redeemed.as_ref().is_err_and(|it| it.code() == "no_quorum") {
+        note(format!(
+            "if {:?} have all left the farm, add `--set 'contacts=[\"HOST:PORT\"]'` for a node that is in it",
+            token.contacts
+        ));
     }
     let credential = redeemed?;
     let name = &credential.holder().name;

@@ -126,7 +126,7 @@ pub async fn bring_up(
         loop {
             start_missing(folder, &mut nodes)?;
             tokio::select! {
-                ready = bootstrap::until_ready(folder, None, &mut file, &names, &mut awaited) => ready?,
+                ready = bootstrap::until_ready(folder, None, &mut file, &names, &mut awaited) => { ready?; }
                 error = restart_failed_nodes(folder, &mut nodes) => return Err(error),
                 error = follow_moves(folder, &planned), if planned.bootstrapped => return Err(error),
             }

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::Result;
 use kiln_client::{Client, Error, JobRequest, json};
-use kiln_types::{Handle, Manifest, Object, ObjectKind, Param};
+use kiln_types::{BYTE_ORDER_MARK, Handle, Manifest, Object, ObjectKind, Param};
 use serde_json::Value;
 
 use crate::{
@@ -109,7 +109,8 @@ impl CallArgs {
     fn values(&self, params: &[Param]) -> Result<Vec<Value>, Error> {
         let shape = |index| params.get(index).map_or("", |param: &Param| &param.shape);
         let read = |(index, word): (usize, &String)| match self.json_args {
-            true => serde_json::from_str(word).map_err(|error| not_json(word, &error)),
+            true => serde_json::from_str(word.trim_start_matches(BYTE_ORDER_MARK))
+                .map_err(|error| not_json(word, &error)),
             false => value(shape(index), word),
         };
         self.args.iter().enumerate().map(read).collect()
@@ -157,14 +158,15 @@ fn shown_name(path: &Path) -> String {
 /// Takes text and paths as they are. Parses the rest as JSON, or failing that takes it as a string, so
 /// that handles and names need no quotes. What begins as JSON must be JSON.
 fn value(shape: &str, word: &str) -> Result<Value, Error> {
-    Ok(match (json::split_shape(shape), serde_json::from_str::<Value>(word)) {
-        (("Option", inner), _) if word != "null" => value(inner, word)?,
+    let unmarked = word.trim_start_matches(BYTE_ORDER_MARK);
+    Ok(match (json::split_shape(shape), serde_json::from_str::<Value>(unmarked)) {
+        (("Option", inner), _) if unmarked != "null" => value(inner, word)?,
         _ if json::is_text(shape) => word.into(),
         (("Blob" | "Tree", ""), _) => word.into(),
         // JSON would round an integer of over 64 bits.
-        (("u128" | "i128", _), Ok(parsed)) if parsed.is_f64() => word.into(),
+        (("u128" | "i128", _), Ok(parsed)) if parsed.is_f64() => unmarked.into(),
         (_, Ok(parsed)) => parsed,
-        (_, Err(error)) if word.trim_start().starts_with(['{', '[', '"']) => {
+        (_, Err(error)) if unmarked.trim_start().starts_with(['{', '[', '"']) => {
             return Err(not_json(word, &error));
         }
         (_, Err(_)) => word.into(),

@@ -71,7 +71,7 @@ pub struct RemoveArgs {
 struct DrainOperation<'a> {
     client: Client,
     names: &'a [String],
-    /// Those of them that no shard knows, but that are in a pool or that the cluster's folder lists.
+    /// Those of them that no shard knows, but that are enrolled, or in a pool, or that the cluster's folder lists.
     forgotten: BTreeSet<&'a String>,
     /// Those that are transient, and so may be forgotten at any step.
     transient: BTreeSet<&'a String>,
@@ -120,6 +120,14 @@ pub async fn remove(
     let mut report = drain.check_health().await?;
     drain.ensure_down(&report)?;
     drain.classify(&report, listed);
+    // Only the registry remembers a transient node that has been away for long.
+    for name in drain.names.iter().filter(|it| find(&report.status, it).is_err()) {
+        ensure!(
+            !drain.forgotten.insert(name)
+                || drain.client.revoke_if_known(Principal::Node(name.clone())).await?,
+            "the cluster has no node `{name}`, so it was not revoked; check the name, or remove it from the folder where it was planned"
+        );
+    }
     drain.begin(&report).await?;
     let mut drained = drain.until_empty(Duration::ZERO).await?;
     let forgotten = listed.iter().filter(|it| drain.forgotten.contains(&it.name));

@@ -55,3 +55,23 @@ fn removing_a_node_frees_its_name_and_keeps_what_the_operator_wrote() {
     assert_eq!(kiln_node::NodeConfig::read(&staying).unwrap().contacts.len(), 3);
     cluster.kiln(&words("cluster add-node n3=localhost:1")).ok();
 }
+
+#[test]
+fn files_and_arguments_may_begin_with_a_byte_order_mark_and_utf16_is_refused_by_name() {
+    let cluster = Cluster::start_with("--nodes 1");
+    for path in ["cluster.json", "operator.pem", "authority.pem"].map(|it| cluster.dir.join(it)) {
+        let text = format!("\u{feff}{}", fs::read_to_string(&path).unwrap().replace('\n', "\r\n"));
+        let add_user = || cluster.kiln(&["cluster", "add-user", "ada", "-o", &cluster.path("ada")]);
+        fs::write(&path, Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes))).unwrap();
+        let said = add_user().finish().1;
+        fs::write(&path, text).unwrap();
+        assert!(said.contains("UTF-16"), "{said}");
+        add_user().ok();
+        assert_eq!(
+            cluster.result(&format!("add \u{feff}1 2 --cluster {}", cluster.path("ada"))),
+            3
+        );
+        fs::remove_dir_all(cluster.path("ada")).unwrap();
+    }
+    cluster.kiln(&["cluster", "renew"]).ok();
+}

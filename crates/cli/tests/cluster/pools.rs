@@ -210,3 +210,51 @@ fn a_pools_nodes_can_be_drained_and_removed_when_forgotten_or_while_a_steady_nod
         cluster.kiln(&["status", "--credential", &credential]).finish().1.contains(r#""revoked""#)
     });
 }
+
+#[test]
+fn a_transient_node_that_has_been_forgotten_can_be_removed() {
+    let cluster = Cluster::start();
+    let [desk] = places(["desk"]);
+    let invite = cluster.kiln(&["cluster", "invite", &desk, "--set=transient=true"]).ok();
+    let join = ["cluster", "join", &text(&invite["token"]), "-o", &cluster.path("desk")];
+    let desk = cluster.kiln(&["node", "--config", &text(&cluster.kiln(&join).ok()["config"])]);
+    wait_until("it has joined", || cluster.status().nodes.len() == 4);
+    drop(desk);
+    wait_until("it is forgotten", || cluster.status().nodes.len() == 3);
+    cluster.kiln(&words("cluster remove dusk")).fails("other");
+    cluster.kiln(&words("cluster remove desk")).ok();
+    let own = cluster.path("desk/credential.pem");
+    wait_until("it is kept out", || {
+        cluster.kiln(&["status", "--credential", &own]).finish().1.contains("has been revoked")
+    });
+}
+
+#[test]
+fn bootstrap_does_not_wait_for_a_node_that_has_been_revoked() {
+    let cluster = Cluster::start_with("--nodes 4 --transient 1 --slots 1");
+    cluster.kill("n3");
+    cluster.kiln(&words("cluster revoke n3 --node")).ok();
+    cluster.kiln(&words("cluster bootstrap")).ok();
+}
+
+#[test]
+fn a_plan_puts_no_replica_on_a_transient_node_that_it_names_first() {
+    let cluster = Cluster::unmade();
+    let plan = "cluster plan desk=localhost:4 a=localhost:1 b=localhost:2 c=localhost:3 \
+        --slots 1 --set desk:transient=true";
+    cluster.kiln(&words(plan)).ok();
+    let shards = kiln_client::ClusterFile::read(&cluster.dir).unwrap().shards;
+    assert!(!shards.concat().contains(&"desk".into()), "{shards:?}");
+}
+
+#[test]
+fn a_pools_token_whose_contacts_have_gone_can_be_given_others() {
+    let cluster = Cluster::start();
+    let mut token = add_pool(&cluster, "").parse::<kiln_client::JoinToken>().unwrap();
+    let [gone, own] = places(["", ""]);
+    let contacts = std::mem::replace(&mut token.contacts, vec![gone[1..].into()]);
+    contacts.iter().for_each(|it| token.config = token.config.replace(it, &gone[1..]));
+    let (dir, set) = (cluster.path("member"), format!("contacts={contacts:?}"));
+    let join = ["cluster", "join", &token.to_string(), "-o", &dir, "--address", &own[1..]];
+    cluster.kiln(&[&join[..], &["--set", &set]].concat()).ok();
+}

@@ -65,7 +65,8 @@ impl Credential {
     pub fn load(path: &Path) -> Result<Self, CredentialError> {
         let unreadable =
             |error| CredentialError::Unreadable { path: path.display().to_string(), error };
-        Self::from_pem(&std::fs::read_to_string(path).map_err(unreadable)?)
+        let bytes = std::fs::read(path).map_err(unreadable)?;
+        Self::from_pem(kiln_types::saved_text(&bytes).map_err(unreadable)?)
     }
 
     /// Reads what [`Self::pem`] gave.

@@ -8,6 +8,7 @@ use std::{
     fs::{self, File, TryLockError},
     io,
     os::unix::fs::MetadataExt,
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     sync::Arc,
     time::{Duration, Instant, UNIX_EPOCH},
@@ -80,6 +81,16 @@ fn marks(dir: &Path, prefix: &str) -> Result<Vec<String>> {
     Ok(names.iter().filter_map(|it| Some(it.to_str()?.strip_prefix(prefix)?.into())).collect())
 }
 
+/// Users' private files are stored here. A folder that is open only to a group was meant to be.
+fn keep_others_out(dir: &File) -> io::Result<()> {
+    match dir.metadata()?.permissions().mode() {
+        mode if mode & 0o007 == 0 => Ok(()),
+        // Closing `/tmp` would break the machine.
+        mode if mode & 0o1000 != 0 => Err(io::Error::other("it is shared; give the node its own")),
+        mode => dir.set_permissions(fs::Permissions::from_mode(mode & !0o077)),
+    }
+}
+
 /// Locks the folder for as long as the returned file is open, and marks it with this release's format.
 pub(crate) fn lock(dir: &Path) -> Result<File> {
     let (deadline, shown) = (Instant::now() + LOCK_TIMEOUT, dir.display());
@@ -97,6 +108,9 @@ pub(crate) fn lock(dir: &Path) -> Result<File> {
     }
     // Another release may have had the folder while this one waited for it.
     check_format(dir)?;
+    if let Err(error) = keep_others_out(&lock) {
+        tracing::warn!(%error, ?dir, "cannot close the node's folder to this machine's other users");
+    }
     match marks(dir, FORMAT_PREFIX)?.is_empty() {
         // A node with a full or failing disk can still compute.
         true => mark(dir, UNJOINED_PREFIX).unwrap_or_else(|error| {
@@ -193,6 +207,16 @@ mod tests {
         let (before, locked) = (list(), lock(dir.path()));
         assert!(locked.is_ok() || list() == before, "a refused folder must stay as it is");
         locked.map(|_| list()).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn a_folder_that_everybody_may_read_is_closed() {
+        let dir = tempfile::tempdir().unwrap();
+        for (before, after) in [(0o755, 0o700), (0o750, 0o750)] {
+            fs::set_permissions(&dir, fs::Permissions::from_mode(before)).unwrap();
+            let mode = lock(dir.path()).unwrap().metadata().unwrap().permissions().mode();
+            assert_eq!(mode & 0o777, after);
+        }
     }
 
     #[test]

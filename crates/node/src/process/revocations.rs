@@ -16,10 +16,13 @@ use std::{
 };
 
 use futures::FutureExt;
-use kiln_net::{Principal, Revocations, Revoked, Router};
+use kiln_net::{Principal, Revocations, Revoked, Router, pool_of};
 use kiln_protocol::{
     Leaders,
-    trust::{CompareRevoked, DOUBT_AFTER_PAUSE, KeepsRevocation, ListRevoked, PeersRevoked},
+    trust::{
+        CompareRevoked, DOUBT_AFTER_PAUSE, GetRevokedNodes, KeepsRevocation, ListRevoked,
+        PeersRevoked,
+    },
 };
 use kiln_worker::{BootClock, HeardRevocations, LeaseClock, Worker};
 use parking_lot::Mutex;
@@ -138,6 +141,13 @@ impl RevocationList {
         let this = self.clone();
         router.on_call(move |_, KeepsRevocation { subject, generation }| {
             std::future::ready(!this.is_sure() || this.revocations.has(&subject, generation))
+        });
+        let this = self.clone();
+        router.on_call(move |_, GetRevokedNodes| {
+            let known = this.known.borrow();
+            let is_wanted = |it: &Principal| matches!(it, Principal::Node(name) if pool_of(name).is_none() || name.ends_with('+'));
+            let nodes = known.0.iter().filter(|it| is_wanted(it.0));
+            std::future::ready(nodes.map(|(node, &first)| (node.clone(), first)).collect())
         });
         let this = self.clone();
         router.on_call(move |_, CompareRevoked { digest }| {

@@ -11,7 +11,7 @@ use crate::observation::await_records;
 #[tokio::test]
 async fn no_step_gets_an_earlier_builds_key_by_a_symlink_a_pattern_or_a_compilers_name() {
     let site = Site::with_image(|image| {
-        let script = image.join("usr/bin/cc");
+        let script = image.join("bin/cc");
         fs::write(&script, "#!/bin/sh\ndd if=/dev/urandom count=1").unwrap();
         fs::set_permissions(script, fs::Permissions::from_mode(0o755)).unwrap();
     });

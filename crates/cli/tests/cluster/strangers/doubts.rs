@@ -376,3 +376,26 @@ async fn a_node_that_is_alone_on_an_old_disk_keeps_a_revoked_node_out() {
     let verdict = raw::connect(&credential_of(&cluster, "n2"), to, Lane::Control).await;
     assert!(verdict.is_err(), "a revoked node is let in");
 }
+
+#[tokio::test]
+async fn a_client_does_not_talk_to_a_revoked_node_that_is_its_first_contact() {
+    let cluster = Cluster::start();
+    let ada = add_user(&cluster, "ada");
+    cluster.kiln(&words("cluster revoke n0 --node")).ok();
+    for to in ["n1", "n2"].map(|name| address(&cluster, name)) {
+        let verdict = Err(NetError::Revoked("n0".into()));
+        raw::until_verdict(&credential_of(&cluster, "n0"), to, verdict).await;
+    }
+    // A client waits only briefly for its contacts, which a busy machine can outlast.
+    let until_it_is_refused = async {
+        loop {
+            let network = ada.connect().await.leaders().network().with_own_connections();
+            let answer = network.call(address(&cluster, "n0"), &ListMethods).await;
+            if matches!(answer, Err(NetError::Untrusted(why)) if why.contains("revoked")) {
+                break;
+            }
+        }
+    };
+    timeout(raw::DEADLINE, until_it_is_refused).await.unwrap();
+    assert_eq!(cluster.result("add 1 2"), 3);
+}

@@ -36,6 +36,7 @@ const FOR_USERS: &[&str] = &[
     "job.submit",
     "job.tasks",
     "job.why",
+    "node.revoked_nodes",
     "shard.meters",
     "shard.roster",
     "store.ballast",
