@@ -11,7 +11,7 @@ Only the last two were built.
 | Send only what steps ask for | A job for each level of `#include`, and a secret that a step does read is sent after all. |
 | Withhold what Git ignores | So are generated headers, and the build folder. |
 | Withhold all of mode 600 | Under a umask of 077 the whole build would run on the client. |
-| **Withhold what is closed where its neighbours are open** | Chosen. Somebody meant that mode. |
+| **Withhold what is closed where its neighbours are open** | Chosen. Somebody meant that mode, except for GN's `build.ninja`, which is a renamed temporary file. Taking that for a secret kept Ninja's outputs off the farm, so a build file never counts as one. |
 | **Withhold small files that hold a private key** | Chosen. Source code is not searched: it is most of a project, and libraries have example keys in theirs. |
 
 ## What is made from them

@@ -79,7 +79,11 @@ impl Census {
     fn withheld_secrets(&self) -> BTreeMap<String, Withheld> {
         let Shown { choice, own, withheld, .. } = &*self.shown;
         let mut secrets = withheld.read().clone();
-        secrets.retain(|place, why| why.is_secret() && !own.contains(place));
+        // GN renames temporary files to these, so only their owner may read them.
+        let is_build_file =
+            |place: &str| paths::split(place).1.split('.').skip(1).any(|it| it == "ninja");
+        secrets
+            .retain(|place, why| why.is_secret() && !own.contains(place) && !is_build_file(place));
         let above = choice.folders.iter().flat_map(|it| paths::ancestors(it));
         let above = ahash::AHashSet::from_iter(above.filter(|it| !choice.has(it) && !is_broad(it)));
         let beside = above.into_iter().flat_map(|it| self.private_in(it));

@@ -125,7 +125,7 @@ fn a_remove_that_ended_before_it_changed_the_folder_can_be_run_again() {
     cluster.kiln(&words("cluster remove n0")).ok();
     let file = kiln_client::ClusterFile::read(&cluster.dir).unwrap();
     assert!(file.nodes.iter().all(|it| it.name != "n0"));
-    // Now neither the folder nor the shards know it.
+    // Now only the registry knows it.
     cluster.kiln(&words("cluster remove n0")).ok();
     assert!(!cluster.kiln(&words("cluster remove n9")).finish().0);
 }

@@ -247,6 +247,17 @@ fn what_git_ignores_or_the_generator_left_is_sent_only_if_a_step_needs_it() {
 }
 
 #[test]
+fn a_build_file_that_only_its_owner_may_read_keeps_nothing_here() {
+    let site = Site::start();
+    site.describe(&format!(
+        "build a: do\n  line = :>a\nbuild b: do a\n  line = ln -f a b; {WHERE}"
+    ));
+    assert!(site.run("chmod", &["600", "build/build.ninja"]).0 && site.ninja(&[]).0);
+    let mut running = site.start_kiln(&[]);
+    assert!(running.finish().0 && !running.stderr().contains("private"), "{}", running.stderr());
+}
+
+#[test]
 fn a_secret_with_an_ordinary_name_is_known_by_its_mode_or_its_contents() {
     let site = Site::start();
     let key = [b"-----BEGIN OPENSSH PRIVATE KEY-----\n", &secret()[..]].concat();
