@@ -17,7 +17,7 @@ All but the last were weighed on paper.
 | Fail the build on any conflict | An edit in unpacked sources would fail every build that Ninja passes. |
 | **Run the step on the cluster, and sift its result** | Built. The run itself harms nothing, and shows exactly what the step reads and would change. |
 
-## How a result is sifted
+## How a result was first sifted
 
 - **Whose is the file?** Kiln's memory says, or else the file's time beside the step's entry in Ninja's log. The user's is kept, unless it is an output in the build folder or beside one. Then it is saved and replaced.
   A file elsewhere that is replaced on the word of its time is saved too, so a wrong guess loses no bytes.
@@ -32,8 +32,37 @@ A local step cannot be sifted, so it runs only on known grounds.
 - After a patch had failed and been left standing, the step was remembered as making only its stamp, so its next failure counted. That is now remembered.
 - Giving a local stamp its old time back changed its status, which the next step took for grounds to unpack. Stamp steps now go by modification times.
 
-## What is left
+## One rule
 
-- A local step that never goes to the cluster runs if a recheck has really changed its declared input, as it would under Ninja from then on.
-- A step that gives up on the cluster before it shows what it replaces is run if a file that it reads has changed.
-- An undeclared output that differs by chance, and is not beside a declared one, looks like a patch. It is kept, with a warning.
+That design kept a file whenever it was unsure, warned once, and remembered the step as fresh. So it could exit 0 with a stale result, and it forgot a recheck's consequences when the build ended.
+Now each changed place is written, kept because the step is up to date without it, or refused, and a refusal fails every build until the user removes or touches the output.
+
+- **An edit conflicts only with news.** Kiln remembers what the step made in place of each edit. If it makes the same again, nothing is stale.
+- **A date is no patch.** The trial already ran the command once, twice over, and once more. If the first and last runs differ, the file differs by chance. If they agree on the second, so does the run between them.
+- **A file that a failed step has patched is not its input.** Otherwise every edit to patched sources would fail the build. It is known from Kiln's memory, or from the `.rej` file beside it.
+
+### What follows a recheck
+
+| Option | Verdict |
+|---|---|
+| Give a recheck's outputs their old times | Needs no state, but `make` and CMake's `install` would then skip the new bytes. |
+| Touch the followers, so that Ninja finds them fresh | Ninja's log would vouch for a step whose declared input has changed. |
+| Build the followers too | Does not survive Ctrl-C or a failure. |
+| **Record the time that each file would have had** | Built. The row is written before the file, outside the cache. Plain Ninja does not read it, so the user's edits are saved when a build leaves such steps behind. |
+
+### A step on this machine
+
+| Option | Verdict |
+|---|---|
+| Try every such step on the cluster first | Sends a command that the user kept here, and shows nothing of one that gives up early. |
+| Refuse whenever the project has edits | Nearly every project has. |
+| Copy the edits, and put back all that change | Would undo a save that the user makes meanwhile. |
+| **Copy the edits, and put back those that no save explains** | Built. The others are saved, and named. |
+
+All but the chosen options were weighed on paper. One wrong guess was tried: that a stamp which a local recheck touched should always count as new. `mkdir -p` then had sources unpacked again, so it counts only if some other file changed.
+
+### What is left
+
+- After plain Ninja, only times tell an edit from a later step's work. A wrong guess fails the build or replaces a file of which there is a copy.
+- Nothing tells a patch from a generator on this machine, since a trial there would do the harm.
+- A new program or variable gives no failure for a step that cannot run twice. Each update of the C library would otherwise fail every `PATCH_COMMAND`.

@@ -23,7 +23,7 @@ use crate::{
     memory::{Memory, MemoryFile, PastStep},
     paths::{self, Mapping},
     project::{Project, Step},
-    recheck::Rechecks,
+    recheck::{Rechecks, Renewals},
     shown::capture::{self, Moment},
     stale::{Dues, Survey},
 };
@@ -175,7 +175,13 @@ impl<'a> Build<'a> {
         }
         self.note_dirs();
         let targets = self.project.targets(&self.options.targets)?;
-        self.make(&targets, connect).await
+        let made = self.make(&targets, connect).await;
+        if !self.options.is_dry_run && !self.fates.is_empty() && !self.rechecks.renewals.is_empty()
+        {
+            let _lock = self.lock().await?;
+            self.hand_over()?;
+        }
+        made
     }
 
     /// What has been done so far. Regenerating the build file does not count.
@@ -216,7 +222,9 @@ impl<'a> Build<'a> {
     ) -> Result<(), E> {
         let mut lock = self.lock().await?;
         let mut logs = Logs::open(&self.project, self.options.is_dry_run)?;
+        self.rechecks.renewals = Renewals::load(self.options, &self.project.folder)?;
         loop {
+            self.rechecks.renewals.end()?;
             let survey = self.survey(targets, &logs)?;
             self.overtaken.retain(|&it| survey.status(it).is_stale);
             self.take_stock(&survey);
@@ -236,23 +244,20 @@ impl<'a> Build<'a> {
                 self.save_memory();
                 outcome?;
             } else {
-                let (mut ids, mut befores) = (Vec::new(), AHashMap::new());
-                for id in here {
-                    if self.clear_to_run_here(id, &survey, &mut logs)? {
-                        befores
-                            .extend(self.project.step(id).map(|it| (id, self.before(it, &survey))));
-                        ids.push(id);
-                    }
-                }
+                let (ids, guard) = self.clear_to_run_here(here, &survey, &mut logs)?;
+                let steps = ids.iter().filter_map(|&it| self.project.step(it));
+                let befores =
+                    AHashMap::from_iter(steps.map(|it| (it.id, self.before(it, &survey))));
                 let before = self.project.with_all_ancestors(ids.clone());
                 self.overtaken
                     .extend(self.fates.keys().filter(|it| !ids.is_empty() && !before.contains(it)));
                 // A step may itself build in this folder, as `meson test` does.
                 drop(lock);
                 let spare = self.outputs_to_hide(&survey, &ids);
-                let ended = self.run_here(&ids).await;
+                let mut ended = self.run_here(&ids).await;
                 lock = self.lock().await?;
                 logs = Logs::load(&self.project.log_folder())?;
+                guard.map(|it| self.lift(it, &mut ended, &mut logs)).transpose()?;
                 for (id, success) in ended {
                     self.record_here(id, (&befores[&id], success), &survey, &mut logs)?;
                 }

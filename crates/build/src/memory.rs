@@ -4,9 +4,10 @@
 //! reuses what it can.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeMap, HashMap},
     fs,
     io::{self, Write},
+    ops::RangeInclusive,
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
@@ -39,6 +40,8 @@ pub struct Memory {
     pub habits: Habits,
     /// The outputs that steps made out of nothing, and could make again.
     pub own_outputs: HashMap<String, kiln_types::Handle, RandomState>,
+    /// The steps that could not be rechecked, and the time that each one's output had then.
+    pub refused: HashMap<String, Option<i64>, RandomState>,
     /// How many facts there were when the unused ones were last dropped.
     used_fact_count: usize,
 }
@@ -51,8 +54,14 @@ pub struct PastStep {
     /// The places that it looked at, and did not change.
     pub saw: FactSet,
     pub left: FactSet,
-    /// The user's files that it would have replaced if Ninja had run it, in order.
-    pub spared: Vec<String>,
+    /// Whether it ran on the cluster, so that those are complete.
+    pub is_observed: bool,
+    /// What it would have put in place of the user's edits, if Ninja had run it.
+    pub spared: BTreeMap<String, State>,
+    /// When it last ended a run that was no recheck, unless that was this one.
+    pub due_ns: Option<i64>,
+    /// When it ran, if that was on this machine.
+    pub ran_here_ns: Option<RangeInclusive<i64>>,
     /// Those of its undeclared inputs that changed while it ran on this machine.
     pub changed_as_it_ran: Vec<String>,
     /// Whether it failed when it was run again for no reason.

@@ -189,7 +189,10 @@ impl Build<'_> {
             key: self.key(step),
             saw: saw.into_iter().collect(),
             left: left.into_iter().collect(),
-            spared: Vec::new(),
+            is_observed: true,
+            spared: Default::default(),
+            due_ns: self.rechecks.due_ns.get(&id).copied(),
+            ran_here_ns: None,
             changed_as_it_ran: Vec::new(),
             cannot_repeat: false,
             logged_ns: logs.commands.get(step.name).map(|it| it.time_ns),
@@ -201,6 +204,7 @@ impl Build<'_> {
                 .chain(kept_depfile)
                 .any(|it| self.project.modified_ns(it).is_none()),
         };
+        self.memory.refused.remove(step.name);
         self.memory.steps.insert(step.name.into(), past);
     }
 
@@ -209,6 +213,6 @@ impl Build<'_> {
         let Some(step) = self.project.step(id) else { return Ok(()) };
         // What it read is still the best guess at what it will read.
         self.memory.steps.get_mut(step.name).into_iter().for_each(|it| it.key = [0; 32]);
-        if self.dues.is_rechecked(step.edge) { Ok(()) } else { logs.disown(step) }
+        if self.dues.is_rechecked(id) { Ok(()) } else { logs.disown(step) }
     }
 }

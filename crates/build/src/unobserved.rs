@@ -42,7 +42,7 @@ impl Build<'_> {
             is_due,
             time_ns: just_now_ns(),
             read: read.map(|it| (it.clone(), self.disk.state(&it))).collect(),
-            fresh: fresh.filter(|_| !self.rechecks.remakes_a_product(step.id)).collect(),
+            fresh: fresh.collect(),
         }
     }
 
@@ -54,13 +54,18 @@ impl Build<'_> {
         logs: &mut Logs,
     ) -> Result<()> {
         // A recheck that changed nothing must not make Ninja run what follows it.
-        for (place, _, time) in before.fresh.iter().filter(|it| self.disk.state(&it.0) == it.1) {
+        let fresh = before.fresh.iter().filter(|_| !self.rechecks.was_busy(id));
+        for (place, _, time) in fresh.filter(|it| self.disk.state(&it.0) == it.1) {
             _ = fs::File::open(place).and_then(|it| it.set_modified(*time));
         }
         if success.is_some() || !before.is_due {
             self.pass_on(survey, id, before.is_due);
         }
         let Some((step, success)) = self.project.step(id).zip(success) else {
+            // It may have done half of its work, so it stays stale even if its inputs are put back.
+            let lost = self.memory.add_fact(&self.project.folder, State::Lost);
+            let past = self.project.step(id).and_then(|it| self.memory.steps.get_mut(it.name));
+            past.into_iter().for_each(|it| it.saw = it.saw.iter().chain([lost]).collect());
             return self.forget(id, logs);
         };
         self.log_success(step, &success, logs)?;
@@ -94,6 +99,7 @@ impl Build<'_> {
         let lost = Vec::from_iter(saved.map(|it| self.memory.add_fact(&it.0, State::Lost)));
         if let Some(past) = self.memory.steps.get_mut(step.name) {
             past.saw = past.saw.iter().chain(lost).collect();
+            past.ran_here_ns = Some(before.time_ns..=just_now_ns());
             past.changed_as_it_ran = changed.iter().map(|it| it.0.clone()).collect();
         }
     }
@@ -130,6 +136,12 @@ impl Build<'_> {
         };
         let saw = read.iter().map(|it| fact(it, true)).collect();
         let left = step.outputs().map(|it| fact(&resolver.route(it).end, false)).collect();
+        let (name, is_recheck) = (step.name.to_owned(), self.rechecks.due_ns.contains_key(&id));
+        let past = self.memory.steps.get(&name).filter(|_| is_recheck);
+        let kept = past.map(|it| (it.spared.clone(), it.ran_here_ns.clone())).unwrap_or_default();
         self.remember(id, (saw, left), logs);
+        if let Some(past) = self.memory.steps.get_mut(&name) {
+            (past.is_observed, (past.spared, past.ran_here_ns)) = (false, kept);
+        }
     }
 }

@@ -7,7 +7,7 @@ use kiln_format::times::LeftTime;
 
 use super::Job;
 use crate::{
-    disk::{PYTHON_CACHE, State},
+    disk::{PYTHON_CACHE, State, is_bookkeeping},
     environment::SEARCH_MARKER,
     memory::FactId,
     paths,
@@ -180,7 +180,10 @@ impl Job<'_, '_> {
         // The file has been read first, so that an edit just before that is noticed.
         let state = if self.has_changed(kind, &place) { State::Lost } else { state };
         // What was not sent would seem to have appeared, in every build.
-        let is_unsent = kind == MISSING && (miss.is_some() || place.ends_with(PYTHON_CACHE));
+        let is_unsent = kind == MISSING
+            && (miss.is_some()
+                || place.ends_with(PYTHON_CACHE)
+                || is_bookkeeping(paths::split(&place).1));
         misses.extend(miss.or_else(|| shown.missed_library(&place)));
         misses.extend([FILE, LISTED].contains(&kind).then(|| shown.blank_opened(&path)).flatten());
         let fact = (is_search || !is_unsent).then(|| self.build.memory.add_fact(&place, state));

@@ -1,6 +1,10 @@
 //! Holds back from a result all that `recheck` does not allow, and voids the steps that saw that.
 
-use std::{collections::BTreeSet, fs};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::Path,
+};
 
 use kiln_driver::Finished;
 use kiln_ninja::EdgeId;
@@ -34,7 +38,7 @@ impl Job<'_, '_> {
         let ruling = match is_due {
             _ if self.has_seen_spared(&rerun, is_due) => Ruling::Again,
             true => return Ok(Some(Spared::default())),
-            false if finished.outcome.is_err() => Ruling::Fail,
+            false if finished.outcome.is_err() => Ruling::Fail(None),
             false => self.build.sift(id, (self.survey, self.logs), &rerun)?,
         };
         let (outcome, build) = (rerun.outcome, &mut *self.build);
@@ -43,11 +47,20 @@ impl Job<'_, '_> {
             Ruling::Write(spared) => {
                 build.pass_on(self.survey, id, false);
                 fetched.changes.retain(|it| !spared.places.contains(&it.0));
+                let outputs = build.project.step(id).into_iter().flat_map(|it| it.outputs());
+                let outputs = Vec::from_iter(outputs.map(|it| self.resolver.place(it)));
+                if outputs.iter().any(|it| spared.places.contains(it)) {
+                    build.keep_fresh_for_ninja(id, self.logs)?;
+                }
+                let places = fetched.changes.iter().map(|it| &it.0).chain(&outputs);
+                build.rechecks.renewals.begin(places)?;
                 self.spared.extend(spared.places.iter().cloned());
                 return Ok(Some(spared));
             }
-            Ruling::Stand(spared) => self.let_stand(id, std::mem::take(&mut seen.facts), spared),
-            Ruling::Fail => build.report(id, Fate::Failed, &fetched.messages, failure),
+            Ruling::Stand(spared) => self.let_stand(id, std::mem::take(&mut seen.facts), spared)?,
+            Ruling::Fail(why) => {
+                build.refuse(id, &fetched.messages, failure.iter().cloned().chain(why).collect())
+            }
             Ruling::Again => build.ran_in_vain.extend((!finished.reused).then_some(id)),
         }
         self.build.doubts_failures |= !failure.is_empty();
@@ -63,7 +76,7 @@ impl Job<'_, '_> {
     }
 
     fn rerun<'a>(&self, saw: &'a [FactId], fetched: &Fetched, has_failed: bool) -> Rerun<'a> {
-        let (mut outcome, mut appended) = (Outcome::new(), BTreeSet::new());
+        let (mut outcome, mut appended) = (Outcome::new(), BTreeMap::new());
         for (place, change) in &fetched.changes {
             let state = match change {
                 Change::Mode(_) | Change::HardLinks(_) => continue,
@@ -74,8 +87,9 @@ impl Job<'_, '_> {
                 Change::Folder => State::Folder,
                 Change::Symlink(target) => State::Symlink(self.build.mapping.inward(target)),
                 Change::File { object, executable, staged } => {
-                    let adds = staged.iter().any(|it| begins_as(it, &self.build.disk.state(place)));
-                    appended.extend(adds.then(|| place.clone()));
+                    let longer =
+                        staged.iter().find(|it| begins_as(it, &self.build.disk.state(place)));
+                    appended.extend(longer.map(|it| (place.clone(), repeats_itself(it, place))));
                     State::File { handle: object.handle, executable: *executable }
                 }
             };
@@ -91,7 +105,7 @@ impl Job<'_, '_> {
     /// the same log do not count, or each would need a job.
     fn has_seen_spared(&self, rerun: &Rerun, is_due: bool) -> bool {
         let is_spared = |place: &str| {
-            self.spared.contains(place) && (is_due || !rerun.appended.contains(place))
+            self.spared.contains(place) && (is_due || !rerun.appended.contains_key(place))
         };
         let mut facts = rerun.saw.iter().map(|&it| self.build.memory.fact(it));
         rerun.outcome.keys().any(|it| is_spared(it))
@@ -102,15 +116,24 @@ impl Job<'_, '_> {
     }
 
     /// Remembers a step as fresh, with the outputs that its last run left.
-    fn let_stand(&mut self, id: EdgeId, saw: Vec<FactId>, spared: Spared) {
+    fn let_stand(&mut self, id: EdgeId, saw: Vec<FactId>, spared: Spared) -> Result<()> {
         let build = &mut *self.build;
+        build.keep_fresh_for_ninja(id, self.logs)?;
         let outputs = build.project.step(id).into_iter().flat_map(|it| it.outputs());
         let places = outputs.map(|it| self.resolver.place(it));
         let left = places.map(|it| build.memory.add_fact(&it, build.disk.state(&it))).collect();
         build.remember(id, (saw, left), self.logs);
         build.remember_spared(id, spared);
         build.fates.entry(id).or_insert(Fate::Reused);
+        Ok(())
     }
+}
+
+/// Whether what `longer` adds to the file at `place` is in that file already.
+fn repeats_itself(longer: &Path, place: &str) -> bool {
+    let (Ok(new), Ok(old)) = (fs::read(longer), fs::metadata(place)) else { return false };
+    let parts = new.split_at_checked(old.len() as usize);
+    parts.is_some_and(|(old, added)| memchr::memmem::find(old, added).is_some())
 }
 
 /// Takes the spared places out of `effects`. A folder that has one stays.

@@ -3,20 +3,21 @@
 //! If Kiln ran it, its memory says. Otherwise only files' times can. They never decide that a step
 //! on the cluster is fresh, only how much of its new result is written.
 
-use std::{fs, os::unix::fs::MetadataExt};
+use std::{cell::OnceCell, fs, ops::RangeInclusive, os::unix::fs::MetadataExt};
 
 use ahash::{AHashMap, AHashSet};
+use kiln_ninja::EdgeId;
 
+use super::copies::is_kept_by_a_tool;
 use crate::{
     build::Build,
     disk::{State, changed_ns, modified_ns, nanoseconds},
     environment::SEARCH_MARKER,
     logs::Logs,
-    memory::FactId,
+    memory::{FactId, PastStep},
     paths::{self, Resolver},
     project::{Step, timed_inputs},
     shown::{REPOSITORIES, is_system},
-    stale::Survey,
 };
 
 const MS_NS: i64 = 1_000_000;
@@ -29,8 +30,8 @@ const MAX_TAIL_NS: i64 = 1000 * MS_NS;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Grounds {
     None,
-    /// A program, a variable or a repository. These change often, and seldom matter.
-    Tools,
+    /// A program, a variable, a repository, or only a file's status. These change often, and seldom matter.
+    Weak,
     Files,
 }
 
@@ -39,7 +40,7 @@ impl Grounds {
     pub fn at(place: &str) -> Self {
         let is_in_repository = place.split('/').any(|it| REPOSITORIES.contains(&it));
         let is_tool = is_system(place) || paths::is_within(place, SEARCH_MARKER);
-        if is_tool || is_in_repository { Self::Tools } else { Self::Files }
+        if is_tool || is_in_repository { Self::Weak } else { Self::Files }
     }
 }
 
@@ -57,28 +58,39 @@ pub(super) enum Author {
 
 pub(super) struct LastRun<'a> {
     build: &'a Build<'a>,
+    pub step: Step<'a>,
+    past: Option<&'a PastStep>,
+    /// Whether that was its last run.
+    is_remembered: bool,
+    pub outputs: AHashSet<String>,
     /// The places of its outputs, its depfile and its response file.
     pub files: AHashSet<String>,
     /// The folders of those, but for any that a stamp shares with its sources.
     folders: AHashSet<String>,
     /// What it left, if Kiln has ever run it.
     pub left: AHashMap<&'a str, &'a State>,
-    /// The user's files that an earlier recheck would have replaced.
-    spared: &'a [String],
+    ancestors: OnceCell<AHashSet<EdgeId>>,
     pub is_stamp: bool,
-    pub cannot_repeat: bool,
     /// What Kiln's memory says has changed, unless Ninja has run the step since.
     pub known_grounds: Option<Grounds>,
-    /// It began no earlier than this.
-    began_ns: i64,
-    /// When it wrote its last declared output, and by when it had written its other files.
+    /// Whether a file that is older than the run is taken not to be an edit.
+    pub trusts_age: bool,
+    /// When it may have written files.
+    pub ran_ns: RangeInclusive<i64>,
+    /// The end of its last run that was no recheck. An edit that a recheck left alone is still one.
+    pub due_ns: i64,
+    /// When it wrote its last declared output.
     wrote_ns: i64,
-    tail_ns: i64,
     ended_ns: i64,
 }
 
 impl<'a> LastRun<'a> {
-    pub fn of(build: &'a Build, step: Step, survey: &Survey, logs: &Logs) -> Self {
+    pub fn of(
+        build: &'a Build,
+        step: Step<'a>,
+        known_grounds: Option<Grounds>,
+        logs: &Logs,
+    ) -> Self {
         let (project, past) = (&build.project, build.memory.steps.get(step.name));
         let entry = logs.commands.get(step.name).copied().unwrap_or_default();
         let duration_ms = entry.end_ms.saturating_sub(entry.start_ms).min(u32::MAX.into());
@@ -98,65 +110,80 @@ impl<'a> LastRun<'a> {
         {
             folders.remove(paths::parent(&resolver.place(manifest.path(source))));
         }
+        let known = past.filter(|it| it.logged_ns == Some(entry.time_ns));
+        // A recheck moves the log's time on, and leaves a stamp's alone.
+        let last_ns = outputs_ns.filter(|_| is_stamp).map_or(wrote_ns, |it| it.min(wrote_ns));
+        let tail_ns = if is_stamp { 0 } else { duration_ns.min(MAX_TAIL_NS) };
+        let logged_ns =
+            last_ns.saturating_sub(duration_ns + TICK_NS)..=last_ns.saturating_add(tail_ns);
+        let ran_ns = known.and_then(|it| it.ran_here_ns.clone()).unwrap_or(logged_ns);
         Self {
             build,
+            step,
+            past,
+            is_remembered: known.is_some(),
+            outputs: step.outputs().map(|it| resolver.place(it)).collect(),
             files,
             folders,
             left: left.map(|it| build.memory.fact(it)).collect(),
-            spared: past.map_or(&[], |it| &it.spared),
+            ancestors: OnceCell::new(),
             is_stamp,
-            cannot_repeat: past.is_some_and(|it| it.cannot_repeat),
-            known_grounds: survey.status(step.id).grounds,
-            began_ns: entry.time_ns.saturating_sub(duration_ns),
-            wrote_ns,
-            tail_ns: wrote_ns.saturating_add(if is_stamp {
-                0
-            } else {
-                duration_ns.min(MAX_TAIL_NS)
-            }),
+            known_grounds,
+            trusts_age: true,
+            due_ns: known.and_then(|it| it.due_ns).unwrap_or(*ran_ns.end()),
+            ran_ns,
+            // Whoever touches a stamp says that its step is up to date.
+            wrote_ns: wrote_ns.max(outputs_ns.filter(|_| is_stamp).unwrap_or(0)),
             ended_ns,
         }
     }
 
     /// `read` has the places that the step looks at, and does not change.
     pub fn grounds<'p>(&self, read: impl Iterator<Item = &'p str>) -> Grounds {
-        let is_newer = |place: &str| {
-            // Every step adds to the build folder, and a removal shows only in the folder above.
-            let found =
-                paths::ancestors(place).take(2).find_map(|it| fs::symlink_metadata(it).ok());
-            let is_busy = paths::is_within(place, &self.build.project.folder);
-            // Copying or renaming a file changes its status, which is too little reason to unpack again.
-            let time_ns = |it: &fs::Metadata| match self.is_stamp {
-                true => nanoseconds(it.mtime(), it.mtime_nsec()),
-                false => changed_ns(it),
-            };
-            found.is_some_and(|it| time_ns(&it) > self.wrote_ns && !(is_busy && it.is_dir()))
+        let at = |place: &str| match self.known_grounds {
+            _ if self.build.rechecks.rewritten.contains_key(place) => Grounds::at(place),
+            Some(_) => Grounds::None,
+            None => self.grounds_by_time(place).min(Grounds::at(place)),
         };
-        let has_changed = |place: &&str| {
-            self.build.rechecks.rewritten.contains_key(*place)
-                || self.known_grounds.is_none() && is_newer(place)
-        };
-        let changed = read.filter(|it| !self.files.contains(*it)).filter(has_changed);
-        changed.map(Grounds::at).fold(self.known_grounds.unwrap_or(Grounds::None), Grounds::max)
+        let all = read.filter(|it| !self.files.contains(*it)).map(at);
+        all.fold(self.known_grounds.unwrap_or(Grounds::None), Grounds::max)
+    }
+
+    fn grounds_by_time(&self, place: &str) -> Grounds {
+        // Every step adds to the build folder, and a removal shows only in the folder above.
+        let is_busy = paths::is_within(place, &self.build.project.folder);
+        match paths::ancestors(place).take(2).find_map(|it| fs::symlink_metadata(it).ok()) {
+            Some(it) if changed_ns(&it) > self.wrote_ns && !(is_busy && it.is_dir()) => {
+                let is_written = nanoseconds(it.mtime(), it.mtime_nsec()) > self.wrote_ns;
+                if is_written && !it.is_dir() { Grounds::Files } else { Grounds::Weak }
+            }
+            _ => Grounds::None,
+        }
     }
 
     /// Whether `place` is a folder that the step may have made or filled.
     pub fn may_have_filled(&self, place: &str) -> bool {
-        fs::symlink_metadata(place).is_ok_and(|it| it.is_dir() && changed_ns(&it) >= self.began_ns)
+        let began_ns = self.due_ns.saturating_sub(self.ran_ns.end() - self.ran_ns.start());
+        fs::symlink_metadata(place).is_ok_and(|it| it.is_dir() && changed_ns(&it) >= began_ns)
     }
 
-    /// `now` is the state of `place`, and is not `Missing`.
+    /// `now` is the state of `place`.
     pub fn author(&self, place: &str, now: &State) -> Author {
-        let is_older = if self.files.contains(place) {
-            modified_ns(place).is_none_or(|it| it <= self.ended_ns)
-        } else {
-            fs::symlink_metadata(place).is_ok_and(|it| changed_ns(&it) <= self.tail_ns)
+        let is_older = match fs::symlink_metadata(place).map(|it| changed_ns(&it)) {
+            _ if self.files.contains(place) => {
+                modified_ns(place).is_none_or(|it| it <= self.ended_ns)
+            }
+            Ok(it) if self.trusts_age || self.is_product(place) => {
+                it <= self.due_ns || self.ran_ns.contains(&it)
+            }
+            Ok(it) => (*self.ran_ns.start()..self.wrote_ns.min(*self.ran_ns.end())).contains(&it),
+            Err(_) => false,
         };
         let is_known_edited = self.known_grounds.is_some() && self.left.contains_key(place)
-            || self.spared.binary_search_by(|it| it.as_str().cmp(place)).is_ok();
+            || self.past.is_some_and(|it| it.spared.contains_key(place));
         if self.left.get(place) == Some(&now) {
             Author::Step
-        } else if self.build.was_left_so(place, now) {
+        } else if !self.build.left_by(place, now).is_empty() {
             Author::OtherStep
         } else if is_older && !is_known_edited {
             Author::Earlier
@@ -165,20 +192,86 @@ impl<'a> LastRun<'a> {
         }
     }
 
-    /// Whether `place` is an output in the build folder, or beside one. Kiln promises to make those
-    /// again if they have been tampered with.
+    /// Its outputs that the user may have edited. A stamp that is only newer has been touched.
+    pub fn edited_outputs(&self) -> impl Iterator<Item = (&String, State)> {
+        let outputs =
+            self.outputs.iter().filter(|_| !self.is_stamp || self.known_grounds.is_some());
+        let states = outputs.map(|it| (it, self.build.disk.state(it)));
+        states.filter(|it| {
+            matches!(it.1, State::File { .. }) && self.author(it.0, &it.1) == Author::User
+        })
+    }
+
+    /// What the step made at `place` when Kiln last ran it, whether or not that was written.
+    pub fn made(&self, place: &str) -> Option<&'a State> {
+        self.left.get(place).copied().or_else(|| self.past?.spared.get(place))
+    }
+
+    pub fn spared(&self) -> impl Iterator<Item = &'a String> + use<'a> {
+        self.past.into_iter().flat_map(|it| it.spared.keys())
+    }
+
+    pub fn cannot_repeat(&self) -> bool {
+        self.past.is_some_and(|it| it.cannot_repeat)
+    }
+
+    /// Whether the step is known to change nothing that it does not declare.
+    pub fn made_only_outputs(&self) -> bool {
+        let was_watched = |it: &PastStep| it.is_observed && it.spared.is_empty();
+        self.is_remembered
+            && self.past.is_some_and(was_watched)
+            && self.left.keys().all(|it| self.leads_to_output(it))
+    }
+
+    pub fn leads_to_output(&self, place: &str) -> bool {
+        self.files.contains(place) || self.files.iter().any(|it| paths::is_within(it, place))
+    }
+
+    /// Whether another recheck of this build has just made `place` anew.
+    pub fn is_fresh(&self, place: &str) -> bool {
+        self.build.rechecks.rewritten.get(place).is_some_and(|&it| it != self.step.id)
+    }
+
+    /// Whether a step that comes before this one left `place` as it is `now`.
+    pub fn follows_author(&self, place: &str, now: &State) -> bool {
+        let ancestors =
+            self.ancestors.get_or_init(|| self.build.project.with_ancestors(self.step.id));
+        self.build.left_by(place, now).iter().all(|it| ancestors.contains(it))
+    }
+
+    /// Whether the user has touched the step's output, since a build said that it is stale.
+    pub fn is_vouched_for(&self) -> bool {
+        let now_ns = self.build.project.modified_ns(self.step.name);
+        let refused = self.build.memory.refused.get(self.step.name);
+        refused.is_some_and(|&it| now_ns > it) && now_ns > Some(self.ended_ns)
+    }
+
+    /// Whether `place` is in the build folder, and is an output, is beside one or is a nested build's.
+    /// Kiln promises to make those again if they have been tampered with.
     pub fn is_product(&self, place: &str) -> bool {
-        paths::is_within(place, &self.build.project.folder)
-            && (self.files.contains(place) || self.folders.contains(paths::parent(place)))
+        let top = &self.build.project.folder;
+        let mut above = paths::ancestors(place).skip(1).take_while(|it| it != top);
+        paths::is_within(place, top)
+            && (self.files.contains(place)
+                || self.folders.contains(paths::parent(place))
+                || above.any(is_kept_by_a_tool))
     }
 }
 
 impl Build<'_> {
-    pub(super) fn was_left_so(&self, place: &str, state: &State) -> bool {
+    /// The steps that have left `place` in this state.
+    pub(super) fn left_by(&self, place: &str, state: &State) -> &[EdgeId] {
         let memory = &self.memory;
-        let all = || memory.steps.values().flat_map(|it| it.left.iter()).collect();
+        let all = self.rechecks.left.get_or_init(|| {
+            let mut all = AHashMap::<_, Vec<_>>::new();
+            for step in self.project.steps() {
+                let left = memory.steps.get(step.name).into_iter().flat_map(|it| it.left.iter());
+                left.for_each(|it| all.entry(it).or_default().push(step.id));
+            }
+            all
+        });
         let place = memory.places.get_index_of(place);
         let fact = place.and_then(|it| memory.facts.get_index_of(&(it as u32, state.clone())));
-        fact.is_some_and(|it| self.rechecks.left.get_or_init(all).contains(&(it as FactId)))
+        fact.and_then(|it| all.get(&(it as FactId))).map_or(&[], Vec::as_slice)
     }
 }

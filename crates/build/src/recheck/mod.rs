@@ -1,53 +1,64 @@
-//! A *recheck* is a run of a step that Ninja would not run. It must cost the user nothing.
+//! A *recheck* is a run of a step that Ninja would not run. The build file does not expect one, so
+//! the step may unpack over the user's edits, or apply a patch again.
 //!
-//! Kiln rechecks a step that it has not observed, or one of whose undeclared inputs or outputs has
-//! changed. The build file does not expect that, so the step may unpack over the user's edits, or
-//! apply a patch again. `journal/ninja-rechecks.md` has the other designs.
+//! **A recheck brings the step's own files up to date, and neither undoes an edit nor repeats a
+//! patch. If the step cannot be brought up to date without that, the build fails, and goes on
+//! failing until the user has chosen.** `journal/ninja-rechecks.md` has the other designs.
 //!
 //! | Module | Its job |
 //! |---|---|
-//! | `last_run` | Tells what has changed since a step last ran, under either tool. |
-//! | `sift` | Chooses the parts of a result from the cluster that may be written. |
-//! | `local` | Decides whether a step runs on this machine, where nothing can be sifted. |
-//! | `copies` | Saves an edited output before it is replaced. |
+//! | `last_run` | Tells what has changed since a step last ran, under either tool, and who changed it. |
+//! | `rule` | Applies the rule to each place that a run on the cluster has changed. |
+//! | `sift` | Rules on the whole of such a run. |
+//! | `local` | Decides whether a step runs on this machine, where nothing can be held back. |
+//! | `guard` | Keeps the user's edits through such a run. |
+//! | `renewals` | Sees to it that what follows a recheck is only rechecked, in later builds too. |
+//! | `copies` | Finds the files that the user may have edited, and saves them. |
 
 mod copies;
+mod guard;
 mod last_run;
 mod local;
+mod renewals;
+mod rule;
 mod sift;
 
-use std::collections::BTreeSet;
+use std::sync::OnceLock;
 
 use ahash::{AHashMap, AHashSet};
 use kiln_ninja::EdgeId;
 pub use last_run::Grounds;
-pub use sift::{Outcome, Rerun, Ruling, Spared};
+pub use renewals::Renewals;
+pub use rule::{Outcome, Rerun, Spared};
+pub use sift::Ruling;
 
-use crate::{Event, build::Build, memory::FactId, project::Step};
+use crate::{
+    build::{Build, Fate},
+    memory::FactId,
+};
 
 /// What one build has learned from its rechecks.
 #[derive(Default)]
 pub struct Rechecks {
-    trials: AHashMap<EdgeId, Trial>,
+    pub renewals: Renewals,
+    /// When each rechecked step last ended a run that Ninja would have made too.
+    pub due_ns: AHashMap<EdgeId, i64>,
+    /// What one run did, for the steps whose commands are now to be run twice over.
+    on_trial: AHashMap<EdgeId, Outcome>,
+    trials: AHashMap<EdgeId, rule::Trial>,
     /// The recheck that has changed each place.
     rewritten: AHashMap<String, EdgeId>,
     /// What the steps that came back from the cluster would have done there.
     previews: AHashMap<EdgeId, local::Preview>,
-    /// The states in which steps had left their files when this build began to recheck.
-    left: std::sync::OnceLock<AHashSet<FactId>>,
-}
-
-/// Finds out whether a step's changes add up, as a patch's do, by running its command twice over.
-enum Trial {
-    /// One run had this outcome.
-    Wanted(Outcome),
-    /// Two runs left these places otherwise than one did.
-    Done(BTreeSet<String>),
+    /// The rechecks on this machine during which files changed that no step declares.
+    busy: AHashSet<EdgeId>,
+    /// The steps that had left each state when this build began to recheck.
+    left: OnceLock<AHashMap<FactId, Vec<EdgeId>>>,
 }
 
 impl Rechecks {
-    pub fn remakes_a_product(&self, id: EdgeId) -> bool {
-        self.previews.get(&id).is_some_and(|it| it.has_product)
+    pub fn was_busy(&self, id: EdgeId) -> bool {
+        self.busy.contains(&id)
     }
 
     pub fn has_side_effects(&self, id: EdgeId) -> bool {
@@ -56,20 +67,26 @@ impl Rechecks {
 
     /// The line to send for a step, given its own.
     pub fn line(&self, id: EdgeId, line: String) -> String {
-        match self.trials.get(&id) {
-            Some(Trial::Wanted(_)) => format!("({line}\n) && ({line}\n)"),
-            _ => line,
-        }
+        if self.on_trial.contains_key(&id) { format!("({line}\n) && ({line}\n)") } else { line }
     }
 }
 
+fn would_replace(place: &str) -> String {
+    format!("it would replace {place}, which has been changed since the step last ran")
+}
+
 impl Build<'_> {
-    /// Says why a step's work was not all done again, and how to have it done.
-    fn tell_of_doubt(&self, step: Step, why: &str) {
-        let name = step.name;
-        (self.tell)(Event::Warning(format!(
-            "{name} may be stale, but Ninja would not run its step, and {why}; \
-             to run it all the same, remove {name}"
-        )));
+    /// Fails a step that could not be brought up to date, and says what the user can do.
+    pub(crate) fn refuse(&mut self, id: EdgeId, messages: &[u8], mut failure: Vec<String>) {
+        let Some(step) = self.project.step(id) else { return };
+        if !self.is_compile(step) {
+            let name = step.name;
+            failure.push(format!(
+                "{name} is stale, although Ninja would not run its step; \
+                 remove {name} to run the step in full, or touch it to keep things as they are"
+            ));
+            self.memory.refused.insert(name.into(), self.project.modified_ns(name));
+        }
+        self.report(id, Fate::Failed, messages, &failure);
     }
 }

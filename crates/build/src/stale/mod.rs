@@ -57,13 +57,15 @@ pub struct Status {
     pub waits: bool,
     /// Ninja's rules find it stale, even if nothing before it runs.
     pub is_old: bool,
+    /// They would even if no recheck had written its inputs.
+    is_old_anyway: bool,
     /// The times of its outputs, if it is a `restat` step.
     restat_ns: Vec<Option<i64>>,
     /// Ninja would run it in every build.
     pub is_endless: bool,
     /// One of its inputs is missing, and no edge is known to make it.
     pub lacks_source: bool,
-    /// What has changed since it last ran, if that was under Kiln and Ninja finds it fresh.
+    /// What has changed since it last ran, if that was under Kiln and it is not due.
     pub grounds: Option<Grounds>,
     generated_inputs: Vec<PathId>,
     /// The steps whose files it read last time, whatever the build file says.
@@ -138,7 +140,6 @@ impl Build<'_> {
                 has_grown |= self.complete_edge(id, &survey)?;
             }
             if !has_grown {
-                self.dues.take_in(&self.project, &survey);
                 return Ok(survey);
             }
         }
@@ -163,7 +164,7 @@ impl Build<'_> {
         let (project, manifest) = (&self.project, &self.project.manifest);
         let order = manifest.order(targets)?;
         let (times, facts) = rayon::join(
-            || Times::read(project, logs, &self.mapping, &order),
+            || Times::read(self, logs, &order),
             || (!self.is_all_here).then(|| Facts::check(project, &self.memory, &self.disk, &order)),
         );
         let judged = order.par_iter().map(|&id| self.judge(id, &times, facts.as_ref()));
@@ -194,7 +195,8 @@ impl Build<'_> {
             let is_endless = edge.inputs().is_empty() && is_missing;
             return Ok(Status { is_stale: lacks_source, is_endless, ..Status::default() });
         };
-        let Judgement { is_stale, generated_inputs } = times.judge(step)?;
+        let Judgement { is_stale, is_stale_anyway: is_old_anyway, generated_inputs } =
+            times.judge(step)?;
         let (past, is_old) = (self.past(step), is_stale);
         let is_stale = is_stale || timed_inputs(edge).any(|it| self.dues.is_renewed(it));
         let restats = edge.outputs().iter().filter(|_| step.command.restat);
@@ -211,7 +213,7 @@ impl Build<'_> {
         let (is_disproved, fate) = (verdict != Verdict::Holds, self.fates.get(&id));
         let may_change_nothing =
             step.command.restat || verdict == Verdict::AddedTo && (fate.is_some() || !is_stale);
-        let grounds = facts.filter(|_| !is_old).and_then(|it| self.grounds(step, times, it));
+        let grounds = facts.filter(|_| !is_old_anyway).and_then(|it| self.grounds(step, times, it));
         let is_overtaken = self.overtaken.contains(&id)
             && facts.zip(past).is_some_and(|(facts, past)| facts.was_overtaken(id, past));
         let is_stale = match fate {
@@ -229,6 +231,7 @@ impl Build<'_> {
         Ok(Status {
             is_stale,
             is_old,
+            is_old_anyway,
             restat_ns: restats.map(|&it| times.of(it)).collect(),
             is_endless,
             lacks_source,
@@ -242,7 +245,7 @@ impl Build<'_> {
     fn grounds(&self, step: Step, times: &Times, facts: &Facts) -> Option<Grounds> {
         let past =
             self.memory.steps.get(step.name).filter(|it| it.logged_ns == times.logged_ns(step))?;
-        let by_options = if past.key == self.key(step) { Grounds::None } else { Grounds::Tools };
+        let by_options = if past.key == self.key(step) { Grounds::None } else { Grounds::Weak };
         Some(facts.grounds(step.id, past).max(by_options))
     }
 

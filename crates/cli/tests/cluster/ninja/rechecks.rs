@@ -15,7 +15,9 @@ impl Site {
     /// Has Kiln doubt every step in each way, after a first build by Ninja, and checks after each.
     #[track_caller]
     fn doubt(&self, args: &[&str], check: impl Fn()) {
-        for way in ["after Ninja", "another variable", "no memory"] {
+        for way in
+            ["after Ninja", "another variable", "no memory", "another variable", "as at first"]
+        {
             if way == "no memory" {
                 fs::remove_dir_all(self.cluster.path("cache")).unwrap();
             }
@@ -91,14 +93,93 @@ fn an_undeclared_input_renews_undeclared_outputs_and_repeats_no_patch() {
     let site = Site::start();
     ["src/a", "src/b", "src/patched"].iter().for_each(|it| site.write(it, "old\n"));
     site.describe(
-        "build stamp: do ../src/b\n  line = cp ../src/a ../src/copy; \
-           read x <../src/patched; echo more $$x >../src/patched; touch stamp",
+        "build stamp: do ../src/b\n  line = cp ../src/a ../src/copy; mkdir -p gen; \
+           cat /proc/sys/kernel/random/uuid ../src/a >gen/dated; echo more >>../src/patched; touch stamp",
     );
     assert!(site.ninja(&[]).0);
     for text in ["after Ninja", "after Kiln"] {
         site.edit("src/a", text);
         site.kiln(&[]);
-        assert_eq!([site.read("src/copy"), site.read("src/patched")], [text, "more old\n"]);
+        assert_eq!([site.read("src/copy"), site.read("src/patched")], [text, "old\nmore\n"]);
+        assert!(site.read("build/gen/dated").ends_with(text));
+        site.assert_settled();
+    }
+}
+
+#[test]
+fn a_stale_step_that_cannot_run_twice_fails_each_build_until_the_user_has_chosen() {
+    let site = Site::start();
+    for patch in ["read x <a; echo more $$x >a", "cmp a b && echo more old >a"] {
+        _ = fs::remove_dir_all(site.path(""));
+        ["src/a", "src/b", "src/input"].iter().for_each(|it| site.write(it, "old\n"));
+        site.describe(&format!(
+            "build stamp: do ../src/b\n  line = (cd ../src; cp input copy; {patch}) && touch stamp"
+        ));
+        assert!(site.ninja(&[]).0);
+        site.kiln(&[]);
+        site.edit("src/input", "new\n");
+        for _ in 0..2 {
+            assert!(
+                site.kiln_fails(&[]).contains("remove stamp to run the step in full, or touch")
+            );
+        }
+        site.edit("build/stamp", "");
+        site.kiln(&[]);
+        assert_eq!([site.read("src/a"), site.read("src/copy")], ["more old\n", "old\n"]);
+        site.assert_settled();
+    }
+}
+
+impl Site {
+    /// Has Ninja pack and unpack a file. Then edits both that, which nothing declares, and the result.
+    fn edit_both_ends(&self, unpack: &str) {
+        _ = fs::remove_dir_all(self.path(""));
+        ["src/a", "src/version", "src/.git/HEAD"].iter().for_each(|it| self.write(it, "old"));
+        self.describe(&format!(
+            "build pack: do ../src/version\n  line = cp ../src/a pack\nbuild alias: phony pack\n\
+             build stamp: do alias\n  line = {}",
+            unpack.replace("UNPACK", "rm -rf lib; mkdir lib; cp pack lib/a; touch stamp")
+        ));
+        assert!(self.ninja(&[]).0);
+        self.edit("build/lib/a", "mine");
+        self.write("src/a", "new");
+    }
+}
+
+/// The text of the copy whose path follows `words`, at the end of a line.
+#[track_caller]
+fn saved(said: &str, words: &str) -> String {
+    let copy = said.split(words).nth(1).and_then(|it| it.lines().next());
+    fs::read_to_string(copy.expect(said)).unwrap()
+}
+
+#[test]
+fn what_follows_a_recheck_is_only_rechecked_in_later_builds_too() {
+    let site = Site::start();
+    site.edit_both_ends("UNPACK");
+    let mut running = site.start_kiln(&["pack"]);
+    assert!(running.finish().0);
+    for _ in 0..2 {
+        assert!(site.kiln_fails(&[]).contains("build/lib/a"));
+        assert_eq!(site.read("build/lib/a"), "mine");
+        fs::remove_dir_all(site.cluster.path("cache")).unwrap();
+    }
+    assert!(site.ninja(&[]).0 && site.read("build/lib/a") == "new");
+    assert_eq!(saved(&running.stderr(), "build/lib/a is saved as "), "mine");
+}
+
+#[test]
+fn a_step_on_this_machine_unpacks_over_no_edit_until_its_output_is_removed() {
+    let site = Site::start();
+    for unpack in ["UNPACK\n  pool = console", "set -e; cat ../src/.git/HEAD; UNPACK"] {
+        site.edit_both_ends(unpack);
+        for _ in 0..2 {
+            assert!(site.kiln_fails(&[]).contains("build/lib/a"));
+            assert_eq!(site.read("build/lib/a"), "mine");
+        }
+        fs::remove_file(site.path("build/stamp")).unwrap();
+        site.kiln(&[]);
+        assert_eq!(site.read("build/lib/a"), "new");
         site.assert_settled();
     }
 }
@@ -127,9 +208,7 @@ fn an_edited_output_is_saved_before_it_is_made_again() {
         site.write("build/out", text);
         let mut running = site.start_kiln(args);
         assert!(running.finish().0);
-        let said = running.stderr();
-        let copy = said.split("the old file is now ").nth(1).and_then(|it| it.lines().next());
-        assert_eq!(fs::read_to_string(copy.expect(&said)).unwrap(), text);
+        assert_eq!(saved(&running.stderr(), "the old file is now "), text);
         assert_eq!(site.read("build/out"), "made\n");
     }
 }
@@ -203,4 +282,38 @@ fn a_check_that_ninja_ran_fails_once_its_undeclared_input_is_broken() {
     let later = std::time::SystemTime::now() + std::time::Duration::from_secs(5);
     std::fs::File::open(site.path("src/check")).unwrap().set_modified(later).unwrap();
     site.kiln_fails(&[]);
+}
+
+#[test]
+fn a_stamp_that_is_newer_than_the_log_says_is_no_reason_to_unpack_again() {
+    let site = Site::start();
+    site.write("src/a", "upstream");
+    site.describe("build stamp: do ../src/a\n  line = mkdir -p lib; cp ../src/a lib; touch stamp");
+    assert!(site.ninja(&[]).0);
+    site.edit("build/lib/a", "mine");
+    assert!(site.run("touch", &["-d", "1 hour", "build/stamp"]).0);
+    site.kiln(&["--local", "stamp"]);
+    assert_eq!(site.read("build/lib/a"), "mine");
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic = "it was patched twice"]
+fn a_step_on_this_machine_repeats_no_patch_when_its_input_has_changed() {
+    let site = Site::start();
+    site.edit_both_ends("echo more >>../src/patched; touch stamp\n  pool = console");
+    site.start_kiln(&[]).finish();
+    assert_eq!(site.read("src/patched"), "more\n", "it was patched twice");
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic = "the variable was missed"]
+fn a_patch_follows_a_new_variable() {
+    let site = Site::start();
+    site.write("src/a", "old\n");
+    site.describe("build stamp: do || ../src/a\n  line = echo $$A >>../src/a; touch stamp");
+    site.kiln(&["--env", "A=1"]);
+    let succeeded = site.start_kiln(&["--env", "A=2"]).finish().0;
+    assert!(!succeeded || site.read("src/a").contains('2'), "the variable was missed");
 }

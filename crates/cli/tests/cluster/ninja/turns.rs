@@ -159,3 +159,12 @@ fn an_outside_file_is_seen_to_have_gone_since_ninja_ran() {
     fs::remove_dir_all(site.path("../elsewhere")).unwrap();
     assert_eq!((site.kiln(&[]), &*site.read("build/out")), ((1, 1), ""));
 }
+
+#[test]
+fn a_step_that_looks_for_the_log_of_a_nested_build_settles() {
+    let site = Site::start();
+    site.write("build/sub/.ninja_log", "");
+    site.describe("build out: do\n  line = test -f sub/.ninja_log; touch out");
+    site.kiln(&[]);
+    site.assert_settled();
+}
