@@ -638,6 +638,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [root-mounts-tmp-is-dropped](bugs/root-mounts-tmp-is-dropped.md) | Writes to `tmp/` of a folder that was mounted at `/` were dropped |
 | [rotten-snapshot-stops-shard](bugs/rotten-snapshot-stops-shard.md) | Rot in a leader's snapshot stopped its shard when it began to replace a dead replica |
 | [run-empties-a-mount-again-and-again](bugs/run-empties-a-mount-again-and-again.md) | `kiln run` moved a mount into its staging folder, and every later run emptied it |
+| [run-removes-a-users-file-in-an-output](bugs/run-removes-a-users-file-in-an-output.md) | `kiln run` removed a user's file that was inside an output |
 | [same-bytes-made-older-stay-stale](bugs/same-bytes-made-older-stay-stale.md) | A build gave stale code if an edit got an older time after a build with other flags had seen it |
 | [scatter-parent-cannot-be-recomputed](bugs/scatter-parent-cannot-be-recomputed.md) | A parent that wrote its children's arguments as it spawned them could not be computed again |
 | [script-named-like-a-compiler-shares-its-key](bugs/script-named-like-a-compiler-shares-its-key.md) | A script that was named like a compiler, or a symlink to `/dev/urandom`, gave an earlier run's key |

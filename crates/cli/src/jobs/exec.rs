@@ -114,8 +114,7 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
     }
     let (task, joined, code, output) = loop {
         let withholds = stdin.is_none();
-        let job = command.job(&stdin, &times);
-        let mut job = args.options.clone().apply(job?);
+        let mut job = args.options.clone().apply(command.job(&stdin, &times)?);
         job.overrides.cache = Some(job.reuse && args.may_reuse(command.known.as_ref()));
         job.key += &key_suffix;
         let (task, joined) = match run(context, &client, &job, times.as_ref()).await {

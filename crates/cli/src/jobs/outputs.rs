@@ -7,15 +7,20 @@
 use std::{
     collections::BTreeMap,
     ffi::OsString,
+    fs::File,
+    io,
     path::{Component, Path, PathBuf},
 };
 
 use anyhow::{Result, ensure};
-use kiln_client::{Client, Error, Joined, json};
-use kiln_files::{LocalPath, Wanted, check_output_folder};
-use kiln_types::{Item, Object};
+use kiln_client::{Client, Error, Joined, json, state_dir};
+use kiln_files::{LocalPath, Wanted, check_output_folder, save_edit};
+use kiln_types::{Handle, Item, Object};
 
-use crate::objects::{fetch, fetch_progress};
+use crate::{
+    objects::{fetch, fetch_progress},
+    output::{note, printable},
+};
 
 const SHOWN_CLASHES: usize = 10;
 
@@ -60,8 +65,8 @@ impl OutputArgs {
         let (files, tops) =
             (client.files(), Vec::from_iter(entries.keys().map(|it| self.output.join(it))));
         let stage = async {
-            let staged = files.stage_sync(local, entries, fetch_progress()).await?;
-            files.check_inputs_unchanged(inputs, &tops).await.map(|()| staged)
+            let guard = files.guard(inputs, &tops, Box::new(save_and_tell)).await?;
+            files.stage_sync(local, entries, guard, fetch_progress()).await
         };
         fetch(stage).await?;
         ensure!(
@@ -72,6 +77,18 @@ impl OutputArgs {
         );
         Ok(outputs.keys().map(|name| self.output.join(name)).collect())
     }
+}
+
+fn save_and_tell(path: &Path, handle: Handle, file: File) -> io::Result<()> {
+    let no_home =
+        || io::Error::other("there is no home folder in which to save it; move or remove it");
+    let edits = state_dir().ok_or_else(no_home)?.join("edits");
+    let copy = save_edit(&edits, path.file_name().unwrap_or_default(), handle, file)?;
+    let (path, copy) = (path.display(), copy.display());
+    note(printable(&format!(
+        "warning: {path} may be yours, and is in an output's way; it is saved as {copy}"
+    )));
+    Ok(())
 }
 
 fn outputs_of(joined: &Joined) -> BTreeMap<&Path, &Object> {

@@ -146,6 +146,32 @@ fn an_output_that_holds_a_file_named_like_the_mark_can_be_written_again() {
 }
 
 #[test]
+fn a_run_saves_the_users_files_that_an_output_displaces_and_none_of_its_own() {
+    let cluster = one_node();
+    let run = |name: &str, text: &str| {
+        ["in/a", "in/sub/b"].iter().for_each(|it| _ = cluster.write(it, text));
+        let (names, tree) = (format!(r#"["{name}"]"#), cluster.put(&cluster.path("in")));
+        let mut running = Running::start(&mut here(
+            &cluster,
+            &["run", &PROBES, "publish_under_each", &names, &tree],
+        ));
+        assert!(running.finish().0, "{}", running.stderr());
+        assert_eq!(read(&cluster, &format!("kiln-out/{name}/a")), text);
+        let said = running.stderr();
+        let copies = said.lines().filter_map(|it| it.split_once("it is saved as "));
+        Vec::from_iter(copies.map(|it| fs::read_to_string(it.1).unwrap()))
+    };
+    for (name, text) in [("game", "1"), ("other", "2"), ("game", "3"), ("other", "4")] {
+        assert_eq!(run(name, text), [""; 0]);
+    }
+    cluster.write("kiln-out/game/a", "my edit");
+    cluster.write("kiln-out/game/saves/1", "my game");
+    assert_eq!(run("game", "3"), ["my edit", "my game"]);
+    assert_eq!(names(&cluster.path("kiln-out/game")), ["a", "sub"]);
+    assert_eq!(run("game", "5"), [""; 0]);
+}
+
+#[test]
 fn exec_writes_into_a_subfolder_that_is_a_mount() {
     let cluster = one_node();
     cluster.write("volume/old", "old");

@@ -23,6 +23,11 @@ pub struct Applied {
 }
 
 impl Applied {
+    /// Each path from which something was taken, and where that is now.
+    pub(super) fn displaced(&self) -> impl Iterator<Item = (&Path, &Path)> {
+        self.moves.iter().filter_map(|it| Some((&*it.path, &*it.old()?.kept)))
+    }
+
     /// The paths at which something was done.
     pub fn paths(&self) -> impl Iterator<Item = &Path> {
         self.moves.iter().map(|it| &*it.path)

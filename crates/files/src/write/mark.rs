@@ -2,8 +2,10 @@
 //!
 //! A mark can be copied along with the outputs, so it says which folder it was made for. It does so
 //! in two ways, and either will do: one survives a move, and the other a restore from a cache.
+//! It goes on with a receipt for each file that Kiln has written there.
 
 use std::{
+    collections::BTreeSet,
     fs::File,
     io::{self, Read, Write},
     os::unix::fs::MetadataExt,
@@ -11,6 +13,7 @@ use std::{
     time::UNIX_EPOCH,
 };
 
+use kiln_types::Handle;
 use rustix::fs::{FileType, Mode, OFlags, openat, renameat};
 
 use super::{is_temporary, staging::Site};
@@ -19,7 +22,39 @@ use crate::{Result, StoreError, folder::Folder, local_error};
 /// The name of the mark. No scan takes it.
 pub const MARK: &str = ".kiln-outputs";
 const TEXT: &str = "`kiln run` writes a job's outputs here, and replaces any of the same name.";
+/// All but the receipts is within this much.
 const MAX_BYTES: u64 = 4096;
+
+/// Says that Kiln wrote some bytes at some path in the folder.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Receipt {
+    /// [`Self::top_of`] the path.
+    pub top: u64,
+    file: u64,
+}
+
+impl Receipt {
+    pub fn new(path: &Path, bytes: Handle) -> Self {
+        let file = short_hash(&[&bytes.hash, path.as_os_str().as_encoded_bytes()].concat());
+        Self { top: Self::top_of(path), file }
+    }
+
+    /// Stands for the first name of `path`.
+    pub fn top_of(path: &Path) -> u64 {
+        short_hash(path.iter().next().unwrap_or_default().as_encoded_bytes())
+    }
+
+    fn in_line(line: &str) -> Option<Self> {
+        let number = |digits| u64::from_str_radix(digits, 16).ok();
+        let (top, file) = line.split_once(' ')?;
+        Some(Self { top: number(top)?, file: number(file)? })
+    }
+}
+
+fn short_hash(bytes: &[u8]) -> u64 {
+    let hash = blake3::hash(bytes);
+    u64::from_le_bytes(std::array::from_fn(|index| hash.as_bytes()[index]))
+}
 
 /// Refuses `folder`, which is at `path`, unless it is empty or has its own mark. Returns whether it
 /// has that mark, and the mark is up to date.
@@ -44,25 +79,44 @@ pub fn check(folder: &Folder, path: &Path) -> Result<bool> {
     Err(StoreError::Local(format!("{} is in use{why}; {advice}", path.display())))
 }
 
-/// Marks the target, which is at `path`. The mark is whole and durable before any output is there,
+/// Gives the target an up-to-date mark, with the receipts that it had.
+pub fn renew(site: &Site) -> io::Result<()> {
+    let written = receipts(&site.target).and_then(|it| write(site, &it));
+    written.map_err(|it| site.error_at(MARK.as_ref(), it))
+}
+
+/// Marks the target. The mark is whole and durable before any output is there,
 /// or a power loss could leave a folder that is refused.
-pub fn write(site: &Site, path: &Path) -> io::Result<()> {
+pub fn write(site: &Site, receipts: &BTreeSet<Receipt>) -> io::Result<()> {
     let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
     let mut file = File::from(openat(&site.staging, MARK, flags, Mode::from_raw_mode(0o666))?);
-    file.write_all(format!("{TEXT}\n{}\n", identities(&site.target, path).join("\n")).as_bytes())?;
+    file.write_all(
+        format!("{TEXT}\n{}\n", identities(&site.target, &site.path).join("\n")).as_bytes(),
+    )?;
+    let lines = receipts.iter().map(|it| format!("{:x} {:x}\n", it.top, it.file));
+    file.write_all(String::from_iter(lines).as_bytes())?;
     file.sync_all()?;
     drop(file);
     renameat(&site.staging, MARK, &site.target, MARK)?;
     site.target.sync()
 }
 
-/// The text of the folder's mark, if it has one that is a plain file.
+/// The start of the folder's mark, if it has one that is a plain file.
 pub fn read(folder: &Folder) -> io::Result<Option<Vec<u8>>> {
+    read_up_to(folder, MAX_BYTES)
+}
+
+pub fn receipts(folder: &Folder) -> io::Result<BTreeSet<Receipt>> {
+    let text = read_up_to(folder, u64::MAX)?.unwrap_or_default();
+    Ok(String::from_utf8_lossy(&text).lines().filter_map(Receipt::in_line).collect())
+}
+
+fn read_up_to(folder: &Folder, max_bytes: u64) -> io::Result<Option<Vec<u8>>> {
     if folder.type_of(MARK)? != Some(FileType::RegularFile) {
         return Ok(None);
     }
     let mut text = Vec::new();
-    folder.open_file(MARK.as_ref())?.take(MAX_BYTES).read_to_end(&mut text)?;
+    folder.open_file(MARK.as_ref())?.take(max_bytes).read_to_end(&mut text)?;
     Ok(Some(text))
 }
 

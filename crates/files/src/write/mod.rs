@@ -9,6 +9,7 @@
 //! 2. The only copy of a user's bytes is never where Kiln would delete it. The [`journal`] sees to that.
 //!
 //! `kiln run` changes its own folder through a [`switch`] where it can, so that no reader sees a part.
+//! Its [`guard`] saves what is the user's there.
 //!
 //! Nothing is written outside the target, since no name in a tree can have a `/` or be `..`, and
 //! since every path is reached from an open [`Folder`](super::folder::Folder), through no symlink.
@@ -18,9 +19,10 @@ mod annex;
 mod apply;
 mod change;
 mod download;
+mod edits;
 mod get;
+mod guard;
 mod hard_links;
-mod inputs;
 mod journal;
 mod lock;
 pub(super) mod mark;
@@ -42,6 +44,8 @@ pub use access::{Access, Executable};
 pub use apply::Applied;
 pub use change::{Change, Content, Found, Refusal};
 pub use download::{close, write_with_holes};
+pub use edits::save_edit;
+pub use guard::{Guard, Save};
 use kiln_types::Item;
 pub use merge::Effects;
 pub use originals::{Original, Originals};

@@ -4,7 +4,7 @@
 //! own. It is locked from the comparison until the last move.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     ffi::{OsStr, OsString},
     io,
     path::{Component, Path, PathBuf},
@@ -24,10 +24,12 @@ use super::{
     change::{Change, Content, Found as Expected},
     check_not_temporary,
     download::{Download, PAGE_LEN, Place},
+    guard::Guard,
     hard_links::{LinkedFile, LinkedPaths},
     lock::Lock,
-    mark::{self, MARK},
+    mark::{self, MARK, Receipt},
     moves::explain_clash,
+    originals::real,
     reserved_name,
     staging::{Site, Staging},
     switch,
@@ -104,6 +106,7 @@ impl LocalFiles {
         &self,
         local: LocalPath,
         entries: BTreeMap<OsString, Wanted>,
+        mut guard: Guard,
         progress: impl Fn(u64),
     ) -> Result<Staged> {
         let (local, names) = (Arc::new(local), Vec::from_iter(entries.keys().cloned()));
@@ -111,6 +114,7 @@ impl LocalFiles {
         for name in &names {
             check_name(name).map_err(|error| local_error(&local.path.join(name), error))?;
         }
+        let tops = HashSet::from_iter(names.iter().map(|it| Receipt::top_of(it.as_ref())));
         let target = Arc::new(create_folder(&local.path).await?);
         let lock = Lock::take(&target, &local.path).await?;
         let is_marked = mark::check(&target, &local.path)?;
@@ -119,11 +123,7 @@ impl LocalFiles {
         staging.target_lock = Some(lock);
         staging.run(switch::settle).await?;
         if !is_marked {
-            let path = local.path.clone();
-            let mark = move |site: &Site| {
-                mark::write(site, &path).map_err(|it| site.error_at(MARK.as_ref(), it))
-            };
-            staging.run(mark).await?;
+            staging.run(mark::renew).await?;
         }
 
         let (scanned, folder) = (local.clone(), target.clone());
@@ -131,8 +131,9 @@ impl LocalFiles {
         let Found { entries: mut found, aliases, links } =
             found.map_err(|error| StoreError::Local(error.to_string()))?;
         let (links, pairs) = (Mutex::new(links), pair_up("".as_ref(), entries, &mut found));
-        let mut changes = self.changes(&target, &links, pairs).await?;
-        let mut links = links.into_inner();
+        let (written, noted) = (Mutex::default(), Mutex::default());
+        let mut changes = self.changes(&target, &links, &written, pairs).await?;
+        let (mut links, mut written) = (links.into_inner(), written.into_inner());
         changes.extend(links.changes());
         changes.sort_by_key(|(_, change)| !matches!(change, SyncChange::Remove));
         let kept = Vec::from_iter(found.iter().map(|it| it.name.clone()).chain([MARK.into()]));
@@ -153,15 +154,27 @@ impl LocalFiles {
         }
         Download::new(&self.store, &staging, Default::default())
             .with_links(links.wanted)
+            .noting(&noted)
             .run(items, progress)
             .await?;
+        let new = noted
+            .into_inner()
+            .into_iter()
+            .filter_map(|(place, item)| receipt_for(&place.path, &item));
+        written.extend(new);
         let plan = move |site: &Site| {
-            if count > 1 && aliases.is_empty() && switch::carry_out(site, by_path(&steps))? {
+            release_and_record(site, &mut guard, (&steps, &aliases), &tops, written)?;
+            if count > 1
+                && aliases.is_empty()
+                && switch::carry_out(site, by_path(&steps), &mut guard)?
+            {
                 return Ok(());
             }
             let removed = remove_aliases(site, &aliases, &kept)?;
-            let applied = site.apply(&steps).inspect_err(|_| _ = site.undo(&removed));
-            Ok(applied.map(drop)?)
+            let applied = site.apply(&steps).inspect_err(|_| _ = site.undo(&removed))?;
+            let mut displaced = removed.displaced().chain(applied.displaced());
+            let released = displaced.try_for_each(|(path, now)| guard.release(site, path, now));
+            released.inspect_err(|_| _ = site.undo(&applied).and_then(|()| site.undo(&removed)))
         };
         Ok(Staged { staging, plan: Box::new(plan) })
     }
@@ -171,12 +184,14 @@ impl LocalFiles {
         &self,
         target: &Arc<Folder>,
         links: &Mutex<Links>,
+        unchanged: &Mutex<BTreeSet<Receipt>>,
         mut pairs: Vec<Pair<'_>>,
     ) -> Result<Vec<(PathBuf, SyncChange)>> {
         let mut changes = Vec::new();
         while !pairs.is_empty() {
-            let level =
-                Vec::from_iter(pairs.drain(..).map(|pair| self.compare(target, links, pair)));
+            let level = Vec::from_iter(
+                pairs.drain(..).map(|pair| self.compare(target, links, unchanged, pair)),
+            );
             let mut level = stream::iter(level).buffer_unordered(COMPARISONS_AT_ONCE);
             while let Some((path, own, inside)) = level.try_next().await? {
                 changes.extend(own.into_iter().map(|change| (path.clone(), change)));
@@ -191,6 +206,7 @@ impl LocalFiles {
         &self,
         target: &Arc<Folder>,
         links: &Mutex<Links>,
+        unchanged: &Mutex<BTreeSet<Receipt>>,
         (path, wanted, found): Pair<'a>,
     ) -> Result<(PathBuf, Vec<SyncChange>, Vec<Pair<'a>>)> {
         let changed = |path, changes| Ok((path, changes, Vec::new()));
@@ -207,6 +223,7 @@ impl LocalFiles {
                 if !is_same(target, &path, &item, found).await? {
                     return changed(path, vec![SyncChange::Replace(Wanted::Item(item))]);
                 }
+                unchanged.lock().extend(receipt_for(&path, &item));
                 links.lock().note_unchanged(&path, item);
                 return changed(path, Vec::new());
             }
@@ -228,6 +245,38 @@ impl LocalFiles {
             }
         }
     }
+}
+
+fn receipt_for(path: &Path, item: &Item) -> Option<Receipt> {
+    if let Item::File { object, .. } = item {
+        Some(Receipt::new(path, object.handle))
+    } else {
+        None
+    }
+}
+
+/// Shows `guard` all that is to go. The mark then gets the `receipts` of the new outputs, which are below
+/// `tops`. It keeps those of the old ones until the next run, since this one may yet fail.
+fn release_and_record(
+    site: &Site,
+    guard: &mut Guard,
+    (steps, aliases): (&BTreeMap<PathBuf, Change>, &[OsString]),
+    tops: &HashSet<u64>,
+    mut receipts: BTreeSet<Receipt>,
+) -> io::Result<()> {
+    let failed = |error| site.error_at(MARK.as_ref(), error);
+    guard.real_folder = real(&site.path);
+    guard.receipts = mark::receipts(&site.target).map_err(failed)?;
+    let displaced = steps.iter().filter(|it| it.1.found == Expected::Anything).map(|it| &**it.0);
+    for path in displaced.chain(aliases.iter().map(Path::new)) {
+        guard.release(site, path, path)?;
+    }
+    if receipts.is_subset(&guard.receipts) {
+        return Ok(());
+    }
+    receipts
+        .extend(guard.receipts.iter().filter(|it| !tops.contains(&it.top)).chain(&guard.displaced));
+    mark::write(site, &receipts).map_err(failed)
 }
 
 fn removal() -> Change {
@@ -329,7 +378,6 @@ async fn is_same(
     };
     if found.content.is_none() {
         let (target, path, entry) = (target.clone(), path.to_owned(), found.clone());
-        // A file that cannot be read is simply replaced.
         *found = spawn_blocking(move || hash_file(&target, &path, entry)).await?;
     }
     Ok(found.content.is_some_and(|content| content.handle == handle))

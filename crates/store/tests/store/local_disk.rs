@@ -17,7 +17,7 @@ use std::{
     time::Duration,
 };
 
-use kiln_files::{LocalFiles, LocalPath, Original, Originals, Wanted};
+use kiln_files::{Guard, LocalFiles, LocalPath, Original, Originals, Wanted};
 use kiln_store::{StoreClient, StoreError};
 use kiln_types::Object;
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
@@ -62,12 +62,22 @@ impl Disk {
         self.files.put_path(&self.path(&folder), |_| {}).await.unwrap().object
     }
 
+    async fn tree_of(&self, files: &[(&str, &str)]) -> Object {
+        self.tree(&files.iter().map(|it| (it.0.into(), it.1.into())).collect()).await
+    }
+
     /// Writes `tree` at `out/game`.
     async fn sync(&self, tree: &Object, midway: impl Fn()) -> Result<(), StoreError> {
         let entries = [("game".into(), Wanted::Item(tree.clone().into()))].into();
         let (local, once) = (LocalPath::from(&self.path("out")), Once::new());
         fs::create_dir_all(&local.path).unwrap();
-        self.files.stage_sync(local, entries, |_| once.call_once(&midway)).await?.commit().await
+        self.files
+            .stage_sync(local, entries, Guard::new(Box::new(|_, _, _| Ok(()))), |_| {
+                once.call_once(&midway)
+            })
+            .await?
+            .commit()
+            .await
     }
 
     /// Stores `in`, with an index.
@@ -212,7 +222,12 @@ async fn outputs_change_all_at_once_and_their_folders_stay_the_same_folders() {
     let disk = Disk::new();
     let out = disk.path("out");
     let write = async |entries| {
-        let staged = disk.files.stage_sync(LocalPath::from(&out), entries, |_| {});
+        let staged = disk.files.stage_sync(
+            LocalPath::from(&out),
+            entries,
+            Guard::new(Box::new(|_, _, _| Ok(()))),
+            |_| {},
+        );
         staged.await.unwrap().commit().await.unwrap();
     };
     let [(old, old_entries), (new, new_entries)] =
@@ -250,7 +265,12 @@ async fn another_programs_saves_neither_fail_nor_are_lost_while_the_outputs_chan
     let (out, is_done) = (disk.path("out"), Arc::new(AtomicBool::new(false)));
     let write = async |text| {
         let (_, entries) = version(&disk, text).await;
-        let staged = disk.files.stage_sync(LocalPath::from(&out), entries, |_| {});
+        let staged = disk.files.stage_sync(
+            LocalPath::from(&out),
+            entries,
+            Guard::new(Box::new(|_, _, _| Ok(()))),
+            |_| {},
+        );
         staged.await.unwrap().commit().await.unwrap();
     };
     write("first").await;
@@ -287,7 +307,12 @@ async fn a_large_output_that_stays_as_it_is_is_not_read_again_after_others_have_
         LocalPath { index_prefix: Some(disk.path("indexes/")), ..(&disk.path("out")).into() };
     let write = async |tree: &Object| {
         let entries = [("game".into(), Wanted::Item(tree.clone().into()))].into();
-        let staged = disk.files.stage_sync(local.clone(), entries, |_| {});
+        let staged = disk.files.stage_sync(
+            local.clone(),
+            entries,
+            Guard::new(Box::new(|_, _, _| Ok(()))),
+            |_| {},
+        );
         staged.await.unwrap().commit().await.unwrap();
     };
     write(&trees[0]).await;
@@ -479,15 +504,47 @@ async fn outputs_are_joined_and_parted_as_their_tree_says_but_never_given_other_
 #[tokio::test(flavor = "multi_thread")]
 async fn an_output_may_replace_an_input_only_as_it_was_stored() {
     let disk = Disk::new();
-    disk.write("out/site/page", "old");
-    let (out, site) = (disk.path("out"), [disk.path("out/site")]);
+    disk.sync(&disk.tree_of(&[("page", "old")]).await, || ()).await.unwrap();
+    let (out, tops) = (disk.path("out"), [disk.path("out/game")]);
     let inputs = [(out.clone(), disk.files.put_path(&out, |_| {}).await.unwrap().object)];
-    disk.write("out/beside", "mine");
-    disk.files.check_inputs_unchanged(&inputs, &site).await.unwrap();
-    for name in ["out/site/added", "out/site/page"] {
+    let new = disk.tree_of(&[("page", "new")]).await;
+    let stage = async || {
+        let guard = disk.files.guard(&inputs, &tops, Box::new(|_, _, _| Ok(()))).await.unwrap();
+        let entries = [("game".into(), Wanted::Item(new.clone().into()))].into();
+        disk.files.stage_sync(LocalPath::from(&out), entries, guard, |_| {}).await.unwrap()
+    };
+    for name in ["out/game/added", "out/game/page"] {
+        disk.write(name, "old");
+        let staged = stage().await;
         disk.write(name, "mine");
-        let refusal = disk.files.check_inputs_unchanged(&inputs, &site).await.unwrap_err();
+        let refusal = staged.commit().await.unwrap_err();
         assert!(refusal.to_string().contains(name), "{refusal}");
+        assert_eq!(fs::read_to_string(disk.path(name)).unwrap(), "mine");
         fs::remove_file(disk.path(name)).unwrap();
+    }
+    disk.write("out/game/page", "old");
+    disk.write("out/beside", "mine");
+    stage().await.commit().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_file_that_is_edited_between_its_check_and_its_move_is_saved_again() {
+    // One change is a plain rename, and more go through the switch.
+    for new in [&[("page", "new")][..], &[("page", "new"), ("other", "new")]] {
+        let disk = Disk::new();
+        disk.sync(&disk.tree_of(&[("page", "old")]).await, || ()).await.unwrap();
+        disk.write("out/game/page", "one");
+        let (sender, saved) = std::sync::mpsc::channel();
+        let guard = Guard::new(Box::new(move |path, _, file| {
+            let text = std::io::read_to_string(file)?;
+            sender.send(text.clone()).unwrap();
+            if text == "one" { fs::write(path, "two") } else { Ok(()) }
+        }));
+        let entries = [("game".into(), Wanted::Item(disk.tree_of(new).await.into()))].into();
+        let staged =
+            disk.files.stage_sync(LocalPath::from(&disk.path("out")), entries, guard, |_| {});
+        staged.await.unwrap().commit().await.unwrap();
+        assert_eq!(Vec::from_iter(saved.try_iter()), ["one", "two"]);
+        assert_eq!(fs::read_to_string(disk.path("out/game/page")).unwrap(), "new");
     }
 }

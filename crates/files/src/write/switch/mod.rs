@@ -24,7 +24,7 @@ use rustix::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::staging::Site;
+use super::{guard::Guard, staging::Site};
 use crate::{folder::Folder, linux::exchange};
 
 /// A symlink in the output folder, to [`OLD`] or [`NEW`] in [`VERSIONS`].
@@ -88,8 +88,9 @@ impl SwitchedPath {
 pub fn carry_out<'a>(
     site: &Site,
     changes: impl IntoIterator<Item = (&'a Path, Change)>,
+    guard: &mut Guard,
 ) -> io::Result<bool> {
-    let is_turned = prepare::turn_switch(site, changes);
+    let is_turned = prepare::turn_switch(site, changes, guard);
     let settled = settle(site);
     is_turned.and_then(|it| settled.map(|()| it))
 }

@@ -19,6 +19,7 @@ use crate::{
     write::{
         access::{Access, Executable, grant},
         annex::mount_of,
+        guard::Guard,
         staging::Site,
     },
 };
@@ -44,11 +45,14 @@ struct Preparation<'a> {
 pub fn turn_switch<'a>(
     site: &Site,
     changes: impl IntoIterator<Item = (&'a Path, Change)>,
+    guard: &mut Guard,
 ) -> io::Result<bool> {
     let mut work = Preparation { site, plan: Plan::default(), changes: Vec::new() };
     let planned = changes.into_iter().try_for_each(|(path, change)| work.plan(path, change));
     match planned.and_then(|()| work.show_old()) {
-        Ok(versions) => work.show_new(&versions).map(|()| true),
+        Ok(versions) => {
+            work.release_old(guard).and_then(|()| work.show_new(&versions)).map(|()| true)
+        }
         Err(Failure::Unsupported) => Ok(false),
         Err(Failure::Other(error)) => Err(error),
     }
@@ -130,6 +134,15 @@ impl Preparation<'_> {
             }
         })?;
         Ok(versions)
+    }
+
+    /// What was saved at a path until it became a symlink is now among the old versions.
+    fn release_old(&self, guard: &mut Guard) -> io::Result<()> {
+        let old = Path::new(VERSIONS).join(OLD);
+        self.plan
+            .links
+            .iter()
+            .try_for_each(|it| guard.release(self.site, it.path(), &old.join(it.real())))
     }
 
     fn make_switch(&self) -> io::Result<Folder> {
