@@ -170,6 +170,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [advised-force-recover-is-refused](bugs/advised-force-recover-is-refused.md) | On five or six machines, each `force-recover` command that `status` advised was refused |
 | [anyone-can-compute-a-tasks-random-key](bugs/anyone-can-compute-a-tasks-random-key.md) | Anyone could compute a task's random key |
 | [appended-archive-loses-earlier-members](bugs/appended-archive-loses-earlier-members.md) | An archive that a step appends to lost its earlier members |
+| [attribute-cuts-a-layers-long-name](bugs/attribute-cuts-a-layers-long-name.md) | An attribute that ended in a line break cut a layer's long name |
 | [audit-misses-repeated-unpin](bugs/audit-misses-repeated-unpin.md) | An operator ended a user's pin three times, and the audit log recorded it once |
 | [authority-cannot-make-an-operator](bugs/authority-cannot-make-an-operator.md) | Once the last operator's credential was revoked or lost, the authority's key could not make another |
 | [blob-in-json-like-enum-still-becomes-a-map](bugs/blob-in-json-like-enum-still-becomes-a-map.md) | A blob in a JSON-like untagged enum still silently becomes a map |
@@ -281,6 +282,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [eviction-for-another-user-fails-a-quota](bugs/eviction-for-another-user-fails-a-quota.md) | Another user's use of memory made a task that fitted its quota fail with over_quota |
 | [exec-drops-a-variable-that-is-not-utf8](bugs/exec-drops-a-variable-that-is-not-utf8.md) | `kiln exec --env NAME` ran the program without a variable whose value was not UTF-8 |
 | [exec-eats-stdin](bugs/exec-eats-stdin.md) | `kiln exec` in a `while read` loop swallowed the list |
+| [exec-fails-on-a-mounted-pipe](bugs/exec-fails-on-a-mounted-pipe.md) | `kiln exec` failed if a mount was a pipe |
 | [exec-keeps-removed-files](bugs/exec-keeps-removed-files.md) | `kiln exec -o .` kept what the program had removed or renamed |
 | [exec-output-fails-across-mounts](bugs/exec-output-fails-across-mounts.md) | `kiln exec -o` cannot write into a subfolder that is a mount |
 | [exec-overwrites-a-later-save](bugs/exec-overwrites-a-later-save.md) | `kiln exec -o .` overwrote a save that was made while it ran |
@@ -350,6 +352,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [hung-disk-is-never-quarantined](bugs/hung-disk-is-never-quarantined.md) | A node whose disk hung was never quarantined, and its tasks hung with it |
 | [image-file-changed-through-a-mapping](bugs/image-file-changed-through-a-mapping.md) | An image kept the old bytes of a file that was changed through a mapping |
 | [image-import-garbles-sparse-files](bugs/image-import-garbles-sparse-files.md) | `kiln image import` garbled sparse files |
+| [images-folders-have-made-up-times](bugs/images-folders-have-made-up-times.md) | An image's folders and symlinks had made-up times |
 | [interrupted-build-leaves-stale-code](bugs/interrupted-build-leaves-stale-code.md) | After a build was interrupted, the next could keep the code of a folder that had been replaced |
 | [interrupted-generator-leaves-half-an-output](bugs/interrupted-generator-leaves-half-an-output.md) | An interrupted generator left half an output |
 | [interrupted-remove-cannot-be-finished](bugs/interrupted-remove-cannot-be-finished.md) | A `cluster remove` that was interrupted near its end could never be finished |
@@ -560,6 +563,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [private-files-come-back-public](bugs/private-files-come-back-public.md) | Private files came back readable by all |
 | [proc-is-not-procfs](bugs/proc-is-not-procfs.md) | A program that checks the type of `/proc` takes it for unmounted (*partly*) |
 | [project-in-tmp-reruns-reusable-steps](bugs/project-in-tmp-reruns-reusable-steps.md) | Steps of a project under `/tmp` were not reused |
+| [protected-folder-comes-back-writable](bugs/protected-folder-comes-back-writable.md) | A write-protected folder came back writable |
 | [read-only-disk-hides-its-copies](bugs/read-only-disk-hides-its-copies.md) | A node that starts on a read-only disk serves none of its copies |
 | [real-times-leave-out-symlinks-and-the-image](bugs/real-times-leave-out-symlinks-and-the-image.md) | `--times real` left out symlinks, folders and the image |
 | [rebooting-machine-fails-task](bugs/rebooting-machine-fails-task.md) | A machine that kept rebooting could fail a task on each of its nodes in turn |
@@ -647,6 +651,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [seal-leaks-into-a-value](bugs/seal-leaks-into-a-value.md) | A task was given the SDK's private bytes in place of a handle's text |
 | [sealed-handle-picks-another-variant](bugs/sealed-handle-picks-another-variant.md) | A task was silently given the wrong variant of an untagged enum |
 | [second-put-writes-a-root-pack](bugs/second-put-writes-a-root-pack.md) | A put of a file of over 2 MiB that is stored already still writes a small pack |
+| [seconds-between-a-steps-files-are-lost](bugs/seconds-between-a-steps-files-are-lost.md) | Files that a step wrote seconds apart got one time |
 | [set-keyed-by-name-depends-on-whole-trees](bugs/set-keyed-by-name-depends-on-whole-trees.md) | A cached task that passed on a set of named trees ran again after every edit |
 | [set-of-blobs-defeats-reuse](bugs/set-of-blobs-defeats-reuse.md) | Equal `HashSet<Blob>`s were not reused if the parent had got the blobs in another order |
 | [signal-fails-the-start-of-a-sandbox](bugs/signal-fails-the-start-of-a-sandbox.md) | A signal could fail the start of a sandbox |
@@ -661,6 +666,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [stall-makes-a-leader-skip-its-witnesses](bugs/stall-makes-a-leader-skip-its-witnesses.md) | A short stall made a leader finish a drain with no witness, and one old disk then lost jobs |
 | [stalled-put-waits-out-its-timeout](bugs/stalled-put-waits-out-its-timeout.md) | A put whose packs were collected while it was paused waited for its whole timeout before it said so |
 | [stamp-hides-a-change-from-local-steps](bugs/stamp-hides-a-change-from-local-steps.md) | A stamp hid a change from local steps |
+| [standard-input-has-a-made-up-time-and-mode](bugs/standard-input-has-a-made-up-time-and-mode.md) | A file that was standard input had a made-up time and mode |
 | [starved-shard-serves-the-revoked](bugs/starved-shard-serves-the-revoked.md) | `revoke` took starved nodes for paused ones, and their shard then served the revoked user |
 | [status-healthy-while-a-shard-lacks-a-node](bugs/status-healthy-while-a-shard-lacks-a-node.md) | Status said healthy while one shard could not reach a node, and jobs waited for it |
 | [stopping-node-stops-every-write](bugs/stopping-node-stops-every-write.md) | A node that waits for its tasks to end stops every write |
@@ -691,10 +697,12 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [suspect-unwaited-name-has-no-copy](bugs/suspect-unwaited-name-has-no-copy.md) | A job succeeded with a published name that had no live copy |
 | [suspected-losses-that-cannot-happen](bugs/suspected-losses-that-cannot-happen.md) | Suspected losses of data that cannot happen |
 | [swapped-parent-of-watched-folder-stays-stale](bugs/swapped-parent-of-watched-folder-stays-stale.md) | A build gave stale code if a folder above one that a build script watches was swapped for an older one |
+| [symlink-with-two-names-becomes-two](bugs/symlink-with-two-names-becomes-two.md) | A symlink with two names became two symlinks |
 | [symlinked-cargo-home-changes-module](bugs/symlinked-cargo-home-changes-module.md) | A module had other bytes if `CARGO_HOME` was reached through a symlink |
 | [tagged-hashmap-defeats-reuse](bugs/tagged-hashmap-defeats-reuse.md) | A cached task runs again if its argument has a `HashMap` directly inside a tagged enum |
 | [test-host-publishes-other-names](bugs/test-host-publishes-other-names.md) | `cargo test` gave a job other outputs than a cluster does |
 | [timed-parents-of-two-users-evict-each-other](bugs/timed-parents-of-two-users-evict-each-other.md) | Two users' parents that waited with timers evicted each other for ever |
+| [times-before-1970-compare-equal](bugs/times-before-1970-compare-equal.md) | Times before 1970 compared equal |
 | [transient-nodes-task-runs-without-end](bugs/transient-nodes-task-runs-without-end.md) | A transient node's task runs without end |
 | [tree-of-small-blobs-is-charged-twice](bugs/tree-of-small-blobs-is-charged-twice.md) | A tree of many small blobs counts twice against its user's quota |
 | [tree-with-too-long-a-path](bugs/tree-with-too-long-a-path.md) | `Tree::from_paths` made a tree that could never be fetched |

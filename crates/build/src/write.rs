@@ -264,13 +264,15 @@ impl Writer {
             self.linked.extend(places.iter().map(|&it| it.into()));
             let source = |place: &str| match &changes[place].staged {
                 Some(staged) => (true, None, self.staging().join(staged)),
-                None => {
-                    (false, fs::metadata(place).and_then(|it| it.modified()).ok(), place.into())
-                }
+                None => (
+                    false,
+                    fs::symlink_metadata(place).and_then(|it| it.modified()).ok(),
+                    place.into(),
+                ),
             };
             let sources = Vec::from_iter(places.into_iter().map(|it| (source(it), it)));
             let Some(((.., oldest), _)) = sources.iter().min() else { continue };
-            let inode = |it: &Path| fs::metadata(it).ok().map(|it| (it.dev(), it.ino()));
+            let inode = |it: &Path| fs::symlink_metadata(it).ok().map(|it| (it.dev(), it.ino()));
             for (_, place) in sources.iter().filter(|it| inode(&it.0.2) != inode(oldest)) {
                 // Where the file system cannot link them, they stay copies.
                 if let Ok(link) = self.stage_link(|it| fs::hard_link(oldest, it))

@@ -78,28 +78,23 @@ impl LocalFiles {
     }
 }
 
-/// Those of the files that have [`DATED_ENDINGS`], and those of all files.
+/// Those of the files that have [`DATED_ENDINGS`], and those of everything below the root.
 fn rows_of_times(root: &ScannedEntry, path: &Path) -> io::Result<[Vec<ScannedEntry>; 2]> {
     let (mut dated, mut all) = (Vec::new(), Vec::new());
     let mut unvisited = vec![(PathKey::root(), path.to_owned(), root)];
     while let Some((key, path, folder)) = unvisited.pop() {
         for entry in folder.children() {
             let name = entry.name.to_string_lossy();
-            let place = || (key.child(&name), path.join(&entry.name));
+            let (key, path) = (key.child(&name), path.join(&entry.name));
+            let row = modified_ns(&path)?.map(|time_ns| row(key, time_ns));
             match entry.kind {
-                EntryKind::Folder { .. } => {
-                    let (key, path) = place();
-                    unvisited.push((key, path, entry));
-                }
-                EntryKind::File { .. } => {
-                    let (key, path) = place();
-                    let row = modified_ns(&path)?.map(|time_ns| row(key, time_ns));
-                    let is_dated = DATED_ENDINGS.iter().any(|it| name.ends_with(it));
-                    dated.extend(row.iter().filter(|_| is_dated).cloned());
-                    all.extend(row);
+                EntryKind::Folder { .. } => unvisited.push((key, path, entry)),
+                EntryKind::File { .. } if DATED_ENDINGS.iter().any(|it| name.ends_with(it)) => {
+                    dated.extend(row.clone());
                 }
                 _ => {}
             }
+            all.extend(row);
         }
     }
     Ok([dated, all].map(|mut rows| {
@@ -110,7 +105,7 @@ fn rows_of_times(root: &ScannedEntry, path: &Path) -> io::Result<[Vec<ScannedEnt
 }
 
 /// As [`kiln_format::times::row`].
-fn row(path: PathKey, time_ns: u64) -> ScannedEntry {
+fn row(path: PathKey, time_ns: i128) -> ScannedEntry {
     let kind = EntryKind::Symlink(time_ns.to_string().into());
     ScannedEntry { name: path.name().into(), kind, content: None }
 }

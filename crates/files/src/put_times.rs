@@ -24,25 +24,38 @@ type Note<T> = fn(&mut T, PathKey, &Path, bool) -> io::Result<()>;
 
 impl LocalFiles {
     /// Stores a table of times for `mounts`. Each has a relative path from the program's root, and
-    /// what is there, unless that is not on this machine and so has no times.
-    pub async fn put_times(&self, mounts: Vec<(PathBuf, Option<LocalPath>)>) -> Result<Stored> {
+    /// what is there, unless that is not on this machine and so has no times. `stdin` is that of
+    /// a file that is the program's standard input.
+    pub async fn put_times(
+        &self,
+        mounts: Vec<(PathBuf, Option<LocalPath>)>,
+        stdin: Option<fs::Metadata>,
+    ) -> Result<Stored> {
         let times = gather(mounts, |times: &mut BTreeMap<_, _>, key, path, _| {
             times.extend(modified_ns(path)?.map(|time_ns| (key, time_ns)));
             Ok(())
         });
-        let rows = times.await?.into_iter().map(|(path, time_ns)| row(path, time_ns));
+        let mut times = times.await?;
+        times.extend(stdin.map(|it| (PathKey::stdin(), time_ns(&it))));
+        let rows = times.into_iter().map(|(path, time_ns)| row(path, time_ns));
         self.store.put_tree(rows.collect()).await
     }
 
     /// Likewise stores a table of modes.
-    pub async fn put_modes(&self, mounts: Vec<(PathBuf, Option<LocalPath>)>) -> Result<Stored> {
+    pub async fn put_modes(
+        &self,
+        mounts: Vec<(PathBuf, Option<LocalPath>)>,
+        stdin: Option<fs::Metadata>,
+    ) -> Result<Stored> {
         let modes = gather(mounts, |modes: &mut ModeTable, key, path, is_mount| {
             let mode = metadata(path)?.map(|it| it.mode());
             mode.filter(|&it| is_mount || !ModeTable::is_usual(it))
                 .inspect(|&it| modes.insert(key, it));
             Ok(())
         });
-        self.store.put_tree(modes.await?.rows()).await
+        let mut modes = modes.await?;
+        stdin.inspect(|it| modes.insert(PathKey::stdin(), it.mode()));
+        self.store.put_tree(modes.rows()).await
     }
 }
 
@@ -61,7 +74,9 @@ async fn gather<T: Default + Send + 'static>(
 fn walk<T: Default>(mounts: &Mounts, note: Note<T>) -> io::Result<T> {
     let mut table = T::default();
     for (&key, local) in mounts {
-        let Some(local) = local else { continue };
+        // A pipe's path leads to no name, and its time says nothing of its bytes.
+        let is_on_disk = |it: &&LocalPath| it.path.is_file() || it.path.is_dir();
+        let Some(local) = local.as_ref().filter(is_on_disk) else { continue };
         let root = local.scan(Detail::Everything)?.root;
         let mut unvisited: Vec<(PathKey, PathBuf, &ScannedEntry)> =
             vec![(key, local.path.canonicalize()?, &root)];
@@ -77,11 +92,12 @@ fn walk<T: Default>(mounts: &Mounts, note: Note<T>) -> io::Result<T> {
 }
 
 /// `None` if it has gone since the scan.
-pub(crate) fn modified_ns(path: &Path) -> io::Result<Option<u64>> {
-    Ok(metadata(path)?.map(|it| {
-        let time_ns = i128::from(it.mtime()) * 1_000_000_000 + i128::from(it.mtime_nsec());
-        time_ns.clamp(0, u64::MAX.into()) as u64
-    }))
+pub(crate) fn modified_ns(path: &Path) -> io::Result<Option<i128>> {
+    Ok(metadata(path)?.as_ref().map(time_ns))
+}
+
+fn time_ns(metadata: &fs::Metadata) -> i128 {
+    i128::from(metadata.mtime()) * 1_000_000_000 + i128::from(metadata.mtime_nsec())
 }
 
 fn metadata(path: &Path) -> io::Result<Option<fs::Metadata>> {

@@ -6,7 +6,7 @@
 pub const FOLDER: &str = ".kiln-image";
 /// A [table of times](crate::times) for the files whose times every command sees, by their paths from its root.
 pub const TIMES: &str = "times";
-/// The same for all of its files. A command that is given real times sees these.
+/// The same for all of its files, folders and symlinks. A command that is given real times sees these.
 pub const REAL_TIMES: &str = "real-times";
 /// A blob of the variables that commands start with. Each is `NAME=VALUE`, followed by a NUL.
 pub const ENV: &str = "env";

@@ -30,6 +30,11 @@ impl PathKey {
         Self(0).child("/")
     }
 
+    /// That of a native command's standard input, which is outside its root.
+    pub fn stdin() -> Self {
+        Self(0).child("stdin")
+    }
+
     /// That of `name` in this folder.
     pub fn child(self, name: &str) -> Self {
         // Some programs keep inodes in signed integers, and some take zero for a deleted entry.
@@ -55,12 +60,12 @@ impl PathKey {
 }
 
 /// A row of a table of times. It is a symlink, because that needs no object of its own.
-pub fn row(path: PathKey, time_ns: u64) -> TreeEntry {
+pub fn row(path: PathKey, time_ns: i128) -> TreeEntry {
     TreeEntry { name: path.name(), item: Item::Symlink(time_ns.to_string()) }
 }
 
 /// The time in a [`row`], given its target.
-pub fn time_in_row(target: &str) -> Option<u64> {
+pub fn time_in_row(target: &str) -> Option<i128> {
     target.parse().ok()
 }
 
@@ -75,6 +80,8 @@ pub enum LeftTime<'a> {
     Written {
         /// How many earlier moments its other files have.
         rank: u32,
+        /// How many whole seconds later the last of those moments is.
+        age_s: u32,
     },
     /// Any other, as from `tar x`, `cp -p` or `mv`.
     Set {
@@ -92,7 +99,7 @@ impl<'a> LeftTime<'a> {
     /// Says that `path` has this time.
     pub fn row(self, path: &str) -> String {
         match self {
-            Self::Written { rank } => format!("t{rank} {path}"),
+            Self::Written { rank, age_s } => format!("t{rank}+{age_s} {path}"),
             Self::Set { time_ns, source } => format!("t{time_ns},{} {source}{path}", source.len()),
         }
     }
@@ -102,7 +109,11 @@ impl<'a> LeftTime<'a> {
         let row = str::from_utf8(row.strip_prefix(&[Self::LETTER])?).ok()?;
         let (numbers, paths) = row.split_once(' ')?;
         let Some((time_ns, source_bytes)) = numbers.split_once(',') else {
-            return Some((paths, Self::Written { rank: numbers.parse().ok()? }));
+            let (rank, age_s) = numbers.split_once('+')?;
+            return Some((
+                paths,
+                Self::Written { rank: rank.parse().ok()?, age_s: age_s.parse().ok()? },
+            ));
         };
         let (source, path) = paths.split_at_checked(source_bytes.parse().ok()?)?;
         Some((path, Self::Set { time_ns: time_ns.parse().ok()?, source }))
@@ -111,7 +122,9 @@ impl<'a> LeftTime<'a> {
 
 #[test]
 fn a_left_time_is_read_back_whatever_its_paths() {
-    for time in [LeftTime::Written { rank: 3 }, LeftTime::Set { time_ns: -5, source: "é, 1" }] {
+    for time in
+        [LeftTime::Written { rank: 3, age_s: 2 }, LeftTime::Set { time_ns: -5, source: "é, 1" }]
+    {
         assert_eq!(LeftTime::in_row(time.row("a 2,b").as_bytes()), Some(("a 2,b", time)));
     }
     assert_eq!(["f1 a", "t1,1 é", "t1,9 a"].map(|it| LeftTime::in_row(it.as_bytes())), [None; 3]);

@@ -191,6 +191,28 @@ fn files_keep_their_links_times_and_executable_bits() {
     assert_eq!((plain.mode() & 0o7777, image.left_out), (0o644, 1));
 }
 
+#[test]
+fn an_attribute_with_line_breaks_hides_no_other_record() {
+    let (name, mut tar) = ("n".repeat(120), Vec::new());
+    let records = format!("23 SCHILY.xattr.a=one\n\n130 path={name}\n14 mtime=-100\n");
+    append(&mut tar, EntryType::XHeader, "records", "", records.as_bytes());
+    append(&mut tar, EntryType::Regular, &name[..100], "", b"text");
+    append(&mut tar, EntryType::XHeader, "records", "", b"33 SCHILY.xattr.a=\n14 path=wrong\n");
+    append(&mut tar, EntryType::Regular, "right", "", b"");
+    let scratch = tempfile::tempdir().unwrap();
+    let image = import(&docker(&[tar], 1), scratch.path(), ImportLimits::default()).unwrap();
+    assert_eq!(entries(&image.root(), "").join("|"), format!("{name}:text|right:"));
+    assert_eq!(fs::metadata(image.root().join(name)).unwrap().mtime(), -100);
+}
+
+#[test]
+fn folders_and_symlinks_keep_their_times() {
+    let (scratch, layers) = (tempfile::tempdir().unwrap(), [layer("d/|d/link->a|implied/a:")]);
+    let image = import(&docker(&layers, 1), scratch.path(), ImportLimits::default()).unwrap();
+    let time_s = |it| fs::symlink_metadata(image.root().join(it)).unwrap().mtime() as u64;
+    assert_eq!(["d", "d/link", "implied"].map(time_s), [TIME_S, TIME_S, 0]);
+}
+
 /// A layer of one file, with these `GNU.sparse` records.
 fn sparse_layer(records: &str, path: &str, data: &str) -> Vec<u8> {
     let record = |it: &str| format!("{} GNU.sparse.{it}\n", it.len() + 15);

@@ -70,7 +70,7 @@ pub enum ChangeKind {
         /// Its owner's executable bit.
         executable: bool,
     },
-    /// Another name for the file at this path, which is earlier in the list.
+    /// Another name for the file or symlink at this path, which is earlier in the list.
     HardLink(String),
     /// A symlink with this target.
     Symlink(String),
@@ -239,7 +239,10 @@ impl Walk<'_> {
             }
             FileType::RegularFile => {
                 self.note_time(&path, &stat, None)?;
-                Some(self.file(&path, &stat))
+                Some(ChangeKind::File {
+                    len_bytes: stat.st_size as u64,
+                    executable: stat.st_mode & 0o100 != 0,
+                })
             }
             FileType::Symlink => {
                 let target = readlinkat(folder, raw_name, Vec::new())?.into_string();
@@ -253,6 +256,7 @@ impl Walk<'_> {
             // A whiteout is a device, and neither that nor anything else here can be in a tree.
             _ => None,
         };
+        let kind = kind.map(|it| self.or_linked(it, &path, &stat));
         if input.is_some_and(|it| kind.is_none() || self.inputs.is_folder(it)) {
             self.push(&path, ChangeKind::Removed)?;
         }
@@ -284,13 +288,14 @@ impl Walk<'_> {
         self.enter(it, path + "/", shown, merged.is_some())
     }
 
-    fn file(&mut self, path: &str, stat: &Stat) -> ChangeKind {
+    /// A hard link, if this is not the first name of its inode, and otherwise `kind`.
+    fn or_linked(&mut self, kind: ChangeKind, path: &str, stat: &Stat) -> ChangeKind {
         if let Some(first) = self.first_names.get(&stat.st_ino) {
             return ChangeKind::HardLink(first.clone());
         } else if stat.st_nlink > 1 {
             self.first_names.insert(stat.st_ino, path.into());
         }
-        ChangeKind::File { len_bytes: stat.st_size as u64, executable: stat.st_mode & 0o100 != 0 }
+        kind
     }
 
     /// `stat` is that of the last change.

@@ -30,6 +30,8 @@ pub struct Command {
     /// Makes its standard input a file, which is open at this position. Asking anything of such a file
     /// while it is withheld counts as reading it.
     pub stdin_offset: Option<u64>,
+    /// A table of times that may have a row for that file, as the table of modes may.
+    pub stdin_times: Option<ObjectId>,
     /// Whether to give [`Output::observed`].
     pub lists_observed: bool,
     /// Whose it is. Only commands of one user take turns in the same cgroups and network namespace.
@@ -48,7 +50,7 @@ pub struct Mount {
     /// A table of times for what is in it, by their paths from the command's root: see
     /// [`kiln_format::times`]. An image needs one, or Python finds all of its `.pyc` files stale.
     /// A folder's time changes with names that nobody looked at, so its row, like a symlink's, counts only with
-    /// [`Self::notes_reads`].
+    /// [`Self::notes_reads`], or in the image.
     pub times: Option<ObjectId>,
     /// Whether to note which of its files are read. Its files' pages are then not shared with
     /// other commands.

@@ -140,6 +140,7 @@ impl Runner {
             stdin: None,
             withholds_stdin: false,
             stdin_offset: None,
+            stdin_times: None,
             lists_observed: false,
             user: 0,
             limits,

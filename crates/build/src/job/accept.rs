@@ -92,7 +92,7 @@ impl Job<'_, '_> {
             return Ok(());
         };
         leave_out(&mut effects, &spared.places);
-        let dates = self.dates(id, &fetched).await;
+        let dates = self.dates(id, &finished, &fetched).await;
         self.build.forget(id, self.logs)?;
         self.new_links.add(&fetched.changes, &self.fetcher.shown.choice);
         let Fetched { mut messages, changes, .. } = fetched;

@@ -1,22 +1,30 @@
 //! Chooses the times of a step's files, so that a later step compares them as it would under Ninja.
 //!
-//! What the step wrote is dated now, in the order of writing. A time that it set is kept, and one
+//! What the step wrote is dated up to now, with the order and the whole seconds between its writes.
+//! A time that it set is kept, and one
 //! that it copied is that of the same file here. `journal/ninja-times.md` has the other designs.
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use ahash::{AHashMap, AHashSet};
+use kiln_driver::Finished;
 use kiln_format::times::{LeftTime, PathKey};
 use kiln_ninja::EdgeId;
 
 use super::Job;
 use crate::{
     build::Build,
-    disk::{State, modified_ns},
+    disk::{State, just_now_ns, modified_ns},
     fetch::{Change, Fetched, is_plain},
     memory::FactId,
     write::MOMENT_NS,
 };
+
+const SECOND_NS: i64 = 1_000_000_000;
+/// The longest that a result waits for the seconds between its files to have passed here.
+const MAX_WAIT_S: i64 = 2;
+/// More than the clock of files lags by.
+const TICK_NS: i64 = 20_000_000;
 
 /// The times that a step's files and folders are to have.
 #[derive(Default)]
@@ -49,16 +57,39 @@ impl DerivedTimes {
 }
 
 impl Job<'_, '_> {
+    /// By how many seconds, up to `span_s`, a step's files can be backdated and still follow what it followed.
+    async fn room_for(&self, finished: &Finished, span_s: i64) -> i64 {
+        if span_s == 0 {
+            return 0;
+        }
+        let began_ns = self.order.began_ns(finished.step).unwrap_or(self.sent_ns) + TICK_NS;
+        let wanted_s = if finished.reused { span_s.min(MAX_WAIT_S) } else { span_s };
+        let wait_ns = began_ns + wanted_s * SECOND_NS - just_now_ns();
+        if wait_ns > 0 {
+            let wait_ns = wait_ns.min(MAX_WAIT_S * SECOND_NS + TICK_NS) + TICK_NS;
+            tokio::time::sleep(Duration::from_nanos(wait_ns as u64)).await;
+        }
+        ((just_now_ns() - began_ns) / SECOND_NS).clamp(0, span_s)
+    }
+
     /// To be called before the step's changes are made, and while Ninja's log has its last run.
-    pub(super) async fn dates(&mut self, id: EdgeId, fetched: &Fetched) -> Dates {
+    pub(super) async fn dates(
+        &mut self,
+        id: EdgeId,
+        finished: &Finished,
+        fetched: &Fetched,
+    ) -> Dates {
         let rows =
             Vec::from_iter(fetched.observed.split(|&it| it == 0).filter_map(LeftTime::in_row));
         let moment = |rank: u32| i64::from(rank).min(rows.len() as i64);
         let moments = rows.iter().filter_map(|it| match it.1 {
-            LeftTime::Written { rank } => Some(moment(rank)),
+            LeftTime::Written { rank, age_s } => Some((moment(rank), i64::from(age_s))),
             LeftTime::Set { .. } => None,
         });
-        let first_ns = self.writer.take_moments(moments.max().unwrap_or(0) + 1).await;
+        let (last, span_s) = moments.fold((0, 0), |most, it| (it.0.max(most.0), it.1.max(most.1)));
+        let room_s = self.room_for(finished, span_s).await;
+        let first_ns = self.writer.take_moments(last + 1).await;
+        self.order.end(finished.step, self.writer.latest_ns);
         let mut dates = Dates::default();
         if rows.is_empty() {
             return dates;
@@ -85,7 +116,15 @@ impl Job<'_, '_> {
             let is_same = || !new.contains(&*place) && fs::exists(&place).unwrap_or(false);
             let time_ns = match *time {
                 _ if !is_due && !outputs.contains(&place) && is_same() => continue,
-                LeftTime::Written { rank } => first_ns + moment(rank) * MOMENT_NS,
+                LeftTime::Written { rank, age_s: 0 } => first_ns + moment(rank) * MOMENT_NS,
+                LeftTime::Written { rank, age_s } => {
+                    let time_ns =
+                        first_ns + moment(rank) * MOMENT_NS - room_s.min(age_s.into()) * SECOND_NS;
+                    // Another step may have added to a folder since.
+                    modified_ns(&place)
+                        .filter(|&it| it < first_ns)
+                        .map_or(time_ns, |it| it.max(time_ns))
+                }
                 LeftTime::Set { time_ns, source } => {
                     dates.chosen.insert(place.clone());
                     let packed = || self.derived_times.source(time_ns, build).map(String::from);

@@ -1,17 +1,21 @@
 //! Which of a job's steps came after which, and so whose results depend on whose.
 
-use ahash::AHashSet;
+use ahash::{AHashMap, AHashSet};
 use kiln_steps::Plan;
 
 pub struct Order {
     after: Vec<Vec<u32>>,
+    before: Vec<Vec<u32>>,
+    /// The last moment of each step whose result has been dated.
+    ended_ns: AHashMap<u32, i64>,
     /// The steps whose results do not count.
     void: AHashSet<u32>,
 }
 
 impl Order {
     pub fn of(plan: &Plan) -> Self {
-        let mut order = Self { after: vec![Vec::new(); plan.steps.len()], void: AHashSet::new() };
+        let (after, (ended_ns, void)) = (vec![Vec::new(); plan.steps.len()], Default::default());
+        let mut order = Self { before: after.clone(), after, ended_ns, void };
         plan.steps.iter().zip(0..).for_each(|(step, index)| order.add(index, &step.after));
         order
     }
@@ -20,10 +24,25 @@ impl Order {
         for &earlier in before {
             let Some(after) = self.after.get_mut(earlier as usize) else { continue };
             after.push(step);
+            self.before[step as usize].push(earlier);
             if self.is_void(earlier) {
                 self.make_void(step);
             }
         }
+    }
+
+    pub fn end(&mut self, step: u32, time_ns: i64) {
+        self.ended_ns.insert(step, time_ns);
+    }
+
+    /// The last moment of the steps that this one followed.
+    pub fn began_ns(&self, step: u32) -> Option<i64> {
+        let (mut unvisited, mut found) = (vec![step], AHashSet::new());
+        while let Some(step) = unvisited.pop() {
+            let new = self.before[step as usize].iter().filter(|&&it| found.insert(it));
+            unvisited.extend(new.filter(|it| !self.ended_ns.contains_key(it)));
+        }
+        found.iter().filter_map(|it| self.ended_ns.get(it)).copied().max()
     }
 
     pub fn is_void(&self, step: u32) -> bool {

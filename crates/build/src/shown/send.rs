@@ -168,7 +168,7 @@ impl Shown {
         let tops =
             tops.chain(&self.choice.loose).filter_map(|it| Some((it.clone(), modified_ns(it)?)));
         let rows = scanned.into_iter().chain(tops).map(|(place, time_ns)| {
-            let TreeEntry { name, item } = row(mapping.key(&place), time_ns.max(0) as u64);
+            let TreeEntry { name, item } = row(mapping.key(&place), time_ns.into());
             (name, item)
         });
         put_tree(client, rows.collect()).await.map(Some)

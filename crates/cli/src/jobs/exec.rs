@@ -502,7 +502,7 @@ async fn real_times(client: &Client, args: &ExecArgs) -> Result<Tree> {
         Some((from_root(guest_path)?, local))
     };
     let mounts = args.dirs.iter().map(|dir| source_and_guest_path(dir)).filter_map(mount);
-    times::store(client, mounts.collect()).await
+    times::store(client, mounts.collect(), stdin::metadata().filter(|_| args.image.is_some())).await
 }
 
 async fn run(

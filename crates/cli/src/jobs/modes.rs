@@ -19,7 +19,9 @@ pub(super) async fn table(
     let local =
         originals.mounts.iter().map(|it| (it.inside.clone(), Some(client.local_path(&it.path))));
     let mounts = local.chain(originals.other_mounts.iter().map(|it| (it.clone(), None))).collect();
-    let table = LocalFiles::new(&client.store().labelled("files' modes")).put_modes(mounts).await;
+    let table = LocalFiles::new(&client.store().labelled("files' modes"))
+        .put_modes(mounts, super::stdin::metadata())
+        .await;
     let table = table.map_err(Error::from).context("cannot store the files' modes")?;
     Ok(Some((format!("/{TABLE}"), table.object.try_into()?)))
 }

@@ -1,7 +1,7 @@
 //! Gives a command this process's standard input.
 
 use std::{
-    fs::File,
+    fs::{File, Metadata},
     io::{self, Read},
     os::{fd::AsFd, unix::fs::FileExt},
 };
@@ -55,6 +55,12 @@ impl StoredStdin {
         let whole = if offset > 0 { Some(from(0).await?) } else { None };
         Ok(Self { unread: from(offset).await?, whole })
     }
+}
+
+/// `None` unless the input is a file.
+pub(super) fn metadata() -> Option<Metadata> {
+    let file = File::from(io::stdin().as_fd().try_clone_to_owned().ok()?);
+    file.metadata().ok().filter(Metadata::is_file)
 }
 
 pub(super) fn is_at_start() -> bool {

@@ -3,7 +3,7 @@
 //! Real times are always right, but keep other checkouts from reusing a result. So only [`kiln_command::Known`]
 //! programs get derived ones. `journal/file-times.md` has the alternatives.
 
-use std::path::PathBuf;
+use std::{fs::Metadata, path::PathBuf};
 
 use anyhow::{Context as _, Result};
 use kiln_client::{Client, Error, JobRequest, Tree};
@@ -31,8 +31,10 @@ pub(super) enum Times {
 pub(super) async fn store(
     client: &Client,
     mounts: Vec<(PathBuf, Option<LocalPath>)>,
+    stdin: Option<Metadata>,
 ) -> Result<Tree> {
-    let table = LocalFiles::new(&client.store().labelled("files' times")).put_times(mounts).await;
+    let table =
+        LocalFiles::new(&client.store().labelled("files' times")).put_times(mounts, stdin).await;
     Ok(table.map_err(Error::from).context("cannot store the files' times")?.object.try_into()?)
 }
 

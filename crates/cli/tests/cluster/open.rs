@@ -1,10 +1,5 @@
 //! Open bugs, which `docs/known-issues.md` describes. Each test is expected to fail.
 
-use std::{
-    fs,
-    os::unix::fs::{MetadataExt, symlink},
-};
-
 use crate::harness::{Cluster, PROBES};
 
 #[test]
@@ -15,18 +10,6 @@ fn any_text_can_be_given_inside_an_argument() {
     let (succeeded, stdout) =
         cluster.run(&format!(r#"buffered {{"kind":"Note","text":"{text}"}}"#)).finish();
     assert!(succeeded, "{stdout}");
-}
-
-#[test]
-#[should_panic = "they are two symlinks"]
-fn a_symlink_with_two_names_is_fetched_as_one() {
-    let cluster = Cluster::start_with("--nodes 1");
-    cluster.write("in/file", "text");
-    symlink("file", cluster.path("in/a")).unwrap();
-    fs::hard_link(cluster.path("in/a"), cluster.path("in/b")).unwrap();
-    cluster.kiln(&["get", &cluster.put(&cluster.path("in")), "-o", &cluster.path("out")]).ok();
-    let name_count = |path| fs::symlink_metadata(cluster.path(path)).unwrap().nlink();
-    assert_eq!(name_count("out/a"), name_count("in/a"), "they are two symlinks");
 }
 
 #[test]

@@ -197,6 +197,13 @@ impl Scan<'_> {
             Some(Errno::NOENT | Errno::NOTDIR | Errno::INVAL) => Ok(None),
             _ => Err(in_path(path, error)),
         };
+        let note_links = || {
+            if stat.st_nlink > 1
+                && let Ok(inside) = path.strip_prefix(self.root)
+            {
+                self.linked_names.lock().extend(linked_name(stat, inside));
+            }
+        };
         match file_type(stat) {
             FileType::Directory => match parent.folder.child(name) {
                 Ok(folder) => match self.folder(&folder, path, parent.rules, previous) {
@@ -206,15 +213,14 @@ impl Scan<'_> {
                 Err(error) => unless_changed(error),
             },
             FileType::Symlink => match readlinkat(parent.folder, name, Vec::new()) {
-                Ok(to) => Ok(Some(EntryKind::Symlink(OsString::from_vec(to.into_bytes())))),
+                Ok(to) => {
+                    note_links();
+                    Ok(Some(EntryKind::Symlink(OsString::from_vec(to.into_bytes()))))
+                }
                 Err(error) => unless_changed(error.into()),
             },
             FileType::RegularFile => {
-                if stat.st_nlink > 1
-                    && let Ok(inside) = path.strip_prefix(self.root)
-                {
-                    self.linked_names.lock().extend(linked_name(stat, inside));
-                }
+                note_links();
                 Ok(Some(file(stat, parent.mount)))
             }
             _ => Ok(Some(EntryKind::Special)),

@@ -49,9 +49,9 @@ impl Access {
         Self::Inherited { executable, limit: u32::MAX }
     }
 
-    /// A file stays readable, and a folder writable, or no later command's changes could be made.
+    /// Its owner may still read a file, and list and enter a folder, or no later command could store them.
     pub fn chosen(mode: LeftMode, content: &Content) -> Self {
-        let bits = mode.bits | if *content == Content::Folder { 0o700 } else { 0o400 };
+        let bits = mode.bits | if *content == Content::Folder { 0o500 } else { 0o400 };
         if mode.is_exact { Self::Exact(bits) } else { Self::Chosen(bits) }
     }
 

@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashMap,
+    ffi::OsString,
     fs::File,
     io::{self, Seek, SeekFrom, Write},
     os::fd::IntoRawFd,
@@ -69,13 +70,15 @@ pub struct Download<'a> {
     /// The folders among them, which are synced once they are full.
     folders: Mutex<Vec<Place>>,
     linked: Mutex<LinkedPaths>,
+    /// Where each symlink that has several names was first staged.
+    symlinks: Mutex<HashMap<(LinkedFile, String), PathBuf>>,
     /// All that has been staged, if that is to be noted.
     noted: Option<&'a Mutex<Vec<(Place, Item)>>>,
 }
 
 impl<'a> Download<'a> {
     pub fn new(client: &'a StoreClient, staging: &'a Staging, originals: Originals) -> Self {
-        let (made_count, folders, linked) = Default::default();
+        let (made_count, folders, linked, symlinks) = Default::default();
         Self {
             client,
             staging,
@@ -83,6 +86,7 @@ impl<'a> Download<'a> {
             made_count,
             folders,
             linked,
+            symlinks,
             noted: None,
         }
     }
@@ -131,10 +135,14 @@ impl<'a> Download<'a> {
         (*first != place.staged).then(|| first.clone())
     }
 
+    async fn locate(&self, staged: PathBuf) -> Result<(Folder, OsString)> {
+        self.staging
+            .run(move |site| site.staging.locate(&staged).map(|(at, it)| (at, it.into())))
+            .await
+    }
+
     async fn link(&self, first: PathBuf, (place, _, executable): &Unwritten) -> Result<()> {
-        let find =
-            move |site: &Site| site.staging.locate(&first).map(|(at, it)| (at, it.to_owned()));
-        let (from, old) = self.staging.run(find).await?;
+        let (from, old) = self.locate(first).await?;
         let link = move |at: Folder, name: &Path, mode: Mode| {
             // No name may make the file more public than its original was.
             let had = Mode::from_raw_mode(statat(&from, &old, AtFlags::empty())?.st_mode);
@@ -176,9 +184,7 @@ impl<'a> Download<'a> {
                         self.make_folder(&place).await?;
                         unlisted.push((place, tree, None));
                     }
-                    Wanted::Item(Item::Symlink(to)) => {
-                        self.make(&place, 0, |at, name, _| symlinkat(to, at, name)).await?;
-                    }
+                    Wanted::Item(Item::Symlink(to)) => self.make_symlink(&place, to).await?,
                     Wanted::Folder(entries) => {
                         self.make_folder(&place).await?;
                         inner.extend(entries.into_iter().map(|(name, it)| (place.join(name), it)));
@@ -188,6 +194,22 @@ impl<'a> Download<'a> {
             Ok(Some((stream::iter(files), (inner, unlisted))))
         };
         stream::try_unfold((items, Vec::new()), next_page).try_flatten()
+    }
+
+    async fn make_symlink(&self, place: &Place, to: String) -> Result<()> {
+        let file = self.linked.lock().file_at(&place.path);
+        let first = file.map(|it| {
+            self.symlinks.lock().entry((it, to.clone())).or_insert(place.staged.clone()).clone()
+        });
+        if let Some(first) = first.filter(|it| *it != place.staged) {
+            let (from, old) = self.locate(first).await?;
+            let link =
+                move |at: Folder, name: &Path, _| linkat(&from, &old, at, name, AtFlags::empty());
+            if self.make(place, 0, link).await.is_ok() {
+                return Ok(());
+            }
+        }
+        self.make(place, 0, |at, name, _| symlinkat(to, at, name)).await
     }
 
     async fn make_folder(&self, place: &Place) -> Result<()> {

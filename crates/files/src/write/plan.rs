@@ -26,6 +26,8 @@ use crate::{
     local::{Mount, Stamp},
 };
 
+const OWNER_WRITES: u32 = 0o200;
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Phase {
     Add,
@@ -33,6 +35,8 @@ enum Phase {
     Remove,
     /// For what needs a name that a removal frees.
     AddAfter,
+    /// For the modes of folders that are not to be written in any more.
+    Protect,
 }
 
 struct Planner<'a> {
@@ -94,6 +98,7 @@ impl Planner<'_> {
             self.new_folders.insert(path.into(), phase);
             let mode = change.access.of_existing(0o777);
             let is_exact = matches!(change.access, Access::Chosen(_) | Access::Exact(_));
+            let mode = self.protect_last(path, mode);
             self.push(phase, path, Action::MakeFolder { mode, is_exact });
         }
         Ok(())
@@ -159,10 +164,24 @@ impl Planner<'_> {
 
     fn set_mode(&mut self, path: &Path, change: &Change, there: &Existing) {
         let old = there.stat.st_mode & 0o7777;
-        let new = change.access.of_existing(old);
+        let mut new = change.access.of_existing(old);
+        if change.left == Content::Folder
+            && matches!(change.access, Access::Chosen(_) | Access::Exact(_))
+        {
+            new = self.protect_last(path, new);
+        }
         if new != old && file_type(&there.stat) != FileType::Symlink {
             self.push(Phase::Add, path, Action::SetMode { old, new });
         }
+    }
+
+    /// Gives the mode that a folder must have while it is filled, if it is to have `new` in the end.
+    fn protect_last(&mut self, path: &Path, new: u32) -> u32 {
+        let old = new | OWNER_WRITES;
+        if old != new {
+            self.push(Phase::Protect, path, Action::SetMode { old, new });
+        }
+        old
     }
 
     /// Checks that what is there may go, and finds it a place in a staging folder.

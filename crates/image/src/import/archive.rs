@@ -115,10 +115,9 @@ impl Archive {
         }
         file.rewind()?;
         let mut members = HashMap::new();
-        for_each_entry(BufReader::new(&file), budget, |entry| {
-            let name = String::from_utf8_lossy(&entry.path_bytes()).into_owned();
-            let target =
-                entry.link_name_bytes().map(|it| String::from_utf8_lossy(&it).into_owned());
+        for_each_entry(BufReader::new(&file), budget, |entry, described| {
+            let name = String::from_utf8_lossy(&described.path).into_owned();
+            let target = described.target.map(|it| String::from_utf8_lossy(&it).into_owned());
             budget.spend_name(name.len() + target.as_ref().map_or(0, String::len))?;
             let at = entry.raw_file_position();
             let member = match target {

@@ -6,6 +6,7 @@
 //! that have holes.
 
 mod archive;
+mod records;
 mod sparse;
 mod stream;
 mod tree;
@@ -15,7 +16,6 @@ use std::{
     io::{self, Read},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
-    time::{Duration, SystemTime},
 };
 
 use tar::EntryType;
@@ -23,9 +23,10 @@ use tempfile::TempDir;
 
 use self::{
     archive::Archive,
+    records::Description,
     sparse::Sparse,
     stream::{Budget, Hashed, decompressed, for_each_entry},
-    tree::{Leaf, Tree},
+    tree::{Leaf, Tree, set_time},
 };
 
 /// Bounds on an archive, which may be far larger once it is decompressed.
@@ -98,7 +99,7 @@ pub fn import(
         budget.spend_bytes(stored.limit())?;
         let mut layer = Hashed::new(decompressed(stored)?);
         flattener.tree.begin_layer();
-        for_each_entry(&mut layer, &budget, |entry| flattener.apply(entry))?;
+        for_each_entry(&mut layer, &budget, |entry, it| flattener.apply(entry, &it))?;
         budget.copy(&mut layer, &mut io::sink())?;
         if layer.digest() != *digest {
             return Err(invalid(format_args!("the layer {name:?} does not match its digest")));
@@ -119,15 +120,19 @@ struct Flattener<'a> {
 }
 
 impl Flattener<'_> {
-    fn apply(&mut self, entry: &mut tar::Entry<impl Read>) -> Result<(), ImportError> {
+    fn apply(
+        &mut self,
+        entry: &mut tar::Entry<impl Read>,
+        described: &Description,
+    ) -> Result<(), ImportError> {
         let kind = entry.header().entry_type();
         let text = |bytes: &[u8]| str::from_utf8(bytes).ok().map(str::to_owned);
-        let target = text(&entry.link_name_bytes().unwrap_or_default());
+        let target = text(described.target.as_deref().unwrap_or_default());
         let is_file =
             matches!(kind, EntryType::Regular | EntryType::Continuous | EntryType::GNUSparse);
-        let sparse = if is_file { Sparse::of(entry)? } else { None };
+        let sparse = if is_file { Sparse::of(&described.records)? } else { None };
         let real_name = sparse.as_ref().and_then(|it| it.name.as_deref());
-        let path = text(real_name.unwrap_or(&entry.path_bytes()));
+        let path = text(real_name.unwrap_or(&described.path));
         let (Some(path), Some(target)) = (path, target) else {
             self.left_out += 1;
             return Ok(());
@@ -135,12 +140,13 @@ impl Flattener<'_> {
         if kind == EntryType::XGlobalHeader || self.tree.apply_whiteout(&path)? {
             return Ok(());
         }
+        let time_s = described.time_s(entry.header())?;
         let leaf = match kind {
-            EntryType::Directory => return self.tree.make_folder(&path),
+            EntryType::Directory => return self.tree.make_folder(&path, time_s),
             // The oldest archives have no type for a folder.
-            _ if is_file && path.ends_with('/') => return self.tree.make_folder(&path),
-            _ if is_file => Some(Leaf::File(self.spool(entry, sparse)?)),
-            EntryType::Symlink => Some(Leaf::Symlink(target)),
+            _ if is_file && path.ends_with('/') => return self.tree.make_folder(&path, time_s),
+            _ if is_file => Some(Leaf::File(self.spool(entry, sparse, time_s)?)),
+            EntryType::Symlink => Some(Leaf::Symlink(target, time_s)),
             EntryType::Link => self.link(&target)?,
             _ => None,
         };
@@ -160,6 +166,7 @@ impl Flattener<'_> {
         &mut self,
         entry: &mut tar::Entry<impl Read>,
         sparse: Option<Sparse>,
+        time_s: i64,
     ) -> io::Result<PathBuf> {
         self.files += 1;
         let path = self.spool.join(self.files.to_string());
@@ -174,9 +181,7 @@ impl Flattener<'_> {
         } else {
             0o644
         }))?;
-        // Python compares whole seconds with those that its `.pyc` files record.
-        let time = SystemTime::UNIX_EPOCH.checked_add(Duration::from_secs(entry.header().mtime()?));
-        file.set_modified(time.unwrap_or(SystemTime::UNIX_EPOCH))?;
+        set_time(&path, time_s)?;
         Ok(path)
     }
 }

@@ -6,9 +6,8 @@ use std::{
     io::{self, BufRead, BufReader, Read, Seek, SeekFrom},
 };
 
-use super::stream::Budget;
+use super::{records::BLOCK_BYTES, stream::Budget};
 
-const BLOCK_BYTES: u64 = 512;
 /// This bounds the memory that a map takes.
 const MAX_MAP_BYTES: u64 = 16 << 20;
 
@@ -24,13 +23,12 @@ pub(super) struct Sparse {
 }
 
 impl Sparse {
-    pub(super) fn of(entry: &mut tar::Entry<impl Read>) -> io::Result<Option<Self>> {
+    pub(super) fn of(records: &[(&[u8], &[u8])]) -> io::Result<Option<Self>> {
         let mut sparse = None::<Self>;
-        // The crate cannot read a record that has a line break, as a binary attribute may.
-        for record in entry.pax_extensions()?.into_iter().flatten().flatten() {
-            let Some(key) = record.key_bytes().strip_prefix(b"GNU.sparse.") else { continue };
+        for &(key, value) in records {
+            let Some(key) = key.strip_prefix(b"GNU.sparse.") else { continue };
             let sparse = sparse.get_or_insert_default();
-            match (key, record.value_bytes()) {
+            match (key, value) {
                 (b"name", name) => sparse.name = Some(name.into()),
                 (b"size" | b"realsize", size) => sparse.size_bytes = Some(number(size)?),
                 (b"major", b"1") => sparse.is_map_in_data = true,
@@ -71,7 +69,7 @@ fn read_map(data: &mut impl BufRead, budget: &Budget) -> io::Result<Vec<u64>> {
     let mut lines = (&mut data).split(b'\n');
     let mut next = || number(&lines.next().ok_or_else(malformed)??);
     let map = (0..next()?.saturating_mul(2)).map(|_| next()).collect::<io::Result<_>>()?;
-    data.read_exact(&mut vec![0; (data.limit() % BLOCK_BYTES) as usize])?;
+    data.read_exact(&mut vec![0; data.limit() as usize % BLOCK_BYTES])?;
     budget.spend_bytes(MAX_MAP_BYTES - data.limit()).map(|()| map)
 }
 

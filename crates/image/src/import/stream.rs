@@ -1,7 +1,7 @@
 //! Reads compressed tar streams, with bounds on all that they can make this process do.
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     io::{self, BufRead, BufReader, Read, Write},
 };
 
@@ -9,7 +9,7 @@ use flate2::bufread::MultiGzDecoder;
 use ruzstd::decoding::{FrameDecoder, StreamingDecoder};
 use sha2::{Digest, Sha256};
 
-use super::{ImportError, ImportLimits};
+use super::{ImportError, ImportLimits, records::Description};
 
 /// The `tar` crate holds an entry's long names and other extensions in memory, however large.
 const MAX_HEADER_BYTES: u64 = 1 << 20;
@@ -50,15 +50,20 @@ fn spend(left: &Cell<u64>, count: u64, why: &str) -> io::Result<()> {
 pub(super) fn for_each_entry<R: Read>(
     stream: R,
     budget: &Budget,
-    mut visit: impl FnMut(&mut tar::Entry<Allowed<R>>) -> Result<(), ImportError>,
+    mut visit: impl FnMut(&mut tar::Entry<Allowed<R>>, Description) -> Result<(), ImportError>,
 ) -> Result<(), ImportError> {
-    let allowance = Cell::new(MAX_HEADER_BYTES);
-    for entry in tar::Archive::new(Allowed { stream, allowance: &allowance }).entries()? {
+    let (allowance, headers) = (Cell::new(MAX_HEADER_BYTES), RefCell::new(Some(Vec::new())));
+    for entry in
+        tar::Archive::new(Allowed { stream, allowance: &allowance, headers: &headers }).entries()?
+    {
         let mut entry = entry?;
         budget.spend_bytes(MAX_HEADER_BYTES - allowance.replace(u64::MAX))?;
-        visit(&mut entry)?;
+        let read = headers.take().unwrap_or_default();
+        let description = Description::of(&entry, &read)?;
+        visit(&mut entry, description)?;
         budget.copy(&mut entry, &mut io::sink())?;
         allowance.set(MAX_HEADER_BYTES);
+        headers.replace(Some(Vec::new()));
     }
     Ok(())
 }
@@ -67,11 +72,14 @@ pub(super) fn for_each_entry<R: Read>(
 pub(super) struct Allowed<'a, R> {
     stream: R,
     allowance: &'a Cell<u64>,
+    /// What has been read, while an entry's headers are being read.
+    headers: &'a RefCell<Option<Vec<u8>>>,
 }
 
 impl<R: Read> Read for Allowed<'_, R> {
     fn read(&mut self, into: &mut [u8]) -> io::Result<usize> {
         let len = self.stream.read(into)?;
+        self.headers.borrow_mut().iter_mut().for_each(|it| it.extend(&into[..len]));
         spend(self.allowance, len as u64, "an entry's header is too large").map(|()| len)
     }
 }

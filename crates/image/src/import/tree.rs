@@ -7,6 +7,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, utimensat};
+
 use super::{ImportError, invalid, stream::Budget};
 
 const WHITEOUT: &str = ".wh.";
@@ -31,6 +33,8 @@ struct Folder {
     names: BTreeMap<String, (usize, Node)>,
     /// The last layer that hid all that lower ones had here. Doing so again would find nothing.
     cleared_in: usize,
+    /// This is 0 if no layer has an entry for the folder itself.
+    time_s: i64,
 }
 
 enum Node {
@@ -42,7 +46,8 @@ enum Node {
 pub(super) enum Leaf {
     /// Where its bytes wait. Hard links have the same path.
     File(PathBuf),
-    Symlink(String),
+    /// Its target, and its time in seconds.
+    Symlink(String, i64),
 }
 
 impl<'a> Tree<'a> {
@@ -55,20 +60,20 @@ impl<'a> Tree<'a> {
     }
 
     /// A folder that is there already keeps its contents.
-    pub(super) fn make_folder(&mut self, path: &str) -> Result<(), ImportError> {
+    pub(super) fn make_folder(&mut self, path: &str, time_s: i64) -> Result<(), ImportError> {
         let layer = self.layer;
         let Some((folder, name)) = self.place(path)? else { return Ok(()) };
         let contents = match folder.names.remove(name) {
             Some((_, Node::Folder(contents))) => contents,
             _ => Folder::default(),
         };
-        folder.names.insert(name.into(), (layer, Node::Folder(contents)));
+        folder.names.insert(name.into(), (layer, Node::Folder(Folder { time_s, ..contents })));
         Ok(())
     }
 
     /// Replaces whatever is at a path, or with `None` only removes it.
     pub(super) fn set(&mut self, path: &str, leaf: Option<Leaf>) -> Result<(), ImportError> {
-        if let Some(Leaf::Symlink(target)) = &leaf {
+        if let Some(Leaf::Symlink(target, _)) = &leaf {
             if target.is_empty() || target.len() > MAX_PATH_BYTES || target.contains('\0') {
                 return Err(invalid(format_args!("the symlink {path:?} has no valid target")));
             }
@@ -161,7 +166,7 @@ impl<'a> Tree<'a> {
             match (name, folder.and_then(|it| Some(&it.names.get(name)?.1))) {
                 ("" | ".", _) => {}
                 ("..", _) => drop(visited.pop()),
-                (_, Some(Node::Leaf(Leaf::Symlink(target)))) => {
+                (_, Some(Node::Leaf(Leaf::Symlink(target, _)))) => {
                     symlinks += 1;
                     self.budget.spend_bytes(target.len() as u64)?;
                     visited.truncate(if target.starts_with('/') { 0 } else { visited.len() });
@@ -224,6 +229,15 @@ fn write(folder: &Folder, path: &Path) -> io::Result<()> {
     shown.try_for_each(|(name, (_, node))| match node {
         Node::Folder(inner) => write(inner, &path.join(name)),
         Node::Leaf(Leaf::File(spooled)) => fs::hard_link(spooled, path.join(name)),
-        Node::Leaf(Leaf::Symlink(target)) => symlink(target, path.join(name)),
-    })
+        Node::Leaf(Leaf::Symlink(target, time_s)) => {
+            symlink(target, path.join(name)).and_then(|()| set_time(&path.join(name), *time_s))
+        }
+    })?;
+    set_time(path, folder.time_s)
+}
+
+pub(super) fn set_time(path: &Path, time_s: i64) -> io::Result<()> {
+    let time = Timespec { tv_sec: time_s, tv_nsec: 0 };
+    let times = Timestamps { last_access: time, last_modification: time };
+    Ok(utimensat(CWD, path, &times, AtFlags::SYMLINK_NOFOLLOW)?)
 }

@@ -84,14 +84,14 @@ impl Node {
     pub(super) fn symlink(path: PathKey, target: String) -> Self {
         let (mode, size_bytes) = (libc::S_IFLNK | 0o777, target.len() as u64);
         Self::new(
-            Attributes { path, mode, size_bytes, time_ns: UNDATED_NS, links: 1 },
+            Attributes { path, mode, size_bytes, time_ns: UNDATED_NS.into(), links: 1 },
             Body::Symlink(target),
         )
     }
 
     pub(super) fn file(path: PathKey, object: Object, row: ObjectId, is_executable: bool) -> Self {
         let mode = libc::S_IFREG | if is_executable { 0o755 } else { 0o644 };
-        let (size_bytes, time_ns) = (object.handle.len_bytes, path.time_of(object.handle));
+        let (size_bytes, time_ns) = (object.handle.len_bytes, path.time_of(object.handle).into());
         Self::new(Attributes { path, mode, size_bytes, time_ns, links: 1 }, Body::File(object, row))
     }
 
@@ -99,7 +99,7 @@ impl Node {
     pub(super) fn withheld_stdin(path: PathKey) -> Self {
         let mode = libc::S_IFREG | 0o644;
         Self::new(
-            Attributes { path, mode, size_bytes: 1, time_ns: UNDATED_NS, links: 1 },
+            Attributes { path, mode, size_bytes: 1, time_ns: UNDATED_NS.into(), links: 1 },
             Body::WithheldStdin,
         )
     }

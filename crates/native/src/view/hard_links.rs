@@ -48,7 +48,7 @@ impl View {
         Ok(tables)
     }
 
-    /// Gives a file that has just been found the attributes that all of its names have.
+    /// Gives a file or a symlink that has just been found the attributes that all of its names have.
     pub(super) async fn with_links(
         &self,
         mut file: Node,
@@ -59,9 +59,15 @@ impl View {
         if let Body::File(object, _) = &file.body
             && let Some(link) = self.link(tables, prefix, name).await?
         {
-            let (path, time_ns) = (link.inode(object.handle), link.first.time_of(object.handle));
+            let (path, time_ns) =
+                (link.inode(object.handle), link.first.time_of(object.handle).into());
             file.attributes = Attributes { path, time_ns, links: link.count, ..file.attributes };
             self.found()?.keep_fragile(format!("{prefix}{name}"), Fragile::Linked(link.file));
+        } else if let Body::Symlink(target) = &file.body
+            && let Some(link) = self.link(tables, prefix, name).await?
+        {
+            file.attributes =
+                Attributes { path: link.first.child(target), links: link.count, ..file.attributes };
         }
         Ok(file)
     }

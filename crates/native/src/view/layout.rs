@@ -63,7 +63,9 @@ impl Layout {
             if !is_a(object, ObjectKind::Blob) {
                 return Err(Error::Invalid("standard input must be a blob".into()));
             }
-            top.at(&[STDIN]).content = Content::Mounted { object, terms: Terms::default() };
+            let of_file = Terms { times: command.stdin_times, notes_reads: false, has_modes: true };
+            let terms = command.stdin_offset.map_or(Terms::default(), |_| of_file);
+            top.at(&[STDIN]).content = Content::Mounted { object, terms };
         }
         let mut files = Vec::new();
         for &Mount { ref path, object, times, notes_reads } in &command.mounts {

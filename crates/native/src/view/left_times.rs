@@ -10,6 +10,9 @@ use rustix::{
 
 use super::{Found, Index, found::Body};
 
+/// The coarse clock can make a gap this much shorter than it was.
+const TICK_NS: i64 = 10_000_000;
+
 /// A file or a folder that a command has left.
 pub(crate) struct Dated {
     path: String,
@@ -53,6 +56,7 @@ impl Found {
     pub(super) fn time_rows(&self, all: &[Dated]) -> impl Iterator<Item = String> {
         let written =
             BTreeSet::from_iter(all.iter().filter(|it| it.is_written).map(|it| it.time_ns));
+        let last_ns = written.last().copied().unwrap_or_default();
         let ranks = HashMap::<_, _>::from_iter(written.into_iter().zip(0..));
         let sources =
             if all.iter().all(|it| it.is_written) { HashMap::new() } else { self.files_by_time() };
@@ -61,7 +65,9 @@ impl Found {
                 [Some(size_bytes), None].into_iter().find_map(|it| sources.get(&(time_ns, it)));
             let source = source.map_or(String::new(), |(prefix, name)| format!("{prefix}{name}"));
             let set = LeftTime::Set { time_ns, source: &source };
-            ranks.get(&time_ns).map_or(set, |&rank| LeftTime::Written { rank }).row(path)
+            let age_s =
+                (last_ns.saturating_sub(time_ns).saturating_add(TICK_NS) / 1_000_000_000) as u32;
+            ranks.get(&time_ns).map_or(set, |&rank| LeftTime::Written { rank, age_s }).row(path)
         })
     }
 

@@ -202,14 +202,11 @@ impl View {
             (Content::Scratch, _) => (None, Terms::default(), true),
         };
         let item = self.found().map(|it| id.and_then(|id| it.recorder.item(id).cloned()))?;
-        let path =
-            if (parent, name) == (0, ROOT) { PathKey::root() } else { parent_path.child(name) };
+        let path = path_key(parent, parent_path, name);
         let is_mount = matches!(content, Content::Mounted { .. });
         let must_be_folder = layout.is_some() && !is_mount;
         let tables = match (content, &item) {
-            (Content::Inherited, Some(Item::File { .. } | Item::Folder(_))) => {
-                self.tables(&folder).await?
-            }
+            (Content::Inherited, Some(_)) => self.tables(&folder).await?,
             _ => Vec::new(),
         };
         let inner = |tree, tables| {
@@ -227,12 +224,16 @@ impl View {
             }
             (tree, Some(Item::Folder(_))) => inner(tree, tables),
             _ if must_be_folder => inner(None, tables),
-            (_, Some(Item::Symlink(target))) => Node::symlink(path, target),
+            (_, Some(Item::Symlink(target))) => {
+                self.with_links(Node::symlink(path, target), &tables, &folder.prefix, name).await?
+            }
             (Some(id), Some(Item::File { object, executable, .. })) => {
                 self.found()?.recorder.observe_whole(id);
                 let was_read = terms.notes_reads.then_some(false);
-                let file =
-                    Node { was_read, ..Node::file(path, object, id, executable || is_mount) };
+                let file = Node {
+                    was_read,
+                    ..Node::file(path, object, id, executable || is_mount && parent != 0)
+                };
                 if parent == 0 {
                     file
                 } else {
@@ -241,7 +242,7 @@ impl View {
             }
             _ => return self.miss(parent, name),
         };
-        node.is_mounted = terms.has_modes;
+        node.is_mounted = terms.has_modes && parent != 0;
         self.date(&mut node, path, terms).await?;
         self.give_mode(&mut node, path, terms).await?;
         self.found()?.add(parent, name, node).map(Some)
@@ -251,7 +252,7 @@ impl View {
         let mut found = self.found()?;
         found.is_stdin_open |= name == STDIN_IS_OPEN;
         (name == STDIN)
-            .then(|| found.add(0, name, Node::withheld_stdin(TOP.child(name))))
+            .then(|| found.add(0, name, Node::withheld_stdin(PathKey::stdin())))
             .transpose()
     }
 
@@ -264,7 +265,7 @@ impl View {
 
     /// Gives a node the time that its mount's table has for it, if there is one.
     async fn date(&self, node: &mut Node, path: PathKey, terms: Terms) -> Result<(), Halt> {
-        let is_dated = terms.notes_reads || matches!(node.body, Body::File(..));
+        let is_dated = terms.notes_reads || !node.is_mounted || matches!(node.body, Body::File(..));
         if let Some(table) = terms.times.filter(|_| is_dated)
             && let Some(row) = self.row(table, &path.name()).await?
             && let Some(time_ns) = time_in_row(&row)
@@ -399,6 +400,14 @@ impl View {
             true => Ok(bytes),
             false => Err(Halt::Source("a read gave the wrong number of bytes".into())),
         }
+    }
+}
+
+fn path_key(parent: Index, parent_path: PathKey, name: &str) -> PathKey {
+    match (parent, name) {
+        (0, ROOT) => PathKey::root(),
+        (0, STDIN) => PathKey::stdin(),
+        _ => parent_path.child(name),
     }
 }
 

@@ -121,9 +121,10 @@ impl Proc {
         let folder = Attributes::of_folder(PathKey::root().child(super::PROC).child(&name));
         let size_bytes = self.text(index).len() as u64;
         match kind {
-            Kind::Folder => {
-                Attributes { time_ns: UNDATED_NS + self.listed_count.load(Relaxed), ..folder }
-            }
+            Kind::Folder => Attributes {
+                time_ns: (UNDATED_NS + self.listed_count.load(Relaxed)).into(),
+                ..folder
+            },
             Kind::File(_) => Attributes { mode: libc::S_IFREG | 0o444, size_bytes, ..folder },
             Kind::Symlink(_) => Attributes { mode: libc::S_IFLNK | 0o777, size_bytes, ..folder },
         }

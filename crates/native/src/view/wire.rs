@@ -22,7 +22,7 @@ const ASYNC_READ: u32 = 1;
 const PARALLEL_DIROPS: u32 = 1 << 18;
 const CACHE_SYMLINKS: u32 = 1 << 23;
 const PAGE_BYTES: u32 = 4096;
-const NS_PER_S: u64 = 1_000_000_000;
+const NS_PER_S: i128 = 1_000_000_000;
 
 pub(super) struct Request<'a> {
     pub(super) unique: u64,
@@ -92,17 +92,25 @@ pub(super) struct Attributes {
     pub(super) path: PathKey,
     pub(super) mode: u32,
     pub(super) size_bytes: u64,
-    pub(super) time_ns: u64,
+    pub(super) time_ns: i128,
     pub(super) links: u32,
 }
 
 impl Attributes {
     pub(super) fn of_folder(path: PathKey) -> Self {
-        Self { path, mode: libc::S_IFDIR | 0o755, size_bytes: 0, time_ns: UNDATED_NS, links: 1 }
+        Self {
+            path,
+            mode: libc::S_IFDIR | 0o755,
+            size_bytes: 0,
+            time_ns: UNDATED_NS.into(),
+            links: 1,
+        }
     }
 
     fn put(&self, out: &mut Vec<u8>) {
-        let (seconds, ns) = (self.time_ns / NS_PER_S, (self.time_ns % NS_PER_S) as u32);
+        // The kernel takes the seconds as signed.
+        let (seconds, ns) =
+            (self.time_ns.div_euclid(NS_PER_S) as u64, self.time_ns.rem_euclid(NS_PER_S) as u32);
         let blocks = self.size_bytes.div_ceil(512);
         put_u64s(out, &[inode(self.path), self.size_bytes, blocks, seconds, seconds, seconds]);
         // One link to a folder tells `find` that it cannot count the folders inside from that.

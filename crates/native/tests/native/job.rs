@@ -48,6 +48,7 @@ impl Job {
             stdin: None,
             withholds_stdin: false,
             stdin_offset: None,
+            stdin_times: None,
             lists_observed: false,
             user: 0,
             limits,

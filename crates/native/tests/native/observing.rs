@@ -136,7 +136,8 @@ async fn what_kind_a_mount_is_counts_as_observed() {
 async fn a_time_from_a_table_is_shown_and_recorded() {
     let job = Job::start().await.files(&[("a", "same"), ("b", "same"), ("c", "same")]);
     let table = |rows: &[(&str, u64)]| {
-        let rows = rows.iter().map(|&(name, ns)| row(PathKey::root().child("src").child(name), ns));
+        let rows =
+            rows.iter().map(|&(name, ns)| row(PathKey::root().child("src").child(name), ns.into()));
         job.store.folder(rows.map(|it| (it.name, it.item)).collect())
     };
     // GCC takes equal headers with equal times for one file.

@@ -97,7 +97,7 @@ impl Store {
         while let Some((path, key)) = to_visit.pop() {
             let time =
                 fs::metadata(&path).map_or(0, |it| it.mtime() * 1_000_000_000 + it.mtime_nsec());
-            let TreeEntry { name, item } = row(key, time as u64);
+            let TreeEntry { name, item } = row(key, time as i128);
             rows.insert(name, item);
             for entry in fs::read_dir(&path).into_iter().flatten().flatten() {
                 to_visit.push((entry.path(), key.child(&entry.file_name().to_string_lossy())));

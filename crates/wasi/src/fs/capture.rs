@@ -158,7 +158,7 @@ impl FileSystem {
         if let (NameBinding::Written(_) | NameBinding::Added(_), Some(moves)) = (name, moves) {
             self.note_move(host, id, path.clone(), moves)?;
         }
-        if self[id].links < 2 || !matches!(self[id].body, NodeData::File { .. }) {
+        if self[id].links < 2 || matches!(self[id].body, NodeData::Folder(_)) {
             return Ok(None);
         }
         let path = Vec::from_iter(path).join("/");

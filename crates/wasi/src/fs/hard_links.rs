@@ -9,9 +9,11 @@ use kiln_format::{
     hard_links::{Row, TABLE, key, path_key},
     times::PathKey,
 };
+use kiln_types::Handle;
 
 use super::{
-    FileSystem, FsNodeId, ROOT, node::NameBinding, origins::OriginId, paths::MAX_NAME_BYTES,
+    FileSystem, FsNodeId, NodeData, ROOT, node::NameBinding, origins::OriginId,
+    paths::MAX_NAME_BYTES,
 };
 use crate::{HostItem, ObjectId, Result, WasiHost};
 
@@ -31,6 +33,13 @@ pub(super) struct PlacedTable {
     inode: PathKey,
     origin: Option<OriginId>,
     crosses_mounts: bool,
+}
+
+/// What the names of one file or symlink must have in common.
+#[derive(PartialEq)]
+enum Content {
+    Bytes(Handle),
+    Target(Arc<str>),
 }
 
 /// The tables of a stored folder and of those above it in its mount, outermost first.
@@ -127,28 +136,30 @@ impl FileSystem {
         id: FsNodeId,
         tables: &[PlacedTable],
     ) -> Result<()> {
-        let Some(blob) = self.stored_blob(id) else { return Ok(()) };
+        if self.folder(id).is_ok() {
+            return Ok(());
+        }
         for table in self.hard_links.between_mounts.into_iter().chain(tables.iter().copied()) {
             if let Some(path) = self.first_path(id, table.origin)
                 && let Some(row) = table.row(host, &key(&path)).await?
             {
                 // Boxed, so that the usual lookup is a small future.
-                return Box::pin(self.join_listed(host, table, row.first, blob)).await;
+                return Box::pin(self.join_listed(host, table, row.first, id)).await;
             }
         }
         Ok(())
     }
 
-    /// Binds each name that the table lists from `first` on, and that has the bytes of `blob`, to the
+    /// Binds each name that the table lists from `first` on, and that has the same content as `found`, to the
     /// node of the first such name.
     async fn join_listed(
         &mut self,
         host: &mut impl WasiHost,
         table: PlacedTable,
         first: String,
-        blob: ObjectId,
+        found: FsNodeId,
     ) -> Result<()> {
-        let content = host.handle(blob)?;
+        let content = self.stored_content(host, found)?;
         let (mut next, mut last_path, mut joined) = (Some(first), String::new(), None);
         while let Some(key) = next
             && let Some(path) =
@@ -158,8 +169,8 @@ impl FileSystem {
             let name = path.rsplit('/').next().unwrap_or_default();
             if let Some(folder) = self.folder_of(host, table, &path).await?
                 && let Some(id) = self.unmoved_child(host, table, folder, name).await?
-                && let Some(blob) = self.stored_blob(id)
-                && host.handle(blob)? == content
+                && content.is_some()
+                && self.stored_content(host, id)? == content
             {
                 let joined = *joined.get_or_insert(id);
                 self.set_name(host, folder, name, NameBinding::Stored(joined))?;
@@ -167,6 +178,13 @@ impl FileSystem {
             (next, last_path) = (table.row(host, &key).await?.and_then(|it| it.next), path);
         }
         Ok(())
+    }
+
+    fn stored_content(&self, host: &mut impl WasiHost, id: FsNodeId) -> Result<Option<Content>> {
+        Ok(match (&self[id].body, self.stored_blob(id)) {
+            (NodeData::Symlink(target), _) => Some(Content::Target(target.clone())),
+            (_, blob) => blob.map(|it| host.handle(it)).transpose()?.map(Content::Bytes),
+        })
     }
 
     /// The folder that a table's path was in at first, wherever that is now.

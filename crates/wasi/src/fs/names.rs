@@ -43,7 +43,7 @@ impl FileSystem {
         let name = self.vacant(resolved, false)?;
         self.note_taken(id);
         // All of its names are then output, or they could not come back as one file.
-        self[id].is_written |= self[id].kind() == FileType::File;
+        self[id].is_written = true;
         self.set_name(host, resolved.folder, name, NameBinding::Written(id))
     }
 

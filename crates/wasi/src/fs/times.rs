@@ -67,6 +67,8 @@ impl FileSystem {
             && let Some(row) = self.times.row(host, &path.name()).await?
             && let Some(time_ns) = time_in_row(&row)
         {
+            // WASI has no times before 1970.
+            let time_ns = time_ns.clamp(0, u64::MAX.into()) as u64;
             self.times.latest_ns = self.times.latest_ns.max(time_ns);
             return Ok(time_ns);
         }

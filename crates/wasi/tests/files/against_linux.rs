@@ -167,7 +167,7 @@ fn read_with_tables(root: &Path) -> Content {
         if metadata.is_dir() {
             unvisited
                 .extend(names(&root.join(&path)).unwrap().iter().map(|it| format!("{path}/{it}")));
-        } else if metadata.is_file() {
+        } else {
             files.entry(metadata.ino()).or_default().push(path);
         }
     }

@@ -172,3 +172,23 @@ fn a_command_that_waits_to_see_its_write_by_another_name_ends() {
         farm.printed(&["--memory=64MiB", "--time-limit=30s"], &script);
     }
 }
+
+#[test]
+fn a_symlink_with_two_names_stays_one() {
+    let farm = Farm::start("--nodes 1");
+    let (cluster, path) = (&farm.cluster, |name: &str| farm.cluster.path(name));
+    cluster.write("src/d/file", "text");
+    std::os::unix::fs::symlink("file", path("src/d/a")).unwrap();
+    fs::hard_link(path("src/d/a"), path("src/d/b")).unwrap();
+    cluster.kiln(&["get", &cluster.put(&path("src")), "-o", &path("got")]).ok();
+    farm.printed(&["-o", &path("out")], "cp -a d copied");
+    let (dir, tool) = (format!("--dir={}::/src", path("src")), kiln_test_modules::FILES_TOOL);
+    let mut wasi =
+        cluster.command(&["exec", &dir, "-o", &path("out"), tool, "mv /src/d /src/moved"]);
+    assert!(wasi.output().unwrap().status.success());
+    for folder in ["got/d", "out/src/copied", "out/src/moved"] {
+        let names =
+            ["a", "b", "file"].map(|it| fs::symlink_metadata(path(&format!("{folder}/{it}"))));
+        assert_eq!(names.map(|it| it.unwrap().nlink()), [2, 2, 1], "{folder}");
+    }
+}

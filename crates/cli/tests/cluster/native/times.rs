@@ -1,6 +1,6 @@
 //! The times that `kiln exec` shows a native program.
 
-use std::process::Command;
+use std::{fs::File, process::Command};
 
 use super::Farm;
 
@@ -32,6 +32,38 @@ fn a_script_sees_real_times_whatever_it_reads_and_is_called() {
         let printed = farm.printed(&["--env", &format!("FILES={files}")], script);
         assert_eq!(printed, "1000\n".repeat(files.split(' ').count()), "{script}");
     }
+}
+
+#[test]
+fn a_script_sees_the_times_of_an_images_folders_and_symlinks() {
+    let farm = farm_after("touch -hd @1000 image/bin image/linked");
+    assert_eq!(farm.printed(&[], "stat -c %Y /bin /linked"), "1000\n1000\n");
+}
+
+#[test]
+fn a_script_sees_times_before_1970() {
+    let farm = farm_after("touch -d @-1000.5 src/a image/b");
+    assert_eq!(farm.printed(&[], "stat -c %Y a /b"), "-1001\n-1001\n");
+}
+
+#[test]
+fn a_file_that_is_standard_input_has_its_own_time_and_mode() {
+    let farm = farm_after("echo text >input");
+    for (time, mode) in [(1000, 640), (2000, 640), (2000, 755)] {
+        run_here(&farm, &format!("touch -d @{time} input; chmod {mode} input"));
+        let input = File::open(farm.cluster.path("input")).unwrap();
+        let output = farm.shell(&["--cache"], "stat -c '%Y %a' -").stdin(input).output().unwrap();
+        assert_eq!(String::from_utf8_lossy(&output.stdout), format!("{time} {mode}\n"));
+    }
+}
+
+#[test]
+fn a_pipe_can_be_mounted_for_a_program_that_sees_real_times() {
+    let farm = Farm::start("--nodes 1");
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    std::io::Write::write_all(&mut writer, b"text").map(|()| drop(writer)).unwrap();
+    let mut shell = farm.shell(&["--times=real", "--dir=/dev/stdin::/in"], "cat /in");
+    assert_eq!(shell.stdin(reader).output().unwrap().stdout, b"text");
 }
 
 #[test]

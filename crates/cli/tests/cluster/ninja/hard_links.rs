@@ -68,3 +68,11 @@ fn a_step_is_stale_when_only_links_have_changed() {
     fs::rename(site.path("spare"), site.path("src/b")).unwrap();
     assert_eq!(built(), "1\n");
 }
+
+#[test]
+fn a_symlink_that_a_step_gives_two_names_is_one_here() {
+    let site = Site::start();
+    site.describe("build out: do\n  line = ln -s nowhere a; ln -P a b; :>out");
+    site.kiln(&[]);
+    assert_eq!(std::fs::symlink_metadata(site.path("build/a")).unwrap().nlink(), 2);
+}

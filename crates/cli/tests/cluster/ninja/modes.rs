@@ -75,3 +75,14 @@ fn a_write_protected_file_stops_a_step_only_if_it_would_here() {
     site.describe("build out: do ../src/a\n  line = cp ../src/a out && echo more >>out");
     site.assert_same_as_ninja(&[]);
 }
+
+#[test]
+fn a_folder_that_a_step_protects_comes_back_protected() {
+    let site = Site::start();
+    site.write("build/old/file", "");
+    site.describe(
+        "build out: do\n  line = mkdir -p new/in; :>new/in/a; :>old/b; chmod -R a-w new old; :>out",
+    );
+    site.assert_same_as_ninja(&[]);
+    site.assert_settled();
+}

@@ -117,7 +117,6 @@ fn a_linked_output_that_comes_back_the_same_leaves_no_work() {
 }
 
 #[test]
-#[should_panic = "differ"]
 fn the_seconds_between_two_files_are_kept() {
     let site = site();
     site.describe(
@@ -125,6 +124,19 @@ fn the_seconds_between_two_files_are_kept() {
          build out: do made\n  line = echo $$((`stat -c %Y z` - `stat -c %Y x` > 1)) >out",
     );
     site.assert_same_as_ninja(&[]);
+}
+
+#[test]
+fn times_before_1970_are_shown_and_kept() {
+    let site = site();
+    ["src/a", "src/b"].iter().for_each(|it| site.write(it, ""));
+    site.describe(
+        "build copy: do ../src/b\n  line = cp -p ../src/a side; :>copy\n\
+         build out: do copy\n  line = stat -c %Y ../src/a side >out",
+    );
+    shell(&site, "touch -d @-1000 src/a");
+    site.kiln(&[]);
+    assert_eq!(site.read("build/out"), "-1000\n-1000\n");
 }
 
 #[test]

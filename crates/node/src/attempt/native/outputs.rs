@@ -115,7 +115,9 @@ async fn store_tree(
                 files.entry(path).or_insert(Item::File { object, executable }).clone()
             }
             ChangeKind::HardLink(first) => files.get(&**first).cloned().ok_or(NoResult::Stopped)?,
-            ChangeKind::Symlink(target) => Item::Symlink(target.clone()),
+            ChangeKind::Symlink(target) => {
+                files.entry(path).or_insert(Item::Symlink(target.clone())).clone()
+            }
         };
         let (folder, name) = path.rsplit_once('/').unwrap_or(("", path));
         tree.enter(folder).await?;

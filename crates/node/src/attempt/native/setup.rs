@@ -62,6 +62,7 @@ pub(super) async fn command(
         stdin,
         withholds_stdin,
         stdin_offset,
+        stdin_times: times,
         lists_observed: settings.observes,
         user: host.attempt.user(),
         limits: Limits {
