@@ -19,6 +19,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [simulating-changes](simulating-changes.md) | Aimed faults at changes of members, and which old losses they find again |
 | [renewals](renewals.md) | Keeping a client's cancel, and finished siblings, through a parent's restart |
 | [transcripts](transcripts.md) | Showing a restarted parent what its earlier attempts saw |
+| [lookalikes](lookalikes.md) | Holding back a call that may be a cancelled step with other arguments |
 | [fresh-starts](fresh-starts.md) | Restarting an ancestor when lost data cannot be made again |
 | [ledger-room](ledger-room.md) | What a job does when the ledger's disk is short, and the simpler rules that lost |
 | [blame](blame.md) | When a task is said to kill nodes |
@@ -184,6 +185,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [call-into-a-module-runs-a-namesake](bugs/call-into-a-module-runs-a-namesake.md) | `texture::cook(png).module(&blob)` ran another crate's `cook` |
 | [cancel-acknowledged-to-another-attempt](bugs/cancel-acknowledged-to-another-attempt.md) | An attempt could take the acknowledgement of its predecessor's cancel for its own |
 | [cancel-of-a-finished-task-fails-the-restarted-job](bugs/cancel-of-a-finished-task-fails-the-restarted-job.md) | A cancel that had come too late took effect after a restart |
+| [cancel-spreads-to-lookalikes](bugs/cancel-spreads-to-lookalikes.md) | A client's cancel spread to other calls of the same entrypoint |
 | [cancel-waits-a-lease-for-many-silent-nodes](bugs/cancel-waits-a-lease-for-many-silent-nodes.md) | A cancel took 8 s once 129 nodes were silent |
 | [cancelled-workers-run-on-and-hang-the-job](bugs/cancelled-workers-run-on-and-hang-the-job.md) | Workers that their parent had cancelled ran on under their old ids |
 | [cargo-test-leaves-mounts-in-tmp](bugs/cargo-test-leaves-mounts-in-tmp.md) | `cargo test` left copies of mounted trees in the temporary folder |

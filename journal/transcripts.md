@@ -50,7 +50,7 @@ No transcript helps where the arguments must differ, as after a fresh start.
 |---|---|
 | Go by the step's place among its parent's spawns | Branches spawn in another order, so the cancel would move to another step. |
 | Refuse a fresh start below which a client has cancelled | It fails jobs in which the cancelled step is plain to see, and does nothing for retries. |
-| **Cancel each new child with the same entrypoint, until the cancelled one has been spawned again** | Built, in `lookalikes.rs`. A child is spared if, but for its handles, it has the arguments of a sibling that was not cancelled. |
+| **Cancel each new child with the same entrypoint, until the cancelled one has been spawned again** | Built, and [since replaced](lookalikes.md). It is `ledger/lookalikes.rs` at aa6620fc. A child is spared if, but for its handles, it has the arguments of a sibling that was not cancelled. |
 
 So a fresh start can cancel more steps than the user did. They end as `cancelled`, which their parent sees.
 
@@ -69,7 +69,7 @@ attempt did not spawn. Each fix was switched off in turn, for 24 seeds.
 The simulation has no sweeps and no lost data, and its client cancels no task whose handle is shared. Only the ledger's own tests show those three bugs.
 In the older scenarios each plan now has an entrypoint of its own, or all their tasks would be lookalikes.
 An independent reader found that less strict, and was right: with one entrypoint again, seeds 9 and 35 of `faults` and seed 9 of `half-working` fail, by an unwanted cancel or a repeated child.
-So the rule for lookalikes has traded an undone cancel for a spurious one. That workload is kept in `testing/sim/tests/open.rs`, which is expected to fail.
+So the rule for lookalikes has traded an undone cancel for a spurious one. [Its replacement](lookalikes.md) passes the original workload.
 The check of promise 4 also no longer binds a task that replaces one which had finished before the cancel. Nobody has checked that change independently.
 
 ## Left

@@ -6,8 +6,8 @@
 
 **Cause.** A cancel was kept under a hash of the step's arguments, and a fresh start is made just because those differ.
 
-**Fix.** A new child that [cannot be told from a cancelled one](../transcripts.md#a-cancelled-step-that-comes-back-with-other-arguments) is cancelled too. That covers retries and recomputations, and steps below a parent whose own arguments have changed.
+**Fix.** A new child that [cannot be told from a cancelled one](../lookalikes.md) does not run. That covers retries and recomputations, and steps below a parent whose own arguments have changed.
 
 **Test.** `crates/ledger/src/tests/lookalikes.rs`, and the simulation's `restarts` scenario.
 
-**Cost.** After a fresh start or a retry, other calls of the cancelled step's entrypoint may be cancelled with it.
+**Cost.** After a fresh start or a retry, the job fails if the step cannot be told from other calls. At first those [were cancelled with it](cancel-spreads-to-lookalikes.md).

@@ -190,6 +190,12 @@ impl Ledger {
         if matches!(&action, Action::Spawn(spawn) if self.must_renew_before(attempt.task, spawn)) {
             return self.displace(attempt, AttemptExit::Fenced);
         }
+        // It must not succeed without a step that only Kiln has kept from running.
+        if let Action::Finish(AttemptReport { outcome: Outcome::Succeeded(_), .. }) = &action
+            && self.settle_lookalikes(attempt, true).is_some()
+        {
+            return;
+        }
         if self.would_show_unconfirmed_names(attempt, &action) {
             return self.requeue(attempt, AttemptExit::Fenced);
         }

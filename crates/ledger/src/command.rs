@@ -67,6 +67,8 @@ pub enum LedgerCommand {
     ForgetTransient(NodeRef),
     /// Declares a pool or removes it, unless the roster's `pools_version` is no longer `version`.
     SetPool { name: String, shape: Option<PoolShape>, version: u64 },
+    /// Stops waiting for `parent` to spawn a step that a client has cancelled, as `lookalikes/` explains.
+    SettleLookalikes { parent: AttemptId, is_stuck: bool },
 }
 
 /// A new job.

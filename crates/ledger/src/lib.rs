@@ -99,6 +99,9 @@ impl Ledger {
             LedgerCommand::Recompute { task, writer } => _ = self.recompute(task, writer),
             LedgerCommand::StartAfresh { needer, writer } => _ = self.start_afresh(needer, writer),
             LedgerCommand::Cancel { task } => _ = self.cancel(task),
+            LedgerCommand::SettleLookalikes { parent, is_stuck } => {
+                _ = self.settle_lookalikes(parent, is_stuck)
+            }
             LedgerCommand::Sweep(job) => self.sweep(job),
             LedgerCommand::Archive(archival) => self.archive_jobs(*archival),
             LedgerCommand::NoteRepeat { job, key, user } => self.note_repeat(job, key, user),

@@ -34,6 +34,11 @@ impl Job {
         low
     }
 
+    /// Whether no attempt before this one has spawned the child, under any id.
+    fn is_new_to(&self, attempt: AttemptId, id: TaskId) -> bool {
+        self.tasks[&id].first_spawned_by == attempt.number && self.selves_of(id).count() == 1
+    }
+
     fn orphan_bytes(&self) -> u64 {
         (self.counts.tasks - self.wanted.tasks) * TASK_BYTES + self.size_bytes
             - self.wanted.size_bytes
@@ -120,13 +125,23 @@ impl Ledger {
     }
 
     /// Call this when an attempt has cancelled its child `id`. If no earlier attempt spawned that, an orphan with
-    /// the same entrypoint may be the same step, and may work until it is cancelled. So those are given up.
+    /// the same entrypoint may be the same step, and may work until it is cancelled. So those are given up,
+    /// unless the attempt has repeated some call of that entrypoint, and so is likely to repeat those too.
     pub(crate) fn cancel_orphans_like(&mut self, attempt: AttemptId, id: TaskId) -> Option<()> {
         let job = self.job_mut(id.job).filter(|job| job.tasks[&attempt.task].has_orphans())?;
-        let is_new =
-            job.tasks[&id].first_spawned_by == attempt.number && job.selves_of(id).count() == 1;
         let entrypoint = job.tasks[&id].spec.entrypoint.clone();
-        if !is_new || !job.renewals.note_first_cancel_of(attempt.task, &entrypoint) {
+        if !job.is_new_to(attempt, id)
+            || !job.renewals.note_first_cancel_of(attempt.task, &entrypoint)
+        {
+            return None;
+        }
+        let is_repeat = |id: &TaskId| {
+            let child = &job.tasks[id];
+            child.spawned_by == attempt.number
+                && child.spec.entrypoint == entrypoint
+                && !job.is_new_to(attempt, *id)
+        };
+        if job.tasks[&attempt.task].children.iter().any(is_repeat) {
             return None;
         }
         let is_alike = |it: &Task| it.is_open_orphan() && it.spec.entrypoint == entrypoint;

@@ -9,14 +9,15 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashSet},
     mem,
-    sync::Arc,
 };
 
 use kiln_protocol::events::Spawn;
 use kiln_types::{AttemptId, Outcome, Rules, Spec, SpecHash, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Job, Ledger, Task, tree::MAX_CANCELLED_CHILDREN};
+use crate::{
+    Effect, Job, Ledger, Task, TaskState, attempts::AttemptExit, tree::MAX_CANCELLED_CHILDREN,
+};
 
 /// It is empty for a job in which no task has been renewed, and no client has cancelled one.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -41,7 +42,7 @@ pub(crate) struct Renewals {
 }
 
 impl Renewals {
-    fn first_id(&self, id: TaskId) -> TaskId {
+    pub(crate) fn first_id(&self, id: TaskId) -> TaskId {
         let if_forgotten = || self.forgotten.get(&id.key()).map(|&key| id.with_key(key));
         self.first_ids.get(&id).copied().or_else(if_forgotten).unwrap_or(id)
     }
@@ -85,6 +86,10 @@ impl Renewals {
 
     pub(crate) fn note_cancelled(&mut self, id: TaskId) {
         self.cancelled.insert(self.first_id(id));
+    }
+
+    pub(crate) fn all_cancelled(&self) -> BTreeSet<TaskId> {
+        self.cancelled.clone()
     }
 
     /// Whether a client has cancelled this task, under any of its ids.
@@ -240,45 +245,28 @@ impl Ledger {
         Some(())
     }
 
-    /// Promise 4, across restarts: a client's cancel ends the task under each id that it has had, and
-    /// under any that it gets later. If the task has its result already, the cancel changes nothing, then or later.
-    pub(crate) fn cancel(&mut self, id: TaskId) -> Option<()> {
-        let is_known = |job: &&Job| job.tasks.contains_key(&id) || job.has_forgotten(id);
-        let job = self.job(id.job).filter(is_known).filter(|job| job.outcome().is_none())?;
-        let outcome = job.tasks.get(&id).and_then(Task::decided);
-        let is_too_late = outcome.is_some_and(|it| *it != Outcome::Cancelled)
-            && job.selves_of(id).all(|it| it.decided().is_some());
-        if is_too_late && self.rules >= Rules::Format11 {
-            return None;
-        }
-        let job = self.jobs.get_mut(&id.job).map(Arc::make_mut)?;
-        let (mut cancelled, old_bytes) = (vec![id], job.lookalikes.room_bytes());
-        if self.rules >= Rules::Format11 {
-            cancelled.extend(job.mark_cancelled(id));
-            self.room.take(&job.user, id.job, job.lookalikes.room_bytes() - old_bytes);
-        }
-        cancelled.iter().for_each(|&it| job.renewals.note_cancelled(it));
-        let ids = Vec::from_iter(cancelled.into_iter().flat_map(|it| job.renewals.ids_of(it)));
-        ids.into_iter().for_each(|it| self.end(it, Outcome::Cancelled));
-        Some(())
-    }
-
-    /// Call this before the first command of format 11. Earlier formats kept a client's cancel only by its id.
-    pub fn convert_from_format_10(&mut self) {
-        for (_, id) in self.live_jobs.clone() {
-            let Some(job) = self.jobs.get_mut(&id).map(Arc::make_mut) else { continue };
-            for first_id in job.renewals.cancelled.clone() {
-                let known =
-                    job.renewals.ids_of(first_id).into_iter().find(|it| job.tasks.contains_key(it));
-                known.into_iter().for_each(|it| drop(job.mark_cancelled(it)));
+    /// Ends an attempt that may have been given the wrong `children`. The next starts those afresh, with each
+    /// sibling that holds one.
+    pub(crate) fn restart_without(
+        &mut self,
+        attempt: AttemptId,
+        children: Vec<TaskId>,
+    ) -> Option<()> {
+        let job = self.job_mut(attempt.task.job)?;
+        let mut wrong = BTreeSet::from_iter(children);
+        for id in &job.tasks[&attempt.task].children {
+            let Task { spec, recomputes, .. } = &job.tasks[id];
+            if recomputes.is_none() && spec.args.tasks.iter().any(|it| wrong.contains(it)) {
+                wrong.insert(*id);
             }
-            self.room.take(&job.user, id, job.lookalikes.room_bytes());
         }
-    }
-
-    /// One of this task's ids under which it has yet to end.
-    pub fn unfinished_id_of(&self, id: TaskId) -> Option<TaskId> {
-        let is_open = |it: &TaskId| self.task(*it).is_some_and(|task| task.outcome().is_none());
-        self.job(id.job)?.renewals.ids_of(id).into_iter().find(is_open)
+        let parent = &mut job.tasks[&attempt.task];
+        parent.cancelled.extend(wrong);
+        if parent.state == TaskState::Parked {
+            parent.state = TaskState::Waiting;
+            self.effects.push(Effect::Ready(attempt.task));
+        }
+        self.displace(attempt, AttemptExit::Fenced);
+        Some(())
     }
 }

@@ -85,9 +85,6 @@ impl Ledger {
         self.fence_twin_of(attempt);
         self.effects.push(Effect::BecameParent { attempt, node: this.node });
         self.trace_spawn(attempt, &spawn);
-        if let Some(job) = self.job_mut(attempt.task.job) {
-            job.note_not_missing(attempt.task, spawn.child, &spawn.spec);
-        }
 
         match self.task_mut(spawn.child) {
             // A recomputation has spawned a child of the task that it repeats. It gets that child's
@@ -95,12 +92,14 @@ impl Ledger {
             Some(child) if is_recomputation && child.parent != Some(attempt.task) => {
                 self.effects.push(Effect::NotifyParent { child: spawn.child, node: this.node });
                 self.share_child(attempt.task, spawn.child);
+                self.screen_spawn(attempt, spawn.child, false);
             }
             Some(child) if child.parent == Some(attempt.task) => {
                 if child.outcome().is_some() {
                     self.effects.push(Effect::NotifyParent { child: spawn.child, node: this.node });
                 }
                 self.reattach(attempt, spawn.child);
+                self.screen_spawn(attempt, spawn.child, false);
                 self.fails_for_its_names(attempt.task.job);
             }
             None if spawn.child.job == attempt.task.job => self.add_child(attempt, spawn),
@@ -159,13 +158,13 @@ impl Ledger {
         job.add_task(id, child);
         job.fresh_starts.note_givers(writers, attempt.task);
         self.quotas.update(job, before);
-        let old_bytes = job.lookalikes.room_bytes();
-        if attempt.number > 0 && job.looks_cancelled(attempt.task, id) {
-            job.renewals.note_cancelled(id);
+        if attempt.number > 0 {
+            self.screen_spawn(attempt, id, true);
         }
-        self.room.take(&job.user, id.job, job.lookalikes.room_bytes() - old_bytes);
+        let is_cancelled = self.job(id.job).is_some_and(|job| job.is_cancelled_by_client(id));
         match eligible {
-            _ if job.renewals.is_cancelled(id) => self.end(id, Outcome::Cancelled),
+            _ if is_cancelled => self.end(id, Outcome::Cancelled),
+            // The scheduler passes over one that is held as a lookalike.
             Ok(()) => self.effects.push(Effect::Ready(id)),
             Err(refusal) => self.accept(id, Failure::from(refusal).into(), Vec::new()),
         }

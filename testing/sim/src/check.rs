@@ -11,7 +11,7 @@ use std::{
 
 use kiln_types::{AttemptId, FailureKind, JobId, Outcome, TaskId};
 
-use crate::history::{AttemptRun, EventCounts, FaultKind, HistoryData};
+use crate::history::{AttemptRun, CancelRecord, EventCounts, FaultKind, HistoryData};
 
 const REACHABLE_STOP: Duration = Duration::from_secs(2);
 const UNREACHABLE_STOP: Duration = Duration::from_secs(10);
@@ -50,6 +50,8 @@ pub(crate) fn all(record: &HistoryData) -> Result<EventCounts, String> {
     );
     let has_repeated = |id: &&AttemptId| id.number > 1 && record.runs[*id].is_repeatable;
     totals.add("parents that repeated themselves", accepted.values().filter(has_repeated).count());
+    let unclear = outcomes.values().filter(|it| is_for_unclear_cancel(it));
+    totals.add("jobs failed for an unclear cancel", unclear.count());
     let is_zombie = |(id, run): &(&AttemptId, &AttemptRun)| {
         run.finished.is_some() && accepted.get(&id.task).is_some_and(|other| other != *id)
     };
@@ -80,6 +82,11 @@ fn results_are_of_one_live_attempt(
         match outcome {
             Outcome::Cancelled => continue,
             Outcome::Failed(failure) if failure.kind == FailureKind::KillsNodes => continue,
+            _ if is_for_unclear_cancel(outcome) => {
+                let is_due = task.is_root() && has_unclear_cancel(record, task.job);
+                ensure!(is_due, "promise 5: {task} failed for a cancel that was clear");
+                continue;
+            }
             _ => {}
         }
         if is_reused(record, outcomes, task) {
@@ -94,6 +101,28 @@ fn results_are_of_one_live_attempt(
         accepted.insert(task, id);
     }
     Ok(accepted)
+}
+
+fn is_for_unclear_cancel(outcome: &Outcome) -> bool {
+    matches!(outcome, Outcome::Failed(it) if it.message.contains("which of those the cancel was"))
+}
+
+/// Whether a client's cancel was at or below a step whose parent has made another call in its place: one that
+/// came before the step in one attempt, and was not made at all by an attempt that had the step.
+fn has_unclear_cancel(record: &HistoryData, job: JobId) -> bool {
+    let cancels = record.cancels.iter().filter(|it| it.by.is_none() && it.task.job == job);
+    cancels.flat_map(|it| record.lineage(it.task)).any(|task| {
+        let Some(&parent) = record.parents.get(&task) else { return false };
+        let runs =
+            record.runs.iter().filter(|it| record.first_id(it.0.task) == record.first_id(parent));
+        let steps =
+            |run: &AttemptRun| Vec::from_iter(run.spawned.iter().map(|it| record.first_id(it.0)));
+        let (runs, step) = (Vec::from_iter(runs.map(|it| steps(it.1))), record.first_id(task));
+        runs.iter().filter(|with| with.contains(&step)).any(|with| {
+            let mut before = runs.iter().flat_map(|run| run.iter().take_while(|&&it| it != step));
+            before.any(|it| !with.contains(it))
+        })
+    })
 }
 
 fn attempt_that_gave(record: &HistoryData, task: TaskId, outcome: &Outcome) -> Option<AttemptId> {
@@ -193,12 +222,9 @@ fn restarts_leave_no_trace(record: &HistoryData, accepted: &AcceptedAttempts) ->
 fn cancels_are_bounded(record: &HistoryData) -> CheckResult {
     for cancel in &record.cancels {
         let (task, Some(at)) = (cancel.task, cancel.acknowledged) else { continue };
-        // A cancel that found its task finished does not bind one that takes its place afterwards.
-        let is_too_late =
-            record.joins.iter().any(|it| it.task == task && it.outcome != Outcome::Cancelled);
-        let had_begun =
-            |it| it == task || runs_of(record, it).any(|(_, run)| run.started <= cancel.sent);
-        let is_bound = |it| record.is_cancel_of(cancel, it) && (!is_too_late || had_begun(it));
+        let is_too_late = may_be_too_late(record, cancel, at);
+        let was_there = |it| it == task || was_spawned_by(record, it, cancel.sent);
+        let is_bound = |it| record.is_cancel_of(cancel, it) && (!is_too_late || was_there(it));
         let runs = record.runs.iter().filter(|(id, _)| id.task.job == task.job);
         for (id, run) in runs.filter(|(id, _)| record.lineage(id.task).any(is_bound)) {
             let AttemptRun { started, active, ended, .. } = *run;
@@ -214,6 +240,35 @@ fn cancels_are_bounded(record: &HistoryData) -> CheckResult {
         }
     }
     Ok(())
+}
+
+/// A cancel that finds its step finished does not bind a task that takes that one's place afterwards. The task's
+/// result must have been offered by the acknowledgement, and no other task of the step may have been open.
+fn may_be_too_late(record: &HistoryData, cancel: &CancelRecord, acknowledged: Duration) -> bool {
+    let outcome = |task| record.joins.iter().find(|it| it.task == task).map(|it| &it.outcome);
+    let was_offered_later = |task| {
+        let accepted = outcome(task).and_then(|it| attempt_that_gave(record, task, it));
+        accepted.is_some_and(|it| record.runs[&it].ended > Some(acknowledged))
+    };
+    let selves = record.parents.keys().copied().filter(|&it| record.is_cancel_of(cancel, it));
+    let mut selves =
+        selves.filter(|&it| it == cancel.task || was_spawned_by(record, it, cancel.sent));
+    outcome(cancel.task).is_some_and(|it| *it != Outcome::Cancelled)
+        && !selves.any(was_offered_later)
+}
+
+/// Whether the ledger must have had the task by `time`. An attempt's spawns commit in order.
+fn was_spawned_by(record: &HistoryData, task: TaskId, time: Duration) -> bool {
+    let spawners = record.parents.get(&task).into_iter().flat_map(|&it| runs_of(record, it));
+    let is_first_spawn = |by: &AttemptId, child: TaskId| {
+        let mut others = runs_of(record, by.task).filter(|it| it.0 != by);
+        child == task || others.all(|(_, run)| run.spawned.iter().all(|it| it.0 != child))
+    };
+    let later = spawners.flat_map(|(by, run)| {
+        let children = run.spawned.iter().map(|it| it.0).skip_while(|&it| it != task);
+        children.filter(|&it| is_first_spawn(by, it))
+    });
+    later.flat_map(|it| runs_of(record, it)).any(|(_, run)| run.started <= time)
 }
 
 /// A paused node cannot drop its guests until it wakes. They must not compute then, though.

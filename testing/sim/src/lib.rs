@@ -69,9 +69,6 @@ fn run(seed: u64) -> Result<Passed, String> {
     run_under_faults(cluster, rng, |client, seed, end| client.run_jobs(seed, 0, end))
 }
 
-/// Once this is set, every random plan in the process is a call of one entrypoint.
-pub static PLANS_SHARE_AN_ENTRYPOINT: std::sync::OnceLock<()> = std::sync::OnceLock::new();
-
 /// Runs one seed of [`Scenario::Restarts`].
 fn run_restarts(seed: u64) -> Result<Passed, String> {
     let mut rng = Rng::seed_from_u64(seed);

@@ -1,4 +1,4 @@
-//! A client's cancel holds for a step that comes back with other arguments, and for as few others as can be.
+//! A client's cancel holds for a step that comes back with other arguments, and for no other.
 
 use super::{restarts::Parent, *};
 
@@ -7,8 +7,31 @@ fn call(entrypoint: &str, region: &'static str, binary: u8) -> Spec {
     Spec { args, ..spec(entrypoint) }
 }
 
-fn have_ended<const N: usize>(rig: &Rig, tasks: [TaskId; N]) -> [bool; N] {
-    tasks.map(|it| rig.ledger.outcome(it).is_some())
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Seen {
+    Free,
+    Held,
+    Cancelled,
+}
+use Seen::{Cancelled, Free, Held};
+
+fn states<const N: usize>(rig: &Rig, tasks: [TaskId; N]) -> [Seen; N] {
+    tasks.map(|it| match rig.state(it) {
+        TaskState::Parked => Held,
+        TaskState::Ended(Outcome::Cancelled) => Cancelled,
+        _ => Free,
+    })
+}
+
+/// Does what a leader would once nothing has happened for this long.
+fn wait(rig: &mut Rig, seconds: u64) {
+    let due = Vec::from_iter(rig.ledger.due_settlements(seconds * 1_000_000));
+    due.into_iter().for_each(|it| drop(rig.apply(it)));
+}
+
+pub(super) fn has_failed_as_unclear(rig: &Rig) -> bool {
+    let outcome = rig.ledger.task(JOB.root()).unwrap().decided();
+    matches!(outcome, Some(Outcome::Failed(it)) if it.message.contains("cannot tell"))
 }
 
 /// Starts the root again. Through `depth` stages, it ships `binary` to two regions and checks it.
@@ -16,10 +39,22 @@ fn release(rig: &mut Rig, depth: usize, regions: [&'static str; 2], binary: u8) 
     let mut parent = Parent::start(rig, JOB.root());
     for _ in 0..depth {
         let stage = parent.spawn_spec(rig, call("stage", "", binary));
+        wait(rig, 3);
         parent = Parent::start(rig, stage);
     }
-    [("ship", regions[0]), ("ship", regions[1]), ("check", regions[1])]
-        .map(|(entrypoint, region)| parent.spawn_spec(rig, call(entrypoint, region, binary)))
+    let steps = [("ship", regions[0]), ("ship", regions[1]), ("check", regions[1])]
+        .map(|(entrypoint, region)| parent.spawn_spec(rig, call(entrypoint, region, binary)));
+    wait(rig, 3);
+    steps
+}
+
+/// The root has started again, after a client cancelled its only upload.
+fn after_a_cancelled_upload() -> (Rig, Parent) {
+    let mut rig = Rig::new();
+    let task = Parent::start(&mut rig, JOB.root()).spawn_spec(&mut rig, call("upload", "game", 1));
+    rig.apply(LedgerCommand::Cancel { task });
+    let root = Parent::start(&mut rig, JOB.root());
+    (rig, root)
 }
 
 #[test]
@@ -29,21 +64,87 @@ fn a_cancelled_step_that_is_given_other_data_stays_cancelled_and_its_siblings_ru
         let task = release(&mut rig, depth, ["us", "eu"], 1)[1];
         let under_way = is_late.then(|| release(&mut rig, depth, ["us", "eu"], 2));
         rig.apply(LedgerCommand::Cancel { task });
-        assert!(under_way.is_none_or(|it| have_ended(&rig, it) == [false, true, false]));
+        assert!(under_way.is_none_or(|it| states(&rig, it) == [Free, Cancelled, Free]));
         for binary in [3, 4] {
             let steps = release(&mut rig, depth, ["us", "eu"], binary);
-            assert_eq!(have_ended(&rig, steps), [false, true, false]);
+            wait(&mut rig, 1_000);
+            assert_eq!(states(&rig, steps), [Free, Cancelled, Free]);
         }
     }
 }
 
 #[test]
-fn no_step_runs_that_cannot_be_told_from_a_cancelled_one() {
-    let mut rig = Rig::new();
-    let task = release(&mut rig, 1, ["us 1", "eu 1"], 1)[1];
-    rig.apply(LedgerCommand::Cancel { task });
-    let steps = release(&mut rig, 1, ["us 2", "eu 2"], 2);
-    assert_eq!(have_ended(&rig, steps), [true, true, false]);
+fn calls_that_cannot_be_told_from_a_cancelled_one_neither_run_nor_end_until_the_job_fails() {
+    for is_late in [false, true] {
+        let mut rig = Rig::new();
+        let task = release(&mut rig, 1, ["us 1", "eu 1"], 1)[1];
+        (!is_late).then(|| rig.apply(LedgerCommand::Cancel { task }));
+        let steps = release(&mut rig, 1, ["us 2", "eu 2"], 2);
+        if is_late {
+            rig.apply(LedgerCommand::Cancel { task });
+        } else {
+            wait(&mut rig, 60);
+            assert_eq!(states(&rig, steps), [Held, Held, Free]);
+            let check = rig.assign(steps[2], 1);
+            rig.finish(check, value(0));
+            wait(&mut rig, 60);
+        }
+        assert!(has_failed_as_unclear(&rig));
+    }
+}
+
+#[test]
+fn a_new_call_runs_once_the_cancelled_one_has_followed_it() {
+    let (mut rig, mut root) = after_a_cancelled_upload();
+    let symbols = root.spawn_spec(&mut rig, call("upload", "symbols", 1));
+    assert_eq!(states(&rig, [symbols]), [Held]);
+    let game = root.spawn_spec(&mut rig, call("upload", "game", 1));
+    wait(&mut rig, 1_000);
+    assert_eq!(states(&rig, [symbols, game]), [Free, Cancelled]);
+}
+
+#[test]
+fn an_attempt_that_was_told_of_the_wrong_cancel_does_not_count() {
+    let (mut rig, mut root) = after_a_cancelled_upload();
+    for is_misled in [true, false] {
+        let symbols = root.spawn_spec(&mut rig, call("upload", "symbols", 1));
+        wait(&mut rig, 3);
+        let game = root.spawn_spec(&mut rig, call("upload", "game", 1));
+        assert_eq!(rig.ledger.is_live(root.attempt), !is_misled);
+        assert!(is_misled || states(&rig, [symbols, game]) == [Free, Cancelled]);
+        root = Parent::start(&mut rig, JOB.root());
+    }
+}
+
+#[test]
+fn a_second_call_that_is_as_like_the_cancelled_one_fails_the_job_even_if_its_parent_gives_it_up() {
+    let (mut rig, mut root) = after_a_cancelled_upload();
+    let uploads = ["symbols 2", "game 2"].map(|name| {
+        let upload = root.spawn_spec(&mut rig, call("upload", name, 1));
+        wait(&mut rig, 3);
+        upload
+    });
+    assert_eq!(states(&rig, uploads), [Cancelled, Held]);
+    rig.send_event(root.attempt, Action::Cancel(uploads[1]));
+    rig.finish(root.attempt, value(0));
+    assert!(has_failed_as_unclear(&rig));
+}
+
+#[test]
+fn a_cancel_by_an_old_id_reaches_the_replacement_after_other_cancels_or_the_old_tasks_end() {
+    for has_finished in [false, true] {
+        let mut rig = Rig::new();
+        let [_, task, check] = release(&mut rig, 1, ["us", "eu"], 1);
+        if has_finished {
+            let attempt = rig.assign(task, 1);
+            rig.finish(attempt, value(0));
+        }
+        rig.apply(LedgerCommand::Cancel { task: check });
+        let steps = release(&mut rig, 1, ["us", "eu"], 2);
+        assert_eq!(states(&rig, steps), [Free, Free, Cancelled]);
+        rig.apply(LedgerCommand::Cancel { task });
+        assert_eq!(states(&rig, steps), [Free, Cancelled, Cancelled]);
+    }
 }
 
 #[test]
@@ -57,7 +158,7 @@ fn a_parent_that_has_the_cancelled_step_goes_on_to_run_others_like_it() {
     for binary in [2, 3] {
         root.spawn_spec(&mut rig, call("ship", "eu", 1));
         let next = root.spawn_spec(&mut rig, call("ship", "eu", binary));
-        assert_eq!(have_ended(&rig, [first, task, next]), [false, true, false]);
+        assert_eq!(states(&rig, [first, task, next]), [Free, Cancelled, Free]);
         root = Parent::start(&mut rig, JOB.root());
     }
 }
@@ -71,7 +172,18 @@ fn a_cancel_from_before_the_upgrade_holds_for_lookalikes_too() {
     rig.ledger.convert_from_format_10();
     rig.ledger.enter_rules(Rules::Format11);
     let steps = release(&mut rig, 1, ["us", "eu"], 2);
-    assert_eq!(have_ended(&rig, steps), [false, true, false]);
+    assert_eq!(states(&rig, steps), [Free, Cancelled, Free]);
+}
+
+#[test]
+fn a_parents_cancel_of_a_new_child_spares_the_calls_that_it_has_been_repeating() {
+    let mut rig = Rig::new();
+    let old = release(&mut rig, 0, ["us", "eu"], 1);
+    let mut root = Parent::start(&mut rig, JOB.root());
+    root.spawn_spec(&mut rig, call("ship", "us", 1));
+    let new = root.spawn_spec(&mut rig, call("ship", "asia", 1));
+    rig.send_event(root.attempt, Action::Cancel(new));
+    assert_eq!(states(&rig, old), [Free; 3]);
 }
 
 #[test]
@@ -81,10 +193,10 @@ fn a_parents_cancel_of_a_new_child_ends_the_orphans_like_it() {
     let mut root = Parent::start(&mut rig, JOB.root());
     let new = root.spawn_spec(&mut rig, call("ship", "us", 2));
     rig.send_event(root.attempt, Action::Cancel(new));
-    assert_eq!(have_ended(&rig, old), [true, true, false]);
+    assert_eq!(states(&rig, old), [Cancelled, Cancelled, Free]);
 
     root.spawn_spec(&mut rig, call("ship", "eu", 1));
     assert!(!rig.ledger.is_live(root.attempt), "it would see a cancel that it has not made");
     let again = release(&mut rig, 0, ["us", "eu"], 1);
-    assert_eq!(have_ended(&rig, again), [false; 3]);
+    assert_eq!(states(&rig, again), [Free; 3]);
 }

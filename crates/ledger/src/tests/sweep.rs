@@ -53,7 +53,12 @@ fn whatever_happens_between_its_steps_a_sweep_leaves_nothing_open_below_an_ended
                 _ if rng.random_ratio(1, 12) => LedgerCommand::Sweep(JOB),
                 _ => random_command(&mut rng, &rig.ledger, &[]),
             };
+            let before = rig.ledger.clone();
             apply_alone(&mut rig, command);
+            // A job that failed early for an unclear cancel would meet few sweeps.
+            if step < 700 && super::lookalikes::has_failed_as_unclear(&rig) {
+                rig.ledger = before;
+            }
             let tasks = &rig.ledger.job(JOB).unwrap().tasks;
             let has_orphans = |task: &Task| task.outcome().is_some() && task.has_open_children();
             assert!(!tasks.values().any(has_orphans), "seed {seed}");

@@ -254,6 +254,7 @@ impl Leader {
         self.detector.watch(&self.io, &self.cancels.overdue_nodes(now), stops, now);
         self.cancels.review_fences(now, |node| self.detector.is_out_of_reach(&self.sessions, node));
         self.forget_departed(state, now);
+        self.cancels.settle_lookalikes(ledger, &mut self.proposals, now);
         self.has_roster_changed |= self.undialable.borrow_and_update().has_changed();
         if mem::take(&mut self.has_roster_changed) {
             self.spread_roster(state);

@@ -19,9 +19,6 @@ use crate::{
     now,
 };
 
-/// Each plan is a function of its own, so a child is never taken for another that a client has cancelled.
-const PREFIX: &str = "plan ";
-
 #[derive(Clone)]
 pub(crate) struct SimRunner {
     pub machine: Machine,
@@ -34,7 +31,7 @@ impl Runner for SimRunner {
     fn run(&self, attempt: Attempt) {
         let entrypoint = &attempt.spec().entrypoint;
         let is_pipeline = entrypoint.starts_with(pipelines::PREFIX);
-        if !(is_pipeline || entrypoint.is_empty() || entrypoint.starts_with(PREFIX)) {
+        if !(is_pipeline || entrypoint.is_empty()) {
             return drop(tokio::spawn(starving::run(attempt)));
         }
         let plan = Plan::of(&attempt.spec().args);
@@ -202,9 +199,7 @@ impl SimGuest {
     }
 
     async fn spawn(&mut self, plan: Plan, sibling: Option<TaskId>) -> Result<TaskId, Stopped> {
-        let is_shared = crate::PLANS_SHARE_AN_ENTRYPOINT.get().is_some();
-        let entrypoint = if is_shared { String::new() } else { format!("{PREFIX}{}", plan.seed) };
-        let spec = Spec { entrypoint, ..spec(plan.args(sibling)) };
+        let spec = spec(plan.args(sibling));
         self.spawn_as(spec.clone(), spec).await
     }
 
