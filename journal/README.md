@@ -549,6 +549,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [output-with-mark-is-fetched-once](bugs/output-with-mark-is-fetched-once.md) | An output that held a file called `.kiln-outputs` could be written only once |
 | [overdue-task-returns-to-refusing-node](bugs/overdue-task-returns-to-refusing-node.md) | An overdue task could be sent again and again to a node that kept handing it back |
 | [overpruned-copy-counts-for-a-result](bugs/overpruned-copy-counts-for-a-result.md) | A result was accepted with one whole copy, and one that lacked its records |
+| [page-misleads](bugs/page-misleads.md) | The web page left things out in silence, and blamed the wrong jobs |
 | [panic-in-debug-information-refuses-a-module](bugs/panic-in-debug-information-refuses-a-module.md) | A panic while reading debug information would have refused a sound module |
 | [parents-turns-evict-a-child-for-ever](bugs/parents-turns-evict-a-child-for-ever.md) | A parent's turns at memory evicted its child for ever (*partly*) |
 | [parked-parent-that-cancels-blamed](bugs/parked-parent-that-cancels-blamed.md) | A parent that cancelled one child in each attempt failed after ten parkings, although its other children were ending |

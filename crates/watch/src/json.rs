@@ -72,6 +72,7 @@ pub fn slot_use(used: &SlotUse, path: TimeSplit) -> Value {
             "tasks": it.tasks,
             "compute_ms": it.compute_ms,
             "longest_ms": it.longest.ms(),
+            "slowest": { "index": it.slowest_index, "label": it.slowest_label },
         })
     };
     json!({

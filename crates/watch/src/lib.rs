@@ -27,9 +27,11 @@ pub use kiln_protocol::watch::{
 };
 pub use kiln_protocol::{CauseTotal, MissCause, Misses};
 pub use label::{fate_word, job_word, label, status_word, time};
-pub use logs::{LogFollower, LogLine, log_tail};
+pub use logs::{LogFollower, LogLine, LogTail, log_tail};
 pub use misses::{cause_json, cause_text, misses};
-pub use queries::{JobList, jobs, jobs_between, latest_job, one_task, page, peek, rerun};
+pub use queries::{
+    JobList, ids_beginning_with, jobs, jobs_between, latest_job, one_task, page, peek, rerun,
+};
 pub use tasks::Tasks;
 pub use trace::write_trace;
 pub use usage::{EntrypointUse, SlotUse};

@@ -223,38 +223,50 @@ fn remark((task, attempt): LogSource, text: &str, show: &mut impl FnMut(LogLine)
     show(LogLine { task, attempt, text, is_remark: true });
 }
 
-/// The last lines of the log of the attempt that counts: the accepted one, or else the latest that
+/// The end of a log.
+#[derive(Default)]
+pub struct LogTail {
+    /// Its text.
+    pub text: String,
+    /// Whether the log has more before that.
+    pub is_cut: bool,
+}
+
+/// The last `most_bytes` of the log of the attempt that counts: the accepted one, or else the latest that
 /// is not superseded. `task` must have been fetched with its logs.
 pub async fn log_tail(
     client: &Client,
     task: &TaskView,
-    count: usize,
-) -> Result<Vec<String>, Error> {
-    const TAIL_BYTES: u64 = 16 << 10;
+    most_bytes: usize,
+) -> Result<LogTail, Error> {
     let mut attempts = task.history.attempts.iter().rev().filter(|it| !it.fate.is_superseded());
     let Some(attempt) = attempts.next().filter(|it| may_have_log((task, it))) else {
-        return Ok(Vec::new());
+        return Ok(LogTail::default());
     };
-    let mut bytes = Vec::new();
+    let (mut bytes, mut len_bytes) = (Vec::new(), 0);
     if let Some(log) = &attempt.log {
-        let len_bytes = log.handle.len_bytes;
+        len_bytes = log.handle.len_bytes;
         bytes.extend(
-            client.store().read(log, len_bytes.saturating_sub(TAIL_BYTES)..len_bytes).await?,
+            client
+                .store()
+                .read(log, len_bytes.saturating_sub(most_bytes as u64)..len_bytes)
+                .await?,
         );
     } else if task.history.status != TaskStatus::Succeeded {
-        let mut from = 0;
         for _ in 0..TAIL_PEEKS {
-            let asked = vec![(id((task, attempt)), from)];
+            let asked = vec![(id((task, attempt)), len_bytes)];
             let glimpse = peek(client, task.id.job, attempt.node, asked).await?;
             let Some(glimpse) = glimpse.and_then(|mut all| all.pop()) else { break };
-            from = glimpse.log_from + glimpse.log.len() as u64;
+            len_bytes = glimpse.log_from + glimpse.log.len() as u64;
             bytes.extend(&glimpse.log);
             if glimpse.log.len() < PEEK_BYTES {
                 break;
             }
         }
     }
-    let text = String::from_utf8_lossy(&bytes[bytes.len().saturating_sub(TAIL_BYTES as usize)..]);
-    let lines: Vec<_> = text.lines().map(String::from).collect();
-    Ok(lines[lines.len().saturating_sub(count)..].to_vec())
+    let tail = &bytes[bytes.len().saturating_sub(most_bytes)..];
+    Ok(LogTail {
+        text: String::from_utf8_lossy(tail).into(),
+        is_cut: len_bytes > tail.len() as u64,
+    })
 }

@@ -5,10 +5,10 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use futures::future::try_join_all;
 use kiln_client::{Client, Error};
 use kiln_protocol::watch::{
-    AttemptSnapshot, FindJobs, GetTasks, JobLookupError, JobView, ListJobs, Peek, PeekVia, Rerun,
-    Select, TaskView, TasksPage,
+    AttemptSnapshot, FindJobs, GetTasks, JobLookupError, JobView, JobsCursor, ListJobs, Peek,
+    PeekVia, Rerun, Select, TaskView, TasksPage,
 };
-use kiln_types::{AttemptId, JobId, NodeId, ShardId, Span, TaskId};
+use kiln_types::{AttemptId, JobId, NodeId, ParseError, ShardId, Span, TaskId};
 
 pub(crate) fn or_client_error<T>(
     answer: Result<T, JobLookupError>,
@@ -27,6 +27,8 @@ pub struct JobList {
     pub jobs: Vec<JobView>,
     /// Set if jobs may be missing, because their records cannot be read. None ended after this.
     pub unreadable_ended_by_unix_us: Option<u64>,
+    /// Whether some shard's list was not read to its end.
+    pub is_cut: bool,
 }
 
 impl JobList {
@@ -42,8 +44,8 @@ impl JobList {
 /// to end first. That is also the order in which each shard lists any one user's.
 ///
 /// One user's few jobs may be spread over a hundred pages of other users' jobs. So each shard is
-/// read only until `is_enough` returns true, given the jobs found and the number of pages read so
-/// far.
+/// read only until `is_enough` returns true, given the jobs found and the number of pages of
+/// finished jobs read so far.
 pub async fn jobs(
     client: &Client,
     user: Option<&str>,
@@ -61,25 +63,27 @@ pub async fn jobs(
             let page = client.leaders().call(&call).await?;
             jobs.extend(page.jobs);
             unreadable = unreadable.max(page.unreadable_ended_by_unix_us);
-            (call.from, pages) = (page.next, pages + 1);
+            let is_among_live = matches!(page.next, Some(JobsCursor::Live(_)));
+            (call.from, pages) = (page.next, pages + usize::from(!is_among_live));
             // Only those count that no job on a later page can come before.
             let settled_count = page.rest_ended_by_unix_us.map_or(jobs.len(), |bound| {
                 jobs.sort_by_key(|job| Reverse(end_of(job)));
                 jobs.partition_point(|job| end_of(job) >= bound)
             });
             if call.from.is_none() || is_enough(&jobs[..settled_count], pages) {
-                return Ok::<_, Error>((jobs, unreadable));
+                return Ok::<_, Error>((jobs, unreadable, call.from.is_some()));
             }
         }
     };
     let lists = try_join_all(ShardId::all(client.leaders().shard_count()).map(list)).await?;
     let unreadable_ended_by_unix_us = lists.iter().filter_map(|it| it.1).max();
+    let is_cut = lists.iter().any(|it| it.2);
     let mut jobs = Vec::from_iter(lists.into_iter().flat_map(|it| it.0));
     // A job that ended between two pages may appear on both.
     jobs.sort_by_key(|job| (job.id, u32::MAX - job.version));
     jobs.dedup_by_key(|job| job.id);
     jobs.sort_by_key(|job| Reverse((end_of(job), job.submitted_unix_us)));
-    Ok(JobList { jobs, unreadable_ended_by_unix_us })
+    Ok(JobList { jobs, unreadable_ended_by_unix_us, is_cut })
 }
 
 /// The job that the client's user submitted last.
@@ -101,6 +105,11 @@ pub async fn latest_job(client: &Client) -> Result<Option<JobId>, Error> {
 /// A live job ends after all that have ended.
 fn end_of(job: &JobView) -> u64 {
     job.ended_unix_us().unwrap_or(u64::MAX)
+}
+
+/// The lowest and the highest id that begin with `digits`.
+pub fn ids_beginning_with(digits: &str) -> Result<[JobId; 2], ParseError> {
+    Ok([format!("{digits:0<32}").parse()?, format!("{digits:f<32}").parse()?])
 }
 
 /// A few of the jobs that the client may see whose ids are from `first` to `last`, expired ones included.

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kiln_protocol::watch::{Fate, TaskView};
 use kiln_types::{Phase, Phases, Span};
 
-use crate::{Tasks, TimeSplit, time};
+use crate::{Tasks, TimeSplit, label, time};
 
 /// A job that holds this share of the slots counts as filling the cluster. Tasks take a moment to
 /// start and to end, so even a full cluster is never used entirely.
@@ -21,6 +21,8 @@ pub struct SlotUse {
     pub mean_slots: f64,
     /// How many more may have been held, by attempts that were stopped and whose times are not known.
     pub unknown_slots: f64,
+    /// For how long these tasks alone held nearly all the slots.
+    pub full: Span,
     /// How many slots the cluster has now, which may differ from when the job ran.
     pub cluster_slots: u64,
 }
@@ -36,6 +38,10 @@ pub struct EntrypointUse {
     pub compute_ms: f64,
     /// The longest compute time of one task.
     pub longest: Span,
+    /// That task's index.
+    pub slowest_index: u32,
+    /// That task's call.
+    pub slowest_label: String,
 }
 
 impl SlotUse {
@@ -60,7 +66,10 @@ impl SlotUse {
                 let total = by_name.entry(entrypoint).or_insert_with(new);
                 total.tasks += 1;
                 total.compute_ms += compute.ms();
-                total.longest = total.longest.max(compute);
+                if compute > total.longest {
+                    (total.longest, total.slowest_index) = (compute, task.index);
+                    total.slowest_label = label(&task.call);
+                }
             }
         }
         let mut entrypoints = Vec::from_iter(by_name.into_values());
@@ -69,7 +78,8 @@ impl SlotUse {
         let compute_ms = entrypoints.iter().fold(0.0, |sum, it| sum + it.compute_ms);
         let elapsed_ms = (top.history.ended - top.history.spawned).ms().max(f64::MIN_POSITIVE);
         let (mean_slots, unknown_slots) = (compute_ms / elapsed_ms, unknown_ms / elapsed_ms);
-        Self { entrypoints, mean_slots, unknown_slots, cluster_slots }
+        let full = time_with(FULL_SHARE * cluster_slots as f64, &tasks.subtree(top));
+        Self { entrypoints, mean_slots, unknown_slots, full, cluster_slots }
     }
 
     /// Whether these tasks alone kept the cluster's slots busy.
@@ -94,12 +104,53 @@ impl SlotUse {
                 "The cluster may have been full. These tasks {held}, not counting cancelled \
                  attempts whose times are no longer known."
             ),
+            (true, false) if self.full.ms() >= FULL_SHARE * path.queueing.ms() => format!(
+                "These tasks waited behind each other. They filled the cluster for {}, and {held}.",
+                time(self.full)
+            ),
             (true, false) => format!(
                 "The cluster was not filled by these tasks, which {held}. For {} the slots that \
-                 suited them were other jobs', or were down.",
+                 suited them were busy, or were down.",
                 time(path.queueing)
             ),
             (false, false) => format!("The cluster's size was no limit: these tasks {held}."),
+        }
+    }
+}
+
+/// For how long at least `slots` of the tasks' attempts were computing. Each is taken to have computed
+/// without a break, just before it stored its result.
+fn time_with(slots: f64, tasks: &[&TaskView]) -> Span {
+    let mut changes = BTreeMap::<Span, i32>::new();
+    for attempt in tasks.iter().flat_map(|task| &task.history.attempts) {
+        let until = attempt.ended - attempt.phases[Phase::Storing];
+        *changes.entry(until - attempt.phases[Phase::Computing]).or_default() += 1;
+        *changes.entry(until).or_default() -= 1;
+    }
+    let mut held = 0;
+    let stretches = changes.iter().zip(changes.keys().skip(1));
+    let full = stretches.filter_map(|((&from, change), &until)| {
+        held += change;
+        (f64::from(held) >= slots).then(|| until - from)
+    });
+    full.sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{job, ms, task};
+
+    #[test]
+    fn a_wait_is_blamed_on_the_jobs_own_tasks_only_if_they_filled_the_cluster() {
+        for (others, cause) in [(12, "waited behind each other"), (2, "were busy, or were down")] {
+            let mut views = vec![task(0, None, [0, 2000, 2000])];
+            views.extend((1..=others).map(|index| task(index, Some(0), [0, 0, 1000])));
+            views.push(task(others + 1, Some(0), [0, 1000, 2000]));
+            let tasks = job(views);
+            let path = TimeSplit { queueing: ms(1000), compute: ms(1000), ..TimeSplit::default() };
+            let summary = SlotUse::of(&tasks, tasks.at(0).unwrap(), 12).summary(path);
+            assert!(summary.contains(cause), "{summary}");
         }
     }
 }

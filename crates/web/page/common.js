@@ -79,18 +79,3 @@ export async function ask(what, query = {}) {
 export function showTrouble(error) {
   document.querySelector("#trouble").textContent = error?.message ?? "";
 }
-
-/** Calls `update` until it returns true or `view` is closed. A hidden tab asks for nothing. */
-export async function keepFresh(view, everyMs, update) {
-  while (view.isConnected) {
-    try {
-      const isFinal = await update();
-      showTrouble(null);
-      if (isFinal === true) return;
-    } catch (error) {
-      if (view.isConnected) showTrouble(error);
-    }
-    await new Promise((resolve) => setTimeout(resolve, everyMs));
-    await new Promise(requestAnimationFrame);
-  }
-}

@@ -1,16 +1,18 @@
 // The view of one job: its totals, its timeline, its critical path and the task that is picked.
 
-import { ask, bar, card, count, element, keepFresh, legend, pill, sum, table, tiles, time } from "./common.js";
-import { layOut } from "./layout.js";
+import { ask, bar, card, count, element, legend, pill, sum, table, tiles, time } from "./common.js";
+import { OTHERS, layOut } from "./layout.js";
 import { progress, submitted } from "./lists.js";
+import { keepFresh, show } from "./refresh.js";
 import { Timeline } from "./timeline.js";
 
 const PARTS = ["queueing", "fetching", "compute", "storing", "restarts", "other"];
 const SHOWN_ROWS = 10;
+const SHOWN_FAILURES = 100;
 const HINT = "Scroll to zoom, drag to move, click for a task, double-click to see all.";
 
-export function showJob(view, id) {
-  const [summary, failure, key, path, picked] = Array.from({ length: 5 }, () => element("div"));
+export function showJob(view, startOfId) {
+  const [top, summary, failure, key, path, picked] = Array.from({ length: 6 }, () => element("div"));
   const tasks = [];
   const pick = (task) => showTask(picked, timeline, task);
   const timeline = new Timeline(pick);
@@ -20,10 +22,11 @@ export function showJob(view, id) {
   failure.hidden = true;
   // A job that has expired, or is another user's, has no timeline. The element stays in the layout, which gives it its width.
   chart.style.visibility = "hidden";
-  view.append(element("div"), summary, failure, chart, element("div.columns", path, picked));
+  view.append(top, summary, failure, chart, element("div.columns", path, picked));
 
-  let version = 0;
+  let [id, version] = [null, 0];
   keepFresh(view, 1000, async () => {
+    id ??= await ask("id", { job: startOfId });
     const first = await ask("tasks", { job: id, since: version, from: 0 });
     let page = first;
     for (;;) {
@@ -36,20 +39,21 @@ export function showJob(view, id) {
     version = first.version;
     chart.style.visibility = "";
     timeline.setNow(page.job.elapsed_ms);
-    view.firstChild.replaceWith(heading(page.job));
-    summary.replaceChildren(totals(page.job));
-    key.replaceChildren(colourKey(timeline.layout));
+    show(top, heading(page.job));
+    show(summary, totals(page.job));
+    show(key, colourKey(timeline.layout));
     if (first.job.ended < first.job.tasks) {
-      path.replaceChildren(longestRunning(tasks, page.job, pick));
+      show(path, longestRunning(tasks, page.job, pick));
       if (!picked.task) pick(tasks[0]);
       return false;
     }
     const ending = await ask("ending", { job: id });
     timeline.setPath(ending.critical_path.steps, tasks);
-    path.replaceChildren(criticalPath(ending.critical_path, (step) => pick(tasks[step.index])), slotUse(ending.slot_use));
+    const pickAt = ({ index }) => pick(tasks[index]);
+    show(path, criticalPath(ending.critical_path, pickAt), slotUse(ending.slot_use, pickAt));
     const blamed = ending.failure_path.map((index) => tasks[index]);
     failure.hidden = blamed.length === 0;
-    failure.replaceChildren(failurePath(blamed, pick));
+    show(failure, failurePath(blamed, pick));
     if (!picked.task || picked.task.index === 0) pick(blamed.at(-1) ?? tasks[0]);
     return true;
   });
@@ -68,25 +72,30 @@ function totals(job) {
     ["Queued", count(job.queued)],
     ["Reused", count(job.reused)],
     ["Failed", count(job.failed)],
+    ["Cancelled", count(job.cancelled)],
   ]);
   made.children[1].append(progress(job));
   return made;
 }
 
 function colourKey({ colours }) {
-  const phases = ["fetching", "queueing", "storing", "waiting", "restarts", "failed"];
-  const named = [...colours].slice(0, 6).map(([entrypoint, colour]) => [colour, entrypoint]);
+  const phases = ["fetching", "queueing", "storing", "waiting", "restarts", "failed", "cancelled"];
+  const named = new Map([...colours].map(([name, colour]) => [colour, colour === OTHERS ? "other entrypoints" : name]));
   return legend([...named, ...phases.map((phase) => [phase, phase])]);
 }
 
 const call = (task) => element("span.mono", task.label);
+
+/** Says so if a table shows only `shown` of its `items`. */
+const notice = (which, items, shown = SHOWN_ROWS) =>
+  items.length > shown ? element("p.faint", `These are the ${count(shown)} ${which} of ${count(items.length)}.`) : null;
 
 function longestRunning(tasks, job, pick) {
   const last = (task) => task.attempts.at(-1);
   const running = tasks.filter((task) => task.state === "running");
   running.sort((a, b) => last(a).began_ms - last(b).began_ms);
   const columns = { Task: call, Node: (task) => last(task).node, Time: (task) => time(job.elapsed_ms - last(task).began_ms) };
-  return card("Running for longest", table(columns, running.slice(0, SHOWN_ROWS), pick));
+  return card("Running for longest", table(columns, running.slice(0, SHOWN_ROWS), pick), notice("oldest", running));
 }
 
 function criticalPath({ total_ms, split_ms, steps }, pick) {
@@ -104,22 +113,26 @@ function criticalPath({ total_ms, split_ms, steps }, pick) {
     split(split_ms, total_ms),
     legend(PARTS.map((part) => [part, `${part} ${time(split_ms[part])}`])),
     table(columns, steps.filter((step) => longest.includes(step)), pick),
+    notice("longest", steps),
   );
 }
 
-function slotUse({ summary, entrypoints }) {
+function slotUse({ summary, entrypoints }, pick) {
   const columns = {
     Entrypoint: (row) => element("span.mono", row.entrypoint),
     Tasks: (row) => count(row.tasks),
     Compute: (row) => time(row.compute_ms),
     Longest: (row) => time(row.longest_ms),
+    "Which was": (row) => call(row.slowest),
   };
-  return card("Slots", element("p", summary), table(columns, entrypoints.slice(0, SHOWN_ROWS)));
+  const rows = table(columns, entrypoints.slice(0, SHOWN_ROWS), (row) => pick(row.slowest));
+  return card("Slots", element("p", summary), rows, notice("busiest", entrypoints));
 }
 
 function failurePath(path, pick) {
   const columns = { Task: call, Error: (task) => task.error ?? "" };
-  const made = card("Where it failed, from the root", table(columns, path.slice(-SHOWN_ROWS), pick));
+  const rows = table(columns, path.slice(-SHOWN_FAILURES), pick);
+  const made = card("Where it failed, from the root", notice("deepest", path, SHOWN_FAILURES), rows);
   made.classList.add("failure");
   return made;
 }
@@ -131,17 +144,26 @@ function showTask(place, timeline, task) {
   timeline.select(task);
   keepFresh(panel, 1000, async () => {
     const detail = await ask("task", { task: task.task });
-    panel.replaceChildren(taskCard(detail));
-    panel.querySelector("pre.log")?.scrollTo(0, 1e9);
-    return detail.task.ended_ms !== null;
+    const log = panel.querySelector("pre.log");
+    const isRead = log && isBeingRead(log);
+    // A log that has lost its start would move under the reader, so it waits until they are done.
+    const isHeld = isRead && !detail.log.startsWith(log.textContent);
+    show(panel, taskCard(isHeld ? { ...detail, log: log.textContent } : detail));
+    if (!isRead) panel.querySelector("pre.log")?.scrollTo(0, 1e9);
+    return detail.task.ended_ms !== null && !isHeld;
   });
+}
+
+function isBeingRead(log) {
+  const isAtEnd = log.scrollTop + log.clientHeight + 1 >= log.scrollHeight;
+  return !isAtEnd || (!getSelection().isCollapsed && log.contains(getSelection().anchorNode));
 }
 
 // The line is pasted into a shell, so a file's name keeps no character that could mean something there.
 export const getCommand = ({ handle, path }) =>
   `kiln get ${handle} -o ${handle.slice(0, 17)}${path ? ` # ${path.replace(/[^\p{L}\p{N}./_ -]/gu, "_")}` : ""}`;
 
-function taskCard({ task, reason, failure, log }) {
+function taskCard({ task, reason, failure, log, is_log_cut }) {
   const phase = (name) => (attempt) => (attempt.phases_ms[name] ? time(attempt.phases_ms[name]) : "–");
   const columns = {
     Attempt: (attempt) => `${attempt.number}, ${attempt.fate}`,
@@ -155,10 +177,14 @@ function taskCard({ task, reason, failure, log }) {
   const made = card(
     `Task ${task.index}`,
     call(task),
-    task.ended_ms === null ? element("p", `It ${reason}.`) : null,
-    task.attempts.length ? table(columns, task.attempts) : null,
-    failure && element("pre.error", [failure.message, ...failure.backtrace].join("\n    at ")),
-    log.length ? element("pre.log", log.join("\n")) : null,
+    // Each part keeps its place, so that a refresh keeps the log's element.
+    ...[
+      task.ended_ms === null && element("p", `It ${reason}.`),
+      task.attempts.length && table(columns, task.attempts),
+      failure && element("pre.error", [failure.message, ...failure.backtrace].join("\n    at ")),
+      is_log_cut && element("p.faint", `This is only part of its log. \`kiln logs ${task.task}\` prints all that is kept.`),
+      log && element("pre.log", log),
+    ].map((part) => part || Object.assign(element("p"), { hidden: true })),
     element("pre.faint", [...task.objects.map(getCommand), `kiln rerun ${task.task}`].join("\n")),
   );
   made.firstChild.append(pill(task.state));

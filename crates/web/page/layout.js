@@ -1,6 +1,8 @@
 // Puts each node's attempts on as many rows as keep them from overlapping.
 
 const PALETTE = ["#4c9be8", "#45b99a", "#8f86f0", "#5fc4e0", "#86bd5c", "#3f73cf"];
+/** For the entrypoints that the palette has no colour left for. */
+export const OTHERS = "#c9c39a";
 const NATURAL_ORDER = new Intl.Collator("en", { numeric: true });
 
 /** Gives the rows, the named groups of them, and a colour for each entrypoint. */
@@ -8,7 +10,7 @@ export function layOut(tasks) {
   const [byNode, parents, colours] = [new Map(), [], new Map()];
   for (const task of tasks) {
     if (!task) continue;
-    if (!colours.has(task.entrypoint)) colours.set(task.entrypoint, PALETTE[colours.size % PALETTE.length]);
+    if (!colours.has(task.entrypoint)) colours.set(task.entrypoint, PALETTE[colours.size] ?? OTHERS);
     for (const attempt of task.attempts) {
       const bar = toBar(task, attempt, colours.get(task.entrypoint));
       if (!bar.waits && !byNode.has(attempt.node)) byNode.set(attempt.node, []);
@@ -34,7 +36,7 @@ function toBar(task, attempt, colour) {
   const main = {
     live: waits ? "waiting" : colour,
     accepted: task.state === "failed" ? "failed" : waits ? "waiting" : colour,
-    cancelled: "queueing",
+    cancelled: "cancelled",
   }[attempt.fate] ?? "restarts";
   const parts = [
     ["fetching", from, from + fetching],

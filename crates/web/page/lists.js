@@ -1,11 +1,12 @@
 // The views of all jobs, of the nodes, of storage, of pins and of the audit log.
 
-import { ask, bar, card, count, element, keepFresh, legend, pill, size, sum, table, tiles, time } from "./common.js";
+import { ask, bar, card, count, element, legend, pill, size, sum, table, tiles, time } from "./common.js";
+import { keepFresh, show } from "./refresh.js";
 
 /** How much of a job has ended, and how. */
 export function progress(job) {
   const ran = job.ended - job.reused - job.failed - job.cancelled;
-  const parts = { succeeded: ran, reused: job.reused, failed: job.failed, queueing: job.cancelled, running: job.running };
+  const parts = { succeeded: ran, reused: job.reused, failed: job.failed, cancelled: job.cancelled, running: job.running };
   return bar(Object.entries(parts), job.tasks);
 }
 
@@ -27,17 +28,19 @@ export function showJobs(view) {
     Job: (job) => element("span.mono.faint", job.job.slice(0, 8)),
   };
   keepFresh(view, 2000, async () => {
-    const jobs = await ask("jobs");
-    const live = jobs.filter((job) => job.ended < job.tasks);
-    view.replaceChildren(
+    const { jobs, live, running, queued, is_cut } = await ask("jobs");
+    show(view,
       tiles([
-        ["Live jobs", count(live.length)],
-        ["Their tasks running", count(sum(live, (job) => job.running))],
-        ["Their tasks queued", count(sum(live, (job) => job.queued))],
+        ["Live jobs", count(live)],
+        ["Their tasks running", count(running)],
+        ["Their tasks queued", count(queued)],
       ]),
-      card("Live jobs, then the latest", jobs.length
-        ? table(columns, jobs, (job) => (location.hash = address(job)))
-        : element("p.faint", "There are none yet. `kiln run` starts one.")),
+      card(
+        "Live jobs, then the latest",
+        jobs.length ? table(columns, jobs, (job) => (location.hash = address(job))) : null,
+        is_cut ? element("p.faint", `This list stops at ${count(jobs.length)}. \`kiln jobs -n\` shows more.`) : null,
+        is_cut || jobs.length ? null : element("p.faint", "There are none yet. `kiln run` starts one."),
+      ),
     );
   });
 }
@@ -73,7 +76,7 @@ export function showNodes(view) {
   keepFresh(view, 5000, async () => {
     // Only a leader can list the nodes, so `nodes` is missing while no shard has one.
     const { health, problems, nodes, shards } = await ask("status");
-    view.replaceChildren(...[
+    show(view, ...[
       nodes && totals(nodes, shards),
       element("section.card.health",
         element("div.title", element("h2", "Health"), pill(health)),
@@ -98,7 +101,7 @@ export function showStorage(view) {
   };
   keepFresh(view, 15000, async () => {
     const { nodes, short_packs } = await ask("storage");
-    view.replaceChildren(
+    show(view,
       tiles([
         ["Copies", size(sum(nodes, (node) => node.durable_bytes))],
         ["Caches", size(sum(nodes, (node) => node.cache_bytes))],
@@ -122,7 +125,7 @@ export function showPins(view) {
   keepFresh(view, 30000, async () => {
     const { pins, total } = await ask("pins");
     const title = pins.length < total ? `The latest ${count(pins.length)} of ${count(total)} pins` : "Pins, newest first";
-    view.replaceChildren(card(title, pins.length
+    show(view, card(title, pins.length
       ? table(columns, pins)
       : element("p.faint", "There are none. `kiln put` pins what it stores for a day.")));
   });
@@ -138,7 +141,7 @@ export function showAudit(view) {
   };
   keepFresh(view, 5000, async () => {
     const { records, dropped } = await ask("audit");
-    view.replaceChildren(card(
+    show(view, card(
       "Who did what to credentials, quotas, nodes and other users' jobs",
       records.length ? table(columns, records) : element("p.faint", "Nothing has been recorded yet."),
       element("p.faint", "`kiln audit` looks further back.", dropped ? ` ${count(dropped)} older records have been dropped.` : ""),

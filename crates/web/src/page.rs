@@ -10,14 +10,14 @@ use axum::{
 use kiln_client::{Client, Error};
 use kiln_types::{JobId, Outcome, ParseError, TaskId};
 use kiln_watch::{
-    JobView, Select, SlotUse, TaskStatus, Tasks, TimeSplit, critical_path, failure_path,
+    JobView, LogTail, Select, SlotUse, TaskStatus, Tasks, TimeSplit, critical_path, failure_path,
     json as describe,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 10] = [
+const FILES: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
     ("/icon.svg", "image/svg+xml", include_str!("../page/icon.svg")),
     ("/style.css", "text/css; charset=utf-8", include_str!("../page/style.css")),
@@ -27,20 +27,22 @@ const FILES: [(&str, &str, &str); 10] = [
     ("/lists.js", SCRIPT, include_str!("../page/lists.js")),
     ("/main.js", SCRIPT, include_str!("../page/main.js")),
     ("/paint.js", SCRIPT, include_str!("../page/paint.js")),
+    ("/refresh.js", SCRIPT, include_str!("../page/refresh.js")),
     ("/timeline.js", SCRIPT, include_str!("../page/timeline.js")),
 ];
 
 const LISTED_JOBS: usize = 100;
-/// How many pages of jobs are read from each shard. Every open browser tab polls this, so it does
+/// How many pages of finished jobs are read from each shard. Every open browser tab polls this, so it does
 /// not look as far back as `kiln jobs`.
 const JOB_PAGES: usize = 4;
-const LOG_LINES: usize = 200;
+const LOG_BYTES: usize = 128 << 10;
 
 /// The routes of the page, which shows what `client` may see. The caller adds the routes that share
 /// their output with a command, such as `/api/status` and `/api/storage`.
 pub fn page(client: Client) -> Router {
     let calls = Router::new()
         .route("/api/jobs", get(jobs))
+        .route("/api/id", get(whole_id))
         .route("/api/tasks", get(tasks))
         .route("/api/task", get(task))
         .route("/api/ending", get(ending));
@@ -89,9 +91,36 @@ struct ApiQuery {
 }
 
 async fn jobs(State(client): State<Client>) -> ApiResult {
-    let is_enough = |jobs: &[JobView], pages| jobs.len() >= LISTED_JOBS || pages == JOB_PAGES;
-    let jobs = kiln_watch::jobs(&client, None, is_enough).await?.jobs;
-    Ok(Json(jobs.iter().take(LISTED_JOBS).map(describe::job).collect()))
+    let is_enough =
+        |jobs: &[JobView], pages| pages > 0 && jobs.len() >= LISTED_JOBS || pages == JOB_PAGES;
+    let list = kiln_watch::jobs(&client, None, is_enough).await?;
+    let live = || list.jobs.iter().filter(|job| job.counts.ended < job.counts.tasks);
+    Ok(Json(json!({
+        "jobs": Vec::from_iter(list.jobs.iter().take(LISTED_JOBS).map(describe::job)),
+        "is_cut": list.is_cut || list.jobs.len() > LISTED_JOBS || list.may_lack_any_of(LISTED_JOBS),
+        "live": live().count(),
+        "running": live().map(|job| job.running).sum::<u64>(),
+        "queued": live().map(JobView::queued).sum::<u64>(),
+    })))
+}
+
+/// The id of the job whose id begins with these digits.
+async fn whole_id(State(client): State<Client>, Query(query): Query<ApiQuery>) -> ApiResult {
+    let found = match query.job.parse() {
+        Ok(whole) => vec![whole],
+        Err(_) => {
+            let [first, last] = kiln_watch::ids_beginning_with(&query.job)?;
+            kiln_watch::jobs_between(&client, first, last).await?
+        }
+    };
+    match found[..] {
+        [job] => Ok(Json(job.to_string().into())),
+        _ => {
+            let how_many = if found.is_empty() { "No job" } else { "More than one job" };
+            let message = format!("{how_many} that you can see begins with {}.", query.job);
+            Err(ApiError(StatusCode::NOT_FOUND, message))
+        }
+    }
 }
 
 async fn tasks(State(client): State<Client>, Query(query): Query<ApiQuery>) -> ApiResult {
@@ -107,10 +136,17 @@ async fn task(State(client): State<Client>, Query(query): Query<ApiQuery>) -> Ap
     let id: TaskId = query.task.parse()?;
     let (task, nodes) = kiln_watch::one_task(&client, id).await?;
     let reason = kiln_watch::reason(&client, &task, &nodes).await?;
-    let log = kiln_watch::log_tail(&client, &task, LOG_LINES).await;
-    let log = log.unwrap_or_else(|error| vec![format!("(cannot read its log: {error})")]);
-    let mut answer =
-        json!({ "task": describe::task(&task, &nodes), "reason": reason.text, "log": log });
+    let log = kiln_watch::log_tail(&client, &task, LOG_BYTES).await;
+    let log = log.unwrap_or_else(|error| LogTail {
+        text: format!("(cannot read its log: {error})"),
+        is_cut: false,
+    });
+    let mut answer = json!({
+        "task": describe::task(&task, &nodes),
+        "reason": reason.text,
+        "log": log.text,
+        "is_log_cut": log.is_cut,
+    });
     if task.history.status == TaskStatus::Failed
         && let Outcome::Failed(failure) = client.join(id).await?.outcome
     {

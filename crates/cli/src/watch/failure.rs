@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use crate::Context;
 
 const LOG_LINES: usize = 20;
+const LOG_BYTES: usize = 16 << 10;
 /// A long path is shortened to this many tasks at each end.
 const SHOWN_AT_EACH_END: usize = 6;
 
@@ -34,7 +35,9 @@ pub async fn report(
         return Err(Error::UnknownTask(origin));
     };
     let (view, _) = one_task(client, origin).await?;
-    let log = log_tail(client, &view, LOG_LINES).await.unwrap_or_default();
+    let tail = log_tail(client, &view, LOG_BYTES).await.unwrap_or_default().text;
+    let skipped = tail.lines().count().saturating_sub(LOG_LINES);
+    let log = Vec::from_iter(tail.lines().skip(skipped).map(String::from));
     let rerun = rerun_command(context, origin);
 
     let mut lines = vec!["\nWhere it began, from the root:".into()];

@@ -64,9 +64,8 @@ impl TaskSelector {
                 })
             }
             Self::Shortened { prefix, rest } => {
-                let first = format!("{prefix:0<32}");
-                let last = format!("{prefix:f<32}");
-                let jobs = kiln_watch::jobs_between(client, first.parse()?, last.parse()?).await?;
+                let [first, last] = kiln_watch::ids_beginning_with(&prefix)?;
+                let jobs = kiln_watch::jobs_between(client, first, last).await?;
                 let job = only_one_with(&prefix, jobs.into_iter())?;
                 Box::pin(Self::in_full(&format!("{job}{rest}"))?.resolve(client)).await
             }

@@ -164,3 +164,75 @@ fn a_timeline_of_20000_tasks_is_drawn_in_a_few_calls_and_answers_the_mouse() {
     });
     assert_eq!(browser.errors, [""; 0]);
 }
+
+#[test]
+fn the_list_counts_every_live_job_and_says_where_it_stops() {
+    let (cluster, mut browser) = (Cluster::start(), Browser::start());
+    let link = submit_for_link(&cluster, &["timer", "3600000"]);
+    (0..104).for_each(|_| _ = submit_for_link(&cluster, &["timer", "3600000"]));
+    browser.open(link.split('#').next().unwrap());
+    browser.wait_for(".tiles b", "105");
+    browser.wait_for("main", "This list stops at 100.");
+
+    let row = browser.text("tbody tr");
+    browser.evaluate("void (window.row = document.querySelector('tbody tr'))");
+    wait_until("the list is refreshed", || browser.text("tbody tr") != row);
+    assert_eq!(browser.evaluate("window.row.isConnected"), true);
+    assert_eq!(browser.errors, [""; 0]);
+}
+
+#[test]
+fn a_short_id_opens_a_job_whose_cancelled_tasks_are_shown_as_such() {
+    const COLOUR_OF_EACH: &str = "import('./layout.js').then(({ layOut }) => {
+        const attempts = [{ fate: 'cancelled', node: 'n0', began_ms: 0, ended_ms: 1, phases_ms: {} }];
+        const { rows, colours } = layOut([...'abcdefg'].map((entrypoint) => ({ entrypoint, attempts })));
+        return [rows[0][0].main, new Set(colours.values()).size];
+    })";
+    let (cluster, mut browser) = (Cluster::start(), Browser::start());
+    let link = submit_for_link(&cluster, &["timer_flood", "8", "3600000"]);
+    browser.open(&link[..link.len() - 24]);
+    browser.wait_for(".tiles", "0 / 9");
+    cluster.kiln(&["cancel", link.rsplit('/').next().unwrap()]).ok();
+    browser.wait_for(".tiles", "Cancelled\n9");
+    assert_eq!(browser.evaluate(COLOUR_OF_EACH), json!(["cancelled", 7]));
+}
+
+#[test]
+fn a_job_names_its_slowest_task_and_says_which_rows_it_leaves_out() {
+    let (cluster, mut browser) = (Cluster::start(), Browser::start());
+    browser.open(&submit_for_link(&cluster, &["chain", "13"]));
+    browser.wait_for(".columns", "These are the 10 longest of 14.");
+    browser.wait_for(".columns .card + .card tbody", "chain(");
+}
+
+#[test]
+fn a_log_is_whole_or_says_that_it_is_not() {
+    let (cluster, mut browser) = (Cluster::start(), Browser::start());
+    for (lines, is_whole) in [(400, true), (30_000, false)] {
+        let link = submit_for_link(&cluster, &["count_after_gate", &lines.to_string()]);
+        browser.open(&link);
+        browser.wait_for(".tiles", "0 / 2");
+        cluster.kiln(&["cancel", &format!("{}/1", link.rsplit('/').next().unwrap())]).ok();
+        browser.wait_for("pre.log", &format!("\n{}", lines - 1));
+        assert_eq!(browser.text("pre.log").starts_with("0\n1\n"), is_whole);
+        assert_eq!(browser.text(".columns").contains("only part of its log"), !is_whole);
+    }
+}
+
+#[test]
+fn a_live_log_stays_where_it_was_left_and_old_figures_are_marked() {
+    const LEAVE: &str = "{ const log = document.querySelector('pre.log');
+        log.scrollTo(0, 40); getSelection().setBaseAndExtent(log.firstChild, 0, log.firstChild, 4) }";
+    const PLACE: &str = "[document.querySelector('pre.log').scrollTop, `${getSelection()}`]";
+    const REFRESHES: &str = "performance.getEntriesByType('resource').filter((it) => it.name.includes('/task?')).length";
+    let (cluster, mut browser) = (Cluster::start(), Browser::start());
+    browser.open(&submit_for_link(&cluster, &["say_around_gate", &"word ".repeat(2000), "end"]));
+    browser.wait_for("pre.log", &"word ".repeat(1999));
+    browser.evaluate(LEAVE);
+    let enough = browser.evaluate(REFRESHES).as_u64().map(|it| it + 2);
+    wait_until("it is refreshed", || browser.evaluate(REFRESHES).as_u64() >= enough);
+    assert_eq!(browser.evaluate(PLACE), json!([40, "word"]));
+
+    cluster.kiln(&["cluster", "down"]).ok();
+    browser.wait_for("main > [data-old]", "say_around_gate");
+}
