@@ -10,7 +10,7 @@
 | A seventh entrypoint had the first one's colour. | The palette wrapped round. | The rest share one colour, which the legend names. |
 | 13 tasks alone on 12 slots were said to wait for other jobs. `kiln why` said so too. | It went by the mean use of slots, which was 6.5. | It also measures for how long the job alone filled the cluster. |
 | The slowest task had a time but no name. | Only the time was kept. | Its row names it, and opens it. |
-| Each refresh undid scrolling, a selection or a click. | It replaced all the elements. | It changes them in place. |
+| Each refresh undid scrolling, a selection or a click. | It replaced all the elements. | It changes them in place. The job's end also rebuilt the picked task's card, which failed a new test in 3 of 52 runs. |
 | The list's short id was refused in the address. | Only the command line completed ids. | Both use one function. |
 | A stopped cluster's job stayed "running". | A refresh that waited or failed left the figures as they were. | They are dimmed and dated after 3 s. |
 

@@ -138,6 +138,7 @@ function failurePath(path, pick) {
 }
 
 function showTask(place, timeline, task) {
+  if (place.task?.task === task.task) return;
   const panel = element("div");
   place.task = task;
   place.replaceChildren(panel);

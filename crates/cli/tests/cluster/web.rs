@@ -213,6 +213,7 @@ fn a_log_is_whole_or_says_that_it_is_not() {
         browser.open(&link);
         browser.wait_for(".tiles", "0 / 2");
         cluster.kiln(&["cancel", &format!("{}/1", link.rsplit('/').next().unwrap())]).ok();
+        browser.wait_for(".columns .pill", "succeeded");
         browser.wait_for("pre.log", &format!("\n{}", lines - 1));
         assert_eq!(browser.text("pre.log").starts_with("0\n1\n"), is_whole);
         assert_eq!(browser.text(".columns").contains("only part of its log"), !is_whole);
