@@ -69,6 +69,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [one-writer](one-writer.md) | Writing a result only over what its command found |
 | [ninja-graph](ninja-graph.md) | One owner for a build's graph |
 | [ninja-rechecks](ninja-rechecks.md) | Running a step that Ninja would not, at no cost to the user |
+| [ninja-seen](ninja-seen.md) | Steps that want the network, or keep a path of the sandbox |
 | [ninja-secrets](ninja-secrets.md) | Which files a build withholds |
 | [file-modes](file-modes.md) | Showing and returning whole modes |
 | [overlay-and-linux](overlay-and-linux.md) | Renames, mappings and links that behave as Linux's do |
@@ -269,6 +270,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [diskless-machine-makes-empty-disks-full](bugs/diskless-machine-makes-empty-disks-full.md) | A second machine without a disk makes every write fail as if the disks were full |
 | [diskless-rack-stops-all-repair](bugs/diskless-rack-stops-all-repair.md) | A rack of nodes without disks stops all repair |
 | [dotdot-mount-overwrites-ignored-file](bugs/dotdot-mount-overwrites-ignored-file.md) | `kiln exec --dir tools/../game` overwrote a file that `.kilnignore` hid, and made a private file readable by all |
+| [download-step-leaves-an-empty-file](bugs/download-step-leaves-an-empty-file.md) | A step that downloads left an empty file |
 | [drain-hangs-while-a-shard-of-two-grows](bugs/drain-hangs-while-a-shard-of-two-grows.md) | In a farm of two, a drain that begins while the new node's replica catches up never ends |
 | [drain-leaves-too-few-stores](bugs/drain-leaves-too-few-stores.md) | A drain that leaves one store, or too little room, never ends |
 | [drain-miscounts-changing-members](bugs/drain-miscounts-changing-members.md) | While every shard changed members, `drain` let one node too many go |
@@ -329,6 +331,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [full-nodes-multiply-a-puts-charge](bugs/full-nodes-multiply-a-puts-charge.md) | A put was charged for a copy on each full node that refused it |
 | [gatherer-of-small-blobs-cannot-be-recomputed](bugs/gatherer-of-small-blobs-cannot-be-recomputed.md) | A task that gathered many small blobs into a tree could no longer be computed again |
 | [get-over-quota-says-unknown-object](bugs/get-over-quota-says-unknown-object.md) | `kiln get` called a small inner result unknown if its user was over quota |
+| [git-step-misses-the-index-and-nested-tags](bugs/git-step-misses-the-index-and-nested-tags.md) | A step that asks Git missed the index and nested tags |
 | [go-program-that-hides-its-names](bugs/go-program-that-hides-its-names.md) | A Go program that hid its functions' names still wrote `index.js` as `in/dex.js` |
 | [go-program-with-dir-dot-uses-wrong-file](bugs/go-program-with-dir-dot-uses-wrong-file.md) | With `kiln exec --dir .`, a Go program that named `.gen/v.js` read and wrote `gen/v.js` |
 | [go-program-without-build-id-writes-into-a-mount](bugs/go-program-without-build-id-writes-into-a-mount.md) | A Go program that was linked with `-buildid=` still wrote `index.js` as `in/dex.js` |
@@ -437,6 +440,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [ledger-woken-parents-deadlock](bugs/ledger-woken-parents-deadlock.md) | Two jobs deadlocked when each one's parent woke behind the other's children |
 | [lent-slot-never-comes-back](bugs/lent-slot-never-comes-back.md) | A parent that lent its slot to a sibling never got it back |
 | [list-of-text-and-number-becomes-a-blob](bugs/list-of-text-and-number-becomes-a-blob.md) | The list `["$kiln::blob", 0]` arrived as a blob |
+| [listing-misses-a-file-that-became-a-folder](bugs/listing-misses-a-file-that-became-a-folder.md) | A listing missed a file that became a folder |
 | [loan-outlives-its-job](bugs/loan-outlives-its-job.md) | A writer named a tree of a file that had been pruned |
 | [local-clock-ahead-defeats-index](bugs/local-clock-ahead-defeats-index.md) | One put while the client's clock was ahead made later puts use a file's old bytes |
 | [local-feature-dropped](bugs/local-feature-dropped.md) | `--features` was dropped from the dependencies of a task crate outside the workspace |
@@ -449,6 +453,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [local-run-trusts-mapped-files](bugs/local-run-trusts-mapped-files.md) | On an overlay over a tmpfs, `kiln run` sent a mapped file's old bytes, and left a changed output as it was |
 | [local-shared-target-dir](bugs/local-shared-target-dir.md) | Two checkouts that shared `build.target-dir` ran each other's code |
 | [local-signal-tears-outputs](bugs/local-signal-tears-outputs.md) | A signal while `kiln run` moved its outputs into place deleted the old ones and the new ones |
+| [local-step-is-given-mapped-paths](bugs/local-step-is-given-mapped-paths.md) | A local step was given the paths of `--map-path` (*partly*) |
 | [local-step-runs-before-its-depfile-input](bugs/local-step-runs-before-its-depfile-input.md) | A local step ran before its depfile's input was made |
 | [logs-of-a-running-task-stop-short](bugs/logs-of-a-running-task-stop-short.md) | `kiln logs` printed only the start of a running task's log, and exited 0 |
 | [lone-suspect-closes-its-node](bugs/lone-suspect-closes-its-node.md) | A lone suspect closes its node while its shard has no leader, and one that joined first never failed (*partly*) |
@@ -460,6 +465,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [many-timeouts-let-a-restart-undo-a-cancel](bugs/many-timeouts-let-a-restart-undo-a-cancel.md) | Many timeouts let a restart undo a cancel |
 | [mapped-input-keeps-old-bytes](bugs/mapped-input-keeps-old-bytes.md) | A mapping of an input kept its old bytes |
 | [memory-turns-keep-out-small-jobs](bugs/memory-turns-keep-out-small-jobs.md) | A greedy user's turns at memory kept out another user's small jobs (*partly*) |
+| [meson-with-sccache-fails-every-compile](bugs/meson-with-sccache-fails-every-compile.md) | Every compile failed if Meson had found sccache |
 | [missed-move-stops-a-shard-after-wait-says-ready](bugs/missed-move-stops-a-shard-after-wait-says-ready.md) | A replica that missed another's move keeps its old claim, and the shard can stop when its leader does |
 | [missing-blob-becomes-text](bugs/missing-blob-becomes-text.md) | A handle that the cluster lacked reached a task as text, and the job succeeded |
 | [module-cache-deletes-users-files](bugs/module-cache-deletes-users-files.md) | The cache of modules deleted a user's files |
@@ -672,6 +678,8 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [standard-input-has-a-made-up-time-and-mode](bugs/standard-input-has-a-made-up-time-and-mode.md) | A file that was standard input had a made-up time and mode |
 | [starved-shard-serves-the-revoked](bugs/starved-shard-serves-the-revoked.md) | `revoke` took starved nodes for paused ones, and their shard then served the revoked user |
 | [status-healthy-while-a-shard-lacks-a-node](bugs/status-healthy-while-a-shard-lacks-a-node.md) | Status said healthy while one shard could not reach a node, and jobs waited for it |
+| [step-stores-the-stand-in-for-home](bugs/step-stores-the-stand-in-for-home.md) | A step stored `/.kiln-home` in place of the home folder (*partly*) |
+| [steps-lack-pythons-cache-and-ninjas-logs](bugs/steps-lack-pythons-cache-and-ninjas-logs.md) | Steps saw neither `__pycache__` nor Ninja's logs (*partly*) |
 | [stopping-node-stops-every-write](bugs/stopping-node-stops-every-write.md) | A node that waits for its tasks to end stops every write |
 | [store-failed-disk-counts-again](bugs/store-failed-disk-counts-again.md) | A writer's report made a copy on a failed disk count again |
 | [store-full-file-system-cannot-prune](bugs/store-full-file-system-cannot-prune.md) | A full file system could never free what was unused in its packs |
@@ -706,6 +714,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [test-host-publishes-other-names](bugs/test-host-publishes-other-names.md) | `cargo test` gave a job other outputs than a cluster does |
 | [timed-parents-of-two-users-evict-each-other](bugs/timed-parents-of-two-users-evict-each-other.md) | Two users' parents that waited with timers evicted each other for ever |
 | [times-before-1970-compare-equal](bugs/times-before-1970-compare-equal.md) | Times before 1970 compared equal |
+| [timestamp-macro-gives-a-made-up-date](bugs/timestamp-macro-gives-a-made-up-date.md) | `__TIMESTAMP__` gave a made-up date |
 | [transient-nodes-task-runs-without-end](bugs/transient-nodes-task-runs-without-end.md) | A transient node's task runs without end |
 | [tree-of-small-blobs-is-charged-twice](bugs/tree-of-small-blobs-is-charged-twice.md) | A tree of many small blobs counts twice against its user's quota |
 | [tree-with-too-long-a-path](bugs/tree-with-too-long-a-path.md) | `Tree::from_paths` made a tree that could never be fetched |

@@ -243,7 +243,7 @@ impl<'a> Build<'a> {
                 let outcome = self.run_job(&client, &survey, for_cluster, &mut logs).await;
                 self.save_memory();
                 outcome?;
-            } else {
+            } else if !self.recalls_writers_for(&here) {
                 let (ids, guard) = self.clear_to_run_here(here, &survey, &mut logs)?;
                 let steps = ids.iter().filter_map(|&it| self.project.step(it));
                 let befores =

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     environment::{SEARCH_MARKER, find_program},
+    listing::Entry,
     logs, paths,
     shown::is_system,
 };
@@ -27,8 +28,8 @@ type Map<K, V> = std::collections::HashMap<K, V, RandomState>;
 pub enum State {
     Missing,
     Folder,
-    /// A folder with these names, in order.
-    Listing(Vec<String>),
+    /// A folder with these entries, in order.
+    Listing(Vec<Entry>),
     Symlink(String),
     File {
         handle: Handle,
@@ -82,9 +83,9 @@ impl Disk {
     /// Leaves out the files that Ninja, Kiln and Python keep for themselves.
     pub fn listing(&self, place: &str) -> State {
         let Ok(entries) = fs::read_dir(place) else { return self.state(place) };
-        let names = entries.filter_map(|it| it.ok()?.file_name().into_string().ok());
+        let names = entries.filter_map(|it| Entry::of(&it.ok()?));
         let mut names =
-            Vec::from_iter(names.filter(|it| !is_bookkeeping(it) && it != PYTHON_CACHE));
+            Vec::from_iter(names.filter(|it| !is_bookkeeping(it) && it.name != PYTHON_CACHE));
         names.sort_unstable();
         State::Listing(names)
     }

@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use kiln_client::Client;
-use kiln_command::{LeftInScratch, LeftMode};
+use kiln_command::{LeftInScratch, LeftMode, NETWORK_MARKER};
 use kiln_driver::Output;
 use kiln_types::{Item, Object, TreeEntry};
 use tokio::task::spawn_blocking;
@@ -58,7 +58,7 @@ pub struct Fetched {
     pub changes: Vec<(String, Change)>,
     /// All that was sent at and below the places that it removed.
     pub removed: Vec<String>,
-    /// A place outside those folders that the step changed.
+    /// A place outside those folders that the step changed. The network counts as one.
     pub elsewhere: Option<String>,
     /// Whether it left a file in a cache or the like, which is not written here.
     pub has_dropped_any: bool,
@@ -88,7 +88,10 @@ impl Fetcher {
         )?;
         let removed = self.look_up_sent(&observed, &fetched.changes).await?;
         let sources = output.scratch_sources.as_ref().map(|_| String::from_utf8_lossy(&sources));
+        let is_network = |row: &[u8]| row.get(1..) == Some(&NETWORK_MARKER.as_bytes()[1..]);
+        let network = observed.split(|&it| it == 0).any(is_network).then(|| NETWORK_MARKER.into());
         Ok(Fetched {
+            elsewhere: fetched.elsewhere.clone().or(network),
             messages: [stdout, stderr].concat(),
             observed,
             removed,

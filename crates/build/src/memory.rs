@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// The checksum depends on this, so raising the version makes older files count as damaged.
-const CHECKSUM_CONTEXT: &str = "kiln build memory, version 7";
+const CHECKSUM_CONTEXT: &str = "kiln build memory, version 8";
 const KEEP_UNUSED: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// Indexes [`Memory::facts`].

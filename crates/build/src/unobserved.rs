@@ -13,6 +13,7 @@ use crate::{
     paths::Resolver,
     project::{Step, timed_inputs},
     record::Success,
+    shown::with_inner_parts,
     stale::Survey,
 };
 
@@ -113,7 +114,7 @@ impl Build<'_> {
             facts.map(|it| self.memory.fact(it).0.to_owned()).collect()
         };
         let returned = self.returned.get(&step.id).map(|it| [&it.seen[..], &it.guessed].concat());
-        let seen = returned.unwrap_or_else(seen_before);
+        let seen = with_inner_parts(returned.unwrap_or_else(seen_before));
         let declared = timed_inputs(step.edge).map(|it| self.project.manifest.path(it));
         let inputs = declared.chain(discovered.iter().chain(&seen).map(String::as_str));
         let mut resolver = Resolver::new(&self.project.folder);

@@ -16,6 +16,9 @@ use serde::{Deserialize, Serialize};
 pub use shell::commands_in;
 pub use streams::{KEPT_STREAM_BYTES, KeptStreams, without_quote};
 
+/// A native command that is refused a socket is taken to have looked for this, which no image has.
+pub const NETWORK_MARKER: &str = "/.kiln-network";
+
 /// An index into a payload's objects.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum HandleIndex {

@@ -178,6 +178,7 @@ impl Job<'_, '_> {
             || self.is_misguessed
             || has_lacked_blanks
             || self.order.is_void(finished.step)
+            || self.has_lacked_timestamp(id, seen)
             || self.has_lacked_modes(id, seen, effects)
             || self.new_links.matter_to(&seen.facts, &fetched.changes, &self.build.memory)
         {
@@ -190,6 +191,8 @@ impl Job<'_, '_> {
             || fetched.has_fifo
             || self.would_lose_a_file(fetched, effects)
             || failure.is_some() && self.lacks_rights(id, seen)
+            || self.leaves_a_made_up_path(id, fetched)
+            || self.lacks_a_kept_file(&fetched.observed)
             || self.lacks_odd_name(&seen.facts)
             || self.lacks_real_path(&seen.facts);
         self.is_sent_back(id, (seen, fetched), failure.is_some(), is_unfit)

@@ -148,7 +148,8 @@ fn makers_of((place, state): (&str, &State), expected: &Expected) -> Vec<EdgeId>
         State::Folder => Vec::new(),
         State::Listing(names) => {
             let added = expected.get(place).into_iter().flatten();
-            let added = added.filter(|it| !it.0.is_empty() && names.binary_search(it.0).is_err());
+            let is_new = |name: &String| names.binary_search_by_key(&name, |it| &it.name).is_err();
+            let added = added.filter(|it| !it.0.is_empty() && is_new(it.0));
             added.flat_map(|it| it.1).copied().collect()
         }
         _ => expected.get(folder).and_then(|it| it.get(name)).cloned().unwrap_or_default(),

@@ -6,14 +6,17 @@ mod dates;
 mod effects;
 mod guess;
 mod hide;
+mod kept_back;
 mod later;
 mod links;
+mod made_up;
 mod modes;
 mod observed;
 mod order;
 mod plan;
 mod recheck;
 mod revise;
+mod timestamp;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -75,6 +78,10 @@ struct Job<'a, 'b> {
     new_links: NewLinks,
     /// The paths that each file spells out, if it is one of the project's scripts.
     script_paths: AHashMap<FactId, Vec<String>>,
+    /// Whether each file has `__TIMESTAMP__`.
+    has_timestamp: AHashMap<FactId, bool>,
+    /// The steps that must not leave the path of `--map-path` in a file.
+    before_local: AHashSet<EdgeId>,
     /// A file that is newer than this was written after the folders began to be read.
     sent_ns: i64,
     input_times: InputTimes,
@@ -140,6 +147,7 @@ impl Build<'_> {
             Fetcher { client: client.clone(), shown, sent, disk, mapping, staging, staged_count };
         let mut job = Job {
             planned: edges.iter().copied().collect(),
+            before_local: self.before_local(survey),
             build: self,
             logs,
             survey,
@@ -156,6 +164,7 @@ impl Build<'_> {
             writer,
             sightings: Sightings::default(),
             script_paths: AHashMap::new(),
+            has_timestamp: AHashMap::new(),
             input_times: InputTimes::default(),
             derived_times: DerivedTimes::default(),
             resolver,

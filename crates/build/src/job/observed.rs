@@ -9,6 +9,7 @@ use super::Job;
 use crate::{
     disk::{PYTHON_CACHE, State, is_bookkeeping},
     environment::SEARCH_MARKER,
+    listing::Entry,
     memory::FactId,
     paths,
     shown::{Miss, Misses, in_users_home, paths_in_script},
@@ -18,9 +19,9 @@ use crate::{
 const FILE: u8 = b'f';
 const UNREAD: u8 = b'u';
 const FOLDER: u8 = b'd';
-const LISTED: u8 = b'l';
+pub(super) const LISTED: u8 = b'l';
 const SYMLINK: u8 = b's';
-const MISSING: u8 = b'm';
+pub(super) const MISSING: u8 = b'm';
 
 /// Whether a row with this letter is of a file or a symlink.
 pub fn is_entry(kind: u8) -> bool {
@@ -127,11 +128,11 @@ impl Job<'_, '_> {
     }
 
     /// Undoes in a folder's listing what others have done to it since it was sent.
-    fn as_sent(&self, folder: &str, mut names: Vec<String>) -> Vec<String> {
-        let is_changed = |name: &String| self.writer.changed.contains(&paths::join(folder, name));
+    fn as_sent(&self, folder: &str, mut names: Vec<Entry>) -> Vec<Entry> {
+        let is_changed = |name: &Entry| self.writer.changed.contains(&paths::join(folder, name));
         if let Some(sent) = self.fetcher.shown.scanned.names(folder) {
             names.retain(is_changed);
-            let is_hidden = |name: &String| {
+            let is_hidden = |name: &Entry| {
                 let place = paths::join(folder, name);
                 self.fetcher.shown.hidden.contains(&place) && !Path::new(&place).is_dir()
             };
@@ -153,6 +154,12 @@ impl Job<'_, '_> {
             ![MISSING, LISTED].contains(&kind) || shown.is_other_images(&place) || is_search;
         let is_sent = || shown.choice.has(&place) || shown.blank_at(&place).is_some();
         if !shown.has_own_image && is_in_other_image && !is_sent() {
+            return Sighting::default();
+        }
+        // Python's cache comes and goes, and that changes nothing.
+        if kind == FOLDER && paths::split(&place).1 == PYTHON_CACHE
+            || kind == MISSING && shown.is_pythons(&place)
+        {
             return Sighting::default();
         }
         self.is_outdated |= shown.is_outdated_at(&place);

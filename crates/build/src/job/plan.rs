@@ -13,7 +13,7 @@ use crate::{
     here::with_one_stream,
     logs::Logs,
     project::Step,
-    shown::{Choice, Shown},
+    shown::{Choice, Shown, without_launcher},
     stale::Survey,
 };
 
@@ -116,7 +116,8 @@ impl Build<'_> {
         } else {
             ""
         };
-        let line = self.rechecks.line(step.id, [prelude, &outward(&command.line)].concat());
+        let line = [prelude, &outward(&without_launcher(&command.line))].concat();
+        let line = self.rechecks.line(step.id, line);
         Action {
             name: outward(step.name),
             args: vec!["/bin/sh".into(), "-c".into(), with_one_stream(&line)],

@@ -12,6 +12,7 @@ use crate::{
     build::Fate,
     disk::State,
     error::Result,
+    listing::Entry,
     memory::FactId,
     paths::{self, Resolver},
 };
@@ -102,7 +103,7 @@ impl Job<'_, '_> {
             }
             (place, State::Listing(names)) if made.contains_key(place) => {
                 let State::Listing(now) = disk.listing(place) else { return Some(id) };
-                let is_made = |name: &&String| made[place].contains(name.as_str());
+                let is_made = |it: &&Entry| made[place].contains(&*it.name);
                 let added = now.iter().filter(|it| is_whole && is_made(it));
                 let names =
                     BTreeSet::from_iter(names.iter().filter(|it| !is_made(it)).chain(added));

@@ -14,8 +14,10 @@ use crate::build::Build;
 /// Each step is known by its first output.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Habits {
-    /// The compiles that failed for want of real times.
+    /// The compiles that failed for want of real times, or may print one.
     pub needs_real_times: BTreeSet<String>,
+    /// The steps whose last run on the cluster wrote the path of `--map-path` into a file.
+    pub wrote_mapped_paths: BTreeSet<String>,
     /// The folders that a step listed while something was left out of them. They get blanks.
     pub listed: BTreeSet<String>,
     /// The files that steps have made on this machine from something private.

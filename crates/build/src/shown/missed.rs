@@ -13,16 +13,16 @@ use super::{
     choose::{HOME, is_broad, is_system},
     in_users_home,
     private::{is_private, is_private_file},
+    repository::parts_of,
 };
 use crate::{
     environment::{SEARCH_MARKER, find_program, local_libraries},
+    listing::Entry,
     paths::{self, Resolver, is_within},
 };
 
 const SCRIPT_ENDINGS: [&str; 11] =
     ["awk", "bash", "cmake", "js", "lua", "mk", "pl", "pm", "py", "rb", "sh"];
-/// What changes in a Git repository when `git describe` would print something else.
-const REPOSITORY_PARTS: [&str; 5] = ["HEAD", "logs/HEAD", "packed-refs", "refs/heads", "refs/tags"];
 /// Git reads these as part of every repository, and even where there is none.
 const GIT_SETTINGS: [&str; 3] = ["/.gitconfig", "/.config/git", "/etc/gitconfig"];
 /// A larger file is taken for a compiled program.
@@ -63,11 +63,8 @@ impl Miss {
 
     /// If it is of a repository, the places that a step which asks that for its version depends on.
     pub fn repository_parts(&self) -> Vec<String> {
-        let parts_of = |folder: String| REPOSITORY_PARTS.map(|it| paths::join(&folder, it));
         match self.why {
-            Some(Withheld::Repository) if is_folder(&self.place) => {
-                parts_of(self.place.clone()).into()
-            }
+            Some(Withheld::Repository) if is_folder(&self.place) => parts_of(&self.place),
             // A worktree or a submodule has a file that says where its repository is.
             Some(Withheld::Repository) => {
                 let own = folder_named_in(&self.place, "gitdir: ");
@@ -75,7 +72,7 @@ impl Miss {
                     own.as_ref().and_then(|it| folder_named_in(&paths::join(it, "commondir"), ""));
                 own.into_iter()
                     .chain(common)
-                    .flat_map(parts_of)
+                    .flat_map(|it| parts_of(&it))
                     .chain([self.place.clone()])
                     .collect()
             }
@@ -152,7 +149,7 @@ impl Shown {
     }
 
     /// What a step did not see when it listed `folder`, which has these names here.
-    pub fn misses_in(&self, folder: &str, names: &[String]) -> Vec<Miss> {
+    pub fn misses_in(&self, folder: &str, names: &[Entry]) -> Vec<Miss> {
         let is_sent = self.choice.has(folder);
         // Programs list these to find their own parts, and compilers list `/opt` too.
         let has_tools = is_within(folder, "/usr") && self.stand_ins().all(|it| it != folder)

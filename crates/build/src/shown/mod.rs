@@ -9,9 +9,11 @@ mod copies;
 mod derived;
 mod habits;
 mod hidden;
+mod launchers;
 mod missed;
 mod outside;
 mod private;
+mod repository;
 mod scanned;
 mod send;
 mod times;
@@ -28,9 +30,11 @@ pub use choose::{Choice, is_system};
 pub use habits::Habits;
 pub use hidden::Hidden;
 use kiln_ninja::EdgeId;
+pub use launchers::without_launcher;
 pub use missed::{Miss, Misses, named_files, paths_in_script, script_ending};
 pub use outside::in_users_home;
 use parking_lot::{Mutex, RwLock};
+pub use repository::with_inner_parts;
 use rustix::fs::{Access, FileType, Stat, access};
 pub use send::store_image;
 use serde::{Deserialize, Serialize};
@@ -154,7 +158,7 @@ impl Shown {
     fn takes(&self, place: &str, stat: &Stat, is_ignored: bool) -> bool {
         let (folder, name) = paths::split(place);
         let is_folder = FileType::from_raw_mode(stat.st_mode).is_dir();
-        self.scanned.add_entry(place);
+        self.scanned.add_entry(place, stat.st_mode);
         if is_folder {
             self.scanned.add_folder(place);
         }
@@ -165,7 +169,9 @@ impl Shown {
             return false;
         }
         if name == PYTHON_CACHE {
-            return has_any_within(&self.made, place);
+            return is_folder && access(place, Access::READ_OK | Access::EXEC_OK).is_ok();
+        } else if self.is_pythons(place) {
+            return false;
         }
         if self.expected.as_ref().is_some_and(|it| !it.contains(place)) {
             self.withheld.write().insert(place.into(), Withheld::Unexpected);
@@ -193,6 +199,11 @@ impl Shown {
             _ => {}
         }
         true
+    }
+
+    /// Whether it is in a cache of Python's, which is sent with only what steps have made.
+    pub fn is_pythons(&self, place: &str) -> bool {
+        paths::split(paths::parent(place)).1 == PYTHON_CACHE && !has_any_within(&self.made, place)
     }
 
     /// Why a file may hold a secret, although it is none itself.

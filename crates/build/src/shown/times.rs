@@ -11,7 +11,7 @@ use kiln_command::Known;
 use kiln_steps::Times;
 use kiln_types::Handle;
 
-use super::is_system;
+use super::{is_system, without_launcher};
 use crate::{
     build::Build,
     environment::local_path,
@@ -45,7 +45,7 @@ impl Build<'_> {
     }
 
     pub(crate) fn known(&self, step: Step) -> Option<Known> {
-        let known = Known::line(&step.command.line)?;
+        let known = Known::line(&without_launcher(&step.command.line))?;
         known.programs.iter().all(|it| self.is_script(it) == Some(false)).then_some(known)
     }
 
@@ -78,7 +78,8 @@ impl Build<'_> {
         image: Handle,
         connect: impl AsyncFn() -> Result<Client, E>,
     ) -> Result<(), E> {
-        let known = self.project.steps().filter_map(|it| Known::line(&it.command.line));
+        let known =
+            self.project.steps().filter_map(|it| Known::line(&without_launcher(&it.command.line)));
         let programs = BTreeSet::from_iter(known.flat_map(|it| it.programs));
         let mut places = BTreeSet::from_iter(programs.iter().flat_map(|it| self.places_of(it)));
         let learnt = self.memory.habits.image_scripts.take().filter(|it| it.0 == image);

@@ -100,7 +100,7 @@ impl<'a> Facts<'a> {
         let is_made = |&fact: &FactId| match self.memory.fact(fact) {
             (_, State::Lost) => false,
             (place, State::Listing(old)) => {
-                let is_new = |name: &String| old.binary_search(name).is_err();
+                let is_new = |entry: &_| old.binary_search(entry).is_err();
                 matches!(self.disk.listing(place), State::Listing(new) if new.iter().any(is_new))
             }
             (place, _) => self.disk.state(place) != State::Missing,

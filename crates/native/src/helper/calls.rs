@@ -11,6 +11,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use kiln_command::NETWORK_MARKER;
 use rustix::io::Errno;
 
 use super::rename;
@@ -81,6 +82,11 @@ pub(super) fn answer_next(
         libc::SYS_ioctl => {
             _ = fs::metadata(format!("/proc/{PROCESSES}/{}/fd/{}", call.pid, a as i32));
             Answer::Proceed
+        }
+        // The lookup tells the view, so that a caller can have the work done where there is a network.
+        libc::SYS_socket => {
+            _ = fs::symlink_metadata(NETWORK_MARKER);
+            Answer::Return(Err(Errno::AFNOSUPPORT))
         }
         libc::SYS_mmap => notices.tell_of_mapping(call.pid, e as i32).map(|()| Answer::Proceed)?,
         libc::SYS_renameat2 => rename((a as i32, b), (c as i32, d), e as u32)?,

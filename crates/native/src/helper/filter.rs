@@ -129,7 +129,7 @@ pub(super) fn program(withholds_file: bool) -> Vec<sock_filter> {
     let by_argument = [
         (libc::SYS_clone, 0, (HAS_ANY, NAMESPACES as u32), denied, ALLOW),
         (libc::SYS_unshare, 0, (HAS_ANY, NAMESPACES as u32), denied, ALLOW),
-        (libc::SYS_socket, 0, (EQUALS, libc::AF_UNIX as u32), ALLOW, no_family),
+        (libc::SYS_socket, 0, (EQUALS, libc::AF_UNIX as u32), ALLOW, ANSWER),
         (libc::SYS_socketpair, 0, (EQUALS, libc::AF_UNIX as u32), ALLOW, no_family),
         // A limit on process 1 could make it fail, which would look like the machine's fault.
         (libc::SYS_prlimit64, 0, (EQUALS, 1), denied, ALLOW),

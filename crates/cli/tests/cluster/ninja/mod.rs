@@ -15,6 +15,7 @@ mod rechecks;
 mod repeats;
 mod replacing;
 mod scratch;
+mod seen;
 mod shown;
 mod times;
 mod turns;

@@ -4,9 +4,16 @@ use super::Site;
 
 #[test]
 #[should_panic = "out\"] differ"]
-fn a_listing_has_pythons_cache() {
+fn a_listing_has_ninjas_log() {
     let site = Site::start();
-    ["src/a", "src/__pycache__/a.pyc"].iter().for_each(|it| site.write(it, "text"));
-    site.describe("build out: do ../src/a\n  line = ls ../src >out");
+    site.describe("build a: do\n  line = touch a\nbuild out: do a\n  line = echo .*_log >out");
+    site.assert_same_as_ninja(&[]);
+}
+
+#[test]
+#[should_panic = "out\"] differ"]
+fn an_encoded_path_of_home_is_the_real_one() {
+    let site = Site::start();
+    site.describe("build out: do\n  line = echo ~ | dd conv=ucase status=none >out");
     site.assert_same_as_ninja(&[]);
 }

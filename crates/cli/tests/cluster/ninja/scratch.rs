@@ -36,12 +36,12 @@ fn a_source_that_a_script_puts_in_a_scratch_folder_is_kept() {
 #[test]
 fn a_step_that_only_litters_its_scratch_folder_stays_on_the_cluster() {
     let site = Site::start();
-    site.write("src/make", "cp ../src/in $TMPDIR; cp ../src/in side; echo $HOME >out");
+    site.write("src/make", "cp ../src/in $TMPDIR; cp ../src/in side; echo ${HOME#/} >out");
     site.describe("build out: do ../src/make ../src/in\n  line = sh ../src/make");
     for text in ["one", "two"] {
         site.write("src/in", text);
         site.kiln(&[]);
-        assert_eq!([site.read("build/side"), site.read("build/out")], [text, "/.kiln-home\n"]);
+        assert_eq!([site.read("build/side"), site.read("build/out")], [text, ".kiln-home\n"]);
     }
 }
 
