@@ -85,6 +85,13 @@ pub async fn next_tick_ns() -> i64 {
 }
 
 impl Effect {
+    /// Whether the step replaced or removed something that may be the user's.
+    pub fn displaces_work(&self) -> bool {
+        matches!(self.found, State::File { .. } | State::Symlink(_))
+            && self.found != self.left
+            && !self.is_spare
+    }
+
     /// Whether the step only opened or touched what it was shown.
     pub fn changes_nothing(&self) -> bool {
         self.found == self.left && !self.is_spare

@@ -63,6 +63,9 @@ pub struct Settings<B> {
     /// Whether what a WASI program leaves in `/tmp` is in its result, like any other file.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub keeps_tmp: bool,
+    /// Whether the result has the times of the command's files, and says which inputs it wrote into.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub lists_times: bool,
     /// Whether a WASI command that is a whole job may be reused although it read a clock or drew random bytes.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub repeats_luck: bool,
@@ -85,6 +88,7 @@ impl<B> Default for Settings<B> {
             whole_stdin: None,
             lists_removals: false,
             keeps_tmp: false,
+            lists_times: false,
             repeats_luck: false,
             hard_links: None,
         }
@@ -146,6 +150,7 @@ impl Invocation {
                 whole_stdin: input(settings.whole_stdin)?,
                 lists_removals: settings.lists_removals,
                 keeps_tmp: settings.keeps_tmp,
+                lists_times: settings.lists_times,
                 repeats_luck: settings.repeats_luck,
                 hard_links: list(settings.hard_links)?,
             },

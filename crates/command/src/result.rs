@@ -54,6 +54,12 @@ pub struct CommandResult<B, T = B> {
     /// The path of a FIFO that it left outside those folders. No tree can hold one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fifo: Option<String>,
+    /// With `lists_times`: a `LeftTime::row` and a NUL for each file and folder that it left, if any.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub times: Option<B>,
+    /// Likewise the paths of the inputs that it may have written into, as opposed to replacing them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub edited: Option<B>,
 }
 
 /// What a command left in its scratch folders, which ended with it.
@@ -129,11 +135,14 @@ impl<O> CommandResult<O> {
             self.hard_links,
             self.modes,
             self.scratch_sources,
+            self.times,
+            self.edited,
         ];
-        let [moves, removed, observed, hard_links, modes, scratch_sources] = lists.map(|blob| {
-            objects.push(blob?);
-            Some(HandleIndex::Blob(objects.len() as u32 - 1))
-        });
+        let [moves, removed, observed, hard_links, modes, scratch_sources, times, edited] = lists
+            .map(|blob| {
+                objects.push(blob?);
+                Some(HandleIndex::Blob(objects.len() as u32 - 1))
+            });
         let indexed = CommandResult {
             code: self.code,
             stdout: HandleIndex::Blob(0),
@@ -149,6 +158,8 @@ impl<O> CommandResult<O> {
             has_empty_scratch: self.has_empty_scratch,
             scratch_sources,
             fifo: self.fifo,
+            times,
+            edited,
         };
         (rmp_serde::to_vec_named(&indexed).expect("plain data always encodes"), objects)
     }

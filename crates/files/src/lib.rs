@@ -30,9 +30,9 @@ pub use local::{
 pub use modes::ModeTable;
 pub use put_image::ImageAdditions;
 pub use write::{
-    Access, Applied, Change, Content, Effects, Executable, Found, Guard, Original, Originals,
-    Refusal, Save, Site, Staged, Wanted, check_output_folder, close, is_temporary, mark::MARK,
-    recover, save_edit, write_with_holes,
+    Access, Applied, Change, Content, Dates, Effects, Executable, Found, Guard, Original,
+    Originals, Refusal, Save, Site, Staged, Wanted, check_output_folder, close, is_temporary,
+    linked_elsewhere, mark::MARK, recover, save_edit, write_with_holes,
 };
 
 type Result<T, E = StoreError> = std::result::Result<T, E>;

@@ -96,7 +96,7 @@ pub(crate) fn modified_ns(path: &Path) -> io::Result<Option<i128>> {
     Ok(metadata(path)?.as_ref().map(time_ns))
 }
 
-fn time_ns(metadata: &fs::Metadata) -> i128 {
+pub(crate) fn time_ns(metadata: &fs::Metadata) -> i128 {
     i128::from(metadata.mtime()) * 1_000_000_000 + i128::from(metadata.mtime_nsec())
 }
 

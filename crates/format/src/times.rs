@@ -12,9 +12,13 @@
 //! What the program writes is newer than all of those. `journal/file-times.md` says why no rule can
 //! do without the table.
 
+use std::collections::{BTreeSet, HashMap};
+
 use kiln_types::{Handle, Item, TreeEntry};
 
 const SECOND_NS: u64 = 1_000_000_000;
+/// The coarse clock that dates files can make a gap this much shorter than it was.
+const TICK_NS: u64 = 10_000_000;
 /// The start of 1981. ZIP cannot record a time before 1980, in any zone.
 const EARLIEST_S: u64 = 347_155_200;
 /// The start of 2000, which is later than any time that derives from a file's bytes.
@@ -95,6 +99,18 @@ pub enum LeftTime<'a> {
 impl<'a> LeftTime<'a> {
     /// The letter that each row begins with.
     pub const LETTER: u8 = b't';
+
+    /// What stands for each of the moments at which a command's files were written.
+    pub fn of_moments(times_ns: BTreeSet<i64>) -> HashMap<i64, Self> {
+        let last_ns = times_ns.last().copied().unwrap_or_default();
+        let age_s =
+            |time_ns| (last_ns.abs_diff(time_ns).saturating_add(TICK_NS) / SECOND_NS) as u32;
+        times_ns
+            .into_iter()
+            .zip(0..)
+            .map(|(it, rank)| (it, Self::Written { rank, age_s: age_s(it) }))
+            .collect()
+    }
 
     /// Says that `path` has this time.
     pub fn row(self, path: &str) -> String {

@@ -41,6 +41,8 @@ pub struct Changes {
     modes: Vec<(usize, LeftMode)>,
     pub(crate) dated: Vec<Dated>,
     scratch_sources: Option<String>,
+    times: String,
+    edited: String,
     fifo: Option<String>,
     /// It is dropped after `upper`, and so says that the written files no longer take memory.
     pub(crate) freed: Option<oneshot::Sender<()>>,
@@ -94,6 +96,16 @@ impl Changes {
         self.scratch_sources.as_deref()
     }
 
+    /// A `LeftTime::row` and a NUL for each file and folder that it left, if those were asked for.
+    pub fn times(&self) -> &str {
+        &self.times
+    }
+
+    /// Likewise the path of each file that began as a copy of an input.
+    pub fn edited(&self) -> &str {
+        &self.edited
+    }
+
     /// The first FIFO that it left outside those folders.
     pub fn fifo(&self) -> Option<&str> {
         self.fifo.as_deref()
@@ -128,6 +140,7 @@ impl Changes {
             stack,
             first_names,
             has_scratch_data: false,
+            edited: String::new(),
             fifo: None,
         };
         walk.enter(
@@ -143,8 +156,20 @@ impl Changes {
             }
         }
         let scratch_sources = walk.has_scratch_data.then(|| walk.sources()).transpose()?;
-        let Walk { list, modes, dated, fifo, .. } = walk;
-        Ok(Self { upper: Some(upper), list, modes, dated, scratch_sources, fifo, freed: None })
+        let Walk { list, modes, mut dated, fifo, edited, .. } = walk;
+        let apart = if inputs.lists_times_apart { std::mem::take(&mut dated) } else { Vec::new() };
+        let times = inputs.time_rows(&apart).map(|it| it + "\0").collect();
+        Ok(Self {
+            upper: Some(upper),
+            list,
+            modes,
+            dated,
+            scratch_sources,
+            fifo,
+            times,
+            edited,
+            freed: None,
+        })
     }
 }
 
@@ -162,6 +187,7 @@ struct Walk<'a> {
     /// The first path of each inode that has several.
     first_names: HashMap<u64, String>,
     has_scratch_data: bool,
+    edited: String,
     fifo: Option<String>,
 }
 
@@ -238,6 +264,13 @@ impl Walk<'_> {
                 return self.visit_folder(inner, path, [shown, input], &stat);
             }
             FileType::RegularFile => {
+                if self.inputs.lists_times_apart
+                    && input.is_some()
+                    && is_copied_up(folder.as_fd(), raw_name, &stat)?
+                {
+                    self.take_room(path.len())?;
+                    self.edited.extend([&path, "\0"]);
+                }
                 self.note_time(&path, &stat, None)?;
                 Some(ChangeKind::File {
                     len_bytes: stat.st_size as u64,
@@ -333,6 +366,14 @@ impl Walk<'_> {
         self.take_room(path.len() + other_bytes)?;
         self.list.push(Change { path: path.into(), kind });
         Ok(())
+    }
+}
+
+/// An overlay marks the files that it copies up, unless they have several names.
+fn is_copied_up(folder: BorrowedFd, name: &CStr, stat: &Stat) -> rustix::io::Result<bool> {
+    match fgetxattr(open(folder, name, OFlags::NONBLOCK)?, "user.overlay.origin", &mut [0u8; 0]) {
+        Err(Errno::NODATA) => Ok(stat.st_nlink > 1),
+        read => read.map(|_| true),
     }
 }
 

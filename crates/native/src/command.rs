@@ -34,6 +34,8 @@ pub struct Command {
     pub stdin_times: Option<ObjectId>,
     /// Whether to give [`Output::observed`].
     pub lists_observed: bool,
+    /// Whether to give [`Changes::times`] and [`Changes::edited`].
+    pub lists_times: bool,
     /// Whose it is. Only commands of one user take turns in the same cgroups and network namespace.
     pub user: u64,
     /// What it may use.

@@ -141,6 +141,7 @@ impl Runner {
             withholds_stdin: false,
             stdin_offset: None,
             stdin_times: None,
+            lists_times: false,
             lists_observed: false,
             user: 0,
             limits,

@@ -190,6 +190,7 @@ impl Job<'_, '_> {
             || !unshown.is_empty()
             || fetched.has_fifo
             || self.would_lose_a_file(fetched, effects)
+            || self.would_part_a_link(id, effects)
             || failure.is_some() && self.lacks_rights(id, seen)
             || self.leaves_a_made_up_path(id, fetched)
             || self.lacks_a_kept_file(&fetched.observed)

@@ -71,16 +71,20 @@ impl Job<'_, '_> {
 
     /// Whether a step may have left the only copy of a file where no result keeps it.
     pub(super) fn would_lose_a_file(&self, fetched: &Fetched, effects: &Effects) -> bool {
-        let is_displaced = |it: &Effect| {
-            matches!(it.found, State::File { .. } | State::Symlink(_))
-                && it.found != it.left
-                && !it.is_spare
-        };
-        effects.iter().filter(|it| is_displaced(it.1)).any(|(place, effect)| {
+        effects.iter().filter(|it| it.1.displaces_work()).any(|(place, effect)| {
             let path = self.build.mapping.outward(place);
             fetched.has_dropped_any
                 || fetched.in_scratch.may_hold(path[1..].as_ref(), effect.left == State::Missing)
         })
+    }
+
+    /// Whether a step changed or moved a file that has a name which it was not shown.
+    pub(super) fn would_part_a_link(&self, id: EdgeId, effects: &Effects) -> bool {
+        let is_compile = self.build.project.step(id).is_some_and(|it| self.build.is_compile(it));
+        !is_compile
+            && kiln_files::linked_elsewhere(effects.keys())
+                .iter()
+                .any(|&it| effects[it].displaces_work())
     }
 
     /// What is here and was kept from the step, but would be replaced, or would go with its folder.

@@ -7,13 +7,14 @@ use std::{
     io::{self, IsTerminal, Write},
     path::{Component, Path, PathBuf},
     process::ExitCode,
+    time::SystemTime,
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use kiln_client::{Blob, Client, Error, JobRequest, Joined, Root, Tree};
 use kiln_command::{KeptStreams, Known, Settings, without_quote};
-use kiln_files::{LinkedName, Original, Originals};
+use kiln_files::{Dates, LinkedName, Original, Originals};
 use kiln_format::hard_links::{TABLE, entries};
 use kiln_types::{Failure, Handle, MAX_ENTRYPOINT_BYTES, Object, ObjectKind, Outcome, TaskId};
 use serde::Serialize;
@@ -157,7 +158,7 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
     if command.settings.stdin_is_file && stdin.is_some() {
         stdin::leave_at(output.stdin_offset)?;
     }
-    deliver(context, &client, &output, &args, command.originals).await?;
+    deliver(context, &client, &output, &args, command, times.is_some()).await?;
     if let Some(path) = args.unmounted().filter(|_| code != 0 && io::stderr().is_terminal()) {
         note(format!("note: it cannot see {path}, or any file here; try `--dir .::/`"));
     }
@@ -181,6 +182,7 @@ struct StoredCommand {
     known: Option<Known>,
     /// Whether any mount is written back in place.
     is_in_place: bool,
+    began: SystemTime,
 }
 
 impl StoredCommand {
@@ -190,6 +192,7 @@ impl StoredCommand {
         name: String,
         mut env: Vec<String>,
     ) -> Result<Self> {
+        let began = SystemTime::now();
         let module = async {
             let Some(image) = &args.image else {
                 let tool = stored(client, &args.command[0]).await?;
@@ -209,6 +212,7 @@ impl StoredCommand {
             }
             None => Known::wasi_command(&name, &args.command[1..]),
         };
+        let is_compile = known.as_ref().is_some_and(Known::is_compile);
         let originals = args.originals(&mounts);
         let places = mounts.iter().map(|it| from_root(&it.0).unwrap_or_default());
         let linked = Vec::from_iter(places.zip(linked));
@@ -218,7 +222,6 @@ impl StoredCommand {
             mounts.push((format!("/{TABLE}"), Mount::Folder(table.object.try_into()?)));
         }
         if args.image.is_some() {
-            let is_compile = known.as_ref().is_some_and(Known::is_compile);
             let table = modes::table(client, &originals, is_compile).await?;
             mounts.extend(table.map(|(path, tree)| (path, Mount::Folder(tree))));
         }
@@ -234,6 +237,7 @@ impl StoredCommand {
             lists_removals: args.image.is_none() && is_in_place,
             // The program cannot tell `/tmp` from the `tmp` of a folder that is mounted at its root.
             keeps_tmp: originals.mounts.iter().any(|it| it.inside == Path::new("")),
+            lists_times: !is_compile && (args.image.is_some() || args.output.is_some()),
             cwd: args.cwd(),
             cores: args.cores.unwrap_or(1),
             observes: Overlaps::of(&originals).is_some(),
@@ -254,6 +258,7 @@ impl StoredCommand {
             originals,
             known,
             is_in_place,
+            began,
         })
     }
 
@@ -296,7 +301,10 @@ impl StoredCommand {
         let stdin = stdin.as_ref().filter(|_| !(is_native && *stdin_kind == StdinKind::Null));
         let stdin = stdin.map(|it| &it.unread);
         let has_lists = settings.more_args.is_some() || settings.more_env.is_some();
-        let asks_more = settings.observes || settings.lists_removals || settings.keeps_tmp;
+        let asks_more = settings.observes
+            || settings.lists_removals
+            || settings.keeps_tmp
+            || settings.lists_times;
         if is_native || settings.repeats_luck || asks_more || has_lists {
             let checks_times = settings.checks_times || is_native && times.is_some();
             let settings = Settings { checks_times, whole_stdin, ..settings.clone() };
@@ -545,7 +553,8 @@ async fn deliver(
     client: &Client,
     output: &CommandResult,
     args: &ExecArgs,
-    originals: Originals,
+    command: StoredCommand,
+    has_real_times: bool,
 ) -> Result<()> {
     if !context.json {
         copy(client, &output.stdout, Blocking(io::stdout())).await?;
@@ -557,7 +566,9 @@ async fn deliver(
         }
         return Ok(());
     };
-    write_back(client, output, folder, originals, args.image.is_some()).await
+    let is_image_dated = has_real_times && args.image.is_some();
+    let dates = Dates { began: Some(command.began), is_image_dated, ..Dates::default() };
+    write_back(client, output, folder, command.originals, dates, args.image.is_some()).await
 }
 
 async fn copy(client: &Client, blob: &Blob, mut stream: impl Write) -> Result<()> {

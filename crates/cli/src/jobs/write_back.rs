@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, Result, bail};
 use kiln_client::{Blob, Client};
 use kiln_command::{LeftInScratch, LeftMode};
-use kiln_files::{Effects, Originals};
+use kiln_files::{Dates, Effects, Originals};
 
 use super::exec::CommandResult;
 use crate::objects::{fetch, fetch_progress};
@@ -15,13 +15,16 @@ pub async fn write_back(
     output: &CommandResult,
     folder: &Path,
     mut originals: Originals,
+    dates: Dates,
     is_native: bool,
 ) -> Result<()> {
-    let (moves, removed, modes, sources) = tokio::try_join!(
+    let (moves, removed, modes, sources, rows, edited) = tokio::try_join!(
         list(client, &output.moves),
         list(client, &output.removed),
         list(client, &output.modes),
-        list(client, &output.scratch_sources)
+        list(client, &output.scratch_sources),
+        list(client, &output.times),
+        list(client, &output.edited)
     )?;
     let mut paths = moves.split('\0').map(PathBuf::from);
     originals.moves = std::iter::from_fn(|| paths.next().zip(paths.next())).collect();
@@ -32,6 +35,8 @@ pub async fn write_back(
         modes: is_native
             .then(|| LeftMode::in_rows(&modes).map(|(path, it)| (path.into(), it)).collect()),
         in_scratch: LeftInScratch::new(output.has_empty_scratch, sources),
+        dates: Dates { rows, ..dates },
+        edited: edited.split_terminator('\0').map(PathBuf::from).collect(),
     };
     let (local, unwritable) =
         (client.files(), || format!("cannot write the program's files in {}", folder.display()));

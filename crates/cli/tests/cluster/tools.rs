@@ -429,3 +429,17 @@ fn a_folder_that_is_mounted_at_the_root_has_no_scratch_folder() {
         assert!(fs::exists(cluster.path(&format!("src/tmp/{name}"))).unwrap(), "{name}");
     }
 }
+
+#[test]
+fn a_moved_file_keeps_its_time_and_an_edited_one_its_other_names() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let (flags, time) = (["-o", &cluster.path("")], UNIX_EPOCH + Duration::from_secs(1000));
+    fs::File::open(cluster.write("src/d/a", "text")).unwrap().set_modified(time).unwrap();
+    assert!(exec(&cluster, &flags, &["mv /src/d /src/e", "write /src/e/b new"]).finish().0);
+    let [moved, new] = ["src/e/a", "src/e/b"]
+        .map(|it| fs::metadata(cluster.path(it)).unwrap().modified().unwrap());
+    assert!(moved == time && new.elapsed().unwrap() < Duration::from_secs(3600));
+    fs::hard_link(cluster.path("src/e/a"), cluster.path("other")).unwrap();
+    let mut running = exec(&cluster, &flags, &["append /src/e/a more"]);
+    assert!(!running.finish().0 && running.stderr().contains("hard link"));
+}

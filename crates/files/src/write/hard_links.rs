@@ -50,3 +50,21 @@ impl LocalFiles {
         Ok(files_in(&Table::from_iter(rows)).map(owned).collect())
     }
 }
+
+/// Those of `paths` whose files have names that are not among them. Replacing one would part it from those.
+pub fn linked_elsewhere<P: AsRef<Path>>(paths: impl Iterator<Item = P>) -> Vec<P> {
+    use std::os::unix::fs::MetadataExt;
+    let mut files = std::collections::BTreeMap::<_, Vec<P>>::new();
+    for path in paths {
+        if let Some(it) =
+            path.as_ref().symlink_metadata().ok().filter(|it| it.is_file() && it.nlink() > 1)
+        {
+            files.entry((it.dev(), it.ino(), it.nlink())).or_default().push(path);
+        }
+    }
+    files
+        .into_iter()
+        .filter(|((.., count), names)| (names.len() as u64) < *count)
+        .flat_map(|it| it.1)
+        .collect()
+}

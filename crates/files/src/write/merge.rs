@@ -5,7 +5,7 @@
 
 use std::{
     cell::LazyCell,
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     fs, io,
     os::unix::fs::MetadataExt,
     path::{Component, Path, PathBuf},
@@ -20,7 +20,9 @@ use super::{
     Original, Originals, Staged, Wanted,
     access::{Access, Executable},
     change::{Change, Content, Found, Refusal, stat_at},
+    dates::{Dates, set_time},
     download::{Download, Place},
+    hard_links::linked_elsewhere,
     is_temporary,
     lock::Lock,
     mark::{self, MARK},
@@ -47,6 +49,10 @@ pub struct Effects {
     pub modes: Option<HashMap<PathBuf, LeftMode>>,
     /// What it left where no result keeps it.
     pub in_scratch: LeftInScratch,
+    /// The times of what it left.
+    pub dates: Dates,
+    /// The inputs that it wrote into, as opposed to replacing them.
+    pub edited: HashSet<PathBuf>,
 }
 
 struct Merge<'a> {
@@ -66,6 +72,8 @@ struct Draft {
     /// The files that have the bytes that they were given with, with their executable bits then and now.
     unchanged: Vec<(PathBuf, [bool; 2])>,
     removed_folders: Vec<PathBuf>,
+    dates: Dates,
+    edited: HashSet<PathBuf>,
     /// The files that the program saw under other paths.
     seen_as: HashMap<PathBuf, PathBuf>,
 }
@@ -133,7 +141,11 @@ impl<'a> Merge<'a> {
     }
 
     async fn draft(&self, effects: &Effects, staged: Vec<(Place, Item)>) -> Result<Draft> {
-        let mut draft = Draft::default();
+        let mut draft = Draft {
+            dates: effects.dates.clone(),
+            edited: effects.edited.clone(),
+            ..Draft::default()
+        };
         let is_plain = |it: &&PathBuf| it.components().all(|it| matches!(it, Component::Normal(_)));
         for path in effects.removed.iter().filter(is_plain) {
             self.draft_removal(path, &mut draft).await?;
@@ -245,25 +257,70 @@ impl Draft {
             checked.map_err(|error| site.error_at(path, error))?;
         }
         self.check_unlinked(site, originals)?;
+        self.check_copies_will_do(site)?;
         for folder in std::mem::take(&mut self.removed_folders) {
             self.check_hides_nothing(site, &folder)?;
             self.changes.insert(folder.join(MARK), removal(Found::AnyFile));
         }
         let untouched = self.leave_unchanged(site)?;
+        let times_ns = self.dates.here(originals);
+        let dated = || {
+            self.changes.iter().filter_map(|(path, it)| Some((path, it, *times_ns.get(&**path)?)))
+        };
+        for (_, change, time_ns) in dated() {
+            change.staged.iter().for_each(|it| set_time(&site.staging, it, time_ns));
+        }
         match site.apply(&self.changes) {
             Err(Refusal::Changed(path)) if self.was_hidden(site, &path) => {
                 return Err(hidden(&path));
             }
             applied => applied?,
         };
+        for (path, _, time_ns) in dated().filter(|it| it.1.left == Content::Folder) {
+            set_time(&site.target, path, time_ns);
+        }
         // It may have been touched, or written anew with the same bytes.
         for path in
             untouched.iter().filter(|it| Content::at(&site.target, it) == self.changes[*it].left)
         {
+            if let Some(&time_ns) = times_ns.get(&**path) {
+                set_time(&site.target, path, time_ns);
+                continue;
+            }
             let (now, (folder, name)) =
                 (Timespec { tv_sec: 0, tv_nsec: UTIME_NOW }, site.target.locate(path)?);
             let times = Timestamps { last_access: now, last_modification: now };
             _ = utimensat(folder, name, &times, AtFlags::SYMLINK_NOFOLLOW);
+        }
+        Ok(())
+    }
+
+    /// A file that the program moved or wrote into comes back as a copy. That lacks the names which the
+    /// program was not shown, and any mode that the user has given the file since.
+    fn check_copies_will_do(&self, site: &Site) -> io::Result<()> {
+        let arrivals = self.changes.values().filter(|it| it.found != Found::Shown(it.left.clone()));
+        let arrivals = HashSet::<_>::from_iter(arrivals.filter_map(|it| {
+            if let Content::File(handle) = it.left { Some(handle) } else { None }
+        }));
+        let linked = HashSet::<_>::from_iter(linked_elsewhere(
+            self.changes.keys().map(|it| site.path.join(it)),
+        ));
+        for (path, change) in &self.changes {
+            let Found::Shown(Content::File(old)) = change.found else { continue };
+            if change.left == Content::File(old) {
+                continue;
+            }
+            let is_moved = change.left == Content::Nothing && arrivals.contains(&old);
+            if (is_moved || self.edited.contains(path)) && linked.contains(&site.path.join(path)) {
+                let why = "the program changed or moved this file, which would part it from a hard link \
+                    that is not written back; mount all of its names, or replace it by a copy";
+                return Err(site.error_at(path, io::Error::other(why)));
+            }
+            let changed_ns = stat_at(&site.target, path)?
+                .map(|it| i128::from(it.st_ctime) * 1_000_000_000 + i128::from(it.st_ctime_nsec));
+            if is_moved && changed_ns.zip(self.dates.began_ns()).is_some_and(|it| it.0 > it.1) {
+                return Err(Refusal::Changed(site.path.join(path)).into());
+            }
         }
         Ok(())
     }

@@ -38,6 +38,8 @@ pub(crate) struct Found {
     pub(super) own_bytes: u64,
     /// When it began, if the times that it leaves are to be listed.
     pub(super) lists_times_since_ns: Option<i64>,
+    /// Whether that is in a list of their own, and not after what it looked at.
+    pub(crate) lists_times_apart: bool,
 }
 
 pub(super) struct Node {
@@ -121,6 +123,7 @@ impl Found {
             is_stdin_open: false,
             own_bytes: 0,
             lists_times_since_ns: None,
+            lists_times_apart: false,
         }
     }
 

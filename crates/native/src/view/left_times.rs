@@ -1,17 +1,14 @@
 //! Says what times a command left on its files, in terms that hold in any checkout and on any day.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 
 use kiln_format::times::{LeftTime, UNDATED_NS};
 use rustix::{
-    fs::Stat,
+    fs::{FileType, Stat},
     time::{ClockId, clock_gettime},
 };
 
 use super::{Found, Index, found::Body};
-
-/// The coarse clock can make a gap this much shorter than it was.
-const TICK_NS: i64 = 10_000_000;
 
 /// A file or a folder that a command has left.
 pub(crate) struct Dated {
@@ -47,17 +44,17 @@ impl Found {
             || time_ns == nanoseconds(stat.st_ctime, stat.st_ctime_nsec as i64);
         let folder = merged.and_then(|it| self.node(it).ok());
         let is_as_shown = time_ns == UNDATED_NS as i64
+            && FileType::from_raw_mode(stat.st_mode).is_dir()
             || folder.is_some_and(|it| it.attributes.time_ns as i64 == time_ns);
         let size_bytes = stat.st_size as u64;
         (!is_as_shown).then(|| Dated { path: path.into(), time_ns, size_bytes, is_written })
     }
 
     /// The [`LeftTime::row`] of each.
-    pub(super) fn time_rows(&self, all: &[Dated]) -> impl Iterator<Item = String> {
-        let written =
-            BTreeSet::from_iter(all.iter().filter(|it| it.is_written).map(|it| it.time_ns));
-        let last_ns = written.last().copied().unwrap_or_default();
-        let ranks = HashMap::<_, _>::from_iter(written.into_iter().zip(0..));
+    pub(crate) fn time_rows(&self, all: &[Dated]) -> impl Iterator<Item = String> {
+        let moments = LeftTime::of_moments(
+            all.iter().filter(|it| it.is_written).map(|it| it.time_ns).collect(),
+        );
         let sources =
             if all.iter().all(|it| it.is_written) { HashMap::new() } else { self.files_by_time() };
         all.iter().map(move |&Dated { ref path, time_ns, size_bytes, .. }| {
@@ -65,9 +62,7 @@ impl Found {
                 [Some(size_bytes), None].into_iter().find_map(|it| sources.get(&(time_ns, it)));
             let source = source.map_or(String::new(), |(prefix, name)| format!("{prefix}{name}"));
             let set = LeftTime::Set { time_ns, source: &source };
-            let age_s =
-                (last_ns.saturating_sub(time_ns).saturating_add(TICK_NS) / 1_000_000_000) as u32;
-            ranks.get(&time_ns).map_or(set, |&rank| LeftTime::Written { rank, age_s }).row(path)
+            moments.get(&time_ns).copied().unwrap_or(set).row(path)
         })
     }
 

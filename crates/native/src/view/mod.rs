@@ -125,7 +125,10 @@ impl View {
             tables: Vec::new(),
         };
         let mut found = Found::new(recorder, Node::folder(TOP, top));
-        if command.lists_observed && command.env.iter().any(|it| it.0 == LIST_TIMES) {
+        found.lists_times_apart = command.lists_times;
+        if command.lists_times
+            || command.lists_observed && command.env.iter().any(|it| it.0 == LIST_TIMES)
+        {
             found.list_times();
         }
         Ok(Self {

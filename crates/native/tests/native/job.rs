@@ -49,6 +49,7 @@ impl Job {
             withholds_stdin: false,
             stdin_offset: None,
             stdin_times: None,
+            lists_times: false,
             lists_observed: false,
             user: 0,
             limits,

@@ -193,7 +193,11 @@ impl Guest {
             let report = format!("the program crashed: {message}\n{frames}");
             process.print_error(self, &report).await.map_err(unexpected)?;
         }
-        let lists_removals = Invocation::decode(&self.spec.args)?.settings.lists_removals;
+        let kiln_command::Settings { lists_removals, lists_times, .. } =
+            Invocation::decode(&self.spec.args)?.settings;
+        if lists_times {
+            process.list_times();
+        }
         let (mut removed, mut scratch_sources) = (None, None);
         if lists_removals {
             removed = process.store_removals(self).await.map_err(halt_to_error)?;
@@ -215,6 +219,8 @@ impl Guest {
             has_empty_scratch: lists_removals && scratch_sources.is_none(),
             scratch_sources: scratch_sources.map(|it| it.0),
             fifo: None,
+            times: made.times.map(|it| it.0),
+            edited: made.edited.map(|it| it.0),
         };
         let (value, objects) = result.encode();
         Ok(wit::Sent { value, objects, tasks: Vec::new() })

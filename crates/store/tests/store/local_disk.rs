@@ -354,6 +354,8 @@ async fn a_private_folder_that_was_moved_onto_a_public_one_stays_private() {
         removed: Vec::new(),
         modes: None,
         in_scratch: Default::default(),
+        dates: Default::default(),
+        edited: Default::default(),
     };
     disk.files
         .stage_merge(&effects, &work, originals, |_| {})

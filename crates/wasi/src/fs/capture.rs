@@ -155,6 +155,7 @@ impl FileSystem {
         path: impl Iterator<Item = &'a str> + Clone,
         moves: Option<&mut Pages>,
     ) -> Result<Option<String>, Halt> {
+        self.note_left(host, (id, name), path.clone())?;
         if let (NameBinding::Written(_) | NameBinding::Added(_), Some(moves)) = (name, moves) {
             self.note_move(host, id, path.clone(), moves)?;
         }

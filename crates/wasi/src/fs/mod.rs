@@ -10,6 +10,7 @@ mod capture;
 mod files;
 mod folders;
 mod hard_links;
+mod left_times;
 mod names;
 mod node;
 mod observed;
@@ -52,6 +53,8 @@ pub(crate) struct FileSystem {
     hard_links: hard_links::HardLinks,
     /// The rows of the list of what the guest looked at, if that was asked for.
     observed: Option<BTreeSet<String>>,
+    /// What has been stored as the result, if its times were asked for.
+    left: Option<Vec<left_times::Left>>,
     pub(crate) account: MemoryAccount,
     pub(crate) times: Times,
 }
@@ -67,6 +70,7 @@ impl FileSystem {
             displaced: Vec::new(),
             hard_links: Default::default(),
             observed: None,
+            left: None,
             account: MemoryAccount::default(),
             times,
         }

@@ -25,6 +25,8 @@ pub(crate) struct FsNode {
     /// Each is `None` while it is the time of what was stored.
     pub(crate) accessed_ns: Option<u64>,
     pub(crate) modified_ns: Option<u64>,
+    /// Whether the guest gave that time.
+    pub(crate) has_chosen_time: bool,
     pub(crate) body: NodeData,
 }
 
@@ -96,6 +98,7 @@ impl FsNode {
             origin: None,
             accessed_ns: None,
             modified_ns: None,
+            has_chosen_time: false,
             body,
         }
     }

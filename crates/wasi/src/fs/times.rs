@@ -82,6 +82,7 @@ impl FileSystem {
         let now_ns = self.times.next_ns(host);
         self[id].accessed_ns.get_or_insert(now_ns);
         self[id].modified_ns = Some(now_ns);
+        self[id].has_chosen_time = false;
     }
 
     pub(super) fn stored_blob(&self, id: FsNodeId) -> Option<ObjectId> {

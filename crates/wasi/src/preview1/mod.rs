@@ -80,6 +80,10 @@ pub struct ProcessOutput {
     pub moves: Option<ObjectId>,
     /// Whether it asked for the time of a file that had no real one.
     pub compares_times: bool,
+    /// The list of its files' times, if that was asked for and is not empty.
+    pub times: Option<ObjectId>,
+    /// Likewise that of the inputs that it wrote into.
+    pub edited: Option<ObjectId>,
 }
 
 /// All the WASI state of one guest.
@@ -233,11 +237,18 @@ impl Process {
         self.fs.find(host, PathBase::ROOT, &format!("./{path}"), FinalSymlink::Follow).await
     }
 
+    /// Has [`Self::finish`] give [`ProcessOutput::times`] and [`ProcessOutput::edited`].
+    pub fn list_times(&mut self) {
+        self.fs.begin_listing_times();
+    }
+
     /// Stores what the process has printed and written. Nothing under the scratch `/tmp` is stored.
     pub async fn finish(mut self, host: &mut impl WasiHost) -> Result<ProcessOutput, Halt> {
         let stored = async {
             let mut moves = Pages::default();
-            Ok(ProcessOutput {
+            let output = ProcessOutput {
+                times: None,
+                edited: None,
                 stdout: self.fs.capture_file(host, self.streams[0]).await?,
                 stderr: self.fs.capture_file(host, self.streams[1]).await?,
                 observed: blob_unless_empty(host, &self.fs.observed()).await?,
@@ -247,7 +258,11 @@ impl Process {
                     .await?,
                 compares_times: self.fs.times.has_shown_derived,
                 moves: blob_unless_empty(host, &moves).await?,
-            })
+            };
+            let [times, edited] = self.fs.left_lists(host)?;
+            let (times, edited) =
+                (blob_unless_empty(host, &times).await?, blob_unless_empty(host, &edited).await?);
+            Ok(ProcessOutput { times, edited, ..output })
         };
         stored.await.map_err(halt("store", "/"))
     }

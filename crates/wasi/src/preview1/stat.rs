@@ -100,6 +100,9 @@ impl<H: WasiHost> WasiCall<'_, H> {
             new_time(flags & 0b11, accessed, node.accessed_ns)?,
             new_time(flags >> 2, modified, node.modified_ns)?,
         );
+        if flags >> 2 != 0 {
+            node.has_chosen_time = flags >> 2 == 0b01;
+        }
         Ok(())
     }
 }

@@ -192,3 +192,20 @@ fn a_symlink_with_two_names_stays_one() {
         assert_eq!(names.map(|it| it.unwrap().nlink()), [2, 2, 1], "{folder}");
     }
 }
+
+#[test]
+fn a_file_is_not_parted_from_a_name_outside_the_mounts_unless_the_program_replaced_it() {
+    let farm = Farm::start("--nodes 1");
+    let (file, flags) = (farm.cluster.write("src/a", "old"), ["-o", &farm.cluster.path("")]);
+    fs::hard_link(&file, farm.cluster.path("other")).unwrap();
+    for script in ["echo more >>a", "echo new >a", "mv a b"] {
+        let mut running = farm.sh(&flags, script);
+        assert!(!running.finish().0 && running.stderr().contains("hard link"), "{script}");
+        assert_eq!(fs::metadata(&file).unwrap().nlink(), 2);
+    }
+    farm.printed(&flags, "printf new >b; mv b a");
+    assert_eq!(
+        [file, farm.cluster.path("other")].map(|it| fs::read_to_string(it).unwrap()),
+        ["new", "old"]
+    );
+}

@@ -47,3 +47,17 @@ fn links_and_renames_work_in_a_write_protected_folder() {
     here(&farm.cluster.path("src"), "mkdir -p d/e; printf 1 >d/a; ln d/a d/e/b; chmod 555 d d/e");
     assert_eq!(farm.printed(&[], "printf 2 >>d/a; mv d z; cat z/e/b"), "12");
 }
+
+#[test]
+fn a_file_that_is_made_private_while_a_program_moves_it_stays_private() {
+    use std::{fs, os::unix::fs::PermissionsExt, process::Stdio};
+    let farm = Farm::start("--nodes 1");
+    let file = farm.cluster.write("src/a", "text");
+    let mut shell = farm.shell(&["-o", &farm.cluster.path("")], "mv a b; cat");
+    let mut child = shell.stdin(Stdio::piped()).spawn().unwrap();
+    let has_run = || farm.cluster.kiln(&["jobs"]).ok().to_string().contains("\"succeeded\"");
+    crate::harness::wait_until("it waits for its input", has_run);
+    fs::set_permissions(&file, fs::Permissions::from_mode(0o600)).unwrap();
+    assert!(!child.wait().unwrap().success());
+    assert_eq!(fs::metadata(file).unwrap().permissions().mode() & 0o777, 0o600);
+}

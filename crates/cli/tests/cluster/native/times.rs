@@ -103,3 +103,19 @@ for text in b"1", b"2":
     let output = writer.output().unwrap();
     assert_eq!(output.stdout, b"12", "{output:?}");
 }
+
+#[test]
+fn files_come_back_with_the_times_that_the_program_left() {
+    let farm =
+        farm_after("cd src; mkdir d; echo 1 >a; echo 2 >b; echo 3 >d/c; touch -d @1000 a b d/c");
+    kiln_test_modules::write_image(farm.image.as_ref(), &["touch"]).unwrap();
+    let flags = ["-o", &farm.cluster.path("")];
+    // The first line is of known programs, which see derived times.
+    farm.printed(&flags, "chmod +x a; mv d e");
+    farm.printed(&flags, ":>>b; cp -p b copy; touch -d @946684800 set; :>z; sleep 0.05; :>later");
+    run_here(
+        &farm,
+        r#"cd src; [ later -nt z ]; [ z -nt set ]
+        [ "$(echo $(stat -c %Y a b e/c copy set))" = "1000 1000 1000 1000 946684800" ]"#,
+    );
+}

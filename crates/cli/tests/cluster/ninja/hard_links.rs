@@ -76,3 +76,13 @@ fn a_symlink_that_a_step_gives_two_names_is_one_here() {
     site.kiln(&[]);
     assert_eq!(std::fs::symlink_metadata(site.path("build/a")).unwrap().nlink(), 2);
 }
+
+#[test]
+fn a_steps_write_reaches_a_name_that_was_not_sent() {
+    let site = Site::start();
+    site.write("build/log", "1");
+    std::fs::hard_link(site.path("build/log"), site.cluster.path("other")).unwrap();
+    site.describe("build out: do\n  line = printf 2 >>log; :>out");
+    site.kiln(&[]);
+    assert_eq!(std::fs::read_to_string(site.cluster.path("other")).unwrap(), "12");
+}

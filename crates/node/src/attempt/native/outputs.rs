@@ -45,6 +45,8 @@ pub(super) async fn store(
         modes: None,
         has_empty_scratch: output.changes.scratch_sources().is_none(),
         scratch_sources: None,
+        times: store_list(host, output.changes.times()).await?,
+        edited: store_list(host, output.changes.edited()).await?,
         fifo: output.changes.fifo().map(String::from),
     };
     if !removed.is_empty() {
@@ -181,6 +183,14 @@ async fn store_file(
         file.read_exact_at(&mut piece, start).map(|()| piece.into())
     };
     store_pieces(host, (0..len_bytes).step_by(STEP_BYTES).map(piece)).await
+}
+
+async fn store_list(host: &AttemptHost, rows: &str) -> Result<Option<Object>, NoResult> {
+    if rows.is_empty() {
+        Ok(None)
+    } else {
+        store_bytes(host, rows.to_owned().into()).await.map(Some)
+    }
 }
 
 async fn store_bytes(host: &AttemptHost, bytes: Bytes) -> Result<Object, NoResult> {

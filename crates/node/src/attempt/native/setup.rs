@@ -63,6 +63,7 @@ pub(super) async fn command(
         withholds_stdin,
         stdin_offset,
         stdin_times: times,
+        lists_times: settings.lists_times,
         lists_observed: settings.observes,
         user: host.attempt.user(),
         limits: Limits {
