@@ -193,6 +193,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [carry-fails-on-a-healthy-cluster](bugs/carry-fails-on-a-healthy-cluster.md) | `carry.py` failed on a healthy cluster |
 | [carry-says-done-too-soon](bugs/carry-says-done-too-soon.md) | `carry.py` exited 0 with pins and jobs left behind |
 | [change-by-another-target-is-never-noticed](bugs/change-by-another-target-is-never-noticed.md) | A change by another target was never noticed |
+| [chmod-of-a-moved-file-is-lost](bugs/chmod-of-a-moved-file-is-lost.md) | A `chmod` was lost if `kiln exec -o` was moving that file |
 | [clean-leaves-modules](bugs/clean-leaves-modules.md) | `-t clean` left modules, and removed too much of a target |
 | [cleandead-deletes-a-hand-written-file](bugs/cleandead-deletes-a-hand-written-file.md) | `-t cleandead` deleted a hand-written file |
 | [client-build-hangs-on-folder-lock](bugs/client-build-hangs-on-folder-lock.md) | `flock PROJECT kiln build PROJECT` waited for ever, and said nothing |
@@ -288,6 +289,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [exec-eats-stdin](bugs/exec-eats-stdin.md) | `kiln exec` in a `while read` loop swallowed the list |
 | [exec-fails-on-a-mounted-pipe](bugs/exec-fails-on-a-mounted-pipe.md) | `kiln exec` failed if a mount was a pipe |
 | [exec-keeps-removed-files](bugs/exec-keeps-removed-files.md) | `kiln exec -o .` kept what the program had removed or renamed |
+| [exec-output-dates-everything-now](bugs/exec-output-dates-everything-now.md) | `kiln exec -o` dated every file now |
 | [exec-output-fails-across-mounts](bugs/exec-output-fails-across-mounts.md) | `kiln exec -o` cannot write into a subfolder that is a mount |
 | [exec-overwrites-a-later-save](bugs/exec-overwrites-a-later-save.md) | `kiln exec -o .` overwrote a save that was made while it ran |
 | [exec-overwrites-ignored-file](bugs/exec-overwrites-ignored-file.md) | `kiln exec --dir .::/ -o .` overwrote a file that `.kilnignore` had hidden from the program |
@@ -663,6 +665,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [seconds-between-a-steps-files-are-lost](bugs/seconds-between-a-steps-files-are-lost.md) | Files that a step wrote seconds apart got one time |
 | [set-keyed-by-name-depends-on-whole-trees](bugs/set-keyed-by-name-depends-on-whole-trees.md) | A cached task that passed on a set of named trees ran again after every edit |
 | [set-of-blobs-defeats-reuse](bugs/set-of-blobs-defeats-reuse.md) | Equal `HashSet<Blob>`s were not reused if the parent had got the blobs in another order |
+| [shared-memory-is-another-mount](bugs/shared-memory-is-another-mount.md) | Renames failed in and out of `/dev/shm` |
 | [signal-fails-the-start-of-a-sandbox](bugs/signal-fails-the-start-of-a-sandbox.md) | A signal could fail the start of a sandbox |
 | [slow-newcomer-keeps-a-dead-replica-from-being-replaced](bugs/slow-newcomer-keeps-a-dead-replica-from-being-replaced.md) | A replica on a link of under 3 Mbit/s never catches up, and while it is a newcomer no dead replica is replaced |
 | [slow-reader-of-logs-loses-lines](bugs/slow-reader-of-logs-loses-lines.md) | `kiln logs / less` on a running job lost lines, and exited 0 |
@@ -757,6 +760,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [why-blames-a-task-that-has-ended](bugs/why-blames-a-task-that-has-ended.md) | `kiln why` said that a task waited for other tasks, when they had ended and it waited for a timer |
 | [woken-task-crawls-behind-a-parent](bugs/woken-task-crawls-behind-a-parent.md) | A task that woke behind a sibling that had once had a child ran at a twentieth of its speed |
 | [working-parent-hides-a-stuck-session](bugs/working-parent-hides-a-stuck-session.md) | While a parent computes on a node, large orders that do not reach it are not noticed |
+| [write-in-place-splits-a-hard-link](bugs/write-in-place-splits-a-hard-link.md) | A write in place parted a file from its other names |
 | [write-protected-file-is-replaced](bugs/write-protected-file-is-replaced.md) | A write-protected file was replaced |
 | [write-to-a-linked-file-hangs](bugs/write-to-a-linked-file-hangs.md) | A write to a linked file could hang its command |
 | [wrong-task-is-recomputed](bugs/wrong-task-is-recomputed.md) | The wrong task was run again for a lost result |

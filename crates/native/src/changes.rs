@@ -264,10 +264,8 @@ impl Walk<'_> {
                 return self.visit_folder(inner, path, [shown, input], &stat);
             }
             FileType::RegularFile => {
-                if self.inputs.lists_times_apart
-                    && input.is_some()
-                    && is_copied_up(folder.as_fd(), raw_name, &stat)?
-                {
+                let is_asked = self.inputs.lists_times_apart && input.is_some();
+                if is_asked && is_copied_up(folder.as_fd(), raw_name, &stat)? {
                     self.take_room(path.len())?;
                     self.edited.extend([&path, "\0"]);
                 }

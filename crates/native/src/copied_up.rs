@@ -135,7 +135,12 @@ pub(crate) fn copy_up(paths: &[String]) {
         // A failed read or a lack of memory ends the command by itself.
         _ = match *first == path {
             true => fs::set_permissions(&path, file.permissions()),
-            false => fs::remove_file(&path).and_then(|()| fs::hard_link(first, &path)),
+            false => fs::remove_file(&path).and_then(|()| link(first, &path)),
         };
     }
+}
+
+fn link(old: &Path, new: &Path) -> std::io::Result<()> {
+    let [(from, old), (to, new)] = [old, new].map(crate::helper::shared_memory::bypass);
+    Ok(rustix::fs::linkat(from, old, to, new, rustix::fs::AtFlags::empty())?)
 }

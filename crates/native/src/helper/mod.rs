@@ -12,6 +12,7 @@ mod init;
 mod mounts;
 mod proc;
 mod rename;
+pub(crate) mod shared_memory;
 mod stdin;
 mod watchdog;
 

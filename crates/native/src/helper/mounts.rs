@@ -106,6 +106,7 @@ pub(super) fn enter_command(setup: &Setup) -> io::Result<Outside> {
         processes: Processes::prepare().doing("making /proc")?,
     };
     chdir("/root")?;
+    super::shared_memory::keep_open().doing("/dev/shm")?;
     mount_bind("dev/shm", "/dev/shm").doing("/dev/shm")?;
     mount_move("/dev", "dev").doing("/dev")?;
     make_root_here()?;

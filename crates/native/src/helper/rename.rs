@@ -4,6 +4,8 @@
 //! replaces such a folder with a new one that has the same contents. Other processes can see that half
 //! done, and one that is using the old folder loses it. So the command goes on only to show what else it
 //! renames, and then runs again, with those folders replaced before it starts.
+//!
+//! Process 1 also makes each rename into or out of `/dev/shm`, which the kernel would refuse likewise.
 
 use std::{
     ffi::{CStr, CString},
@@ -21,7 +23,10 @@ use rustix::{
     io::{Errno, Result},
 };
 
-use super::calls::{Answer, Notices, is_shortage};
+use super::{
+    calls::{Answer, Notices, is_shortage},
+    shared_memory::bypass,
+};
 use crate::{MAX_PATH_BYTES, protocol::Report, sys, view::PROCESSES};
 
 const FOLDER: OFlags = OFlags::DIRECTORY.union(OFlags::CLOEXEC);
@@ -32,6 +37,7 @@ const SPARE_NAME: &CStr = c".kiln-3f1c9a7e52d448b6";
 struct Place {
     folder: OwnedFd,
     name: CString,
+    is_in_shared_memory: bool,
 }
 
 /// Each path is given as in `renameat`: a descriptor, and an address in the memory of `pid`.
@@ -43,8 +49,11 @@ pub(super) fn answer(
     notices: &Notices,
 ) -> std::result::Result<Answer, Report> {
     let is_exchange = flags & libc::RENAME_EXCHANGE != 0;
-    let from = Place::find(pid, from).filter(|it| is_exchange || it.is_folder());
-    let Some((from, to)) = from.and_then(|from| Some((from, Place::find(pid, to)?))) else {
+    let needs_help = |(from, to): &(Place, Place)| {
+        is_exchange || from.is_in_shared_memory != to.is_in_shared_memory || from.is_folder()
+    };
+    let Some((from, to)) = Place::find(pid, from).zip(Place::find(pid, to)).filter(needs_help)
+    else {
         return Ok(Answer::Proceed);
     };
     let rename = || sys::rename(from.at(), to.at(), flags);
@@ -97,9 +106,23 @@ impl Place {
         let base = open(base, flags, Mode::empty()).ok()?;
         // Here /proc/self is process 1, whose descriptors must stay out of the command's reach.
         let (parent, safely) = ([&path[..name_start], b"."].concat(), ResolveFlags::NO_MAGICLINKS);
-        let folder = openat2(base, parent, flags, Mode::empty(), safely).ok()?;
-        let is_in_overlay = mount_id(folder.as_fd(), c"")? == mount_id(rustix::fs::CWD, c"/")?;
-        is_in_overlay.then_some(Self { folder, name: CString::new(&path[name_start..]).ok()? })
+        let mut folder = openat2(base, parent, flags, Mode::empty(), safely).ok()?;
+        let overlay = mount_id(rustix::fs::CWD, c"/")?;
+        let is_in_shared_memory = mount_id(folder.as_fd(), c"")? != overlay;
+        if is_in_shared_memory {
+            let path = path_of(&folder)?;
+            // The path stays absolute in any other mount, and so is refused.
+            let (base, rest) = bypass(&path);
+            folder = openat2(
+                base,
+                rest,
+                flags,
+                Mode::empty(),
+                ResolveFlags::BENEATH | ResolveFlags::NO_SYMLINKS,
+            )
+            .ok()?;
+        }
+        Some(Self { folder, name: CString::new(&path[name_start..]).ok()?, is_in_shared_memory })
     }
 
     fn at(&self) -> (BorrowedFd<'_>, &CStr) {
@@ -107,8 +130,7 @@ impl Place {
     }
 
     fn path(&self) -> Option<PathBuf> {
-        let link = format!("/proc/{PROCESSES}/self/fd/{}", self.folder.as_raw_fd());
-        Some(fs::read_link(link).ok()?.join(self.name.to_str().ok()?))
+        Some(path_of(&self.folder)?.join(self.name.to_str().ok()?))
     }
 
     fn is_folder(&self) -> bool {
@@ -119,6 +141,10 @@ impl Place {
     fn is_mount(&self) -> bool {
         mount_id(self.folder.as_fd(), &self.name) != mount_id(self.folder.as_fd(), c"")
     }
+}
+
+fn path_of(folder: &OwnedFd) -> Option<PathBuf> {
+    fs::read_link(format!("/proc/{PROCESSES}/self/fd/{}", folder.as_raw_fd())).ok()
 }
 
 fn mount_id(folder: BorrowedFd, name: &CStr) -> Option<u64> {

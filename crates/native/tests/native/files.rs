@@ -62,7 +62,8 @@ pub async fn a_folder_of_the_inputs_can_be_renamed() {
             else: assert False\n\
         os.rename('a/', '/src/new')\n\
         print(open('new/link/c').read(), os.path.exists('a'))\n\
-        fails(errno.ENOTEMPTY, 'new', 'full'); fails(errno.EXDEV, 'full', '/dev/shm/x')\n\
+        fails(errno.ENOTEMPTY, 'new', 'full'); fails(errno.EXDEV, 'full', '/dev/x')\n\
+        os.rename('new', '/dev/shm/x'); os.rename('/dev/shm/x', 'new')\n\
         fails(errno.ENOENT, 'absent', 'x'); fails(errno.EBUSY, '/proc', '/elsewhere')\n\
         here = os.open('.', os.O_RDONLY); os.chdir('/')\n\
         assert ctypes.CDLL(None).renameat2(here, b'p', here, b'r', 2) == 0";

@@ -58,3 +58,22 @@ fn a_fifo_that_cannot_be_fetched_is_named() {
     assert!(!running.finish().0 && running.stderr().contains("/src/pipe"));
     assert!(fs::exists(farm.cluster.path("out/src/file")).unwrap());
 }
+
+#[test]
+fn renames_work_in_and_out_of_shared_memory() {
+    let farm = Farm::start("--nodes 1");
+    farm.cluster.write("in/old/a", "text");
+    let dir = format!("--dir={}::/dev/shm/in", farm.cluster.path("in"));
+    // If `mv` has to copy, a descriptor stays on the old file.
+    let script = "cd /dev/shm; exec 3>>in/old/a 4>made; mv in/old in/new; mv made /src
+        echo 3 >&3; echo 4 >&4; cat in/new/a /src/made";
+    assert_eq!(farm.printed(&[&dir], script), "text3\n4\n");
+}
+
+#[test]
+fn a_file_with_a_name_in_shared_memory_keeps_both_when_it_is_written() {
+    let farm = Farm::start("--nodes 1");
+    fs::hard_link(farm.cluster.write("in/a", "1"), farm.cluster.path("src/a")).unwrap();
+    let dir = format!("--dir={}::/dev/shm/in", farm.cluster.path("in"));
+    assert_eq!(farm.printed(&[&dir], "printf 2 >>a; cat a /dev/shm/in/a"), "1212");
+}
