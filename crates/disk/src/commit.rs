@@ -88,7 +88,10 @@ impl Disk {
     }
 
     fn commit(&self, appender: &mut Option<Appender>, waiting: Vec<PackWrite>) {
-        let (mut spare_bytes, mut batch) = (self.spare_bytes(), Vec::new());
+        let largest_bytes = waiting.iter().map(|it| size_bytes(&it.pack)).max().unwrap_or(0);
+        let room_bytes = self.health.watch(|| Ok(self.file_system_room_bytes())).unwrap_or(0);
+        let room_bytes = room_bytes.saturating_sub(self.reserve.shortfall_bytes(largest_bytes));
+        let (mut spare_bytes, mut batch) = (self.spare_bytes().min(room_bytes), Vec::new());
         for write in waiting {
             if self.has_id_conflict(&write.pack.manifest, &batch) {
                 _ = write.done.send(Err(WriteError::Failed("another pack has that id".into())));

@@ -89,6 +89,8 @@ pub struct Disk {
     cache_ceiling_bytes: AtomicU64,
     /// How much that is.
     wanted_free_bytes: AtomicU64,
+    /// How much of the file system [new packs must leave](Self::leave_for_ledger).
+    ledger_bytes: AtomicU64,
     /// Whether it has failed or hangs.
     pub health: Arc<health::DiskHealth>,
 }
@@ -115,6 +117,7 @@ impl Disk {
             cache: cache::ChunkCache::open(dir.join("cache"), budget_bytes),
             cache_ceiling_bytes: AtomicU64::new(u64::MAX),
             wanted_free_bytes: AtomicU64::new(0),
+            ledger_bytes: AtomicU64::new(0),
             reserve: reserve::Reserve::new(dir.join("reserve")),
             device: health::device_of(&packs_dir),
             packs_dir,
@@ -304,6 +307,12 @@ impl Disk {
         self.cache.size_bytes()
     }
 
+    /// Has new packs leave this much of the file system free. A ledger that cannot write its log could
+    /// not even record the unpins that would make room.
+    pub fn leave_for_ledger(&self, size_bytes: u64) {
+        self.ledger_bytes.store(size_bytes, Relaxed);
+    }
+
     /// Fails unless the disk works, and has most of what is to be [kept free](Self::keep_free). The
     /// cache then gives way to what is written. It blocks.
     pub fn check_room_to_swap(&self) -> io::Result<()> {
@@ -374,7 +383,12 @@ impl Disk {
 
     /// How many more bytes of packs would fit, within both the budget and the disk's free space.
     pub fn room_bytes(&self) -> u64 {
-        self.spare_bytes().min(self.free_bytes().saturating_add(self.evictable_bytes()))
+        self.spare_bytes().min(self.file_system_room_bytes())
+    }
+
+    fn file_system_room_bytes(&self) -> u64 {
+        let usable_bytes = self.free_bytes().saturating_add(self.evictable_bytes());
+        usable_bytes.saturating_sub(self.ledger_bytes.load(Relaxed))
     }
 
     fn free_bytes(&self) -> u64 {

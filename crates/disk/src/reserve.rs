@@ -32,6 +32,14 @@ impl Reserve {
         self.wanted_bytes.fetch_max(size_bytes, Relaxed);
     }
 
+    /// About how much more [`Self::fill`] would take.
+    pub fn shortfall_bytes(&self, least_bytes: u64) -> u64 {
+        self.wanted_bytes
+            .load(Relaxed)
+            .max(least_bytes)
+            .saturating_sub(self.kept_bytes.load(Relaxed))
+    }
+
     /// Takes the room that is wanted, or `least_bytes` if that is more. It blocks.
     pub fn fill(&self, least_bytes: u64) -> io::Result<()> {
         let wanted_bytes = self.wanted_bytes.load(Relaxed).max(least_bytes);

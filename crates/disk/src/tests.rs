@@ -229,6 +229,18 @@ fn the_cache_makes_way_when_room_is_to_be_kept_free() {
 }
 
 #[test]
+fn a_new_pack_is_refused_the_room_that_is_left_for_the_ledger() {
+    let dir = tempfile::tempdir().unwrap();
+    run(dir.path(), &[], async |disk| {
+        disk.leave_for_ledger(u64::MAX);
+        assert_eq!(disk.write_pack(pack()).await, Err(WriteError::Full));
+        assert_eq!(disk.usage().room_bytes, 0);
+        disk.leave_for_ledger(1 << 20);
+        assert_eq!(disk.write_pack(pack()).await, Ok(()));
+    });
+}
+
+#[test]
 fn a_scrub_that_can_open_no_file_still_tells_sound_copies_from_damaged_ones() {
     let (dir, mut kept) = (tempfile::tempdir().unwrap(), None);
     run(dir.path(), &[], async |disk| kept = disk.write_pack(pack()).await.ok().map(|()| disk));

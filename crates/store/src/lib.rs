@@ -223,6 +223,11 @@ impl Store {
         self.node.disk.keep_free(wanted_bytes)
     }
 
+    /// Refuses new packs that would leave less than this free on the file system.
+    pub fn leave_for_ledger(&self, size_bytes: u64) {
+        self.node.disk.leave_for_ledger(size_bytes);
+    }
+
     /// This node's figures.
     pub fn stats(&self) -> Stats {
         self.node.stats()
