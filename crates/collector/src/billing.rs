@@ -1,6 +1,7 @@
 //! Works out, from the collector's scan, which user pays for each pack.
 //!
-//! A user pays for the whole of each pack that they wrote and need. In another user's pack they pay
+//! A user pays for each pack that they wrote and need, less what would be pruned from it if it were
+//! not kept for reuse. In another user's pack they pay
 //! only for the records that they need, and only once the writer no longer needs the pack. So
 //! nobody pays for data that only someone else keeps alive, or that a writer has stored beside it.
 //! An upload that nobody needs is charged to its writer until it can be collected, or is kept only
@@ -27,7 +28,9 @@ pub struct Shares {
     /// The *bystanders*: packs that needed packs refer to, although no needed object has a record in
     /// them. One pack of nodes may have the tops of many files, of which only one is needed.
     bystanders: List<PackId>,
-    /// The roots that were needed then, if there are any bystanders.
+    /// The needed packs of which much is kept only for reuse, and how many bytes that is.
+    discounts: List<(PackId, u32)>,
+    /// The roots that were needed then.
     roots: MultiMap<(Handle, PackId)>,
 }
 
@@ -38,6 +41,7 @@ impl Shares {
             packs: List::new(memory),
             payers: Values::new(memory, 0),
             bystanders: List::new(memory),
+            discounts: List::new(memory),
             roots: MultiMap::new(memory, scan.needed.places.len()),
         }
     }
@@ -45,6 +49,10 @@ impl Shares {
     pub(crate) fn add(&mut self, pack: PackId, payers: Vec<(Payer, u32)>) -> Result<()> {
         self.packs.push(pack)?;
         self.payers.push(&payers)
+    }
+
+    pub(crate) fn discount(&mut self, pack: PackId, size_bytes: u32) -> Result<()> {
+        self.discounts.push((pack, size_bytes))
     }
 
     pub(crate) fn find_bystanders(
@@ -60,18 +68,19 @@ impl Shares {
                 }
             }
         }
-        for root in needed.iter().take_while(|_| !self.bystanders.is_empty()) {
+        for root in needed.iter() {
             let (_, root) = root?;
             self.roots.insert((root.handle, root.id))?;
         }
         Ok(())
     }
 
-    /// The bystanders that no newer root could need either.
-    fn bystanders_in(&self, Scan { packs, needed, .. }: &Scan) -> Result<PackSet> {
+    /// The bystanders and the discounts, of the packs that no newer root could need more of.
+    fn reliefs_in(&self, Scan { packs, needed, .. }: &Scan) -> Result<Reliefs> {
         let (mut left, mut seen, mut walker) =
             (packs.empty_set(), packs.empty_set(), packs.walker());
-        for root in needed.iter().take_while(|_| !self.bystanders.is_empty()) {
+        let has_any = !(self.bystanders.is_empty() && self.discounts.is_empty());
+        for root in needed.iter().take_while(|_| has_any) {
             let (_, root) = root?;
             if let Some(pack) = root.number
                 && !self.roots.contains((root.handle, root.id))?
@@ -84,8 +93,23 @@ impl Shares {
                 left.set(pack, !seen.get(pack)?)?;
             }
         }
-        Ok(left)
+        let mut discounts_bytes = List::zeroed(&packs.memory, packs.len());
+        for discount in self.discounts.iter() {
+            let (pack, size_bytes) = discount?;
+            if let Some(pack) = packs.find(pack)?
+                && !seen.get(pack)?
+            {
+                discounts_bytes.set(pack, size_bytes)?;
+            }
+        }
+        Ok(Reliefs { bystanders: left, discounts_bytes })
     }
+}
+
+/// What writers are not charged for, of the packs that their roots lead to.
+struct Reliefs {
+    bystanders: PackSet,
+    discounts_bytes: List<u32>,
 }
 
 /// What a recount tells the catalog: first all the exemptions, and then the figures.
@@ -106,7 +130,7 @@ impl Recount {
         }
         let no_shares = Shares::new(scan);
         let shares = shares.unwrap_or(&no_shares);
-        recount.charge_own_packs(scan, &shares.bystanders_in(scan)?, &mut paid)?;
+        recount.charge_own_packs(scan, &shares.reliefs_in(scan)?, &mut paid)?;
         recount.bound_borrowing(scan)?;
         for (place, pack) in shares.packs.iter().enumerate() {
             if let Some(pack) = packs.find(pack?)?
@@ -146,7 +170,7 @@ impl Recount {
     fn charge_own_packs(
         &mut self,
         Scan { packs, needed, .. }: &Scan,
-        bystanders: &PackSet,
+        Reliefs { bystanders, discounts_bytes }: &Reliefs,
         paid: &mut PackSet,
     ) -> Result<()> {
         let mut walker = packs.walker();
@@ -162,8 +186,10 @@ impl Recount {
                     let is_own = packs.writer(&row) == Some(&payer.user);
                     if is_own {
                         paid.set(pack, true)?;
-                        size_bytes += u64::from(row.size_bytes);
-                        self.update_exemption(&row, Some(payer.reason))?;
+                        let discount_bytes = discounts_bytes.get(pack)?;
+                        size_bytes += u64::from(row.size_bytes.saturating_sub(discount_bytes));
+                        let pays_most = discount_bytes <= row.size_bytes / 2;
+                        self.update_exemption(&row, pays_most.then_some(payer.reason))?;
                     }
                     Ok(is_own)
                 })?;

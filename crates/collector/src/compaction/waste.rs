@@ -160,6 +160,11 @@ impl Compaction {
         if let Some(writer) = packs.writer(&row).filter(|_| is_sparse(row.size_bytes, used_bytes)) {
             shares.push((recent(writer.clone()), row.size_bytes - used_bytes));
         }
+        if let Some(free_bytes) =
+            free_bytes.filter(|&it| is_sparse(row.size_bytes, row.size_bytes - it))
+        {
+            self.shares.discount(row.id, free_bytes)?;
+        }
         self.shares.add(row.id, shares)
     }
 }

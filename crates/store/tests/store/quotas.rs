@@ -412,3 +412,22 @@ async fn temporary_writes_that_have_just_been_collected_free_nothing_else() {
     eventually("they are collected", has_ended).await;
     assert!(is_refused(&store(scratch, 3_500_000).await));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_is_kept_only_for_reuse_is_not_charged_although_its_pack_is_needed() {
+    let rig = Rig::new(3, COLLECTING);
+    let scratch = attempt_of(&rig, "ada").1;
+    let blobs = [write(&scratch, &data(0, 50_000)).await, write(&scratch, &data(1, MIB)).await];
+    let blobs = scratch.persist(&blobs, Durability::Output).await.unwrap().0;
+    scratch.mark_reusable().await.unwrap();
+    rig.ledger.live.lock().push(blobs[0].clone());
+    drop(scratch);
+    await_collections(&rig).await;
+    let is_one_blob = async || (50_000..100_000).contains(&used_bytes(&rig).await);
+    eventually("only the needed blob is charged", is_one_blob).await;
+
+    assert!(rig.store(2).adopt("ada", &blobs).await.iter().all(Option::is_some));
+    rig.ledger.live.lock().push(blobs[1].clone());
+    await_collections(&rig).await;
+    eventually("both are charged", async || used_bytes(&rig).await > MIB as u64).await;
+}
