@@ -28,6 +28,7 @@ mod stream;
 pub mod testing;
 mod tls;
 mod tunnel;
+mod turns;
 
 use std::net::SocketAddr;
 
@@ -52,6 +53,7 @@ pub use tls::{
     pool_prefix,
 };
 use tokio::io::{AsyncRead, AsyncWrite};
+pub use turns::{Turn, Turns};
 
 /// Each lane has its own connections and its own runtime, so that a lease never waits for a pack.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

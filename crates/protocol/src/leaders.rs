@@ -11,11 +11,12 @@ use std::{
 };
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use kiln_net::{Access, Call, Lane, NetError, Network, Patience, Router};
+use kiln_net::{Access, Call, Lane, NetError, Network, Patience, Router, Turns};
 use kiln_types::{NodeRef, ShardId, ShardIdentity};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
-    sync::{Mutex, Notify, watch},
+    sync::{Notify, watch},
     time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
@@ -111,6 +112,7 @@ pub struct Leaders {
     /// Each is that of the first leader that was known.
     identities: Arc<[OnceLock<ShardIdentity>]>,
     search: Arc<Mutex<Search>>,
+    searching: Arc<Turns>,
     /// Notified by each announcement, even of a leader that is already known. An announcement means
     /// that the leader has room for this node to connect.
     announced: Arc<Notify>,
@@ -179,6 +181,7 @@ impl Leaders {
             known: ShardId::all(shard_count.max(1)).map(|_| watch::Sender::new(None)).collect(),
             identities: ShardId::all(shard_count.max(1)).map(|_| OnceLock::new()).collect(),
             search: Arc::default(),
+            searching: Arc::default(),
             announced: Arc::default(),
             patience: Duration::from_secs(60),
             backoff: None,
@@ -426,7 +429,7 @@ impl Leaders {
             self.wait_before_retry(&mut known).await;
             refusal = refusal.or_else(|| self.rejection.borrow().clone());
         }
-        let search_error = self.search.lock().await.last_error.clone();
+        let search_error = self.search.lock().last_error.clone();
         let last_error = last_error.or(search_error).unwrap_or("none was elected".into());
         let refusal = refusal.or(self.is_crowded_out().then_some(NetError::TooManyConnections));
         Err(NoLeader { shard, waited: patience.spent(), last_error, refusal })
@@ -483,23 +486,26 @@ impl Leaders {
 
     /// Asks a few nodes who leads, unless someone else is asking or has just done so.
     async fn search(&self, at_most_every: Duration) {
-        let Ok(mut search) = self.search.try_lock() else { return };
-        if search.last.is_some_and(|last| last.elapsed() < at_most_every) {
+        if self.search.lock().last.is_some_and(|last| last.elapsed() < at_most_every) {
             return;
         }
-        search.last = Some(Instant::now());
+        let Some(_turn) = self.searching.try_take(2 * SEARCH_TIMEOUT) else { return };
         let contacts = self.nodes_to_ask();
         let count = self.contacts_per_search().min(contacts.len());
-        let first = search.next_contact % contacts.len().max(1);
-        search.next_contact = first + 1;
+        let (first, last_resort) = {
+            let mut search = self.search.lock();
+            let first = search.next_contact % contacts.len().max(1);
+            let last_resort = self.last_resort(&mut search);
+            (search.last, search.next_contact) = (Some(Instant::now()), first + 1);
+            search.was_in_vain = true;
+            (first, last_resort)
+        };
         // Nodes of one machine go silent together, so each machine's first goes before any second.
         let mut machines = BTreeSet::new();
         let in_turn = contacts[first..].iter().chain(&contacts[..first]);
         let (firsts, rest): (Vec<&SocketAddr>, Vec<_>) =
             in_turn.partition(|it| machines.insert(it.ip()));
 
-        let last_resort = self.last_resort(&mut search);
-        search.was_in_vain = true;
         let ask = |&to| async move {
             (to, timeout(SEARCH_TIMEOUT, self.network.call(to, &WhoLeads)).await)
         };
@@ -509,6 +515,7 @@ impl Leaders {
         let mut deadline = Instant::now() + 2 * SEARCH_TIMEOUT;
         let (mut rejection, mut is_let_in) = (None, false);
         while let Ok(Some((contact, answer))) = timeout_at(deadline, answers.next()).await {
+            let mut search = self.search.lock();
             match &answer {
                 Ok(Ok(_)) => {
                     deadline = deadline.min(Instant::now() + LATER_ANSWERS_WITHIN);
@@ -581,4 +588,26 @@ async fn a_leader_of_another_bootstrap_or_number_of_shards_is_not_followed() {
         leaders.learn(shard, announced);
     }
     assert_eq!(*leaders.watch(shard).borrow(), Some(leader(2, 7, 1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_that_nobody_polls_does_not_keep_others_from_finding_the_leader() {
+    let (hub, shard) = (kiln_net::testing::Hub::new(), ShardId(0));
+    let [contact, client] = ["contact", "client"].map(|it| hub.endpoint(it, kiln_net::Role::Node));
+    let identity = ShardIdentity { shard_count: 1, origin: 7 };
+    let leader = LeaderRef { identity, term: 1, address: contact.address() };
+    let (contacts_leaders, mut router) =
+        (Leaders::new(contact.network(), Vec::new(), 1), Router::new());
+    contacts_leaders.learn(shard, leader);
+    contacts_leaders.serve(&mut router);
+    contact.serve(router);
+
+    let leaders = Leaders::new(client.network(), vec![contact.address()], 1);
+    let mut unpolled = Box::pin(leaders.search(SEARCH_EVERY));
+    assert!(futures::poll!(&mut unpolled).is_pending());
+    let (mut known, deadline) = (leaders.watch(shard), Instant::now() + 3 * SEARCH_TIMEOUT);
+    while *known.borrow() != Some(leader) {
+        assert!(Instant::now() < deadline);
+        leaders.wait_before_retry(&mut known).await;
+    }
 }

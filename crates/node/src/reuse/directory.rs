@@ -3,13 +3,12 @@
 use std::{net::SocketAddr, time::Duration};
 
 use kiln_consensus::{Replicas, status_at, status_via};
+use kiln_net::Turns;
 use kiln_protocol::Leaders;
 use kiln_shard::ShardEntry;
 use kiln_types::ShardId;
-use tokio::{
-    sync::Mutex,
-    time::{Instant, timeout},
-};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
 
 const FRESH_FOR: Duration = Duration::from_secs(10);
 /// An older list will do if the leader is slower than this.
@@ -19,7 +18,7 @@ const FIRST_ANSWER_WITHIN: Duration = Duration::from_secs(2);
 pub(crate) struct ReplicaDirectory {
     leaders: Leaders,
     replicas: Replicas<ShardEntry>,
-    known: Vec<Mutex<Known>>,
+    known: Vec<(Turns, Mutex<Known>)>,
 }
 
 /// What a shard's leader last said, and when it was last asked.
@@ -31,7 +30,7 @@ struct Known {
 
 impl ReplicaDirectory {
     pub(crate) fn new(leaders: Leaders, replicas: Replicas<ShardEntry>) -> Self {
-        let known = ShardId::all(leaders.shard_count()).map(|_| Mutex::default()).collect();
+        let known = ShardId::all(leaders.shard_count()).map(|_| Default::default()).collect();
         Self { leaders, replicas, known }
     }
 
@@ -67,20 +66,20 @@ impl kiln_kv::Directory for ReplicaDirectory {
     }
 
     async fn hosts(&self, shard: ShardId) -> Vec<SocketAddr> {
-        let Some(known) = self.known.get(usize::from(shard.0)) else { return Vec::new() };
-        let mut known = known.lock().await;
-        let (fresh_for, limit) = match known.hosts.is_empty() {
+        let Some((turns, known)) = self.known.get(usize::from(shard.0)) else { return Vec::new() };
+        let _turn = turns.take(2 * FIRST_ANSWER_WITHIN).await;
+        let (fresh_for, limit) = match known.lock().hosts.is_empty() {
             true => (REFRESH_WITHIN, FIRST_ANSWER_WITHIN),
             false => (FRESH_FOR, REFRESH_WITHIN),
         };
-        if known.asked.is_none_or(|asked| asked.elapsed() > fresh_for) {
+        if known.lock().asked.is_none_or(|asked| asked.elapsed() > fresh_for) {
             let answer = timeout(limit, self.ask_leader(shard)).await.ok().flatten();
             if let Some(hosts) = answer.filter(|hosts| !hosts.is_empty()) {
-                known.hosts = hosts;
+                known.lock().hosts = hosts;
             }
-            known.asked = Some(Instant::now());
+            known.lock().asked = Some(Instant::now());
         }
-        known.hosts.clone()
+        known.lock().hosts.clone()
     }
 
     fn hosted_here(&self) -> Vec<ShardId> {

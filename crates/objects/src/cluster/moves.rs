@@ -5,11 +5,10 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use kiln_net::Turns;
 use kiln_types::{NodeRef, PackId};
-use tokio::{
-    sync::Mutex,
-    time::{Instant, timeout},
-};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
 
 use super::Cluster;
 
@@ -18,19 +17,24 @@ const ASK_EVERY: Duration = Duration::from_secs(2);
 
 /// The nodes that were up, and when that was last asked.
 #[derive(Default)]
-pub(super) struct RecentRoster(Mutex<(Arc<BTreeSet<NodeRef>>, Option<Instant>)>);
+pub(super) struct RecentRoster {
+    up: Mutex<Arc<BTreeSet<NodeRef>>>,
+    asked_at: Mutex<Option<Instant>>,
+    turns: Turns,
+}
 
 impl Cluster {
     /// The steady nodes that were up a moment ago.
     pub async fn recently_up(&self) -> Arc<BTreeSet<NodeRef>> {
-        let (up, asked_at) = &mut *self.roster.0.lock().await;
-        if asked_at.is_none_or(|at| at.elapsed() >= ASK_EVERY) {
+        let RecentRoster { up, asked_at, turns } = &self.roster;
+        let _turn = turns.take(2 * ASK_EVERY).await;
+        if asked_at.lock().is_none_or(|at| at.elapsed() >= ASK_EVERY) {
             if let Ok(Ok(nodes)) = timeout(ASK_EVERY, self.catalog.sources()).await {
-                *up = Arc::new(nodes.iter().map(|info| info.node).collect());
+                *up.lock() = Arc::new(nodes.iter().map(|info| info.node).collect());
             }
-            *asked_at = Some(Instant::now());
+            *asked_at.lock() = Some(Instant::now());
         }
-        up.clone()
+        up.lock().clone()
     }
 
     /// Where those of `holders` are now that are up at another address.

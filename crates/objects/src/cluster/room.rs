@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use kiln_catalog::{Holder, LiveNodes};
+use kiln_net::Turns;
 use kiln_protocol::RosterEntry;
 use kiln_types::{NodeId, NodeInfo, PackId};
 use parking_lot::Mutex;
@@ -21,11 +22,12 @@ pub(super) const STALE_FOR: Duration = Duration::from_millis(3500);
 const ANSWER_LASTS: Duration = Duration::from_secs(5);
 /// The surveyor may itself wait for a node that is silent.
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
+const SURVEYORS: usize = 3;
 
 #[derive(Default)]
 pub(super) struct LastRack {
     answer: Mutex<Option<(Instant, Option<String>)>>,
-    turn: tokio::sync::Mutex<()>,
+    turns: Turns,
 }
 
 impl LastRack {
@@ -47,7 +49,7 @@ impl Cluster {
 
     /// The only rack that has room, if all the others are full. Ask only where that is in doubt.
     pub async fn last_rack(&self) -> Option<String> {
-        let _turn = self.last_rack.turn.lock().await;
+        let _turn = self.last_rack.turns.take(ANSWER_WITHIN * (SURVEYORS as u32 + 1)).await;
         if let Some(rack) = self.last_rack.answer_within(ASK_EVERY) {
             return rack;
         }
@@ -82,5 +84,5 @@ impl Cluster {
 
 /// Every process asks the same nodes, in the same order.
 fn surveyors(roster: &[RosterEntry]) -> impl Iterator<Item = &NodeInfo> {
-    candidates(PackId([0; 16]), roster).into_iter().take(3)
+    candidates(PackId([0; 16]), roster).into_iter().take(SURVEYORS)
 }
