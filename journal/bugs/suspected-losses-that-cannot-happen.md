@@ -15,8 +15,17 @@ A replica that is made there is on a real disk. Mounting over it is the return o
 
 **Repair is blind to room.** That was true, and is [fixed](diskless-rack-stops-all-repair.md).
 
-**Two overlapping forcings choose different seeds.** A replica enters a generation only from the one that the plan found it in, so it enters at most one of the two.
-If both kept the same replicas, at most one gets a majority, and each had stopped them all before any entered. If they kept different ones, one left out a node that is running, which the operator must not allow.
+**Two overlapping forcings choose different seeds.** That was true, and is [fixed](two-forcings-at-once-split-a-shard.md).
+
+**A stand-in copy is read first after the original is back.** Both have the same handle, and every read is checked against it. If the stand-in is lost, the same read goes on to the original (`objects/read/mod.rs`).
+An attempt that links into a stand-in holds it first (`Scratch::hold_stand_in`). So this costs at most one wait.
+
+**Deep recomputations use up their waits or runs.** A recomputation begins only once every copy of an inner result is out of reach, and it deletes nothing. If it gives up, the reader is told that the object is lost, as the guarantees say.
+A job's own result and pins never depend on one.
+
+**Nothing brings back an upload whose three copies are all lost.** No task made it, so nothing can. A lost part of a reused result [is made again](lost-part-of-a-reused-result-fails-the-job.md).
+
+**A guest forges a table of hard links.** It can. But a reader joins only names whose bytes are equal, and a table is hidden only if it has nothing but rows. The guest could have made real links to the same effect.
 
 **A forcing that is overtaken by an election**, and **a copy of a local cluster that takes the original's place**, were [both](forcing-is-not-atomic.md) [fixed](copied-local-cluster-takes-over.md) before de893528, and only the guarantees still listed them.
 Independent testing met neither in 36 forcings, two of which hit the race and were refused, and four copies. Their tests are `a_forcing_that_abandons_nobody_loses_nothing_if_the_others_elect_a_leader_meanwhile` and

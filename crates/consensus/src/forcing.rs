@@ -197,8 +197,9 @@ fn survivors<'a>(
     let was_missed =
         |(reply, it): &Log| is_shelved(reply) && it.lineage != *lineage && it.could_be_in(lineage);
     survivors.extend(usable().filter(was_missed));
-    // Of a folder and its copy, the one that is still in its place goes first.
-    survivors.sort_by_key(|(reply, it)| (std::cmp::Reverse(it.last), is_shelved(reply)));
+    // Of a folder and its copy, the one that is still in its place goes first. Two plans that
+    // are made at once must choose the same seed, which then lets only one of them in.
+    survivors.sort_by_key(|(reply, it)| (std::cmp::Reverse(it.last), is_shelved(reply), it.id));
     let mut nodes = BTreeSet::new();
     survivors.retain(|(reply, _)| nodes.insert(reply.from.node));
     // One that was replaced long ago has nothing to add, and its node may be about to go.

@@ -490,3 +490,28 @@ async fn a_forcing_that_keeps_both_a_newcomer_and_its_leaver_is_followed_by_givi
     cluster.until("three replicas are left", |it| holders(it).len() == 3).await;
     cluster.settle(&holders(&cluster), &["a", "b"]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn two_forcings_at_once_leave_one_generation_whichever_node_each_asked_first() {
+    for delay_ms in 0..12 {
+        let mut cluster = Cluster::new(4, 4).await;
+        cluster.commit("a").await;
+        cluster.settle(&[0, 1, 2, 3], &["a"]).await;
+        cluster.kill(0).await;
+        cluster.kill(1).await;
+        sleep(A_WHILE).await;
+        let (first, second) =
+            (cluster.plan(&[2, 3]).await.unwrap(), cluster.plan(&[3, 2]).await.unwrap());
+        let operator = cluster.operator();
+        let late = async {
+            sleep(std::time::Duration::from_millis(delay_ms)).await;
+            second.carry_out(&operator).await
+        };
+        if let (Err(_), Err(_)) = tokio::join!(first.carry_out(&operator), late) {
+            cluster.force(&[2, 3]).await;
+        }
+        cluster.offer(&[2, 3]).await;
+        cluster.commit("b").await;
+        cluster.settle(&[2, 3], &["a", "b"]).await;
+    }
+}
