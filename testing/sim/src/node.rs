@@ -139,7 +139,7 @@ impl SimNode {
             name,
             slots: shape.slots,
             memory_bytes: 1 << 30,
-            disk_bytes: 0,
+            disk_bytes: 1 << 30,
             labels: Default::default(),
         };
         let (process, replicas) =

@@ -42,7 +42,7 @@ fn node(number: u8) -> NodeInfo {
         name,
         slots: 1,
         memory_bytes: 1 << 30,
-        disk_bytes: 0,
+        disk_bytes: 1 << 30,
         labels: BTreeSet::new(),
     }
 }

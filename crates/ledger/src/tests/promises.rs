@@ -128,7 +128,6 @@ fn a_result_needs_two_current_holders_on_two_machines() {
         (vec![1, 3], LedgerCommand::Join(neighbour), false),
     ] {
         let mut rig = Rig::new();
-        rig.apply(LedgerCommand::Join(NodeInfo { disk_bytes: 1, ..node(4) }));
         let attempt = rig.assign(JOB.root(), 0);
         rig.apply(event);
         let receipts = vec![Receipt { holders: holders.iter().map(|&n| node(n).node).collect() }];

@@ -55,28 +55,21 @@ impl Node {
 
     /// It has 1 GiB for guests.
     pub async fn with_slots(rig: &Rig, guest: Guest, slots: u32) -> Self {
-        Self::on("worker", rig.worker.clone(), rig, guest, slots, 0).await
+        Self::on("worker", rig.worker.clone(), rig, guest, slots).await
     }
 
     /// One of several nodes.
     pub async fn named(name: &str, rig: &Rig, guest: Guest, slots: u32) -> Self {
-        Self::on(name, rig.new_node(name), rig, guest, slots, 0).await
+        Self::on(name, rig.new_node(name), rig, guest, slots).await
     }
 
     /// One that says that it stores packs, and runs nothing.
     pub async fn storing(name: &str, rig: &Rig, guest: Guest) -> Self {
-        Self::on(name, rig.new_node(name), rig, guest, 0, 1 << 30).await
+        Self::on(name, rig.new_node(name), rig, guest, 0).await
     }
 
-    async fn on(
-        name: &str,
-        endpoint: Endpoint,
-        rig: &Rig,
-        guest: Guest,
-        slots: u32,
-        disk_bytes: u64,
-    ) -> Self {
-        let info = NodeInfo { slots, disk_bytes, ..info(name, &endpoint) };
+    async fn on(name: &str, endpoint: Endpoint, rig: &Rig, guest: Guest, slots: u32) -> Self {
+        let info = NodeInfo { slots, ..info(name, &endpoint) };
         let node = Self {
             uplink: Default::default(),
             downlink: Default::default(),

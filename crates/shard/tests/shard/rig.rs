@@ -102,7 +102,7 @@ pub fn info(name: &str, endpoint: &Endpoint) -> NodeInfo {
         is_transient: false,
         slots: 100,
         memory_bytes: 1 << 30,
-        disk_bytes: 0,
+        disk_bytes: 1 << 30,
         labels: Default::default(),
     }
 }
