@@ -39,7 +39,9 @@ Now each changed place is written, kept because the step is up to date without i
 
 - **An edit conflicts only with news.** Kiln remembers what the step made in place of each edit. If it makes the same again, nothing is stale.
 - **A date is no patch.** The trial already ran the command once, twice over, and once more. If the first and last runs differ, the file differs by chance. If they agree on the second, so does the run between them.
-- **A file that a failed step has patched is not its input.** Otherwise every edit to patched sources would fail the build. It is known from Kiln's memory, or from the `.rej` file beside it.
+  The first version forgot that another step may change the file between those runs, and so counted twice in 5 of 12 runs of one test.
+- **Another step's work counts as an edit.** A `chmod -R` or a formatter passes on the user's bytes, and a `run` target writes the user's data.
+- **A file that a failed step has patched is not its input.** Otherwise every edit to patched sources would fail the build. It is known from Kiln's memory, from the `.rej` file beside it, or from the command, since `git apply` leaves no trace.
 
 ### What follows a recheck
 
@@ -55,6 +57,7 @@ Now each changed place is written, kept because the step is up to date without i
 | Option | Verdict |
 |---|---|
 | Try every such step on the cluster first | Sends a command that the user kept here, and shows nothing of one that gives up early. |
+| Run only what the cluster has run to the end | Fails every build after a commit, if a step runs `git describe`. |
 | Refuse whenever the project has edits | Nearly every project has. |
 | Copy the edits, and put back all that change | Would undo a save that the user makes meanwhile. |
 | **Copy the edits, and put back those that no save explains** | Built. The others are saved, and named. |

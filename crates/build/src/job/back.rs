@@ -169,7 +169,7 @@ impl Job<'_, '_> {
         self.note_unfollowed(id, too_large);
         self.build.doubts_failures |= has_failed;
         self.build.returned.insert(id, returned);
-        self.note_preview(id, fetched);
+        self.note_preview(id, fetched, has_failed);
         true
     }
 

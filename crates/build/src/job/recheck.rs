@@ -69,9 +69,9 @@ impl Job<'_, '_> {
     }
 
     /// Notes what a step that has been sent back to this machine would do here.
-    pub(super) fn note_preview(&mut self, id: EdgeId, fetched: &Fetched) {
+    pub(super) fn note_preview(&mut self, id: EdgeId, fetched: &Fetched, has_failed: bool) {
         let (rerun, wrote_elsewhere) =
-            (self.rerun(&[], fetched, false), fetched.elsewhere.is_some());
+            (self.rerun(&[], fetched, has_failed), fetched.elsewhere.is_some());
         self.build.preview(id, (self.survey, self.logs), &rerun, wrote_elsewhere);
     }
 

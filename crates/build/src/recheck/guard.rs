@@ -1,9 +1,10 @@
 //! Keeps the user's edits through rechecks on this machine, by copying them beforehand.
 
-use std::{fs, io, path::Path, time::SystemTime};
+use std::{fs, io, mem::MaybeUninit, os::fd::OwnedFd, path::Path, time::SystemTime};
 
 use ahash::{AHashMap, AHashSet};
 use kiln_ninja::EdgeId;
+use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use tempfile::TempDir;
 
 use super::{copies::Files, last_run::LastRun};
@@ -21,6 +22,8 @@ pub struct Guard {
     /// It has each copy at the file's whole path. If Kiln is killed, it stays.
     folder: TempDir,
     edits: Vec<Edit>,
+    /// Reports what is removed from their folders.
+    events: OwnedFd,
     files: Files,
     filled: Vec<String>,
     began_ns: i64,
@@ -32,6 +35,7 @@ struct Edit {
     state: State,
     copy: Box<Path>,
     folder_born: Option<SystemTime>,
+    watch: Option<i32>,
     is_output: bool,
 }
 
@@ -46,10 +50,21 @@ fn folder_born(place: &str) -> Option<SystemTime> {
     fs::metadata(paths::parent(place)).and_then(|it| it.created()).ok()
 }
 
+/// Each name that was removed, with the watch of its folder.
+fn removals(events: &OwnedFd) -> AHashSet<(Option<i32>, String)> {
+    let (mut buffer, mut all) = ([MaybeUninit::uninit(); 4096], AHashSet::new());
+    let mut reader = inotify::Reader::new(events, &mut buffer);
+    while let Ok(event) = reader.next() {
+        all.extend(event.file_name().map(|it| (Some(event.wd()), it.to_string_lossy().into())));
+    }
+    all
+}
+
 impl Edit {
-    /// Whether the file is gone, is in a new folder or has an old date. No save by the user does that.
-    fn was_unpacked_over(&self, began_ns: i64) -> bool {
-        modified_ns(&self.place).is_none_or(|it| it < began_ns)
+    /// Whether the file was removed, is in a new folder or has an old date. No editor's save does that.
+    fn was_unpacked_over(&self, began_ns: i64, removed: &AHashSet<(Option<i32>, String)>) -> bool {
+        removed.contains(&(self.watch, paths::split(&self.place).1.into()))
+            || modified_ns(&self.place).is_none_or(|it| it < began_ns)
             || folder_born(&self.place) != self.folder_born
     }
 
@@ -68,6 +83,7 @@ impl Build<'_> {
         let (top, began_ns) = (self.edits_folder("")?, just_now_ns());
         let (mut folder, mut edits) =
             (TempDir::with_prefix_in("before-", &top).at(&top)?, Vec::new());
+        let events = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK).at(&top)?;
         let files = Files::find(self, filled)?;
         let outputs =
             lasts.iter().flat_map(LastRun::edited_outputs).map(|it| (it.0.clone(), (it.1, true)));
@@ -79,7 +95,9 @@ impl Build<'_> {
                 let made = fs::create_dir_all(copy.with_file_name(""));
                 made.and_then(|()| fs::copy(&place, &copy)).at(&copy)?;
                 let folder_born = folder_born(&place);
-                edits.push(Edit { place, state, copy: copy.into(), folder_born, is_output });
+                let watch =
+                    inotify::add_watch(&events, paths::parent(&place), WatchFlags::DELETE).ok();
+                edits.push(Edit { place, state, copy: copy.into(), folder_born, watch, is_output });
             }
         }
         let output = |path: &str| Output {
@@ -89,7 +107,15 @@ impl Build<'_> {
         };
         let steps = lasts.iter().map(|it| (it.step.id, it.step.outputs().map(output).collect()));
         folder.disable_cleanup(true);
-        Ok(Guard { folder, edits, files, filled: filled.into(), began_ns, steps: steps.collect() })
+        Ok(Guard {
+            folder,
+            edits,
+            events,
+            files,
+            filled: filled.into(),
+            began_ns,
+            steps: steps.collect(),
+        })
     }
 
     /// To be called when the steps have `ended`. If they have undone an edit, they fail.
@@ -137,14 +163,14 @@ impl Build<'_> {
     fn rescue<'a>(&self, guard: &'a Guard) -> Result<Option<&'a str>> {
         let is_lost =
             |it: &&Edit| self.disk.state(&it.place) != it.state && !begins_as(&it.place, &it.state);
-        let mut undone = None;
+        let (removed, mut undone) = (removals(&guard.events), None);
         for edit in guard.edits.iter().filter(is_lost) {
             let place = &*edit.place;
             let Some(copy) = self.save_copy(place, &edit.state, &edit.copy)? else { continue };
             if edit.is_output && paths::is_within(place, &self.project.folder) {
                 self.tell_of_remake(place, &copy);
                 continue;
-            } else if edit.is_output || edit.was_unpacked_over(guard.began_ns) {
+            } else if edit.is_output || edit.was_unpacked_over(guard.began_ns, &removed) {
                 self.save_file(place)?;
                 if edit.put_back().is_ok() {
                     undone = Some(place);

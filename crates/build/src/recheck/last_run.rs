@@ -13,7 +13,7 @@ use crate::{
     build::Build,
     disk::{State, changed_ns, modified_ns, nanoseconds},
     environment::SEARCH_MARKER,
-    logs::Logs,
+    logs::{self, Logs},
     memory::{FactId, PastStep},
     paths::{self, Resolver},
     project::{Step, timed_inputs},
@@ -36,12 +36,32 @@ pub enum Grounds {
 }
 
 impl Grounds {
-    /// Those that a change at `place` gives.
-    pub fn at(place: &str) -> Self {
+    /// Those that a change at `place` gives a step. What a patch applies to is not its input.
+    pub fn at(place: &str, step: Step) -> Self {
+        let is_patched = || {
+            let name = paths::split(place).1;
+            applies_patches(step)
+                && !step.command.line.contains(name)
+                && !name.ends_with(".patch")
+                && !name.ends_with(".diff")
+        };
         let is_in_repository = place.split('/').any(|it| REPOSITORIES.contains(&it));
         let is_tool = is_system(place) || paths::is_within(place, SEARCH_MARKER);
-        if is_tool || is_in_repository { Self::Weak } else { Self::Files }
+        if is_tool || is_in_repository || is_patched() { Self::Weak } else { Self::Files }
     }
+}
+
+/// Whether a step runs `patch`, `git apply` or `git am`, or is the one that CMake has for patching.
+pub(super) fn applies_patches(step: Step) -> bool {
+    let patches = |part| {
+        let mut words = paths::words(part).map(|it| paths::split(it).1);
+        match words.next() {
+            Some("git") => words.any(|it| it == "apply" || it == "am"),
+            program => program == Some("patch"),
+        }
+    };
+    step.name.ends_with("-patch") && step.name.contains("stamp")
+        || step.command.line.split(['&', ';', '|', '(']).any(patches)
 }
 
 /// Who put something in the state that it has now.
@@ -49,6 +69,7 @@ impl Grounds {
 pub(super) enum Author {
     /// This step, when Kiln last ran it.
     Step,
+    /// It may have passed on the user's bytes, so its work counts as an edit.
     OtherStep,
     /// Nobody, since this step last ran.
     Earlier,
@@ -114,8 +135,11 @@ impl<'a> LastRun<'a> {
         // A recheck moves the log's time on, and leaves a stamp's alone.
         let last_ns = outputs_ns.filter(|_| is_stamp).map_or(wrote_ns, |it| it.min(wrote_ns));
         let tail_ns = if is_stamp { 0 } else { duration_ns.min(MAX_TAIL_NS) };
-        let logged_ns =
-            last_ns.saturating_sub(duration_ns + TICK_NS)..=last_ns.saturating_add(tail_ns);
+        // It had ended by the time that the log was written.
+        let limit_ns = known.and_then(|it| it.due_ns).filter(|&it| it >= last_ns);
+        let limit_ns = limit_ns.or_else(|| modified_ns(project.log_folder().join(logs::NAMES[0])));
+        let end_ns = limit_ns.unwrap_or(i64::MAX).clamp(last_ns, last_ns.saturating_add(tail_ns));
+        let logged_ns = last_ns.saturating_sub(duration_ns + TICK_NS)..=end_ns;
         let ran_ns = known.and_then(|it| it.ran_here_ns.clone()).unwrap_or(logged_ns);
         Self {
             build,
@@ -141,9 +165,9 @@ impl<'a> LastRun<'a> {
     /// `read` has the places that the step looks at, and does not change.
     pub fn grounds<'p>(&self, read: impl Iterator<Item = &'p str>) -> Grounds {
         let at = |place: &str| match self.known_grounds {
-            _ if self.build.rechecks.rewritten.contains_key(place) => Grounds::at(place),
+            _ if self.build.rechecks.rewritten.contains_key(place) => Grounds::at(place, self.step),
             Some(_) => Grounds::None,
-            None => self.grounds_by_time(place).min(Grounds::at(place)),
+            None => self.grounds_by_time(place).min(Grounds::at(place, self.step)),
         };
         let all = read.filter(|it| !self.files.contains(*it)).map(at);
         all.fold(self.known_grounds.unwrap_or(Grounds::None), Grounds::max)
@@ -227,16 +251,19 @@ impl<'a> LastRun<'a> {
         self.files.contains(place) || self.files.iter().any(|it| paths::is_within(it, place))
     }
 
-    /// Whether another recheck of this build has just made `place` anew.
+    /// Whether a recheck of an earlier step has made `place` anew since this one ran.
     pub fn is_fresh(&self, place: &str) -> bool {
-        self.build.rechecks.rewritten.get(place).is_some_and(|&it| it != self.step.id)
-    }
-
-    /// Whether a step that comes before this one left `place` as it is `now`.
-    pub fn follows_author(&self, place: &str, now: &State) -> bool {
-        let ancestors =
-            self.ancestors.get_or_init(|| self.build.project.with_ancestors(self.step.id));
-        self.build.left_by(place, now).iter().all(|it| ancestors.contains(it))
+        let (build, id) = (self.build, self.step.id);
+        if let Some(&writer) = build.rechecks.rewritten.get(place) {
+            return writer != id;
+        }
+        let is_renewed = |it| build.rechecks.renewals.ninja_ns(|| place.into(), it) != it;
+        let follows =
+            |it| self.ancestors.get_or_init(|| build.project.with_ancestors(id)).contains(it);
+        modified_ns(place).is_some_and(is_renewed) && {
+            let writers = build.left_by(place, &build.disk.state(place));
+            !writers.is_empty() && !writers.contains(&id) && writers.iter().all(follows)
+        }
     }
 
     /// Whether the user has touched the step's output, since a build said that it is stale.

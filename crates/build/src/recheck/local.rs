@@ -5,13 +5,19 @@
 
 use std::{
     fs::File,
+    path::Path,
     time::{Duration, UNIX_EPOCH},
 };
 
 use ahash::AHashSet;
 use kiln_ninja::EdgeId;
 
-use super::{Grounds, guard::Guard, last_run::LastRun, would_replace};
+use super::{
+    Grounds,
+    guard::Guard,
+    last_run::{LastRun, applies_patches},
+    would_replace,
+};
 use crate::{
     build::{Build, Fate},
     error::{At, Result},
@@ -24,6 +30,7 @@ use crate::{
 /// What a step did on the cluster, before it turned out to need this machine.
 #[derive(Default)]
 pub(super) struct Preview {
+    pub has_failed: bool,
     /// It replaced a file of its own in the build folder.
     pub has_product: bool,
     /// It changed a file that is not beside its outputs, or added to one.
@@ -161,24 +168,36 @@ impl Build<'_> {
             return Ok(Plan::Preview);
         }
         let read = self.places_read_here(step, &self.logged_inputs(step, logs)?);
-        let grounds = match last.grounds(read.iter().map(String::as_str)) {
+        // A step that lacked its repository may have skipped most of its work, and has looked for
+        // one in every folder above.
+        let is_for_good = self.returned.get(&id).is_some_and(|it| it.is_for_good);
+        let read = read.iter().filter(|it| !is_for_good || Path::new(it).exists());
+        let grounds = match last.grounds(read.map(String::as_str)) {
             _ if survey.status(id).is_old => Grounds::Files,
             Grounds::None if has_filled => Grounds::Weak,
             grounds => grounds,
         };
         let preview = self.rechecks.previews.get(&id);
         let is_edited = last.edited_outputs().next().is_some();
+        let is_harmless =
+            preview.is_some_and(|it| !it.has_failed && !it.has_side_effects && !is_for_good);
+        let is_patched = applies_patches(step) && !survey.status(id).is_old;
         let is_stale = match grounds {
             Grounds::Files => true,
+            _ if is_harmless && !last.is_stamp => true,
             _ if is_edited => true,
+            _ if is_patched => false,
             Grounds::Weak => !last.is_stamp || preview.is_some_and(|it| it.has_product),
-            // Only a run shows what else it reads, and which files derive from a secret.
+            // Only a run shows which files derive from a secret.
             Grounds::None => {
-                !last.is_stamp && preview.map_or(self.reads_secrets(id), |it| !it.has_side_effects)
+                !last.is_stamp && self.reads_secrets(id) && !self.rechecks.has_side_effects(id)
             }
         };
         let plan = match preview.and_then(|it| it.replaced_edit.as_ref()) {
             _ if !is_stale || last.is_vouched_for() => Plan::Stand,
+            _ if is_patched && last.is_stamp => {
+                Plan::Refuse("it would apply its patches a second time".into())
+            }
             None => Plan::Run,
             Some(_) if grounds < Grounds::Files && last.is_stamp => Plan::Stand,
             Some(place) => Plan::Refuse(would_replace(place)),

@@ -44,7 +44,7 @@ pub struct Rechecks {
     /// When each rechecked step last ended a run that Ninja would have made too.
     pub due_ns: AHashMap<EdgeId, i64>,
     /// What one run did, for the steps whose commands are now to be run twice over.
-    on_trial: AHashMap<EdgeId, Outcome>,
+    on_trial: AHashMap<EdgeId, rule::Trial>,
     trials: AHashMap<EdgeId, rule::Trial>,
     /// The recheck that has changed each place.
     rewritten: AHashMap<String, EdgeId>,

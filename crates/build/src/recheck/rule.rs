@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     Grounds,
-    last_run::{Author, LastRun},
+    last_run::{Author, LastRun, applies_patches},
     would_replace,
 };
 use crate::{
@@ -28,8 +28,16 @@ pub struct Rerun<'a> {
 
 /// What a command did when it was run once, and when it was run twice over, unless that failed.
 pub(super) struct Trial {
+    /// What it found at the places that it changed.
+    pub found: Outcome,
     pub once: Outcome,
     pub twice: Option<Outcome>,
+}
+
+impl Trial {
+    fn goes_further(&self, place: &str) -> bool {
+        self.twice.as_ref().is_some_and(|it| it.get(place) != self.once.get(place))
+    }
 }
 
 /// The places that a recheck changed on the cluster, and that stay as they are here.
@@ -130,7 +138,19 @@ impl<'a> Comparison<'a> {
 
     /// Whether Ninja would run the step, if it knew all its inputs. It runs none twice in a build.
     fn is_outdated(&self) -> bool {
-        self.grounds == Grounds::Files && !self.build.fates.contains_key(&self.last.step.id)
+        self.grounds == Grounds::Files && !self.is_repeat()
+    }
+
+    /// Whether the step has run in this build, and too soon.
+    fn is_repeat(&self) -> bool {
+        self.build.fates.contains_key(&self.last.step.id)
+    }
+
+    /// Whether what is here may hold the user's work, and is not Kiln's to make again.
+    fn is_edit(&self, it: &Difference) -> bool {
+        let is_remade = it.is_product && *it.new != State::Missing;
+        !is_remade
+            && (it.author == Author::User || it.author == Author::OtherStep && !self.is_repeat())
     }
 
     /// `None` if that takes a trial.
@@ -139,19 +159,18 @@ impl<'a> Comparison<'a> {
         let is_as_before = made == Some(it.new);
         let is_news = !is_as_before && (self.is_outdated() || self.has_cause() && made.is_some());
         let write_if = |is_needed| Some(if is_needed { Choice::Write } else { Choice::Keep });
-        let is_remade = it.is_product && *it.new != State::Missing;
+        // A file that the user has cut short also begins as the step's does, but grows only once.
+        let is_added_to = || Some(it.is_appended && !is_as_before && trial?.goes_further(it.place));
         match it.author {
             _ if self.last.is_fresh(it.place) => Some(Choice::Write),
             _ if it.now == State::Missing => write_if(is_news || self.is_lacked(it)),
-            Author::User if !is_remade && !it.is_appended => match is_news || it.is_declared {
+            _ if it.is_appended && !self.has_cause() && !is_as_before => Some(Choice::Keep),
+            _ if self.is_edit(it) && !is_added_to()? => match is_news || it.is_declared {
                 true => Some(Choice::Refuse(would_replace(it.place))),
                 false => Some(Choice::Keep),
             },
-            Author::OtherStep if is_as_before && !it.is_declared => {
-                write_if(self.is_outdated() || self.last.follows_author(it.place, &it.now))
-            }
+            Author::OtherStep if is_as_before && !it.is_declared => write_if(self.is_outdated()),
             _ if it.is_product && (is_as_before || self.is_expected(it)) => Some(Choice::Write),
-            _ if it.is_appended && !self.has_cause() => Some(Choice::Keep),
             _ => Some(self.after_trial(it, trial?)),
         }
     }
@@ -175,7 +194,7 @@ impl<'a> Comparison<'a> {
     }
 
     /// A *patch* is a change that goes further each time the step runs, and not by chance.
-    fn after_trial(&self, it: &Difference, Trial { once, twice }: &Trial) -> Choice {
+    fn after_trial(&self, it: &Difference, Trial { found, once, twice }: &Trial) -> Choice {
         let once = once.get(it.place);
         let twice = twice.as_ref().map_or(once, |all| all.get(it.place));
         let [before, first, second] = [Some(&it.now), once, twice].map(|it| match it {
@@ -183,7 +202,8 @@ impl<'a> Comparison<'a> {
             _ => 0,
         });
         let grows = it.is_appended || first > before && second + before == 2 * first;
-        let is_by_chance = once != Some(it.new) && !grows;
+        // Another step may have changed the file between the two single runs.
+        let is_by_chance = once != Some(it.new) && found.get(it.place) == Some(&it.now) && !grows;
         match self.rerun.appended.get(it.place) {
             _ if once == twice || is_by_chance && self.grounds > Grounds::None => Choice::Write,
             _ if !self.is_outdated() => Choice::Keep,
@@ -201,7 +221,10 @@ impl<'a> Comparison<'a> {
         self.grounds < Grounds::Files
             && !self.has_edited_output
             && !self.build.is_compile(self.last.step)
-            && (is_unchanged || self.last.cannot_repeat() || !self.patched.is_empty())
+            && (is_unchanged
+                || self.last.cannot_repeat()
+                || !self.patched.is_empty()
+                || applies_patches(self.last.step))
     }
 
     /// Leaves everything as it is.

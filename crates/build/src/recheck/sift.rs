@@ -34,7 +34,11 @@ impl Build<'_> {
     ) {
         let Some(step) = self.project.step(id) else { return };
         let last = LastRun::of(self, step, survey.status(id).grounds, logs);
-        let mut preview = Preview { has_side_effects: wrote_elsewhere, ..Preview::default() };
+        let mut preview = Preview {
+            has_failed: rerun.has_failed,
+            has_side_effects: wrote_elsewhere,
+            ..Preview::default()
+        };
         for (place, new) in rerun.outcome.iter().filter(|it| !last.files.contains(it.0)) {
             let now = self.disk.state(place);
             if now == *new || now == State::Missing {
@@ -45,8 +49,7 @@ impl Build<'_> {
             match last.author(place, &now) {
                 _ if is_appended => {}
                 _ if last.is_product(place) && *new != State::Missing => preview.has_product = true,
-                Author::User => preview.replaced_edit = Some(place.clone()),
-                Author::OtherStep => {}
+                Author::User | Author::OtherStep => preview.replaced_edit = Some(place.clone()),
                 _ => preview.has_product |= paths::is_within(place, &self.project.folder),
             }
         }
@@ -65,9 +68,9 @@ impl Build<'_> {
         rerun: &Rerun,
     ) -> Result<Ruling> {
         let Some(step) = self.project.step(id) else { return Ok(Ruling::Fail(None)) };
-        if let Some(once) = self.rechecks.on_trial.remove(&id) {
+        if let Some(trial) = self.rechecks.on_trial.remove(&id) {
             let twice = (!rerun.has_failed).then(|| rerun.outcome.clone());
-            self.rechecks.trials.insert(id, Trial { once, twice });
+            self.rechecks.trials.insert(id, Trial { twice, ..trial });
             return Ok(Ruling::Again);
         }
         let trial = self.rechecks.trials.remove(&id);
@@ -84,7 +87,13 @@ impl Build<'_> {
                 let written = self.save_replaced(&comparison, spared)?;
                 self.rechecks.rewritten.extend(written.into_iter().map(|it| (it, id)));
             }
-            Ruling::Again => _ = self.rechecks.on_trial.insert(id, rerun.outcome.clone()),
+            Ruling::Again => {
+                let found =
+                    comparison.differences.iter().map(|it| (it.place.into(), it.now.clone()));
+                let trial =
+                    Trial { found: found.collect(), once: rerun.outcome.clone(), twice: None };
+                self.rechecks.on_trial.insert(id, trial);
+            }
             _ => {}
         }
         self.rechecks.due_ns.insert(id, due_ns);
@@ -95,21 +104,25 @@ impl Build<'_> {
     fn save_replaced(&self, comparison: &Comparison, spared: &Spared) -> Result<Vec<String>> {
         let mut written = Vec::new();
         for it in comparison.differences.iter().filter(|it| !spared.places.contains(it.place)) {
+            let is_own =
+                it.author == Author::Step && paths::is_within(it.place, &self.project.folder);
             match it.author {
                 _ if comparison.last.is_fresh(it.place) => {}
-                Author::User => {
-                    _ = self
-                        .save_file(it.place)?
-                        .inspect(|copy| self.tell_of_remake(it.place, copy))
+                Author::User => self.save_and_tell(it.place)?,
+                _ if it.is_appended || is_own => {}
+                Author::OtherStep if !self.fates.contains_key(&comparison.last.step.id) => {
+                    self.save_and_tell(it.place)?
                 }
-                Author::Earlier | Author::OtherStep if !it.is_product => {
-                    _ = self.save_file(it.place)?
-                }
-                _ => {}
+                _ if it.is_product => {}
+                _ => _ = self.save_file(it.place)?,
             }
             written.push(it.place.into());
         }
         Ok(written)
+    }
+
+    fn save_and_tell(&self, place: &str) -> Result<()> {
+        self.save_file(place).map(|copy| copy.iter().for_each(|it| self.tell_of_remake(place, it)))
     }
 
     /// Mends the memory of a step that has just been rechecked. What was spared is not its work.

@@ -89,10 +89,12 @@ impl<'a> Facts<'a> {
     }
 
     /// What has changed among the things that a step saw.
-    pub fn grounds(&self, id: EdgeId, past: &PastStep) -> Grounds {
+    pub fn grounds(&self, step: Step, past: &PastStep) -> Grounds {
         let broken = past.saw.iter().filter(|&it| !self.holds[it as usize]);
-        let changed = broken.filter(|&it| self.judge_sight(id, it) != Verdict::Holds);
-        changed.map(|it| Grounds::at(self.memory.fact(it).0)).fold(Grounds::None, Grounds::max)
+        let changed = broken.filter(|&it| self.judge_sight(step.id, it) != Verdict::Holds);
+        changed
+            .map(|it| Grounds::at(self.memory.fact(it).0, step))
+            .fold(Grounds::None, Grounds::max)
     }
 
     /// Whether something that a step looked at has been made since. It is right to come before a removal.

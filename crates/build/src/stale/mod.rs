@@ -246,7 +246,7 @@ impl Build<'_> {
         let past =
             self.memory.steps.get(step.name).filter(|it| it.logged_ns == times.logged_ns(step))?;
         let by_options = if past.key == self.key(step) { Grounds::None } else { Grounds::Weak };
-        Some(facts.grounds(step.id, past).max(by_options))
+        Some(facts.grounds(step, past).max(by_options))
     }
 
     fn follows_a_repeat(&self, id: EdgeId) -> bool {

@@ -94,14 +94,15 @@ fn an_undeclared_input_renews_undeclared_outputs_and_repeats_no_patch() {
     ["src/a", "src/b", "src/patched"].iter().for_each(|it| site.write(it, "old\n"));
     site.describe(
         "build stamp: do ../src/b\n  line = cp ../src/a ../src/copy; mkdir -p gen; \
-           cat /proc/sys/kernel/random/uuid ../src/a >gen/dated; echo more >>../src/patched; touch stamp",
+           (dd if=/dev/urandom count=1; cat ../src/a) >gen/dated; \
+           echo more >>../src/patched; touch stamp",
     );
     assert!(site.ninja(&[]).0);
     for text in ["after Ninja", "after Kiln"] {
         site.edit("src/a", text);
         site.kiln(&[]);
         assert_eq!([site.read("src/copy"), site.read("src/patched")], [text, "old\nmore\n"]);
-        assert!(site.read("build/gen/dated").ends_with(text));
+        assert!(fs::read(site.path("build/gen/dated")).unwrap().ends_with(text.as_bytes()));
         site.assert_settled();
     }
 }
@@ -316,4 +317,67 @@ fn a_patch_follows_a_new_variable() {
     site.kiln(&["--env", "A=1"]);
     let succeeded = site.start_kiln(&["--env", "A=2"]).finish().0;
     assert!(!succeeded || site.read("src/a").contains('2'), "the variable was missed");
+}
+
+#[test]
+fn edits_stay_although_a_later_step_has_passed_over_them_or_they_only_cut_a_file_short() {
+    let site = Site::start();
+    ["src/lib/a", "src/lib/b"].iter().for_each(|it| site.write(it, "upstream"));
+    site.describe(
+        "build s/unpack: do ../src/lib/a\n  line = rm -rf lib; cp -r ../src/lib lib; touch s/unpack\n\
+         build s/prepare: do s/unpack\n  line = chmod -R u+w lib; touch s/prepare",
+    );
+    site.kiln(&[]);
+    let edits = [("build/lib/a", "mine"), ("build/lib/b", "up"), ("build/lib/new", "mine")];
+    edits.iter().for_each(|it| site.edit(it.0, it.1));
+    site.doubt(&[], || edits.iter().for_each(|it| assert_eq!(site.read(it.0), it.1)));
+    site.assert_settled();
+}
+
+#[test]
+fn what_another_target_has_put_in_an_output_is_saved_before_that_is_made_again() {
+    let site = Site::start();
+    site.describe("build db: do\n  line = echo seed >db\nbuild play: do db\n  line = echo mine >db\ndefault db");
+    site.kiln(&["play"]);
+    let mut running = site.start_kiln(&[]);
+    assert!(running.finish().0);
+    assert_eq!(saved(&running.stderr(), "the old file is now "), "mine\n");
+}
+
+#[test]
+fn a_step_that_gave_up_on_the_cluster_is_not_run_here_for_nothing() {
+    let site = Site::start();
+    ["src/a", "src/b", "src/.git/HEAD"].iter().for_each(|it| site.write(it, "old"));
+    site.describe(
+        "build out: do ../src/b\n  line = test -e ../src/HEAD; \
+           cat ../src/.git/HEAD >out && cd ../src && rm a && cp b a",
+    );
+    assert!(site.ninja(&[]).0);
+    site.edit("src/a", "mine");
+    site.write("src/unrelated", "");
+    site.kiln(&[]);
+    assert_eq!(site.read("src/a"), "mine");
+    site.edit("src/.git/HEAD", "new");
+    assert!(site.kiln_fails(&[]).contains("src/a"));
+    assert_eq!(site.read("src/a"), "mine");
+}
+
+#[test]
+fn an_edit_to_a_patched_file_is_no_reason_to_patch_again_but_one_to_the_patch_is() {
+    let site = Site::start();
+    ["src/a", "src/b", "src/.git/HEAD"].iter().for_each(|it| site.write(it, "old\n"));
+    site.write("src/x.patch", "cat .git/HEAD; cmp lib.c b && echo new >lib.c");
+    site.write("src/lib.c", "old\n");
+    site.describe(
+        "build stamp/x-patch: do ../src/a\n  line = (cd ../src; sh x.patch) && touch stamp/x-patch",
+    );
+    assert!(site.ninja(&[]).0);
+    for text in ["after Ninja", "after Kiln"] {
+        site.edit("src/lib.c", text);
+        site.kiln(&[]);
+        site.assert_settled();
+    }
+    site.edit("src/x.patch", "cat .git/HEAD && echo newer >lib.c");
+    assert!(site.kiln_fails(&[]).contains("a second time"));
+    assert_eq!(site.read("src/lib.c"), "after Kiln");
 }
