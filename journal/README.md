@@ -682,6 +682,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [starved-shard-serves-the-revoked](bugs/starved-shard-serves-the-revoked.md) | `revoke` took starved nodes for paused ones, and their shard then served the revoked user |
 | [status-healthy-while-a-shard-lacks-a-node](bugs/status-healthy-while-a-shard-lacks-a-node.md) | Status said healthy while one shard could not reach a node, and jobs waited for it |
 | [step-stores-the-stand-in-for-home](bugs/step-stores-the-stand-in-for-home.md) | A step stored `/.kiln-home` in place of the home folder (*partly*) |
+| [step-waits-for-the-network-for-ever](bugs/step-waits-for-the-network-for-ever.md) | A step that waits for a server never ended |
 | [steps-lack-pythons-cache-and-ninjas-logs](bugs/steps-lack-pythons-cache-and-ninjas-logs.md) | Steps saw neither `__pycache__` nor Ninja's logs (*partly*) |
 | [stopping-node-stops-every-write](bugs/stopping-node-stops-every-write.md) | A node that waits for its tasks to end stops every write |
 | [store-failed-disk-counts-again](bugs/store-failed-disk-counts-again.md) | A writer's report made a copy on a failed disk count again |
@@ -730,6 +731,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [two-slow-nodes-hold-up-a-put](bugs/two-slow-nodes-hold-up-a-put.md) | Two nodes behind a slow link held up a put from a client whose own link was fast |
 | [unarchived-job-holds-anothers-for-ever](bugs/unarchived-job-holds-anothers-for-ever.md) | One user's finished job could not be archived, and another's then waited for ever with the ledger half empty |
 | [unarchived-jobs-fill-the-ledgers-disk](bugs/unarchived-jobs-fill-the-ledgers-disk.md) | While finished jobs could not be archived, ten users' jobs filled the ledger's disks, and the shard stopped for good |
+| [undeclared-inputs-mode-or-time-is-missed](bugs/undeclared-inputs-mode-or-time-is-missed.md) | A change to only the mode or the time of an undeclared input was missed (*partly*) |
 | [undone-change-and-old-disk-lose-jobs](bugs/undone-change-and-old-disk-lose-jobs.md) | After a new leader had undone a drain's change of voters, one old disk lost accepted jobs |
 | [unmounted-disk-is-called-healthy](bugs/unmounted-disk-is-called-healthy.md) | A node whose failed disk was unmounted left quarantine, and wrote copies below the mount point |
 | [untagged-value-that-arrived-whole-is-refused](bugs/untagged-value-that-arrived-whole-is-refused.md) | A value that decodes rightly is refused, if an earlier untagged variant has a list where a later one has a handle |

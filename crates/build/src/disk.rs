@@ -35,6 +35,11 @@ pub enum State {
         handle: Handle,
         executable: bool,
     },
+    /// What a file has besides its bytes. Only a step's memory has this, beside a [`State::File`].
+    Status {
+        mode: u32,
+        time_ns: Option<i64>,
+    },
     /// Something that cannot be read or sent, such as a pipe.
     Other,
     /// What a step saw of something that has changed since. Nothing is ever in this state.
@@ -127,6 +132,13 @@ impl Disk {
         });
         Stamp::of(stat, mount)
     }
+}
+
+/// The [`State::Status`] of a file.
+pub fn status(place: &str, has_time: bool) -> State {
+    let Ok(stat) = lstat(place) else { return State::Lost };
+    let time_ns = has_time.then(|| nanoseconds(stat.st_mtime, stat.st_mtime_nsec as i64));
+    State::Status { mode: stat.st_mode, time_ns }
 }
 
 /// Whether the file at `path` begins with all of a file in `state`, which is not empty.

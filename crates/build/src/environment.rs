@@ -4,6 +4,7 @@
 
 use std::{collections::BTreeMap, env, fs, os::unix::fs::MetadataExt};
 
+use kiln_command::MAX_SOCKETS;
 use kiln_format::times::LIST_TIMES;
 
 use crate::{
@@ -46,6 +47,9 @@ pub const SEARCH_MARKER: &str = "/.kiln-path";
 const USUAL_PATH: [&str; 6] =
     ["/usr/local/sbin", "/usr/local/bin", "/usr/sbin", "/usr/bin", "/sbin", "/bin"];
 
+/// A step that waits for a server would never end. One that tries less often goes on, and shows what
+/// else it reads.
+const SOCKET_COUNT: &str = "32";
 const CACHE_HOME: &str = "XDG_CACHE_HOME";
 pub const LIBRARY_PATH: &str = "LD_LIBRARY_PATH";
 
@@ -70,7 +74,10 @@ pub fn variables(requested: &[String]) -> Result<Variables> {
 /// the times that it leaves on its files.
 pub fn variables_for(is_compile: bool, common: &Variables) -> Vec<(String, String)> {
     let cache = (common[CACHE_HOME] == SCRATCH).then_some((CACHE_HOME, STEP_CACHE));
-    let own = [(LIST_TIMES, "1")].into_iter().chain(cache).filter(|_| !is_compile);
+    let own = [(LIST_TIMES, "1"), (MAX_SOCKETS, SOCKET_COUNT)]
+        .into_iter()
+        .chain(cache)
+        .filter(|_| !is_compile);
     own.map(|(name, value)| (name.into(), value.into())).collect()
 }
 

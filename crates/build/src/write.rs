@@ -339,7 +339,7 @@ fn content(state: &State) -> Content {
         State::Folder | State::Listing(_) => Content::Folder,
         State::Symlink(target) => Content::Symlink(target.into()),
         State::File { handle, .. } => Content::File(*handle),
-        State::Other | State::Lost => Content::Other,
+        State::Status { .. } | State::Other | State::Lost => Content::Other,
     }
 }
 

@@ -19,6 +19,9 @@ pub use streams::{KEPT_STREAM_BYTES, KeptStreams, without_quote};
 /// A native command that is refused a socket is taken to have looked for this, which no image has.
 pub const NETWORK_MARKER: &str = "/.kiln-network";
 
+/// A native command that has this variable is ended once it has been refused that many sockets.
+pub const MAX_SOCKETS: &str = "KILN_MAX_SOCKETS";
+
 /// An index into a payload's objects.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum HandleIndex {

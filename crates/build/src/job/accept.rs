@@ -292,8 +292,9 @@ impl Job<'_, '_> {
         let place_of = |fact: &FactId| memory.facts[*fact as usize].0;
         let changed = AHashSet::from_iter(left.iter().map(place_of));
         saw.retain(|it| !changed.contains(&place_of(it)));
-        build.remember(id, (saw, left), self.logs);
-        build.pass_on(self.survey, id, is_due);
+        saw.extend(self.statuses(id, &saw, &left));
+        self.build.remember(id, (saw, left), self.logs);
+        self.build.pass_on(self.survey, id, is_due);
         Ok(())
     }
 }

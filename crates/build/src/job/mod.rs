@@ -16,6 +16,7 @@ mod order;
 mod plan;
 mod recheck;
 mod revise;
+mod statuses;
 mod timestamp;
 
 use std::{collections::BTreeSet, sync::Arc};

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 
 use super::links::Links;
 use crate::{
-    disk::{Disk, State, begins_as},
+    disk::{Disk, State, begins_as, status},
     memory::{FactId, Memory, PastStep},
     paths,
     project::{Project, Step},
@@ -48,6 +48,9 @@ impl<'a> Facts<'a> {
     ) -> Self {
         let holds = |id| match memory.fact(id) {
             (place, state @ State::Listing(_)) => disk.listing(place) == *state,
+            (place, state @ State::Status { time_ns, .. }) => {
+                status(place, time_ns.is_some()) == *state
+            }
             (place, state) => disk.state(place) == *state,
         };
         let holds = (0..memory.facts.len() as FactId).into_par_iter().map(holds).collect();
@@ -92,15 +95,17 @@ impl<'a> Facts<'a> {
     pub fn grounds(&self, step: Step, past: &PastStep) -> Grounds {
         let broken = past.saw.iter().filter(|&it| !self.holds[it as usize]);
         let changed = broken.filter(|&it| self.judge_sight(step.id, it) != Verdict::Holds);
-        changed
-            .map(|it| Grounds::at(self.memory.fact(it).0, step))
-            .fold(Grounds::None, Grounds::max)
+        let grounds = changed.map(|it| match self.memory.fact(it) {
+            (_, State::Status { .. }) => Grounds::Weak,
+            (place, _) => Grounds::at(place, step),
+        });
+        grounds.fold(Grounds::None, Grounds::max)
     }
 
     /// Whether something that a step looked at has been made since. It is right to come before a removal.
     pub fn was_overtaken(&self, id: EdgeId, past: &PastStep) -> bool {
         let is_made = |&fact: &FactId| match self.memory.fact(fact) {
-            (_, State::Lost) => false,
+            (_, State::Lost | State::Status { .. }) => false,
             (place, State::Listing(old)) => {
                 let is_new = |entry: &_| old.binary_search(entry).is_err();
                 matches!(self.disk.listing(place), State::Listing(new) if new.iter().any(is_new))

@@ -11,7 +11,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use kiln_command::NETWORK_MARKER;
+use kiln_command::{MAX_SOCKETS, NETWORK_MARKER};
 use rustix::io::Errno;
 
 use super::rename;
@@ -36,17 +36,27 @@ pub(super) enum Answer {
 pub(super) struct Notices<'a> {
     owner: &'a OwnedFd,
     mapped: HashSet<PathBuf>,
+    socket_count: u64,
 }
 
 impl<'a> Notices<'a> {
     pub(super) fn new(owner: &'a OwnedFd) -> Self {
-        Self { owner, mapped: HashSet::new() }
+        Self { owner, mapped: HashSet::new(), socket_count: 0 }
     }
 
     pub(super) fn tell(&self, report: fn(String) -> Report, path: &Path) -> Result<(), Report> {
         let path = PathBuf::from_iter(path.iter().skip(1)).to_string_lossy().into();
         send(self.owner, &(report(path), None::<u64>), &[])
             .map_err(|it| Report::Failed(it.to_string()))
+    }
+
+    /// The lookup tells the view, so that a caller can have the work done where there is a network.
+    fn tell_of_socket(&mut self, setup: &Setup) -> Result<(), Report> {
+        _ = fs::symlink_metadata(NETWORK_MARKER);
+        self.socket_count += 1;
+        let limit =
+            setup.env.iter().find(|it| it.0 == MAX_SOCKETS).and_then(|it| it.1.parse().ok());
+        if limit == Some(self.socket_count) { Err(Report::Exited(1)) } else { Ok(()) }
     }
 
     fn tell_of_mapping(&mut self, pid: u32, fd: i32) -> Result<(), Report> {
@@ -83,9 +93,8 @@ pub(super) fn answer_next(
             _ = fs::metadata(format!("/proc/{PROCESSES}/{}/fd/{}", call.pid, a as i32));
             Answer::Proceed
         }
-        // The lookup tells the view, so that a caller can have the work done where there is a network.
         libc::SYS_socket => {
-            _ = fs::symlink_metadata(NETWORK_MARKER);
+            notices.tell_of_socket(setup)?;
             Answer::Return(Err(Errno::AFNOSUPPORT))
         }
         libc::SYS_mmap => notices.tell_of_mapping(call.pid, e as i32).map(|()| Answer::Proceed)?,

@@ -29,6 +29,13 @@ fn a_step_that_is_refused_a_socket_runs_here_whether_or_not_it_fails() {
 }
 
 #[test]
+fn a_step_that_waits_for_the_network_ends() {
+    let site = site_with_mocks();
+    site.describe("build out: do ../src/a\n  line = until ../src/online; do :; done; echo >out");
+    assert!(site.assert_same_as_ninja(&[]));
+}
+
+#[test]
 fn what_ninja_downloaded_is_neither_emptied_nor_fetched_again() {
     let site = site_with_mocks();
     site.describe("build out: do ../src/a\n  line = (../src/online && echo $$$$) >out; true");
@@ -83,6 +90,20 @@ fn a_listing_is_stale_when_a_name_becomes_another_kind_of_thing() {
         fs::remove_file(&level).unwrap();
         site.write(name, "");
         assert_finds(&format!("../{name}\n"));
+    }
+}
+
+#[test]
+fn a_step_is_stale_when_only_the_mode_or_the_time_of_an_undeclared_input_changes() {
+    let site = Site::with_image(|it| kiln_test_modules::write_image(it, &["stat"]).unwrap());
+    ["src/a", "src/b"].iter().for_each(|it| site.write(it, "text"));
+    site.describe("build out: do ../src/a\n  line = stat -c '%a %Y' ../src/b >out");
+    site.kiln(&[]);
+    for (program, flag) in [("chmod", "666"), ("touch", "-d@1000")] {
+        assert!(site.run(program, &[flag, "src/b"]).0);
+        site.kiln(&[]);
+        assert_eq!(site.read("build/out"), site.run("stat", &["-c", "%a %Y", "src/b"]).1);
+        site.assert_settled();
     }
 }
 
