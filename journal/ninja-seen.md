@@ -23,3 +23,8 @@ That alone would have run every compile behind sccache on the user's machine. Tu
 | Mount the project at the mapped path for local steps | It needs a user namespace and a new folder in `/`, and `sudo` fails inside one. |
 | Run every writer of a mapped path locally | Generated sources have paths in their `#line`s, so the compiles after them would not be shared. |
 | **Run the writer locally, and for a mapped path only if a local step follows** | Chosen. |
+
+## A mistake
+
+At first these steps stayed on the user's machine for good, as those that write outside the project do. Nothing observes them there, so a step that walked a tree with a `__pycache__` missed files in folders that were added later.
+They are now tried on the cluster whenever they are stale, which costs a job.

@@ -10,6 +10,6 @@
 
 **Test.** cli `a_local_step_is_given_no_mapped_path`.
 
-**Cost.** Those steps then stay local, and what is compiled from their outputs is not shared between checkouts.
+**Cost.** What is compiled from those steps' outputs is not shared between checkouts.
 
 **Still open.** A path that is compiled into a program, or that a step compresses, stays mapped.

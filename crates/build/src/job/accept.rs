@@ -4,6 +4,7 @@
 use std::{fs, io};
 
 use ahash::{AHashMap, AHashSet};
+use kiln_command::NETWORK_MARKER;
 use kiln_driver::Finished;
 use kiln_files::Refusal;
 use kiln_ninja::EdgeId;
@@ -186,17 +187,22 @@ impl Job<'_, '_> {
         }
         let failure = failure_of(finished);
         let is_unstorable = failure.iter().any(|why| UNSTORABLE.iter().any(|it| why.contains(it)));
+        let wants_this_machine = self.leaves_a_made_up_path(id, fetched)
+            || self.lacks_a_kept_file(&fetched.observed)
+            || fetched.elsewhere.as_deref() == Some(NETWORK_MARKER);
         let is_unfit = is_unstorable
             || !unshown.is_empty()
             || fetched.has_fifo
             || self.would_lose_a_file(fetched, effects)
             || self.would_part_a_link(id, effects)
             || failure.is_some() && self.lacks_rights(id, seen)
-            || self.leaves_a_made_up_path(id, fetched)
-            || self.lacks_a_kept_file(&fetched.observed)
+            || wants_this_machine
             || self.lacks_odd_name(&seen.facts)
             || self.lacks_real_path(&seen.facts);
-        self.is_sent_back(id, (seen, fetched), failure.is_some(), is_unfit)
+        let is_sent_back = self.is_sent_back(id, (seen, fetched), failure.is_some(), is_unfit);
+        // Only another try on the cluster can show what such a step has come to read.
+        self.build.returned.entry(id).and_modify(|it| it.is_for_good &= !wants_this_machine);
+        is_sent_back
             || self.wants_old_output(id, seen, effects, failure.is_some())
             || failure.is_some() && self.is_put_off(id)
     }

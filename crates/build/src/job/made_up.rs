@@ -60,7 +60,7 @@ impl Build<'_> {
             let saw = memory.steps.get(step.name).into_iter().flat_map(|it| it.saw.iter());
             let read = saw.map(|it| memory.fact(it)).filter(|it| *it.1 != State::Folder);
             let seen = read.map(|it| it.0.into()).collect();
-            self.returned.insert(step.id, Returned { seen, ..Returned::for_good() });
+            self.returned.insert(step.id, Returned { seen, ..Returned::default() });
             let lost = memory.add_fact(&self.project.folder, State::Lost);
             if let Some(past) = memory.steps.get_mut(step.name) {
                 past.saw = past.saw.iter().chain([lost]).collect();

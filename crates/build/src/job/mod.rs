@@ -109,6 +109,12 @@ impl Build<'_> {
         has_any
     }
 
+    async fn recall_capture(&mut self, client: &Client) {
+        if self.may_guess && self.image.is_none() && self.options.image.is_none() {
+            (self.image, self.old_capture) = capture::recall(client).await.unzip();
+        }
+    }
+
     pub(crate) async fn run_job(
         &mut self,
         client: &Client,
@@ -121,9 +127,7 @@ impl Build<'_> {
         if self.keeps_any_here(survey, &edges, &choice) {
             return Ok(());
         }
-        if self.may_guess && self.image.is_none() && self.options.image.is_none() {
-            (self.image, self.old_capture) = capture::recall(client).await.unzip();
-        }
+        self.recall_capture(client).await;
         let shown = Arc::new(self.show(choice, survey, &edges, logs));
         if self.keeps_secret_commands_here(survey, &edges, &shown) {
             return Ok(());

@@ -195,3 +195,17 @@ fn a_step_can_read_ninjas_log() {
     assert!(site.read("build/out").contains("first"));
     site.assert_settled();
 }
+
+#[test]
+fn a_step_that_needed_this_machine_follows_the_inputs_that_it_gains() {
+    let site = Site::start();
+    ["src/a", "src/__pycache__/a.pyc"].iter().for_each(|it| site.write(it, ""));
+    site.describe("build out: do ../src/a\n  line = ls -R ../src >out");
+    site.kiln(&[]);
+    for name in ["first", "second"] {
+        site.write(&format!("src/new/{name}"), "");
+        site.kiln(&[]);
+        assert!(site.read("build/out").contains(name));
+    }
+    site.assert_settled();
+}
