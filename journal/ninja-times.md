@@ -56,7 +56,7 @@ A clean build of 500 tiny steps and one that leaves 20,000 files cost the client
 
 Still wrong, the first two with tests that are expected to fail:
 
-- Gaps are not kept. A program that compares whole seconds sees a tie where the step slept for one.
+- Gaps are not kept. A program that compares whole seconds sees a tie where the step slept for one. ([They are now.](bugs/seconds-between-a-steps-files-are-lost.md))
 - A `restat` step's declared output keeps its time with its bytes, while its other files move on.
 - A node of an earlier release gives no rows, so its steps' files get one time. The sandbox's version has been raised too, so the upgrade ends the reuse of those results.
 

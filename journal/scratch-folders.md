@@ -10,7 +10,7 @@
 | Report one bit, that data was left, and then let no file of the user's be displaced | Not built. A tool that leaves a log in `/tmp` could never overwrite its own old output under `exec -o .`. |
 | Report that data was left, and which inputs were read | Chosen. |
 
-A file that was overwritten unread cannot have been copied by the command. A removed file always counts, since its bytes may have come on standard input.
+A file that was overwritten unread cannot have been copied by the command. A removed file always counts. The first version forgot that `cat >/tmp/a; echo >a` gets the bytes of `a` on standard input, so a program that was given input now counts as having read everything.
 
 The native sandbox notes reads only when it is asked to, since such files' pages are not shared. `kiln ninja` asks for every step that gets real times. `exec` runs a known program once more with that setting, and only if it
 left data and writes in place. Asking always would have given `-o .` another key than `-o out`. Without the setting, every file that was found counts as read.
@@ -18,5 +18,3 @@ left data and writes in place. Asking always would have given `-o .` another key
 The result says that the scratch folders were empty, and not that they were used. So the silence of a node of format 10 is not taken for a clean result: its removals are refused, and its replacements are made, as under that release.
 
 **Costs.** A program that edits a file in place and also leaves data in `/tmp` fails under `exec -o .` until a folder is mounted there, and such a step runs on the client. `SANDBOX_VERSION` was raised.
-
-**Not covered.** A program that is given a file on standard input, puts that in `/tmp`, and overwrites the same file without reading it.

@@ -93,14 +93,8 @@ impl Build<'_> {
         source: &Path,
     ) -> Result<Option<PathBuf>> {
         let State::File { handle, .. } = state else { return Ok(None) };
-        let folder = self.edits_folder(&blake3::Hash::from(handle.hash).to_hex()[..16])?;
-        let copy = folder.join(paths::split(place).1);
-        if self.disk.state(&copy.to_string_lossy()) != *state {
-            let partial = tempfile::NamedTempFile::new_in(&folder).at(&folder)?;
-            fs::copy(source, &partial).and_then(|_| partial.as_file().sync_all()).at(&copy)?;
-            partial.persist(&copy).at(&copy)?;
-        }
-        Ok(Some(copy))
+        let (name, file) = (paths::split(place).1.as_ref(), fs::File::open(source).at(source)?);
+        kiln_files::save_edit(&self.edits_folder("")?, name, *handle, file).at(place).map(Some)
     }
 
     pub(super) fn save_file(&self, place: &str) -> Result<Option<PathBuf>> {

@@ -158,7 +158,7 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
     if command.settings.stdin_is_file && stdin.is_some() {
         stdin::leave_at(output.stdin_offset)?;
     }
-    deliver(context, &client, &output, &args, command, times.is_some()).await?;
+    deliver(context, &client, &output, &args, command, (&stdin, &times)).await?;
     if let Some(path) = args.unmounted().filter(|_| code != 0 && io::stderr().is_terminal()) {
         note(format!("note: it cannot see {path}, or any file here; try `--dir .::/`"));
     }
@@ -554,7 +554,7 @@ async fn deliver(
     output: &CommandResult,
     args: &ExecArgs,
     command: StoredCommand,
-    has_real_times: bool,
+    (stdin, times): (&Option<StoredStdin>, &Option<Tree>),
 ) -> Result<()> {
     if !context.json {
         copy(client, &output.stdout, Blocking(io::stdout())).await?;
@@ -566,9 +566,12 @@ async fn deliver(
         }
         return Ok(());
     };
-    let is_image_dated = has_real_times && args.image.is_some();
+    let is_image_dated = times.is_some() && args.image.is_some();
+    let had_input =
+        stdin.as_ref().is_some_and(|it| it.unread.handle().len_bytes > 0 || it.whole.is_some());
     let dates = Dates { began: Some(command.began), is_image_dated, ..Dates::default() };
-    write_back(client, output, folder, command.originals, dates, args.image.is_some()).await
+    write_back(client, output, folder, command.originals, dates, args.image.is_some(), had_input)
+        .await
 }
 
 async fn copy(client: &Client, blob: &Blob, mut stream: impl Write) -> Result<()> {

@@ -17,6 +17,7 @@ pub async fn write_back(
     mut originals: Originals,
     dates: Dates,
     is_native: bool,
+    had_input: bool,
 ) -> Result<()> {
     let (moves, removed, modes, sources, rows, edited) = tokio::try_join!(
         list(client, &output.moves),
@@ -28,7 +29,8 @@ pub async fn write_back(
     )?;
     let mut paths = moves.split('\0').map(PathBuf::from);
     originals.moves = std::iter::from_fn(|| paths.next().zip(paths.next())).collect();
-    let sources = output.scratch_sources.as_ref().map(|_| &*sources);
+    // Any file's bytes may have come on standard input, and the empty path is above them all.
+    let sources = output.scratch_sources.as_ref().map(|_| if had_input { "\0" } else { &*sources });
     let effects = Effects {
         files: output.files.object().clone(),
         removed: removed.split_terminator('\0').map(PathBuf::from).collect(),

@@ -10,7 +10,8 @@ use std::{
 
 use kiln_types::Handle;
 
-use crate::folder::in_path;
+use super::change::Content;
+use crate::folder::{Folder, in_path};
 
 /// Copies `file`, which has this name and handle, into a private folder below `top`. Returns the copy's path.
 pub fn save_edit(top: &Path, name: &OsStr, handle: Handle, mut file: File) -> io::Result<PathBuf> {
@@ -18,6 +19,9 @@ pub fn save_edit(top: &Path, name: &OsStr, handle: Handle, mut file: File) -> io
     let copy = folder.join(name);
     let mut save = || {
         DirBuilder::new().recursive(true).mode(0o700).create(&folder)?;
+        if Content::of(&Folder::open(&folder)?, name) == Content::File(handle) {
+            return Ok(());
+        }
         let mut partial = tempfile::NamedTempFile::new_in(&folder)?;
         io::copy(&mut file, partial.as_file_mut())?;
         partial.as_file().sync_all()?;

@@ -19,6 +19,10 @@ fn a_file_that_a_program_puts_in_a_scratch_folder_is_kept_and_named() {
         assert!(!succeeded && said.contains("src/takes/art: the program"), "{script}: {said}");
         assert_eq!(fs::read_to_string(&file).unwrap(), "the only copy");
     }
+    let mut shell =
+        farm.shell(&["-o", &farm.cluster.path("")], "cat >/tmp/art; echo new >takes/art");
+    assert!(!shell.stdin(fs::File::open(&file).unwrap()).output().unwrap().status.success());
+    assert_eq!(fs::read_to_string(&file).unwrap(), "the only copy");
 }
 
 #[test]
