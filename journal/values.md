@@ -104,7 +104,11 @@ It costs a third pass over every typed value, which was not timed. `Resize(Some(
 
 `Pixels(u32)` and `Percent(u32)` of an untagged enum make the same calls of any serializer. So `#[kiln::task]`, which knows each type, also
 hands over its `Debug`, or `mem::discriminant` if it has none. If Serde has chosen a variant, the value and its copy are both shown, and the value
-is refused if the same content stands under another name (`shown.rs`). A skipped field changes its content too, so it passes.
+is refused if one variant's name has taken another's place (`shown.rs`). In a field whose name was not sent, which may be a skipped one, that counts
+only if the content is the same.
+
+The first form, fee3f455, asked for the same content everywhere, and compared unit variants if the value had a null. Independent testing broke both:
+`Ip(127.0.0.1)` arrived as `Name("127.0.0.1")`, and a skipped `bool` beside a null was refused.
 
 | Not chosen | Why |
 |---|---|

@@ -10,5 +10,4 @@
 
 **Test.** `sdk/rust/kiln/tests/variants.rs`.
 
-**Cost.** A value with `tag`, `untagged` or `flatten` is read once more and formatted twice. That was not timed. If it also holds a `()` or a JSON null,
-a skipped field that holds a unit variant other than its default is refused, though it would do no harm.
+**Cost.** A value with `tag`, `untagged` or `flatten` is read once more and formatted twice. That was not timed.

@@ -1,6 +1,6 @@
 //! Values that Serde writes alike, passed between tasks.
 
-use std::{collections::HashMap, fmt::Debug, path::PathBuf};
+use std::{collections::HashMap, fmt::Debug, net::Ipv4Addr, path::PathBuf};
 
 use kiln::{Blob, Result};
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,7 @@ enum Source {
     Icon(Blob),
     Name(String),
     Path(PathBuf),
+    Ip(Ipv4Addr),
     Circle {
         sizes: HashMap<String, u8>,
     },
@@ -83,6 +84,7 @@ async fn a_variant_does_not_arrive_as_another_that_writes_the_same() -> Result<(
         (Source::Percent(50), "Percent", "Pixels"),
         (Source::Icon(Blob::from_bytes(b"icon")?), "Icon", "File"),
         (Source::Path("it's \"(é".into()), "Path", "Name"),
+        (Source::Ip(Ipv4Addr::LOCALHOST), "Ip", "Name"),
         (Source::Square { sizes: sizes() }, "Square", "Circle"),
     ] {
         let asset = Asset { sources: vec![Source::Pixels(50), source], cached: Source::Missing };
@@ -95,7 +97,8 @@ async fn a_variant_does_not_arrive_as_another_that_writes_the_same() -> Result<(
 
 #[kiln::test]
 async fn the_first_such_variant_arrives_beside_a_skipped_field() -> Result<()> {
-    let mut sources = vec![
+    let sources = vec![
+        Source::Missing,
         Source::Pixels(50),
         Source::File(Blob::from_bytes(b"file")?),
         Source::Name("Percent(50)".into()),
@@ -104,9 +107,6 @@ async fn the_first_such_variant_arrives_beside_a_skipped_field() -> Result<()> {
     for cached in [Source::Hidden, Source::Percent(50), Source::Name("a".repeat(50 << 20))] {
         assert_eq!(echo(Asset { sources: sources.clone(), cached }).await?.sources, sources);
     }
-    sources.push(Source::Missing);
-    let asset = Asset { sources, cached: Source::Percent(50) };
-    assert_eq!(echo(asset.clone()).await?.sources, asset.sources);
     assert!(is_in_pixels(1, NoDebug::Pixels(50)).await?);
     Ok(())
 }

@@ -80,8 +80,8 @@ pub fn encode_checked<T: Serialize + DeserializeOwned>(
 ) -> Result<Checked> {
     let read_back = ReadBack {
         value: &|encoder| value.serialize(encoder),
-        show_value: &|| Shown::of(value, show),
-        show_read: &|decoder| Ok(Shown::of(&T::deserialize(decoder)?, show)),
+        show_value: &|sent| Shown::of(value, show, sent),
+        show_read: &|decoder, sent| Ok(Shown::of(&T::deserialize(decoder)?, show, sent)),
         slot: &mut None::<T>,
         sender,
         receiver,
@@ -92,8 +92,8 @@ pub fn encode_checked<T: Serialize + DeserializeOwned>(
 
 struct ReadBack<'a> {
     value: &'a Source<'a>,
-    show_value: &'a dyn Fn() -> Shown,
-    show_read: &'a dyn Fn(&mut Decoder) -> Result<Shown>,
+    show_value: &'a dyn Fn(&Summary) -> Shown,
+    show_read: &'a dyn Fn(&mut Decoder, &Summary) -> Result<Shown>,
     slot: &'a mut dyn Slot,
     sender: &'a dyn Sender,
     receiver: &'a dyn Receiver,
@@ -123,7 +123,7 @@ impl ReadBack<'_> {
         let Ok(Some((sent, back))) = compared else {
             return Ok(Checked { bytes, change: compared.err() });
         };
-        if !may_convert && let Err(change) = self.check_variants(&bytes, sent.has_unit) {
+        if !may_convert && let Err(change) = self.check_variants(&bytes, &plan) {
             return Ok(Checked { bytes, change: Some(change) });
         }
         plan.unordered = self.unordered_runs(&bytes, &plan, sent, back);
@@ -132,9 +132,11 @@ impl ReadBack<'_> {
     }
 
     /// Fails if a variant is read as another that writes the same.
-    fn check_variants(&self, bytes: &[u8], with_units: bool) -> Result<()> {
-        let back = (self.show_read)(&mut Decoder::new(bytes, self.receiver, &Reading::default()))?;
-        match (self.show_value)().swap(&back, with_units) {
+    fn check_variants(&self, bytes: &[u8], plan: &Plan) -> Result<()> {
+        let plan = Plan { unread: plan.unread.clone(), lists_fields: true, ..Plan::default() };
+        let (sent, reading) = (write(self.value, None, &plan)?.summary, Reading::default());
+        let back = (self.show_read)(&mut Decoder::new(bytes, self.receiver, &reading), &sent)?;
+        match (self.show_value)(&sent).swap(&back) {
             Some([sent, read]) => Err(Error::new(format_args!(
                 "`{sent}` would arrive changed, as `{read}`, since the two are written alike; \
                  give their enum a tag"
@@ -216,7 +218,7 @@ impl ReadBack<'_> {
         let mut shown_names = BTreeSet::new();
         if unread_in.is_some() {
             names.extend([false, true].into_iter().flat_map(|it| in_every_case(&field.name, it)));
-            shown_names = (self.show_value)().fields;
+            shown_names = (self.show_value)(&Summary::default()).fields;
         }
         for name in names.union(&shown_names).filter(|it| **it != field.name) {
             let plan = Plan { renamed: Some((id, name.clone())), ..Plan::default() };

@@ -458,7 +458,6 @@ impl<'e, 'a> ser::Serializer for &'e mut Encoder<'a> {
     }
 
     fn serialize_unit(self) -> Result<Digest> {
-        self.summary.has_unit = true;
         self.serialize_unit_struct("()")
     }
 

@@ -6,7 +6,7 @@ use std::{
     fmt,
 };
 
-use crate::summary::Digest;
+use crate::summary::{Digest, Summary};
 
 /// Writes a value as `Debug` does, or as much of that as its type can.
 pub type Show<T> = fn(&T, &mut dyn fmt::Write) -> fmt::Result;
@@ -14,10 +14,19 @@ pub type Show<T> = fn(&T, &mut dyn fmt::Write) -> fmt::Result;
 /// Only a field that is not sent can make the text this long.
 const MAX_TEXT_BYTES: usize = 4 << 20;
 
+/// One name has taken another's place only if both are used in the same way.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Use {
+    Unit,
+    WithContent,
+    /// In a field that may be skipped. Its default may be another variant, but hardly with this content.
+    WithOnly(Digest),
+}
+
 #[derive(Default)]
 pub(crate) struct Shown {
-    /// How often each name comes with each content. That of a unit variant is `None`.
-    variants: BTreeMap<(Option<Digest>, String), usize>,
+    /// How often each name comes in each way.
+    variants: BTreeMap<(Use, String), usize>,
     pub(crate) fields: BTreeSet<String>,
 }
 
@@ -27,10 +36,14 @@ struct Bracket<'a> {
     name: Option<&'a str>,
     items: Digest,
     last_item: Digest,
+    /// Whether it is inside a field of a name that was not sent, and whether its last item is.
+    may_be_skipped: bool,
+    may_item_be_skipped: bool,
 }
 
 impl Shown {
-    pub(crate) fn of<T>(value: &T, show: Show<T>) -> Self {
+    pub(crate) fn of<T>(value: &T, show: Show<T>, sent: &Summary) -> Self {
+        let sent = BTreeSet::from_iter(sent.fields.values().map(|it| in_no_case(&it.name)));
         let mut text = Bounded(String::new());
         _ = show(value, &mut text);
         let (mut shown, mut outer, mut inner) = (Self::default(), Vec::new(), Bracket::default());
@@ -39,42 +52,57 @@ impl Shown {
         while let Some(token) = tokens.next() {
             let name = Some(token).filter(|it| it.starts_with(is_start_of_name));
             if opens(&token) || name.is_some() && tokens.next_if(opens).is_some() {
-                outer.push(std::mem::replace(&mut inner, Bracket { name, ..Bracket::default() }));
+                let may_be_skipped = inner.may_item_be_skipped;
+                let opened = Bracket {
+                    name,
+                    may_be_skipped,
+                    may_item_be_skipped: may_be_skipped,
+                    ..Bracket::default()
+                };
+                outer.push(std::mem::replace(&mut inner, opened));
             } else if [")", "}", "]"].contains(&token) {
                 let closed = std::mem::replace(&mut inner, outer.pop().unwrap_or_default());
                 let content = closed.items.with(closed.last_item);
-                shown.count(Some(content), closed.name);
+                let used =
+                    if closed.may_be_skipped { Use::WithOnly(content) } else { Use::WithContent };
+                shown.count(used, closed.name);
                 inner.last_item = inner.last_item.then(content);
             } else if token == "," {
                 inner.items = inner.items.with(std::mem::take(&mut inner.last_item));
+                inner.may_item_be_skipped = inner.may_be_skipped;
             } else if name.is_some() && tokens.next_if_eq(&":").is_some() {
+                inner.may_item_be_skipped |= !sent.contains(&in_no_case(token));
                 shown.fields.insert(token.into());
             } else {
-                shown.count(None, name);
+                let is_unit = !inner.may_item_be_skipped && token.starts_with(char::is_uppercase);
+                shown.count(Use::Unit, name.filter(|_| is_unit));
                 inner.last_item = inner.last_item.then(Digest::of(token));
             }
         }
         shown
     }
 
-    fn count(&mut self, content: Option<Digest>, name: Option<&str>) {
+    fn count(&mut self, used: Use, name: Option<&str>) {
         if let Some(name) = name {
-            *self.variants.entry((content, name.into())).or_default() += 1;
+            *self.variants.entry((used, name.into())).or_default() += 1;
         }
     }
 
-    /// A name whose content has another name in `back`, and that name. A skipped field that arrives as
-    /// its default has other content too, unless it is a unit variant: those count only `with_units`.
-    pub(crate) fn swap<'a>(&'a self, back: &'a Self, with_units: bool) -> Option<[&'a str; 2]> {
+    /// A name that `back` has lost, and one that it has in its place.
+    pub(crate) fn swap<'a>(&'a self, back: &'a Self) -> Option<[&'a str; 2]> {
         let gained = BTreeMap::from_iter(back.beyond(self));
-        let mut lost = self.beyond(back).filter(|(content, _)| with_units || content.is_some());
-        lost.find_map(|(content, name)| Some([name, *gained.get(&content)?]))
+        self.beyond(back).find_map(|(used, name)| Some([name, *gained.get(&used)?]))
     }
 
-    fn beyond(&self, other: &Self) -> impl Iterator<Item = (Option<Digest>, &str)> {
+    fn beyond(&self, other: &Self) -> impl Iterator<Item = (Use, &str)> {
         let more = self.variants.iter().filter(|it| Some(it.1) > other.variants.get(it.0));
-        more.map(|((content, name), _)| (*content, name.as_str()))
+        more.map(|((used, name), _)| (*used, name.as_str()))
     }
+}
+
+/// The same for each way in which `rename_all` spells a name.
+fn in_no_case(name: &str) -> String {
+    name.replace(['_', '-'], "").to_lowercase()
 }
 
 fn is_start_of_name(letter: char) -> bool {

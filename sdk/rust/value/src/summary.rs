@@ -86,8 +86,6 @@ pub(crate) struct Summary {
     pub(crate) f64s: Digest,
     /// Whether it has a map of unknown length, as a struct with a flattened field is.
     pub(crate) may_be_flattened: bool,
-    /// Whether it has a `()`, as a unit variant of an untagged enum is written.
-    pub(crate) has_unit: bool,
     pub(crate) non_finite: NonFinite,
 }
 
