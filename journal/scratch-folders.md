@@ -15,6 +15,7 @@ A file that was overwritten unread cannot have been copied by the command. A rem
 The native sandbox notes reads only when it is asked to, since such files' pages are not shared. `kiln ninja` asks for every step that gets real times. `exec` runs a known program once more with that setting, and only if it
 left data and writes in place. Asking always would have given `-o .` another key than `-o out`. Without the setting, every file that was found counts as read.
 
-The result says that the scratch folders were empty, and not that they were used. So the silence of a node of format 10 is not taken for a clean result: its removals are refused, and its replacements are made, as under that release.
+The result says that the scratch folders were empty, and not that they were used. So the silence of a node of format 10 is not taken for a clean result: what it removes is saved first, and its replacements are made, as under that release.
 
-**Costs.** A program that edits a file in place and also leaves data in `/tmp` fails under `exec -o .` until a folder is mounted there, and such a step runs on the client. `SANDBOX_VERSION` was raised.
+**Costs.** At first (52f4fc50) `exec -o .` refused every such result, and so also `t=$(mktemp); sort f >$t; cp $t f`. It now saves the old file and succeeds, with a line of its own on standard error even in a pipe.
+It still refuses if a file was read and removed, and its bytes are nowhere else in the result. Such a step runs on the client in either case. `SANDBOX_VERSION` was raised.

@@ -7,19 +7,18 @@
 use std::{
     collections::BTreeMap,
     ffi::OsString,
-    fs::File,
-    io,
+    io::{self, Write},
     path::{Component, Path, PathBuf},
 };
 
 use anyhow::{Result, ensure};
 use kiln_client::{Client, Error, Joined, json, state_dir};
-use kiln_files::{LocalPath, Wanted, check_output_folder, save_edit};
-use kiln_types::{Handle, Item, Object};
+use kiln_files::{LocalPath, Save, Wanted, check_output_folder, save_edit};
+use kiln_types::{Item, Object};
 
 use crate::{
     objects::{fetch, fetch_progress},
-    output::{note, printable},
+    output::{Blocking, printable},
 };
 
 const SHOWN_CLASHES: usize = 10;
@@ -65,7 +64,9 @@ impl OutputArgs {
         let (files, tops) =
             (client.files(), Vec::from_iter(entries.keys().map(|it| self.output.join(it))));
         let stage = async {
-            let guard = files.guard(inputs, &tops, Box::new(save_and_tell)).await?;
+            let guard = files
+                .guard(inputs, &tops, saver("may be yours, and is in an output's way"))
+                .await?;
             files.stage_sync(local, entries, guard, fetch_progress()).await
         };
         fetch(stage).await?;
@@ -79,16 +80,17 @@ impl OutputArgs {
     }
 }
 
-fn save_and_tell(path: &Path, handle: Handle, file: File) -> io::Result<()> {
-    let no_home =
-        || io::Error::other("there is no home folder in which to save it; move or remove it");
-    let edits = state_dir().ok_or_else(no_home)?.join("edits");
-    let copy = save_edit(&edits, path.file_name().unwrap_or_default(), handle, file)?;
-    let (path, copy) = (path.display(), copy.display());
-    note(printable(&format!(
-        "warning: {path} may be yours, and is in an output's way; it is saved as {copy}"
-    )));
-    Ok(())
+/// Saves each file in the folder of edits. It says `why` and where even in a pipe, or nobody would find it.
+pub(super) fn saver(why: &'static str) -> Save {
+    Box::new(move |path, handle, file| {
+        let no_home =
+            || io::Error::other("there is no home folder in which to save it; move or remove it");
+        let edits = state_dir().ok_or_else(no_home)?.join("edits");
+        let copy = save_edit(&edits, path.file_name().unwrap_or_default(), handle, file)?;
+        let text = format!("warning: {} {why}; it is saved as {}", path.display(), copy.display());
+        _ = writeln!(Blocking(io::stderr()), "{}", printable(&text));
+        Ok(())
+    })
 }
 
 fn outputs_of(joined: &Joined) -> BTreeMap<&Path, &Object> {

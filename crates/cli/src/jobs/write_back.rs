@@ -42,7 +42,8 @@ pub async fn write_back(
     };
     let (local, unwritable) =
         (client.files(), || format!("cannot write the program's files in {}", folder.display()));
-    let stage = local.stage_merge(&effects, folder, originals, fetch_progress());
+    let save = super::outputs::saver("is to go, but the program may have kept a copy in its /tmp");
+    let stage = local.stage_merge(&effects, folder, originals, save, fetch_progress());
     fetch(stage).await.with_context(unwritable)?;
     let Some(fifo) = &output.fifo else { return Ok(()) };
     bail!(

@@ -400,15 +400,20 @@ fn a_command_stops_within_two_seconds_of_ctrl_c_whatever_call_it_is_in() {
 fn a_file_that_a_program_moves_to_its_scratch_folder_is_kept_and_named() {
     let cluster = Cluster::start_with("--nodes 1");
     let (file, flags) = (cluster.write("src/d/a", "the only copy"), ["-o", &cluster.path("")]);
+    let mut running = exec(&cluster, &flags, &["mv /src/d/a /tmp/a"]);
+    assert!(!running.finish().0 && running.stderr().contains("src/d/a"));
+    assert_eq!(fs::read_to_string(&file).unwrap(), "the only copy");
     for steps in [
-        &["mv /src/d/a /tmp/a"][..],
         &["mv /src/d /tmp/d", "mkdir /src/d", "write /src/d/a new"],
         &["cat /src/d/a", "write /tmp/a copy", "write /src/d/a new"],
     ] {
+        fs::write(&file, steps[0]).unwrap();
         let mut running = exec(&cluster, &flags, steps);
-        assert!(!running.finish().0 && running.stderr().contains("src/d/a"), "{steps:?}");
-        assert_eq!(fs::read_to_string(&file).unwrap(), "the only copy");
+        assert!(running.finish().0, "{}", running.stderr());
+        let copy = running.stderr().trim().split_once("it is saved as ").unwrap().1.to_owned();
+        assert_eq!([&copy, &file].map(|it| fs::read_to_string(it).unwrap()), [steps[0], "new"]);
     }
+    fs::write(&file, "old").unwrap();
     assert!(exec(&cluster, &flags, &["write /tmp/a litter", "write /src/d/a new"]).finish().0);
     assert_eq!(fs::read_to_string(&file).unwrap(), "new");
 }

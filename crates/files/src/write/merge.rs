@@ -12,12 +12,12 @@ use std::{
 };
 
 use kiln_command::{LeftInScratch, LeftMode};
-use kiln_types::{Item, Object, ObjectKind};
+use kiln_types::{Handle, Item, Object, ObjectKind};
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, FileType, Timespec, Timestamps, UTIME_NOW, utimensat};
 
 use super::{
-    Original, Originals, Staged, Wanted,
+    Original, Originals, Save, Staged, Wanted,
     access::{Access, Executable},
     change::{Change, Content, Found, Refusal, stat_at},
     dates::{Dates, set_time},
@@ -72,6 +72,7 @@ struct Draft {
     /// The files that have the bytes that they were given with, with their executable bits then and now.
     unchanged: Vec<(PathBuf, [bool; 2])>,
     removed_folders: Vec<PathBuf>,
+    in_scratch: LeftInScratch,
     dates: Dates,
     edited: HashSet<PathBuf>,
     /// The files that the program saw under other paths.
@@ -87,6 +88,7 @@ impl LocalFiles {
         effects: &Effects,
         path: &Path,
         originals: Originals,
+        save: Save,
         progress: impl Fn(u64),
     ) -> Result<Staged> {
         let target = create_folder(path).await?;
@@ -96,11 +98,8 @@ impl LocalFiles {
         let download = Download::new(&self.store, &staging, originals.clone());
         download.noting(&noted).run(items, progress).await?;
         let draft = Merge::new(self, &originals, path).draft(effects, noted.into_inner()).await?;
-        if let Some(lost) = draft.first_lost(&effects.in_scratch) {
-            return Err(local_error(&path.join(lost), why_lost(&effects.in_scratch)));
-        }
         staging.target_lock = Some(Lock::take(&to_lock, path).await?);
-        Ok(Staged { staging, plan: Box::new(move |site| draft.carry_out(site, &originals)) })
+        Ok(Staged { staging, plan: Box::new(move |site| draft.carry_out(site, &originals, save)) })
     }
 
     /// What is at `path` in `object`, or `object` itself if that is empty.
@@ -142,6 +141,7 @@ impl<'a> Merge<'a> {
 
     async fn draft(&self, effects: &Effects, staged: Vec<(Place, Item)>) -> Result<Draft> {
         let mut draft = Draft {
+            in_scratch: effects.in_scratch.clone(),
             dates: effects.dates.clone(),
             edited: effects.edited.clone(),
             ..Draft::default()
@@ -237,20 +237,41 @@ impl<'a> Merge<'a> {
 }
 
 impl Draft {
-    /// A file that is to go, although the program may have put it aside.
-    fn first_lost(&self, in_scratch: &LeftInScratch) -> Option<&PathBuf> {
-        let mut displaced = self.changes.iter().filter(|(_, change)| match &change.found {
-            Found::Shown(it @ (Content::File(_) | Content::Symlink(_))) => *it != change.left,
-            _ => false,
-        });
-        let is_lost = |(path, change): &(&PathBuf, &Change)| {
-            in_scratch
-                .may_hold(self.seen_as.get(*path).unwrap_or(path), change.left == Content::Nothing)
-        };
-        displaced.find(is_lost).map(|it| it.0)
+    /// Saves each file that is to go, if the program may have put the only copy in its scratch folder.
+    /// Fails if it seems to have moved one there, since a later command may count on finding it.
+    fn save_parked(&self, site: &Site, mut save: Save) -> io::Result<()> {
+        let arrivals = self.arrivals();
+        for (path, change) in &self.changes {
+            let Found::Shown(Content::File(old)) = change.found else { continue };
+            let (seen, is_removed) =
+                (self.seen_as.get(path).unwrap_or(path), change.left == Content::Nothing);
+            let stays = change.left == Content::File(old) || arrivals.contains(&old);
+            if stays || !self.in_scratch.may_hold(seen, is_removed) {
+                continue;
+            } else if is_removed && self.in_scratch.may_hold(seen, false) {
+                let why = "the program read and removed this file, and may have moved it to its /tmp or \
+                    /dev/shm, which are not kept, so nothing was written; mount a folder there with --dir, \
+                    or choose another folder";
+                return Err(site.error_at(path, io::Error::other(why)));
+            } else if Content::at(&site.target, path) != Content::File(old) {
+                // Applying the change decides what that means.
+                continue;
+            }
+            let (folder, name) = site.target.locate(path)?;
+            save(&site.path.join(path), old, folder.open_file(name)?)
+                .map_err(|it| site.error_at(path, it))?;
+        }
+        Ok(())
     }
 
-    fn carry_out(mut self, site: &Site, originals: &Originals) -> io::Result<()> {
+    /// The bytes that come to paths which did not have them.
+    fn arrivals(&self) -> HashSet<Handle> {
+        let new = self.changes.values().filter(|it| it.found != Found::Shown(it.left.clone()));
+        new.filter_map(|it| if let Content::File(handle) = it.left { Some(handle) } else { None })
+            .collect()
+    }
+
+    fn carry_out(mut self, site: &Site, originals: &Originals, save: Save) -> io::Result<()> {
         let mut listings = Listings::default();
         for (path, change) in &mut self.changes {
             let checked = check_place(site, path, change, originals, &mut listings);
@@ -262,6 +283,7 @@ impl Draft {
             self.check_hides_nothing(site, &folder)?;
             self.changes.insert(folder.join(MARK), removal(Found::AnyFile));
         }
+        self.save_parked(site, save)?;
         let untouched = self.leave_unchanged(site)?;
         let times_ns = self.dates.here(originals);
         let dated = || {
@@ -298,10 +320,7 @@ impl Draft {
     /// A file that the program moved or wrote into comes back as a copy. That lacks the names which the
     /// program was not shown, and any mode that the user has given the file since.
     fn check_copies_will_do(&self, site: &Site) -> io::Result<()> {
-        let arrivals = self.changes.values().filter(|it| it.found != Found::Shown(it.left.clone()));
-        let arrivals = HashSet::<_>::from_iter(arrivals.filter_map(|it| {
-            if let Content::File(handle) = it.left { Some(handle) } else { None }
-        }));
+        let arrivals = self.arrivals();
         let linked = HashSet::<_>::from_iter(linked_elsewhere(
             self.changes.keys().map(|it| site.path.join(it)),
         ));
@@ -383,20 +402,6 @@ impl Draft {
 
 fn removal(found: Found) -> Change {
     Change { found, left: Content::Nothing, staged: None, access: Access::Untouched }
-}
-
-fn why_lost(in_scratch: &LeftInScratch) -> &'static str {
-    match in_scratch {
-        LeftInScratch::Unknown => {
-            "the program removed this file, and its node is too old to say whether it put a copy in \
-             its /tmp, so nothing was written; upgrade the nodes, or choose another folder"
-        }
-        _ => {
-            "the program removed or replaced this file, and may have put the only copy in its /tmp or \
-             /dev/shm, which are not kept, so nothing was written; mount a folder there with --dir, \
-             or choose another folder"
-        }
-    }
 }
 
 fn hidden(path: &Path) -> io::Error {

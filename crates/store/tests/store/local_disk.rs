@@ -358,7 +358,7 @@ async fn a_private_folder_that_was_moved_onto_a_public_one_stays_private() {
         edited: Default::default(),
     };
     disk.files
-        .stage_merge(&effects, &work, originals, |_| {})
+        .stage_merge(&effects, &work, originals, Box::new(|_, _, _| Ok(())), |_| {})
         .await
         .unwrap()
         .commit()

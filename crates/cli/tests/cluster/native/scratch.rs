@@ -8,21 +8,24 @@ use super::Farm;
 fn a_file_that_a_program_puts_in_a_scratch_folder_is_kept_and_named() {
     let farm = Farm::start("--nodes 1");
     let file = farm.cluster.write("src/takes/art", "the only copy");
-    for script in [
-        "cat takes/art >/tmp/art && rm takes/art",
-        "mv takes /dev/shm",
-        "mv takes/art /tmp; echo new >takes/art",
-        "mkdir -p /tmp/a/b; cat takes/art takes/art >/tmp/a/b/packed; echo new >takes/art",
-    ] {
-        let mut running = farm.sh(&["-o", &farm.cluster.path("")], script);
+    let flags = ["-o", &farm.cluster.path("")];
+    for script in ["cat takes/art >/tmp/art && rm takes/art", "mv takes /dev/shm"] {
+        let mut running = farm.sh(&flags, script);
         let (succeeded, said) = (running.finish().0, running.stderr());
         assert!(!succeeded && said.contains("src/takes/art: the program"), "{script}: {said}");
         assert_eq!(fs::read_to_string(&file).unwrap(), "the only copy");
     }
-    let mut shell =
-        farm.shell(&["-o", &farm.cluster.path("")], "cat >/tmp/art; echo new >takes/art");
-    assert!(!shell.stdin(fs::File::open(&file).unwrap()).output().unwrap().status.success());
-    assert_eq!(fs::read_to_string(&file).unwrap(), "the only copy");
+    for script in [
+        "mv takes/art /tmp",
+        "mkdir -p /tmp/a/b; cat takes/art takes/art >/tmp/a/b/packed",
+        "cat >/tmp/art",
+    ] {
+        let input = fs::File::open(farm.cluster.write("src/takes/art", script)).unwrap();
+        let mut shell = farm.shell(&flags, &format!("{script}; printf new >takes/art"));
+        let said = String::from_utf8(shell.stdin(input).output().unwrap().stderr).unwrap();
+        let (_, copy) = said.trim().split_once("it is saved as ").expect(script);
+        assert_eq!([copy, &file].map(|it| fs::read_to_string(it).unwrap()), [script, "new"]);
+    }
 }
 
 #[test]
