@@ -143,18 +143,18 @@ impl MemoryFile {
 
     /// A file that is missing, old or damaged counts as empty.
     pub fn load(&self) -> (Memory, Disk) {
-        let read = |path: &Path| {
-            let bytes = fs::read(path).ok()?;
-            _ = fs::File::open(path).and_then(|file| file.set_modified(SystemTime::now()));
-            let (sum, encoded) = bytes.split_first_chunk()?;
-            let is_whole = *sum == blake3::derive_key(CHECKSUM_CONTEXT, encoded);
-            is_whole.then(|| postcard::from_bytes(encoded).ok())?
-        };
-        let (memory, boot, hashes): (Memory, Option<u128>, Hashes) =
-            self.0.as_deref().and_then(read).unwrap_or_default();
+        _ = self.0.as_ref().map(|it| fs::File::open(it)?.set_modified(SystemTime::now()));
+        let (memory, boot, hashes) = self.0.as_deref().and_then(read).unwrap_or_default();
         // Stamps hold only until the machine stops.
         let is_same_boot = boot.is_some() && boot == kiln_files::boot_id();
         (memory, if is_same_boot { Disk::new(hashes) } else { Disk::default() })
+    }
+
+    /// The memories of all other build folders.
+    pub fn others(&self) -> impl Iterator<Item = Memory> {
+        let entries = self.0.iter().flat_map(|it| fs::read_dir(it.with_file_name(""))).flatten();
+        let paths = entries.flatten().map(|it| it.path()).filter(|it| self.0.as_ref() != Some(it));
+        paths.filter_map(|it| Some(read(&it)?.0))
     }
 
     pub fn save(&self, memory: &mut Memory, disk: &Disk) -> io::Result<()> {
@@ -178,4 +178,11 @@ impl MemoryFile {
         }
         Ok(())
     }
+}
+
+fn read(path: &Path) -> Option<(Memory, Option<u128>, Hashes)> {
+    let bytes = fs::read(path).ok()?;
+    let (sum, encoded) = bytes.split_first_chunk()?;
+    let is_whole = *sum == blake3::derive_key(CHECKSUM_CONTEXT, encoded);
+    is_whole.then(|| postcard::from_bytes(encoded).ok())?
 }

@@ -14,7 +14,7 @@ use crate::{
     disk::{State, changed_ns, modified_ns, nanoseconds},
     environment::SEARCH_MARKER,
     logs::{self, Logs},
-    memory::{FactId, PastStep},
+    memory::{FactId, MemoryFile, PastStep},
     paths::{self, Resolver},
     project::{Step, timed_inputs},
     shown::{REPOSITORIES, is_system},
@@ -286,6 +286,19 @@ impl<'a> LastRun<'a> {
 }
 
 impl Build<'_> {
+    /// Whether Kiln has left `place` in this state for another build folder.
+    pub(super) fn is_other_builds(&self, place: &str, state: &State) -> bool {
+        let all = self.rechecks.left_by_others.get_or_init(|| {
+            let mut all = AHashSet::new();
+            for memory in MemoryFile::of(&self.project.folder).others() {
+                let left = memory.steps.values().flat_map(|it| it.left.iter());
+                all.extend(left.map(|it| memory.fact(it)).map(|it| (it.0.into(), it.1.clone())));
+            }
+            all
+        });
+        all.contains(&(place.into(), state.clone()))
+    }
+
     /// The steps that have left `place` in this state.
     pub(super) fn left_by(&self, place: &str, state: &State) -> &[EdgeId] {
         let memory = &self.memory;

@@ -34,6 +34,7 @@ pub use sift::Ruling;
 
 use crate::{
     build::{Build, Fate},
+    disk::State,
     memory::FactId,
 };
 
@@ -52,6 +53,8 @@ pub struct Rechecks {
     previews: AHashMap<EdgeId, local::Preview>,
     /// The rechecks on this machine during which files changed that no step declares.
     busy: AHashSet<EdgeId>,
+    /// What the steps of other build folders have left, once that is needed.
+    left_by_others: OnceLock<AHashSet<(String, State)>>,
     /// The steps that had left each state when this build began to recheck.
     left: OnceLock<AHashMap<FactId, Vec<EdgeId>>>,
 }

@@ -166,6 +166,13 @@ impl<'a> Comparison<'a> {
             _ if it.now == State::Missing => write_if(is_news || self.is_lacked(it)),
             _ if it.is_appended && !self.has_cause() && !is_as_before => Some(Choice::Keep),
             _ if self.is_edit(it) && !is_added_to()? => match is_news || it.is_declared {
+                // Debug and release builds may share a folder for their programs.
+                true if it.is_declared && self.build.is_compile(self.last.step) => {
+                    Some(Choice::Write)
+                }
+                true if self.build.is_other_builds(it.place, &it.now) => {
+                    Some(self.after_trial(it, trial?))
+                }
                 true => Some(Choice::Refuse(would_replace(it.place))),
                 false => Some(Choice::Keep),
             },

@@ -381,3 +381,19 @@ fn an_edit_to_a_patched_file_is_no_reason_to_patch_again_but_one_to_the_patch_is
     assert!(site.kiln_fails(&[]).contains("a second time"));
     assert_eq!(site.read("src/lib.c"), "after Kiln");
 }
+
+#[test]
+fn two_build_folders_can_write_the_same_files() {
+    let site = Site::start();
+    site.write("src/main", "");
+    let edge = "build ../src/game: do ../src/main\n  line = cp flags ../src/game; cp ../src/art ../src/copy\n";
+    for folder in ["debug", "release"] {
+        site.write(&format!("{folder}/flags"), folder);
+        site.write(&format!("{folder}/build.ninja"), &[super::RULE, edge].concat());
+    }
+    for (folder, art) in [("debug", "1"), ("release", "2"), ("debug", "3")] {
+        site.write("src/art", art);
+        site.kiln(&["-C", &site.path(folder)]);
+        assert_eq!([site.read("src/game"), site.read("src/copy")], [folder, art]);
+    }
+}
