@@ -18,6 +18,7 @@ use crate::{
     paths::{self, Resolver},
     project::{Step, timed_inputs},
     shown::{REPOSITORIES, is_system},
+    write::MOMENT_NS,
 };
 
 const MS_NS: i64 = 1_000_000;
@@ -197,6 +198,7 @@ impl<'a> LastRun<'a> {
             _ if self.files.contains(place) => {
                 modified_ns(place).is_none_or(|it| it <= self.ended_ns)
             }
+            Ok(_) if self.trusts_age && self.came_with_output(place) => true,
             Ok(it) if self.trusts_age || self.is_product(place) => {
                 it <= self.due_ns || self.ran_ns.contains(&it)
             }
@@ -214,6 +216,13 @@ impl<'a> LastRun<'a> {
         } else {
             Author::User
         }
+    }
+
+    /// Kiln dates the files of one result a few whole moments apart, and later than its log says.
+    fn came_with_output(&self, place: &str) -> bool {
+        let times_ns = modified_ns(place).zip(self.build.project.modified_ns(self.step.name));
+        let gap_ns = times_ns.map(|it| (it.0 - it.1).abs());
+        gap_ns.is_some_and(|it| it < MS_NS && it % MOMENT_NS == 0)
     }
 
     /// Its outputs that the user may have edited. A stamp that is only newer has been touched.

@@ -397,3 +397,16 @@ fn two_build_folders_can_write_the_same_files() {
         assert_eq!([site.read("src/game"), site.read("src/copy")], [folder, art]);
     }
 }
+
+#[test]
+fn what_kiln_wrote_is_no_edit_once_its_cache_is_cleared() {
+    let site = Site::start();
+    site.write("src/b", "");
+    site.describe("build stamp: do ../src/b\n  line = cp ../src/a ../src/copy; touch stamp");
+    for text in ["1", "2", "3"] {
+        site.edit("src/a", text);
+        site.kiln(&[]);
+        assert_eq!(site.read("src/copy"), text);
+        fs::remove_dir_all(site.cluster.path("cache")).unwrap();
+    }
+}
