@@ -9,6 +9,8 @@
 **Fix.** The node judges after the run, by what the command found (`node/attempt/native/sharing.rs`), so no caller can leave that out. Plain tools take no paths from files. So they can get to `/dev` only by a word, a symlink or a listing of `/`, and the node sees all three.
 A build also reads the start of each program in a stored image, once, so that a script sees real times.
 
+At first the bare word `dev` counted as a way there. Independent testing showed that `-DCHANNEL=dev` then ended all reuse.
+
 Watching the device itself would be exact. But inotify sees all commands' reads of the one inode, and a mount's expiry mark would need process 1 to keep `CAP_SYS_ADMIN`. Neither was built.
 
 **Cost.** A compile reads four bytes of each of its programs. A build's plain step that lists `/` is not reused. The first build with a stored image connects even if nothing is stale.

@@ -131,6 +131,7 @@ impl Known {
         let cmake_has = |list| name == "cmake" && after("-E").is_some_and(|it| has(list, it));
         let is_plain = |it: &(&str, &str)| it.0 == name && has_only_flags(args, it.1);
         self.has_changed_folder |= name == "cd";
+        self.is_unsteady |= name == "cd" && args == ["/"];
         if has(SHELLS, name) {
             // An outer shell would have put anything in place of a variable.
             let line = after("-c").filter(|it| !(self.is_in_shell && it.contains('$')))?;
@@ -158,8 +159,10 @@ fn has(list: &str, name: &str) -> bool {
 fn is_unsteady(path: &str) -> bool {
     let mut names = path.split('/').filter(|it| !["", ".", ".."].contains(it));
     match (names.next(), names.next()) {
-        (Some("dev"), None | Some("random" | "urandom")) => true,
-        (Some("dev"), Some(name)) if name.contains(['*', '?', '[']) => true,
+        (Some("dev"), Some("random" | "urandom")) => true,
+        (Some("dev"), name) if path.starts_with("../../") => {
+            name.is_none_or(|it| it.contains(['*', '?', '[']))
+        }
         (Some("dev"), Some(name)) if has(STEADY_DEVICES, name) => false,
         (top, _) => path.starts_with('/') && matches!(top, Some("dev" | "proc")),
     }
@@ -236,11 +239,16 @@ fn a_line_is_known_only_if_each_of_its_programs_is() {
 #[test]
 fn a_line_that_can_see_chance_or_the_clock_is_not_repeatable() {
     let is_repeatable = |line| Known::line(line).unwrap().is_repeatable();
-    let steady = ["cc -I/a/dev/b -I../proc '-Wl,$ORIGIN' /dev/shm/a.c", "cat a >/dev/null"];
+    let steady = [
+        "cc -I/a/dev/b -I../proc '-Wl,$ORIGIN' /dev/shm/a.c",
+        "cat a >/dev/null",
+        "cc -DCHANNEL=dev dev/*.c",
+    ];
     let unsteady = [
         "head </dev/urandom",
         "dd if=/proc/uptime",
         "cd /dev; head random",
+        "cd /; cd dev; head random",
         "echo $$",
         "cc -DKEY=$SRANDOM a.c",
         "cc -DKEY=${RANDOM} a.c",

@@ -20,7 +20,7 @@ use crate::{
 
 /// A compiler stops at the first file that it lacks, so each of these would cost a job.
 const INCLUDED_ENDINGS: &str = "cuh cxx def h++ hh hxx inc inl ipp mod tcc tpp";
-/// Once steps have asked for so many files of a folder that end alike, they get the rest.
+/// Once steps have asked for so many entries of a folder that end alike, they get the rest.
 const MIN_ALIKE: usize = 3;
 /// A step that has asked so often in one build runs on this machine.
 const MAX_ASKS: u32 = 16;
@@ -30,7 +30,7 @@ pub struct Needs {
     /// The last name in each path that they spell out.
     names: AHashSet<String>,
     asked: BTreeSet<String>,
-    /// Folders, each with an ending.
+    /// Folders, each with an ending, which is `/` for folders.
     kinds: AHashSet<(String, String)>,
     has_secrets: bool,
     ignores: GitIgnores,
@@ -45,7 +45,8 @@ impl Build<'_> {
             names.extend(inputs.chain(words).filter_map(|it| it.rsplit('/').next()));
         }
         let habits = &self.memory.habits;
-        let mut kinds = Vec::from_iter(habits.asked.iter().map(|it| kind_of(it)));
+        let mut kinds =
+            Vec::from_iter(habits.asked.iter().map(|it| kind_of(it, Path::new(it).is_dir())));
         kinds.sort_unstable();
         let common = kinds.chunk_by(PartialEq::eq).filter(|it| it.len() >= MIN_ALIKE);
         Needs {
@@ -83,13 +84,21 @@ impl Shown {
             needs.ignores.has(place.as_ref(), kind.is_dir())
                 && (!is_in_build || Path::new(&self.build_folder).join(".git").exists())
         };
+        // `deps/*` says no more than `deps/` does.
+        let is_used_and_all_ignored = |folder: &str| {
+            (self.choice.named.contains(folder)
+                || needs.kinds.contains(&(folder.into(), "/".into())))
+                && needs.ignores.has(&Path::new(folder).join("*"), true)
+        };
         let is_needed = || {
             needs.names.contains(paths::split(place).1)
                 || [&needs.asked, &self.made, &self.choice.named]
                     .iter()
                     .any(|it| has_any_within(it, place))
                 || paths::ancestors(place).any(|it| self.choice.requested.contains(it))
-                || is_single && needs.kinds.contains(&kind_of(place))
+                || paths::ancestors(place).any(|it| needs.asked.contains(it))
+                || kind.is_dir() && paths::ancestors(place).any(is_used_and_all_ignored)
+                || is_single && needs.kinds.contains(&kind_of(place, false))
         };
         (is_single || kind.is_dir())
             && !is_needed()
@@ -103,7 +112,8 @@ pub fn is_included(place: &str) -> bool {
     is_code(place.as_ref()) || INCLUDED_ENDINGS.split(' ').any(|it| it == ending)
 }
 
-fn kind_of(place: &str) -> (String, String) {
+fn kind_of(place: &str, is_folder: bool) -> (String, String) {
     let (folder, name) = paths::split(place);
-    (folder.into(), name.rsplit_once('.').unwrap_or_default().1.into())
+    let ending = name.rsplit_once('.').unwrap_or_default().1;
+    (folder.into(), if is_folder { "/" } else { ending }.into())
 }

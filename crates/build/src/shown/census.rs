@@ -9,6 +9,7 @@ use rustix::fs::{FileType, Stat};
 use super::{
     Choice, Shown, Withheld,
     choose::{HOME, is_broad},
+    copies::hash_of_command,
     private,
 };
 use crate::{
@@ -45,6 +46,8 @@ impl Build<'_> {
         let mut copies = census.shown.copies.read().clone();
         copies.retain(|place, time_ns| modified_ns(place) == Some(*time_ns));
         self.memory.habits.copies = copies;
+        let secretive = self.project.steps().filter(|it| census.has_secret_in_command(*it));
+        self.memory.habits.secret_commands = secretive.map(hash_of_command).collect();
         census
     }
 

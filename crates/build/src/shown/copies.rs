@@ -51,8 +51,14 @@ impl Shown {
 
 impl Traces {
     pub fn are_in_command(&self, step: Step) -> bool {
-        [&*step.command.line, step.response()].iter().any(|it| self.are_in(it.as_bytes()))
+        let texts = [&*step.command.line, step.response()];
+        !self.is_empty() && texts.iter().any(|it| self.are_in(it.as_bytes()))
+            || !self.commands.is_empty() && self.commands.contains(&hash_of_command(step))
     }
+}
+
+pub fn hash_of_command(step: Step) -> [u8; 32] {
+    blake3::hash([&*step.command.line, step.response()].join("\0").as_bytes()).into()
 }
 
 impl Build<'_> {

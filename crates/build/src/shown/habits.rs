@@ -32,6 +32,8 @@ pub struct Habits {
     pub(super) secrets: BTreeMap<String, Withheld>,
     /// The time of each file in which that census found a secret.
     pub(super) copies: BTreeMap<String, i64>,
+    /// The hash of each command in which it found one.
+    pub(super) secret_commands: BTreeSet<[u8; 32]>,
     /// What was [`Withheld::Unasked`] until a step looked for it.
     pub(super) asked: BTreeSet<String>,
     /// How often each step has asked in this build.
@@ -61,6 +63,7 @@ impl Build<'_> {
             habits.dirs.clone_from(&self.options.dirs);
             habits.census_ns = None;
             habits.copies.clear();
+            habits.secret_commands.clear();
             self.memory.steps.retain(|name, _| !habits.saw_less.remove(name));
         }
     }

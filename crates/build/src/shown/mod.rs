@@ -143,6 +143,7 @@ impl Build<'_> {
             choice,
             ..Shown::default()
         };
+        shown.traces.commands.clone_from(&memory.habits.secret_commands);
         for place in &shown.choice.loose - &shown.choice.requested {
             if rustix::fs::lstat(&place).is_ok_and(|it| shown.is_copy(&place, &it)) {
                 shown.choice.loose.remove(&place);

@@ -40,6 +40,8 @@ pub struct Traces {
     spellings: Option<AhoCorasick>,
     /// The other values, such as `swordfish`. They count only where they stand alone.
     words: Option<AhoCorasick>,
+    /// The hashes of the commands that had a secret, which may have been changed since.
+    pub(super) commands: BTreeSet<[u8; 32]>,
 }
 
 impl Traces {
@@ -68,6 +70,9 @@ impl Traces {
                 }
             }
         }
+        let is_path = |it: &str| it.starts_with('/') && Path::new(it).exists();
+        values.retain(|it| !is_alphabet(it) && !str::from_utf8(it).is_ok_and(is_path));
+        spellings.retain(|it| !is_alphabet(it));
         for value in values.into_iter().filter(|it| !str::from_utf8(it).is_ok_and(&is_public)) {
             let part = middle(&value);
             spellings.extend(spellings_of(part));
@@ -80,7 +85,7 @@ impl Traces {
         let [distinct, spellings, words] = [distinct, spellings, words].map(|all| {
             (!all.is_empty()).then(|| AhoCorasick::new(all).expect("it has room for gigabytes"))
         });
-        Self { distinct, spellings, words }
+        Self { distinct, spellings, words, commands: BTreeSet::new() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -89,13 +94,16 @@ impl Traces {
 
     /// Whether something that a program wrote has a secret.
     pub fn are_in(&self, text: &[u8]) -> bool {
+        self.are_spelled_in(text) || self.has_word_in(text)
+    }
+
+    fn has_word_in(&self, text: &[u8]) -> bool {
         let is_joined = |at: Option<usize>| {
             at.and_then(|it| text.get(it))
                 .is_some_and(|it| is_significant(*it) || b"-./_".contains(it))
         };
         let mut words = self.words.iter().flat_map(|it| it.find_overlapping_iter(text));
-        self.are_spelled_in(text)
-            || words.any(|it| !is_joined(it.start().checked_sub(1)) && !is_joined(Some(it.end())))
+        words.any(|it| !is_joined(it.start().checked_sub(1)) && !is_joined(Some(it.end())))
     }
 
     fn are_spelled_in(&self, text: &[u8]) -> bool {
@@ -108,7 +116,12 @@ impl Traces {
     }
 
     pub fn are_in_made_file(&self, place: &str) -> bool {
-        !self.is_empty() && has_piece(place, |it| self.are_in(it))
+        !self.is_empty()
+            && has_piece(place, |text| {
+                let mut lines = text.split(|&it| it == b'\n').filter(|it| !is_comment(it));
+                self.are_spelled_in(text)
+                    || self.words.is_some() && lines.any(|it| self.has_word_in(it))
+            })
     }
 
     /// Sources have common words, and the keys of their tests, so those do not count here.
@@ -146,6 +159,16 @@ fn spellings_of(secret: &[u8]) -> impl Iterator<Item = Vec<u8>> {
     let encoded = by_byte.into_iter().chain(in_base64).map(String::into_bytes);
     let all = encoded.chain(plain.into_iter().flatten());
     all.map(|it| significant(&it)).filter(|it| it.len() >= MIN_TRACE_BYTES)
+}
+
+fn is_comment(line: &[u8]) -> bool {
+    ["/*", "//", "* ", "# "].iter().any(|it| line.trim_ascii_start().starts_with(it.as_bytes()))
+}
+
+/// Whether it is a placeholder such as `0123456789abcdef`, which many sources have as a table.
+fn is_alphabet(value: &[u8]) -> bool {
+    let mut runs = b"0123456789abcdefghijklmnopqrstuvwxyz".windows(value.len());
+    runs.any(|it| it.eq_ignore_ascii_case(value))
 }
 
 fn significant(text: &[u8]) -> Vec<u8> {

@@ -196,11 +196,16 @@ fn a_secret_that_the_generator_scrambled_into_a_steps_input_is_not_sent() {
 fn a_password_that_the_generator_copied_stays_here_and_a_setting_does_not() {
     let site = Site::start();
     let password = "Zq7Xk-29fLm4Pw";
-    site.write(".env", &format!("DEBUG=true\nHOST=localhost\nDB_PASSWORD={password}\n"));
+    let settings =
+        "DEBUG=true\nHOST=localhost\nPASS=password\nSECRET=0123456789abcdef\nPWD=/usr/bin";
+    site.write(".env", &format!("{settings}\nDB_PASSWORD={password}\n"));
     site.write("build/plain.h", &format!("#define PASSWORD \"{password}\"\n"));
     site.write("build/encoded.h", "WnE3WGstMjlmTG00UHc=");
     site.write("src/config.h", password);
-    site.write("build/settings.h", "#define DEBUG true\n#define HOST \"localhost\"\n");
+    site.write(
+        "build/settings.h",
+        "/* Asks for a password */\nS(true, \"localhost\", \"0123456789abcdef\", \"/usr/bin\")\n",
+    );
     let echo = format!("echo {password}");
     let lines = ["cat plain.h", "cat encoded.h", "cat ../src/config.h", &echo, "cat settings.h"];
     let edges = lines.iter().enumerate().map(|(index, line)| {
@@ -214,7 +219,11 @@ fn a_password_that_the_generator_copied_stays_here_and_a_setting_does_not() {
 
     // The old password may still open something.
     site.write(".env", "DB_PASSWORD=another-one\n");
-    site.describe("build last: do\n  line = touch last");
+    ["build/out3", "build/out4"].iter().for_each(|it| fs::remove_file(site.path(it)).unwrap());
+    site.write(
+        "build/build.ninja",
+        &(site.read("build/build.ninja") + "build new: do\n  line = :>new\n"),
+    );
     site.kiln(&[]);
     assert!(!site.has_sent(password.as_bytes()));
 }
@@ -244,6 +253,19 @@ fn what_git_ignores_or_the_generator_left_is_sent_only_if_a_step_needs_it() {
     assert!(succeeded && said.contains("place=1") && !said.contains("warning"), "{said}");
     site.assert_settled();
     assert!(!site.has_sent_secret());
+}
+
+#[test]
+fn many_ignored_folders_do_not_bring_a_step_here() {
+    let site = Site::start();
+    site.write(".gitignore", "**/deps/**\n");
+    (0..20).for_each(|it| site.write(&format!("src/deps/{it}/inner/a.h"), "a"));
+    site.write(
+        "src/make.sh",
+        &String::from_iter((0..20).map(|it| format!("cat ../src/deps/{it}/inner/a.h\n"))),
+    );
+    site.describe("build out: do ../src/make.sh\n  line = sh -e ../src/make.sh >out");
+    assert!(site.assert_same_as_ninja(&[]));
 }
 
 #[test]
