@@ -547,6 +547,11 @@ impl LiveNodes {
         Self { spread: Spread::possible_on(up.iter().copied()), nodes }
     }
 
+    /// The same, but if `is_needed`, copies on one machine are not enough although no other is up.
+    pub fn on_two_machines_if(self, is_needed: bool) -> Self {
+        Self { spread: self.spread.on_two_machines_if(is_needed), ..self }
+    }
+
     /// Whether a copy counts toward durability: it is sound, and the incarnation that reported it
     /// is still up.
     pub fn counts(&self, holder: &Holder) -> bool {

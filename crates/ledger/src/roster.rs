@@ -155,7 +155,13 @@ impl Roster {
             true => member.info.keeps_copies(),
             false => !member.info.is_transient,
         });
+        let staying = self.members().filter(|member| !member.draining);
         keepers.any(|member| member.is_in_service() && member.info.machine != machine)
+            || rules >= Rules::Format11
+                && self.members().any(|it| it.info.keeps_copies() && it.info.machine != machine)
+                && kiln_types::needs_two_machines(
+                    Vec::from_iter(staying).iter().map(|it| (&it.info, it.is_in_service())),
+                )
     }
 
     /// Whether a later incarnation has replaced `node`.

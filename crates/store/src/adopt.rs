@@ -11,9 +11,13 @@ use futures::{StreamExt, stream};
 use kiln_catalog::{Holder, LiveNodes, PackSummary};
 use kiln_format::Link;
 use kiln_objects::{
-    Result, StoreError, cluster::ReportedCopies, read::inline_bytes, wire::VerifyError,
+    Result, StoreError,
+    cluster::{ReportedCopies, confirming_nodes, needs_two_machines},
+    read::inline_bytes,
+    wire::VerifyError,
 };
-use kiln_types::{Home, NodeInfo, NodeRef, Object, PackId};
+use kiln_protocol::RosterEntry;
+use kiln_types::{Home, NodeInfo, NodeRef, Object, PackId, Spread};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{Store, StoreNode};
@@ -91,8 +95,8 @@ async fn within<T>(limit: Duration, work: impl Future<Output = Result<T>>) -> Re
 }
 
 impl StoreNode {
-    /// Makes sure that two nodes have vouched for each of `packs` since it was last collected, and
-    /// copies it if need be. One that is down still counts, so that its absence refuses nothing.
+    /// Makes sure that two nodes, as far apart as a new write would put them, have vouched for each of
+    /// `packs` since it was last collected, and copies it if need be. One that is down still counts, so that its absence refuses nothing.
     /// One that has restarted must vouch again, since it may have an empty disk.
     ///
     /// A pack can be listed with less: a holder that missed its collection brings it back alone,
@@ -102,20 +106,29 @@ impl StoreNode {
         packs: &[PackId],
     ) -> Result<(), VerifyError> {
         let (catalog, mut thin) = (&self.cluster.catalog, BTreeSet::from_iter(packs.to_vec()));
-        let (listed, up) = futures::try_join!(catalog.inspect(packs), catalog.sources())?;
+        let (listed, up, roster) =
+            futures::try_join!(catalog.inspect(packs), catalog.sources(), catalog.roster())?;
+        let known = roster.iter().map(|it| &it.info).chain(&up);
+        let sites = BTreeMap::from_iter(known.map(|it| (it.node.id, it.site())));
+        let (keepers, live_nodes) = (keepers_in(&roster), confirming_nodes(&roster));
+        let needed = Spread::possible_on(&keepers)
+            .on_two_machines_if(needs_two_machines(&roster))
+            .needed_for(self.copies.into());
         let up = BTreeMap::from_iter(up.iter().map(|it| (it.node.id, it.node)));
         let has_restarted = |it: &Holder| up.get(&it.node.id).is_some_and(|&now| now != it.node);
         for PackSummary { location, .. } in listed {
             let sound = location.holders.iter().filter(|it| it.is_sound() && !has_restarted(it));
-            if BTreeSet::from_iter(sound.map(|it| it.node.id)).len() >= self.copies.into() {
+            let holders = BTreeSet::from_iter(sound.map(|it| it.node.id));
+            let spread = Spread::of(holders.iter().filter_map(|it| sites.get(it).copied()));
+            if holders.len() >= self.copies.into() && spread.covers(needed) {
                 thin.remove(&location.pack);
             }
         }
         if thin.is_empty() {
             return Ok(());
         }
-        let (thin, up) = (Vec::from_iter(thin), catalog.keepers().await?);
-        let durable = self.find_durable(&thin, &up, &LiveNodes::of(&up)).await?;
+        let thin = Vec::from_iter(thin);
+        let durable = self.find_durable(&thin, &keepers, &live_nodes).await?;
         let Some(&pack) = thin.iter().find(|it| !durable.contains_key(it)) else { return Ok(()) };
         let left = self.cluster.count_copies(&[pack], HOLDERS_WAIT, |_| false).await;
         match left.values().all(|it| it.sound.is_empty() && it.silent.is_empty()) {
@@ -135,9 +148,12 @@ impl StoreNode {
         roots: Vec<Link>,
         deadline: Instant,
     ) -> Result<HashSet<Link>> {
-        let up = within(CATALOG_WAIT, self.cluster.catalog.keepers()).await?;
-        let (live_nodes, packs) =
-            (LiveNodes::of(&up), roots.iter().map(|root| root.pack).collect());
+        let roster = within(CATALOG_WAIT, self.cluster.catalog.roster()).await?;
+        let (up, live_nodes, packs) = (
+            keepers_in(&roster),
+            confirming_nodes(&roster),
+            roots.iter().map(|root| root.pack).collect(),
+        );
         let durable = timeout_at(deadline, self.hold_reachable(packs, &up, &live_nodes)).await;
         let durable = durable.map_err(StoreError::unavailable)??;
         let intact = intact_throughout(&durable);
@@ -270,4 +286,8 @@ impl StoreNode {
         found.extend(copied.into_iter().flatten());
         found
     }
+}
+
+fn keepers_in(roster: &[RosterEntry]) -> Vec<NodeInfo> {
+    roster.iter().filter(|it| it.is_keeping()).map(|it| it.info.clone()).collect()
 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use kiln_catalog::{LiveNodes, PackSummary};
+use kiln_catalog::PackSummary;
 use kiln_format::{BlobBuilder, Boundaries, Chunk, MAX_CHUNK_BYTES};
 use kiln_objects::Result;
 use kiln_types::Object;
@@ -46,7 +46,7 @@ impl Scratch {
             let found = catalog.hooked(batch.iter().map(Chunk::hook).collect()).await?;
             ids.extend(found.into_iter().map(|(_, location)| location.pack));
         }
-        let live_nodes = LiveNodes::of(&catalog.keepers().await?);
+        let live_nodes = kiln_objects::cluster::confirming_nodes(&catalog.roster().await?);
         let mut packs = catalog.inspect(&Vec::from_iter(ids)).await?;
         packs.retain(|it| {
             it.writer == self.0.user

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use futures::future::{OptionFuture, join};
-use kiln_catalog::{Command, LiveNodes, PackFacts, PackReport, Purpose, Query};
+use kiln_catalog::{Command, PackFacts, PackReport, Purpose, Query};
 use kiln_format::{Link, Pack, UploadKey};
 use kiln_net::{Peer, Role};
 use kiln_objects::{
@@ -104,7 +104,7 @@ impl StoreNode {
         let (cluster, catalog) = (&self.cluster, &self.cluster.catalog);
         let (roster, earlier) =
             futures::try_join!(catalog.roster(), cluster.search(Query::Named(handle)))?;
-        let live_nodes = LiveNodes::of(roster.iter().filter(|it| it.is_up()).map(|it| &it.info));
+        let live_nodes = kiln_objects::cluster::confirming_nodes(&roster);
         let least = if roster.len() == 1 { 1 } else { self.copies };
         let (root, copies) = (Link::root(handle, pack), Some((&live_nodes, least)));
         let reached = self.walk(&peer.name, vec![root], copies).await?;

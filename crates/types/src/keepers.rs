@@ -12,6 +12,16 @@ impl NodeInfo {
     }
 }
 
+/// Whether nothing may be confirmed until it is on two machines, even if that means waiting for a keeper
+/// that is down. `nodes` are those that are not draining, each with whether it is up.
+///
+/// A farm that is down to one machine goes on there, as its ledger does.
+pub fn needs_two_machines<'a>(nodes: impl Iterator<Item = (&'a NodeInfo, bool)> + Clone) -> bool {
+    let up = nodes.clone().filter(|&(it, is_up)| is_up && !it.is_transient);
+    Spread::possible_on(nodes.map(|(it, _)| it)).spans_machines()
+        && Spread::of(up.map(|(it, _)| it.site())).spans_machines()
+}
+
 /// Chooses each node's *partners*: the few others that it stores second copies on and tests its links
 /// against, so that it does not need the whole roster.
 ///
@@ -60,7 +70,9 @@ impl<'a> PartnerRing<'a> {
         }
         let witnesses = following(&self.diskless, node)
             .filter(|it| self.has_one_machine || node.is_transient || it.machine != node.machine);
-        partners.extend(witnesses.take(PARTNERS.saturating_sub(partners.len())));
+        // A witness on another machine also tells the node to ask whether [`needs_two_machines`].
+        let least = usize::from(!self.needed.spans_machines() && !self.has_one_machine);
+        partners.extend(witnesses.take(PARTNERS.saturating_sub(partners.len()).max(least)));
         partners
     }
 }

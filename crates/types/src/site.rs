@@ -68,6 +68,11 @@ impl Spread {
         Self { racks: self.racks.min(1), ..self }
     }
 
+    /// The same, but with at least two machines if `is_needed`.
+    pub fn on_two_machines_if(self, is_needed: bool) -> Self {
+        Self { machines: self.machines.max(if is_needed { 2 } else { 0 }), ..self }
+    }
+
     /// What `copies` need in a farm of this spread: a machine each, and two racks. A third rack would
     /// guard against little, and a small one would have to hold everything.
     pub fn needed_for(self, copies: usize) -> Self {

@@ -53,6 +53,19 @@ fn a_second_machine_must_have_a_copy_only_if_it_has_a_disk() {
 }
 
 #[test]
+fn a_second_machine_that_is_down_must_have_a_copy_unless_only_one_machine_is_up() {
+    let mut rig = Rig { ledger: Ledger::default() };
+    for info in [node(0), NodeInfo { machine: node(0).machine, ..node(1) }, node(2)] {
+        rig.apply(LedgerCommand::Join(info));
+    }
+    rig.apply(LedgerCommand::Lose { node: node(2).node, liveness: Liveness::Silent });
+    let receipts = [Receipt { holders: vec![node(0).node, node(1).node] }];
+    assert!(rig.ledger.roster().accepts_receipts(Rules::Format11, &receipts));
+    rig.apply(LedgerCommand::Join(NodeInfo { disk_bytes: 0, ..node(3) }));
+    assert!(!rig.ledger.roster().accepts_receipts(Rules::Format11, &receipts));
+}
+
+#[test]
 fn the_last_transient_node_of_its_kind_is_forgotten_only_once_no_job_is_live() {
     let mut rig = Rig::new();
     let forget_all = |rig: &mut Rig| {

@@ -18,9 +18,9 @@ use std::{
 use kiln_catalog::{Holder, LiveNodes};
 use kiln_format::Pack;
 use kiln_protocol::RosterEntry;
-use kiln_types::{NodeId, NodeInfo, NodeRef, PackId};
+use kiln_types::{NodeId, NodeInfo, NodeRef, PackId, Spread};
 
-use crate::cluster::{Cluster, keepers, rank, ranked};
+use crate::cluster::{Cluster, keepers, needs_two_machines, rank, ranked};
 
 const HALF_STRIPE_BYTES: u64 = 64 << 20;
 const SCATTER_BYTES: u64 = 256 << 20;
@@ -73,6 +73,8 @@ pub(super) struct UploadLayout {
     live_nodes: LiveNodes,
     /// How many holders make a pack durable.
     pub least: usize,
+    /// Whether a pack also needs a machine that was down.
+    pub awaits_machine: bool,
 }
 
 impl UploadLayout {
@@ -90,6 +92,8 @@ impl UploadLayout {
             ring: ring.into_iter().cloned().collect(),
             mean_disk_bytes: disks.fold(0, u64::saturating_add) / up.len().max(1) as u64,
             quarantined,
+            awaits_machine: needs_two_machines(roster)
+                && !Spread::possible_on(up.iter().copied()).spans_machines(),
             live_nodes: LiveNodes::of(up),
             least,
         }

@@ -207,6 +207,7 @@ impl Upload {
         self.unreported.lock().insert(id);
         self.used.lock().insert(id, Vec::new());
         let targets = match self.small_uploads.group_for(&pack, offset_bytes, &layout) {
+            _ if layout.awaits_machine => Vec::new(),
             Some(group) => layout.targets_in_group(id, group),
             None => {
                 layout.targets((id, len_bytes as u64), offset_bytes, &mut self.scattered.lock())

@@ -6,6 +6,7 @@ mod count_copies;
 mod fetch;
 mod link_test;
 mod locate;
+mod machines;
 mod missing;
 mod moves;
 mod names;
@@ -29,6 +30,7 @@ pub use fetch::{FetchFailure, WantedRecords};
 use kiln_net::{Call, NetError, Network, Patience};
 use kiln_protocol::RosterEntry;
 use kiln_types::{HoldEpoch, NodeId, NodeInfo, NodeRef, PackId};
+pub use machines::{confirming_nodes, needs_two_machines};
 pub use shards::Shards;
 pub use ship::{CopyGoal, Shipment};
 use tokio::sync::watch;
@@ -66,6 +68,7 @@ pub struct Cluster {
     locations: locate::Locations,
     roster: moves::RecentRoster,
     last_rack: room::LastRack,
+    machines: machines::RecentNeed,
     proxy: proxy::ProxyClient,
 }
 
@@ -83,6 +86,7 @@ impl Cluster {
         Arc::new(Self {
             catalog: CatalogClient::new(shards, tuning.patience()),
             runtime,
+            machines: machines::RecentNeed::default(),
             tuning,
             address: me.map(|me| me.address),
             id: me.map(|me| me.id),

@@ -62,7 +62,7 @@ impl<'a> Shipment<'a> {
     ///
     /// Promise 1, durable join, rests on this: it succeeds only with enough fsynced copies, on
     /// different machines and racks where there are any with room. So `preferred` must be as far
-    /// apart as two copies can be, which a node's partners are.
+    /// apart as two copies can be, which a node's partners are, or else empty.
     pub async fn run(self, mut preferred: Vec<&NodeInfo>) -> Result<Vec<NodeRef>> {
         preferred.retain(|it| it.keeps_copies());
         let (cluster, patience) = (self.cluster, Patience::new(self.cluster.tuning.patience()));
@@ -78,7 +78,7 @@ impl<'a> Shipment<'a> {
     ) -> Result<Vec<NodeRef>> {
         let pack = self.request.pack.manifest.id;
         let mut last_rack = self.cluster.known_last_rack();
-        let mut is_durable = last_rack.is_none() && self.pass(preferred).await;
+        let mut is_durable = last_rack.is_none() && self.pass(preferred, false).await;
         let mut full_since = None;
         while !is_durable {
             self.check_quota()?;
@@ -108,7 +108,7 @@ impl<'a> Shipment<'a> {
                     .take(roomiest.len())
                     .for_each(|it| self.cluster.health.clear(it.node.address));
             }
-            is_durable = self.pass(nodes).await;
+            is_durable = self.pass(nodes, super::needs_two_machines(&roster)).await;
             if is_room_unknown && self.refusals.len() >= MAX_TRIES {
                 self.refusals
                     .push(WritePackError::Unreachable("no node says which have room".into()));
@@ -149,12 +149,13 @@ impl<'a> Shipment<'a> {
     }
 
     /// Offers the pack to each of `untried` at most once. Returns whether it is durable.
-    async fn pass(&mut self, mut untried: Vec<&NodeInfo>) -> bool {
+    async fn pass(&mut self, mut untried: Vec<&NodeInfo>, needs_two_machines: bool) -> bool {
         let Self { cluster, own, request, goal, receipts, refusals } = self;
         let (cluster, health, CopyGoal { least, wanted, waits_for_slow_nodes }) =
             (*cluster, &cluster.health, *goal);
         let all = untried.iter().copied().chain(receipts.iter().map(|it| &it.1));
-        let needed = Spread::possible_on(all).needed_for(least);
+        let needed =
+            Spread::possible_on(all).on_two_machines_if(needs_two_machines).needed_for(least);
         let is_durable = |receipts: &[(NodeRef, NodeInfo)]| {
             receipts.len() >= least
                 && Spread::of(receipts.iter().map(|it| it.1.site())).covers(needed)

@@ -69,3 +69,33 @@ async fn the_copies_of_a_node_that_has_given_up_its_budget_are_made_elsewhere() 
     rig.reconfigure(0, None, 0);
     rig.await_report(other, pack_of(&result)).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn writes_wait_for_the_second_machine_with_disks_while_a_diskless_one_keeps_the_farm_going() {
+    let mut rig = Rig::with(vec![0, 0, 1, 2], IMPATIENT, 1 << 30);
+    rig.reconfigure(3, None, 0);
+    rig.stop(2);
+    let (client, scratch) = (rig.client(), rig.store(0).scratch());
+    let put = tokio::spawn(async move { client.put_bytes(data(1, 50_000)).await.map(drop) });
+    let result = tokio::spawn(async move {
+        let object = write(&scratch, &data(2, 50_000)).await;
+        scratch.persist(&[object], kiln_store::Durability::Result).await.map(drop)
+    });
+    eventually("the first machine has both", async || rig.total(|it| it.packs) >= 4).await;
+    tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    assert!(!put.is_finished() && !result.is_finished());
+    rig.start(2);
+    put.await.unwrap().unwrap();
+    result.await.unwrap().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pin_copies_what_is_on_one_machine_to_a_second() {
+    let mut rig =
+        Rig::with(vec![0, 0, 1], Tuning { repair_delay_ms: 600_000, ..IMPATIENT }, 1 << 30);
+    rig.stop(2);
+    let blob = rig.client().put_bytes(data(1, 50_000)).await.unwrap().object;
+    rig.start(2);
+    assert!(rig.client().pin(blob.handle, None).await.unwrap());
+    assert_eq!(rig.holders(), [0, 1, 2]);
+}
