@@ -122,12 +122,14 @@ impl Ledger {
         let eligible = self.roster.check_eligible(&spec.options);
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
         let (max_tasks, max_bytes) = (max_job_tasks(self.rules), max_job_bytes(job, self.rules));
-        if job.wanted.tasks >= max_tasks || job.wanted.size_bytes >= max_bytes {
+        // No attempt asked for a recomputation, so none fails for it. Each lost result has only a few.
+        let is_limited = attempt.number > 0 || self.rules < Rules::Format11;
+        if is_limited && (job.wanted.tasks >= max_tasks || job.wanted.size_bytes >= max_bytes) {
             // The parent fails, not the child: a record of each refusal would itself have no bound.
             let limit = format!("{max_tasks} tasks or {max_bytes} bytes of arguments");
             return self.end(attempt.task, Failure::from(Refusal::JobTooLarge { limit }).into());
         }
-        if let Err(refusal) = self.quotas.check(&job.user, 0, self.rules) {
+        if is_limited && let Err(refusal) = self.quotas.check(&job.user, 0, self.rules) {
             return self.end(attempt.task, Failure::from(refusal).into());
         }
         self.room.take(&job.user, id.job, TASK_BYTES + spec.size_bytes() as u64);

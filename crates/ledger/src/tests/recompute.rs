@@ -162,3 +162,16 @@ fn a_clients_cancel_binds_a_recomputation_that_starts_the_tasks_parent_afresh() 
     assert_eq!(steps_cancelled_in_recomputation(Rules::Format9), [true, false]);
     assert_eq!(steps_cancelled_in_recomputation(Rules::Format8), [false, false]);
 }
+
+#[test]
+fn a_recomputation_does_not_fail_a_job_that_has_as_many_tasks_as_it_may() {
+    let mut rig = Rig::new();
+    let root = rig.assign(JOB.root(), 0);
+    let maker = rig.spawn(root, "maker");
+    let first = rig.assign(maker, 1);
+    finish_publishing(&mut rig, first, "first");
+    (2..tree::MAX_JOB_TASKS).for_each(|number| _ = rig.spawn(root, &number.to_string()));
+
+    recompute(&mut rig);
+    assert_eq!(rig.ledger.task(JOB.root()).unwrap().decided(), None);
+}
