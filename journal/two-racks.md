@@ -32,6 +32,8 @@ That seemed to need a commit itself. But openraft sends a learner the log as soo
 The first two figures are from real processes, and the rest from simulated time. A rack that stores nothing is not waited for again until it has stored something, or a failed disk would stall the shard at each retry.
 A follower starts to ask when its leader falls silent. Otherwise the election and two of these waits would come one after another.
 
+Independent testing found two holes in that: [machines had no spares, and a newcomer's death stalled the shard](bugs/spare-is-never-given-a-replica.md).
+
 ## What it costs, and what is left
 
 - Such a farm commits at the pace of the smaller rack's disk and link.

@@ -241,7 +241,9 @@ impl MembershipKeeper<'_> {
             |it: ProbeReply| it.has_failed || it.state_in(&self.running.lineage).lacks(id);
         while self.running.matched(id) < goal {
             let silence = self.silence(id, began);
-            if silence > SILENCE_TIMEOUT * self.patience {
+            let others =
+                self.running.racks.awaited_spares(self.running.id(), &self.running.members());
+            if silence > SILENCE_TIMEOUT * self.patience || !others.is_empty() {
                 return Ok(false);
             }
             if silence > INTERVAL && self.probe(host).await.is_ok_and(has_failed) {

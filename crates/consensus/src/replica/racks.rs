@@ -40,6 +40,8 @@ pub(crate) struct Racks(watch::Sender<RackView>);
 
 #[derive(Default)]
 struct RackView {
+    /// This replica's machine.
+    machine: String,
     /// What each node has said. The log does not have it, since racks may be named at any time.
     racks: BTreeMap<NodeId, Option<String>>,
     /// Some nodes that are in service in other racks.
@@ -52,8 +54,9 @@ struct RackView {
 type Outsider = (Option<ReplicaId>, RaftMember);
 
 impl Racks {
-    pub fn new(node: NodeId, rack: Option<String>) -> Self {
-        Self(watch::Sender::new(RackView { racks: [(node, rack)].into(), ..RackView::default() }))
+    pub fn new(me: &RaftMember, rack: Option<String>) -> Self {
+        let (machine, racks) = (me.machine.clone(), [(me.node, rack)].into());
+        Self(watch::Sender::new(RackView { machine, racks, ..RackView::default() }))
     }
 
     pub fn note(&self, node: NodeId, rack: &Option<String>) {
@@ -62,11 +65,15 @@ impl Racks {
         }
     }
 
-    /// Picks the spares of `own` from the nodes in service. Only a named rack has any.
+    /// Picks the spares of `own` from the nodes in service. If no other rack has any, other machines do.
     pub fn offer(&self, own: NodeId, live: &[NodeInfo]) {
         self.0.send_modify(|view| {
             let rack = view.rack_of(own);
-            let outside = live.iter().filter(|it| rack.is_some() && it.rack.as_ref() != rack);
+            let by_rack = rack.is_some() && live.iter().any(|it| it.rack.as_ref() != rack);
+            let outside = live.iter().filter(|it| match by_rack {
+                true => it.rack.as_ref() != rack,
+                false => it.machine != view.machine,
+            });
             view.spares = outside.take(MAX_SPARES).map(RaftMember::from).collect();
         });
     }
@@ -117,7 +124,9 @@ impl RackView {
             let inside = voters.iter().filter_map(|id| members.get_node(id)).filter(may_be_inside);
             2 * inside.count() > voters.len()
         };
-        if !members.get_joint_config().iter().any(has_majority) {
+        // Placement does not spread a shard that is all on one machine, so no spare would get a replica.
+        let is_spread = by_rack || replicas().any(|(_, it)| is_outside(it));
+        if !is_spread || !members.get_joint_config().iter().any(has_majority) {
             return Vec::new();
         }
         nodes().filter(|(_, it)| is_outside(it)).map(|(id, it)| (id, it.clone())).collect()
@@ -132,7 +141,11 @@ impl RunningReplica {
         loop {
             let (members, state) = self.metric(|it| (it.membership_config.clone(), it.state));
             let outsiders = views.borrow_and_update().outsiders(id, members.membership());
-            if outsiders.iter().all(|(_, it)| self.racks.is_down(it.node))
+            // No spare can be given a replica until the last change of members has committed.
+            let is_changing = *members.log_id() > self.metric(|it| it.last_applied);
+            let is_excused =
+                |(id, it): &Outsider| id.is_none() && is_changing || self.racks.is_down(it.node);
+            if outsiders.iter().all(is_excused)
                 || last <= self.matched(id).max(self.most_held_by(&outsiders))
             {
                 return true;

@@ -80,7 +80,7 @@ impl RunningReplica {
             is_alone: AtomicBool::new(false),
             abstains: AtomicBool::new(false),
             hand_overs: Mutex::default(),
-            racks: Racks::new(peers.me.node, peers.rack.clone()),
+            racks: Racks::new(&peers.me, peers.rack.clone()),
             floor: Mutex::new(floor),
         }
     }

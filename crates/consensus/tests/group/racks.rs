@@ -144,3 +144,32 @@ async fn a_shard_goes_on_if_no_disk_of_the_smaller_rack_works() {
         sleep(Duration::from_millis(700)).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_waits_for_a_new_replica_if_the_smaller_machine_is_up_and_its_replica_is_not() {
+    for rack in [None, Some("a")] {
+        let mut cluster = Cluster::new_with(4, 3, |node, info| {
+            (info.rack, info.machine) = (rack.map(Into::into), format!("m{}", node / 2));
+        })
+        .await;
+        cluster.commit("first").await;
+        cluster.offer(&[0, 1, 2, 3]).await;
+        cluster.kill(2).await;
+        assert_commit_outlives(cluster, &[0, 1], 3).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_spare_soon_takes_the_place_of_a_newcomer_that_dies() {
+    let mut cluster = farm("aabbb", 3, 0).await;
+    cluster.nodes[3].disk.set_sync_time(Duration::from_millis(200));
+    cluster.kill(2).await;
+    cluster.until("it has a newcomer", |it| it.status(0).unwrap().members.len() == 4).await;
+    assert!(cluster.role(4).is_none());
+    cluster.kill(3).await;
+    let began = Instant::now();
+    cluster.until("the other spare has a replica", |it| it.role(4).is_some()).await;
+    cluster.commit("a").await;
+    assert!(began.elapsed() < Duration::from_secs(3), "{:?}", began.elapsed());
+    assert_commit_outlives(cluster, &[0, 1], 4).await;
+}
