@@ -110,7 +110,7 @@ fn an_undeclared_input_renews_undeclared_outputs_and_repeats_no_patch() {
 #[test]
 fn a_stale_step_that_cannot_run_twice_fails_each_build_until_the_user_has_chosen() {
     let site = Site::start();
-    for patch in ["read x <a; echo more $$x >a", "cmp a b && echo more old >a"] {
+    for patch in ["read x <a; echo `cat input` $$x >a", "cmp a b && echo `cat input` old >a"] {
         _ = fs::remove_dir_all(site.path(""));
         ["src/a", "src/b", "src/input"].iter().for_each(|it| site.write(it, "old\n"));
         site.describe(&format!(
@@ -126,7 +126,7 @@ fn a_stale_step_that_cannot_run_twice_fails_each_build_until_the_user_has_chosen
         }
         site.edit("build/stamp", "");
         site.kiln(&[]);
-        assert_eq!([site.read("src/a"), site.read("src/copy")], ["more old\n", "old\n"]);
+        assert_eq!([site.read("src/a"), site.read("src/copy")], ["old old\n", "old\n"]);
         site.assert_settled();
     }
 }
