@@ -1,6 +1,7 @@
 //! Finds how a task's argument or result can be shown, so that its variants are checked too.
 
 use std::{
+    any::type_name,
     cell::Cell,
     fmt::{self, Debug},
     marker::PhantomData,
@@ -23,24 +24,27 @@ pub struct ShowOf<T>(PhantomData<T>);
 
 impl<T: Debug> ShowOf<T> {
     /// Shows all of a `T`.
-    pub const SHOW: Show<T> = |value, out| {
-        let was_showing = IS_SHOWING.replace(true);
-        let written = write!(out, "{value:?}, ");
-        IS_SHOWING.set(was_showing);
-        written
-    };
+    pub const SHOW: Show<T> = |value, out| show(value, out);
+}
+
+fn show(value: &dyn Debug, out: &mut dyn fmt::Write) -> fmt::Result {
+    let was_showing = IS_SHOWING.replace(true);
+    let written = write!(out, "{value:?}, ");
+    IS_SHOWING.set(was_showing);
+    written
 }
 
 /// See [`ShowOf`].
 pub trait Opaque<T> {
     /// Shows only which variant `T` itself is, if it is an enum.
-    const SHOW: Show<T> = outermost_variant;
+    const SHOW: Show<T> =
+        |value, out| show_variant(&mem::discriminant(value), type_name::<T>(), out);
 }
 
 impl<T> Opaque<T> for ShowOf<T> {}
 
 /// Writes, for instance, `variant_1("Size"), `.
-fn outermost_variant<T>(value: &T, out: &mut dyn fmt::Write) -> fmt::Result {
-    let number = format!("{:?}", mem::discriminant(value)).replace(|it: char| !it.is_numeric(), "");
-    write!(out, "variant_{number}({:?}), ", std::any::type_name::<T>())
+fn show_variant(discriminant: &dyn Debug, of: &str, out: &mut dyn fmt::Write) -> fmt::Result {
+    let number = format!("{discriminant:?}").replace(|it: char| !it.is_numeric(), "");
+    write!(out, "variant_{number}({of:?}), ")
 }
