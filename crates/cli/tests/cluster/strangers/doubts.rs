@@ -188,7 +188,7 @@ async fn assert_replica_cannot_be_replaced(who: &Credential, to: SocketAddr) {
         let answer = raw::call(who, to, Lane::Control, "consensus.create_replica", &create).await;
         assert_eq!(answer, refusal(reason), "{}", String::from_utf8_lossy(&answer));
     }
-    let envelope = (shard, 1_u64, 1_u64, (NodeId::from_name("n1"), to, "machine"));
+    let envelope = (shard, 1_u64, 1_u64, (NodeId::from_name("n1"), to, "machine"), none);
     let initialize = (envelope, (&empty, &empty));
     let answer = raw::call(who, to, Lane::Control, "consensus.initialize", &initialize).await;
     assert_eq!(
