@@ -19,6 +19,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [simulating-changes](simulating-changes.md) | Aimed faults at changes of members, and which old losses they find again |
 | [renewals](renewals.md) | Keeping a client's cancel, and finished siblings, through a parent's restart |
 | [transcripts](transcripts.md) | Showing a restarted parent what its earlier attempts saw |
+| [equal-calls](equal-calls.md) | Equal calls and the clock, for a parent that is not shown all that it saw before |
 | [lookalikes](lookalikes.md) | Holding back a call that may be a cancelled step with other arguments |
 | [fresh-starts](fresh-starts.md) | Restarting an ancestor when lost data cannot be made again |
 | [ledger-room](ledger-room.md) | What a job does when the ledger's disk is short, and the simpler rules that lost |
@@ -284,6 +285,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [each-read-waits-for-dead-holders](bugs/each-read-waits-for-dead-holders.md) | After a lost input had been stored again, each read of it still waited for its dead holders |
 | [early-failures-fill-a-parents-memory](bugs/early-failures-fill-a-parents-memory.md) | One late child still filled the memory of a parent that joins in order, if the others failed |
 | [ended-tasks-count-as-waiting](bugs/ended-tasks-count-as-waiting.md) | Tasks that had ended were still counted as waiting |
+| [equal-calls-swap-without-a-transcript](bugs/equal-calls-swap-without-a-transcript.md) | Equal calls got each other's children after an upgrade or a retry |
 | [eviction-for-another-user-fails-a-quota](bugs/eviction-for-another-user-fails-a-quota.md) | Another user's use of memory made a task that fitted its quota fail with over_quota |
 | [exec-drops-a-variable-that-is-not-utf8](bugs/exec-drops-a-variable-that-is-not-utf8.md) | `kiln exec --env NAME` ran the program without a variable whose value was not UTF-8 |
 | [exec-eats-stdin](bugs/exec-eats-stdin.md) | `kiln exec` in a `while read` loop swallowed the list |
@@ -301,6 +303,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [failed-detour-panics](bugs/failed-detour-panics.md) | A node panicked if a call's detour failed, and then its stalled direct link did too |
 | [failed-join-deletes-a-nodes-config](bugs/failed-join-deletes-a-nodes-config.md) | A `cluster join` that was refused deleted a running node's `node.toml` |
 | [failed-run-deletes-output-on-a-mount](bugs/failed-run-deletes-output-on-a-mount.md) | A `kiln run` that could not write into a mounted subfolder first deleted old outputs there |
+| [failed-tasks-names-replace-good-ones](bugs/failed-tasks-names-replace-good-ones.md) | A name from below a failed task replaced a good one |
 | [failed-write-across-mounts-is-not-undone](bugs/failed-write-across-mounts-is-not-undone.md) | A failed `kiln exec -o` left a file on another mount overwritten |
 | [failing-check-passes-after-ninja](bugs/failing-check-passes-after-ninja.md) | A failing check passed after plain Ninja |
 | [farm-begun-on-two-keeps-two-replicas](bugs/farm-begun-on-two-keeps-two-replicas.md) | A farm that was planned on two machines kept two replicas however far it grew, so one lost disk ended it |
@@ -477,6 +480,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [native-commands-differ-from-local-runs](bugs/native-commands-differ-from-local-runs.md) | Native commands gave other answers than they do locally (*partly*) |
 | [nested-mount-overwrites-ignored-file](bugs/nested-mount-overwrites-ignored-file.md) | With one mount inside another, `kiln exec -o .` overwrote a file that `.kilnignore` hid |
 | [nested-recomputations-stall-for-minutes](bugs/nested-recomputations-stall-for-minutes.md) | Nested recomputations that read each other's packs stood still for a minute at a time |
+| [nested-timeouts-hang-the-job](bugs/nested-timeouts-hang-the-job.md) | A parent that was evicted again and again never saw its timer fire |
 | [new-replica-votes-with-the-old-twin](bugs/new-replica-votes-with-the-old-twin.md) | A new replica knew no claims, led with an old twin of a moved node, and joined jobs were lost |
 | [new-result-cannot-be-pinned-after-abandon](bugs/new-result-cannot-be-pinned-after-abandon.md) | After `--abandon-data`, a newly joined result cannot be read or pinned |
 | [ninja-backed-up-folder-loses-its-key](bugs/ninja-backed-up-folder-loses-its-key.md) | A step that moved a folder aside destroyed the key in it |
@@ -559,6 +563,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [overpruned-copy-counts-for-a-result](bugs/overpruned-copy-counts-for-a-result.md) | A result was accepted with one whole copy, and one that lacked its records |
 | [page-misleads](bugs/page-misleads.md) | The web page left things out in silence, and blamed the wrong jobs |
 | [panic-in-debug-information-refuses-a-module](bugs/panic-in-debug-information-refuses-a-module.md) | A panic while reading debug information would have refused a sound module |
+| [parents-calls-not-forwarded](bugs/parents-calls-not-forwarded.md) | A parent behind a cut link never ended, since some of its calls were not forwarded |
 | [parents-turns-evict-a-child-for-ever](bugs/parents-turns-evict-a-child-for-ever.md) | A parent's turns at memory evicted its child for ever (*partly*) |
 | [parked-parent-that-cancels-blamed](bugs/parked-parent-that-cancels-blamed.md) | A parent that cancelled one child in each attempt failed after ten parkings, although its other children were ending |
 | [password-copied-from-env-is-uploaded](bugs/password-copied-from-env-is-uploaded.md) | A password that the generator copied from `.env` was uploaded (*partly*) |
@@ -568,6 +573,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [plan-overwrites-the-authority](bugs/plan-overwrites-the-authority.md) | `cluster plan` replaced the authority's key in a folder that lacked only `cluster.json` |
 | [planned-farm-with-a-transient-node-never-starts](bugs/planned-farm-with-a-transient-node-never-starts.md) | A farm whose plan named a transient node first never started |
 | [polled-stream-of-tasks-never-ends](bugs/polled-stream-of-tasks-never-ends.md) | A parent that polls a `FuturesUnordered` in a loop with no `.await` never sees its children end (*open*) |
+| [polling-lets-a-restart-undo-a-cancel](bugs/polling-lets-a-restart-undo-a-cancel.md) | A restart undid the cancel of a parent that had polled for its child |
 | [pool-node-outlives-its-credential](bugs/pool-node-outlives-its-credential.md) | A pool's node worked on after its credential had expired |
 | [printed-handle-in-a-tree-not-gettable](bugs/printed-handle-in-a-tree-not-gettable.md) | `kiln get` does not find the handle that a task printed for a file inside a tree |
 | [printed-map-loses-an-entry](bugs/printed-map-loses-an-entry.md) | A printed result lost an entry of a map whose keys print alike |
@@ -618,6 +624,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [rest-returned-data-beats-quota](bugs/rest-returned-data-beats-quota.md) | A user kept any multiple of their quota by having jobs return what had become free |
 | [restart-of-a-replica-fails-a-job](bugs/restart-of-a-replica-fails-a-job.md) | A clean restart of one replica failed a running job, if another replica's disk was small |
 | [restart-reseeds-a-task-and-undoes-a-cancel](bugs/restart-reseeds-a-task-and-undoes-a-cancel.md) | A renewed task drew other random bytes, and so undid a client's cancel |
+| [restart-shortens-a-measured-time](bugs/restart-shortens-a-measured-time.md) | A restarted parent measured too short a time around its child |
 | [restart-swaps-two-branches-results](bugs/restart-swaps-two-branches-results.md) | After a restart, two branches of a parent got each other's children |
 | [restart-with-a-cut-link-locks-users-out](bugs/restart-with-a-cut-link-locks-users-out.md) | After a restart, one cut link between two leaders locked every user out |
 | [restarted-parent-pays-twice](bugs/restarted-parent-pays-twice.md) | A parent that was restarted between two children paid twice for what it gave them |

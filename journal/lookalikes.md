@@ -35,15 +35,21 @@ so it is decided at once.
 
 - The repeated children of `faults` seeds 9 and 35 were blamed on lookalikes, but stayed after the redesign, in 4 seeds of 100. A parent's cancel of a new child gave up every orphan with that entrypoint,
   even those that it was about to spawn again. It now does so only if it has repeated no call of that entrypoint.
+  That alone brought back a hang, as independent testing found, so it also gives up an orphan that has the cancelled child's [cause](equal-calls.md).
+- A cancel of a finished orphan at first looked for its successor too. Independent testing showed that this cancelled `step("build")` for a `step("lint")` that had succeeded. Such a cancel again changes nothing.
 - The narrower check of late cancels at first counted tasks that were spawned after the cancel as open at it, and failed 2 seeds of 32 wrongly.
 
 ## Changes to the checks
 
 - All the simulation's plans share one entrypoint again.
-- A job may fail for an unclear cancel. The check accepts that only for a root, and only if the guests' own record has a client's cancel, and another call in that step's place. That was 6 jobs in 200 seeds of `faults`.
+- A job may fail for an unclear cancel. The check accepts that only for a root, and only if the guests' own record has a client's cancel that took effect, and another call in that step's place.
+  That was 6 to 11 jobs in 200 seeds of `faults`, and the tests allow 3 and one job in 200. The check does not ask whether the parent was still making progress.
 - A cancel counts as too late only if no task of its step offered its result after the acknowledgement. Even then it binds each that had been spawned, where before it bound those that had started.
+  It no longer binds one with other arguments, which Kiln cannot know for the same step.
 - The ledger's test of random commands during sweeps leaves out a command that would fail its job early.
 
 ## Left
 
-An orphan that never ends keeps its slot until its parent ends, if that parent repeats other calls of the same entrypoint.
+- An orphan that never ends keeps its slot, if its parent repeats other calls of that entrypoint and spawns its replacement after a timer.
+- A parent that waits for a timer or computes for 10 s is taken for stuck. Its node would have to say when it waits for children alone.
+- A match by entrypoint alone is wrong if a retry leaves the cancelled step out, and makes one other call of that entrypoint.

@@ -39,6 +39,7 @@ The next attempt gets the same answers without waiting, so it repeats the cancel
 `processor()` stays each attempt's own, since that is what it measures. The fault harness tells attempts apart by it, so its guests and checkers are unchanged, and exercise departures at every restart.
 
 The monotonic clock goes on from the last spawn or cancel, and leaves out the time that the task was down. Counting that would need the time of day, and would make a fault fire timeouts.
+That gave wrong measurements, and [was changed](equal-calls.md#the-clock).
 
 **One identity.** A task's seed and a client's cancel both go by its first id. A job of an earlier format keeps its old seeds, or its renewed parents would lose their children.
 
@@ -74,6 +75,6 @@ The check of promise 4 also no longer binds a task that replaces one which had f
 
 ## Left
 
-- A retry, or a parent that has departed, keeps the order of ends but not their order among its timers. Two branches that differ only by a timer can still swap equal calls.
-- A transcript stops at 6 MiB, which is about 280,000 children that are spawned one by one. Later ends are heard in any order.
+- A retry, or a parent that has departed, keeps the order of ends but not their order among its timers. A transcript also stops at 6 MiB, which is about 280,000 children that are spawned one by one.
+  Equal calls then [run again](equal-calls.md).
 - An orphan that never ends keeps its slot until its parent ends, unless the parent cancels a child with its entrypoint. Only a parent that has departed leaves orphans.

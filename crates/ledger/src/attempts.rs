@@ -190,6 +190,10 @@ impl Ledger {
         if matches!(&action, Action::Spawn(spawn) if self.must_renew_before(attempt.task, spawn)) {
             return self.displace(attempt, AttemptExit::Fenced);
         }
+        if matches!(&action, Action::Spawn(spawn) if self.stop_if_mixed_up(attempt, spawn).is_some())
+        {
+            return;
+        }
         // It must not succeed without a step that only Kiln has kept from running.
         if let Action::Finish(AttemptReport { outcome: Outcome::Succeeded(_), .. }) = &action
             && self.settle_lookalikes(attempt, true).is_some()

@@ -1,11 +1,11 @@
 //! What the ledger records of a job and of each of its tasks.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
-use kiln_protocol::{Counts, session::RecomputeTarget, watch::TaskHistory};
+use kiln_protocol::{Counts, events::SpawnCause, session::RecomputeTarget, watch::TaskHistory};
 use kiln_types::{
     Disowned, Equivalent, Hint, JobKey, JobSecret, Near, NodeRef, Object, Outcome, Payload,
     Publication, Rules, Spec, TaskId, WriterId,
@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Activity, TaskTable,
     compiler_deaths::CompilerDeaths,
+    equal_calls::Guesses,
     fresh_starts::FreshStarts,
     lookalikes::Lookalikes,
     recompute::Writer,
@@ -68,6 +69,8 @@ pub struct Job {
     pub(crate) transcripts: BTreeMap<TaskId, Arc<Transcript>>,
     #[serde(default)]
     pub(crate) lookalikes: Lookalikes,
+    #[serde(default)]
+    pub(crate) guesses: BTreeMap<TaskId, Guesses>,
     /// The total size of the job's specs, results, logs and staged names.
     pub(crate) size_bytes: u64,
     /// What counts against the job's limits: all its tasks but orphans and their descendants.
@@ -123,7 +126,10 @@ pub struct Task {
     /// The first that did, or zero if that was before format 11.
     #[serde(default)]
     pub(crate) first_spawned_by: u32,
-    /// How many other children that attempt had spawned before it.
+    /// What had woken its parent then.
+    #[serde(default)]
+    pub(crate) cause: SpawnCause,
+    /// How many other children the latest had spawned before it.
     pub(crate) birth_order: u32,
     /// How many children its latest attempt has spawned, or reattached to.
     pub(crate) spawn_count: u32,
@@ -210,6 +216,7 @@ impl Task {
             waves: 0,
             spawned_by: 0,
             first_spawned_by: 0,
+            cause: SpawnCause::UNKNOWN,
             birth_order: 0,
             spawn_count: 0,
             accepted: None,
@@ -334,6 +341,7 @@ impl Job {
             fresh_starts: FreshStarts::default(),
             transcripts: BTreeMap::new(),
             lookalikes: Lookalikes::default(),
+            guesses: BTreeMap::new(),
             ..*self
         }
     }
@@ -359,7 +367,8 @@ impl Job {
     ///
     /// Of equal names, a task's own wins over its descendants', and those under a later child win
     /// over those under an earlier one. The order in which tasks ended cannot decide, since a restart
-    /// may repeat an early step after a later one has ended.
+    /// may repeat an early step after a later one has ended. But a name from below a task that failed never
+    /// replaces one that has no failure above it.
     pub fn names_staged_under(&self, root_attempt: Option<u32>) -> BTreeMap<String, Object> {
         let mut by_task = BTreeMap::<_, Vec<_>>::new();
         self.staged.iter().for_each(|(task, it)| by_task.entry(task).or_default().push(it));
@@ -369,9 +378,12 @@ impl Job {
             line.take_while(|&it| lead_to_names.insert(it)).for_each(drop);
         }
         let (mut names, mut unvisited) = (BTreeMap::new(), Vec::from_iter(self.tasks.first()));
-        while !by_task.is_empty()
-            && let Some((id, task)) = unvisited.pop()
-        {
+        let mut failed = VecDeque::new();
+        while !by_task.is_empty() {
+            let has_failed =
+                |it: &mut (_, &Task)| matches!(it.1.decided(), Some(Outcome::Failed(_)));
+            failed.extend(std::iter::from_fn(|| unvisited.pop_if(has_failed)));
+            let Some((id, task)) = unvisited.pop().or_else(|| failed.pop_front()) else { break };
             for Publication { name, object } in by_task.remove(id).into_iter().flatten().rev() {
                 names.entry(name.clone()).or_insert_with(|| object.clone());
             }

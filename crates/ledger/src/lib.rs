@@ -8,6 +8,7 @@ mod attempts;
 mod command;
 mod compiler_deaths;
 mod eligibility;
+mod equal_calls;
 mod format7;
 mod fresh_starts;
 mod history;

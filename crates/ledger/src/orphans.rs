@@ -6,7 +6,7 @@
 
 use std::collections::HashSet;
 
-use kiln_protocol::watch::TaskStatus;
+use kiln_protocol::{events::SpawnCause, watch::TaskStatus};
 use kiln_types::{AttemptId, JobId, Outcome, Rules, TaskId};
 
 use crate::{Job, Ledger, ScannedTask, Task, room::TASK_BYTES, tree::MAX_CANCELLED_CHILDREN};
@@ -126,7 +126,7 @@ impl Ledger {
 
     /// Call this when an attempt has cancelled its child `id`. If no earlier attempt spawned that, an orphan with
     /// the same entrypoint may be the same step, and may work until it is cancelled. So those are given up,
-    /// unless the attempt has repeated some call of that entrypoint, and so is likely to repeat those too.
+    /// but an attempt that has repeated some call of that entrypoint gives up only those with the same cause.
     pub(crate) fn cancel_orphans_like(&mut self, attempt: AttemptId, id: TaskId) -> Option<()> {
         let job = self.job_mut(id.job).filter(|job| job.tasks[&attempt.task].has_orphans())?;
         let entrypoint = job.tasks[&id].spec.entrypoint.clone();
@@ -141,10 +141,13 @@ impl Ledger {
                 && child.spec.entrypoint == entrypoint
                 && !job.is_new_to(attempt, *id)
         };
-        if job.tasks[&attempt.task].children.iter().any(is_repeat) {
-            return None;
-        }
-        let is_alike = |it: &Task| it.is_open_orphan() && it.spec.entrypoint == entrypoint;
+        let has_repeated = job.tasks[&attempt.task].children.iter().any(is_repeat);
+        let cause = Some(job.tasks[&id].cause).filter(|&it| it != SpawnCause::INEVITABLE);
+        let is_alike = |it: &Task| {
+            it.is_open_orphan()
+                && it.spec.entrypoint == entrypoint
+                && (!has_repeated || Some(it.cause) == cause)
+        };
         let orphans =
             job.tasks[&attempt.task].children.iter().filter(|&it| is_alike(&job.tasks[it]));
         let orphans = orphans.take(MAX_CANCELLED_CHILDREN).copied().collect();

@@ -3,7 +3,7 @@
 //! The next attempt is shown the same, and so does the same. That includes the cancels, which therefore
 //! stand. The ledger does not read a transcript's bytes, which `worker/transcript/` writes.
 
-use std::{mem, sync::Arc};
+use std::{mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use kiln_protocol::{
@@ -32,6 +32,8 @@ pub(crate) struct Transcript {
     is_binding: bool,
     /// How many of the task's first `cancelled` children that would cancel again.
     cancel_count: usize,
+    /// When the task's monotonic clock read zero at the latest, by the stamps of the log.
+    began_unix: Duration,
 }
 
 impl Transcript {
@@ -42,12 +44,13 @@ impl Transcript {
 
 impl Job {
     /// What the task's latest attempt is to repeat.
-    pub fn replay_for(&self, id: TaskId) -> Replay {
+    pub fn replay_for(&self, id: TaskId, now_unix: Duration) -> Replay {
         let Some(found) = self.transcripts.get(&self.original_of(id)) else {
             return Replay::default();
         };
         let is_binding = found.is_binding && self.original_of(id) == id;
-        Replay { steps: Bytes::copy_from_slice(&found.steps), is_binding }
+        let clock = now_unix.saturating_sub(found.began_unix);
+        Replay { steps: Bytes::copy_from_slice(&found.steps), is_binding, clock }
     }
 
     /// How many of the task's first cancels its next attempt will repeat.
@@ -64,6 +67,7 @@ impl Ledger {
     /// An attempt's first part replaces whatever it has not repeated. Its others must follow on.
     pub(crate) fn transcribe(&mut self, attempt: AttemptId, part: TranscriptPart) -> Option<()> {
         self.fence_twin_of(attempt);
+        let began_unix = self.latest_stamp().saturating_sub(part.clock);
         let (id, from) = (attempt.task, part.offset as usize);
         let job = self.jobs.get_mut(&id.job).map(Arc::make_mut)?;
         let end = from + part.steps.len();
@@ -80,7 +84,11 @@ impl Ledger {
             transcript.has_gap = !has_room;
             if has_room {
                 transcript.steps.extend_from_slice(&part.steps);
-                transcript.is_binding = true;
+                if !mem::replace(&mut transcript.is_binding, true)
+                    || began_unix < transcript.began_unix
+                {
+                    transcript.began_unix = began_unix;
+                }
                 if part.is_complete {
                     transcript.cancel_count = job.tasks[&id].cancelled.len();
                 }

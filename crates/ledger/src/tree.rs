@@ -2,7 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use kiln_protocol::{Counts, events::Spawn};
+use kiln_protocol::{
+    Counts,
+    events::{Spawn, SpawnCause},
+};
 use kiln_types::{
     AttemptId, Cap, Failure, Home, JobId, Outcome, Payload, Publication, Refusal, Rules, TaskId,
 };
@@ -61,6 +64,7 @@ impl Ledger {
             fresh_starts: Default::default(),
             transcripts: BTreeMap::new(),
             lookalikes: Default::default(),
+            guesses: BTreeMap::new(),
             wanted: Default::default(),
             forgotten_count: 0,
             kept_orphan_bytes: 0,
@@ -117,7 +121,7 @@ impl Ledger {
     pub(crate) fn add_child(
         &mut self,
         attempt: AttemptId,
-        Spawn { child: id, spec, near, hint, equivalent, writers, .. }: Spawn,
+        Spawn { child: id, spec, near, hint, equivalent, writers, cause, .. }: Spawn,
     ) {
         let eligible = self.roster.check_eligible(&spec.options);
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
@@ -152,6 +156,7 @@ impl Ledger {
             stage: parent.stage.saturating_add(parent.waves),
             spawned_by: attempt.number,
             first_spawned_by: if self.rules >= Rules::Format11 { attempt.number } else { 0 },
+            cause: if self.rules >= Rules::Format11 { cause } else { SpawnCause::UNKNOWN },
             birth_order: parent.next_birth_order(),
             restarts,
             ..Task::new(spec)
@@ -263,6 +268,7 @@ impl Ledger {
         self.close_transcript(id);
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
         job.lookalikes.note_end(id);
+        job.guesses.remove(&id);
         let task = &mut job.tasks[&id];
         debug_assert!(task.outcome().is_none(), "promise 1: the outcome of {id} must never change");
         debug_assert!(task.live().is_empty(), "promise 4: {id} ends with an attempt still live");

@@ -28,8 +28,20 @@ impl Call for Forward {
     type Reply = Result<Bytes, NetError>;
 }
 
+/// The same for a bulk call, whose reply must not hold up either node's control connections.
+#[derive(Serialize, Deserialize)]
+pub struct ForwardBulk(Forward);
+
+impl Call for ForwardBulk {
+    const METHOD: &'static str = "net.forward_bulk";
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Forward::ACCESS;
+    const SKEW: Skew = Forward::SKEW;
+    type Reply = <Forward as Call>::Reply;
+}
+
 impl Network {
-    /// Like [`Self::call`], but by way of the node at `via`. It is for control calls whose answer
+    /// Like [`Self::call`], but by way of the node at `via`. It is for calls whose answer
     /// does not depend on which node asks. An error may be that of either link.
     pub async fn call_via<C: Call>(
         &self,
@@ -38,7 +50,10 @@ impl Network {
         request: &C,
     ) -> Result<C::Reply, NetError> {
         let request = postcard::to_stdvec(&(C::METHOD, request))?.into();
-        let reply = self.call(via, &Forward { to, request }).await??;
+        let reply = match C::LANE {
+            Lane::Control => self.call(via, &Forward { to, request }).await??,
+            Lane::Bulk => self.call(via, &ForwardBulk(Forward { to, request })).await??,
+        };
         Ok(shared_bytes::decode(&reply)?)
     }
 
@@ -46,7 +61,7 @@ impl Network {
     /// ones whose callee does not go by the caller's name, since that will be this node's.
     pub fn serve_forwarding(&self, router: &mut Router, may_forward: fn(&str) -> bool) {
         let this = self.clone();
-        router.on_call(move |_, Forward { to, request }| {
+        let pass_on = move |lane, Forward { to, request }| {
             let this = this.clone();
             async move {
                 if !may_forward(postcard::take_from_bytes(&request)?.0) {
@@ -54,8 +69,11 @@ impl Network {
                 }
                 let frame = EncodedFrame::of_body(FrameKind::Request, request);
                 let encode = |dialect: Dialect| dialect.check_callee(Forward::SKEW).map(|()| frame);
-                Ok(this.send(to, Lane::Control, encode).await?.1)
+                Ok(this.send(to, lane, encode).await?.1)
             }
-        });
+        };
+        let pass_on_bulk = pass_on.clone();
+        router.on_call(move |_, call: Forward| pass_on(Lane::Control, call));
+        router.on_call(move |_, ForwardBulk(call)| pass_on_bulk(Lane::Bulk, call));
     }
 }

@@ -37,7 +37,7 @@ pub use batcher::Batcher;
 pub use canary::{Finding, examine};
 pub use dialect::{Dialect, Skew};
 pub use error::NetError;
-pub use forward::Forward;
+pub use forward::{Forward, ForwardBulk};
 pub use frame::MAX_FRAME_BYTES;
 use futures::future::BoxFuture;
 pub use hello::WIRE_VERSION;

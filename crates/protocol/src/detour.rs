@@ -11,7 +11,7 @@ use std::{
 };
 
 use futures::future::select_ok;
-use kiln_net::{Call, Lane, NetError, Receiver, Sender, Stream};
+use kiln_net::{Access, Call, Lane, NetError, Receiver, Sender, Stream};
 use kiln_types::ShardId;
 use tokio::{
     sync::{Mutex, watch},
@@ -28,7 +28,7 @@ const SEEK_EVERY: Duration = Duration::from_secs(1);
 const NODES_PER_SEEK: usize = 3;
 
 /// The calls that nodes make by way of each other. None depends on which node makes it.
-const FORWARDED: [&str; 16] = [
+const FORWARDED: [&str; 17] = [
     "catalog.read",
     "catalog.write",
     "consensus.status",
@@ -37,6 +37,7 @@ const FORWARDED: [&str; 16] = [
     "node.ping_peers",
     "reuse.claim",
     "reuse.progress",
+    "shard.argument_packs",
     "shard.gossip",
     "shard.is_live",
     "shard.live_objects",
@@ -47,8 +48,14 @@ const FORWARDED: [&str; 16] = [
     "shard.staged_names",
 ];
 
-pub(crate) fn may_forward(method: &str) -> bool {
-    FORWARDED.contains(&method)
+pub(crate) const fn may_forward(method: &str) -> bool {
+    let mut rest = FORWARDED.as_slice();
+    while let [first, others @ ..] = rest
+        && !first.eq_ignore_ascii_case(method)
+    {
+        rest = others;
+    }
+    !rest.is_empty()
 }
 
 /// The way round to one shard's leader.
@@ -75,6 +82,10 @@ impl Leaders {
         leader: SocketAddr,
         request: &C,
     ) -> Result<C::Reply, NetError> {
+        const {
+            let is_a_nodes = matches!(C::ACCESS, Access::Node);
+            assert!(!is_a_nodes || may_forward(C::METHOD), "add this call to FORWARDED");
+        }
         let mut direct = pin!(self.network().call(leader, request));
         if self.is_client() || !may_forward(C::METHOD) {
             return direct.await;
@@ -88,7 +99,7 @@ impl Leaders {
                 },
                 reply => return reply,
             },
-            via = self.until_stalled(shard, leader) => (via, None),
+            via = self.until_stalled(shard, leader, C::LANE) => (via, None),
         };
         let mut round = pin!(async {
             // It is boxed, to keep every call's future small.
@@ -125,10 +136,10 @@ impl Leaders {
     }
 
     /// Returns a way round, once the link to `leader` has stalled and one is known.
-    async fn until_stalled(&self, shard: ShardId, leader: SocketAddr) -> SocketAddr {
+    async fn until_stalled(&self, shard: ShardId, leader: SocketAddr, lane: Lane) -> SocketAddr {
         let mut checks = 0;
         loop {
-            let is_stalled = self.network().is_unresponsive(leader, Lane::Control);
+            let is_stalled = self.network().is_unresponsive(leader, lane);
             checks = if is_stalled { checks + 1 } else { 0 };
             let via = match checks {
                 0 => None,
@@ -227,4 +238,19 @@ async fn a_node_whose_contacts_have_gone_finds_a_leader_and_a_detour_through_oth
     assert_eq!(known.borrow().unwrap().address, address);
     lost.clone().seek(shard, address).await;
     assert_eq!(lost.detour(shard).via(address), Some(via));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_parents_bulk_calls_reach_the_leader_by_way_of_another_node() {
+    use crate::{NotLeader, outcomes::GetArgumentPacks};
+
+    let hub = kiln_net::testing::Hub::new();
+    let [(parent, _), (_, via)] = ["parent", "via"].map(|it| test_node(&hub, it));
+    let (leader, mut router) =
+        (hub.endpoint("leader", kiln_net::Role::Node), kiln_net::Router::new());
+    router.on_call(|_, _: GetArgumentPacks| async { Err(NotLeader) });
+    leader.serve(router);
+    let call = GetArgumentPacks { task: kiln_types::JobId([1; 16]).root(), from: 0 };
+    let reply = parent.network().call_via(via, leader.address(), &call).await;
+    assert_eq!(reply.unwrap().err(), Some(NotLeader));
 }

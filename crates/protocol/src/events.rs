@@ -91,6 +91,19 @@ pub struct TranscriptPart {
     pub steps: Bytes,
     /// Whether the transcript has all that the guest has observed, and so decides all its cancels so far.
     pub is_complete: bool,
+    /// What the guest's monotonic clock says.
+    pub clock: Duration,
+}
+
+/// A hash of what last woke a parent. It tells which of the parent's branches has made a call.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpawnCause(pub u32);
+
+impl SpawnCause {
+    /// The attempt does not keep track, as in format 10.
+    pub const UNKNOWN: Self = Self(0);
+    /// Nothing that the parent has observed so far could have been otherwise.
+    pub const INEVITABLE: Self = Self(1);
 }
 
 impl Action {
@@ -142,6 +155,9 @@ pub struct Spawn {
     /// Whether the attempt follows its task's transcript.
     #[serde(default)]
     pub is_transcribed: bool,
+    /// Why the parent makes this call now. `ledger/equal_calls.rs` compares that between attempts.
+    #[serde(default)]
+    pub cause: SpawnCause,
 }
 
 impl Spawn {
@@ -159,6 +175,7 @@ impl Spawn {
             phases: None,
             writers: Vec::new(),
             is_transcribed: false,
+            cause: SpawnCause::INEVITABLE,
         }
     }
 }

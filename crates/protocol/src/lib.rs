@@ -143,6 +143,7 @@ fn fuzz_protocol_wire() {
         call::<pools::InvitePool>(),
         call::<pools::JoinPool>(),
         call::<meters::GetMeters>(),
+        call::<kiln_net::ForwardBulk>(),
     ];
     kiln_fuzz::wire("protocol_wire", &methods);
 }

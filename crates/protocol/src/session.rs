@@ -294,6 +294,8 @@ pub struct Replay {
     /// Whether the times in it hold, and its cancels stand. They do not for a retry, which would
     /// otherwise repeat the timeout that it failed of.
     pub is_binding: bool,
+    /// What the task's monotonic clock would say by now, if it had never started again.
+    pub clock: std::time::Duration,
 }
 
 /// The lost result that a recomputation must produce again.

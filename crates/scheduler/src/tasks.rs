@@ -147,7 +147,11 @@ impl Scheduler {
                 is_speculative: task.live().iter().any(|it| it.number < attempt.number),
             },
             disowned: task.disowned().clone(),
-            replay: task.spec.caps.allows(Cap::Spawn).then(|| job.replay_for(attempt.task)),
+            replay: task
+                .spec
+                .caps
+                .allows(Cap::Spawn)
+                .then(|| job.replay_for(attempt.task, ledger.latest_stamp())),
             first_id: Some(job.seed_id(attempt.task)).filter(|&it| it != attempt.task),
             misses: task.misses,
             reserved_memory_bytes: task.reserved_memory_bytes(),

@@ -119,7 +119,7 @@ pub trait ShardServices: Send + Sync + 'static {
     /// Does long work on some other thread than the one that keeps leases.
     fn run_in_background(&self, work: Box<dyn FnOnce() + Send>);
 
-    /// The time since 1970. It is shown to people, and decides nothing.
+    /// The time since 1970. It is shown to people, and tells a restarted parent how long it was away.
     fn wall_clock(&self) -> Duration {
         Duration::ZERO
     }

@@ -111,7 +111,11 @@ fn is_for_unclear_cancel(outcome: &Outcome) -> bool {
 /// came before the step in one attempt, and was not made at all by an attempt that had the step.
 fn has_unclear_cancel(record: &HistoryData, job: JobId) -> bool {
     let cancels = record.cancels.iter().filter(|it| it.by.is_none() && it.task.job == job);
-    cancels.flat_map(|it| record.lineage(it.task)).any(|task| {
+    let is_in_time = |cancel: &&CancelRecord| {
+        let mut cancelled = record.joins.iter().filter(|it| it.outcome == Outcome::Cancelled);
+        cancelled.any(|it| record.is_cancel_of(cancel, it.task))
+    };
+    cancels.filter(is_in_time).flat_map(|it| record.lineage(it.task)).any(|task| {
         let Some(&parent) = record.parents.get(&task) else { return false };
         let runs =
             record.runs.iter().filter(|it| record.first_id(it.0.task) == record.first_id(parent));
@@ -189,7 +193,8 @@ fn only_wanted_cancels_show(record: &HistoryData) -> CheckResult {
     Ok(())
 }
 
-/// A restarted parent gets the same children, but for those that an earlier attempt cancelled.
+/// A restarted parent gets the same children, but for those that an earlier attempt cancelled. Equal calls
+/// may run again only if two attempts have made one of them on hearing of different ends.
 fn children_are_not_repeated(record: &HistoryData) -> CheckResult {
     let cancelled = record.cancels.iter().filter(|cancel| cancel.by.is_some());
     let cancelled: BTreeSet<_> = cancelled.map(|cancel| cancel.task).collect();
@@ -202,14 +207,27 @@ fn children_are_not_repeated(record: &HistoryData) -> CheckResult {
             children.extend([child].into_iter().filter(|child| !cancelled.contains(child)));
         }
     }
-    for ((parent, _), (most_at_once, children)) in by_spec {
-        ensure!(children.len() <= most_at_once, "{parent} repeated a child: {children:?}");
+    for ((parent, spec), (most_at_once, children)) in by_spec {
+        let calls = runs_of(record, parent).flat_map(|(_, run)| {
+            run.spawned.iter().filter(|it| it.1 == spec).map(|it| (it.0, &run.woken_by[&it.0]))
+        });
+        let calls = Vec::from_iter(BTreeSet::from_iter(calls));
+        let are_mixed_up = most_at_once > 1 && calls.windows(2).any(|it| it[0].0 == it[1].0);
+        ensure!(
+            children.len() <= most_at_once || are_mixed_up,
+            "{parent} repeated a child: {children:?}"
+        );
     }
     Ok(())
 }
 
 /// With no restart, a parent has no children but those of its one attempt.
 fn restarts_leave_no_trace(record: &HistoryData, accepted: &AcceptedAttempts) -> CheckResult {
+    for id in accepted.values() {
+        let misled_by = record.runs[id].misled_by;
+        misled_by
+            .map_or(Ok(()), |it| Err(format!("promise 2: {id} was accepted, and saw {it}")))?;
+    }
     for child in record.runs.keys().map(|id| id.task) {
         let Some(id) = record.parents.get(&child).and_then(|it| accepted.get(it)) else { continue };
         let AttemptRun { spawned, is_repeatable, .. } = &record.runs[id];
@@ -223,7 +241,7 @@ fn cancels_are_bounded(record: &HistoryData) -> CheckResult {
     for cancel in &record.cancels {
         let (task, Some(at)) = (cancel.task, cancel.acknowledged) else { continue };
         let is_too_late = may_be_too_late(record, cancel, at);
-        let was_there = |it| it == task || was_spawned_by(record, it, cancel.sent);
+        let was_there = |it| was_there_at(record, cancel, it);
         let is_bound = |it| record.is_cancel_of(cancel, it) && (!is_too_late || was_there(it));
         let runs = record.runs.iter().filter(|(id, _)| id.task.job == task.job);
         for (id, run) in runs.filter(|(id, _)| record.lineage(id.task).any(is_bound)) {
@@ -251,10 +269,20 @@ fn may_be_too_late(record: &HistoryData, cancel: &CancelRecord, acknowledged: Du
         accepted.is_some_and(|it| record.runs[&it].ended > Some(acknowledged))
     };
     let selves = record.parents.keys().copied().filter(|&it| record.is_cancel_of(cancel, it));
-    let mut selves =
-        selves.filter(|&it| it == cancel.task || was_spawned_by(record, it, cancel.sent));
+    let mut selves = selves.filter(|&it| was_there_at(record, cancel, it));
     outcome(cancel.task).is_some_and(|it| *it != Outcome::Cancelled)
         && !selves.any(was_offered_later)
+}
+
+/// Whether the ledger had `task` when the cancel came, and could know it for the cancelled step. A deploy with
+/// another time in its arguments could as well be another step than one that has finished.
+fn was_there_at(record: &HistoryData, cancel: &CancelRecord, task: TaskId) -> bool {
+    let spec = |task| {
+        let mut calls = record.runs.values().flat_map(|run| &run.spawned);
+        calls.find(|it| it.0 == task).map(|it| it.1)
+    };
+    let is_same_call = || !record.deploys.contains(&task) || spec(task) == spec(cancel.task);
+    task == cancel.task || was_spawned_by(record, task, cancel.sent) && is_same_call()
 }
 
 /// Whether the ledger must have had the task by `time`. An attempt's spawns commit in order.

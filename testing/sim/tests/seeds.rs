@@ -6,6 +6,8 @@ fn check(scenario: Scenario, seeds: &[u64]) -> EventCounts {
     let (totals, failures) = run_seeds(scenario, seeds, None);
     let failures: Vec<_> = failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+    let most_unclear = 3 + totals.get("jobs") / 200;
+    assert!(totals.get("jobs failed for an unclear cancel") <= most_unclear, "{totals}");
     totals
 }
 

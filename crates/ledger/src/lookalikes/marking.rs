@@ -16,9 +16,10 @@ impl Ledger {
     pub(crate) fn cancel(&mut self, id: TaskId) -> Option<()> {
         let is_known = |job: &&Job| job.tasks.contains_key(&id) || job.has_forgotten(id);
         self.job(id.job).filter(is_known).filter(|job| job.outcome().is_none())?;
-        let rules = self.rules;
-        let job = self.job_mut(id.job)?;
-        let unclear = if rules >= Rules::Format11 { job.mark_unless_too_late(id)? } else { None };
+        let has_marks = self.rules >= Rules::Format11;
+        let job =
+            self.job_mut(id.job).filter(|job| !has_marks || !job.is_too_late_to_cancel(id))?;
+        let unclear = if has_marks { job.mark_cancelled(id) } else { None };
         let ids = job.ids_of_step(id);
         ids.last().into_iter().chain([&id]).for_each(|&it| job.renewals.note_cancelled(it));
         self.charge_for_lookalikes(id);
@@ -44,23 +45,11 @@ impl Ledger {
 }
 
 impl Job {
-    /// Like [`Self::mark_cancelled`], but does nothing if the task has its result, and none runs in its place.
-    fn mark_unless_too_late(&mut self, id: TaskId) -> Option<Option<TaskId>> {
-        let is_open = |job: &Self| {
-            let ids = job.ids_of_step(id);
-            ids.iter().filter_map(|it| job.tasks.get(it)).any(|it| it.decided().is_none())
-        };
-        let outcome = self.tasks.get(&id).and_then(Task::decided);
-        if outcome.is_none_or(|it| *it == Outcome::Cancelled) || is_open(self) {
-            return Some(self.mark_cancelled(id));
-        }
-        let before = self.is_leftover(&self.tasks[&id]).then(|| self.lookalikes.clone())?;
-        let unclear = self.mark_cancelled(id);
-        if unclear.is_none() && !is_open(self) {
-            self.lookalikes = before;
-            return None;
-        }
-        Some(unclear)
+    /// Whether the task has its result, and none is known to run in its place.
+    fn is_too_late_to_cancel(&self, id: TaskId) -> bool {
+        let is_over = |id: &TaskId| self.tasks.get(id).is_none_or(|it| it.decided().is_some());
+        self.tasks.get(&id).and_then(Task::decided).is_some_and(|it| *it != Outcome::Cancelled)
+            && self.ids_of_step(id).iter().all(is_over)
     }
 
     /// Marks the task and its ancestors. Returns an unfinished task that may or may not be in the place of one.

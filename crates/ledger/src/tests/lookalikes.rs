@@ -131,7 +131,7 @@ fn a_second_call_that_is_as_like_the_cancelled_one_fails_the_job_even_if_its_par
 }
 
 #[test]
-fn a_cancel_by_an_old_id_reaches_the_replacement_after_other_cancels_or_the_old_tasks_end() {
+fn a_cancel_by_an_old_id_reaches_the_replacement_after_other_cancels_unless_it_comes_too_late() {
     for has_finished in [false, true] {
         let mut rig = Rig::new();
         let [_, task, check] = release(&mut rig, 1, ["us", "eu"], 1);
@@ -143,7 +143,10 @@ fn a_cancel_by_an_old_id_reaches_the_replacement_after_other_cancels_or_the_old_
         let steps = release(&mut rig, 1, ["us", "eu"], 2);
         assert_eq!(states(&rig, steps), [Free, Free, Cancelled]);
         rig.apply(LedgerCommand::Cancel { task });
-        assert_eq!(states(&rig, steps), [Free, Cancelled, Cancelled]);
+        assert_eq!(
+            states(&rig, steps),
+            [Free, if has_finished { Free } else { Cancelled }, Cancelled]
+        );
     }
 }
 
@@ -199,4 +202,17 @@ fn a_parents_cancel_of_a_new_child_ends_the_orphans_like_it() {
     assert!(!rig.ledger.is_live(root.attempt), "it would see a cancel that it has not made");
     let again = release(&mut rig, 0, ["us", "eu"], 1);
     assert_eq!(states(&rig, again), [Free; 3]);
+}
+
+#[test]
+fn a_parent_that_repeats_some_calls_still_gives_up_the_orphan_in_its_cancelled_childs_place() {
+    let mut rig = Rig::new();
+    let [(_, old), (root, new)] = ["seed 1", "seed 2"].map(|seed| {
+        let mut root = Parent::start(&mut rig, JOB.root());
+        root.spawn_spec(&mut rig, call("search", "baseline", 1));
+        let worker = root.spawn_after(&mut rig, call("search", seed, 1), SpawnCause(7));
+        (root, worker)
+    });
+    rig.send_event(root.attempt, Action::Cancel(new));
+    assert_eq!(states(&rig, [old]), [Cancelled]);
 }

@@ -1,6 +1,7 @@
 //! Every test drives a [`Rig`], which checks the ledger's invariants after each command.
 
 mod bounds;
+mod equal_calls;
 mod format7;
 mod fresh_starts;
 mod history;
@@ -22,7 +23,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use kiln_protocol::{
     JobGone, Liveness,
-    events::{Action, AttemptEvent, AttemptReport, Spawn},
+    events::{Action, AttemptEvent, AttemptReport, Spawn, SpawnCause},
     watch::{Fate, TaskStatus},
 };
 use kiln_types::*;

@@ -47,9 +47,16 @@ impl Parent {
     }
 
     pub(super) fn spawn_spec(&mut self, rig: &mut Rig, spec: Spec) -> TaskId {
+        self.spawn_after(rig, spec, SpawnCause::INEVITABLE)
+    }
+
+    pub(super) fn spawn_after(&mut self, rig: &mut Rig, spec: Spec, cause: SpawnCause) -> TaskId {
         let child = self.ids.next_for(&spec);
-        let spawn =
-            Spawn { is_transcribed: self.is_transcribed, ..Spawn::of(child, Arc::new(spec)) };
+        let spawn = Spawn {
+            is_transcribed: self.is_transcribed,
+            cause,
+            ..Spawn::of(child, Arc::new(spec))
+        };
         rig.send_event(self.attempt, Action::Spawn(spawn));
         child
     }
@@ -486,4 +493,19 @@ fn a_suspect_cannot_have_a_node_cleared_for_each_of_its_retries() {
     rig.finish(attempt, Failure::new(FailureKind::MemoryLimit, "it failed by itself").into());
     let suspicion = rig.ledger.task(job.root()).unwrap().suspicion().unwrap();
     assert_eq!(suspicion.time_alone(), Some(std::time::Duration::ZERO));
+}
+
+#[test]
+fn a_name_from_below_a_failed_task_shows_but_replaces_no_other() {
+    let named = |name: &str, byte| Publication { name: name.into(), object: object(byte) };
+    let mut rig = Rig::new();
+    let mut root = Parent::start(&mut rig, JOB.root());
+    root.run(&mut rig, "build", vec![named("game", 1)]);
+    let optimise = root.spawn(&mut rig, "optimise");
+    let mut optimise = Parent::start(&mut rig, optimise);
+    optimise.run(&mut rig, "link", vec![named("game", 2), named("map", 2)]);
+    rig.finish(optimise.attempt, Failure::new(FailureKind::Error, "its test failed").into());
+    root.succeed(&mut rig, Vec::new());
+    let published = &rig.ledger.job(JOB).unwrap().published;
+    assert_eq!([&published["game"], &published["map"]], [&object(1), &object(2)]);
 }

@@ -1,16 +1,23 @@
 //! A parent's cancels stand for as long as its next attempt is bound to repeat them.
 
+use std::time::Duration;
+
 use kiln_protocol::events::{MAX_TRANSCRIPT_BYTES, TranscriptPart};
 
 use super::{restarts::Parent, *};
 
 fn transcribe(rig: &mut Rig, parent: &Parent, offset: u32, steps: &[u8]) {
-    let part = TranscriptPart { offset, steps: steps.to_vec().into(), is_complete: true };
+    let part = TranscriptPart {
+        offset,
+        steps: steps.to_vec().into(),
+        is_complete: true,
+        clock: Duration::ZERO,
+    };
     rig.send_event(parent.attempt, Action::Transcribe(part));
 }
 
 fn steps(rig: &Rig, task: TaskId) -> Vec<u8> {
-    rig.ledger.job(JOB).unwrap().replay_for(task).steps.into()
+    rig.ledger.job(JOB).unwrap().replay_for(task, Duration::ZERO).steps.into()
 }
 
 /// Starts `task` again. It gives a helper to a worker, and cancels the helper.
@@ -41,7 +48,7 @@ fn a_cancel_in_the_transcript_stands_until_an_attempt_may_not_repeat_it() {
         assert!(!rig.ledger.is_live(third.attempt));
         let (_, renewed) = campaign(&mut rig, task);
         assert!(renewed.iter().all(|it| !children.contains(it)));
-        assert!(!rig.ledger.job(JOB).unwrap().replay_for(task).is_binding);
+        assert!(!rig.ledger.job(JOB).unwrap().replay_for(task, Duration::ZERO).is_binding);
     }
 }
 

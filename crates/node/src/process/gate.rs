@@ -1,7 +1,7 @@
 //! Whom a node answers while it may have missed a revocation.
 
 use kiln_consensus::{FORCE_RECOVER_METHOD, HARMLESS_METHODS};
-use kiln_net::{Call, Forward, Role, Router};
+use kiln_net::{Call, Forward, ForwardBulk, Role, Router};
 use kiln_protocol::{
     CatalogRead, CatalogWrite, GetConfig, GetNodeStats, GetRoster, Identify, Relayable, WhoLeads,
     trust::{KeepsRevocation, Renew},
@@ -24,8 +24,8 @@ const ALWAYS_OPEN: [&str; 6] = [
 /// What else a person can read or change, they can only with a shard's leader, which is not cut off.
 const NEED_A_LEASE: [&str; 2] = [FORCE_RECOVER_METHOD, GetConfig::METHOD];
 /// A leader takes what these pass on for this node's own call, so it cannot refuse the revoked.
-const PASSED_ON: [&str; 3] =
-    [Forward::METHOD, CatalogRead::RELAY_METHOD, CatalogWrite::RELAY_METHOD];
+const PASSED_ON: [&str; 4] =
+    [Forward::METHOD, ForwardBulk::METHOD, CatalogRead::RELAY_METHOD, CatalogWrite::RELAY_METHOD];
 /// The methods whose names start with one of these read or write users' objects, results or logs.
 const OF_DATA: [&str; 3] = ["store.", "kv.", Peek::METHOD];
 

@@ -8,14 +8,15 @@ use kiln_protocol::{
     events::{Action, AttemptReport, Spawn},
 };
 use kiln_types::{
-    AttemptId, FailureKind, Home, Object, Outcome, PackId, Payload, Receipt, Stopped, WriterId,
+    AttemptId, ClockKind, FailureKind, Home, Object, Outcome, PackId, Payload, Receipt, Stopped,
+    WriterId,
 };
 use kiln_worker::Attempt;
 use tokio::time::{Instant, sleep};
 
 use crate::{
     node::{Node, join, payload, spawn, success},
-    rig::{Rig, spec, value},
+    rig::{Rig, WALL_CLOCK_BEGAN, spec, value},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -41,6 +42,25 @@ fn guest(attempt: &Attempt) -> BoxFuture<'_, Result<Outcome, Stopped>> {
                 attempt.set_memory(if name == "varies" { 600 << 20 } else { 1000 << 20 });
                 spawn(attempt, "large", payload(number), 1).await?;
                 join(attempt, 1).await?;
+            }
+            // Its first attempt is lost half way.
+            "timed_measures" => {
+                spawn(attempt, "takes_ten_seconds", payload(0), 1).await?;
+                let clock = || attempt.read_clock(ClockKind::Monotonic, Duration::ZERO);
+                let began = clock();
+                if number == 1 {
+                    sleep(5 * SECOND).await;
+                    attempt.give_up();
+                }
+                join(attempt, 1).await?;
+                return Ok(value(if clock() - began >= 10 * SECOND { "whole" } else { "short" }));
+            }
+            "takes_ten_seconds" => attempt.sleep(10 * SECOND).await?,
+            "timed_and_put_out_each_second" => {
+                spawn(attempt, "endless", payload(0), 1).await?;
+                let timer = attempt.wait(Some(10 * SECOND));
+                tokio::time::timeout(SECOND, timer).await.map_err(|_| Stopped)??;
+                return Ok(value("timed out"));
             }
             "large" => {
                 attempt.set_memory(600 << 20);
@@ -166,4 +186,18 @@ async fn an_early_recomputation_restarts_no_parent_until_a_task_misses_its_resul
     is_stuck(root, pack.writer()).await;
     is_stuck(again, input).await;
     assert_eq!(worker.stay_up(SECOND).await, [AttemptId { number: 2, ..root }]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_parents_clock_and_timers_count_the_time_before_it_started_again() {
+    for (entrypoint, result) in
+        [("timed_measures", "whole"), ("timed_and_put_out_each_second", "timed out")]
+    {
+        WALL_CLOCK_BEGAN.set(Some(Instant::now()));
+        let rig = Rig::start().await;
+        let _node = Node::start(&rig, guest).await;
+        let (began, root) = (Instant::now(), rig.submit(1, entrypoint).await);
+        assert_eq!(rig.finish(root).await.outcome, value(result));
+        assert!((10 * SECOND..60 * SECOND).contains(&began.elapsed()));
+    }
 }

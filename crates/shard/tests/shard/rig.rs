@@ -42,7 +42,7 @@ pub fn spec(entrypoint: &str) -> Spec {
     Entrypoint {
         name: entrypoint.into(),
         params: Vec::new(),
-        caps: Default::default(),
+        caps: if entrypoint.starts_with("timed") { Caps::all() } else { Caps::default() },
         grants: (entrypoint == "native").then_some(Cap::Native).into_iter().collect(),
         options,
     }
@@ -71,8 +71,17 @@ pub fn value(text: &'static str) -> Outcome {
 
 struct AdmitAll(MemoryResults, MemoryBlobs);
 
+thread_local! {
+    /// The leaders' wall clock stands still, unless a test starts it.
+    pub static WALL_CLOCK_BEGAN: std::cell::Cell<Option<tokio::time::Instant>> = const { std::cell::Cell::new(None) };
+}
+
 #[async_trait::async_trait]
 impl ShardServices for AdmitAll {
+    fn wall_clock(&self) -> Duration {
+        WALL_CLOCK_BEGAN.get().map_or(Duration::ZERO, |it| it.elapsed())
+    }
+
     async fn admit(&self, _user: &str, submit: &Submit) -> Result<Spec, NotAdmitted> {
         let mut spec = Spec { args: submit.args.clone(), ..spec(&submit.entrypoint) };
         submit.overrides.clone().apply(&mut spec.options);

@@ -29,6 +29,7 @@ impl Attempt {
     pub fn name_child(&self, spec: &Spec) -> TaskId {
         let mut ids = self.child_ids.lock();
         let child = ids.next_for(spec);
+        self.causes.lock().note_spawn(child);
         self.with_transcript(|it| it.note_spawn(child, ids.first_id(child)));
         self.send_transcript();
         child
@@ -60,6 +61,7 @@ impl Attempt {
     pub fn spawn(&self, spawn: Spawn) -> Result<(), Stopped> {
         let (child, mut spawn) = (spawn.child, Spawn { awake: self.awake(), ..spawn });
         spawn.is_transcribed = self.transcript.is_some();
+        spawn.cause = self.causes.lock().take(child);
         let mut state = self.shared.state.lock();
         let at_wake = self.phases_at_wake().unwrap_or_default();
         spawn.phases = state.slots.phases(self.id).map(|total| PhaseMarks { at_wake, total });
@@ -71,6 +73,7 @@ impl Attempt {
     /// Adds a task from the arguments to those that [`Self::wait`] reports.
     pub fn watch(&self, task: TaskId) {
         self.watched.lock().push(task);
+        self.causes.lock().note_awaited();
         self.with_transcript(|it| it.note_awaited(task));
         self.shared.state.lock().watch(self.id, task);
     }
@@ -81,11 +84,14 @@ impl Attempt {
         if let Some(ended) = self.repeat_wait(limit).await? {
             return Ok(ended);
         }
+        let left = self.prepare_first_wait(limit).await?;
         let ended = match self.with_transcript(|it| it.next_in_order()).flatten() {
             Some(tasks) => self.collect_exactly(&tasks).await?,
-            None => self.wait_for_any(limit).await?,
+            None => self.wait_for_any(left).await?,
         };
-        self.with_transcript(|it| it.note_heard(&Vec::from_iter(ended.iter().map(|it| it.0))));
+        let tasks = Vec::from_iter(ended.iter().map(|it| it.0));
+        self.causes.lock().note_wait(limit, &tasks);
+        self.with_transcript(|it| it.note_wait(limit, &tasks));
         Ok(ended)
     }
 

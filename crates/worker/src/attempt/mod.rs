@@ -1,5 +1,6 @@
 //! The interface through which a runner takes a slot, checks that it may run, and reports a result.
 
+mod cause;
 mod children;
 mod memory;
 mod replay;
@@ -60,6 +61,8 @@ pub struct Attempt {
     first_id: TaskId,
     child_ids: Mutex<ChildIds>,
     transcript: Option<Box<Mutex<Transcript>>>,
+    causes: Mutex<cause::SpawnCauses>,
+    is_put_out_often: bool,
     earlier_misses: u32,
     first_miss: std::sync::OnceLock<Instant>,
     quota: QuotaTerms,
@@ -114,6 +117,8 @@ impl Attempt {
             job_reuses: start.job_reuses,
             job_rules: start.job_rules,
             job_secret: start.job_secret,
+            causes: Mutex::default(),
+            is_put_out_often: start.times_put_out >= replay::PUT_OUT_TOO_OFTEN,
             earlier_misses: start.misses,
             first_miss: std::sync::OnceLock::new(),
             quota: start.quota,

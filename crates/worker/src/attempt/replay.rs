@@ -8,10 +8,15 @@ use kiln_types::{ClockKind, Outcome, Stopped, TaskId};
 use super::Attempt;
 use crate::{slots::AwayReason, transcript::Transcript};
 
+/// A task that has been put out this often in a row might never stay for long enough to see its timer fire.
+pub(super) const PUT_OUT_TOO_OFTEN: u8 = 3;
+
 impl Attempt {
     /// What the guest is to read on a clock that really says `now`.
     pub fn read_clock(&self, clock: ClockKind, now: Duration) -> Duration {
-        self.with_transcript(|it| it.read(clock, now)).unwrap_or(now)
+        let time = self.with_transcript(|it| it.read(clock, now)).unwrap_or(now);
+        self.causes.lock().note_reading((clock == ClockKind::Monotonic).then_some(time));
+        time
     }
 
     /// Like [`Self::sleep`], but returns at once if an earlier attempt has slept here.
@@ -29,9 +34,29 @@ impl Attempt {
         limit: Option<Duration>,
     ) -> Result<Option<Vec<(TaskId, Outcome)>>, Stopped> {
         match self.with_transcript(|it| it.repeat_wait(limit)).flatten() {
-            Some(tasks) => self.collect_exactly(&tasks).await.map(Some),
+            Some(tasks) => {
+                self.causes.lock().note_wait(limit, &tasks);
+                self.collect_exactly(&tasks).await.map(Some)
+            }
             None => self.check_live().map(|()| None),
         }
+    }
+
+    /// Call this before each wait that is no repeat. Returns how much of `limit` is left to wait.
+    ///
+    /// The clock catches up after the first, and that may fire timers. So that wait must report all the
+    /// children that ended while the task was away.
+    pub(super) async fn prepare_first_wait(
+        &self,
+        limit: Option<Duration>,
+    ) -> Result<Option<Duration>, Stopped> {
+        if self.with_transcript(|it| it.is_behind()) != Some(true) {
+            return Ok(limit);
+        }
+        let applied = self.until_outbox(|it| it.pending_attempts().all(|it| it != self.id));
+        self.without_slot(applied).await?;
+        let waited = self.is_put_out_often.then(|| self.with_transcript(Transcript::catch_up));
+        Ok(limit.map(|it| it.saturating_sub(waited.flatten().unwrap_or_default())))
     }
 
     /// These tasks have ended, so their outcomes are on their way, and the attempt is not parked meanwhile.

@@ -12,6 +12,7 @@ mod order;
 mod step;
 #[cfg(test)]
 mod tests;
+mod ticks;
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
@@ -26,6 +27,7 @@ use tokio::time::Instant;
 use self::{
     order::EarlierOrder,
     step::{Step, TaskKey, shorten},
+    ticks::Ticks,
 };
 
 /// A guest that reads clocks this often without waiting, spawning or cancelling is spinning on them.
@@ -54,29 +56,38 @@ pub(crate) struct Transcript {
     order: EarlierOrder,
     /// `None` if the guest may read no clock, or has read them too often.
     readings_in_a_row: Option<u32>,
+    ticks: Ticks,
     last_wall_ns: i64,
     last_monotonic_ns: i64,
     /// A reading of the task's monotonic clock, and when that was.
     resumed: (Duration, Instant),
+    /// The same, if the task had never started again. It is `None` once the clock has caught up with that.
+    unbroken: Option<(Duration, Instant)>,
+    /// How many tasks the guest has yet to hear of.
+    open_count: usize,
 }
 
 impl Transcript {
-    pub(crate) fn new(Replay { steps, is_binding }: Replay, has_clocks: bool) -> Self {
+    pub(crate) fn new(Replay { steps, is_binding, clock }: Replay, has_clocks: bool) -> Self {
         Self {
+            // The ledger must learn when the clock began, even if the guest reads it only later.
+            has_news: has_clocks && steps.is_empty(),
             ahead: steps,
             is_binding,
             offset: 0,
             unsent: Vec::new(),
-            has_news: false,
             idle_count: 0,
             is_complete: true,
             must_give_way: false,
             awaited: BTreeMap::new(),
             order: EarlierOrder::default(),
             readings_in_a_row: has_clocks.then_some(0),
+            ticks: Ticks::default(),
             last_wall_ns: 0,
             last_monotonic_ns: 0,
             resumed: (Duration::ZERO, Instant::now()),
+            unbroken: (has_clocks && is_binding).then(|| (clock, Instant::now())),
+            open_count: 0,
         }
     }
 
@@ -96,7 +107,21 @@ impl Transcript {
         self.resumed.1 = Instant::now();
     }
 
+    /// Whether the monotonic clock still lacks the time between the last spawn or cancel and this attempt.
+    pub(crate) fn is_behind(&self) -> bool {
+        self.unbroken.is_some()
+    }
+
+    /// Adds that time to the clock, and returns it. The guest must not learn of the present before this.
+    pub(crate) fn catch_up(&mut self) -> Duration {
+        let Some((time, at)) = self.unbroken.take() else { return Duration::ZERO };
+        let lost = (time + at.elapsed()).saturating_sub(self.monotonic());
+        self.resumed.0 += lost;
+        lost
+    }
+
     pub(crate) fn note_awaited(&mut self, task: TaskId) {
+        self.open_count += 1;
         match self.ahead.is_empty() {
             true => self.order.note_awaited(task),
             false => _ = self.awaited.insert(shorten(task), task),
@@ -115,7 +140,7 @@ impl Transcript {
     /// The tasks whose ends this wait reported in an earlier attempt, if one came so far.
     pub(crate) fn repeat_wait(&mut self, limit: Option<Duration>) -> Option<Vec<TaskId>> {
         let may_idle = limit.is_some_and(|it| self.is_binding || it.is_zero());
-        match self.peek() {
+        let repeated = match self.peek() {
             Some((Step::Heard(keys), len))
                 if keys.iter().all(|it| self.awaited.contains_key(it)) =>
             {
@@ -126,7 +151,8 @@ impl Transcript {
                 Some(tasks)
             }
             _ => self.repeat_idling(may_idle).then(Vec::new),
-        }
+        };
+        repeated.inspect(|tasks| self.open_count = self.open_count.saturating_sub(tasks.len()))
     }
 
     /// The tasks whose ends a wait that is no repeat must report, if earlier attempts heard of any.
@@ -135,7 +161,16 @@ impl Transcript {
     }
 
     /// Notes what a wait that is no repeat has reported.
-    pub(crate) fn note_heard(&mut self, tasks: &[TaskId]) {
+    pub(crate) fn note_wait(&mut self, limit: Option<Duration>, tasks: &[TaskId]) {
+        self.open_count = self.open_count.saturating_sub(tasks.len());
+        if !tasks.is_empty() || limit != Some(Duration::ZERO) {
+            self.catch_up();
+            self.ticks.end_spin();
+        }
+        self.note_heard(tasks);
+    }
+
+    fn note_heard(&mut self, tasks: &[TaskId]) {
         self.end_row_of_readings();
         if tasks.is_empty() {
             (self.idle_count, self.has_news) = (self.idle_count.saturating_add(1), true);
@@ -149,6 +184,7 @@ impl Transcript {
     pub(crate) fn has_slept(&mut self) -> bool {
         let has_slept = self.repeat_idling(self.is_binding);
         if !has_slept {
+            self.ticks.end_spin();
             self.note_heard(&[]);
         }
         has_slept
@@ -163,8 +199,12 @@ impl Transcript {
             }
             return now;
         }
-        self.readings_in_a_row = self.readings_in_a_row.map(|it| it + 1);
         let is_wall = clock == ClockKind::Wall;
+        if self.stands_still(is_wall) {
+            let last_ns = if is_wall { self.last_wall_ns } else { self.last_monotonic_ns };
+            return Duration::from_nanos(last_ns as u64);
+        }
+        self.readings_in_a_row = self.readings_in_a_row.map(|it| it + 1);
         match (self.peek(), is_wall) {
             (Some((Step::ReadWall(by_ns), len)), true) if self.is_binding => {
                 self.pass(len);
@@ -177,9 +217,25 @@ impl Transcript {
             }
             _ => self.depart(),
         }
+        if is_wall {
+            self.catch_up();
+        }
         let now = if is_wall { now } else { self.monotonic() };
         self.add_reading(is_wall, now.as_nanos() as i64);
         now
+    }
+
+    /// Whether this reading is to be the same as the last. If so, it is noted like a wait that reports nothing.
+    fn stands_still(&mut self, is_wall: bool) -> bool {
+        if !self.ticks.count_reading() || self.open_count == 0 || self.readings_in_a_row.is_none() {
+            return false;
+        }
+        if let Some((step, _)) = self.peek() {
+            return matches!(step, Step::Idled(_)) && self.repeat_idling(self.is_binding);
+        }
+        let stands_still = !self.ticks.take_tick(is_wall);
+        self.idle_count = self.idle_count.saturating_add(stands_still.into());
+        stands_still
     }
 
     /// What the ledger must have along with the spawn or cancel that has just been noted.
@@ -187,12 +243,13 @@ impl Transcript {
         if !mem::take(&mut self.has_news) {
             return None;
         }
+        let clock = self.monotonic();
         if self.readings_in_a_row.is_some() {
-            Step::Reached(self.monotonic().as_nanos() as u64).append_to(&mut self.unsent);
+            Step::Reached(clock.as_nanos() as u64).append_to(&mut self.unsent);
         }
         let (offset, steps) = (self.offset as u32, Bytes::from(mem::take(&mut self.unsent)));
         self.offset += steps.len();
-        let part = TranscriptPart { offset, steps, is_complete: self.is_complete };
+        let part = TranscriptPart { offset, steps, is_complete: self.is_complete, clock };
         (self.offset <= MAX_TRANSCRIPT_BYTES).then_some(part)
     }
 
@@ -238,6 +295,7 @@ impl Transcript {
 
     fn repeat_or_add(&mut self, step: Step) {
         self.end_row_of_readings();
+        self.ticks.end_spin();
         match self.peek() {
             Some((next, len)) if next == step => self.pass(len),
             _ => {

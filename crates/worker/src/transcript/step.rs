@@ -19,7 +19,7 @@ pub(super) fn shorten<const N: usize>(id: TaskId) -> [u8; N] {
 pub(super) enum Step {
     /// A wait reported the ends of these tasks.
     Heard(Vec<TaskKey>),
-    /// This many sleeps or waits in a row reported nothing.
+    /// This many sleeps, waits or readings of a clock in a row reported nothing new.
     Idled(u32),
     /// It read the time of day, which had moved by this many nanoseconds since it last did.
     ReadWall(i64),

@@ -15,7 +15,10 @@ struct Kept(Vec<u8>);
 
 impl Kept {
     fn start(&self, is_binding: bool) -> Transcript {
-        Transcript::new(Replay { steps: self.0.clone().into(), is_binding }, true)
+        Transcript::new(
+            Replay { steps: self.0.clone().into(), is_binding, clock: 65 * SECOND },
+            true,
+        )
     }
 
     /// Returns whether there was a part, and that was complete.
@@ -75,7 +78,30 @@ async fn a_later_attempt_is_shown_the_same_and_its_monotonic_clock_goes_on_from_
     assert_eq!(kept.0, before);
     assert_eq!(second.read(ClockKind::Monotonic, Duration::ZERO), 5 * SECOND);
     assert_eq!(second.read(ClockKind::Wall, 200 * SECOND), 200 * SECOND);
+    assert_eq!(second.read(ClockKind::Monotonic, Duration::ZERO), 65 * SECOND);
     assert!(!second.has_slept());
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_time_that_a_task_was_away_counts_once_it_hears_of_an_end() {
+    let mut kept = Kept::default();
+    for expected in [Duration::ZERO, 65 * SECOND] {
+        let mut attempt = kept.start(!kept.0.is_empty());
+        kept.spawn(&mut attempt, 0);
+        assert_eq!(attempt.read(ClockKind::Monotonic, Duration::ZERO), Duration::ZERO);
+        attempt.note_wait(None, &[child(0)]);
+        assert_eq!(attempt.read(ClockKind::Monotonic, Duration::ZERO), expected);
+    }
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic = "the cancel does not stand"]
+fn a_cancel_stands_though_its_parent_has_read_its_processor_time() {
+    let (mut kept, mut first) = Kept::after_three_children();
+    first.read(ClockKind::Processor, SECOND);
+    first.note_cancel(child(0));
+    assert!(kept.take_from(&mut first), "the cancel does not stand");
 }
 
 #[test]
@@ -146,4 +172,27 @@ fn a_transcript_has_room_for_a_long_chain_of_children_and_then_stops_growing() {
         kept.spawn(&mut second, number);
         assert_eq!(second.repeat_wait(None), Some(vec![child(number)]));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_parent_that_polls_a_child_two_million_times_repeats_that_and_its_cancel() {
+    let (mut kept, mut sums) = (Kept::default(), Vec::new());
+    for is_repeat in [false, true] {
+        let (mut attempt, mut sum) = (kept.start(is_repeat), Duration::ZERO);
+        kept.spawn(&mut attempt, 0);
+        for turn in 0..2_000_000 {
+            sum += attempt.read(ClockKind::Monotonic, Duration::ZERO);
+            assert_eq!(attempt.repeat_wait(Some(Duration::ZERO)).is_some(), is_repeat);
+            if !is_repeat {
+                attempt.note_wait(Some(Duration::ZERO), &[]);
+                if turn % 100 == 0 {
+                    tokio::time::advance(SECOND / 500).await;
+                }
+            }
+        }
+        attempt.note_cancel(child(0));
+        assert!(kept.take_from(&mut attempt) != is_repeat && !attempt.must_give_way());
+        sums.push(sum);
+    }
+    assert!(sums[0] == sums[1] && sums[0] > 2_000_000 * 19 * SECOND);
 }

@@ -8,7 +8,7 @@ use std::{
 
 use crate::{executor, sys};
 
-/// Time since this attempt started.
+/// Time since this attempt started. A parent that was restarted counts from its first start.
 pub fn monotonic() -> Duration {
     Duration::from_nanos(sys::monotonic_ns())
 }

@@ -48,6 +48,7 @@ impl Runner for SimRunner {
             per_task_rng,
             per_attempt_rng,
             open: BTreeSet::new(),
+            last_heard: Vec::new(),
         };
         tokio::spawn(async move {
             let run = async {
@@ -74,6 +75,7 @@ pub(super) struct SimGuest {
     pub(super) per_attempt_rng: Rng,
     /// The tasks that it has not seen end.
     open: BTreeSet<TaskId>,
+    last_heard: Vec<TaskId>,
 }
 
 impl Drop for SimGuest {
@@ -141,6 +143,8 @@ impl SimGuest {
             active: started,
             ended: None,
             spawned,
+            woken_by: Default::default(),
+            misled_by: None,
             finished: None,
             is_repeatable: false,
         };
@@ -216,6 +220,7 @@ impl SimGuest {
             self.host.history.lock().cached.insert(child, hash);
         }
         self.note(|run| run.spawned.push((child, hash)));
+        self.note(|run| _ = run.woken_by.insert(child, self.last_heard.clone()));
         self.open.insert(child);
         Ok(child)
     }
@@ -243,6 +248,7 @@ impl SimGuest {
         limit: Option<Duration>,
     ) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
         let ended = self.attempt.wait(limit).await?;
+        self.last_heard = ended.iter().map(|it| it.0).collect();
         for (task, outcome) in ended.clone() {
             let by = Some(self.attempt.id());
             self.host.history.lock().joins.push(JoinRecord { task, outcome, by, published: None });

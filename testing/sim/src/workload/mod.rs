@@ -106,4 +106,8 @@ impl ShardServices for AdmitAll {
     fn run_in_background(&self, work: Box<dyn FnOnce() + Send>) {
         work();
     }
+
+    fn wall_clock(&self) -> std::time::Duration {
+        crate::now()
+    }
 }

@@ -72,6 +72,10 @@ struct Release<'a> {
     /// Each child's entrypoint, and what `known` was at its spawn.
     children: BTreeMap<TaskId, (&'static str, Duration)>,
     outcomes: BTreeMap<TaskId, Outcome>,
+    /// When the nap that each stamp follows ended.
+    napped_until: BTreeMap<TaskId, Duration>,
+    /// The longest time for which any child has run.
+    longest: Duration,
     /// Whether it observes only what a later attempt is shown again. If not, its cancels are renewed.
     is_repeatable: bool,
 }
@@ -79,7 +83,8 @@ struct Release<'a> {
 impl<'a> Release<'a> {
     fn new(guest: &'a mut SimGuest, known: Duration) -> Self {
         let is_repeatable = guest.per_task_rng.random_bool(0.6);
-        Self { guest, known, children: BTreeMap::new(), outcomes: BTreeMap::new(), is_repeatable }
+        let (children, outcomes, napped_until, longest) = Default::default();
+        Self { guest, known, children, outcomes, napped_until, longest, is_repeatable }
     }
 
     async fn run(mut self) -> Result<(), Stopped> {
@@ -113,6 +118,8 @@ impl<'a> Release<'a> {
         let joined = report_in(&self.outcomes[&witness]).and_then(|it| it.joined);
         let do_joins_agree = joined.is_none_or(|it| it == self.outcomes[&helper]);
         self.check(do_joins_agree, "a sibling's join differ from its own");
+        let took = self.guest.attempt.read_clock(ClockKind::Monotonic, now());
+        self.check(took >= self.longest, "a child take longer than it did itself");
         Ok(())
     }
 
@@ -135,8 +142,15 @@ impl<'a> Release<'a> {
             let Some(Report { began, ended, .. }) = report else { continue };
             self.check(began >= spawned || !self.is_repeatable, "a child begin before its spawn");
             self.known = self.known.max(ended);
+            self.longest = self.longest.max(ended - began);
+            if self.napped_until.get(&task).is_some_and(|&it| began < it) {
+                self.guest.note(|run| run.misled_by = Some("another branch's stamp"));
+            }
             match entrypoint {
-                NAP => _ = self.spawn(STAMP, None, None).await?,
+                NAP => {
+                    let stamp = self.spawn(STAMP, None, None).await?;
+                    self.napped_until.insert(stamp, ended);
+                }
                 STAMP => _ = self.spawn(UPLOAD, None, Some(ended)).await?,
                 _ => {}
             }

@@ -151,10 +151,12 @@ impl JobState {
     }
 
     /// The job's outputs so far. A task's names win over its descendants', and a later child's over an
-    /// earlier one's. Nothing counts below a cancelled task, or an attempt that was retried.
+    /// earlier one's. Those below a failed task come last. Nothing counts below a cancelled task, or an
+    /// attempt that was retried.
     pub fn published(&self) -> BTreeMap<String, Content> {
-        let (mut names, mut unvisited) = (BTreeMap::new(), vec![0]);
-        while let Some(id) = unvisited.pop() {
+        let (mut names, mut unvisited, mut failed) = (BTreeMap::new(), vec![0], VecDeque::new());
+        let has_failed = |id: &mut TaskId| matches!(self.tasks[*id as usize].outcome, Some(Err(_)));
+        while let Some(id) = unvisited.pop().or_else(|| failed.pop_front()) {
             let task = &self.tasks[id as usize];
             for (name, content) in &task.published {
                 names.entry(name.clone()).or_insert_with(|| content.clone());
@@ -162,6 +164,7 @@ impl JobState {
             if !matches!(&task.outcome, Some(Err(failure)) if failure.code == cancelled().code) {
                 unvisited.extend(&task.children);
             }
+            failed.extend(std::iter::from_fn(|| unvisited.pop_if(has_failed)));
         }
         names
     }
