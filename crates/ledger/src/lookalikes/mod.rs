@@ -175,6 +175,13 @@ impl Task {
     }
 }
 
+#[cfg(test)]
+impl Lookalikes {
+    pub fn holds(&self, id: TaskId) -> bool {
+        self.searches.values().any(|it| it.held.contains(&id))
+    }
+}
+
 impl Ledger {
     /// Call this for each child that a live attempt spawns, before it can start. It may hold or cancel the
     /// child, let others go, or end the attempt.

@@ -181,7 +181,7 @@ impl Rig {
                 assert_ne!(task.state, TaskState::Running(Vec::new()));
                 assert!(task.live().len() <= if task.has_children() { 1 } else { 2 });
                 let awaits_other = job.parked_on.values().flatten().any(|&parked| parked == id);
-                let is_held = task.is_held_as_lookalike();
+                let is_held = task.is_held_as_lookalike() && job.lookalikes.holds(id);
                 assert!(
                     task.state != TaskState::Parked || open_children > 0 || awaits_other || is_held
                 );

@@ -56,17 +56,18 @@ fn whatever_happens_between_its_steps_a_sweep_leaves_nothing_open_below_an_ended
             let before = rig.ledger.clone();
             apply_alone(&mut rig, command);
             // A job that failed early for an unclear cancel would meet few sweeps.
-            if step < 700 && super::lookalikes::has_failed_as_unclear(&rig) {
-                rig.ledger = before;
-            }
+            let is_undone = step < 700 && super::lookalikes::has_failed_as_unclear(&rig);
             let tasks = &rig.ledger.job(JOB).unwrap().tasks;
             let has_orphans = |task: &Task| task.outcome().is_some() && task.has_open_children();
             assert!(!tasks.values().any(has_orphans), "seed {seed}");
             if rig.ledger.is_being_swept(JOB) {
-                commands_in_sweeps += 1;
+                commands_in_sweeps += u32::from(!is_undone);
                 assert_eq!(rig.ledger.outcome(JOB.root()), None, "seed {seed}");
             } else {
                 rig.check_invariants();
+            }
+            if is_undone {
+                rig.ledger = before;
             }
         }
         rig.ledger = postcard::from_bytes(&postcard::to_stdvec(&rig.ledger).unwrap()).unwrap();

@@ -511,22 +511,26 @@ async fn an_output_may_replace_an_input_only_as_it_was_stored() {
     let inputs = [(out.clone(), disk.files.put_path(&out, |_| {}).await.unwrap().object)];
     let new = disk.tree_of(&[("page", "new")]).await;
     let stage = async || {
-        let guard = disk.files.guard(&inputs, &tops, Box::new(|_, _, _| Ok(()))).await.unwrap();
+        let guard = disk.files.guard(&inputs, &tops, Box::new(|_, _, _| Ok(()))).await?;
         let entries = [("game".into(), Wanted::Item(new.clone().into()))].into();
-        disk.files.stage_sync(LocalPath::from(&out), entries, guard, |_| {}).await.unwrap()
+        disk.files.stage_sync(LocalPath::from(&out), entries, guard, |_| {}).await
     };
-    for name in ["out/game/added", "out/game/page"] {
-        disk.write(name, "old");
+    for (name, at_first) in
+        [("out/game/added", "old"), ("out/game/page", "old"), ("out/game/page", "mine")]
+    {
+        disk.write(name, at_first);
         let staged = stage().await;
-        disk.write(name, "mine");
-        let refusal = staged.commit().await.unwrap_err();
+        if at_first != "mine" {
+            disk.write(name, "mine");
+        }
+        let refusal = async { staged?.commit().await }.await.unwrap_err();
         assert!(refusal.to_string().contains(name), "{refusal}");
         assert_eq!(fs::read_to_string(disk.path(name)).unwrap(), "mine");
         fs::remove_file(disk.path(name)).unwrap();
     }
     disk.write("out/game/page", "old");
     disk.write("out/beside", "mine");
-    stage().await.commit().await.unwrap();
+    stage().await.unwrap().commit().await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

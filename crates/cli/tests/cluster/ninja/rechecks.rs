@@ -110,14 +110,17 @@ fn an_undeclared_input_renews_undeclared_outputs_and_repeats_no_patch() {
 #[test]
 fn a_stale_step_that_cannot_run_twice_fails_each_build_until_the_user_has_chosen() {
     let site = Site::start();
-    for patch in ["read x <a; echo `cat input` $$x >a", "cmp a b && echo `cat input` old >a"] {
+    let patches = ["read x <a; echo `cat input` $$x >a", "cmp a b && echo `cat input` old >a"];
+    for (patch, is_after_kiln) in patches.into_iter().flat_map(|it| [(it, true), (it, false)]) {
         _ = fs::remove_dir_all(site.path(""));
         ["src/a", "src/b", "src/input"].iter().for_each(|it| site.write(it, "old\n"));
         site.describe(&format!(
             "build stamp: do ../src/b\n  line = (cd ../src; cp input copy; {patch}) && touch stamp"
         ));
         assert!(site.ninja(&[]).0);
-        site.kiln(&[]);
+        if is_after_kiln {
+            site.kiln(&[]);
+        }
         site.edit("src/input", "new\n");
         for _ in 0..2 {
             assert!(
