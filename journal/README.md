@@ -184,6 +184,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [build-leaves-cut-off-module](bugs/build-leaves-cut-off-module.md) | `kiln build -o` on a full disk left a cut-off module, which `make` would take for built |
 | [busy-farm-never-notices-a-stuck-session](bugs/busy-farm-never-notices-a-stuck-session.md) | On a farm in use, a node that lost large packets still kept its tasks |
 | [byte-order-mark-breaks-credentials](bugs/byte-order-mark-breaks-credentials.md) | A byte order mark made a cluster file, a credential or a JSON argument fail with no word of it |
+| [cached-tasks-garbage-eats-the-quota](bugs/cached-tasks-garbage-eats-the-quota.md) | A cached task's garbage uses up its user's quota |
 | [call-into-a-module-runs-a-namesake](bugs/call-into-a-module-runs-a-namesake.md) | `texture::cook(png).module(&blob)` ran another crate's `cook` |
 | [cancel-acknowledged-to-another-attempt](bugs/cancel-acknowledged-to-another-attempt.md) | An attempt could take the acknowledgement of its predecessor's cancel for its own |
 | [cancel-of-a-finished-task-fails-the-restarted-job](bugs/cancel-of-a-finished-task-fails-the-restarted-job.md) | A cancel that had come too late took effect after a restart |
@@ -195,8 +196,10 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [carry-says-done-too-soon](bugs/carry-says-done-too-soon.md) | `carry.py` exited 0 with pins and jobs left behind |
 | [change-by-another-target-is-never-noticed](bugs/change-by-another-target-is-never-noticed.md) | A change by another target was never noticed |
 | [chmod-of-a-moved-file-is-lost](bugs/chmod-of-a-moved-file-is-lost.md) | A `chmod` was lost if `kiln exec -o` was moving that file |
+| [chmod-step-makes-users-file-disposable](bugs/chmod-step-makes-users-file-disposable.md) | A `chmod` step made the user's files disposable |
 | [clean-leaves-modules](bugs/clean-leaves-modules.md) | `-t clean` left modules, and removed too much of a target |
 | [cleandead-deletes-a-hand-written-file](bugs/cleandead-deletes-a-hand-written-file.md) | `-t cleandead` deleted a hand-written file |
+| [cleared-cache-fails-a-stamp-step](bugs/cleared-cache-fails-a-stamp-step.md) | A cleared cache failed a stamp step |
 | [client-build-hangs-on-folder-lock](bugs/client-build-hangs-on-folder-lock.md) | `flock PROJECT kiln build PROJECT` waited for ever, and said nothing |
 | [client-connection-limit-deadlock](bugs/client-connection-limit-deadlock.md) | Past a user's limit on connections, commands blocked each other and reported no quorum |
 | [client-exec-ignores-signals](bugs/client-exec-ignores-signals.md) | `kiln exec` ignored Ctrl-C and SIGTERM while it waited for its input or wrote its output |
@@ -267,6 +270,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [cut-link-stops-submits-once-contacts-are-replaced](bugs/cut-link-stops-submits-once-contacts-are-replaced.md) | One cut link stopped submits, once the contacts that the nodes began with had been retired |
 | [damaged-copy-admits-an-argument](bugs/damaged-copy-admits-an-argument.md) | A job was accepted with an argument whose only copy was damaged |
 | [damaged-reuse-store-aborts-every-start](bugs/damaged-reuse-store-aborts-every-start.md) | One flipped bit in the reuse store aborted its node at every start |
+| [dated-side-output-stays-stale](bugs/dated-side-output-stays-stale.md) | An undeclared output with a date stayed stale |
 | [deleted-clusters-nodes-overwrite-the-next](bugs/deleted-clusters-nodes-overwrite-the-next.md) | A deleted cluster's nodes overwrote the next one's ledger |
 | [depfile-that-names-a-phony](bugs/depfile-that-names-a-phony.md) | A depfile that named a phony output made its step stale for ever |
 | [diskless-machine-makes-empty-disks-full](bugs/diskless-machine-makes-empty-disks-full.md) | A second machine without a disk makes every write fail as if the disks were full |
@@ -284,6 +288,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [each-publisher-pays-for-the-same-data](bugs/each-publisher-pays-for-the-same-data.md) | Each task that published a part of one free result was charged for all of it |
 | [each-read-waits-for-dead-holders](bugs/each-read-waits-for-dead-holders.md) | After a lost input had been stored again, each read of it still waited for its dead holders |
 | [early-failures-fill-a-parents-memory](bugs/early-failures-fill-a-parents-memory.md) | One late child still filled the memory of a parent that joins in order, if the others failed |
+| [edit-to-a-patched-file-fails-the-build](bugs/edit-to-a-patched-file-fails-the-build.md) | An edit to a patched file failed the build |
 | [ended-tasks-count-as-waiting](bugs/ended-tasks-count-as-waiting.md) | Tasks that had ended were still counted as waiting |
 | [equal-calls-swap-without-a-transcript](bugs/equal-calls-swap-without-a-transcript.md) | Equal calls got each other's children after an upgrade or a retry |
 | [eviction-for-another-user-fails-a-quota](bugs/eviction-for-another-user-fails-a-quota.md) | Another user's use of memory made a task that fitted its quota fail with over_quota |
@@ -299,6 +304,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [exec-refuses-its-own-key](bugs/exec-refuses-its-own-key.md) | `kiln exec` refused its own key |
 | [exec-replaces-a-file-behind-a-symlink](bugs/exec-replaces-a-file-behind-a-symlink.md) | `kiln exec -o` replaced a file behind a mounted symlink |
 | [exec-reverts-a-file-that-was-only-read](bugs/exec-reverts-a-file-that-was-only-read.md) | `kiln exec -o` reverted a file that the program had only read |
+| [external-project-never-settles](bugs/external-project-never-settles.md) | An `ExternalProject` was configured in every build |
 | [failed-archiving-eats-the-quota](bugs/failed-archiving-eats-the-quota.md) | Failed tries to archive a finished job kept its user's quota full of garbage |
 | [failed-detour-panics](bugs/failed-detour-panics.md) | A node panicked if a call's detour failed, and then its stalled direct link did too |
 | [failed-join-deletes-a-nodes-config](bugs/failed-join-deletes-a-nodes-config.md) | A `cluster join` that was refused deleted a running node's `node.toml` |
@@ -318,6 +324,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [finished-change-after-cut-off-undo-loses-jobs](bugs/finished-change-after-cut-off-undo-loses-jobs.md) | A new leader finished a change that a cut-off leader had undone, and one old disk then lost jobs |
 | [finished-child-runs-again-after-a-clients-cancel](bugs/finished-child-runs-again-after-a-clients-cancel.md) | A finished child that had seen only a client's cancel ran again |
 | [firewalled-nodes-quarantine-the-healthy](bugs/firewalled-nodes-quarantine-the-healthy.md) | Two nodes that only the leader could dial put every healthy node in quarantine |
+| [first-build-after-ninja-reruns-a-git-step](bugs/first-build-after-ninja-reruns-a-git-step.md) | The first build after Ninja ran `git reset` again |
 | [flattened-enum-loses-fields](bugs/flattened-enum-loses-fields.md) | A flattened enum lost fields |
 | [folder-in-two-mounts-reads-stale](bugs/folder-in-two-mounts-reads-stale.md) | A folder in two mounts gave stale bytes |
 | [force-recover-by-node-key-is-not-audited](bugs/force-recover-by-node-key-is-not-audited.md) | A `force-recover` with the node's own credential never reached the audit log |
@@ -335,6 +342,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [full-disks-give-memory-limit](bugs/full-disks-give-memory-limit.md) | While the disks were full, a task that held many small blobs failed with `memory_limit` |
 | [full-nodes-multiply-a-puts-charge](bugs/full-nodes-multiply-a-puts-charge.md) | A put was charged for a copy on each full node that refused it |
 | [gatherer-of-small-blobs-cannot-be-recomputed](bugs/gatherer-of-small-blobs-cannot-be-recomputed.md) | A task that gathered many small blobs into a tree could no longer be computed again |
+| [get-never-finds-the-new-leader](bugs/get-never-finds-the-new-leader.md) | `kiln get` never finds a new leader |
 | [get-over-quota-says-unknown-object](bugs/get-over-quota-says-unknown-object.md) | `kiln get` called a small inner result unknown if its user was over quota |
 | [git-step-misses-the-index-and-nested-tags](bugs/git-step-misses-the-index-and-nested-tags.md) | A step that asks Git missed the index and nested tags |
 | [go-program-that-hides-its-names](bugs/go-program-that-hides-its-names.md) | A Go program that hid its functions' names still wrote `index.js` as `in/dex.js` |
@@ -455,6 +463,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [local-nested-names-not-fetched](bugs/local-nested-names-not-fetched.md) | A job could publish both `game` and `game/more`, and `kiln run` then wrote none of its outputs |
 | [local-outputs-escape-by-case](bugs/local-outputs-escape-by-case.md) | On a disk that ignores case, a job's outputs overwrote and deleted files outside their folder |
 | [local-put-follows-swapped-symlink](bugs/local-put-follows-swapped-symlink.md) | A file that became a symlink during a put was followed, so a file outside the folder was stored |
+| [local-recheck-unpacks-over-edits](bugs/local-recheck-unpacks-over-edits.md) | A recheck on this machine unpacked over edits |
 | [local-run-trusts-mapped-files](bugs/local-run-trusts-mapped-files.md) | On an overlay over a tmpfs, `kiln run` sent a mapped file's old bytes, and left a changed output as it was |
 | [local-shared-target-dir](bugs/local-shared-target-dir.md) | Two checkouts that shared `build.target-dir` ran each other's code |
 | [local-signal-tears-outputs](bugs/local-signal-tears-outputs.md) | A signal while `kiln run` moved its outputs into place deleted the old ones and the new ones |
@@ -481,6 +490,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [nested-mount-overwrites-ignored-file](bugs/nested-mount-overwrites-ignored-file.md) | With one mount inside another, `kiln exec -o .` overwrote a file that `.kilnignore` hid |
 | [nested-recomputations-stall-for-minutes](bugs/nested-recomputations-stall-for-minutes.md) | Nested recomputations that read each other's packs stood still for a minute at a time |
 | [nested-timeouts-hang-the-job](bugs/nested-timeouts-hang-the-job.md) | A parent that was evicted again and again never saw its timer fire |
+| [new-file-above-makes-git-patch-step-wipe-edits](bugs/new-file-above-makes-git-patch-step-wipe-edits.md) | A new file above a checkout had its patch step wipe edits |
 | [new-replica-votes-with-the-old-twin](bugs/new-replica-votes-with-the-old-twin.md) | A new replica knew no claims, led with an old twin of a moved node, and joined jobs were lost |
 | [new-result-cannot-be-pinned-after-abandon](bugs/new-result-cannot-be-pinned-after-abandon.md) | After `--abandon-data`, a newly joined result cannot be read or pinned |
 | [ninja-backed-up-folder-loses-its-key](bugs/ninja-backed-up-folder-loses-its-key.md) | A step that moved a folder aside destroyed the key in it |
@@ -567,7 +577,9 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [parents-turns-evict-a-child-for-ever](bugs/parents-turns-evict-a-child-for-ever.md) | A parent's turns at memory evicted its child for ever (*partly*) |
 | [parked-parent-that-cancels-blamed](bugs/parked-parent-that-cancels-blamed.md) | A parent that cancelled one child in each attempt failed after ten parkings, although its other children were ending |
 | [password-copied-from-env-is-uploaded](bugs/password-copied-from-env-is-uploaded.md) | A password that the generator copied from `.env` was uploaded (*partly*) |
+| [paused-machine-leaves-a-result-on-one-machine](bugs/paused-machine-leaves-a-result-on-one-machine.md) | While one machine is paused, a result is joined with every copy on the other |
 | [pin-counts-a-wiped-holder](bugs/pin-counts-a-wiped-holder.md) | A pin is confirmed with one copy, if the other holder has just been wiped |
+| [pin-is-lost-with-the-larger-of-two-racks](bugs/pin-is-lost-with-the-larger-of-two-racks.md) | A pin is lost with the larger of two racks |
 | [pin-of-an-object-without-a-name](bugs/pin-of-an-object-without-a-name.md) | A pin was confirmed on an object that could not be fetched |
 | [plain-struct-arrives-changed](bugs/plain-struct-arrives-changed.md) | A plain struct arrived changed |
 | [plan-overwrites-the-authority](bugs/plan-overwrites-the-authority.md) | `cluster plan` replaced the authority's key in a folder that lacked only `cluster.json` |
@@ -581,11 +593,17 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [proc-is-not-procfs](bugs/proc-is-not-procfs.md) | A program that checks the type of `/proc` takes it for unmounted (*partly*) |
 | [project-in-tmp-reruns-reusable-steps](bugs/project-in-tmp-reruns-reusable-steps.md) | Steps of a project under `/tmp` were not reused |
 | [protected-folder-comes-back-writable](bugs/protected-folder-comes-back-writable.md) | A write-protected folder came back writable |
+| [puts-fill-the-disk-and-stop-the-ledger](bugs/puts-fill-the-disk-and-stop-the-ledger.md) | Uploads fill the disk and stop the ledger |
 | [read-only-disk-hides-its-copies](bugs/read-only-disk-hides-its-copies.md) | A node that starts on a read-only disk serves none of its copies |
 | [real-times-leave-out-symlinks-and-the-image](bugs/real-times-leave-out-symlinks-and-the-image.md) | `--times real` left out symlinks, folders and the image |
 | [rebooting-machine-fails-task](bugs/rebooting-machine-fails-task.md) | A machine that kept rebooting could fail a task on each of its nodes in turn |
 | [recalls-wait-behind-siblings](bugs/recalls-wait-behind-siblings.md) | A parent took half a minute to join children that had all ended |
+| [recheck-destroys-what-another-target-wrote](bugs/recheck-destroys-what-another-target-wrote.md) | A recheck destroyed what another target had written |
+| [recheck-makes-edits-look-old](bugs/recheck-makes-edits-look-old.md) | An empty cache and then another variable wiped edits |
+| [recheck-makes-the-next-build-wipe-edits](bugs/recheck-makes-the-next-build-wipe-edits.md) | A recheck of one target made the next build wipe edits |
+| [recheck-undoes-deleted-last-lines](bugs/recheck-undoes-deleted-last-lines.md) | A recheck put back lines that the user had deleted |
 | [recomputation-cuts-where-the-original-did-not](bugs/recomputation-cuts-where-the-original-did-not.md) | A parent still could not be computed again if its last spawns had been sent after their pack filled |
+| [recomputation-fails-a-job-at-its-limit](bugs/recomputation-fails-a-job-at-its-limit.md) | A recomputation fails a job that is at its limit |
 | [recomputation-pays-twice](bugs/recomputation-pays-twice.md) | A recomputation was charged on top of the result that it restored |
 | [recomputation-reruns-sibling-of-dropped-child](bugs/recomputation-reruns-sibling-of-dropped-child.md) | A task could not be computed again if it had given one child the handle of another, which it left unfinished |
 | [recomputation-sees-own-cancel](bugs/recomputation-sees-own-cancel.md) | A lost result could not be computed again if its task had cancelled or dropped a child |
@@ -679,8 +697,10 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [slow-sync-taken-for-a-hang](bugs/slow-sync-taken-for-a-hang.md) | With little patience, one slow sync failed a sound disk |
 | [small-results-fill-the-ledgers-disk](bugs/small-results-fill-the-ledgers-disk.md) | A job with many small results filled the replicas' disks, and stopped its shard |
 | [source-away-for-a-build-stays-stale](bugs/source-away-for-a-build-stays-stale.md) | A build gave stale code if a source was away during another build, and an older folder then took its place |
+| [spare-is-never-given-a-replica](bugs/spare-is-never-given-a-replica.md) | Commits stay in one rack beside a sound spare |
 | [stale-claim-keeps-a-restarted-replica-out](bugs/stale-claim-keeps-a-restarted-replica-out.md) | A restarted replica of three never voted again, if its peers differed about where a former member was |
 | [stale-claim-stops-a-shard](bugs/stale-claim-stops-a-shard.md) | A spare node remembered a leader's old address, and the shard stopped when it went to replace a dead replica |
+| [stale-recheck-exits-0](bugs/stale-recheck-exits-0.md) | A step that could not be rechecked stayed stale, with exit code 0 |
 | [stale-replica-makes-advice-call-a-shard-lost](bugs/stale-replica-makes-advice-call-a-shard-lost.md) | A replica that was replaced long ago made the advice in an outage say that a lost disk must return |
 | [stall-makes-a-leader-skip-its-witnesses](bugs/stall-makes-a-leader-skip-its-witnesses.md) | A short stall made a leader finish a drain with no witness, and one old disk then lost jobs |
 | [stalled-put-waits-out-its-timeout](bugs/stalled-put-waits-out-its-timeout.md) | A put whose packs were collected while it was paused waited for its whole timeout before it said so |
@@ -733,6 +753,8 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [twin-with-a-late-network-stops-a-degraded-shard](bugs/twin-with-a-late-network-stops-a-degraded-shard.md) | A copy of a node that starts before its network still stops a shard that has another replica away |
 | [twins-wait-for-each-other-and-fail](bugs/twins-wait-for-each-other-and-fail.md) | A task and its speculative attempt waited for each other's room, and then failed |
 | [two-add-users-share-one-folder](bugs/two-add-users-share-one-folder.md) | Two `add-user` at once with one output folder both succeeded, so one user was handed the other's credential |
+| [two-build-folders-with-one-bin-fail](bugs/two-build-folders-with-one-bin-fail.md) | Two build folders that share `bin/` failed |
+| [two-forcings-at-once-split-a-shard](bugs/two-forcings-at-once-split-a-shard.md) | Two forcings at once split a shard |
 | [two-joins-disagree-after-a-restart](bugs/two-joins-disagree-after-a-restart.md) | Two joins of one task disagreed after its parent restarted |
 | [two-moved-nodes-stop-a-shard](bugs/two-moved-nodes-stop-a-shard.md) | A shard had no leader after two nodes restarted at new addresses |
 | [two-slow-nodes-hold-up-a-put](bugs/two-slow-nodes-hold-up-a-put.md) | Two nodes behind a slow link held up a put from a client whose own link was fast |
@@ -751,6 +773,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [upgrade-unrevocable-credential](bugs/upgrade-unrevocable-credential.md) | An `add-user` beside a `revoke` made a credential that could never be revoked |
 | [upgrade-user-named-operator](bugs/upgrade-user-named-operator.md) | `add-user operator` made an ordinary user who owned the first operator's jobs |
 | [upgrade-waiting-client-says-no-quorum](bugs/upgrade-waiting-client-says-no-quorum.md) | A command that waited through an upgrade failed with `no_quorum` |
+| [upgrade-wipes-edits-in-unpacked-sources](bugs/upgrade-wipes-edits-in-unpacked-sources.md) | An upgrade, or a touched stamp, had sources unpacked over edits |
 | [user-gets-node-on-slow-link-quarantined](bugs/user-gets-node-on-slow-link-quarantined.md) | One user's large arguments can get a node on a very slow link quarantined, and others' tasks moved |
 | [users-abandoned-submits-fill-leader](bugs/users-abandoned-submits-fill-leader.md) | Abandoned submits left lookups behind without bound |
 | [users-decode-stalls-control-thread](bugs/users-decode-stalls-control-thread.md) | Sixteen refused submits stalled every node for 30 s |
