@@ -181,7 +181,11 @@ impl Rig {
                 assert_ne!(task.state, TaskState::Running(Vec::new()));
                 assert!(task.live().len() <= if task.has_children() { 1 } else { 2 });
                 let awaits_other = job.parked_on.values().flatten().any(|&parked| parked == id);
-                let is_held = task.is_held_as_lookalike() && job.lookalikes.holds(id);
+                let is_wanted = task.parent.map(|it| &job.tasks[&it]).is_none_or(|parent| {
+                    parent.attempts == task.spawned_by && parent.decided().is_none()
+                });
+                let is_held =
+                    task.is_held_as_lookalike() && (job.lookalikes.holds(id) || !is_wanted);
                 assert!(
                     task.state != TaskState::Parked || open_children > 0 || awaits_other || is_held
                 );

@@ -109,9 +109,17 @@ fn an_undeclared_input_renews_undeclared_outputs_and_repeats_no_patch() {
 
 #[test]
 fn a_stale_step_that_cannot_run_twice_fails_each_build_until_the_user_has_chosen() {
+    change_the_input_of_a_patch(true);
+}
+
+#[test]
+fn a_stale_patch_that_only_ninja_has_run_fails_the_build_too() {
+    change_the_input_of_a_patch(false);
+}
+
+fn change_the_input_of_a_patch(is_after_kiln: bool) {
     let site = Site::start();
-    let patches = ["read x <a; echo `cat input` $$x >a", "cmp a b && echo `cat input` old >a"];
-    for (patch, is_after_kiln) in patches.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+    for patch in ["read x <a; echo `cat input` $$x >a", "cmp a b && echo `cat input` old >a"] {
         _ = fs::remove_dir_all(site.path(""));
         ["src/a", "src/b", "src/input"].iter().for_each(|it| site.write(it, "old\n"));
         site.describe(&format!(
