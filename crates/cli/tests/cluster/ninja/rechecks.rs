@@ -125,9 +125,13 @@ fn change_the_input_of_a_patch(is_after_kiln: bool) {
         site.describe(&format!(
             "build stamp: do ../src/b\n  line = (cd ../src; cp input copy; {patch}) && touch stamp"
         ));
+        let began = std::time::Instant::now();
         assert!(site.ninja(&[]).0);
         if is_after_kiln {
             site.kiln(&[]);
+        } else {
+            // Ninja's log dates a step's end only to within its duration, and a tick of the clock.
+            std::thread::sleep(began.elapsed() + std::time::Duration::from_millis(30));
         }
         site.edit("src/input", "new\n");
         for _ in 0..2 {
