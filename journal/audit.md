@@ -559,3 +559,29 @@ Not run on this code: the recorded load, the 30-minute fault harness, the earlie
 
 Everyday jobs' median in the warm release rose from 39-44 ms to 56-90. The new code's runs waited 3.5 times as long for their host's processors, so the differences may be noise.
 This project has no generators, which are never reused now, so their cost is not measured. Nor is a second checkout's.
+
+## Format 11, at 1f91e7a9
+
+Three independent testers found 18 bugs in aa6620fc. Three more, aimed at the fixes, found 21, and the six that the last of them found are all open. This is not a final check.
+
+| Run | Result |
+|---|---|
+| Four recorded loads on aa6620fc: 1,541 jobs and 78 faults | The tester judged no violation to be real. The checker tells attempts apart by a clock, which a restarted parent now repeats, so it was loosened for parents. Nobody has reviewed that. |
+| The scripts of 32 of the first 33 finds | 28 held. The other four are in the known issues. |
+| `under_load.py` and `rolling.py` from de893528 | 248 uploads and 245 jobs were whole, and no command failed. |
+| The simulation | 1,000 seeds passed before the last corrections to restarts, and 284 after. |
+| The hostile user's fault test, on 2a56c127 beside several builds | Three small jobs took 5 to 6.4 s, and so failed it. It passed on 6758c74f, on an idle machine. |
+| An independent review of changed tests, at c842058d | Seven were weaker. Three are strict again, and the deleted scripts are back. The case of a patch after Ninja is back, but is chancy, so CI ignores it. `test_carry.py` stays apart from the builds. |
+
+The simulation's checker is weaker than de893528's. It excuses a few jobs that fail for an unclear cancel, and equal calls that run again. The review saw only the first.
+
+Not run on this code: the recorded load, the 30-minute fault harness, and 10,000 seeds. Nobody but their authors has tried the later fixes to the store and to secrets.
+
+**What the fixes cost.** de893528 and 1f91e7a9 ran `bench/run.py release warm` in turn on 32 cores, on new seeds. Every answer was right. The third pair is missing, because the wrapper filled the disk.
+
+| Seconds | de893528 | 1f91e7a9 |
+|---|---|---|
+| `release`, cold | 38.5, 33.8, 32.6 | 36.7, 33.9 |
+| `release`, warm | 37.9, 35.1 | 33.7, 32.3 |
+
+On that nearly full disk, de893528's third warm replay had not ended when it was stopped, after three times the usual processor time. That has not been looked into.
