@@ -585,3 +585,12 @@ Not run on this code: the recorded load, the 30-minute fault harness, and 10,000
 | `release`, warm | 37.9, 35.1 | 33.7, 32.3 |
 
 On that nearly full disk, de893528's third warm replay had not ended when it was stopped, after three times the usual processor time. That has not been looked into.
+
+de893528 and 68180677 then ran `bench/ninja_project.py` on GoogleTest with its samples, three times each. Every file equalled Ninja's. Which fix slows the cold build is not known.
+
+| Seconds | de893528 | 68180677 |
+|---|---|---|
+| `kiln ninja`, cold | 8.46, 7.47, 8.45 | 9.64, 9.07, 9.24 |
+| After one edit, nine builds | 0.38 to 0.46 | 0.40 to 0.53, and once 1.92 |
+| With no change | 0.02 to 0.03 | 0.02 to 0.03 |
+| In an empty folder, all 32 steps reused | 0.26, 0.35, 0.27 | 0.31, 0.31, 0.35 |
