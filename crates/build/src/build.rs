@@ -93,6 +93,8 @@ pub struct Build<'a> {
     pub(crate) awaited: AHashSet<EdgeId>,
     /// The steps that have ended, and for which a step on this machine may since have made something.
     pub(crate) overtaken: AHashSet<EdgeId>,
+    /// The edges that a step on this machine has come after. Like those that have ended, they are done.
+    pub(crate) used: AHashSet<EdgeId>,
     /// How often each step has ended.
     pub(crate) end_counts: AHashMap<EdgeId, u32>,
     /// The steps that ran in this build, but whose results were thrown away. A later job may reuse those.
@@ -144,6 +146,7 @@ impl<'a> Build<'a> {
             end_counts: AHashMap::new(),
             put_off: AHashMap::new(),
             overtaken: AHashSet::new(),
+            used: AHashSet::new(),
             awaited: AHashSet::new(),
             ran_in_vain: AHashSet::new(),
             warned: AHashSet::new(),
@@ -155,6 +158,18 @@ impl<'a> Build<'a> {
 
     /// Builds the targets. It calls `connect` only if there is something for the cluster to do.
     pub async fn run<E: From<Error>>(
+        &mut self,
+        connect: impl AsyncFn() -> Result<Client, E>,
+    ) -> Result<(), E> {
+        let made = self.regenerate_and_make(connect).await;
+        if !self.options.is_dry_run && !self.rechecks.renewals.is_empty() {
+            let _lock = self.lock().await?;
+            self.hand_over()?;
+        }
+        made
+    }
+
+    async fn regenerate_and_make<E: From<Error>>(
         &mut self,
         connect: impl AsyncFn() -> Result<Client, E>,
     ) -> Result<(), E> {
@@ -175,13 +190,7 @@ impl<'a> Build<'a> {
         }
         self.note_dirs();
         let targets = self.project.targets(&self.options.targets)?;
-        let made = self.make(&targets, connect).await;
-        if !self.options.is_dry_run && !self.fates.is_empty() && !self.rechecks.renewals.is_empty()
-        {
-            let _lock = self.lock().await?;
-            self.hand_over()?;
-        }
-        made
+        self.make(&targets, connect).await
     }
 
     /// What has been done so far. Regenerating the build file does not count.
@@ -244,20 +253,28 @@ impl<'a> Build<'a> {
                 self.save_memory();
                 outcome?;
             } else if !self.recalls_writers_for(&here) {
-                let (ids, guard) = self.clear_to_run_here(here, &survey, &mut logs)?;
+                let is_due = |it: &EdgeId| self.is_all_here || self.is_due(&survey, *it);
+                let ids = Vec::from_iter(here.iter().copied().filter(is_due));
+                // Only a step that Ninja would run is let loose on the real files.
+                if ids.is_empty() {
+                    let outcome = self.recheck_here(here, &survey, &mut logs).await;
+                    self.save_memory();
+                    outcome?;
+                    continue;
+                }
+                ids.iter()
+                    .filter_map(|&it| self.project.step(it))
+                    .try_for_each(|it| logs.disown(it))?;
                 let steps = ids.iter().filter_map(|&it| self.project.step(it));
-                let befores =
-                    AHashMap::from_iter(steps.map(|it| (it.id, self.before(it, &survey))));
-                let before = self.project.with_all_ancestors(ids.clone());
-                self.overtaken
-                    .extend(self.fates.keys().filter(|it| !ids.is_empty() && !before.contains(it)));
+                let befores = AHashMap::from_iter(steps.map(|it| (it.id, self.before(it))));
+                self.note_overtaken_by(&ids);
                 // A step may itself build in this folder, as `meson test` does.
                 drop(lock);
                 let spare = self.outputs_to_hide(&survey, &ids);
-                let mut ended = self.run_here(&ids).await;
+                let ended = self.run_here(&ids).await;
                 lock = self.lock().await?;
                 logs = Logs::load(&self.project.log_folder())?;
-                guard.map(|it| self.lift(it, &mut ended, &mut logs)).transpose()?;
+                self.rechecks.renewals = Renewals::load(self.options, &self.project.folder)?;
                 for (id, success) in ended {
                     self.record_here(id, (&befores[&id], success), &survey, &mut logs)?;
                 }
@@ -265,6 +282,13 @@ impl<'a> Build<'a> {
                 self.save_memory();
             }
         }
+    }
+
+    /// To be called before these steps run on this machine.
+    pub(crate) fn note_overtaken_by(&mut self, ids: &[EdgeId]) {
+        let before = self.project.with_all_ancestors(ids.into());
+        self.overtaken.extend(self.fates.keys().filter(|it| !before.contains(it)));
+        self.used.extend(before.into_iter().filter(|it| !self.is_all_here && !ids.contains(it)));
     }
 
     /// Updates the counts.

@@ -50,6 +50,7 @@ const USUAL_PATH: [&str; 6] =
 /// A step that waits for a server would never end. One that tries less often goes on, and shows what
 /// else it reads.
 const SOCKET_COUNT: &str = "32";
+const STAGING: &str = "DESTDIR";
 const CACHE_HOME: &str = "XDG_CACHE_HOME";
 pub const LIBRARY_PATH: &str = "LD_LIBRARY_PATH";
 
@@ -78,6 +79,9 @@ pub fn variables_for(is_compile: bool, common: &Variables) -> Vec<(String, Strin
         .into_iter()
         .chain(cache)
         .filter(|_| !is_compile);
+    // Without this, a staged install would be a real one. It makes no step stale.
+    let staging = env::var(STAGING).ok().filter(|_| !is_compile && !common.contains_key(STAGING));
+    let own = own.chain(staging.as_deref().map(|it| (STAGING, it)));
     own.map(|(name, value)| (name.into(), value.into())).collect()
 }
 

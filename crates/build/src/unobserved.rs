@@ -1,6 +1,6 @@
 //! Records a step that ran on this machine, from its files as they were before and after.
 
-use std::{fs, time::SystemTime};
+use std::fs;
 
 use ahash::AHashSet;
 use kiln_ninja::EdgeId;
@@ -17,33 +17,22 @@ use crate::{
     stale::Survey,
 };
 
-/// A step that is about to run.
+/// A due step that is about to run.
 pub struct Before {
-    is_due: bool,
     time_ns: i64,
     /// The places that it may read, and does not declare.
     read: Vec<(String, State)>,
-    /// Its outputs, if Ninja finds them fresh.
-    fresh: Vec<(String, State, SystemTime)>,
 }
 
 impl Build<'_> {
-    pub(crate) fn before(&self, step: Step, survey: &Survey) -> Before {
-        let is_due = self.is_all_here || self.is_due(survey, step.id);
+    pub(crate) fn before(&self, step: Step) -> Before {
         let mut resolver = Resolver::new(&self.project.folder);
         let declared = timed_inputs(step.edge).map(|it| self.project.manifest.path(it));
         let declared = AHashSet::from_iter(declared.map(|it| resolver.route(it).end));
         let read = self.places_read_here(step, &[]).into_iter().filter(|it| !declared.contains(it));
-        let outputs = step.outputs().filter(|_| !is_due && !survey.status(step.id).is_old);
-        let fresh = outputs.map(|it| resolver.route(it).end).filter_map(|place| {
-            let (state, time) = (self.disk.state(&place), fs::metadata(&place).ok()?.modified());
-            Some((place, state, time.ok()?))
-        });
         Before {
-            is_due,
             time_ns: just_now_ns(),
             read: read.map(|it| (it.clone(), self.disk.state(&it))).collect(),
-            fresh: fresh.collect(),
         }
     }
 
@@ -54,32 +43,59 @@ impl Build<'_> {
         survey: &Survey,
         logs: &mut Logs,
     ) -> Result<()> {
-        // A recheck that changed nothing must not make Ninja run what follows it.
-        let fresh = before.fresh.iter().filter(|_| !self.rechecks.was_busy(id));
-        for (place, _, time) in fresh.filter(|it| self.disk.state(&it.0) == it.1) {
-            _ = fs::File::open(place).and_then(|it| it.set_modified(*time));
-        }
-        if success.is_some() || !before.is_due {
-            self.pass_on(survey, id, before.is_due);
-        }
-        let Some((step, success)) = self.project.step(id).zip(success) else {
+        let Some(success) = success else {
             // It may have done half of its work, so it stays stale even if its inputs are put back.
             let lost = self.memory.add_fact(&self.project.folder, State::Lost);
             let past = self.project.step(id).and_then(|it| self.memory.steps.get_mut(it.name));
             past.into_iter().for_each(|it| it.saw = it.saw.iter().chain([lost]).collect());
             return self.forget(id, logs);
         };
-        self.log_success(step, &success, logs)?;
+        self.pass_on(survey, id, true);
+        let past = self.project.step(id).and_then(|it| self.memory.steps.get_mut(it.name));
+        let own = past.map(|it| std::mem::take(&mut it.changed_as_it_ran)).unwrap_or_default();
+        self.record_success_here(id, &success, logs)?;
+        if !self.is_all_here {
+            self.remember_saves(id, before, &own.into_iter().collect());
+            self.remember_reworked(id, before);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn record_success_here(
+        &mut self,
+        id: EdgeId,
+        success: &Success,
+        logs: &mut Logs,
+    ) -> Result<()> {
+        let Some(step) = self.project.step(id) else { return Ok(()) };
+        self.log_success(step, success, logs)?;
         if self.returned.get(&id).is_some_and(|it| !it.is_for_good) {
             self.memory.habits.saw_less.insert(step.name.into());
         }
         if !self.is_all_here {
-            let past = self.memory.steps.get_mut(step.name);
-            let own = past.map(|it| std::mem::take(&mut it.changed_as_it_ran)).unwrap_or_default();
             self.remember_unobserved(id, &success.discovered, logs);
-            self.remember_saves(id, before, &own.into_iter().collect());
         }
         Ok(())
+    }
+
+    /// Takes for a step's work what has been written, as it ran, in the files of the steps before it.
+    fn remember_reworked(&mut self, id: EdgeId, before: &Before) {
+        let Some(step) = self.project.step(id).filter(|it| !self.is_compile(*it)) else { return };
+        let (memory, ancestors) = (&mut self.memory, self.project.with_ancestors(id));
+        let pasts =
+            ancestors.iter().filter_map(|&it| memory.steps.get(self.project.step(it)?.name));
+        let is_written = |it: fs::Metadata| it.is_file() && changed_ns(&it) > before.time_ns;
+        let left = pasts.flat_map(|it| it.left.iter()).map(|it| memory.fact(it));
+        let left = left.filter(|it| fs::symlink_metadata(it.0).is_ok_and(is_written));
+        let (kept, changed): (Vec<_>, Vec<_>) = left.partition(|it| self.disk.state(it.0) == *it.1);
+        let kept = AHashSet::from_iter(kept.into_iter().map(|it| it.0));
+        let places = changed.iter().filter(|it| !kept.contains(it.0)).map(|it| it.0.to_owned());
+        let places = Vec::from_iter(places);
+        let facts =
+            Vec::from_iter(places.iter().map(|it| memory.add_fact(it, self.disk.state(it))));
+        if let Some(past) = memory.steps.get_mut(step.name) {
+            past.left = past.left.iter().chain(facts).collect();
+        }
     }
 
     /// Makes a step stale if the user may have saved one of its files as it ran. A change is taken
@@ -136,9 +152,13 @@ impl Build<'_> {
             self.memory.add_fact(place, state)
         };
         let saw = read.iter().map(|it| fact(it, true)).collect();
-        let left = step.outputs().map(|it| fact(&resolver.route(it).end, false)).collect();
+        let mut left =
+            Vec::from_iter(step.outputs().map(|it| fact(&resolver.route(it).end, false)));
         let (name, is_recheck) = (step.name.to_owned(), self.rechecks.due_ns.contains_key(&id));
-        let past = self.memory.steps.get(&name).filter(|_| is_recheck);
+        let past = self.memory.steps.get(&name).filter(|it| is_recheck || !it.is_observed);
+        let holds = |it: &u32| self.disk.state(self.memory.fact(*it).0) == *self.memory.fact(*it).1;
+        left.extend(past.into_iter().flat_map(|it| it.left.iter()).filter(holds));
+        let past = past.filter(|_| is_recheck);
         let kept = past.map(|it| (it.spared.clone(), it.ran_here_ns.clone())).unwrap_or_default();
         self.remember(id, (saw, left), logs);
         if let Some(past) = self.memory.steps.get_mut(&name) {

@@ -333,7 +333,7 @@ fn new_folder() -> Change {
     Change { found, left: Content::Folder, staged: None, access }
 }
 
-fn content(state: &State) -> Content {
+pub fn content(state: &State) -> Content {
     match state {
         State::Missing => Content::Nothing,
         State::Folder | State::Listing(_) => Content::Folder,
@@ -343,7 +343,7 @@ fn content(state: &State) -> Content {
     }
 }
 
-fn set_time(path: &Path, time_ns: i64) -> io::Result<()> {
+pub fn set_time(path: &Path, time_ns: i64) -> io::Result<()> {
     let (tv_sec, tv_nsec) = (time_ns.div_euclid(1_000_000_000), time_ns.rem_euclid(1_000_000_000));
     let last_access = Timespec { tv_sec: 0, tv_nsec: UTIME_OMIT };
     let times = Timestamps { last_access, last_modification: Timespec { tv_sec, tv_nsec } };

@@ -114,8 +114,9 @@ impl Job<'_, '_> {
         for (path, time) in &rows {
             let Some(place) = sent(path).filter(|it| *it != build.project.folder) else { continue };
             let is_same = || !new.contains(&*place) && fs::exists(&place).unwrap_or(false);
+            let is_copied = matches!(time, LeftTime::Set { source, .. } if sent(source).is_some());
             let time_ns = match *time {
-                _ if !is_due && !outputs.contains(&place) && is_same() => continue,
+                _ if !is_due && !is_copied && !outputs.contains(&place) && is_same() => continue,
                 LeftTime::Written { rank, age_s: 0 } => first_ns + moment(rank) * MOMENT_NS,
                 LeftTime::Written { rank, age_s } => {
                     let time_ns =

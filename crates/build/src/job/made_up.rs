@@ -66,6 +66,7 @@ impl Build<'_> {
                 past.saw = past.saw.iter().chain([lost]).collect();
             }
             self.fates.remove(&step.id);
+            self.used.remove(&step.id);
             has_any = true;
         }
         has_any

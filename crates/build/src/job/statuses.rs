@@ -5,14 +5,14 @@ use kiln_ninja::EdgeId;
 
 use super::Job;
 use crate::{
-    disk::{State, status},
+    disk::{State, modified_ns, status},
     memory::FactId,
     paths,
 };
 
 impl Job<'_, '_> {
     /// The facts of those, for the user's own files among what it `saw`. Times change often, so they
-    /// count only for a step that is safe to repeat: one that `left` nothing but its outputs.
+    /// count only if the step `left` nothing but its outputs, or left a file with that very time.
     pub(super) fn statuses(&mut self, id: EdgeId, saw: &[FactId], left: &[FactId]) -> Vec<FactId> {
         let (build, shown) = (&mut *self.build, &self.fetcher.shown);
         let Some(step) = build.project.step(id) else { return Vec::new() };
@@ -25,6 +25,9 @@ impl Job<'_, '_> {
         let has_time = is_timed
             && !build.project.is_stamp(step)
             && left.iter().all(|&it| above.contains(build.memory.fact(it).0));
+        let made = left.iter().map(|&it| build.memory.fact(it).0).filter(|_| is_timed);
+        let made_ns = AHashSet::from_iter(made.filter_map(modified_ns));
+        let is_copied = |place| modified_ns(place).is_some_and(|it| made_ns.contains(&it));
         let is_users = |place: &str| {
             shown.choice.has(place)
                 && !shown.made.contains(place)
@@ -33,7 +36,7 @@ impl Job<'_, '_> {
         let read = saw.iter().filter(|&&it| !self.unread.contains(&(id, it)));
         let statuses = Vec::from_iter(read.filter_map(|&it| match build.memory.fact(it) {
             (place, State::File { .. }) if is_users(place) => {
-                Some((place.to_owned(), status(place, has_time)))
+                Some((place.to_owned(), status(place, has_time || is_copied(place))))
             }
             _ => None,
         }));

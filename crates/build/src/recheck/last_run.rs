@@ -3,15 +3,14 @@
 //! If Kiln ran it, its memory says. Otherwise only files' times can. They never decide that a step
 //! on the cluster is fresh, only how much of its new result is written.
 
-use std::{cell::OnceCell, fs, ops::RangeInclusive, os::unix::fs::MetadataExt};
+use std::{cell::OnceCell, fs, ops::RangeInclusive, os::unix::fs::MetadataExt, path::Path};
 
 use ahash::{AHashMap, AHashSet};
 use kiln_ninja::EdgeId;
 
-use super::copies::is_kept_by_a_tool;
 use crate::{
     build::Build,
-    disk::{State, changed_ns, modified_ns, nanoseconds},
+    disk::{PYTHON_CACHE, State, changed_ns, modified_ns, nanoseconds},
     environment::SEARCH_MARKER,
     logs::{self, Logs},
     memory::{FactId, MemoryFile, PastStep},
@@ -46,10 +45,21 @@ impl Grounds {
                 && !name.ends_with(".patch")
                 && !name.ends_with(".diff")
         };
-        let is_in_repository = place.split('/').any(|it| REPOSITORIES.contains(&it));
         let is_tool = is_system(place) || paths::is_within(place, SEARCH_MARKER);
-        if is_tool || is_in_repository || is_patched() { Self::Weak } else { Self::Files }
+        if is_tool || is_in_repository(place) || is_patched() { Self::Weak } else { Self::Files }
     }
+}
+
+fn is_in_repository(place: &str) -> bool {
+    place.split('/').any(|it| REPOSITORIES.contains(&it))
+}
+
+/// Whether `folder` is a cache, or another build's folder with no sources in it.
+fn is_kept_by_a_tool(folder: &str) -> bool {
+    let has = |it| Path::new(folder).join(it).exists();
+    paths::split(folder).1 == PYTHON_CACHE
+        || has("CACHEDIR.TAG")
+        || has("CMakeCache.txt") && !has("CMakeLists.txt")
 }
 
 /// Whether a step runs `patch`, `git apply` or `git am`, or is the one that CMake has for patching.
@@ -200,14 +210,22 @@ impl<'a> LastRun<'a> {
             }
             Ok(_) if self.trusts_age && self.came_with_output(place) => true,
             Ok(it) if self.trusts_age || self.is_product(place) => {
-                it <= self.due_ns || self.ran_ns.contains(&it)
+                // A later `chmod` or `ln` leaves the time of the bytes alone.
+                it <= self.due_ns
+                    || [Some(it), modified_ns(place)]
+                        .iter()
+                        .flatten()
+                        .any(|it| self.ran_ns.contains(it))
             }
             Ok(it) => (*self.ran_ns.start()..self.wrote_ns.min(*self.ran_ns.end())).contains(&it),
             Err(_) => false,
         };
         let is_known_edited = self.known_grounds.is_some() && self.left.contains_key(place)
             || self.past.is_some_and(|it| it.spared.contains_key(place));
-        if self.left.get(place) == Some(&now) {
+        // A commit of the user's needs the old files of its repository too.
+        if is_in_repository(place) && !self.files.contains(place) {
+            Author::User
+        } else if self.left.get(place) == Some(&now) {
             Author::Step
         } else if !self.build.left_by(place, now).is_empty() {
             Author::OtherStep
@@ -238,10 +256,6 @@ impl<'a> LastRun<'a> {
     /// What the step made at `place` when Kiln last ran it, whether or not that was written.
     pub fn made(&self, place: &str) -> Option<&'a State> {
         self.left.get(place).copied().or_else(|| self.past?.spared.get(place))
-    }
-
-    pub fn spared(&self) -> impl Iterator<Item = &'a String> + use<'a> {
-        self.past.into_iter().flat_map(|it| it.spared.keys())
     }
 
     pub fn cannot_repeat(&self) -> bool {
@@ -290,7 +304,7 @@ impl<'a> LastRun<'a> {
         paths::is_within(place, top)
             && (self.files.contains(place)
                 || self.folders.contains(paths::parent(place))
-                || above.any(is_kept_by_a_tool))
+                || above.any(is_kept_by_a_tool) && !is_in_repository(place))
     }
 }
 

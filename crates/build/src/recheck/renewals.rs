@@ -2,6 +2,9 @@
 //!
 //! A step is due only by those times. They are kept beside the user's saved edits, and not in the
 //! cache, for as long as any step has yet to follow the files.
+//!
+//! Plain Ninja goes by real times. So between builds the files have those times again, if a step that
+//! has yet to follow them could replace an edit.
 
 use std::{
     fs::{self, File},
@@ -12,7 +15,7 @@ use std::{
 
 use ahash::{AHashMap, AHashSet};
 
-use super::{copies::Files, last_run::LastRun};
+use super::last_run::LastRun;
 use crate::{
     Options,
     build::Build,
@@ -20,6 +23,7 @@ use crate::{
     error::{At, Result},
     logs::Logs,
     paths,
+    write::set_time,
 };
 
 /// A place, its time for Ninja, and the time that a recheck has left on it, once that is known.
@@ -33,7 +37,8 @@ pub struct Renewals {
     ninja_ns: AHashMap<i64, AHashMap<u64, i64>>,
     /// The places that are being written.
     open: AHashMap<String, i64>,
-    has_grown: bool,
+    /// Both times of each place.
+    pairs_ns: AHashMap<String, [i64; 2]>,
 }
 
 impl Renewals {
@@ -51,7 +56,20 @@ impl Renewals {
                 (ninja_ns, None) => _ = all.open.insert(place, ninja_ns),
             }
         }
-        all.end().map(|()| all)
+        all.end()?;
+        all.redate(|[ninja_ns, left_ns]| (ninja_ns, left_ns));
+        Ok(all)
+    }
+
+    /// Gives each file that has the first of the times that `choose` returns the second.
+    fn redate(&self, choose: impl Fn([i64; 2]) -> (i64, i64)) {
+        for (place, &pair_ns) in self.pairs_ns.iter().filter(|_| self.file.is_some()) {
+            let (from_ns, to_ns) = choose(pair_ns);
+            if from_ns != to_ns && modified_ns(place) == Some(from_ns) {
+                // Only its owner may date a folder.
+                _ = set_time(place.as_ref(), to_ns);
+            }
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -86,13 +104,13 @@ impl Renewals {
         for (place, ninja_ns) in std::mem::take(&mut self.open) {
             let left_ns = modified_ns(&place).unwrap_or(ninja_ns);
             self.note(&place, ninja_ns, left_ns);
-            self.has_grown |= left_ns != ninja_ns;
             rows.push((place, ninja_ns, Some(left_ns)));
         }
         self.add(&rows)
     }
 
     fn note(&mut self, place: &str, ninja_ns: i64, left_ns: i64) {
+        self.pairs_ns.insert(place.into(), [ninja_ns, left_ns]);
         let inode = fs::metadata(place).map(|it| (it.ino(), ninja_ns));
         self.ninja_ns.entry(left_ns).or_default().extend(inode);
     }
@@ -116,9 +134,8 @@ fn append(file: &Path, rows: &[Row]) -> io::Result<()> {
 
 impl Build<'_> {
     /// Ends a build. Plain Ninja goes by real times, so it would run the steps that have yet to
-    /// follow a recheck. This saves the edits that those could replace.
+    /// follow a recheck. If one of those could replace an edit, this hides the rechecks from it.
     pub(crate) fn hand_over(&mut self) -> Result<()> {
-        let has_grown = self.rechecks.renewals.has_grown;
         self.rechecks.renewals = Renewals::load(self.options, &self.project.folder)?;
         self.rechecks.left.take();
         let (logs, renewals) = (Logs::load(&self.project.log_folder())?, &self.rechecks.renewals);
@@ -127,15 +144,13 @@ impl Build<'_> {
         if behind.is_empty() {
             renewals.file.iter().for_each(|it| _ = fs::remove_file(it));
         }
-        let risky = behind.into_iter().filter(|it| !self.is_compile(*it));
-        let risky = risky.filter(|_| has_grown || renewals.has_grown);
-        let lasts = risky.map(|it| LastRun::of(self, it, None, &logs));
-        let lasts = Vec::from_iter(lasts.filter(|it| !it.made_only_outputs()));
-        let Some(first) = lasts.first() else { return Ok(()) };
-        let edited = Files::find(self, &[])?.edited_since(self, &lasts);
-        self.save_from_ninja(
-            first.step.name,
-            edited.iter().map(|it| (&*it.0, &it.1, it.0.as_ref())),
-        )
+        let is_risky = |it: LastRun| {
+            !self.is_compile(it.step) && !it.made_only_outputs()
+                || it.edited_outputs().next().is_some()
+        };
+        if behind.into_iter().map(|it| LastRun::of(self, it, None, &logs)).any(is_risky) {
+            renewals.redate(|[ninja_ns, left_ns]| (left_ns, ninja_ns));
+        }
+        Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! Rules on what a recheck did on the cluster.
+//! Rules on what a recheck did.
 
 use kiln_ninja::EdgeId;
 
@@ -49,7 +49,7 @@ impl Build<'_> {
             match last.author(place, &now) {
                 _ if is_appended => {}
                 _ if last.is_product(place) && *new != State::Missing => preview.has_product = true,
-                Author::User | Author::OtherStep => preview.replaced_edit = Some(place.clone()),
+                Author::User | Author::OtherStep => {}
                 _ => preview.has_product |= paths::is_within(place, &self.project.folder),
             }
         }
@@ -77,7 +77,11 @@ impl Build<'_> {
         let last = LastRun::of(self, step, survey.status(id).grounds, logs);
         let (due_ns, comparison) = (last.due_ns, Comparison::new(self, last, rerun));
         let ruling = match rule_on(&comparison, rerun, trial.as_ref()) {
-            Ruling::Fail(_) if comparison.last.is_vouched_for() => {
+            // The touch itself may have hidden the cause of the refusal.
+            ruling
+                if comparison.last.is_vouched_for()
+                    && (matches!(ruling, Ruling::Fail(_)) || !comparison.has_cause()) =>
+            {
                 Ruling::Stand(comparison.spare_all())
             }
             ruling => ruling,

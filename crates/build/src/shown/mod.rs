@@ -7,6 +7,7 @@ mod census;
 mod choose;
 mod copies;
 mod derived;
+mod former;
 mod habits;
 mod hidden;
 mod launchers;
@@ -27,6 +28,7 @@ use std::{
 
 use ahash::AHashSet;
 pub use choose::{Choice, is_system};
+pub use derived::{has_read_a_file, watch_reads};
 pub use habits::Habits;
 pub use hidden::Hidden;
 use kiln_ninja::EdgeId;
@@ -130,6 +132,16 @@ impl Build<'_> {
             let mut places = choice.named.iter().chain(&choice.outputs);
             places.any(|it| it.split(['/', '.']).any(|name| name == word))
         };
+        let known = former::Former::load(&self.project.folder);
+        let mut former = known.clone();
+        let traces = traces::Traces::of(&memory.habits.secrets, &mut former, is_public);
+        if former != known
+            && let Err(error) = former.save(&self.project.folder)
+        {
+            (self.tell)(crate::Event::Warning(format!(
+                "cannot remember the project's passwords, so copies may be sent once they change: {error}"
+            )));
+        }
         let mut shown = Shown {
             build_folder: self.project.folder.clone(),
             made: BTreeSet::from_iter(made.map(String::from)),
@@ -137,7 +149,7 @@ impl Build<'_> {
             has_own_image: self.options.image.is_none(),
             old_capture: self.old_capture,
             derived: memory.habits.derived.clone(),
-            traces: traces::Traces::of(&memory.habits.secrets, is_public),
+            traces,
             copies: memory.habits.copies.clone().into(),
             listed: memory.habits.listed.clone(),
             choice,

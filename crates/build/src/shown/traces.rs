@@ -16,6 +16,7 @@ use kiln_image::capture::is_code;
 
 use super::{
     Withheld,
+    former::Former,
     values::{is_distinct, is_significant, secret_values, tokens},
 };
 
@@ -46,10 +47,14 @@ pub struct Traces {
 
 impl Traces {
     /// A word for which `is_public` holds is sent anyway, as when a password is the project's name.
-    pub fn of(secrets: &BTreeMap<String, Withheld>, is_public: impl Fn(&str) -> bool) -> Self {
+    pub fn of(
+        secrets: &BTreeMap<String, Withheld>,
+        former: &mut Former,
+        is_public: impl Fn(&str) -> bool,
+    ) -> Self {
         let [mut values, mut distinct, mut spellings, mut words] = [const { BTreeSet::new() }; 4];
         for (place, &why) in secrets {
-            let is_private = why == Withheld::Private;
+            let (is_private, mut own) = (why == Withheld::Private, Vec::new());
             for path in files_at(place) {
                 let max_bytes = if is_private { MAX_SECRET_BYTES } else { MAX_IGNORED_BYTES };
                 let text = read_if_small(&path, max_bytes);
@@ -60,16 +65,23 @@ impl Traces {
                 if is_code(&path) {
                     continue;
                 }
-                values.extend(secret_values(text).into_iter().map(Vec::from));
+                own.extend(secret_values(text).into_iter().map(Vec::from));
                 let is_bare = !text.iter().any(|it| b"\n=:".contains(it));
                 if is_bare && text.len() >= MIN_TRACE_BYTES && (is_private || !text.contains(&b' '))
                 {
-                    values.insert(text.into());
+                    own.push(text.into());
                 } else if is_private && is_distinct(text) && text.len() >= TRACE_BYTES {
                     spellings.extend(spellings_of(middle(text)));
                 }
             }
+            if is_private && !own.is_empty() {
+                former.add(place, &own);
+            }
+            values.extend(own);
         }
+        // A file that is now sent has no secrets.
+        let counts = |place: &String| secrets.contains_key(place) || !Path::new(place).exists();
+        values.extend(former.0.iter().filter(|it| counts(it.0)).flat_map(|it| it.1.clone()));
         let is_path = |it: &str| it.starts_with('/') && Path::new(it).exists();
         values.retain(|it| !is_alphabet(it) && !str::from_utf8(it).is_ok_and(is_path));
         spellings.retain(|it| !is_alphabet(it));
@@ -223,7 +235,7 @@ fn a_password_is_found_however_it_is_spelled_but_not_inside_other_words() {
     fs::write(&file, "DEBUG=true\nA_PASS=Zq7$k-29\"fLm\nB_PASS=postgres\nC_PASS=project\n")
         .unwrap();
     let secrets = [(file.path().to_str().unwrap().into(), Withheld::Private)];
-    let traces = Traces::of(&secrets.into(), |it| it == "project");
+    let traces = Traces::of(&secrets.into(), &mut Former::default(), |it| it == "project");
     let copies = [
         r#"-DP="Zq7\$$k-29\"fLm""#,
         "Zq7%24k-29%22fLm",

@@ -35,7 +35,7 @@ pub struct Facts<'a> {
     /// Each edge's position in an order in which its inputs come first. Those that are not needed
     /// come last.
     positions: Vec<usize>,
-    /// The steps that the targets need, and that left each place as it is now.
+    /// The steps that left each place as it is now.
     writers: OnceLock<AHashMap<&'a str, Vec<EdgeId>>>,
 }
 
@@ -74,6 +74,8 @@ impl<'a> Facts<'a> {
         let is_excused = |fact| {
             let (place, state) = self.memory.fact(fact);
             self.was_left_by(place, |other| !self.needs(id, other))
+                || self.disk.state(place) != State::Missing
+                    && self.was_left_by_any(place, |other| self.needs(other, id))
                 || self.was_left_by(place, |_| true) && begins_as(place, state)
         };
         if !past.left.iter().filter(is_broken).all(is_excused)
@@ -165,10 +167,14 @@ impl<'a> Facts<'a> {
     }
 
     fn was_left_by(&self, place: &str, fits: impl Fn(EdgeId) -> bool) -> bool {
+        self.was_left_by_any(place, |it| self.positions[it.index()] < usize::MAX && fits(it))
+    }
+
+    /// Counts the steps that the targets do not need too, such as one that signs a program.
+    fn was_left_by_any(&self, place: &str, fits: impl Fn(EdgeId) -> bool) -> bool {
         let writers = self.writers.get_or_init(|| {
             let mut writers = AHashMap::<_, Vec<_>>::new();
-            let is_needed = |it: &Step| self.positions[it.id.index()] < usize::MAX;
-            for step in self.project.steps().filter(is_needed) {
+            for step in self.project.steps() {
                 let left =
                     self.memory.steps.get(step.name).into_iter().flat_map(|it| it.left.iter());
                 for fact in left.filter(|&it| self.holds[it as usize]) {

@@ -189,7 +189,9 @@ impl Build<'_> {
     /// The status of an edge by itself, as if all before it were up to date.
     fn judge(&self, id: EdgeId, times: &Times, facts: Option<&Facts>) -> Result<Status> {
         let edge = self.project.manifest.edge(id);
-        let lacks_source = timed_inputs(edge).any(|it| self.is_missing_source(it, times));
+        let is_used = self.used.contains(&id);
+        let lacks_source =
+            !is_used && timed_inputs(edge).any(|it| self.is_missing_source(it, times));
         let Some(step) = self.project.step(id) else {
             let is_missing = !edge.outputs().iter().all(|&it| times.exists(it));
             let is_endless = edge.inputs().is_empty() && is_missing;
@@ -217,10 +219,10 @@ impl Build<'_> {
         let is_overtaken = self.overtaken.contains(&id)
             && facts.zip(past).is_some_and(|(facts, past)| facts.was_overtaken(id, past));
         let is_stale = match fate {
-            None => is_stale || is_disproved || lacks_source,
+            None if !is_used => is_stale || is_disproved || lacks_source,
             Some(Fate::Failed) => true,
             // A job orders its own steps, but not those of other jobs, or of this machine.
-            Some(_) => {
+            _ => {
                 (is_overtaken || matches!(verdict, Verdict::AddedTo | Verdict::Replaced))
                     && self.end_counts.get(&id) < Some(&MAX_ENDS)
                     && (!self.runs_here(step) || is_old || self.follows_a_repeat(id))

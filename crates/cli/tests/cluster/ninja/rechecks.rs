@@ -7,7 +7,7 @@ use crate::harness::wait_until;
 
 impl Site {
     /// Edits a file, later than any write before it.
-    fn edit(&self, name: &str, text: &str) {
+    pub(super) fn edit(&self, name: &str, text: &str) {
         assert!(self.run("sleep", &["0.05"]).0);
         self.write(name, text);
     }
@@ -113,7 +113,6 @@ fn a_stale_step_that_cannot_run_twice_fails_each_build_until_the_user_has_chosen
 }
 
 #[test]
-#[ignore = "it shows an open bug in only some runs: see docs/known-issues.md"]
 fn a_stale_patch_that_only_ninja_has_run_fails_the_build_too() {
     change_the_input_of_a_patch(false);
 }
@@ -124,7 +123,7 @@ fn change_the_input_of_a_patch(is_after_kiln: bool) {
         _ = fs::remove_dir_all(site.path(""));
         ["src/a", "src/b", "src/input"].iter().for_each(|it| site.write(it, "old\n"));
         site.describe(&format!(
-            "build stamp: do ../src/b\n  line = (cd ../src; cp input copy; {patch}) && touch stamp"
+            "build stamp: do ../src/b\n  line = (cd ../src; cp input copy; sleep 0.02; {patch}) && touch stamp"
         ));
         let began = std::time::Instant::now();
         assert!(site.ninja(&[]).0);
@@ -149,7 +148,7 @@ fn change_the_input_of_a_patch(is_after_kiln: bool) {
 
 impl Site {
     /// Has Ninja pack and unpack a file. Then edits both that, which nothing declares, and the result.
-    fn edit_both_ends(&self, unpack: &str) {
+    pub(super) fn edit_both_ends(&self, unpack: &str) {
         _ = fs::remove_dir_all(self.path(""));
         ["src/a", "src/version", "src/.git/HEAD"].iter().for_each(|it| self.write(it, "old"));
         self.describe(&format!(
@@ -174,15 +173,18 @@ fn saved(said: &str, words: &str) -> String {
 fn what_follows_a_recheck_is_only_rechecked_in_later_builds_too() {
     let site = Site::start();
     site.edit_both_ends("UNPACK");
-    let mut running = site.start_kiln(&["pack"]);
-    assert!(running.finish().0);
+    site.kiln(&["pack"]);
+    assert!(site.ninja(&[]).0);
+    assert_eq!(site.read("build/lib/a"), "mine", "Ninja unpacked over the edit");
     for _ in 0..2 {
         assert!(site.kiln_fails(&[]).contains("build/lib/a"));
         assert_eq!(site.read("build/lib/a"), "mine");
         fs::remove_dir_all(site.cluster.path("cache")).unwrap();
     }
+    site.kiln_fails(&["no-such-target"]);
+    assert!(site.ninja(&[]).0 && site.read("build/lib/a") == "mine");
+    fs::remove_file(site.path("build/stamp")).unwrap();
     assert!(site.ninja(&[]).0 && site.read("build/lib/a") == "new");
-    assert_eq!(saved(&running.stderr(), "build/lib/a is saved as "), "mine");
 }
 
 #[test]
@@ -313,9 +315,7 @@ fn a_stamp_that_is_newer_than_the_log_says_is_no_reason_to_unpack_again() {
     assert_eq!(site.read("build/lib/a"), "mine");
 }
 
-/// Expected to fail: see `docs/known-issues.md`.
 #[test]
-#[should_panic = "it was patched twice"]
 fn a_step_on_this_machine_repeats_no_patch_when_its_input_has_changed() {
     let site = Site::start();
     site.edit_both_ends("echo more >>../src/patched; touch stamp\n  pool = console");
@@ -351,13 +351,17 @@ fn edits_stay_although_a_later_step_has_passed_over_them_or_they_only_cut_a_file
 }
 
 #[test]
-fn what_another_target_has_put_in_an_output_is_saved_before_that_is_made_again() {
+fn a_new_mode_is_no_edit() {
     let site = Site::start();
-    site.describe("build db: do\n  line = echo seed >db\nbuild play: do db\n  line = echo mine >db\ndefault db");
-    site.kiln(&["play"]);
-    let mut running = site.start_kiln(&[]);
-    assert!(running.finish().0);
-    assert_eq!(saved(&running.stderr(), "the old file is now "), "mine\n");
+    ["src/a", "src/b"].iter().for_each(|it| site.write(it, "old"));
+    site.describe(
+        "build stamp: do ../src/b\n  line = cp ../src/a ../src/copy; touch stamp\n\
+         build mode: do stamp\n  line = sleep 0.1; chmod g+w ../src/copy; touch mode",
+    );
+    assert!(site.ninja(&[]).0);
+    site.edit("src/a", "new");
+    site.kiln(&[]);
+    assert_eq!(site.read("src/copy"), "new");
 }
 
 #[test]

@@ -189,3 +189,14 @@ fn a_step_that_may_draw_random_bytes_is_not_given_an_earlier_builds() {
     });
     assert!(first[0] != second[0] && first[1] != second[1]);
 }
+
+#[test]
+fn a_side_output_follows_the_time_of_an_undeclared_input() {
+    let site = Site::start();
+    site.write("src/a", "text");
+    site.describe("build stamp: do\n  line = cp -p ../src/a copy; touch stamp");
+    site.kiln(&[]);
+    assert!(site.run("touch", &["-d@1000", "src/a"]).0);
+    site.kiln(&[]);
+    assert!(!site.run("test", &["build/copy", "-nt", "src/a"]).0, "the copy is stale");
+}

@@ -409,3 +409,23 @@ fn a_commit_in_a_worktree_is_noticed() {
         assert_eq!(site.read("build/out"), commit);
     }
 }
+
+#[test]
+fn an_old_password_stays_here_when_a_file_or_a_command_that_has_it_changes() {
+    let (site, password) = (Site::start(), "Zq7Xk-29fLm4Pw");
+    for (round, current) in [password, "another-one", "a-third-one"].into_iter().enumerate() {
+        site.write(".env", &format!("DB_PASSWORD={current}\n"));
+        site.write("build/config.h", &format!("{password} {round}"));
+        site.describe(&format!(
+            "build a: do config.h\n  line = cp config.h a; {WHERE}\n\
+             build b: do\n  line = echo {password} {round} >b; {WHERE}"
+        ));
+        let mut running = site.start_kiln(&[]);
+        assert!(
+            running.finish().0 && !running.stderr().contains("place=1"),
+            "{}",
+            running.stderr()
+        );
+    }
+    assert!(!site.has_sent(password.as_bytes()));
+}

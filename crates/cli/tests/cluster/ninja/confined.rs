@@ -1,0 +1,95 @@
+//! A step that is rechecked on this machine changes no real file by itself.
+
+use std::fs;
+
+use super::Site;
+use crate::harness::wait_until;
+
+#[test]
+fn a_step_that_gives_up_on_the_cluster_writes_over_no_edit_after_ninja() {
+    let site = Site::start();
+    ["src/a", "src/.git/HEAD"].iter().for_each(|it| site.write(it, "upstream"));
+    site.describe(
+        "build stamp: do ../src/a\n  line = cp ../src/.git/HEAD ../src/vendored && touch stamp",
+    );
+    assert!(site.ninja(&[]).0);
+    site.edit("src/vendored", "mine");
+    site.kiln(&[]);
+    assert_eq!(site.read("src/vendored"), "mine");
+    site.assert_settled();
+}
+
+#[test]
+fn a_repository_in_unpacked_sources_stays() {
+    let site = Site::start();
+    ["src/a", "src/version"].iter().for_each(|it| site.write(it, "old"));
+    site.describe(
+        "build pack: do ../src/version\n  line = cp ../src/a pack\n\
+         build stamp: do pack\n  line = rm -rf lib; mkdir lib; cp pack lib; touch stamp\n  pool = console",
+    );
+    assert!(site.ninja(&[]).0);
+    site.edit("build/lib/.git/commit", "mine");
+    site.write("src/a", "new");
+    assert!(site.kiln_fails(&[]).contains("lib/.git"));
+    assert_eq!(site.read("build/lib/.git/commit"), "mine");
+}
+
+#[test]
+fn a_recheck_here_leaves_what_a_full_run_would() {
+    let site = Site::start();
+    site.write("src/a", "");
+    site.describe(
+        "build out: do ../src/a\n  line = set -e; v=`cat ../src/.env`; rm -rf gen; mkdir -p gen/$$v; \
+           echo $$v >gen/$$v/f; chmod 750 gen/$$v gen/$$v/f; ln gen/$$v/f gen/hard; \
+           ln -s $$v gen/soft; echo $$v >~/installed; echo $$v >out",
+    );
+    for text in ["one", "two", "three"] {
+        site.edit("src/.env", text);
+        site.kiln(&[]);
+        assert_eq!(site.read("../installed").trim(), text);
+        assert!(site.run("test", &["build/gen/hard", "-ef", "build/gen/soft/f"]).0);
+        site.assert_settled();
+    }
+    let rechecked = site.contents();
+    fs::remove_file(site.path("build/out")).unwrap();
+    assert!(site.ninja(&[]).0);
+    assert_eq!(rechecked, site.contents());
+}
+
+/// Whether any process has `word` among its arguments.
+fn is_running(word: &str) -> bool {
+    let lines = fs::read_dir("/proc").unwrap().flat_map(|it| fs::read(it?.path().join("cmdline")));
+    lines.into_iter().any(|line| line.split(|&it| it == 0).any(|it| it == word.as_bytes()))
+}
+
+#[test]
+fn an_edit_is_in_its_place_while_the_step_that_removes_it_runs() {
+    let site = Site::start();
+    let pause = format!("60.{}", std::process::id());
+    site.edit_both_ends(&format!(
+        "UNPACK; cmp pack ../src/version || sleep {pause}\n  pool = console"
+    ));
+    let mut running = site.start_kiln(&[]);
+    wait_until("it has unpacked", || is_running(&pause));
+    let during = site.read("build/lib/a");
+    running.signal(rustix::process::Signal::INT);
+    assert!(!running.finish().0 && site.ninja(&[]).0);
+    assert_eq!([during, site.read("build/lib/a")], ["mine"; 2]);
+}
+
+#[test]
+fn a_machine_with_no_namespaces_goes_by_ninja_unless_something_has_changed() {
+    let site = Site::start();
+    ["src/a", "src/.env"].iter().for_each(|it| site.write(it, "old"));
+    site.describe("build out: do ../src/a\n  line = cp ../src/.env out");
+    let kiln = || {
+        let line = r#"echo 0 >/proc/sys/user/max_user_namespaces && exec "$0" ninja -C build"#;
+        site.run("unshare", &["-Ur", "sh", "-c", line, env!("CARGO_BIN_EXE_kiln")])
+    };
+    assert!(site.ninja(&[]).0 && kiln().0);
+    site.edit("src/.env", "new");
+    let (succeeded, said) = kiln();
+    assert!(!succeeded && said.contains("user namespace") && said.contains("remove out"), "{said}");
+    fs::remove_file(site.path("build/out")).unwrap();
+    assert!(kiln().0 && site.read("build/out") == "new");
+}
