@@ -28,7 +28,7 @@ impl Roster {
     }
 
     /// Whether this member suits some task that no other member or pool does.
-    fn is_last_of_its_kind(&self, info: &NodeInfo) -> bool {
+    pub fn is_last_of_its_kind(&self, info: &NodeInfo) -> bool {
         let (labels, memory_bytes) = (&info.labels, info.memory_bytes);
         let mut others = self.members().filter(|it| it.info.node.id != info.node.id);
         info.slots > 0

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kiln_protocol::Liveness;
 use kiln_types::{
-    AttemptId, Incarnation, NodeId, NodeInfo, NodeRef, PoolShape, Receipt, Rules, TaskId,
+    AttemptId, Incarnation, NodeId, NodeInfo, NodeRef, PoolShape, Receipt, Rules, Spread, TaskId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -155,13 +155,16 @@ impl Roster {
             true => member.info.keeps_copies(),
             false => !member.info.is_transient,
         });
-        let staying = self.members().filter(|member| !member.draining);
         keepers.any(|member| member.is_in_service() && member.info.machine != machine)
-            || rules >= Rules::Format11
-                && self.members().any(|it| it.info.keeps_copies() && it.info.machine != machine)
-                && kiln_types::needs_two_machines(
-                    Vec::from_iter(staying).iter().map(|it| (&it.info, it.is_in_service())),
-                )
+            || rules >= Rules::Format11 && self.awaits_second_machine()
+    }
+
+    /// Writers wait even if only one machine is up. Released formats' entries did not check that.
+    fn awaits_second_machine(&self) -> bool {
+        let staying = self.members().filter(|it| !it.draining);
+        let up = self.members().filter(|it| it.is_in_service() && !it.info.is_transient);
+        Spread::possible_on(staying.map(|it| &it.info)).spans_machines()
+            && Spread::of(up.map(|it| it.info.site())).spans_machines()
     }
 
     /// Whether a later incarnation has replaced `node`.

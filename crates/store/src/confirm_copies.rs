@@ -203,9 +203,6 @@ impl StoreNode {
     ) -> Result<BTreeMap<PackId, ReportedCopies>> {
         let (cluster, is_durable) =
             (&self.cluster, |copies: &ReportedCopies| self.is_durable(copies));
-        if self.may_await_machine() {
-            cluster.needs_two_machines().await?;
-        }
         let mut all = cluster.count_copies(packs, FIRST_WAIT, is_durable).await;
         if all.values().any(|it| it.sound.len() >= self.copies.into() && !is_durable(it)) {
             cluster.last_rack().await;
@@ -233,15 +230,12 @@ impl StoreNode {
     }
 
     fn is_durable(&self, copies: &ReportedCopies) -> bool {
-        let awaits_machine =
-            self.may_await_machine() && self.cluster.is_known_to_need_two_machines();
         let (least, partners) = (usize::from(self.copies), self.partners.borrow());
         let possible = match partners.is_empty() {
             true => Spread::WIDEST,
             false => Spread::possible_on(partners.iter().chain([&self.me])),
         };
         let possible = self.cluster.known_last_rack().map_or(possible, |_| possible.in_one_rack());
-        let possible = possible.on_two_machines_if(awaits_machine);
         copies.sound.len() >= least && copies.spread().covers(possible.needed_for(least))
     }
 

@@ -6,7 +6,7 @@ use kiln_objects::{
     cluster::{CopyGoal, Shipment, keepers, ranked},
     wire::WritePack,
 };
-use kiln_types::{NodeInfo, NodeRef, Spread};
+use kiln_types::NodeRef;
 use tokio::time::Instant;
 
 use super::{StoreNode, own_disk::StoreDisk};
@@ -34,9 +34,6 @@ impl StoreNode {
         };
         preferred.retain(|partner| partner.node.id != self.me.node.id);
         preferred.splice(..0, self.check_open().is_ok().then_some(&self.me));
-        if self.may_await_machine() && self.cluster.needs_two_machines().await? {
-            preferred.clear();
-        }
         let goal = CopyGoal {
             least: self.copies.into(),
             wanted: self.copies,
@@ -47,14 +44,6 @@ impl StoreNode {
             (Some((self.me.node, &disk as _)), WritePack { pack: pack.clone(), key: None });
         let holders = Shipment::new(&self.cluster, own, request, goal).run(preferred).await?;
         Ok(Shipped { holders, since })
-    }
-
-    /// Whether the keepers that are up are all on one machine, although the steady nodes are not.
-    pub(super) fn may_await_machine(&self) -> bool {
-        let partners = self.partners.borrow();
-        let steady = partners.iter().chain([&self.me]).filter(|it| !it.is_transient);
-        !Spread::possible_on(steady.clone()).spans_machines()
-            && Spread::of(steady.map(NodeInfo::site)).spans_machines()
     }
 
     /// Offers a pack to every keeper that is up, its `holders` first, until `wanted` of them have it.

@@ -27,7 +27,7 @@ pub use ids::{
     AttemptId, FIRST_OPERATOR, Incarnation, JobId, JobKey, JobSecret, NodeId, ParseError, ShardId,
     ShardIdentity, SpecHash, TaskId,
 };
-pub use keepers::{PartnerRing, needs_two_machines};
+pub use keepers::PartnerRing;
 pub use manifest::{EmbeddedModule, Entrypoint, MAX_ENTRYPOINT_BYTES, Manifest, Param};
 pub use maps::decode_map;
 pub use nans::Nans;

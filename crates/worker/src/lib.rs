@@ -282,6 +282,12 @@ impl Worker {
 }
 
 impl WorkerShared {
+    /// The partners that should answer, so that their silence says something of this node's links.
+    fn live_partners(&self) -> Vec<NodeInfo> {
+        let (partners, down) = (self.partners.borrow(), self.down.borrow());
+        partners.iter().filter(|it| !down.contains(&it.node.address)).cloned().collect()
+    }
+
     /// Runs [`WorkerState::housekeep`] periodically, for as long as the node has attempts.
     async fn housekeep(self: Arc<Self>) {
         loop {

@@ -43,7 +43,7 @@ pub(crate) async fn run(shared: Arc<WorkerShared>) {
 /// Some partners, beginning with the one whose `turn` it is. They are in as many racks and on as many
 /// machines as can be, so that they are unlikely to share a fault.
 fn witnesses(shared: &WorkerShared, turn: usize) -> Vec<SocketAddr> {
-    let partners = shared.partners.borrow();
+    let partners = shared.live_partners();
     let (before, after) = partners.split_at(turn % partners.len().max(1));
     let (mut racks, mut machines) = (BTreeSet::new(), BTreeSet::new());
     let mut ranked = Vec::from_iter(

@@ -132,7 +132,7 @@ async fn reach_of(shared: &WorkerShared, peer: NodeRef) -> Option<usize> {
 fn peers(shared: &WorkerShared) -> Vec<NodeRef> {
     let shards = ShardId::all(shared.leaders.shard_count());
     let leaders = Vec::from_iter(shards.filter_map(|shard| *shared.leaders.watch(shard).borrow()));
-    let mut peers = Vec::from_iter(shared.partners.borrow().iter().map(|it| it.node));
+    let mut peers = Vec::from_iter(shared.live_partners().iter().map(|it| it.node));
     peers.retain(|peer| leaders.iter().all(|leader| leader.address != peer.address));
     peers
 }

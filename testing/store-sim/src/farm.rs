@@ -238,6 +238,7 @@ impl Farm {
         let serving = roster.iter().filter(|it| it.is_up() && !it.draining);
         let mut serving = Vec::from_iter(serving.map(|it| &it.info));
         serving.sort_by_key(|it| it.node.id);
+        let staying = Vec::from_iter(roster.iter().filter(|it| !it.draining).map(|it| &it.info));
         for (machine, node) in
             up.iter().filter_map(|&it| Some((it, self.nodes[it].running.as_ref()?)))
         {
@@ -247,7 +248,7 @@ impl Farm {
                 (0..).zip(&*leaders).filter(|(_, it)| it.0 == machine).map(|it| ShardId(it.0));
             // Among equal nodes, two partners stand for the few that each has in a large farm.
             let partners = match layout.is_mixed() {
-                true => PartnerRing::new(&serving).partners_of(&node.info),
+                true => PartnerRing::new(&serving, &staying).partners_of(&node.info),
                 false => ring.filter(|it| it.is_up()).take(2).map(|it| &it.info).collect(),
             };
             tell(&node.partners, partners.into_iter().cloned().collect());

@@ -111,10 +111,7 @@ impl HealthReport {
     pub fn problems(&self) -> Vec<String> {
         let down = self.steady_nodes().filter(|node| !node.up && !node.draining);
         let down = Vec::from_iter(down.map(|node| &*node.name));
-        let full = self
-            .stores
-            .iter()
-            .filter(|(_, store)| store.room_bytes < store.durable_bytes / FULL_RATIO);
+        let full = self.stores.iter().filter(|(_, store)| is_nearly_full(store));
         let full = Vec::from_iter(full.map(|(node, _)| &*node.name));
         let silent = Vec::from_iter(self.silent.iter().map(String::as_str));
         let nodes = [
@@ -244,8 +241,11 @@ impl HealthReport {
             return Some(problem.into());
         }
         let only = machines.first().filter(|_| machines.len() == 1 && !self.has_one_machine())?;
+        let is_awaited = self.keepers().any(|it| !it.draining && it.machine != **only);
+        let wait =
+            if is_awaited { "; writes wait until the others are back or removed" } else { "" };
         Some(format!(
-            "every node in service that has disk_bytes is on {only}, so all data would be lost with it"
+            "every node in service that has disk_bytes is on {only}, so all data would be lost with it{wait}"
         ))
     }
 
@@ -288,4 +288,15 @@ pub fn kind_of_node(demand: &Demand) -> String {
         [] => "any node with slots".into(),
         labels => format!("a node labelled {}", printable(&labels.join(","))),
     }
+}
+
+fn is_nearly_full(store: &Stats) -> bool {
+    let should_have_room = store.budget_bytes > 0 && !store.refuses_packs;
+    store.room_bytes < (store.durable_bytes / FULL_RATIO).max(should_have_room.into())
+}
+
+#[test]
+fn a_store_with_a_budget_and_no_room_is_full_though_it_is_empty() {
+    let is_full = |budget_bytes| is_nearly_full(&Stats { budget_bytes, ..Stats::default() });
+    assert_eq!([0, 1 << 30].map(is_full), [false, true]);
 }

@@ -173,3 +173,16 @@ async fn another_spare_soon_takes_the_place_of_a_newcomer_that_dies() {
     assert!(began.elapsed() < Duration::from_secs(3), "{:?}", began.elapsed());
     assert_commit_outlives(cluster, &[0, 1], 4).await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "it is confirmed on one machine"]
+async fn nothing_is_committed_on_one_machine_while_the_other_is_down() {
+    let mut cluster =
+        Cluster::new_with(3, 3, |node, info| info.machine = format!("m{}", node / 2)).await;
+    cluster.commit("first").await;
+    cluster.kill(2).await;
+    sleep(A_WHILE).await;
+    cluster.leader().await.1.propose("last".into());
+    sleep(A_WHILE).await;
+    assert!(!cluster.list(0).contains(&"last".into()), "it is confirmed on one machine");
+}

@@ -68,7 +68,6 @@ pub struct Cluster {
     locations: locate::Locations,
     roster: moves::RecentRoster,
     last_rack: room::LastRack,
-    machines: machines::RecentNeed,
     proxy: proxy::ProxyClient,
 }
 
@@ -86,7 +85,6 @@ impl Cluster {
         Arc::new(Self {
             catalog: CatalogClient::new(shards, tuning.patience()),
             runtime,
-            machines: machines::RecentNeed::default(),
             tuning,
             address: me.map(|me| me.address),
             id: me.map(|me| me.id),

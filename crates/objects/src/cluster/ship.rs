@@ -135,7 +135,10 @@ impl<'a> Shipment<'a> {
         if full_count > 0 && (are_all_full || is_late && !self.refusals.iter().any(may_have_room)) {
             return Err(StoreError::Full);
         }
-        let reason = self.refusals.last().map_or("too few are up".into(), ToString::to_string);
+        let reason = self
+            .refusals
+            .last()
+            .map_or("too few are up, or all on one machine".into(), ToString::to_string);
         let reason = || format!("{} nodes must keep a pack, but {reason}", self.goal.least);
         if is_late { Err(self.cluster.catalog.blame(reason())) } else { Ok(()) }
     }

@@ -144,6 +144,8 @@ pub(crate) enum Finished {
     /// A holder that the ledger does not count has been asked who it is, while `outlived` was its
     /// latest incarnation there.
     Introduction { node: NodeRef, info: Option<Box<NodeInfo>>, outlived: Option<Incarnation> },
+    /// These transient nodes are the last of their kinds, but no shard has a live job.
+    UnneededNodes(Vec<NodeRef>),
     /// A quorum has been asked to confirm this leader, for a round of lease renewals.
     LeaseRound { is_confirmed: bool },
     /// A search for reusable results has ended. `room` is reserved in the log for those that it found.

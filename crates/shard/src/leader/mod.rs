@@ -218,6 +218,7 @@ impl Leader {
                 }
             }
             Finished::Introduction { node, info, outlived } => self.introduce(node, info, outlived),
+            Finished::UnneededNodes(nodes) => self.forget_transient(nodes, Instant::now()),
             Finished::LeaseRound { is_confirmed } => {
                 let (sessions, ledger) = (&mut self.sessions, &state.ledger);
                 let nodes =
@@ -316,7 +317,8 @@ impl Leader {
         let mut up = Vec::from_iter(members().filter(|it| it.is_in_service()).map(|it| &it.info));
         up.retain(|info| !self.is_undialable(info.node));
         if self.io.shard == ShardId(0) {
-            self.sessions.send_partners(&up);
+            let staying = members().filter(|it| !it.draining).map(|it| &it.info);
+            self.sessions.send_partners(&up, &Vec::from_iter(staying));
         }
         self.io
             .leadership

@@ -343,7 +343,7 @@ impl Rig {
 }
 
 pub struct Worker {
-    hello: Hello,
+    pub hello: Hello,
     requests: Sender<Vec<NodeRequest>>,
     orders: Receiver<Vec<Order>>,
     control: (Sender<Vec<ControlRequest>>, Receiver<Vec<ControlOrder>>),
@@ -364,7 +364,7 @@ impl Worker {
         worker
     }
 
-    async fn open(
+    pub async fn open(
         info: NodeInfo,
         from: &Endpoint,
         leader: SocketAddr,

@@ -66,6 +66,32 @@ async fn a_pools_node_joins_only_as_a_transient_one() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_last_transient_node_of_a_kind_is_remembered_while_any_shard_has_a_live_job() {
+    for is_job_live in [false, true] {
+        let rig = Rig::with_shards(2, kiln_scheduler::Policy::new()).await;
+        let (labels, is_transient) = (["gpu".into()].into(), true);
+        let gpu = NodeInfo { labels, is_transient, ..info("worker", &rig.worker) };
+        let _node =
+            crate::node::Node::named("steady", &rig, |_| Box::pin(std::future::pending()), 4).await;
+        let mut session = Worker::open(gpu, &rig.worker, rig.host.address(), &[]).await;
+        session.hello.shard_count = 2;
+        session.say_hello();
+        sleep(Duration::from_secs(1)).await;
+        let is_listed = async || {
+            rig.call(&GetRoster { shard: SHARD }).await.nodes.iter().any(|it| it.info.is_transient)
+        };
+        assert!(is_listed().await);
+        if is_job_live {
+            rig.submit_to(1, "bob", "endless").await;
+        }
+        drop(session);
+        rig.worker.stop();
+        sleep(Duration::from_secs(60)).await;
+        assert_eq!(is_listed().await, is_job_live);
+    }
+}
+
 /// A successor waits out only the permits that were asked for before its leadership.
 #[tokio::test(start_paused = true)]
 async fn a_leader_that_cannot_confirm_that_it_leads_grants_nothing() {

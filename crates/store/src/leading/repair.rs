@@ -104,9 +104,9 @@ impl StoreNode {
             it.location.holders.iter().filter(|it| live_nodes.counts(it)).count()
         };
         if short.iter().any(|short_pack| counted(short_pack) == 0) {
-            // A pack with no counted copy can be repaired only from a draining node. Otherwise it
-            // must wait for a holder to return.
-            let sources = LiveNodes::of(&self.cluster.catalog.sources().await?);
+            // A pack with no counted copy can be repaired only from a node that is draining or has
+            // given up its budget. Otherwise it must wait for a holder to return.
+            let sources = LiveNodes::readable(&self.cluster.catalog.sources().await?);
             short.retain(|it| it.location.holders.iter().any(|holder| sources.counts(holder)));
         }
         let now = Instant::now();

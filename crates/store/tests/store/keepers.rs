@@ -71,9 +71,31 @@ async fn the_copies_of_a_node_that_has_given_up_its_budget_are_made_elsewhere() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_pack_is_copied_though_all_its_holders_have_given_up_their_budgets() {
+    let mut rig = Rig::new(4, QUICK);
+    (2..4).for_each(|index| rig.stop(index));
+    let result = rig.result(0, &data(1, 50_000)).await;
+    rig.settle().await;
+    (0..2).for_each(|index| rig.reconfigure(index, None, 0));
+    for index in 2..4 {
+        rig.start(index);
+        rig.await_report(index, pack_of(&result)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn writes_wait_for_the_second_machine_with_disks_while_a_diskless_one_keeps_the_farm_going() {
     let mut rig = Rig::with(vec![0, 0, 1, 2], IMPATIENT, 1 << 30);
     rig.reconfigure(3, None, 0);
+    assert_writes_wait_for_the_third_node(rig).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn writes_wait_while_a_farm_is_down_to_one_machine() {
+    assert_writes_wait_for_the_third_node(Rig::with(vec![0, 0, 1], IMPATIENT, 1 << 30)).await;
+}
+
+async fn assert_writes_wait_for_the_third_node(mut rig: Rig) {
     rig.stop(2);
     let (client, scratch) = (rig.client(), rig.store(0).scratch());
     let put = tokio::spawn(async move { client.put_bytes(data(1, 50_000)).await.map(drop) });
@@ -94,7 +116,9 @@ async fn a_pin_copies_what_is_on_one_machine_to_a_second() {
     let mut rig =
         Rig::with(vec![0, 0, 1], Tuning { repair_delay_ms: 600_000, ..IMPATIENT }, 1 << 30);
     rig.stop(2);
+    rig.ledger.roster.lock()[2].draining = true;
     let blob = rig.client().put_bytes(data(1, 50_000)).await.unwrap().object;
+    rig.ledger.roster.lock()[2].draining = false;
     rig.start(2);
     assert!(rig.client().pin(blob.handle, None).await.unwrap());
     assert_eq!(rig.holders(), [0, 1, 2]);

@@ -263,7 +263,7 @@ pub struct Rig {
     hub: Hub,
     dir: tempfile::TempDir,
     tuning: Tuning,
-    /// Every node has the same ones: all that are up, unless a test says otherwise.
+    /// Every node has the same ones: all that are up or awaited, unless a test says otherwise.
     pub partners: watch::Sender<Vec<NodeInfo>>,
     /// Every node has the same one.
     pub proxy: watch::Sender<Option<std::net::SocketAddr>>,
@@ -407,9 +407,11 @@ impl Rig {
     fn set_up(&self, index: usize, is_up: bool) {
         let mut roster = self.ledger.roster.lock();
         roster[index].liveness = if is_up { Liveness::Up } else { Liveness::Crashed };
-        self.partners.send_replace(
-            roster.iter().filter(|it| it.is_up()).map(|it| it.info.clone()).collect(),
-        );
+        let all = Vec::from_iter(roster.iter().map(|it| &it.info));
+        let up = Vec::from_iter(roster.iter().filter(|it| it.is_up()).map(|it| &it.info));
+        let mut awaited = kiln_types::PartnerRing::new(&up, &all).partners_of(all[index]);
+        awaited.retain(|it| !up.contains(it));
+        self.partners.send_replace(up.into_iter().chain(awaited).cloned().collect());
         let leader = roster.iter().position(RosterEntry::is_up);
         for (index, leading) in self.leading.iter().enumerate() {
             let shards = ShardId::all(if Some(index) == leader { 3 } else { 0 }).collect();

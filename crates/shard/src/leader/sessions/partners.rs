@@ -12,9 +12,9 @@ const NODES_PER_PROXY: usize = 32;
 const MIN_PROXIES: usize = 4;
 
 impl Sessions {
-    pub(in crate::leader) fn send_partners(&mut self, up: &[&NodeInfo]) {
+    pub(in crate::leader) fn send_partners(&mut self, up: &[&NodeInfo], staying: &[&NodeInfo]) {
         self.send_proxies(up);
-        let ring = PartnerRing::new(up);
+        let ring = PartnerRing::new(up, staying);
         for node in up {
             let Some(session) = self.session_mut(node.node.id) else { continue };
             let partners = ring.partners_of(node);
