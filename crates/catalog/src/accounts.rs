@@ -59,7 +59,7 @@ pub enum AccountCommand {
 /// Asks whether a user has room for some bytes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Admission {
-    /// It is random. A repeat of a request that was admitted has the same, and need not wait for itself.
+    /// From [`Self::id`]. A repeat of a request that was admitted has the same, and need not wait for itself.
     pub id: u64,
     /// Whose they are.
     pub user: Arc<str>,
@@ -73,6 +73,19 @@ pub struct Admission {
     /// recount a job may have ended, or a restart may have turned its objects into leftovers.
     #[serde(default)]
     pub awaited_recounts: u64,
+}
+
+impl Admission {
+    const REQUEST_BITS: u32 = 32;
+
+    /// Makes an id from two random numbers: one for all of a writer's requests, and one for this.
+    pub fn id(writer: u64, request: u64) -> u64 {
+        writer << Self::REQUEST_BITS | request >> (u64::BITS - Self::REQUEST_BITS)
+    }
+
+    pub(crate) fn writer(&self) -> u64 {
+        self.id >> Self::REQUEST_BITS
+    }
 }
 
 /// What an [`Admission`] is for.
@@ -99,7 +112,8 @@ pub struct Recounted {
     pub usage: StorageUsage,
     /// What their tasks have written and nothing keeps: it is still being written, or is garbage.
     pub loose_bytes: u64,
-    /// The part of `usage.running_bytes` that only tasks which a restarted parent has not spawned again keep.
+    /// The part of `usage.running_bytes` that only tasks which a restarted parent has not spawned again keep,
+    /// or that another user wrote and has let go.
     #[serde(default)]
     pub leftover_bytes: u64,
     /// Their pins need no more than this of other users' data.

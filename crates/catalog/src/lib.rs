@@ -20,6 +20,7 @@ mod query;
 mod state;
 #[cfg(test)]
 mod tests;
+mod waiting_writers;
 
 pub use accounts::{
     AccountCommand, Admission, Allowances, OverQuota, Purpose, Recounted, Statement, StorageUsage,
@@ -34,3 +35,4 @@ pub use messages::{
 pub use pins::Claim;
 pub use pruning::{PackPart, PackParts, Pruning, UnusedParts};
 pub use state::Catalog;
+pub use waiting_writers::WaitingWriters;

@@ -6,6 +6,7 @@
 
 use std::{
     collections::HashMap,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -188,6 +189,8 @@ impl StoreNode {
         let (attempt, terms) = owner.upgrade().map(|it| (it.attempt(), it.terms())).unzip();
         let (attempt, terms) = (attempt.flatten(), terms.unwrap_or_default());
         let (began, accepted_quota_bytes) = (Instant::now(), terms.accepted_quota_bytes);
+        let hash = |it| BuildHasherDefault::<DefaultHasher>::new().hash_one(it);
+        let writer = attempt.map_or_else(rand::random, hash);
         let (mut first_clock_ms, mut waiting, mut refused) = (None, None, None);
         let mut awaited_recounts = if attempt.is_some() { u64::MAX } else { 0 };
         loop {
@@ -196,7 +199,7 @@ impl StoreNode {
                 return Err(StoreError::OverQuota(over));
             }
             let request = Admission {
-                id: rand::random(),
+                id: Admission::id(writer, rand::random()),
                 user: user.clone(),
                 purpose,
                 size_bytes,

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use kiln_catalog::{Answer, Command, Query, Reply, ShortCounts};
+use kiln_catalog::{AccountCommand, Answer, Command, Query, Reply, ShortCounts, WaitingWriters};
 use kiln_net::{Peer, Role};
 use kiln_protocol::{NotLeader, session::too_large_to_log};
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::leader::{Inbox, LeaderCall};
 
@@ -12,6 +14,7 @@ pub(crate) async fn write(
     inbox: Inbox,
     peer: Arc<Peer>,
     mut command: Command,
+    waiting: Arc<Mutex<WaitingWriters>>,
 ) -> Result<Reply, NotLeader> {
     let is_forbidden = command.is_for_nodes() && peer.role != Role::Node
         || command.is_for_operators() && peer.role == Role::User;
@@ -22,7 +25,16 @@ pub(crate) async fn write(
         command.confine_to(&peer.name);
     }
     let room = inbox.log_budget.reserve(&command).await;
-    inbox.call(|reply| LeaderCall::WriteCatalog { command, asker: peer, room, reply }).await
+    let admission = match &command {
+        Command::Account(AccountCommand::Admit(request)) => Some(request.clone()),
+        _ => None,
+    };
+    let reply =
+        inbox.call(|reply| LeaderCall::WriteCatalog { command, asker: peer, room, reply }).await?;
+    Ok(match admission {
+        Some(request) => waiting.lock().review(&request, reply, Instant::now().into_std()),
+        None => reply,
+    })
 }
 
 pub(crate) async fn read(inbox: Inbox, peer: Arc<Peer>, query: Query) -> Result<Answer, NotLeader> {

@@ -88,8 +88,9 @@ impl LocalShards {
         self.route(router, |inbox, _, call: GetProgress| async move {
             inbox.call(|reply| LeaderCall::GetProgress { call, reply }).await
         });
-        self.route(router, |inbox, peer, CatalogWrite { command, .. }| {
-            catalog::write(inbox, peer, command)
+        let waiting = Arc::default();
+        self.route(router, move |inbox, peer, CatalogWrite { command, .. }| {
+            catalog::write(inbox, peer, command, Arc::clone(&waiting))
         });
         self.route(router, |inbox, peer, CatalogRead { query, .. }| {
             catalog::read(inbox, peer, query)

@@ -29,3 +29,4 @@ mod rush;
 mod sessions;
 mod sharing;
 mod suspects;
+mod waiting_writers;
