@@ -31,14 +31,14 @@ pub async fn pin(context: &Context, PinArgs { handle, duration, label }: PinArgs
     let client = context.connect().await?;
     let store = client.store().labelled(&label.unwrap_or_default());
     let object = client.resolve(handle).await?;
-    if !store.pin(handle, duration).await.map_err(Error::from)? {
-        // Its job has it, but there was no room to store it by itself. A put says why not.
-        if let kiln_types::Home::Inline(bytes) = object.home {
-            store.put_bytes(bytes).await.map_err(Error::from)?;
-        }
-        if !store.pin(handle, duration).await.map_err(Error::from)? {
-            return Err(Error::from(Refusal::UnknownObject { handle }).into());
-        }
+    let mut is_pinned = store.pin(handle, duration).await.map_err(Error::from)?;
+    // Its job has it, but there was no room to store it by itself. A put says why not.
+    if !is_pinned && let kiln_types::Home::Inline(bytes) = object.home {
+        store.put_bytes(bytes).await.map_err(Error::from)?;
+        is_pinned = store.pin(handle, duration).await.map_err(Error::from)?;
+    }
+    if !is_pinned {
+        return Err(Error::from(Refusal::UnknownObject { handle }).into());
     }
     context.print(json!({ "handle": handle.to_string(), "pinned": true }), "pinned")
 }

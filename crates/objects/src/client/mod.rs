@@ -39,6 +39,8 @@ const SHIPPING_BYTES: usize = 64 << 20;
 /// verifying it.
 const TYPICAL_PACK_BYTES: u64 = 3 << 20;
 const MAX_EXPECTED_PACKS: u64 = 20_000;
+/// A holder reports a new pack within this time, so a pin waits no longer for one that is missing.
+const REPORTED_WITHIN: Duration = Duration::from_secs(5);
 
 /// A client of a cluster's object store. It dereferences to its [`Reader`], and must be used inside
 /// a Tokio runtime.
@@ -99,7 +101,9 @@ impl StoreClient {
         let nodes = candidates(pack, &roster);
         let node_for = |turn: usize| Some(nodes.get(turn % nodes.len().max(1))?.node.address);
         let pack_count = (handle.len_bytes / TYPICAL_PACK_BYTES).min(MAX_EXPECTED_PACKS) as usize;
-        match verify_links::call_to_pin(cluster, node_for, (handle, request), pack_count, deadline)
+        let if_missing = deadline.min(Instant::now() + REPORTED_WITHIN);
+        let deadlines = verify_links::Deadlines { if_missing, otherwise: deadline };
+        match verify_links::call_to_pin(cluster, node_for, (handle, request), pack_count, deadlines)
             .await
         {
             Err(VerifyError::Missing(_) | VerifyError::FalseLink(_)) => Ok(false),

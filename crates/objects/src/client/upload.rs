@@ -347,7 +347,8 @@ impl Upload {
         let (node_for, pack_count) =
             (|turn| self.layout.lock().any_node(turn), self.used.lock().len());
         let request = (root.handle(), request);
-        Ok(verify_links::call_to_pin(&self.cluster, node_for, request, pack_count, deadline)
+        let deadlines = verify_links::Deadlines { if_missing: deadline, otherwise: deadline };
+        Ok(verify_links::call_to_pin(&self.cluster, node_for, request, pack_count, deadlines)
             .await?)
     }
 }

@@ -15,6 +15,14 @@ const MIN_TRIES: usize = 3;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(8);
 
+/// When a call is given up.
+#[derive(Clone, Copy)]
+pub(super) struct Deadlines {
+    /// If a part of the object is not listed, or all its holders say that they lack it.
+    pub if_missing: Instant,
+    pub otherwise: Instant,
+}
+
 /// Makes a call that pins `handle`. Each try carries the version of the object's shard from before
 /// it began, so one that a node finishes after this has returned cannot undo a later unpin.
 pub(super) async fn call_to_pin<C: Call<Reply = Result<(), VerifyError>>>(
@@ -22,16 +30,18 @@ pub(super) async fn call_to_pin<C: Call<Reply = Result<(), VerifyError>>>(
     node_for: impl Fn(usize) -> Option<SocketAddr>,
     (handle, request): (Handle, impl Fn(u64) -> C),
     pack_count: usize,
-    deadline: Instant,
+    deadlines: Deadlines,
 ) -> Result<(), VerifyError> {
     let (shard, mut backoff) = (cluster.catalog.shard_of(&handle.hash), RETRY_PAUSE);
     let mut tries = 0;
     loop {
         tries += 1;
         let request = request(cluster.catalog.version(shard).await?);
-        match call(cluster, &node_for, &request, pack_count, deadline).await {
+        match call(cluster, &node_for, &request, pack_count, deadlines).await {
             // The pause is random, so that pins which compete for a quota take turns.
-            Err(VerifyError::Outdated) if Instant::now() < deadline || tries < MIN_TRIES => {
+            Err(VerifyError::Outdated)
+                if Instant::now() < deadlines.otherwise || tries < MIN_TRIES =>
+            {
                 sleep(backoff.mul_f64(rand::random())).await;
                 backoff = (backoff * 2).min(LONGEST_BACKOFF);
             }
@@ -41,14 +51,14 @@ pub(super) async fn call_to_pin<C: Call<Reply = Result<(), VerifyError>>>(
 }
 
 /// Sends `request` to the node that `node_for` gives for each try, until one accepts it or refuses
-/// it for good, or the `deadline` passes. Any node can answer, and a slow one may be cut off from
+/// it for good, or its deadline passes. Any node can answer, and a slow one may be cut off from
 /// the catalog, so each try goes to another.
 async fn call(
     cluster: &Cluster,
     node_for: impl Fn(usize) -> Option<SocketAddr>,
     request: &impl Call<Reply = Result<(), VerifyError>>,
     pack_count: usize,
-    deadline: Instant,
+    deadlines: Deadlines,
 ) -> Result<(), VerifyError> {
     let (mut limit, mut tries) = (TIMEOUT + TIMEOUT_PER_PACK * pack_count as u32, 0);
     loop {
@@ -68,6 +78,8 @@ async fn call(
             }
         };
         tries += 1;
+        let is_missing = matches!(error, VerifyError::Missing(_));
+        let deadline = if is_missing { deadlines.if_missing } else { deadlines.otherwise };
         if Instant::now() >= deadline && tries >= MIN_TRIES {
             return Err(error);
         }

@@ -56,6 +56,17 @@ async fn a_whole_copy_of_a_tree_is_read_and_pinned_in_place_of_one_that_has_lost
     assert!(rig.client().pin(whole.handle, None).await.unwrap());
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pin_of_a_tree_that_has_lost_a_file_fails_long_before_its_timeout() {
+    let rig = Rig::new(6, kiln_store::Tuning { patience_ms: 3_600_000, ..QUICK });
+    let (tree, file) = output(&rig, 0, 4).await;
+    rig.settle().await;
+    let collect = Command::Collect { packs: vec![file], since_ms: u64::MAX };
+    rig.ledger.catalogs[usize::from(file.shard(3).0)].lock().apply(collect);
+    let is_refused = async || rig.client().pin(tree.handle, None).await == Ok(false);
+    eventually("the pin fails", is_refused).await;
+}
+
 /// A pinned tree whose root's pack is in another shard than both its pin and its file's pack.
 async fn pinned_across_shards() -> (Rig, Object) {
     loop {
