@@ -31,6 +31,7 @@ mod quota;
 mod receive;
 mod reports;
 mod restore;
+mod reusable;
 mod room;
 mod scratch;
 mod serve;
@@ -97,6 +98,7 @@ struct StoreNode {
     kv: Option<kiln_kv::Kv>,
     archive_candidates: archiving::ArchiveCandidates,
     restored: archiving::RestoredPacks,
+    reusable_roots: mpsc::Sender<reusable::ReusableRoot>,
     hand_over: archiving::HandOver,
     room_survey: room::RoomSurvey,
     /// Limits how many packs are restored from the archive at once, since each is whole in memory.
@@ -132,6 +134,7 @@ impl Store {
         let own_disk = Arc::new(own_disk::StoreDisk(disk.clone()));
         let reader =
             Reader::new(Records::new(cluster.clone(), Some((own_disk, scratches.clone()))));
+        let (reusable_roots, new_roots) = mpsc::channel(reusable::MAX_PACKS);
         let node = Arc::new(StoreNode {
             me,
             copies: copies.max(1),
@@ -146,6 +149,7 @@ impl Store {
             kv,
             archive_candidates: archiving::ArchiveCandidates::default(),
             restored: archiving::RestoredPacks::default(),
+            reusable_roots,
             hand_over: archiving::HandOver::default(),
             room_survey: room::RoomSurvey::default(),
             unarchiving: Semaphore::new(archiving::UNARCHIVES_AT_ONCE),
@@ -163,6 +167,7 @@ impl Store {
         upkeep.spawn_on(node.clone().follow_epochs(), &runtime);
         upkeep.spawn_on(node.clone().renew_holds(), &runtime);
         upkeep.spawn_on(node.clone().refresh_allowances(), &runtime);
+        upkeep.spawn_on(node.clone().mark_reusable(new_roots), &runtime);
         upkeep.spawn_on(node.clone().watch_disk(), &runtime);
         let watcher = tokio::runtime::Handle::try_current().unwrap_or_else(|_| runtime.clone());
         upkeep.spawn_on(node.disk.clone().watch_for_hangs(tuning.patience() / 4), &watcher);

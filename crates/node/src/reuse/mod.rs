@@ -73,6 +73,7 @@ impl ResultStore for ReusableResults {
     }
 
     async fn record(&self, user: &str, accepted: Vec<AcceptedResult>) {
+        self.store.note_reusable(user, accepted.iter().flat_map(|it| &it.result.objects));
         let (this, user) = (self.clone(), user.to_owned());
         let record = async move {
             let entries = accepted.iter().map(|it| entry(&user, it));

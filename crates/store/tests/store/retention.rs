@@ -285,3 +285,16 @@ async fn a_write_to_the_cache_that_hangs_fails_the_disk_and_stops_no_read() {
     let _reader = std::fs::File::open(index).unwrap();
     eventually("the disk works again", async || !store.has_disk_failed()).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reusable_result_is_marked_for_the_archive_though_no_job_lists_it() {
+    let rig = Rig::new(3, COLLECTING);
+    let _no_collection = rig.ledger.delay(&["Advance"]);
+    let (file, scratch) = (rig.result(0, &data(1, 200_000)).await, rig.store(1).scratch());
+    let entry = kiln_types::TreeEntry { name: "a".into(), item: file.clone().into() };
+    let tree = [scratch.make_tree(vec![entry]).await.unwrap()];
+    let tree = scratch.persist(&tree, kiln_store::Durability::Output).await.unwrap().0;
+    rig.store(2).note_reusable("ada", tree.iter());
+    let is_marked = |it| rig.scanned(pack_of(it)).is_some_and(|it| it.reused_by.is_some());
+    eventually("both packs are marked", async || is_marked(&tree[0]) && is_marked(&file)).await;
+}
