@@ -217,6 +217,8 @@ impl Recount {
                 }
                 _ if is_writer => writers_bytes += size_bytes,
                 ChargeReason::Pinned => found.taken_over_bytes += size_bytes,
+                // The job was accepted while another paid for this, so it is excused as leftovers are.
+                ChargeReason::Running => found.leftover_bytes += size_bytes,
                 _ => {}
             }
             self.charge(payer, size_bytes);

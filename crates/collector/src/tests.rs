@@ -243,3 +243,24 @@ fn packs_that_come_out_of_order_end_the_plan() {
     let packs = Vec::from_iter(Cluster::random(0, false).packs.into_values().rev());
     assert!(matches!(census.add_packs(&packs), Err(PlanError::OutOfOrder(_))));
 }
+
+#[test]
+fn what_a_live_job_takes_over_from_another_user_is_excused() {
+    let mut cluster = Cluster { needed: vec![id(1), id(2)], ..Cluster::default() };
+    cluster.add(id(1), 0, Vec::new());
+    cluster.add(id(2), 0, Vec::new()).writer = Some("bob".into());
+    let scan = cluster.scan(TestDisk::Sound).unwrap();
+    let (mut shares, reason) = (Shares::new(&scan), payer::ChargeReason::Running);
+    shares.add(id(2), vec![(payer::Payer { reason, user: "ada".into() }, 700)]).unwrap();
+    let (_, adas) = scan.recount(&SINCE_MS, Some(&shares)).unwrap().into_figures().remove(0);
+    assert_eq!((adas.usage.running_bytes, adas.leftover_bytes), (1700, 700));
+}
+
+#[test]
+#[should_panic = "pages are in memory"]
+fn the_collector_keeps_to_its_memory_while_its_disk_is_full() {
+    let memory = Memory::new(8 * PAGE_BYTES, Box::new(TestDisk::Full), [1; 4]);
+    let mut census = Census::new(&memory, SHARD_COUNT);
+    census.add_packs(&Vec::from_iter(Cluster::random(0, false).packs.into_values())).unwrap();
+    assert!(memory.page_count() <= 8, "{} pages are in memory", memory.page_count());
+}

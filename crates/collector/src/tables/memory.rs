@@ -100,6 +100,11 @@ impl Memory {
         Self { cache: Arc::new(Mutex::new(cache)), hasher }
     }
 
+    #[cfg(test)]
+    pub(crate) fn page_count(&self) -> usize {
+        self.cache.lock().frames.len()
+    }
+
     pub(super) fn pages(&self) -> Pages {
         let mut cache = self.cache.lock();
         cache.table_count += 1;
