@@ -9,7 +9,7 @@ use std::{
 use anyhow::{Context as _, Result, anyhow, ensure};
 use indicatif::HumanDuration;
 use kiln_client::{JoinToken, PoolStatus, addresses_of};
-use kiln_net::{Credential, Identity, Principal, Role, pool_prefix};
+use kiln_net::{Credential, Identity, Principal, Role, pool_of, pool_prefix};
 use kiln_node::NodeConfig;
 use kiln_protocol::pools::{MAX_POOL_JOINS, PoolTokenUse};
 use kiln_types::{NATIVE_LABEL, PoolShape};
@@ -27,6 +27,7 @@ use crate::{
 };
 
 const DEFAULT_PORT: u16 = 7400;
+const SERIAL_DIGITS: usize = 12;
 
 #[derive(clap::Args)]
 pub struct AddPoolArgs {
@@ -92,6 +93,14 @@ pub async fn add(context: &Context, folder: &ClusterFolder, args: AddPoolArgs) -
         HumanDuration(sponsor.identity().time_left())
     ));
     context.print(json!({ "pool": name, "token": token.to_string() }), token)
+}
+
+/// The pool that could have given a node this name.
+pub fn pool_of_member(name: &str) -> Option<&str> {
+    let pool = pool_of(name)?;
+    let serial = name.strip_prefix(&pool_prefix(pool))?;
+    let is_digit = |it| matches!(it, '0'..='9' | 'a'..='f');
+    (serial.len() == SERIAL_DIGITS && serial.chars().all(is_digit)).then_some(pool)
 }
 
 fn shape_of(config: &NodeConfig) -> PoolShape {

@@ -165,6 +165,10 @@ pub async fn users(context: &Context, dir: &Path) -> Result<()> {
 
 pub async fn revoke(context: &Context, dir: &Path, args: RevokeArgs) -> Result<()> {
     let RevokeArgs { name, node, pool } = args;
+    ensure!(
+        !node || pool_of(&name) == super::pool_of_member(&name),
+        "no pool's node is called `{name}`, so nothing was revoked; check the name, or revoke a whole pool with --pool"
+    );
     let subject = match (node, pool) {
         (_, true) => Principal::Node(pool_prefix(&name)),
         (true, _) => Principal::Node(name.clone()),

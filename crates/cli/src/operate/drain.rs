@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use futures::future::try_join_all;
 use kiln_client::{Client, DrainStep, NodeEntry, NodeStatus, resolve};
-use kiln_net::{Principal, pool_of};
+use kiln_net::Principal;
 use kiln_store::Shards;
 use kiln_types::{NodeId, ShardId};
 use serde_json::json;
@@ -156,7 +156,10 @@ impl<'a> DrainOperation<'a> {
 
     fn classify(&mut self, HealthReport { status, .. }: &HealthReport, listed: &[NodeEntry]) {
         for name in self.names {
-            let is_in_pool = status.pools.iter().any(|it| pool_of(name) == Some(&it.name));
+            let is_in_pool = status
+                .pools
+                .iter()
+                .any(|it| crate::cluster::pool_of_member(name) == Some(&it.name));
             let known = find(status, name).ok();
             if known.is_none() && (is_in_pool || listed.iter().any(|it| it.name == *name)) {
                 self.forgotten.insert(name);

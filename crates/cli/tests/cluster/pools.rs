@@ -205,6 +205,10 @@ fn a_pools_nodes_can_be_drained_and_removed_when_forgotten_or_while_a_steady_nod
     cluster.kiln(&["cluster", "drain", &names[0], &names[1]]).ok();
     cluster.kiln(&["cluster", "remove", &names[0]]).ok();
     cluster.kiln(&words("cluster drain night+1")).fails("other");
+    for misspelt in [&names[1][..names[1].len() - 1], &names[1][..names[1].len() - 12]] {
+        cluster.kiln(&["cluster", "revoke", misspelt, "--node"]).fails("other");
+        cluster.kiln(&["cluster", "remove", misspelt]).fails("other");
+    }
     let credential = text(&away["config"]).replace("node.toml", "credential.pem");
     wait_until("it is turned away", || {
         cluster.kiln(&["status", "--credential", &credential]).finish().1.contains(r#""revoked""#)
@@ -257,4 +261,14 @@ fn a_pools_token_whose_contacts_have_gone_can_be_given_others() {
     let (dir, set) = (cluster.path("member"), format!("contacts={contacts:?}"));
     let join = ["cluster", "join", &token.to_string(), "-o", &dir, "--address", &own[1..]];
     cluster.kiln(&[&join[..], &["--set", &set]].concat()).ok();
+}
+
+#[test]
+#[should_panic = "it is called revoked"]
+fn a_name_that_a_pool_never_gave_is_not_called_revoked() {
+    let cluster = Cluster::start();
+    let real = text(&join(&cluster, &add_pool(&cluster, "")).ok()["node"]);
+    let name = format!("{}000000000000", &real[..real.len() - 12]);
+    let (has_succeeded, _) = cluster.kiln(&["cluster", "revoke", &name, "--node"]).finish();
+    assert!(!has_succeeded, "it is called revoked");
 }

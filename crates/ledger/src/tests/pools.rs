@@ -98,3 +98,21 @@ fn a_task_waits_for_an_empty_pool_until_that_is_removed() {
     rig.apply(set(None, 1));
     assert!(matches!(rig.ledger.outcome(child), Some(Outcome::Failed(_))));
 }
+
+#[test]
+#[should_panic = "the roster has grown"]
+fn nothing_is_kept_of_transient_nodes_that_were_drained_and_forgotten() {
+    let mut rig = Rig::new();
+    rig.apply(LedgerCommand::Cancel { task: JOB.root() });
+    let size_bytes = |rig: &Rig| postcard::to_stdvec(rig.ledger.roster()).unwrap().len();
+    let before_bytes = size_bytes(&rig);
+    for info in (10..20).map(transient) {
+        let node = info.node;
+        rig.apply(LedgerCommand::Join(info));
+        rig.apply(LedgerCommand::Drain { node: node.id, draining: true, version: 0 });
+        rig.apply(LedgerCommand::Lose { node, liveness: Liveness::Crashed });
+        rig.apply(LedgerCommand::ForgetTransient(node));
+        assert!(rig.ledger.roster().member(node.id).is_none());
+    }
+    assert_eq!(size_bytes(&rig), before_bytes, "the roster has grown");
+}
