@@ -272,7 +272,9 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [damaged-reuse-store-aborts-every-start](bugs/damaged-reuse-store-aborts-every-start.md) | One flipped bit in the reuse store aborted its node at every start |
 | [dated-side-output-stays-stale](bugs/dated-side-output-stays-stale.md) | An undeclared output with a date stayed stale |
 | [deleted-clusters-nodes-overwrite-the-next](bugs/deleted-clusters-nodes-overwrite-the-next.md) | A deleted cluster's nodes overwrote the next one's ledger |
+| [deleted-job-defeats-reuse](bugs/deleted-job-defeats-reuse.md) | A result was not reused if its job was deleted just after it ended |
 | [depfile-that-names-a-phony](bugs/depfile-that-names-a-phony.md) | A depfile that named a phony output made its step stale for ever |
+| [diskless-holders-are-never-repaired](bugs/diskless-holders-are-never-repaired.md) | Packs whose holders had all been given `disk_bytes = 0` were never copied |
 | [diskless-machine-makes-empty-disks-full](bugs/diskless-machine-makes-empty-disks-full.md) | A second machine without a disk makes every write fail as if the disks were full |
 | [diskless-rack-stops-all-repair](bugs/diskless-rack-stops-all-repair.md) | A rack of nodes without disks stops all repair |
 | [dotdot-mount-overwrites-ignored-file](bugs/dotdot-mount-overwrites-ignored-file.md) | `kiln exec --dir tools/../game` overwrote a file that `.kilnignore` hid, and made a private file readable by all |
@@ -339,6 +341,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [forward-speaks-in-another-nodes-name](bugs/forward-speaks-in-another-nodes-name.md) | A node could send a Raft message in another's name, by having that one forward it |
 | [fourth-replica-makes-two-deaths-fatal](bugs/fourth-replica-makes-two-deaths-fatal.md) | A farm that had grown from three machines was lost if one of those and the newest died together |
 | [fresh-start-undoes-a-clients-cancel](bugs/fresh-start-undoes-a-clients-cancel.md) | A fresh start ran a step that a client had cancelled |
+| [full-disk-of-an-empty-node-is-called-healthy](bugs/full-disk-of-an-empty-node-is-called-healthy.md) | A full disk was called healthy if its node had no copies |
 | [full-disks-give-memory-limit](bugs/full-disks-give-memory-limit.md) | While the disks were full, a task that held many small blobs failed with `memory_limit` |
 | [full-nodes-multiply-a-puts-charge](bugs/full-nodes-multiply-a-puts-charge.md) | A put was charged for a copy on each full node that refused it |
 | [gatherer-of-small-blobs-cannot-be-recomputed](bugs/gatherer-of-small-blobs-cannot-be-recomputed.md) | A task that gathered many small blobs into a tree could no longer be computed again |
@@ -414,7 +417,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [k36-archived-result-misses](bugs/k36-archived-result-misses.md) | A cached result missed for five periods after it was archived |
 | [k36-drain-drops-archived-results](bugs/k36-drain-drops-archived-results.md) | A drain threw away the cached results that its nodes had archived |
 | [k36-equal-tasks-rerun-after-stall](bugs/k36-equal-tasks-rerun-after-stall.md) | Equal cached tasks ran twice if a leader stalled for under a second (*partly*) |
-| [k36-pruned-upload-misses](bugs/k36-pruned-upload-misses.md) | A cached result that was a file of its input missed once that upload had gone (*partly*) |
+| [k36-pruned-upload-misses](bugs/k36-pruned-upload-misses.md) | A cached result that was a file of its input missed once that upload had gone |
 | [k37-reuse-passes-its-budget](bugs/k37-reuse-passes-its-budget.md) | The folder of reusable results grew past `reuse_bytes` (*partly*) |
 | [k39-simulations-limit-for-jobs](bugs/k39-simulations-limit-for-jobs.md) | The simulation gave jobs 400 s to end, where it had given them 90 (*partly*) |
 | [k4-outputs-not-fsynced](bugs/k4-outputs-not-fsynced.md) | `kiln run` fsynced no folder, so a power loss after it succeeded could leave old or mixed outputs |
@@ -423,6 +426,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [k43-snapshots-not-fuzzed](bugs/k43-snapshots-not-fuzzed.md) | No fuzzer decoded a snapshot, and a wrong length in one aborted the node (*partly*) |
 | [k5-lost-seal](bugs/k5-lost-seal.md) | Damage to a log's last frame was taken for a torn write, if a power loss had taken its seal |
 | [k6-index-trusted-without-proof](bugs/k6-index-trusted-without-proof.md) | The index of files gave old bytes on a slow network file system, and after a mapped write that was not written back |
+| [k69-anothers-unpin-takes-a-user-over-quota](bugs/k69-anothers-unpin-takes-a-user-over-quota.md) | One user's unpin took another past their quota (*partly*) |
 | [k7-superseded-attempts-record](bugs/k7-superseded-attempts-record.md) | A superseded attempt left a record of what it had read |
 | [k8-nans-after-upgrade](bugs/k8-nans-after-upgrade.md) | K8: after an upgrade of Wasmtime, a reused result's NaNs could differ from a new run's |
 | [k9-unversioned-frames](bugs/k9-unversioned-frames.md) | A change to openraft's types, or to a frame that is written by hand, needed no new version |
@@ -452,6 +456,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [ledger-unreadable-job-says-no-quorum](bugs/ledger-unreadable-job-says-no-quorum.md) | While an archived job's holders were down, a join said `no_quorum` |
 | [ledger-woken-parents-deadlock](bugs/ledger-woken-parents-deadlock.md) | Two jobs deadlocked when each one's parent woke behind the other's children |
 | [lent-slot-never-comes-back](bugs/lent-slot-never-comes-back.md) | A parent that lent its slot to a sibling never got it back |
+| [limits-of-the-store](bugs/limits-of-the-store.md) | Limits of the store, the ledger and pools that have no fix yet (*open*) |
 | [list-of-text-and-number-becomes-a-blob](bugs/list-of-text-and-number-becomes-a-blob.md) | The list `["$kiln::blob", 0]` arrived as a blob |
 | [listing-misses-a-file-that-became-a-folder](bugs/listing-misses-a-file-that-became-a-folder.md) | A listing missed a file that became a folder |
 | [loan-outlives-its-job](bugs/loan-outlives-its-job.md) | A writer named a tree of a file that had been pruned |
@@ -482,6 +487,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [meson-with-sccache-fails-every-compile](bugs/meson-with-sccache-fails-every-compile.md) | Every compile failed if Meson had found sccache |
 | [missed-move-stops-a-shard-after-wait-says-ready](bugs/missed-move-stops-a-shard-after-wait-says-ready.md) | A replica that missed another's move keeps its old claim, and the shard can stop when its leader does |
 | [missing-blob-becomes-text](bugs/missing-blob-becomes-text.md) | A handle that the cluster lacked reached a task as text, and the job succeeded |
+| [misspelt-pool-node-is-called-revoked](bugs/misspelt-pool-node-is-called-revoked.md) | A misspelt name of a pool's node was called revoked (*partly*) |
 | [module-cache-deletes-users-files](bugs/module-cache-deletes-users-files.md) | The cache of modules deleted a user's files |
 | [mount-at-refuses-empty-folder](bugs/mount-at-refuses-empty-folder.md) | `mount_at` refused an empty folder of a mounted tree |
 | [mount-behind-a-symlink-loses-its-times](bugs/mount-behind-a-symlink-loses-its-times.md) | A mount behind a symlink of the image lost its real times |
@@ -542,6 +548,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [one-failed-disk-stops-every-write](bugs/one-failed-disk-stops-every-write.md) | One failed disk stops every write, if its node is all of the second rack |
 | [one-file-is-charged-as-its-folder](bugs/one-file-is-charged-as-its-folder.md) | A job that returned one large file of a folder was charged for the whole folder |
 | [one-full-disk-stops-expiry](bugs/one-full-disk-stops-expiry.md) | On three machines, one full disk kept every finished job in the ledger |
+| [one-machine-confirms-alone](bugs/one-machine-confirms-alone.md) | A farm that was down to one machine confirmed new data on that machine alone (*partly*) |
 | [one-shared-name-makes-a-set-depend-on-all-its-trees](bugs/one-shared-name-makes-a-set-depend-on-all-its-trees.md) | If two keys of a set differ only in their trees, a cached task that passes it on depends on every key's tree |
 | [only-job-waits-for-other-jobs-for-ever](bugs/only-job-waits-for-other-jobs-for-ever.md) | A farm's only job waited for ever for the ledger's room, once its own results had filled the disks |
 | [operator-deleting-reuse-does-not-forget](bugs/operator-deleting-reuse-does-not-forget.md) | Deleting `reuse` on every stopped node did not forget the latest results |
@@ -580,6 +587,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [paused-machine-leaves-a-result-on-one-machine](bugs/paused-machine-leaves-a-result-on-one-machine.md) | While one machine is paused, a result is joined with every copy on the other |
 | [pin-counts-a-wiped-holder](bugs/pin-counts-a-wiped-holder.md) | A pin is confirmed with one copy, if the other holder has just been wiped |
 | [pin-is-lost-with-the-larger-of-two-racks](bugs/pin-is-lost-with-the-larger-of-two-racks.md) | A pin is lost with the larger of two racks |
+| [pin-of-a-partly-lost-object-waits](bugs/pin-of-a-partly-lost-object-waits.md) | A pin of a partly lost object waited out its timeout |
 | [pin-of-an-object-without-a-name](bugs/pin-of-an-object-without-a-name.md) | A pin was confirmed on an object that could not be fetched |
 | [plain-struct-arrives-changed](bugs/plain-struct-arrives-changed.md) | A plain struct arrived changed |
 | [plan-overwrites-the-authority](bugs/plan-overwrites-the-authority.md) | `cluster plan` replaced the authority's key in a folder that lacked only `cluster.json` |
@@ -587,6 +595,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [polled-stream-of-tasks-never-ends](bugs/polled-stream-of-tasks-never-ends.md) | A parent that polls a `FuturesUnordered` in a loop with no `.await` never sees its children end (*open*) |
 | [polling-lets-a-restart-undo-a-cancel](bugs/polling-lets-a-restart-undo-a-cancel.md) | A restart undid the cancel of a parent that had polled for its child |
 | [pool-node-outlives-its-credential](bugs/pool-node-outlives-its-credential.md) | A pool's node worked on after its credential had expired |
+| [pool-token-dies-with-the-old-contacts](bugs/pool-token-dies-with-the-old-contacts.md) | A pool's token stops working once all its contacts have gone (*open*) |
 | [printed-handle-in-a-tree-not-gettable](bugs/printed-handle-in-a-tree-not-gettable.md) | `kiln get` does not find the handle that a task printed for a file inside a tree |
 | [printed-map-loses-an-entry](bugs/printed-map-loses-an-entry.md) | A printed result lost an entry of a map whose keys print alike |
 | [private-files-come-back-public](bugs/private-files-come-back-public.md) | Private files came back readable by all |
@@ -746,6 +755,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [timed-parents-of-two-users-evict-each-other](bugs/timed-parents-of-two-users-evict-each-other.md) | Two users' parents that waited with timers evicted each other for ever |
 | [times-before-1970-compare-equal](bugs/times-before-1970-compare-equal.md) | Times before 1970 compared equal |
 | [timestamp-macro-gives-a-made-up-date](bugs/timestamp-macro-gives-a-made-up-date.md) | `__TIMESTAMP__` gave a made-up date |
+| [transient-node-forgotten-by-some-shards](bugs/transient-node-forgotten-by-some-shards.md) | Jobs failed with `no_eligible_node`, or waited, according to their shard |
 | [transient-nodes-task-runs-without-end](bugs/transient-nodes-task-runs-without-end.md) | A transient node's task runs without end |
 | [tree-of-small-blobs-is-charged-twice](bugs/tree-of-small-blobs-is-charged-twice.md) | A tree of many small blobs counts twice against its user's quota |
 | [tree-with-too-long-a-path](bugs/tree-with-too-long-a-path.md) | `Tree::from_paths` made a tree that could never be fetched |
@@ -795,4 +805,5 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [write-in-place-splits-a-hard-link](bugs/write-in-place-splits-a-hard-link.md) | A write in place parted a file from its other names |
 | [write-protected-file-is-replaced](bugs/write-protected-file-is-replaced.md) | A write-protected file was replaced |
 | [write-to-a-linked-file-hangs](bugs/write-to-a-linked-file-hangs.md) | A write to a linked file could hang its command |
+| [writers-wait-for-each-others-quota](bugs/writers-wait-for-each-others-quota.md) | A job near its quota neither ended nor failed (*partly*) |
 | [wrong-task-is-recomputed](bugs/wrong-task-is-recomputed.md) | The wrong task was run again for a lost result |

@@ -14,4 +14,4 @@ That must end within the same second, and a folder with hard links or over 16,38
 
 The script for it turned out to show another bug, and went on failing. Its upload was archived whole, and not pruned, and its job was deleted before any collector had seen it. With both put right, it failed before the fix and held after it.
 
-**Still open.** That other bug, which `testing/known-bugs/other/deleted-job-defeats-reuse` shows.
+That other bug has [since been fixed](deleted-job-defeats-reuse.md).
