@@ -374,6 +374,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [image-file-changed-through-a-mapping](bugs/image-file-changed-through-a-mapping.md) | An image kept the old bytes of a file that was changed through a mapping |
 | [image-import-garbles-sparse-files](bugs/image-import-garbles-sparse-files.md) | `kiln image import` garbled sparse files |
 | [images-folders-have-made-up-times](bugs/images-folders-have-made-up-times.md) | An image's folders and symlinks had made-up times |
+| [install-ships-the-unsigned-program](bugs/install-ships-the-unsigned-program.md) | `sign` and then `install` installed the unsigned program |
 | [interrupted-build-leaves-stale-code](bugs/interrupted-build-leaves-stale-code.md) | After a build was interrupted, the next could keep the code of a folder that had been replaced |
 | [interrupted-generator-leaves-half-an-output](bugs/interrupted-generator-leaves-half-an-output.md) | An interrupted generator left half an output |
 | [interrupted-remove-cannot-be-finished](bugs/interrupted-remove-cannot-be-finished.md) | A `cluster remove` that was interrupted near its end could never be finished |
@@ -483,6 +484,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [macro-task-error-is-success](bugs/macro-task-error-is-success.md) | A task that `macro_rules!` declared succeeded when it returned an error |
 | [many-timeouts-let-a-restart-undo-a-cancel](bugs/many-timeouts-let-a-restart-undo-a-cancel.md) | Many timeouts let a restart undo a cancel |
 | [mapped-input-keeps-old-bytes](bugs/mapped-input-keeps-old-bytes.md) | A mapping of an input kept its old bytes |
+| [mapped-test-target-lacks-its-library](bugs/mapped-test-target-lacks-its-library.md) | Under `--map-path`, CMake's `test` could not load a shared library |
 | [memory-turns-keep-out-small-jobs](bugs/memory-turns-keep-out-small-jobs.md) | A greedy user's turns at memory kept out another user's small jobs (*partly*) |
 | [meson-with-sccache-fails-every-compile](bugs/meson-with-sccache-fails-every-compile.md) | Every compile failed if Meson had found sccache |
 | [missed-move-stops-a-shard-after-wait-says-ready](bugs/missed-move-stops-a-shard-after-wait-says-ready.md) | A replica that missed another's move keeps its old claim, and the shard can stop when its leader does |
@@ -592,6 +594,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [plain-struct-arrives-changed](bugs/plain-struct-arrives-changed.md) | A plain struct arrived changed |
 | [plan-overwrites-the-authority](bugs/plan-overwrites-the-authority.md) | `cluster plan` replaced the authority's key in a folder that lacked only `cluster.json` |
 | [planned-farm-with-a-transient-node-never-starts](bugs/planned-farm-with-a-transient-node-never-starts.md) | A farm whose plan named a transient node first never started |
+| [play-target-loses-what-it-just-saved](bugs/play-target-loses-what-it-just-saved.md) | `kiln ninja play` undid what its own console step had saved |
 | [polled-stream-of-tasks-never-ends](bugs/polled-stream-of-tasks-never-ends.md) | A parent that polls a `FuturesUnordered` in a loop with no `.await` never sees its children end (*open*) |
 | [polling-lets-a-restart-undo-a-cancel](bugs/polling-lets-a-restart-undo-a-cancel.md) | A restart undid the cancel of a parent that had polled for its child |
 | [pool-node-outlives-its-credential](bugs/pool-node-outlives-its-credential.md) | A pool's node worked on after its credential had expired |
@@ -626,6 +629,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [regenerated-gn-build-uses-old-commands](bugs/regenerated-gn-build-uses-old-commands.md) | A GN project was built with its old commands |
 | [reinstated-task-evicts-the-one-its-job-needs](bugs/reinstated-task-evicts-the-one-its-job-needs.md) | An endless task that had lost its node evicted the sibling that its job waited for, for good |
 | [rejected-packets-count-as-crashes](bugs/rejected-packets-count-as-crashes.md) | A firewall that rejected a leader's packets ten times failed a task with `kills_nodes` |
+| [release-target-runs-twice](bugs/release-target-runs-twice.md) | A target that released and then raised the version ran twice |
 | [remove-cannot-keep-out-a-forgotten-desktop](bugs/remove-cannot-keep-out-a-forgotten-desktop.md) | `remove` could not keep out a transient node that had been down for 15 s |
 | [removed-node-vouches-for-a-stale-list](bugs/removed-node-vouches-for-a-stale-list.md) | A removed node let a revoked operator back in |
 | [renamed-folder-is-seen-half-empty](bugs/renamed-folder-is-seen-half-empty.md) | A renamed folder was seen half empty |
@@ -689,6 +693,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [run-empties-a-mount-again-and-again](bugs/run-empties-a-mount-again-and-again.md) | `kiln run` moved a mount into its staging folder, and every later run emptied it |
 | [run-removes-a-users-file-in-an-output](bugs/run-removes-a-users-file-in-an-output.md) | `kiln run` removed a user's file that was inside an output |
 | [same-bytes-made-older-stay-stale](bugs/same-bytes-made-older-stay-stale.md) | A build gave stale code if an edit got an older time after a build with other flags had seen it |
+| [save-during-deploy-deploys-again](bugs/save-during-deploy-deploys-again.md) | A save during `kiln ninja deploy` deployed again, with the edit |
 | [scatter-parent-cannot-be-recomputed](bugs/scatter-parent-cannot-be-recomputed.md) | A parent that wrote its children's arguments as it spawned them could not be computed again |
 | [script-named-like-a-compiler-shares-its-key](bugs/script-named-like-a-compiler-shares-its-key.md) | A script that was named like a compiler, or a symlink to `/dev/urandom`, gave an earlier run's key |
 | [scripts-see-made-up-times](bugs/scripts-see-made-up-times.md) | Scripts went by made-up times |
@@ -707,6 +712,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [small-results-fill-the-ledgers-disk](bugs/small-results-fill-the-ledgers-disk.md) | A job with many small results filled the replicas' disks, and stopped its shard |
 | [source-away-for-a-build-stays-stale](bugs/source-away-for-a-build-stays-stale.md) | A build gave stale code if a source was away during another build, and an older folder then took its place |
 | [spare-is-never-given-a-replica](bugs/spare-is-never-given-a-replica.md) | Commits stay in one rack beside a sound spare |
+| [staged-install-overwrites-the-live-folder](bugs/staged-install-overwrites-the-live-folder.md) | A step lacked `DESTDIR` and other variables, in silence |
 | [stale-claim-keeps-a-restarted-replica-out](bugs/stale-claim-keeps-a-restarted-replica-out.md) | A restarted replica of three never voted again, if its peers differed about where a former member was |
 | [stale-claim-stops-a-shard](bugs/stale-claim-stops-a-shard.md) | A spare node remembered a leader's old address, and the shard stopped when it went to replace a dead replica |
 | [stale-recheck-exits-0](bugs/stale-recheck-exits-0.md) | A step that could not be rechecked stayed stale, with exit code 0 |
@@ -717,6 +723,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [standard-input-has-a-made-up-time-and-mode](bugs/standard-input-has-a-made-up-time-and-mode.md) | A file that was standard input had a made-up time and mode |
 | [starved-shard-serves-the-revoked](bugs/starved-shard-serves-the-revoked.md) | `revoke` took starved nodes for paused ones, and their shard then served the revoked user |
 | [status-healthy-while-a-shard-lacks-a-node](bugs/status-healthy-while-a-shard-lacks-a-node.md) | Status said healthy while one shard could not reach a node, and jobs waited for it |
+| [step-is-not-its-user](bugs/step-is-not-its-user.md) | `whoami` gave `kiln`, and `chgrp`, `setcap` and `script` failed |
 | [step-stores-the-stand-in-for-home](bugs/step-stores-the-stand-in-for-home.md) | A step stored `/.kiln-home` in place of the home folder (*partly*) |
 | [step-waits-for-the-network-for-ever](bugs/step-waits-for-the-network-for-ever.md) | A step that waits for a server never ended |
 | [steps-lack-pythons-cache-and-ninjas-logs](bugs/steps-lack-pythons-cache-and-ninjas-logs.md) | Steps saw neither `__pycache__` nor Ninja's logs (*partly*) |

@@ -10,4 +10,4 @@
 
 **Test.** cli `a_change_by_a_target_that_is_not_wanted_is_noticed`.
 
-**Cost.** A build undoes what an optional target did to its outputs, such as stripping them.
+**Cost.** A build undid what an optional target did to its outputs, such as stripping them. That turned out to be [a bug](install-ships-the-unsigned-program.md).

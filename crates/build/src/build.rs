@@ -95,6 +95,8 @@ pub struct Build<'a> {
     pub(crate) overtaken: AHashSet<EdgeId>,
     /// The edges that a step on this machine has come after. Like those that have ended, they are done.
     pub(crate) used: AHashSet<EdgeId>,
+    /// The steps that have done on this machine what must not be done twice.
+    pub(crate) acted: AHashSet<EdgeId>,
     /// How often each step has ended.
     pub(crate) end_counts: AHashMap<EdgeId, u32>,
     /// The steps that ran in this build, but whose results were thrown away. A later job may reuse those.
@@ -148,6 +150,7 @@ impl<'a> Build<'a> {
             overtaken: AHashSet::new(),
             used: AHashSet::new(),
             awaited: AHashSet::new(),
+            acted: AHashSet::new(),
             ran_in_vain: AHashSet::new(),
             warned: AHashSet::new(),
             total: 0,
@@ -232,18 +235,21 @@ impl<'a> Build<'a> {
         let mut lock = self.lock().await?;
         let mut logs = Logs::open(&self.project, self.options.is_dry_run)?;
         self.rechecks.renewals = Renewals::load(self.options, &self.project.folder)?;
+        self.put_writers_first(targets, &logs)?;
         loop {
             self.rechecks.renewals.end()?;
             let survey = self.survey(targets, &logs)?;
             self.overtaken.retain(|&it| survey.status(it).is_stale);
             self.take_stock(&survey);
-            let (here, for_cluster) = self.runnable(&survey);
+            let (mut here, for_cluster) = self.runnable(&survey);
+            self.leave_for_last(&mut here, !for_cluster.is_empty(), &survey);
             if self.interrupt.is_cancelled() {
                 return Err(Error::Interrupted.into());
             } else if self.options.is_dry_run {
                 self.pretend(&survey);
                 return Ok(());
             } else if self.failures_left() == Some(0) || here.is_empty() && for_cluster.is_empty() {
+                self.tell_of_early_acts(&survey);
                 let count = self.count(Fate::Failed);
                 return if count == 0 { Ok(()) } else { Err(Error::StepsFailed(count).into()) };
             } else if here.is_empty() {

@@ -26,6 +26,11 @@ const PASSED_ON: [&str; 11] = [
     "PYTHONPATH",
     "SOURCE_DATE_EPOCH",
 ];
+/// Steps have their own, or these describe only the shell and the terminal that Kiln runs in.
+const NOT_MISSED: &str = "CLICOLOR CLICOLOR_FORCE COLORTERM COLUMNS IFS LANGUAGE LD_LIBRARY_PATH \
+    LINES NO_COLOR OLDPWD PATH PS1 PS2 PS4 PWD SHELL SHLVL TERM _";
+/// Likewise for the names that begin so: the locale's, and Kiln's own settings.
+const NOT_MISSED_STARTS: [&str; 2] = ["LC_", "KILN_"];
 /// Caches that compiles filled would be of no use afterwards.
 const FIXED: [(&str, &str); 6] = [
     ("CCACHE_DISABLE", "1"),
@@ -50,7 +55,7 @@ const USUAL_PATH: [&str; 6] =
 /// A step that waits for a server would never end. One that tries less often goes on, and shows what
 /// else it reads.
 const SOCKET_COUNT: &str = "32";
-const STAGING: &str = "DESTDIR";
+pub const STAGING: &str = "DESTDIR";
 const CACHE_HOME: &str = "XDG_CACHE_HOME";
 pub const LIBRARY_PATH: &str = "LD_LIBRARY_PATH";
 
@@ -83,6 +88,16 @@ pub fn variables_for(is_compile: bool, common: &Variables) -> Vec<(String, Strin
     let staging = env::var(STAGING).ok().filter(|_| !is_compile && !common.contains_key(STAGING));
     let own = own.chain(staging.as_deref().map(|it| (STAGING, it)));
     own.map(|(name, value)| (name.into(), value.into())).collect()
+}
+
+/// The names of the variables that a step has on this machine, and lacks on the cluster.
+pub fn kept_back(common: &Variables) -> impl Iterator<Item = String> {
+    env::vars_os().filter_map(|it| it.0.into_string().ok()).filter(|name| {
+        !common.contains_key(name)
+            && name != STAGING
+            && !NOT_MISSED.split(' ').any(|it| it == name)
+            && !NOT_MISSED_STARTS.iter().any(|it| name.starts_with(it))
+    })
 }
 
 /// The folders of this process's `PATH`.

@@ -135,6 +135,11 @@ impl Project {
         step.outputs().all(|it| fs::metadata(self.absolute(it)).is_ok_and(|it| it.len() == 0))
     }
 
+    /// Whether one of a step's outputs is not there, as that of `install` or `run` never is.
+    pub fn lacks_an_output(&self, step: Step) -> bool {
+        step.outputs().any(|it| self.modified_ns(it).is_none())
+    }
+
     pub fn log_folder(&self) -> PathBuf {
         self.absolute(self.manifest.builddir().unwrap_or_default()).into()
     }

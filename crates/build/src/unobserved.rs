@@ -6,7 +6,7 @@ use ahash::AHashSet;
 use kiln_ninja::EdgeId;
 
 use crate::{
-    build::Build,
+    build::{Build, Fate},
     disk::{State, begins_as, changed_ns, just_now_ns},
     error::Result,
     logs::Logs,
@@ -44,6 +44,7 @@ impl Build<'_> {
         logs: &mut Logs,
     ) -> Result<()> {
         let Some(success) = success else {
+            self.remember_reworked(id, before, survey, logs);
             // It may have done half of its work, so it stays stale even if its inputs are put back.
             let lost = self.memory.add_fact(&self.project.folder, State::Lost);
             let past = self.project.step(id).and_then(|it| self.memory.steps.get_mut(it.name));
@@ -56,7 +57,7 @@ impl Build<'_> {
         self.record_success_here(id, &success, logs)?;
         if !self.is_all_here {
             self.remember_saves(id, before, &own.into_iter().collect());
-            self.remember_reworked(id, before);
+            self.remember_reworked(id, before, survey, logs);
         }
         Ok(())
     }
@@ -75,25 +76,39 @@ impl Build<'_> {
         if !self.is_all_here {
             self.remember_unobserved(id, &success.discovered, logs);
         }
+        self.note_ran_here(id);
         Ok(())
     }
 
     /// Takes for a step's work what has been written, as it ran, in the files of the steps before it.
-    fn remember_reworked(&mut self, id: EdgeId, before: &Before) {
+    /// One that makes no output, such as `format`, may have worked on those of any step that is done.
+    fn remember_reworked(&mut self, id: EdgeId, before: &Before, survey: &Survey, logs: &Logs) {
         let Some(step) = self.project.step(id).filter(|it| !self.is_compile(*it)) else { return };
-        let (memory, ancestors) = (&mut self.memory, self.project.with_ancestors(id));
-        let pasts =
-            ancestors.iter().filter_map(|&it| memory.steps.get(self.project.step(it)?.name));
+        let (memory, mut makers) = (&self.memory, self.project.with_ancestors(id));
+        // What a failed step has left of its own outputs is no result.
+        if self.fates.get(&id) != Some(&Fate::Ran) {
+            makers.remove(&id);
+        }
+        if self.project.lacks_an_output(step) {
+            makers
+                .extend(self.project.manifest.edge_ids().filter(|&it| !survey.status(it).is_stale));
+        }
+        let pasts = makers.iter().filter_map(|&it| memory.steps.get(self.project.step(it)?.name));
         let is_written = |it: fs::Metadata| it.is_file() && changed_ns(&it) > before.time_ns;
         let left = pasts.flat_map(|it| it.left.iter()).map(|it| memory.fact(it));
         let left = left.filter(|it| fs::symlink_metadata(it.0).is_ok_and(is_written));
         let (kept, changed): (Vec<_>, Vec<_>) = left.partition(|it| self.disk.state(it.0) == *it.1);
         let kept = AHashSet::from_iter(kept.into_iter().map(|it| it.0));
         let places = changed.iter().filter(|it| !kept.contains(it.0)).map(|it| it.0.to_owned());
-        let places = Vec::from_iter(places);
+        let (places, name) = (Vec::from_iter(places), step.name.to_owned());
+        // A program that has been interrupted has saved its files all the same.
+        if !places.is_empty() && !memory.steps.contains_key(&name) {
+            self.remember_unobserved(id, &[], logs);
+        }
+        let memory = &mut self.memory;
         let facts =
             Vec::from_iter(places.iter().map(|it| memory.add_fact(it, self.disk.state(it))));
-        if let Some(past) = memory.steps.get_mut(step.name) {
+        if let Some(past) = memory.steps.get_mut(&name) {
             past.left = past.left.iter().chain(facts).collect();
         }
     }

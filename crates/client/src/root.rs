@@ -44,6 +44,13 @@ impl<'a> Root<'a> {
         Ok(Self { client, mounts: placed })
     }
 
+    /// The image's variables, each as `NAME=VALUE`.
+    pub async fn variables(&self) -> Result<Vec<String>> {
+        let path = Path::new("/").join(image::FOLDER).join(image::ENV);
+        let list = self.start_of(&path, kiln_command::MAX_LIST_BYTES).await?.unwrap_or_default();
+        Ok(String::from_utf8_lossy(&list).split_terminator('\0').map(String::from).collect())
+    }
+
     /// Judges a command by its words, and sees to it that none of its programs is a script.
     pub async fn known(
         &self,
@@ -52,10 +59,8 @@ impl<'a> Root<'a> {
         cwd: &str,
     ) -> Result<Option<Known>> {
         let Some(known) = Known::command(words) else { return Ok(None) };
-        let image_env = Path::new("/").join(image::FOLDER).join(image::ENV);
-        let image_env = self.start_of(&image_env, kiln_command::MAX_LIST_BYTES).await?;
-        let image_env = String::from_utf8_lossy(image_env.as_deref().unwrap_or_default());
-        let mut env = image_env.split('\0').chain(env.iter().map(String::as_str)).rev();
+        let image_env = self.variables().await?;
+        let mut env = image_env.iter().chain(env).rev();
         let search = env.find_map(|it| it.strip_prefix("PATH=")).unwrap_or(image::DEFAULT_PATH);
         for program in &known.programs {
             for folder in if program.contains('/') { "" } else { search }.split(':') {

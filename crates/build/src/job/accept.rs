@@ -10,7 +10,7 @@ use kiln_files::Refusal;
 use kiln_ninja::EdgeId;
 use kiln_steps::News;
 
-use super::{Job, dates::Dates, observed::Seen, recheck::leave_out};
+use super::{Job, dates::Dates, observed::Seen, recheck::leave_out, user::leaves_a_made_up_name};
 use crate::{
     Event,
     build::Fate,
@@ -187,7 +187,10 @@ impl Job<'_, '_> {
         }
         let failure = failure_of(finished);
         let is_unstorable = failure.iter().any(|why| UNSTORABLE.iter().any(|it| why.contains(it)));
+        let wants = self.wants_of(id, seen);
         let wants_this_machine = self.leaves_a_made_up_path(id, fetched)
+            || self.lacks_a_variable(id, &wants)
+            || leaves_a_made_up_name(&wants, fetched)
             || self.lacks_a_kept_file(&fetched.observed)
             || fetched.elsewhere.as_deref() == Some(NETWORK_MARKER);
         let is_unfit = is_unstorable
@@ -201,7 +204,10 @@ impl Job<'_, '_> {
             || self.lacks_real_path(&seen.facts);
         let is_sent_back = self.is_sent_back(id, (seen, fetched), failure.is_some(), is_unfit);
         // Only another try on the cluster can show what such a step has come to read.
-        self.build.returned.entry(id).and_modify(|it| it.is_for_good &= !wants_this_machine);
+        self.build.returned.entry(id).and_modify(|it| {
+            it.is_for_good &= !wants_this_machine;
+            it.reads_secrets |= wants.has_secret();
+        });
         is_sent_back
             || self.wants_old_output(id, seen, effects, failure.is_some())
             || failure.is_some() && self.is_put_off(id)

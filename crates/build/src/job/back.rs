@@ -11,6 +11,7 @@ use crate::{
     Event,
     build::Build,
     disk::{State, modified_ns},
+    environment::STAGING,
     fetch::{Change, Fetched},
     here::Returned,
     paths::{self, Resolver},
@@ -21,8 +22,22 @@ use crate::{
 /// Every build checks what a step missed, so a step that missed a larger folder runs every time instead.
 const MAX_FOLLOWED: usize = 20_000;
 const MAX_FOLLOWED_BYTES: u64 = 1 << 30;
-/// The sandbox mounts apart folders that may share a file system here, such as the temporary one.
-const CROSSED_MOUNTS: &str = "cross-device link";
+/// What programs say when they fail at a limit of the sandbox. It mounts apart folders that may share
+/// a file system here, and has one user, one group, no privileges and no terminals.
+const SANDBOX_LIMITS: [&str; 12] = [
+    "cross-device link",
+    "cannot change ownership",
+    "cannot find name for",
+    "changing group of",
+    "changing ownership of",
+    "invalid group",
+    "invalid user",
+    "no login name",
+    "operation not permitted",
+    "/dev/tty",
+    "out of pty devices",
+    "pseudo-terminal",
+];
 /// A listing can lack thousands of names.
 const MAX_WARNINGS: usize = 5;
 
@@ -111,7 +126,8 @@ impl Job<'_, '_> {
         let shown = &self.fetcher.shown;
         let Some(step) = self.build.project.step(id) else { return true };
         let messages = String::from_utf8_lossy(if has_failed { &fetched.messages } else { &[] });
-        let is_unfit = is_unfit || messages.to_lowercase().contains(CROSSED_MOUNTS);
+        let said = messages.to_lowercase();
+        let is_unfit = is_unfit || SANDBOX_LIMITS.iter().any(|it| said.contains(it));
         let words = || {
             let words = [&*step.command.line, &messages].into_iter().flat_map(paths::words);
             words.chain(in_scripts.iter().map(String::as_str))
@@ -128,7 +144,9 @@ impl Job<'_, '_> {
                 || ["$TMPDIR", "${TMPDIR"].iter().any(|it| word.contains(it))
                     && (has_removed || env::var_os("TMPDIR").is_some())
         };
-        let uses_scratch = || paths::words(&step.command.line).any(is_in_scratch);
+        let staging = env::var(STAGING).ok().filter(|_| !self.build.is_compile(step));
+        let uses_scratch =
+            || paths::words(&step.command.line).chain(staging.as_deref()).any(is_in_scratch);
         if !is_unfit && seen.misses.is_empty() && fetched.elsewhere.is_none() && !uses_scratch() {
             return false;
         }

@@ -6,15 +6,17 @@
 use std::path::Path;
 
 use ahash::AHashSet;
-use kiln_ninja::EdgeId;
+use kiln_ninja::{EdgeId, PathId};
 
 use super::Job;
 use crate::{
     build::Build,
     disk::State,
     environment::{STEP_CACHE, STEP_HOME},
+    error::Result,
     fetch::{Change, Fetched},
     here::Returned,
+    logs::Logs,
     project::Step,
     search::file_has,
     shown::in_users_home,
@@ -40,6 +42,32 @@ impl Build<'_> {
         let is_local = |it: &EdgeId| self.project.step(*it).is_some_and(|it| self.runs_here(it));
         let local = survey.unsettled().filter(|it| self.mapping.0.is_some() && is_local(it));
         self.project.with_all_ancestors(local.collect())
+    }
+
+    /// CMake's `test` declares none of the programs that it runs. So each console step that makes no
+    /// output is taken to follow the steps that wrote mapped paths, if those are up to date.
+    pub(crate) fn put_writers_first(&mut self, targets: &[PathId], logs: &Logs) -> Result<()> {
+        let (project, names) = (&self.project, &self.memory.habits.wrote_mapped_paths);
+        if self.mapping.0.is_none() || self.is_all_here || names.is_empty() {
+            return Ok(());
+        }
+        let needed = project.manifest.order(targets)?.into_iter().filter_map(|it| project.step(it));
+        let users = needed.filter(|it| it.edge.is_console() && project.lacks_an_output(*it));
+        let users = Vec::from_iter(users.map(|it| it.id));
+        if users.is_empty() {
+            return Ok(());
+        }
+        let writers = project.steps().filter(|it| names.contains(it.name));
+        let (ids, outputs): (Vec<_>, Vec<_>) =
+            writers.map(|it| (it.id, it.edge.outputs()[0])).unzip();
+        // What is wrong with steps that the targets do not need is no error.
+        let Ok(survey) = self.survey(&outputs, logs) else { return Ok(()) };
+        let made = ids.iter().zip(outputs).filter(|it| survey.status(*it.0).is_made());
+        let made = Vec::from_iter(made.map(|it| it.1));
+        for id in users {
+            self.project.manifest.add_implicit_inputs(id, made.clone());
+        }
+        Ok(())
     }
 
     /// Has the steps that wrote mapped paths for these run again first, on this machine. Says whether
@@ -96,7 +124,7 @@ impl Build<'_> {
 }
 
 /// The place of each file that a step left, and where its bytes are now.
-fn files_in(fetched: &Fetched) -> impl Iterator<Item = (&String, &Path)> {
+pub(super) fn files_in(fetched: &Fetched) -> impl Iterator<Item = (&String, &Path)> {
     fetched.changes.iter().filter_map(|(place, change)| match change {
         Change::File { staged, .. } => Some((place, staged.as_deref().unwrap_or(place.as_ref()))),
         _ => None,

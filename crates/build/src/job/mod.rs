@@ -18,6 +18,7 @@ mod recheck;
 mod revise;
 mod statuses;
 mod timestamp;
+mod user;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -79,6 +80,7 @@ struct Job<'a, 'b> {
     new_links: NewLinks,
     /// The paths that each file spells out, if it is one of the project's scripts.
     script_paths: AHashMap<FactId, Vec<String>>,
+    wanted: user::Wanted,
     /// Whether each file has `__TIMESTAMP__`.
     has_timestamp: AHashMap<FactId, bool>,
     /// The steps that must not leave the path of `--map-path` in a file.
@@ -115,6 +117,13 @@ impl Build<'_> {
         }
     }
 
+    fn forget_old_capture(&mut self, client: &Client) {
+        if self.old_capture.take().is_some() {
+            capture::forget(client);
+            self.image = None;
+        }
+    }
+
     pub(crate) async fn run_job(
         &mut self,
         client: &Client,
@@ -123,7 +132,6 @@ impl Build<'_> {
         logs: &mut Logs,
     ) -> Result<()> {
         let choice = Choice::make(&self.project, &self.options.dirs)?;
-        let resolver = Resolver::new(&self.project.folder);
         if self.keeps_any_here(survey, &edges, &choice) {
             return Ok(());
         }
@@ -139,9 +147,10 @@ impl Build<'_> {
         let request = interrupt.run_until_cancelled(async {
             let inputs = shown.send(client, self.image(client), &mapping).await?;
             let sent = Arc::new(Sent::new(client, &inputs, &mapping));
-            Ok::<_, Error>((kiln_driver::request(client, &plan, inputs).await?, sent))
+            let wanted = self.wanted(client).await?;
+            Ok::<_, Error>((kiln_driver::request(client, &plan, inputs).await?, sent, wanted))
         });
-        let (request, sent) = request.await.ok_or(Error::Interrupted)??;
+        let (request, sent, wanted) = request.await.ok_or(Error::Interrupted)??;
         let writer = Writer::new(shown.clone(), sent.clone(), self.disk.clone())?;
         // A submit is never abandoned, since it could then arrive after the cancel.
         let id = client.submit(&request).await?;
@@ -153,6 +162,7 @@ impl Build<'_> {
         let mut job = Job {
             planned: edges.iter().copied().collect(),
             before_local: self.before_local(survey),
+            resolver: Resolver::new(&self.project.folder),
             build: self,
             logs,
             survey,
@@ -169,10 +179,10 @@ impl Build<'_> {
             writer,
             sightings: Sightings::default(),
             script_paths: AHashMap::new(),
+            wanted,
             has_timestamp: AHashMap::new(),
             input_times: InputTimes::default(),
             derived_times: DerivedTimes::default(),
-            resolver,
             is_misguessed: false,
             is_outdated: false,
         };
@@ -182,9 +192,8 @@ impl Build<'_> {
         drop(job);
         self.may_guess &= !is_misguessed;
         // The cluster may have lost a part of an old capture.
-        if (is_outdated || has_ended.is_err()) && self.old_capture.take().is_some() {
-            capture::forget(client);
-            self.image = None;
+        if is_outdated || has_ended.is_err() {
+            self.forget_old_capture(client);
         }
         if !matches!(has_ended, Ok(true)) {
             let cancelled = client.cancel(id.root()).await;

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// The letters with which the sandbox says what a step found.
-const FILE: u8 = b'f';
+pub(super) const FILE: u8 = b'f';
 const UNREAD: u8 = b'u';
 const FOLDER: u8 = b'd';
 pub(super) const LISTED: u8 = b'l';

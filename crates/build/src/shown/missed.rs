@@ -244,12 +244,17 @@ pub fn script_ending(place: &str) -> Option<&str> {
     place.rsplit_once('.').map(|it| it.1).filter(|it| SCRIPT_ENDINGS.contains(it))
 }
 
-/// The words of a script that could lead out of the project. Other files have none.
-pub fn paths_in_script(place: &str, is_executable: bool) -> Vec<String> {
+/// Empty for a file that is no script.
+pub fn script_text(place: &str, is_executable: bool) -> String {
     let has_no_ending = !paths::split(place).1.contains('.');
     let is_script = (is_executable || has_no_ending || script_ending(place).is_some())
         && fs::metadata(place).is_ok_and(|it| it.is_file() && it.len() <= MAX_SCRIPT_BYTES);
-    let text = is_script.then(|| fs::read_to_string(place).ok()).flatten().unwrap_or_default();
+    is_script.then(|| fs::read_to_string(place).ok()).flatten().unwrap_or_default()
+}
+
+/// The words of a script that could lead out of the project. Other files have none.
+pub fn paths_in_script(place: &str, is_executable: bool) -> Vec<String> {
+    let text = script_text(place, is_executable);
     let code = text.lines().filter(|it| !it.trim_start().starts_with('#'));
     let words = code.flat_map(paths::words).map(|it| it.trim_end_matches('/'));
     words

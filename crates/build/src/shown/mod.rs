@@ -33,13 +33,14 @@ pub use habits::Habits;
 pub use hidden::Hidden;
 use kiln_ninja::EdgeId;
 pub use launchers::without_launcher;
-pub use missed::{Miss, Misses, named_files, paths_in_script, script_ending};
+pub use missed::{Miss, Misses, named_files, paths_in_script, script_ending, script_text};
 pub use outside::in_users_home;
 use parking_lot::{Mutex, RwLock};
 pub use repository::with_inner_parts;
 use rustix::fs::{Access, FileType, Stat, access};
 pub use send::store_image;
 use serde::{Deserialize, Serialize};
+pub use values::secret_values;
 
 use crate::{
     build::Build,

@@ -75,7 +75,7 @@ impl<'a> Facts<'a> {
             let (place, state) = self.memory.fact(fact);
             self.was_left_by(place, |other| !self.needs(id, other))
                 || self.disk.state(place) != State::Missing
-                    && self.was_left_by_any(place, |other| self.needs(other, id))
+                    && self.was_left_by_any(place, |other| !self.needs(id, other))
                 || self.was_left_by(place, |_| true) && begins_as(place, state)
         };
         if !past.left.iter().filter(is_broken).all(is_excused)

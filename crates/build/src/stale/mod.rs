@@ -3,6 +3,7 @@
 mod due;
 mod facts;
 mod links;
+mod once;
 mod times;
 
 use ahash::AHashSet;
@@ -221,6 +222,7 @@ impl Build<'_> {
         let is_stale = match fate {
             None if !is_used => is_stale || is_disproved || lacks_source,
             Some(Fate::Failed) => true,
+            _ if self.acted.contains(&id) => false,
             // A job orders its own steps, but not those of other jobs, or of this machine.
             _ => {
                 (is_overtaken || matches!(verdict, Verdict::AddedTo | Verdict::Replaced))
@@ -288,6 +290,9 @@ impl Build<'_> {
         }
         if is_endless && project.step(id).is_some() && !has_run {
             runs = Prospect::Yes;
+        }
+        if has_run && self.acted.contains(&id) {
+            runs = own.runs;
         }
         let waits = project.before(id).any(|it| !statuses[it.index()].is_settled());
         let own = &mut statuses[id.index()];

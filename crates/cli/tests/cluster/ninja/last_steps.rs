@@ -6,7 +6,7 @@ const POOLS: [&str; 2] = ["", "console"];
 
 impl Site {
     /// Builds `app`, in a new project that has these edges too.
-    fn build_app(&self, edges: &str) {
+    pub(super) fn build_app(&self, edges: &str) {
         _ = std::fs::remove_dir_all(self.path(""));
         self.write("src/a", "1\n");
         self.describe(&format!(
@@ -57,4 +57,19 @@ fn a_staged_install_leaves_the_live_folder_alone() {
     assert!(site.run("env", &words).0);
     assert_eq!(site.read("build/live/app"), "in use");
     assert_eq!(site.read("build/stage/live/app"), "1\n");
+}
+
+#[test]
+fn a_test_that_declares_nothing_finds_real_paths_under_map_path() {
+    let site = Site::start();
+    let mapping = format!("{}::/src", site.project);
+    site.write("src/a", "a");
+    site.describe(&format!(
+        "build list: do ../src/a\n  line = ls {} >list\ndefault list\n\
+         build test: do\n  line = cat `cat list` >>~/tested\n  pool = console",
+        site.path("src/a")
+    ));
+    ["list", "test"].iter().for_each(|it| _ = site.kiln(&["--map-path", &mapping, it]));
+    assert_eq!(site.read("../tested"), "a");
+    assert_eq!(site.kiln(&["--map-path", &mapping]), (0, 1));
 }

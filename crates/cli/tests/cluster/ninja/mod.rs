@@ -11,6 +11,7 @@ mod keeping;
 mod last_steps;
 mod modes;
 mod odd_files;
+mod once;
 mod open;
 mod order;
 mod rechecks;
@@ -22,6 +23,7 @@ mod shown;
 mod times;
 mod turns;
 mod unsent;
+mod user;
 
 use std::{
     collections::BTreeMap,
