@@ -63,6 +63,8 @@ pub(crate) const ELECTION_MAX: Duration = Duration::from_millis(1200);
 pub(crate) const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 /// A replica stops once a small write to its log has taken this long.
 pub(crate) const WRITE_TIMEOUT_S: usize = 10;
+/// A replica that answers, but has stored nothing for this long, counts as down.
+pub(crate) const STUCK_AFTER: Duration = Duration::from_secs(WRITE_TIMEOUT_S as u64);
 /// The most that one log entry or one append holds, unless a single command is larger.
 pub(crate) const BATCH_BYTES: usize = 1 << 20;
 

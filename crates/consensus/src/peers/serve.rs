@@ -18,6 +18,7 @@ use crate::{
     LogCommand, ReplicaStatus, Replicas,
     operator::CALL_TIMEOUT,
     raft::{RaftMember, ReplicaId, Runtime, Types},
+    recovery::lending::is_loan,
     replica::RunningReplica,
     storage::{Snapshot, SnapshotImage},
 };
@@ -116,6 +117,10 @@ impl<C: LogCommand> Replicas<C> {
 
     async fn on_heartbeat(self, append: Append) -> Option<Appended> {
         let running = self.recipient(&append.envelope)?;
+        if is_loan(&append.request) {
+            self.handle(append.envelope.shard)?.borrow(&running, append.request);
+            return None;
+        }
         running.raft.append_entries(append.request).await.ok().map(Appended::from)
     }
 

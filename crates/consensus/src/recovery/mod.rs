@@ -8,8 +8,9 @@
 //! at once.
 //!
 //! "Every other voter" means those of the newest membership that any answer has, in a log or in a
-//! [note](MembersNote). A shard of four may do without one answer: see [`rule::may_be_silent`].
+//! [note](MembersNote). [`rule::missing_answer`] says which answers it may do without.
 
+pub(crate) mod lending;
 pub(crate) mod rule;
 
 use std::{

@@ -38,6 +38,16 @@ pub(crate) fn may_vote<Position: Ord>(floor_log: Position, candidate_log: Positi
     candidate_log >= floor_log
 }
 
+/// Whether a replica may take a log that ends at `lent` in place of its own, from a peer that does not
+/// lead. A log that ends later has every commit that rests on an acknowledgement of this replica's.
+pub(crate) fn may_borrow<Position: Ord>(
+    own: Position,
+    lent: Position,
+    floor_log: Position,
+) -> bool {
+    own < lent && lent <= floor_log
+}
+
 /// How many voters' answers a round may lack.
 ///
 /// With an even number of voters, any two majorities have at least two voters in common. So a voter
@@ -57,25 +67,31 @@ pub(crate) enum Answer {
     Present,
 }
 
+/// Whether a membership is the one under which a newcomer catches up. It has the same voters twice,
+/// which changes no majority. No change of voters begins from it, so its learner cannot be leading.
+pub(crate) fn is_provisional<Id: PartialEq>(sets: &[BTreeSet<Id>]) -> bool {
+    matches!(sets, [one, other] if one == other)
+}
+
 /// A member that must answer before a round gives a floor, if there is one. `sets` has the voters,
 /// or the old and the new ones of a joint membership.
 ///
-/// An answer is spared only if every set is even, and no voter is lost: that one may have been wiped
-/// after its own replacement, and been the only other to know of it. Otherwise the learners must answer
-/// too. A newcomer is a learner before its change and a leaver is one after it, so either may be a
-/// voter, and even a leader, by a membership that no other answer has.
-pub(crate) fn missing_answer<Id: Copy>(
+/// A voter is spared only if every set that has it is even. A learner is spared if every set is, or
+/// the membership [is provisional](is_provisional). Any other is about to join or has just left, so it
+/// may be a voter, and even a leader, by a membership that no other answer has. Nobody is spared beside a
+/// lost voter: that may have been wiped after its own replacement, and been the only other to know of it.
+pub(crate) fn missing_answer<Id: Copy + PartialEq>(
     sets: &[BTreeSet<Id>],
     learners: &BTreeSet<Id>,
     answer: impl Fn(Id) -> Answer,
 ) -> Option<Id> {
     let is_silent = |&id: &Id| answer(id) == Answer::Silent;
-    let are_all_even = sets.iter().all(|voters| may_be_silent(voters.len()) > 0);
     sets.iter().find_map(|voters| {
-        match are_all_even && voters.iter().all(|&id| answer(id) != Answer::Lost) {
-            true => voters.iter().copied().filter(is_silent).nth(may_be_silent(voters.len())),
-            false => voters.iter().chain(learners).copied().find(is_silent),
-        }
+        let is_whole = voters.iter().all(|&id| answer(id) != Answer::Lost);
+        let spared = if is_whole { may_be_silent(voters.len()) } else { 0 };
+        let spares_learners = spared > 0 || is_whole && is_provisional(sets);
+        let learner = learners.iter().copied().find(is_silent).filter(|_| !spares_learners);
+        voters.iter().copied().filter(is_silent).nth(spared).or(learner)
     })
 }
 
@@ -93,8 +109,8 @@ pub(crate) fn are_most_lost<Id: Copy>(
 /// neither undone nor held up.
 ///
 /// `holds` says whether a voter has the leader's log up to an entry of the leader's own term, which is
-/// no earlier than the one that made the newcomer a learner. The voter that leaves may be wiped, and
-/// one that stays may come back with an old disk. So two that stay must be able to name the newcomer.
+/// no earlier than the one that announced the newcomer. The voter that leaves may be wiped, and one
+/// that stays may come back with an old disk. So two that stay must know to ask the newcomer.
 pub(crate) fn may_begin_change<Id: Copy + Ord>(
     old: &BTreeSet<Id>,
     new: &BTreeSet<Id>,

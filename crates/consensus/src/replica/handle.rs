@@ -24,6 +24,7 @@ use crate::{
         wire::{CreateReplica, DiskState, ForceReplica, ProbeReply, ReplicaProgress},
     },
     raft::{Membership, RaftMember, ReplicaId, is_voter},
+    recovery::lending::Loan,
     storage::ReplicaFiles,
 };
 
@@ -41,6 +42,8 @@ pub(crate) struct ReplicaHandle {
 pub(crate) enum LifecycleRequest {
     Create(CreateReplica, Reply<ReplicaId>),
     Force(ForceReplica, Reply<()>),
+    /// For the replica with this id and lineage.
+    Borrow(ReplicaId, Lineage, Loan),
     Stop,
 }
 
@@ -135,6 +138,10 @@ impl ReplicaHandle {
 
     pub async fn force(&self, force: ForceReplica) -> Result<(), String> {
         self.request(|reply| LifecycleRequest::Force(force, reply)).await
+    }
+
+    pub fn borrow(&self, by: &RunningReplica, loan: Loan) {
+        _ = self.requests.try_send(LifecycleRequest::Borrow(by.id(), by.lineage.clone(), loan));
     }
 
     async fn request<T>(

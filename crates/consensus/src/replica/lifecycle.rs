@@ -25,7 +25,11 @@ use crate::{
         wire::{CreateReplica, DiskState, ForceReplica, ForcingStep, ReplicaProgress},
     },
     raft::{LogId, RaftMember, ReplicaId},
-    recovery::{Floor, FloorSearch, confirm_unwanted, probe_contacts, search_for_floor},
+    recovery::{
+        Floor, FloorSearch, NoFloor, confirm_unwanted,
+        lending::{Loan, lend},
+        probe_contacts, search_for_floor,
+    },
     storage::{LogContents, RaftLog, ReplicaIdentity, ReplicaLoadError, SavedReplica, Snapshots},
 };
 
@@ -36,12 +40,15 @@ pub(crate) struct Lifecycle<C> {
     requests: mpsc::Receiver<LifecycleRequest>,
     started: mpsc::Sender<Replica<C>>,
     last_id: ReplicaId,
+    /// The floor of the replica that last ran in this process, which does not depend on the disk.
+    remembered: Option<(ReplicaId, Lineage, Floor)>,
 }
 
 enum LifecycleStep {
     Load,
     Create(CreateReplica, Reply<ReplicaId>),
     Force(ForceReplica, Reply<()>),
+    Borrow(Loan),
     /// A leader with these members has no use for the replica.
     Erase(MembersNote),
     Stop,
@@ -72,7 +79,7 @@ impl<C: LogCommand> Lifecycle<C> {
         started: mpsc::Sender<Replica<C>>,
         seed: u64,
     ) -> Self {
-        Self { handle, requests, started, last_id: seed }
+        Self { handle, requests, started, last_id: seed, remembered: None }
     }
 
     pub async fn run(mut self) {
@@ -84,6 +91,10 @@ impl<C: LogCommand> Lifecycle<C> {
                 LifecycleStep::Load => self.load().await,
                 LifecycleStep::Create(create, reply) => self.create(create, reply).await,
                 LifecycleStep::Force(force, reply) => self.force(force, reply).await,
+                LifecycleStep::Borrow(loan) => match self.borrow(loan).await {
+                    Ok(()) => LifecycleStep::Load,
+                    Err(error) => LifecycleStep::Fail(error.to_string()),
+                },
                 LifecycleStep::Erase(note) => {
                     tracing::info!(%shard, "erasing a replica that has been replaced");
                     let erased = self.erase(Some(note)).await;
@@ -92,22 +103,41 @@ impl<C: LogCommand> Lifecycle<C> {
                         |()| LifecycleStep::Load,
                     )
                 }
-                LifecycleStep::Fail(reason) => {
-                    tracing::error!(%shard, "a replica has stopped, and will try again: {reason}");
-                    let disk_state = match self.handle.files.load().await {
-                        Ok(Some(saved)) if self.reason_to_shelve(&progress(&saved)).is_some() => {
-                            DiskState::Shelved(progress(&saved))
-                        }
-                        Ok(Some(saved)) => DiskState::Replica(progress(&saved)),
-                        Ok(None) => DiskState::Nothing,
-                        Err(_) => DiskState::Unknown,
-                    };
-                    self.handle.enter(ReplicaPhase::Failed(reason, disk_state));
-                    sleep(FAILURE_PAUSE).await;
-                    LifecycleStep::Load
-                }
+                LifecycleStep::Fail(reason) => self.fail(reason).await,
             };
         }
+    }
+
+    async fn fail(&self, reason: String) -> LifecycleStep {
+        let handle = &self.handle;
+        tracing::error!(shard = %handle.shard(), "a replica has stopped, and will try again: {reason}");
+        let (disk_state, log) = match handle.files.load().await {
+            Ok(Some(saved)) if self.reason_to_shelve(&progress(&saved)).is_some() => {
+                (DiskState::Shelved(progress(&saved)), None)
+            }
+            Ok(Some(saved)) => (DiskState::Replica(progress(&saved)), Some(saved.log)),
+            Ok(None) => (DiskState::Nothing, None),
+            Err(_) => (DiskState::Unknown, None),
+        };
+        handle.enter(ReplicaPhase::Failed(reason, disk_state.clone()));
+        let pause = sleep(FAILURE_PAUSE);
+        if let Some((own, log)) = disk_state.progress().zip(log) {
+            lend(handle, own, &log).await;
+        }
+        pause.await;
+        LifecycleStep::Load
+    }
+
+    async fn borrow(&self, loan: Loan) -> Result<(), ReplicaLoadError> {
+        let Some(SavedReplica { mut log, .. }) = self.handle.files.load().await? else {
+            return Ok(());
+        };
+        let before = log.last();
+        if log.splice(loan.prev_log_id, loan.entries).is_some() && log.last() > before {
+            tracing::info!(shard = %self.handle.shard(), "taking entries from a replica that cannot run");
+            self.handle.files.save_log(log).await?;
+        }
+        Ok(())
     }
 
     async fn load(&mut self) -> LifecycleStep {
@@ -207,11 +237,13 @@ impl<C: LogCommand> Lifecycle<C> {
             return self.await_leader(&members, Some(&own.lineage)).await;
         }
         handle.enter(ReplicaPhase::Recovering { progress: own.clone(), reason: None });
+        let remembered =
+            self.remembered.as_ref().filter(|it| it.0 == own.id && it.1 == own.lineage);
         let floor = tokio::select! {
             biased;
             step = await_request(&handle, &mut self.requests, occupant) => return step,
             () = handle.until_superseded(&own.lineage) => return LifecycleStep::Load,
-            floor = find_floor(&handle, &own, &contacts) => floor,
+            floor = find_floor(&handle, &own, &contacts, remembered.map(|it| it.2)) => floor,
         };
         let floor = match floor {
             Ok(floor) => floor,
@@ -219,7 +251,18 @@ impl<C: LogCommand> Lifecycle<C> {
         };
         saved.log.vote = floor.vote(&own);
         saved.owe(floor.log);
-        let started = self.start(saved, floor.log).await;
+        let log = saved.log.clone();
+        let lend_if_hung = async move {
+            loop {
+                sleep(FAILURE_PAUSE).await;
+                lend(&handle, &own, &log).await;
+            }
+        };
+        let started = tokio::select! {
+            biased;
+            started = self.start(saved, floor.log) => started,
+            never = lend_if_hung => never,
+        };
         self.serve(started).await
     }
 
@@ -345,7 +388,9 @@ impl<C: LogCommand> Lifecycle<C> {
         running.log.close();
         _ = running.raft.shutdown().await;
         snapshots.close().await;
-        match (step, writer.await) {
+        let written = writer.await;
+        self.remembered = Some((running.id(), running.lineage.clone(), running.promised()));
+        match (step, written) {
             (LifecycleStep::Fail(_), Ok(Err(cause))) => {
                 LifecycleStep::Fail(format!("its disk failed: {cause}"))
             }
@@ -380,6 +425,13 @@ async fn await_request(
             Some(LifecycleRequest::Force(force, reply)) => {
                 return LifecycleStep::Force(force, reply);
             }
+            Some(LifecycleRequest::Borrow(id, lineage, loan)) => {
+                if handle.running().is_some_and(|it| {
+                    it.id() == id && it.lineage == lineage && it.may_borrow(&loan)
+                }) {
+                    return LifecycleStep::Borrow(loan);
+                }
+            }
             Some(LifecycleRequest::Create(create, reply)) => {
                 if !reply.is_closed() && may_replace(handle, &create, occupant) {
                     return LifecycleStep::Create(create, reply);
@@ -411,6 +463,7 @@ async fn find_floor(
     handle: &ReplicaHandle,
     own: &ReplicaProgress,
     contacts: &[RaftMember],
+    remembered: Option<Floor>,
 ) -> Result<Floor, MembersNote> {
     let (mut contacts, known_count) = (contacts.to_vec(), contacts.len());
     let (mut pause, mut next_probe) = (Duration::from_millis(20), Instant::now() + FAILURE_PAUSE);
@@ -418,7 +471,10 @@ async fn find_floor(
         match search_for_floor(handle, own, &contacts, None).await {
             FloorSearch::Floor(floor) => return Ok(floor),
             FloorSearch::Removed(note) => return Err(note),
-            FloorSearch::Incomplete(reason) => handle.note_wait(reason.to_string()),
+            FloorSearch::Incomplete(reason) => match (reason, remembered) {
+                (NoFloor::Silent(_) | NoFloor::Alone, Some(floor)) => return Ok(floor),
+                _ => handle.note_wait(reason.to_string()),
+            },
         }
         if Instant::now() >= next_probe {
             contacts.splice(known_count.., probe_contacts(handle).await);

@@ -1,9 +1,10 @@
 //! How a leader changes its shard's voters, one at a time. `placement` chooses each change.
 //!
-//! A newcomer catches up as a learner. Until two voters that stay know of it, the change may be
-//! dropped, since no majority has changed. Then it goes through a joint membership, which is never undone
-//! or held up. The leaver is a learner for one more entry, so a membership names every replica that may
-//! lead by the one before or after it. `journal/membership.md` has the argument.
+//! A newcomer catches up as a provisional learner, which no restart waits for, and is then announced.
+//! Until two voters that stay know of that, the change may be dropped, since no majority has changed.
+//! Then it goes through a joint membership, which is never undone or held up. The leaver is a learner for
+//! one more entry, so a membership names every replica that may lead by the one before or after it.
+//! `journal/membership.md` has the argument.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -24,13 +25,13 @@ use super::{
     placement::{Placement, Voter, VoterChange},
 };
 use crate::{
-    config::{HEARTBEAT, QUORUM_TIMEOUT},
+    config::{HEARTBEAT, QUORUM_TIMEOUT, STUCK_AFTER},
     peers::{
         self,
         wire::{CreateReplica, Probe, ProbeReply},
     },
     raft::{LogId, Membership, RaftMember, ReplicaId, Types},
-    recovery::rule::{may_begin_change, may_finish_change},
+    recovery::rule::{is_provisional, may_begin_change, may_finish_change},
 };
 
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -41,6 +42,8 @@ const MAX_PATIENCE: u32 = 256;
 /// Growth can wait, so a host that cannot take a replica does not keep the members changing.
 const RETRY_GROWTH_AFTER: Duration = Duration::from_secs(30);
 
+type Voters = BTreeSet<ReplicaId>;
+
 pub(super) async fn run(handle: &ReplicaHandle, leader: &LeaderState) -> Infallible {
     let began = Instant::now();
     let mut keeper = MembershipKeeper {
@@ -50,6 +53,7 @@ pub(super) async fn run(handle: &ReplicaHandle, leader: &LeaderState) -> Infalli
         began,
         failures: 0,
         failing: Mutex::default(),
+        lagging: Mutex::default(),
         next_growth: began,
         patience: 1,
     };
@@ -71,6 +75,8 @@ struct MembershipKeeper<'a> {
     /// See [`Placement::failures`].
     failures: usize,
     failing: Mutex<BTreeMap<ReplicaId, Failing>>,
+    /// What each voter that lacks a commit holds, and since when.
+    lagging: Mutex<BTreeMap<ReplicaId, (Option<LogId>, Instant)>>,
     next_growth: Instant,
     /// Multiplies how long a newcomer may take to catch up, and be silent meanwhile. It doubles whenever
     /// either runs out, so a slow host makes way for another, and any state crosses any link in the end.
@@ -109,6 +115,9 @@ impl MembershipKeeper<'_> {
     async fn survey(&self, members: &Membership) -> Placement {
         self.failing.lock().retain(|&id, Failing { goal, .. }| {
             members.get_node(&id).is_some() && self.running.matched(id) < *goal
+        });
+        self.lagging.lock().retain(|&id, (held, _)| {
+            members.get_node(&id).is_some() && self.running.matched(id) <= *held
         });
         let mut voters =
             join_all(members.nodes().map(|(&id, member)| self.examine(id, member))).await;
@@ -154,14 +163,26 @@ impl MembershipKeeper<'_> {
                 Err(_) => vacancy = offered.clone().filter(|it| it.address != member.address),
             }
         }
-        let silence = self.silence(id, self.began);
+        let (silence, stuck_for) = (self.silence(id, self.began), self.stuck_for(id));
         Voter {
             id,
             member: offered.unwrap_or_else(|| member.clone()),
-            is_sound: silence <= QUORUM_TIMEOUT && !self.failing.lock().contains_key(&id),
-            is_overdue: silence.max(failed_for) > self.handle.config.replace_after,
+            is_sound: silence <= QUORUM_TIMEOUT
+                && stuck_for <= STUCK_AFTER
+                && !self.failing.lock().contains_key(&id),
+            is_overdue: silence.max(failed_for).max(stuck_for) > self.handle.config.replace_after,
             vacancy,
             is_leaving: self.leader.leaving.lock().contains(&member.node),
+        }
+    }
+
+    /// For how long the voter `id` has lacked a commit, and stored nothing. It may answer heartbeats all
+    /// the same, since they are small and need no disk.
+    fn stuck_for(&self, id: ReplicaId) -> Duration {
+        let (applied, held) = (self.running.metric(|it| it.last_applied), self.running.matched(id));
+        match held < applied && id != self.running.id() {
+            true => self.lagging.lock().entry(id).or_insert((held, Instant::now())).1.elapsed(),
+            false => Duration::ZERO,
         }
     }
 
@@ -178,11 +199,12 @@ impl MembershipKeeper<'_> {
     ) -> Result<(), String> {
         let (shard, running) = (self.handle.shard(), self.running);
         let _changing = running.changing.lock().await;
-        let mut voters = BTreeSet::from_iter(members.voter_ids());
+        let old = BTreeSet::from_iter(members.voter_ids());
+        let mut voters = old.clone();
         voters.retain(|&id| Some(id) != change.leaver);
         let Some(host) = &change.host else {
             tracing::info!(%shard, id = change.leaver, "giving up a replica that has no host");
-            return self.change_voters(voters).await;
+            return self.change_voters(old, voters).await;
         };
         let id = self.create(members, host).await?;
         let what = match (change.leaver, voters.len()) {
@@ -192,7 +214,7 @@ impl MembershipKeeper<'_> {
             (None, _) => "adding a",
         };
         tracing::info!(%shard, lost = change.leaver, id, host = %host.address, "{what} replica");
-        self.commit(ChangeMembers::AddNodes([(id, host.clone())].into())).await?;
+        self.append(vec![old.clone(), old.clone()], Some((id, host))).await?;
         let catch_up = async {
             tokio::select! {
                 biased;
@@ -208,7 +230,11 @@ impl MembershipKeeper<'_> {
             return Err(format!("the new replica at {} is silent or too slow", host.address));
         }
         voters.insert(id);
-        self.change_voters(voters).await
+        // A restart waits for an announced newcomer, so none is announced until the rest can follow at once.
+        self.until_witnessed(&old, &voters).await?;
+        running.confirmed_term().await.ok_or("most of the replicas do not answer")?;
+        self.append(vec![old.clone()], Some((id, host))).await?;
+        self.change_voters(old, voters).await
     }
 
     /// Has `host` make an empty replica, and returns its id.
@@ -268,36 +294,55 @@ impl MembershipKeeper<'_> {
     /// Changes the voters through a joint membership, which openraft would skip whenever old and new
     /// majorities must meet, as from four voters to three. Recovery needs more than that they meet:
     /// a majority of the old voters must know of the change before the new ones commit on their own.
-    async fn change_voters(&self, new: BTreeSet<ReplicaId>) -> Result<(), String> {
-        let (before, applied) =
-            self.running.metric(|it| (it.membership_config.clone(), it.last_applied));
-        let old = BTreeSet::from_iter(before.membership().voter_ids());
+    async fn change_voters(&self, old: Voters, new: Voters) -> Result<(), String> {
+        self.until_witnessed(&old, &new).await?;
+        let joint = self.append(vec![old, new], None).await?;
+        self.finish(joint).await
+    }
+
+    /// Waits until enough of the voters that stay hold the present membership.
+    async fn until_witnessed(&self, old: &Voters, new: &Voters) -> Result<(), String> {
         // The entry that began this leadership has been applied, so the goal is of this leader's term.
-        let goal = applied.max(*before.log_id());
+        let goal = self.running.metric(|it| it.last_applied.max(*it.membership_config.log_id()));
         let known = async {
-            while !may_begin_change(&old, &new, |id| self.running.matched(id) >= goal) {
+            while !may_begin_change(old, new, |id| self.running.matched(id) >= goal) {
                 sleep(HEARTBEAT / 20).await;
             }
         };
         let known = timeout(SILENCE_TIMEOUT, known).await;
-        known.map_err(|_| "a replica that is to stay is away or behind")?;
+        known.map_err(|_| "a replica that is to stay is away or behind".into())
+    }
 
-        let nodes =
-            BTreeMap::from_iter(before.membership().nodes().map(|(&id, it)| (id, it.clone())));
-        let joint = Membership::new(vec![old, new.clone()], nodes).map_err(|it| it.to_string())?;
+    /// Commits a membership of the voters `sets`, who must all be members now, and of `learner`.
+    async fn append(
+        &self,
+        sets: Vec<Voters>,
+        learner: Option<(ReplicaId, &RaftMember)>,
+    ) -> Result<Membership, String> {
+        let (raft, before) =
+            (&self.running.raft, self.running.metric(|it| it.membership_config.clone()));
+        let nodes = before.membership().nodes().map(|(&id, it)| (id, it));
+        let voters = nodes.filter(|(id, _)| sets.iter().any(|it| it.contains(id)));
+        let nodes = BTreeMap::from_iter(voters.chain(learner).map(|(id, it)| (id, it.clone())));
+        let members = Membership::new(sets, nodes).map_err(|it| it.to_string())?;
         let unchanged =
             Precondition::LastMembershipLogId { last_membership_log_id: *before.log_id() };
         let conditions = [self.still_leading(), unchanged];
-        let appended =
-            self.running.raft.append_membership(joint.clone(), EntryPayload::Blank, conditions);
+        let appended = raft.append_membership(members.clone(), EntryPayload::Blank, conditions);
         appended.await.map_err(|error| error.to_string())?;
-        self.finish(joint).await
+        // The next step goes by the metrics, which may lag.
+        let wait = raft.wait(Some(SILENCE_TIMEOUT));
+        let shown = wait.metrics(|it| it.membership_config.log_id() > before.log_id(), "members");
+        shown.await.map(|_| members).map_err(|error| error.to_string())
     }
 
     /// Takes a joint membership to its new voters, and drops whoever is not one of them. This leader has
     /// committed an entry of its own term, so a joint membership that its log lacks can no longer commit.
     async fn finish(&self, members: Membership) -> Result<(), String> {
         let Some(new) = members.get_joint_config().last() else { return Ok(()) };
+        if is_provisional(members.get_joint_config()) {
+            return self.append(vec![new.clone()], None).await.map(drop);
+        }
         if !may_finish_change(new, self.running.id()) {
             self.hand_over(|id| new.contains(&id)).await;
             return Ok(());

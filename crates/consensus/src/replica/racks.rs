@@ -21,16 +21,14 @@ use tokio::{
 
 use super::{ReplicaHandle, RunningReplica};
 use crate::{
-    config::{HEARTBEAT, QUORUM_TIMEOUT, WRITE_TIMEOUT_S},
+    config::{HEARTBEAT, QUORUM_TIMEOUT, STUCK_AFTER},
     peers::{self, wire::Probe},
     raft::{LogId, Membership, RaftMember, ReplicaId, is_voter},
 };
 
 /// A node that has been silent for this long is asked whether it is up.
 const ASK_AFTER: Duration = HEARTBEAT.saturating_mul(2);
-/// A replica that answers, but has stored nothing for this long, counts as down.
-const STUCK_AFTER: Duration = Duration::from_secs(WRITE_TIMEOUT_S as u64);
-/// How much longer a shard waits for a spare to take that one's place.
+/// How much longer a shard waits for a spare to take the place of a replica that is stuck.
 const REPLACED_WITHIN: Duration = Duration::from_secs(5);
 /// If this many nodes of the other racks are all down, those racks are taken to be.
 const MAX_SPARES: usize = 8;

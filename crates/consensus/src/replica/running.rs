@@ -23,7 +23,7 @@ use crate::{
         wire::{ReplicaProgress, SnapshotId},
     },
     raft::{LogId, Membership, Metrics, RaftMember, ReplicaId},
-    recovery::rule,
+    recovery::{Floor, lending::Loan, rule},
     storage::{RaftLog, ReplicaIdentity},
 };
 
@@ -132,6 +132,19 @@ impl RunningReplica {
     pub fn lower_floor(&self, lower: Option<LogId>) {
         let mut floor = self.floor.lock();
         *floor = floor.min(lower);
+    }
+
+    /// Whether `loan` fits its log, and brings that nearer to its floor.
+    pub fn may_borrow(&self, loan: &Loan) -> bool {
+        let mut log = self.log.contents();
+        rule::may_borrow(log.last(), loan.entries.last().map(|it| it.log_id), *self.floor.lock())
+            && log.splice(loan.prev_log_id, loan.entries.clone()).is_some()
+    }
+
+    /// The most that it has ever promised, once Raft has stopped.
+    pub fn promised(&self) -> Floor {
+        let progress = self.last_progress();
+        Floor { term: progress.term(), log: progress.last.max(*self.floor.lock()) }
     }
 
     /// Lets the replica campaign once it has caught up.

@@ -94,6 +94,11 @@ impl RaftLog {
         self.0.state.lock().last_durable
     }
 
+    /// A copy of all that it has, fsynced or not.
+    pub fn contents(&self) -> LogContents {
+        self.0.state.lock().contents.clone()
+    }
+
     /// Its latest vote, fsynced or not.
     pub fn vote(&self) -> Option<Vote> {
         self.0.state.lock().contents.vote

@@ -20,11 +20,14 @@ use crate::{
     DiskFile, LazyBytes, NewFile,
     config::BATCH_BYTES,
     lineage::{Forcing, Lineage},
-    raft::{LogId, RaftEntry, RaftMember, ReplicaId, Vote},
+    raft::{LogId, RaftEntry, RaftMember, ReplicaId, Vote, entry_bytes},
 };
 
 /// No real log gets this far, and Raft panics if an index overflows.
 pub(super) const MAX_INDEX: u64 = u64::MAX / 2;
+
+/// With the largest entry and a batch, this still fits in a message.
+const PARTED_BYTES: usize = 3 * BATCH_BYTES;
 
 pub(super) fn index_too_high() -> io::Error {
     io::Error::other("an impossible index in the log")
@@ -123,6 +126,33 @@ impl LogContents {
     pub(super) fn holds(&self, id: LogId) -> bool {
         let entry = self.entries.get(self.count_before(id.index));
         self.purged == Some(id) || entry.is_some_and(|entry| entry.log_id == id)
+    }
+
+    /// A batch of the entries that come after `last`, the end of another log, and the id before them. If
+    /// the two logs have parted, it begins up to [`PARTED_BYTES`] earlier.
+    pub fn continuation_of(&self, last: Option<LogId>) -> (Option<LogId>, Vec<RaftEntry>) {
+        let within = |mut left_bytes: usize| {
+            move |entry: &&RaftEntry| {
+                left_bytes = left_bytes.saturating_sub(entry_bytes(entry));
+                left_bytes > 0
+            }
+        };
+        let next = self.entries.partition_point(|it| Some(it.log_id) <= last);
+        let earlier_bytes = if last.is_none_or(|it| self.holds(it)) { 0 } else { PARTED_BYTES };
+        let start =
+            next - self.entries.range(..next).rev().take_while(within(earlier_bytes)).count();
+        let more = self.entries.range(next..).skip(1).take_while(within(BATCH_BYTES)).count();
+        let before = self.entries.range(..start).next_back().map(|it| it.log_id).or(self.purged);
+        (before, self.entries.range(start..).take(next - start + 1 + more).cloned().collect())
+    }
+
+    /// Makes this a log that has `entries`, which follow `before`. It is of no use after a failure.
+    pub fn splice(&mut self, before: Option<LogId>, entries: Vec<RaftEntry>) -> Option<()> {
+        let shared = entries.iter().map(|it| it.log_id).rfind(|&it| self.holds(it)).or(before);
+        shared.map_or(self.purged.is_none(), |it| self.holds(it)).then_some(())?;
+        self.apply(LogRecord::Truncate(shared.next_index())).ok()?;
+        let mut new = entries.into_iter().filter(|it| Some(it.log_id) > shared);
+        new.try_for_each(|entry| self.apply(LogRecord::Append(Cow::Owned(entry))).ok())
     }
 
     pub(super) fn apply(&mut self, record: LogRecord) -> io::Result<()> {

@@ -182,6 +182,11 @@ impl ReplicaFiles {
         self.disk.replace(&self.note_name(), encode_header(note)?.into()).await.map(drop)
     }
 
+    /// Replaces the log of a replica that is not running, all at once.
+    pub async fn save_log(&self, log: LogContents) -> io::Result<()> {
+        log_file::LogFile::create(self, log).await.map(drop)
+    }
+
     /// Removes the replica. The log goes first, since without it a snapshot is ignored.
     pub async fn erase(&self) -> io::Result<()> {
         self.disk.remove(&self.log_name()).await?;

@@ -8,7 +8,7 @@
 
 use stateright::{Model, Property};
 
-use crate::rule::{Floor, ROUNDS, may_be_silent, may_vote};
+use crate::rule::{Floor, ROUNDS, may_be_silent, may_borrow, may_vote};
 
 const MAX_TERM: usize = 3;
 
@@ -125,7 +125,15 @@ pub enum Action {
         term: u8,
         length: usize,
     },
+    /// A peer that does not lead lends this much of the log of that term's leader.
+    Lend {
+        to: usize,
+        term: u8,
+        length: usize,
+    },
     Commit(usize),
+    /// A restart within one process, after a write has failed.
+    Resume(usize),
     Restart(usize),
     /// Where the rule allows for it, the last replica never comes back.
     LosePower,
@@ -223,6 +231,21 @@ impl<const N: usize> State<N> {
         Some(())
     }
 
+    fn lend(&mut self, to: usize, term: u8, length: usize) -> Option<()> {
+        let (me, lent) = (&mut self.replicas[to], self.sent[usize::from(term)]?.1.prefix(length));
+        require(!me.is_out() && may_borrow(me.log.last(), lent.last(), me.floor_log))?;
+        me.log = lent;
+        Some(())
+    }
+
+    fn resume(&mut self, index: usize) -> Option<()> {
+        let floor_log = self.replicas[index].floor_log;
+        require(!self.replicas[index].is_out())?;
+        self.restart(index, Rule::NoFloor);
+        self.replicas[index].floor_log = floor_log;
+        Some(())
+    }
+
     fn commit(&mut self, index: usize) -> Option<()> {
         let me = self.replicas[index];
         let Role::Leader { mut fsynced } = me.role else { return None };
@@ -299,7 +322,10 @@ impl<const N: usize> State<N> {
     }
 
     fn step(&mut self, action: Action, model: &Raft<N>) -> Option<()> {
-        if matches!(action, Action::Restart(_) | Action::LosePower | Action::RollBack { .. }) {
+        if matches!(
+            action,
+            Action::Restart(_) | Action::Resume(_) | Action::LosePower | Action::RollBack { .. }
+        ) {
             require(self.restarts < model.max_restarts)?;
             self.restarts += 1;
         }
@@ -312,6 +338,8 @@ impl<const N: usize> State<N> {
                 self.acknowledge(index, index, self.replicas[index].log.len())?
             }
             Action::Append { to, term, length } => self.append(to, term, length)?,
+            Action::Lend { to, term, length } => self.lend(to, term, length)?,
+            Action::Resume(index) => self.resume(index)?,
             Action::Commit(index) => self.commit(index)?,
             Action::Restart(index) => self.restart(index, model.rule),
             Action::LosePower => {
@@ -403,7 +431,8 @@ impl<const N: usize> Model for Raft<N> {
         actions.extend(self.power_loss.then_some(LosePower));
         for me in 0..N {
             actions.extend(
-                [Campaign, Win, Propose, Fsync, Commit, Restart, Spare].map(|make| make(me)),
+                [Campaign, Win, Propose, Fsync, Commit, Restart, Resume, Spare]
+                    .map(|make| make(me)),
             );
             for other in 0..N {
                 actions.extend([Vote { voter: me, candidate: other }, Ask { asker: me, other }]);
@@ -411,6 +440,7 @@ impl<const N: usize> Model for Raft<N> {
             for term in 0..=self.max_term {
                 for length in 0..=self.max_entries {
                     actions.push(Append { to: me, term, length });
+                    actions.push(Lend { to: me, term, length });
                     actions.push(RollBack { replica: me, term, length });
                 }
             }

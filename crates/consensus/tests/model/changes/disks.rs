@@ -117,6 +117,10 @@ impl State {
         let (sets, learners) =
             (newest.sets(), newest.learners.iter().filter(|_| model.has(Rule::AskingLearners)));
         require(missing_answer(&sets, &learners.collect(), answer).is_none())?;
+        let is_odd = sets.iter().any(|it| it.len() % 2 == 1);
+        require(
+            model.has(Rule::SparingBySet) || !is_odd || newest.all().iter().all(|it| heard.has(it)),
+        )?;
         require(!are_most_lost(&sets, answer))?;
         require(
             !has_nobody_to_ask(newest.voters().len(), model.voters) || !model.has(Rule::LoneWait),

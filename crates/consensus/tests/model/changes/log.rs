@@ -62,11 +62,12 @@ pub struct Members {
     pub old: Ids,
     pub new: Ids,
     pub learners: Ids,
+    pub is_provisional: bool,
 }
 
 impl Members {
     pub fn of(voters: Ids) -> Self {
-        Self { old: voters, new: voters, learners: Ids::default() }
+        Self { old: voters, new: voters, ..Self::default() }
     }
 
     pub fn is_joint(self) -> bool {
@@ -82,15 +83,19 @@ impl Members {
     }
 
     pub fn sets(self) -> Vec<BTreeSet<Id>> {
-        [self.old, self.new][..1 + usize::from(self.is_joint())]
+        [self.old, self.new][..1 + usize::from(self.is_joint() || self.is_provisional)]
             .iter()
             .map(|it| it.to_set())
             .collect()
     }
 
     pub fn rename(&mut self, rename: impl Fn(Ids) -> Ids) {
-        *self =
-            Self { old: rename(self.old), new: rename(self.new), learners: rename(self.learners) };
+        *self = Self {
+            old: rename(self.old),
+            new: rename(self.new),
+            learners: rename(self.learners),
+            ..*self
+        };
     }
 
     pub fn has_quorum(self, counts: impl Fn(Id) -> bool) -> bool {
@@ -115,7 +120,10 @@ pub struct Log {
 impl std::hash::Hash for Log {
     fn hash<H: std::hash::Hasher>(&self, hasher: &mut H) {
         hasher.write_u8(self.length);
-        for &Entry { term, members: Members { old, new, learners } } in self.entries() {
+        for &Entry { term, members: Members { old, new, learners, is_provisional } } in
+            self.entries()
+        {
+            let term = 2 * term + u8::from(is_provisional);
             hasher.write_u32(u32::from_le_bytes([term, old.0, new.0, learners.0]));
         }
     }

@@ -5,6 +5,7 @@
 
 mod disks;
 mod log;
+mod progress;
 mod state;
 pub mod tests;
 
@@ -18,6 +19,7 @@ use self::{
 const MOST_REPLICAS: usize = 7;
 
 const NOTHING_LOST: &str = "what was committed stays committed";
+const CARRIES_ON: &str = "after a power loss, sound disks elect a leader without a spare member";
 const ALL_CHANGES_END: &str = "every change can be finished";
 const OLD_DISK_RUNS: &str = "an old disk that lacks a commit runs again";
 
@@ -26,6 +28,8 @@ const OLD_DISK_RUNS: &str = "an old disk that lacks a commit runs again";
 enum Rule {
     /// Two voters that stay hold the leader's log before a change begins.
     Witnesses,
+    /// No change begins from a provisional membership.
+    Announcing,
     /// Even a change by one voter goes through a joint membership.
     Joint,
     /// A leader changes nothing until it has committed an entry of its own term.
@@ -47,6 +51,8 @@ enum Rule {
     BothSetsKept,
     /// A replica that is the only voter does not recover by itself.
     LoneWait,
+    /// A member that is in no odd set may be spared although another set is odd. Only progress needs this.
+    SparingBySet,
 }
 
 /// The shard's size at first, and how many of each thing a history may have.
@@ -72,7 +78,13 @@ enum Action {
         to: Id,
         length: u8,
     },
+    Lend {
+        from: Id,
+        to: Id,
+        length: u8,
+    },
     AddLearner(Id),
+    Announce(Id),
     Begin {
         leader: Id,
         leaver: Option<Id>,
@@ -125,6 +137,7 @@ impl Model {
         actions.extend(leavers.map(|leaver| Action::Begin { leader, leaver }));
         actions.extend([
             Action::AddLearner(leader),
+            Action::Announce(leader),
             Action::Conclude(leader),
             Action::Undo(leader),
         ]);
@@ -177,6 +190,10 @@ impl stateright::Model for Model {
         for id in made.iter() {
             self.list_leading(state, id, actions);
             Self::list_elections(state, id, actions);
+            for to in made.iter().filter(|&to| state.replicas[to].floor > (0, 0)) {
+                let lengths = 1..=state.replicas[id].log.len();
+                actions.extend(lengths.map(|length| Action::Lend { from: id, to, length }));
+            }
             actions.extend((state.counts.wipes < self.wipes).then_some(Action::Wipe(id)));
             actions.extend((state.counts.restarts < self.restarts).then_some(Action::Restart(id)));
             if state.counts.old_disks < self.old_disks {
@@ -194,6 +211,8 @@ impl stateright::Model for Model {
             Action::Elect(candidate, voters) => next.elect(candidate, voters, self),
             Action::Append { leader, to, length } => next.append(leader, to, length),
             Action::AddLearner(leader) => next.add_learner(leader, self),
+            Action::Lend { from, to, length } => next.lend(from, to, length),
+            Action::Announce(leader) => next.announce(leader, self),
             Action::Begin { leader, leaver } => next.begin(leader, leaver, self),
             Action::Conclude(leader) => next.conclude(leader, self),
             Action::Undo(leader) => next.undo(leader, self),
@@ -213,6 +232,10 @@ impl stateright::Model for Model {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(NOTHING_LOST, |_, state: &State| !state.lost_commit),
+            Property::always(CARRIES_ON, |model: &Self, state: &State| {
+                model.old_disks + model.wipes + model.forcings > 0
+                    || state.outlives_power_loss(model)
+            }),
             Property::sometimes(ALL_CHANGES_END, |model: &Self, state: &State| {
                 state.committed.changes_after(0) >= model.changes.into()
             }),

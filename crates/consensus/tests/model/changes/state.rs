@@ -5,7 +5,7 @@ use super::{
     log::{Entry, Id, Ids, Log, Members, Position},
     require,
 };
-use crate::rule::{may_begin_change, may_finish_change, may_vote};
+use crate::rule::{may_begin_change, may_borrow, may_finish_change, may_vote};
 
 /// What is on a replica's node. Each replica has a node of its own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -176,7 +176,29 @@ impl State {
         *self.replicas.get_mut(id)? =
             Replica { disk: Disk::Running, generation, ..Replica::default() };
         (self.counts.changes, self.counts.replicas) = (self.counts.changes + 1, id as u8 + 1);
-        self.propose(leader, Members { learners: Ids::default().with(id), ..members })
+        self.propose(
+            leader,
+            Members { learners: Ids::default().with(id), is_provisional: true, ..members },
+        )
+    }
+
+    /// Says that the learner, which this leader has added and which has caught up, is about to join.
+    pub fn announce(&mut self, leader: Id, model: &Model) -> Option<()> {
+        let members = self.settled_members(leader, model).filter(|it| it.is_provisional)?;
+        let me = &self.replicas[leader];
+        let matched = me.leading?.matched;
+        require(me.log.through_last_change().last().0 == me.term)?;
+        require(members.learners.iter().all(|id| matched[id] == me.log.len()))?;
+        self.propose(leader, Members { is_provisional: false, ..members })
+    }
+
+    /// The replica `to` takes the first entries of the log of `from`, which need not lead.
+    pub fn lend(&mut self, from: Id, to: Id, length: u8) -> Option<()> {
+        let (lent, me) = (self.replicas[from].log.prefix(length), &self.replicas[to]);
+        require(self.listens(to, &self.replicas[from]))?;
+        require(may_borrow(me.log.last(), lent.last(), me.floor))?;
+        self.replicas[to].log = lent;
+        Some(())
     }
 
     /// Appends a joint membership in which the learner joins, if there is one, and `leaver` leaves.
@@ -185,6 +207,7 @@ impl State {
         let (me, joined) = (&self.replicas[leader], Ids(old.0 | learners.0));
         let new = leaver.map_or(joined, |id| joined.without(id));
         require(!members.is_joint() && new != old && new.len() <= model.most_voters)?;
+        require(!members.is_provisional || !model.has(Rule::Announcing))?;
         require(new.len() >= old.len().min(model.least_voters))?;
         let matched = me.leading?.matched;
         // A learner that an earlier leader added is only ever removed, and so is one that has left.

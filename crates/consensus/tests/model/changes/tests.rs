@@ -2,7 +2,7 @@
 
 use stateright::{Checker, HasDiscoveries, Model as _};
 
-use super::{Model, NOTHING_LOST, Rule, state::State};
+use super::{CARRIES_ON, Model, NOTHING_LOST, Rule, state::State};
 use crate::threads;
 
 /// One replacement in a shard of three, with an election and an old disk.
@@ -64,6 +64,19 @@ fn a_forced_recovery_loses_only_what_it_warns_of_and_nothing_after() {
     check_whole(Model { changes: 0, elections: 2, restarts: 1, forcings: 1, ..FOUR });
 }
 
+#[test]
+fn sound_disks_carry_on_after_a_power_loss_in_the_middle_of_a_change() {
+    let five = Model { voters: 5, least_voters: 4, elections: 0, ..FOUR };
+    for model in [THREE, Model { most_voters: 4, ..THREE }, FOUR, five] {
+        check_whole(Model { old_disks: 0, ..model });
+    }
+    for model in [THREE, FOUR] {
+        let model = Model { old_disks: 0, without: Some(Rule::SparingBySet), ..model };
+        let checker = model.checker().finish_when(HasDiscoveries::AnyOf([CARRIES_ON].into()));
+        checker.spawn_bfs().join().assert_any_discovery(CARRIES_ON);
+    }
+}
+
 /// This takes many minutes.
 pub fn check_longer_histories() {
     check_whole(Model { elections: 2, wipes: 1, ..THREE });
@@ -88,6 +101,7 @@ fn a_leader_must_commit_in_its_term_before_it_changes_anything_and_never_undo() 
 fn whoever_may_lead_must_be_named_asked_and_counted() {
     check_breaks(Rule::LeaverAsLearner, THREE);
     check_breaks(Rule::AskingLearners, THREE);
+    check_breaks(Rule::Announcing, THREE);
     check_breaks(Rule::HandingOver, THREE);
 }
 
