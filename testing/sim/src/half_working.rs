@@ -179,9 +179,9 @@ fn quarantined(cluster: &mut SimCluster) -> Result<Vec<RosterEntry>, String> {
     Ok(roster.nodes.into_iter().filter(|it| it.quarantined).collect())
 }
 
-/// Open bugs, which `docs/known-issues.md` describes. Each test is expected to fail.
+/// Those that are expected to fail show open bugs, which `docs/known-issues.md` describes.
 #[cfg(test)]
-mod open {
+mod tests {
     use super::*;
     use crate::{cluster::random_shape, node::Layers};
 
@@ -199,6 +199,34 @@ mod open {
 
     fn assert_replaced(mut cluster: SimCluster, victim: Machine) {
         cluster.run_for(WATCHED_FOR);
+        assert_ne!(leader(&cluster).unwrap().0, victim, "it still leads");
+    }
+
+    #[test]
+    fn a_follower_that_loses_large_packets_loses_its_replica() {
+        let (mut cluster, leader) = start(3);
+        let (victim, wait) =
+            ((leader + 1) % 3, cluster.shape.consensus.replace_after + WATCHED_FOR);
+        for (from, to) in Faults::links_of(&cluster, victim).into_iter().filter(|it| it.1 == victim)
+        {
+            cluster.network.lose_large_packets(from, to, now() + FOR_GOOD);
+        }
+        cluster.start_client(move |client| client.run_jobs(0, 0, now() + wait));
+        cluster.run_for(wait);
+        let members = cluster.leader_of(SHARD).unwrap().members;
+        let voters =
+            Vec::from_iter(members.iter().filter(|it| it.voter).map(|it| machine_at(it.address)));
+        assert!(voters.len() == 3 && !voters.contains(&victim), "{voters:?}");
+    }
+
+    #[test]
+    #[should_panic = "it still leads"]
+    fn a_leader_that_is_paused_briefly_and_often_is_replaced() {
+        let (mut cluster, victim) = start(3);
+        for _ in 0..200 {
+            cluster.nodes[victim].idle_until = now() + Duration::from_millis(150);
+            cluster.run_for(Duration::from_millis(300));
+        }
         assert_ne!(leader(&cluster).unwrap().0, victim, "it still leads");
     }
 

@@ -106,16 +106,16 @@ fn a_seed_replays_exactly_and_another_differs() {
     }
 }
 
+#[test]
+fn a_shard_goes_on_after_a_move_or_a_forcing_that_meets_another_fault() {
+    check(Scenario::Faults, &[10_101_969]);
+    check(Scenario::Changes, &[10_101_745]);
+    check(Scenario::Consensus, &[10_101_285]);
+}
+
 /// Expected to fail: see `docs/known-issues.md`.
 #[test]
 #[should_panic = "gave up at"]
-fn a_shard_goes_on_after_a_move_or_a_forcing_that_meets_another_fault() {
-    let runs = [
-        (Scenario::Faults, &[10_101_969][..]),
-        (Scenario::Changes, &[10_100_869, 10_101_745]),
-        (Scenario::Consensus, &[10_101_285]),
-    ];
-    let failures =
-        runs.into_iter().flat_map(|(scenario, seeds)| run_seeds(scenario, seeds, None).1);
-    assert_eq!(Vec::from_iter(failures.map(|it| it.to_string())), [""; 0]);
+fn a_node_that_is_moved_before_it_has_joined_is_not_shut_out_by_its_original() {
+    check(Scenario::Changes, &[10_100_869]);
 }

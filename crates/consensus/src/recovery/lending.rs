@@ -26,11 +26,14 @@ pub(crate) fn is_loan(request: &AppendEntriesRequest<Types>) -> bool {
     request.vote.leader_id.term == 0
 }
 
-/// Sends each peer that is below its floor some of what it lacks of `log`, unless the shard has a leader.
+/// Sends each peer that is below its floor some of what it lacks of `log`, unless the shard has a leader
+/// or can do without this replica's answer.
 pub(crate) async fn lend(handle: &ReplicaHandle, own: &ReplicaProgress, log: &LogContents) {
-    let is_led = |round: &ProbeRound| round.replicas().any(|it| it.led);
-    let round = ProbeRound::ask(handle, own, &[], PROBE_TIMEOUT, is_led).await;
-    let needy = round.replicas().filter(|it| !it.is_recovered && !is_led(&round));
+    let round = ProbeRound::ask(handle, own, &[], PROBE_TIMEOUT, ProbeRound::is_led).await;
+    if round.is_led() || round.has_floor_without(own, handle.peers.me.node) {
+        return;
+    }
+    let needy = round.replicas().filter(|it| !it.is_recovered);
     let calls = needy.filter(|it| it.last < own.last).filter_map(|peer| {
         let address = own.members.get_node(&peer.id)?.address;
         let (prev_log_id, entries) = log.continuation_of(peer.last);

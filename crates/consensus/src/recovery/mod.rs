@@ -74,7 +74,7 @@ fn place(member: &RaftMember) -> Place {
 }
 
 /// The answers to one round of probes, including the asking replica's own state.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct ProbeRound {
     answers: BTreeMap<Place, DiskState>,
     /// The nodes that refused the connection, which means that their process is dead.
@@ -145,6 +145,10 @@ impl ProbeRound {
         self.answers.values().filter_map(DiskState::progress)
     }
 
+    fn is_led(&self) -> bool {
+        self.replicas().any(|it| it.led)
+    }
+
     /// Whether no other node has answered.
     pub fn is_alone(&self) -> bool {
         self.answers.len() == 1
@@ -193,11 +197,18 @@ impl ProbeRound {
         let (sets, learners) =
             (members.get_joint_config(), members.non_write_voter_ids().collect());
         let answer = |id| self.answer(members, id);
-        if let Some(id) = missing_answer(sets, &learners, answer) {
+        if let Some(id) = missing_answer(sets, &learners, self.is_led(), answer) {
             let member = members.get_node(&id);
             return Err(member.map_or(NoFloor::NoMembers, |it| NoFloor::Silent(it.address)));
         }
         if are_most_lost(sets, answer) { Err(NoFloor::MostLost) } else { Ok(self.furthest()) }
+    }
+
+    /// Whether the round would give a floor if `node` had been silent.
+    fn has_floor_without(&self, own: &ReplicaProgress, node: NodeId) -> bool {
+        let mut rest = self.clone();
+        rest.answers.retain(|at, _| at.0 != node);
+        rest.floor(own).is_ok()
     }
 
     fn answer(&self, members: &Membership, id: ReplicaId) -> Answer {

@@ -80,19 +80,31 @@ pub(crate) fn is_provisional<Id: PartialEq>(sets: &[BTreeSet<Id>]) -> bool {
 /// the membership [is provisional](is_provisional). Any other is about to join or has just left, so it
 /// may be a voter, and even a leader, by a membership that no other answer has. Nobody is spared beside a
 /// lost voter: that may have been wiped after its own replacement, and been the only other to know of it.
+///
+/// `is_led` says whether a replica that answered takes itself to lead. Even if it has been deposed, it may
+/// yet go on to the odd set of a joint membership, so no voter is spared until it [resigns](must_resign).
 pub(crate) fn missing_answer<Id: Copy + PartialEq>(
     sets: &[BTreeSet<Id>],
     learners: &BTreeSet<Id>,
+    is_led: bool,
     answer: impl Fn(Id) -> Answer,
 ) -> Option<Id> {
     let is_silent = |&id: &Id| answer(id) == Answer::Silent;
+    let has_odd_set = sets.iter().any(|voters| may_be_silent(voters.len()) == 0);
     sets.iter().find_map(|voters| {
         let is_whole = voters.iter().all(|&id| answer(id) != Answer::Lost);
-        let spared = if is_whole { may_be_silent(voters.len()) } else { 0 };
+        let spared =
+            if is_whole && !(is_led && has_odd_set) { may_be_silent(voters.len()) } else { 0 };
         let spares_learners = spared > 0 || is_whole && is_provisional(sets);
         let learner = learners.iter().copied().find(is_silent).filter(|_| !spares_learners);
         voters.iter().copied().filter(is_silent).nth(spared).or(learner)
     })
+}
+
+/// Whether a leader that has lost its quorum under the voters `sets` must give up its term, so that
+/// restarted replicas can do without an answer.
+pub(crate) fn must_resign<Id>(sets: &[BTreeSet<Id>]) -> bool {
+    matches!(sets, [old, new] if may_be_silent(old.len()) != may_be_silent(new.len()))
 }
 
 /// Whether the voters that are not lost are too few for a majority.

@@ -120,11 +120,10 @@ impl<C: LogCommand> Lifecycle<C> {
             Err(_) => (DiskState::Unknown, None),
         };
         handle.enter(ReplicaPhase::Failed(reason, disk_state.clone()));
-        let pause = sleep(FAILURE_PAUSE);
+        sleep(FAILURE_PAUSE).await;
         if let Some((own, log)) = disk_state.progress().zip(log) {
             lend(handle, own, &log).await;
         }
-        pause.await;
         LifecycleStep::Load
     }
 
@@ -366,6 +365,7 @@ impl<C: LogCommand> Lifecycle<C> {
             reason = running.failure() => LifecycleStep::Fail(reason),
             step = await_request(handle, &mut self.requests, occupant) => step,
             () = handle.until_superseded(&running.lineage) => LifecycleStep::Load,
+            () = watchdog::until_stalled_in_change(&running) => LifecycleStep::Load,
             note = watchdog::until_removed(handle, &running) => LifecycleStep::Erase(note),
             never = watchdog::look_for_forcings(handle, &running) => match never {},
             never = super::fitness::run(handle, &running) => match never {},

@@ -21,7 +21,7 @@ use crate::{
         wire::{Probe, ReplicaProgress},
     },
     raft::{Vote, is_voter},
-    recovery::{FloorSearch, ProbeRound, probe_contacts, search_for_floor},
+    recovery::{FloorSearch, ProbeRound, probe_contacts, rule::must_resign, search_for_floor},
 };
 
 const SUSPECT_AFTER: Duration = Duration::from_millis(200);
@@ -53,6 +53,18 @@ pub(super) async fn look_for_forcings(
                 handle.look_for_descendant(&reply, &running.lineage);
             }
         }
+    }
+}
+
+/// Returns once this replica is a leader that [must resign](must_resign), which it does by starting again.
+pub(super) async fn until_stalled_in_change(running: &RunningReplica) {
+    let mut stalled_count = 0;
+    while stalled_count < 2 {
+        sleep(QUORUM_TIMEOUT / 2).await;
+        let is_stalled = running.raft.is_leader()
+            && running.silence().is_none_or(|it| it > QUORUM_TIMEOUT)
+            && must_resign(running.members().get_joint_config());
+        stalled_count = if is_stalled { stalled_count + 1 } else { 0 };
     }
 }
 

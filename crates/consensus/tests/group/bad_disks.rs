@@ -56,7 +56,9 @@ async fn an_old_disk_does_not_vote_for_a_stale_log_once_it_has_its_floor() {
     for node in 0..3 {
         cluster.start(node).await;
     }
+    cluster.cut_off_the_lender().await;
     cluster.stays_leaderless().await;
+    cluster.nodes[0].endpoint.heal();
     cluster.nodes[0].disk.set_failing(false);
     cluster.nodes[0].disk.set_sync_time(Default::default());
     cluster.settle(&[0, 1, 2], &["a", "b"]).await;
@@ -209,6 +211,7 @@ async fn forcing_is_at_risk_after_damage_to_the_last_write_and_a_power_loss() {
             // Node 0 answers but cannot lead, so node 1 starts, and writes over the damage.
             cluster.nodes[0].disk.set_failing(true);
             cluster.start(0).await;
+            cluster.cut_off_the_lender().await;
             cluster.stays_leaderless().await;
             cluster.kill(0).await;
             cluster.kill(1).await;

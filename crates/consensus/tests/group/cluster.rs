@@ -250,6 +250,13 @@ impl Cluster {
         self.until("all agree", |cluster| nodes.iter().all(|&node| settled(cluster, node))).await;
     }
 
+    /// Cuts node 0 off once nodes 1 and 2 have their floors, and before it can lend them its log.
+    pub async fn cut_off_the_lender(&self) {
+        let runs = |it: &Self, node| it.status(node).is_some_and(|it| it.term > 0);
+        self.until("both have floors", |it| runs(it, 1) && runs(it, 2)).await;
+        self.nodes[0].endpoint.cut();
+    }
+
     /// Checks that for a while nobody leads.
     pub async fn stays_leaderless(&self) {
         let end = Instant::now() + A_WHILE;

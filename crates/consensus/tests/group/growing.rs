@@ -186,7 +186,14 @@ async fn split_while_growing() -> (Cluster, [usize; 4], MemoryImage) {
     cluster.until("a learner is added", |it| it.status(third).unwrap().members.len() == 4).await;
     sleep(Duration::from_millis(20)).await;
     // An endpoint is cut from all or from none, so the two sides take turns.
-    [third, last].into_iter().for_each(|node| cluster.nodes[node].endpoint.cut());
+    cluster.nodes[last].endpoint.cut();
+    // The third goes once it has acknowledged the announcement, which the leader is still writing.
+    cluster.nodes[leader].disk.set_sync_time(Duration::from_millis(200));
+    let as_of = |it: &Cluster| it.status(third).unwrap().members_as_of;
+    let added = as_of(&cluster);
+    cluster.until("the learner is announced", |it| as_of(it) > added).await;
+    sleep(Duration::from_millis(20)).await;
+    cluster.nodes[third].endpoint.cut();
     cluster.until("the fourth is a voter", |it| it.role(3) == Some(ReplicaRole::Voter)).await;
     cluster.until("nobody leads", |it| it.leadership().is_none()).await;
     [leader, 3].into_iter().for_each(|node| cluster.nodes[node].endpoint.cut());

@@ -9,7 +9,7 @@ use crate::cluster::{A_WHILE, Cluster};
 const SLOW_SYNC: Duration = Duration::from_secs(3);
 
 /// A node in each of `racks`, of which the first `replica_count` have replicas, and `leader` leads.
-async fn farm(racks: &str, replica_count: usize, leader: usize) -> Cluster {
+pub async fn farm(racks: &str, replica_count: usize, leader: usize) -> Cluster {
     let cluster = Cluster::new_with(racks.len(), replica_count, |node, info| {
         info.rack = Some(racks[node..=node].into());
     })

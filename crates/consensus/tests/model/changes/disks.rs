@@ -116,7 +116,9 @@ impl State {
         let newest = reports.iter().max_by_key(|it| it.last)?.members;
         let (sets, learners) =
             (newest.sets(), newest.learners.iter().filter(|_| model.has(Rule::AskingLearners)));
-        require(missing_answer(&sets, &learners.collect(), answer).is_none())?;
+        let leads = |id: Id| is_peer(id) && self.replicas[id].leading.is_some();
+        let is_led = heard.iter().any(leads) && model.has(Rule::AwaitingResignation);
+        require(missing_answer(&sets, &learners.collect(), is_led, answer).is_none())?;
         let is_odd = sets.iter().any(|it| it.len() % 2 == 1);
         require(
             model.has(Rule::SparingBySet) || !is_odd || newest.all().iter().all(|it| heard.has(it)),

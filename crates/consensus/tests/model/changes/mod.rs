@@ -40,6 +40,8 @@ enum Rule {
     /// The membership that ends a joint one still names the leaver.
     LeaverAsLearner,
     AskingLearners,
+    /// No voter is spared beside an odd set while an answer comes from a leader.
+    AwaitingResignation,
     /// A replica that erases itself leaves a note of the members.
     Notes,
     /// The assumption that no disk is older than two replacements, if another has been emptied.

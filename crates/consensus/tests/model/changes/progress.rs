@@ -2,24 +2,45 @@
 
 use super::{
     Model,
-    log::{Id, Ids},
+    log::{Id, Ids, Log},
     state::{Disk, State},
 };
+use crate::rule::must_resign;
 
 impl State {
-    /// All restart, but for any one that the shard should be able to do without.
+    /// Any one that the shard should be able to do without dies. The rest restart, with or without their leaders.
     pub fn outlives_power_loss(&self, model: &Model) -> bool {
         let all = Ids::first(self.counts.replicas.into());
         let rests = all.iter().filter(|&id| self.is_spare(id)).map(|id| all.without(id));
-        rests.chain([all]).all(|up| self.clone().elect_after_restart(up, model).is_some())
+        rests.chain([all]).all(|up| {
+            [false, true].into_iter().all(|spares_leaders| {
+                let mut state = self.clone();
+                for it in &mut state.replicas {
+                    let stays = spares_leaders && !must_resign(&it.log.members().sets());
+                    it.leading = it.leading.filter(|_| stays && it.log == self.longest(up));
+                }
+                state.has_learner_ahead(up) || state.elect_after_restart(up, model).is_some()
+            })
+        })
+    }
+
+    fn longest(&self, among: Ids) -> Log {
+        among.iter().map(|id| self.replicas[id].log).max_by_key(Log::last).unwrap_or_default()
+    }
+
+    /// Whether a learner that some voter counts on has a longer log than any voter. It then votes for
+    /// nobody and does not campaign, so plain Raft can be stuck too.
+    fn has_learner_ahead(&self, up: Ids) -> bool {
+        let voters = |id: Id| self.replicas[id].log.members().voters();
+        let mut ahead = up.iter().filter(|&id| self.replicas[id].log == self.longest(up));
+        ahead.all(|id| !voters(id).has(id) && up.iter().any(|other| voters(other).has(id)))
     }
 
     /// Nobody can do without one of an odd number of voters. Nor can Kiln, for one commit, do without
     /// a replica that is about to join them or has just left them: see `docs/known-issues.md`.
     fn is_spare(&self, id: Id) -> bool {
         let others = Ids::first(self.counts.replicas.into()).without(id);
-        let logs = others.iter().map(|it| &self.replicas[it].log);
-        let newest = logs.max_by_key(|it| it.last()).map(|it| it.members()).unwrap_or_default();
+        let newest = self.longest(others).members();
         let is_on_threshold = newest.learners.has(id) && !newest.is_provisional;
         let can_spare =
             |voters: Ids| matches!(voters.len(), 4 | 6) || !(voters.has(id) || is_on_threshold);

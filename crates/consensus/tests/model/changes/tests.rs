@@ -102,6 +102,7 @@ fn whoever_may_lead_must_be_named_asked_and_counted() {
     check_breaks(Rule::LeaverAsLearner, THREE);
     check_breaks(Rule::AskingLearners, THREE);
     check_breaks(Rule::Announcing, THREE);
+    check_breaks(Rule::AwaitingResignation, Model { most_voters: 3, ..FOUR });
     check_breaks(Rule::HandingOver, THREE);
 }
 

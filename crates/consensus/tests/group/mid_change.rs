@@ -1,0 +1,62 @@
+//! Sound replicas restart in the middle of a change, beside a dead one that is joining or leaving.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::cluster::Cluster;
+
+pub async fn lose_power(cluster: &mut Cluster, nodes: &[usize]) {
+    nodes.iter().for_each(|&node| cluster.nodes[node].endpoint.cut());
+    for &node in nodes {
+        cluster.kill(node).await;
+    }
+    for &node in nodes {
+        cluster.nodes[node].endpoint.heal();
+        cluster.start(node).await;
+    }
+}
+
+/// A shard that has grown from three replicas to four, whose fourth has just died.
+pub async fn with_a_dead_fourth() -> Cluster {
+    let mut cluster = about_to_grow().await;
+    cluster.offer(&[0, 1, 2, 3]).await;
+    cluster.settle(&[0, 1, 2, 3], &["a"]).await;
+    cluster.offer(&[0, 1, 2]).await;
+    cluster.kill(3).await;
+    cluster
+}
+
+async fn about_to_grow() -> Cluster {
+    let mut cluster = Cluster::new(4, 3).await;
+    cluster.commit("a").await;
+    cluster.config.adds_fourth_replica = true;
+    lose_power(&mut cluster, &[0, 1, 2, 3]).await;
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replica_restarts_while_a_dead_fourth_is_being_given_up() {
+    let mut cluster = with_a_dead_fourth().await;
+    let leader = cluster.leader().await.0;
+    sleep(cluster.config.replace_after - Duration::from_millis(800)).await;
+    cluster.kill((leader + 1) % 3).await;
+    let is_joint = |it: &Cluster| it.status(leader).unwrap().members.iter().any(|it| it.is_leaving);
+    cluster.until("the change has begun", is_joint).await;
+    sleep(Duration::from_secs(3)).await;
+    cluster.start((leader + 1) % 3).await;
+    cluster.commit("b").await;
+    cluster.settle(&[0, 1, 2], &["a", "b"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn three_replicas_restart_beside_a_newcomer_that_died_while_it_caught_up() {
+    let mut cluster = about_to_grow().await;
+    cluster.nodes[3].disk.set_sync_time(Duration::from_millis(500));
+    cluster.offer(&[0, 1, 2, 3]).await;
+    cluster.until("it has a newcomer", |it| it.status(0).unwrap().members.len() == 4).await;
+    cluster.nodes[3].endpoint.cut();
+    lose_power(&mut cluster, &[0, 1, 2]).await;
+    cluster.commit("b").await;
+    cluster.settle(&[0, 1, 2], &["a", "b"]).await;
+}

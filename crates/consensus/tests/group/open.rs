@@ -1,0 +1,52 @@
+//! Open bugs, which `docs/known-issues.md` describes. Each test is expected to fail.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::{
+    cluster::{A_WHILE, Cluster},
+    mid_change::{lose_power, with_a_dead_fourth},
+    racks::farm,
+};
+
+async fn assert_led(cluster: &Cluster) {
+    sleep(4 * A_WHILE).await;
+    assert!(cluster.leadership().is_some(), "nobody leads");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "it is in one rack"]
+async fn a_commit_waits_for_a_second_spare_if_the_first_dies_while_it_catches_up() {
+    let mut cluster = farm("aabbb", 3, 0).await;
+    cluster.nodes[3].disk.set_sync_time(Duration::from_millis(200));
+    cluster.kill(2).await;
+    cluster.until("it has a newcomer", |it| it.status(0).unwrap().members.len() == 4).await;
+    cluster.nodes[3].endpoint.stop();
+    cluster.commit("last").await;
+    assert!(cluster.role(4).is_some(), "it is in one rack");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "nobody leads"]
+async fn three_replicas_restart_in_the_moment_after_a_dead_fourth_has_lost_its_vote() {
+    let mut cluster = with_a_dead_fourth().await;
+    cluster.nodes.iter().for_each(|it| it.disk.set_sync_time(Duration::from_millis(100)));
+    let has_leaver = |it: &Cluster| it.status(0).unwrap().members.iter().any(|it| !it.voter);
+    cluster.until("the fourth has lost its vote", has_leaver).await;
+    lose_power(&mut cluster, &[0, 1, 2]).await;
+    assert_led(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic = "nobody leads"]
+async fn a_shard_that_was_forced_down_to_one_replica_restarts_by_itself() {
+    let mut cluster = Cluster::new(2, 2).await;
+    cluster.commit("a").await;
+    cluster.kill(1).await;
+    sleep(A_WHILE).await;
+    cluster.force(&[0]).await;
+    cluster.commit("b").await;
+    lose_power(&mut cluster, &[0]).await;
+    assert_led(&cluster).await;
+}
