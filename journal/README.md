@@ -16,6 +16,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [recovery](recovery.md) | How a replica comes back with an old or empty disk |
 | [membership](membership.md) | Changing, forcing and moving replicas, without undoing and with generations |
 | [modelling-changes](modelling-changes.md) | A model of those rules, and the seven losses that it found in their draft |
+| [sparing](sparing.md) | Restarting beside a member that cannot help |
 | [simulating-changes](simulating-changes.md) | Aimed faults at changes of members, and which old losses they find again |
 | [renewals](renewals.md) | Keeping a client's cancel, and finished siblings, through a parent's restart |
 | [transcripts](transcripts.md) | Showing a restarted parent what its earlier attempts saw |
@@ -179,6 +180,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [blob-in-json-like-enum-still-becomes-a-map](bugs/blob-in-json-like-enum-still-becomes-a-map.md) | A blob in a JSON-like untagged enum still silently becomes a map |
 | [blob-in-tagged-enum-becomes-another-blob](bugs/blob-in-tagged-enum-becomes-another-blob.md) | A `Blob` in a newtype variant of an enum with a `tag` reached the other task as a different blob |
 | [blob-in-untagged-enum-becomes-another-variant](bugs/blob-in-untagged-enum-becomes-another-variant.md) | Between tasks, a `Blob` in an untagged enum can arrive as an earlier variant |
+| [brief-disk-failure-waits-for-a-dead-peer](bugs/brief-disk-failure-waits-for-a-dead-peer.md) | A disk that fails for a moment stops a shard of three that has a replica away |
 | [broken-json-becomes-text](bugs/broken-json-becomes-text.md) | A JSON argument with a typing error reached the task as a string |
 | [build-after-ninja-wipes-unpacked-sources](bugs/build-after-ninja-wipes-unpacked-sources.md) | A build after Ninja wiped edits in unpacked sources |
 | [build-leaves-cut-off-module](bugs/build-leaves-cut-off-module.md) | `kiln build -o` on a full disk left a cut-off module, which `make` would take for built |
@@ -271,6 +273,8 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [damaged-copy-admits-an-argument](bugs/damaged-copy-admits-an-argument.md) | A job was accepted with an argument whose only copy was damaged |
 | [damaged-reuse-store-aborts-every-start](bugs/damaged-reuse-store-aborts-every-start.md) | One flipped bit in the reuse store aborted its node at every start |
 | [dated-side-output-stays-stale](bugs/dated-side-output-stays-stale.md) | An undeclared output with a date stayed stale |
+| [dead-newcomer-leaves-commits-in-one-rack](bugs/dead-newcomer-leaves-commits-in-one-rack.md) | With two racks, a newcomer's death leaves a second or two of commits in the larger alone |
+| [dead-newcomer-stops-a-restarted-shard](bugs/dead-newcomer-stops-a-restarted-shard.md) | A newcomer that dies while it catches up stops a shard of three that restarts |
 | [deleted-clusters-nodes-overwrite-the-next](bugs/deleted-clusters-nodes-overwrite-the-next.md) | A deleted cluster's nodes overwrote the next one's ledger |
 | [deleted-job-defeats-reuse](bugs/deleted-job-defeats-reuse.md) | A result was not reused if its job was deleted just after it ended |
 | [depfile-that-names-a-phony](bugs/depfile-that-names-a-phony.md) | A depfile that named a phony output made its step stale for ever |
@@ -368,6 +372,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [guest-some-becomes-none](bugs/guest-some-becomes-none.md) | `Some(None)`, `Some(())` and the like arrived as `None` |
 | [guest-time-limit-in-host-call](bugs/guest-time-limit-in-host-call.md) | The time limit was not checked inside a long WASI call |
 | [half-caught-up-witness-loses-jobs](bugs/half-caught-up-witness-loses-jobs.md) | A witness that still held an undo let a change of voters finish, and one old disk then lost joined jobs |
+| [half-deaf-follower-keeps-its-replica](bugs/half-deaf-follower-keeps-its-replica.md) | A follower that loses large packets keeps its replica |
 | [hashmap-argument-defeats-reuse](bugs/hashmap-argument-defeats-reuse.md) | A cached task that was given a `HashMap` ran again in every job |
 | [host-name-with-ipv6-never-starts](bugs/host-name-with-ipv6-never-starts.md) | A farm that was planned with host names never started, if they also had IPv6 addresses |
 | [hung-disk-is-never-quarantined](bugs/hung-disk-is-never-quarantined.md) | A node whose disk hung was never quarantined, and its tasks hung with it |
@@ -423,11 +428,14 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [k39-simulations-limit-for-jobs](bugs/k39-simulations-limit-for-jobs.md) | The simulation gave jobs 400 s to end, where it had given them 90 (*partly*) |
 | [k4-outputs-not-fsynced](bugs/k4-outputs-not-fsynced.md) | `kiln run` fsynced no folder, so a power loss after it succeeded could leave old or mixed outputs |
 | [k40-eased-checks](bugs/k40-eased-checks.md) | Five checks were weaker than their promises, and the fault harness lacked the faults that lost data (*partly*) |
+| [k40-half-working-leader-stays](bugs/k40-half-working-leader-stays.md) | A leader that half works stays if only clients, or too few replicas, see the fault |
 | [k42-races-in-cluster-tests](bugs/k42-races-in-cluster-tests.md) | Cluster tests could fail by chance (*open*) |
 | [k43-snapshots-not-fuzzed](bugs/k43-snapshots-not-fuzzed.md) | No fuzzer decoded a snapshot, and a wrong length in one aborted the node (*partly*) |
 | [k5-lost-seal](bugs/k5-lost-seal.md) | Damage to a log's last frame was taken for a torn write, if a power loss had taken its seal |
+| [k53-lone-forced-replica-must-be-forced-again](bugs/k53-lone-forced-replica-must-be-forced-again.md) | A shard that was forced down to one replica must be forced again if it restarts before it grows |
 | [k6-index-trusted-without-proof](bugs/k6-index-trusted-without-proof.md) | The index of files gave old bytes on a slow network file system, and after a mapped write that was not written back |
 | [k69-anothers-unpin-takes-a-user-over-quota](bugs/k69-anothers-unpin-takes-a-user-over-quota.md) | One user's unpin took another past their quota (*partly*) |
+| [k68-often-paused-leader-stays](bugs/k68-often-paused-leader-stays.md) | A leader that is paused briefly and often stays, and is called healthy |
 | [k7-superseded-attempts-record](bugs/k7-superseded-attempts-record.md) | A superseded attempt left a record of what it had read |
 | [k8-nans-after-upgrade](bugs/k8-nans-after-upgrade.md) | K8: after an upgrade of Wasmtime, a reused result's NaNs could differ from a new run's |
 | [k9-unversioned-frames](bugs/k9-unversioned-frames.md) | A change to openraft's types, or to a frame that is written by hand, needed no new version |
@@ -552,6 +560,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [one-full-disk-stops-expiry](bugs/one-full-disk-stops-expiry.md) | On three machines, one full disk kept every finished job in the ledger |
 | [one-machine-confirms-alone](bugs/one-machine-confirms-alone.md) | A farm that was down to one machine confirmed new data on that machine alone (*partly*) |
 | [one-shared-name-makes-a-set-depend-on-all-its-trees](bugs/one-shared-name-makes-a-set-depend-on-all-its-trees.md) | If two keys of a set differ only in their trees, a cached task that passes it on depends on every key's tree |
+| [one-unwritable-ledger-stops-a-restarted-shard](bugs/one-unwritable-ledger-stops-a-restarted-shard.md) | One read-only log stops a shard of three that restarts |
 | [only-job-waits-for-other-jobs-for-ever](bugs/only-job-waits-for-other-jobs-for-ever.md) | A farm's only job waited for ever for the ledger's room, once its own results had filled the disks |
 | [operator-deleting-reuse-does-not-forget](bugs/operator-deleting-reuse-does-not-forget.md) | Deleting `reuse` on every stopped node did not forget the latest results |
 | [operator-invited-node-forgets-history](bugs/operator-invited-node-forgets-history.md) | An invited node did not inherit `history`, and expired jobs by its own when it led |
@@ -653,6 +662,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [rest-old-jobs-handles-not-gettable](bugs/rest-old-jobs-handles-not-gettable.md) | `kiln get` called a handle unknown if its job was not among the latest 200 |
 | [rest-operators-list-misses-latest-jobs](bugs/rest-operators-list-misses-latest-jobs.md) | An operator's `kiln jobs` showed older jobs in place of the latest |
 | [rest-returned-data-beats-quota](bugs/rest-returned-data-beats-quota.md) | A user kept any multiple of their quota by having jobs return what had become free |
+| [restart-beside-a-dead-fourth-stops-a-shard](bugs/restart-beside-a-dead-fourth-stops-a-shard.md) | A restart stops a shard that is giving up a dead fourth replica |
 | [restart-of-a-replica-fails-a-job](bugs/restart-of-a-replica-fails-a-job.md) | A clean restart of one replica failed a running job, if another replica's disk was small |
 | [restart-reseeds-a-task-and-undoes-a-cancel](bugs/restart-reseeds-a-task-and-undoes-a-cancel.md) | A renewed task drew other random bytes, and so undid a client's cancel |
 | [restart-shortens-a-measured-time](bugs/restart-shortens-a-measured-time.md) | A restarted parent measured too short a time around its child |
@@ -779,6 +789,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [unarchived-jobs-fill-the-ledgers-disk](bugs/unarchived-jobs-fill-the-ledgers-disk.md) | While finished jobs could not be archived, ten users' jobs filled the ledger's disks, and the shard stopped for good |
 | [undeclared-inputs-mode-or-time-is-missed](bugs/undeclared-inputs-mode-or-time-is-missed.md) | A change to only the mode or the time of an undeclared input was missed (*partly*) |
 | [undone-change-and-old-disk-lose-jobs](bugs/undone-change-and-old-disk-lose-jobs.md) | After a new leader had undone a drain's change of voters, one old disk lost accepted jobs |
+| [unjoined-original-shuts-out-a-moved-node](bugs/unjoined-original-shuts-out-a-moved-node.md) | A node that is moved before it has joined every shard is shut out if its original runs again |
 | [unmounted-disk-is-called-healthy](bugs/unmounted-disk-is-called-healthy.md) | A node whose failed disk was unmounted left quarantine, and wrote copies below the mount point |
 | [untagged-value-that-arrived-whole-is-refused](bugs/untagged-value-that-arrived-whole-is-refused.md) | A value that decodes rightly is refused, if an earlier untagged variant has a list where a later one has a handle |
 | [untagged-variant-arrives-as-another](bugs/untagged-variant-arrives-as-another.md) | A variant of an untagged enum arrived as an earlier one that is written alike |

@@ -80,7 +80,6 @@ Before those fixes, six nodes, twelve clients and 25 busy loops also shared one 
 
 - A fault that only clients see is not found.
 - A leader stays if the voters that find fault are no majority, as in a shard of two, or of four with one dead.
-- A follower that loses large packets is quarantined as a worker, but its replica is not replaced. Its copies still count.
 - A node of the previous release sends no canaries, and reports no bytes.
 - None of this was run on thousands of nodes.
 

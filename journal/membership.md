@@ -30,7 +30,7 @@ A leader drops a learner only after it has committed an entry of its own, so a j
 learners only if a voter was lost, and kept an older exception for voters that lag. Four of the five had one root: a replica that could still lead was missing from
 the newest membership, or was not asked. Steps 3 to 5 make every membership name all who may lead by its neighbours, and the exception is deleted. The fifth is below.
 
-**Cost.** A change takes four entries, where it took three. In a shard of three, a restart waits for a learner that has died, until the leader drops it 5 s later. If all lose power just then, it takes a forcing.
+**Cost.** A change takes four entries, where it took three. In a shard of three, a restart waits for a learner that has died, until the leader drops it 5 s later. If all lose power just then, it takes a forcing. [A fifth entry](sparing.md) has since cut that window to one commit.
 
 ## A disk of any age
 
