@@ -50,3 +50,5 @@ It has forgotten nothing, so if a peer is silent it uses the floor that it remem
 
 Three voters must still hear from a newcomer that has just been announced, and from a leaver that has just lost its vote. Each lasts for one commit. The other replica may hold a forgotten vote, and no answer can show that.
 To close it, a candidate would have to learn from one voter that another has restarted, which changes Raft's messages. That was not tried.
+
+The model of changes delivers each append at once. So it has not searched this: a leader sends the new voters and crashes before writing them, and they arrive only after an old disk has spared the leaver.
