@@ -212,6 +212,8 @@ mod tests {
             cluster.network.lose_large_packets(from, to, now() + FOR_GOOD);
         }
         cluster.start_client(move |client| client.run_jobs(0, 0, now() + wait));
+        // Each entry is small, so it must fall behind to be sent a large append.
+        cluster.nodes[victim].idle_until = now() + Duration::from_secs(8);
         cluster.run_for(wait);
         let members = cluster.leader_of(SHARD).unwrap().members;
         let voters =
