@@ -80,6 +80,12 @@ impl Known {
         self.has_compiler && !self.has_plain_tool
     }
 
+    /// Whether it compiles nothing, and may move a folder or a symlink. Those have no derived times by
+    /// which to find their real ones.
+    pub fn only_moves(&self) -> bool {
+        !self.has_compiler && self.programs.iter().any(|it| it.rsplit('/').next() == Some("mv"))
+    }
+
     /// Whether it can see neither the clock nor chance, so that anybody's result for it will do.
     pub fn is_repeatable(&self) -> bool {
         // A plain tool's variable may name a device. A link's is usually `$ORIGIN`.

@@ -54,10 +54,11 @@ pub struct CommandResult<B, T = B> {
     /// The path of a FIFO that it left outside those folders. No tree can hold one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fifo: Option<String>,
-    /// With `lists_times`: a `LeftTime::row` and a NUL for each file and folder that it left, if any.
+    /// With `lists_times`: a `LeftTime::row` and a NUL for each thing that it left, if any.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub times: Option<B>,
     /// Likewise the paths of the inputs that it may have written into, as opposed to replacing them.
+    /// A native command's list also has the new paths of those that it moved or linked.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub edited: Option<B>,
 }

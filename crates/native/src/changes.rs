@@ -264,8 +264,7 @@ impl Walk<'_> {
                 return self.visit_folder(inner, path, [shown, input], &stat);
             }
             FileType::RegularFile => {
-                let is_asked = self.inputs.lists_times_apart && input.is_some();
-                if is_asked && is_copied_up(folder.as_fd(), raw_name, &stat)? {
+                if self.inputs.lists_times_apart && is_copied_up(folder.as_fd(), raw_name)? {
                     self.take_room(path.len())?;
                     self.edited.extend([&path, "\0"]);
                 }
@@ -277,6 +276,9 @@ impl Walk<'_> {
             }
             FileType::Symlink => {
                 let target = readlinkat(folder, raw_name, Vec::new())?.into_string();
+                if self.inputs.lists_times_apart {
+                    self.note_time(&path, &stat, None)?;
+                }
                 let why = |_| format!("the command left a symlink that is not UTF-8: /{path}");
                 Some(ChangeKind::Symlink(target.map_err(why).map_err(Halt::Misuse)?))
             }
@@ -367,12 +369,14 @@ impl Walk<'_> {
     }
 }
 
-/// An overlay marks the files that it copies up, unless they have several names.
-fn is_copied_up(folder: BorrowedFd, name: &CStr, stat: &Stat) -> rustix::io::Result<bool> {
-    match fgetxattr(open(folder, name, OFlags::NONBLOCK)?, "user.overlay.origin", &mut [0u8; 0]) {
-        Err(Errno::NODATA) => Ok(stat.st_nlink > 1),
+/// An overlay marks the files that it copies up, unless they have several names. Process 1 marks those.
+fn is_copied_up(folder: BorrowedFd, name: &CStr) -> rustix::io::Result<bool> {
+    let file = open(folder, name, OFlags::NONBLOCK)?;
+    let has = |mark| match fgetxattr(&file, mark, &mut [0u8; 0]) {
+        Err(Errno::NODATA) => Ok(false),
         read => read.map(|_| true),
-    }
+    };
+    Ok(has("user.overlay.origin")? || has(crate::copied_up::MARK)?)
 }
 
 /// A command chose these names, so no symlink is followed.

@@ -6,18 +6,21 @@
 use std::{
     collections::{BTreeMap, HashMap},
     fs,
-    os::unix::fs::MetadataExt,
+    os::{fd::BorrowedFd, unix::fs::MetadataExt},
     path::Path,
 };
 
 use kiln_format::hard_links::{Row, path_key};
 use kiln_observation::{ObjectId, Recorder};
 use kiln_types::Item;
+use rustix::fs::{OFlags, XattrFlags, fsetxattr};
 
 use crate::{Ending, Limit, Output, Source, SourceError};
 
 /// Roughly what is kept for a path, beside its bytes.
 const PATH_BYTES: u64 = 64;
+/// An attribute of the files that process 1 has copied up. An overlay hides those with this prefix.
+pub(crate) const MARK: &str = "user.overlay.kiln-input";
 
 /// A mounted file that has several names.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -127,17 +130,25 @@ async fn text(
 
 /// Makes one file in the overlay's upper layer of those of these paths that the view shows as one.
 /// Process 1 calls it, in the command's root.
-pub(crate) fn copy_up(paths: &[String]) {
+pub(crate) fn copy_up(paths: &[String], upper: BorrowedFd) {
     let mut firsts = HashMap::new();
     for path in paths.iter().map(|it| Path::new("/").join(it)) {
         let Some(file) = path.symlink_metadata().ok().filter(|it| it.is_file()) else { continue };
         let first = firsts.entry(file.ino()).or_insert_with(|| path.clone());
         // A failed read or a lack of memory ends the command by itself.
         _ = match *first == path {
-            true => fs::set_permissions(&path, file.permissions()),
+            true => {
+                fs::set_permissions(&path, file.permissions()).and_then(|()| mark(upper, &path))
+            }
             false => fs::remove_file(&path).and_then(|()| link(first, &path)),
         };
     }
+}
+
+fn mark(upper: BorrowedFd, path: &Path) -> std::io::Result<()> {
+    let file =
+        crate::changes::open(upper, path.strip_prefix("/").unwrap_or(path), OFlags::empty())?;
+    Ok(fsetxattr(file, MARK, b"", XattrFlags::empty())?)
 }
 
 fn link(old: &Path, new: &Path) -> std::io::Result<()> {

@@ -14,7 +14,7 @@ use anyhow::{Context as _, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use kiln_client::{Blob, Client, Error, JobRequest, Joined, Root, Tree};
 use kiln_command::{KeptStreams, Known, Settings, without_quote};
-use kiln_files::{Dates, LinkedName, Original, Originals};
+use kiln_files::{Dates, LinkedName, LocalPath, Original, Originals};
 use kiln_format::hard_links::{TABLE, entries};
 use kiln_types::{Failure, Handle, MAX_ENTRYPOINT_BYTES, Object, ObjectKind, Outcome, TaskId};
 use serde::Serialize;
@@ -110,7 +110,8 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
     let is_auto = args.times == Times::Auto && has_real_times;
     let may_retry = is_auto && command.known.as_ref().is_some_and(Known::is_compile);
     let mut times = None;
-    if args.times == Times::Real || is_auto && command.known.is_none() {
+    let carries_times = |it: &Known| args.output.is_some() && it.only_moves();
+    if args.times == Times::Real || is_auto && command.known.as_ref().is_none_or(carries_times) {
         times = Some(real_times(&client, &args).await?);
     }
     let (task, joined, code, output) = loop {
@@ -569,7 +570,11 @@ async fn deliver(
     let is_image_dated = times.is_some() && args.image.is_some();
     let had_input =
         stdin.as_ref().is_some_and(|it| it.unread.handle().len_bytes > 0 || it.whole.is_some());
-    let dates = Dates { began: Some(command.began), is_image_dated, ..Dates::default() };
+    let mounts = command.originals.mounts.iter().map(|it| client.local_path(&it.path));
+    let module = client.local_path(args.image.as_ref().unwrap_or(&args.command[0]).as_ref());
+    let others = [LocalPath { honours_ignore_files: false, ..module }, "/dev/stdin".into()];
+    let inputs = mounts.chain(others).collect();
+    let dates = Dates { began: Some(command.began), is_image_dated, inputs, ..Dates::default() };
     write_back(client, output, folder, command.originals, dates, args.image.is_some(), had_input)
         .await
 }

@@ -1,20 +1,25 @@
 //! Turns the times that a program left on its files into times on this machine.
+//!
+//! The program saw its inputs as they were when it was sent. So all that it wrote is dated before the
+//! first change to any of those, or `make` would take an output of the old text for a fresh one.
 
 use std::{
     collections::HashMap,
     fs,
     path::{Path, PathBuf},
+    sync::Arc,
     time::{SystemTime, UNIX_EPOCH},
 };
 
 use kiln_format::times::LeftTime;
+use parking_lot::Mutex;
 use rustix::{
-    fs::{AtFlags, Timespec, Timestamps, UTIME_OMIT, utimensat},
+    fs::{AtFlags, Stat, Timespec, Timestamps, UTIME_OMIT, utimensat},
     time::{ClockId, clock_gettime},
 };
 
 use super::Originals;
-use crate::{folder::Folder, put_times::time_ns};
+use crate::{LocalPath, folder::Folder, put_times::time_ns};
 
 const SECOND_NS: i128 = 1_000_000_000;
 /// The gap between times that are to differ. A program that holds times as floats still sees it.
@@ -29,19 +34,42 @@ pub struct Dates {
     pub began: Option<SystemTime>,
     /// Whether it saw real times on what is not mounted, as on an image's files.
     pub is_image_dated: bool,
+    /// All that it was given from this machine.
+    pub inputs: Vec<LocalPath>,
+}
+
+/// The time in which a program counts as having run on this machine.
+#[derive(Default)]
+pub(super) struct Period {
+    dates: Dates,
+    pub began_ns: i128,
+    pub end_ns: i128,
 }
 
 impl Dates {
-    pub(super) fn began_ns(&self) -> Option<i128> {
-        Some(self.began?.duration_since(UNIX_EPOCH).ok()?.as_nanos() as i128)
+    /// Looks at all of the inputs. Blocks.
+    pub(super) fn period(self) -> Period {
+        // A change that the scans miss is no earlier than this.
+        let scanned_ns = now_ns(ClockId::RealtimeCoarse);
+        let began = self.began.and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        let began_ns = began.map_or(scanned_ns, |it| it.as_nanos() as i128);
+        let changes = self.inputs.iter().filter_map(|it| first_change_ns(it, began_ns));
+        let end_ns = (changes.fold(scanned_ns, i128::min) - MOMENT_NS).max(began_ns);
+        Period { dates: self, began_ns, end_ns }
+    }
+}
+
+impl Period {
+    pub fn has_rows(&self) -> bool {
+        !self.dates.rows.is_empty()
     }
 
     /// The time for each path. One whose time was made up has none. The originals must still be in place.
-    pub(super) fn here(&self, originals: &Originals) -> HashMap<&Path, i128> {
-        let rows =
-            Vec::from_iter(self.rows.split('\0').filter_map(|it| LeftTime::in_row(it.as_bytes())));
-        let (now_ns, count) = (now_ns(), rows.len() as i128);
-        let room_s = self.began_ns().map_or(0, |it| (now_ns - it).max(0) / SECOND_NS);
+    pub fn times_ns(&self, originals: &Originals) -> HashMap<&Path, i128> {
+        let rows = self.dates.rows.split('\0').filter_map(|it| LeftTime::in_row(it.as_bytes()));
+        let rows = Vec::from_iter(rows);
+        let (room_ns, count) = (self.end_ns - self.began_ns, rows.len() as i128);
+        let moment_ns = (room_ns / count.max(1)).clamp(1, MOMENT_NS);
         let of_source = |source: &Path, shown_ns: i64| match originals.showing(source) {
             Some((mount, rest)) if rest == Path::new("") => {
                 fs::metadata(&mount.path).ok().map(|it| time_ns(&it))
@@ -52,24 +80,64 @@ impl Dates {
             None => {
                 let is_mounted =
                     originals.other_mounts.iter().any(|it: &PathBuf| source.starts_with(it));
-                (self.is_image_dated && !is_mounted).then_some(shown_ns.into())
+                (self.dates.is_image_dated && !is_mounted).then_some(shown_ns.into())
             }
         };
-        let here = |time| match time {
+        let here = |path, time| match time {
             LeftTime::Written { rank, age_s } => {
                 let later_count = (count - i128::from(rank)).max(1) - 1;
-                Some(now_ns - later_count * MOMENT_NS - room_s.min(age_s.into()) * SECOND_NS)
+                let age_ns = (room_ns / SECOND_NS).min(age_s.into()) * SECOND_NS;
+                Some(self.end_ns - later_count * moment_ns - age_ns)
             }
             LeftTime::Set { time_ns, source: "" } => Some(time_ns.into()),
-            LeftTime::Set { time_ns, source } => of_source(source.as_ref(), time_ns),
+            LeftTime::Set { time_ns, source } => match of_source(source.as_ref(), time_ns)? {
+                saved_ns if source != path && is_since(self.began_ns, saved_ns) => {
+                    Some(self.end_ns.min(time_ns.into()))
+                }
+                time_ns => Some(time_ns),
+            },
         };
-        rows.into_iter().filter_map(|(path, time)| Some((path.as_ref(), here(time)?))).collect()
+        let times = rows.into_iter().map(|(path, time)| Some((path.as_ref(), here(path, time)?)));
+        times.flatten().collect()
+    }
+
+    /// The time of what was moved to `path`, by itself or in a folder.
+    pub fn moved_ns(&self, originals: &Originals, path: &Path) -> Option<i128> {
+        let source = originals.source_of(path)?;
+        let (mount, rest) = originals.showing(&source)?;
+        let time_ns = time_ns(&fs::symlink_metadata(mount.path.join(rest)).ok()?);
+        Some(time_ns).filter(|&it| !is_since(self.began_ns, it))
     }
 }
 
-/// No file that is written from now on gets an earlier time.
-fn now_ns() -> i128 {
-    let now = clock_gettime(ClockId::RealtimeCoarse);
+/// The earliest time since `began_ns` that anything in `input` has.
+fn first_change_ns(input: &LocalPath, began_ns: i128) -> Option<i128> {
+    let top = fs::metadata(&input.path).ok().filter(|it| it.is_file() || it.is_dir())?;
+    let recent = move |time_ns| Some(time_ns).filter(|&it| is_since(began_ns, it));
+    let times_ns = Arc::new(Mutex::new(Vec::from_iter(recent(time_ns(&top)))));
+    let noted = times_ns.clone();
+    let note = move |_: &Path, stat: &Stat, is_ignored: bool| {
+        recent(modified_ns(stat)).filter(|_| !is_ignored).inspect(|&it| noted.lock().push(it));
+        !is_ignored
+    };
+    let scan = LocalPath { filter: Some(Arc::new(note)), ..input.clone() };
+    if top.is_dir() && scan.walk().is_err() {
+        return Some(began_ns);
+    }
+    times_ns.lock().iter().copied().min()
+}
+
+/// Whether a time is between `began_ns` and now.
+pub(super) fn is_since(began_ns: i128, time_ns: i128) -> bool {
+    began_ns < time_ns && time_ns <= now_ns(ClockId::Realtime)
+}
+
+pub(super) fn modified_ns(stat: &Stat) -> i128 {
+    i128::from(stat.st_mtime) * SECOND_NS + i128::from(stat.st_mtime_nsec)
+}
+
+fn now_ns(clock: ClockId) -> i128 {
+    let now = clock_gettime(clock);
     i128::from(now.tv_sec) * SECOND_NS + i128::from(now.tv_nsec)
 }
 

@@ -88,8 +88,13 @@ impl Originals {
 
     /// The original of what was moved to `path`, by itself or in a folder.
     fn moved_to(&self, path: &Path) -> Option<Metadata> {
+        self.first_at(&self.source_of(path)?)
+    }
+
+    /// The path that it had.
+    pub(super) fn source_of(&self, path: &Path) -> Option<PathBuf> {
         let (to, from) = path.ancestors().find_map(|it| self.moves.get_key_value(it))?;
-        self.first_at(&PathBuf::from_iter(from.iter().chain(path.strip_prefix(to).ok()?)))
+        Some(PathBuf::from_iter(from.iter().chain(path.strip_prefix(to).ok()?)))
     }
 
     /// The original of what was at `path` when the program began.

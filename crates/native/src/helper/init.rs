@@ -108,7 +108,7 @@ fn supervise(
         (outside.stdin, None)
     };
     let listener = confine(file.is_some() && !setup.has_stdin)?;
-    setup.files.iter().for_each(|paths| crate::copied_up::copy_up(paths));
+    setup.files.iter().for_each(|paths| crate::copied_up::copy_up(paths, outside.upper.as_fd()));
     if let Err(report) = setup.folders.iter().try_for_each(|it| rename::copy_up(it)) {
         return Ok(((report, None), outside.upper));
     }

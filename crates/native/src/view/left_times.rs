@@ -44,7 +44,7 @@ impl Found {
             || time_ns == nanoseconds(stat.st_ctime, stat.st_ctime_nsec as i64);
         let folder = merged.and_then(|it| self.node(it).ok());
         let is_as_shown = time_ns == UNDATED_NS as i64
-            && FileType::from_raw_mode(stat.st_mode).is_dir()
+            && !FileType::from_raw_mode(stat.st_mode).is_file()
             || folder.is_some_and(|it| it.attributes.time_ns as i64 == time_ns);
         let size_bytes = stat.st_size as u64;
         (!is_as_shown).then(|| Dated { path: path.into(), time_ns, size_bytes, is_written })

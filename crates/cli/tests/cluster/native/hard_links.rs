@@ -209,3 +209,48 @@ fn a_file_is_not_parted_from_a_name_outside_the_mounts_unless_the_program_replac
         ["new", "old"]
     );
 }
+
+#[test]
+fn a_name_outside_the_mounts_follows_a_change_of_mode_or_time() {
+    let mut farm = Farm::start("--nodes 1");
+    farm.image = farm.cluster.path("image");
+    kiln_test_modules::write_image(farm.image.as_ref(), &["touch"]).unwrap();
+    let (path, flags) = (|it: &str| farm.cluster.path(it), ["-o", &farm.cluster.path("")]);
+    fs::hard_link(farm.cluster.write("src/a", "old"), path("other")).unwrap();
+    for (script, expected) in [
+        ("chmod 600 a; touch -d @1000 a", (0o600, 1000, 2)),
+        ("chmod u+x a", (0o700, 1000, 2)),
+        (":>>a; ln a b", (0o700, 1000, 3)),
+        ("chmod 644 b; touch -d @2000 b", (0o644, 2000, 3)),
+        ("rm b", (0o644, 2000, 2)),
+        ("cp a b; chmod +x b; mv b a", (0o644, 2000, 1)),
+    ] {
+        farm.printed(&flags, script);
+        let other = fs::metadata(path("other")).unwrap();
+        assert_eq!((other.mode() & 0o777, other.mtime(), other.nlink()), expected, "{script}");
+    }
+}
+
+#[test]
+fn the_removal_of_a_linked_file_is_told_from_its_move() {
+    let farm = Farm::start("--nodes 1");
+    let (cached, flags) = (farm.cluster.write("cached", ""), ["-o", &farm.cluster.path("")]);
+    for names in [&["a"][..], &["a", "b"]] {
+        for (script, is_move) in [
+            ("rm -r env; :>new", false),
+            ("cp -p env/a new; ln new newer; rm -r env", false),
+            ("mv env/a new; rm -r env", true),
+            ("mv env/a new; echo more >>new; rm -r env", true),
+            ("mv env/a new; rm -f env/b; echo other >env/a", true),
+        ] {
+            fs::remove_dir_all(farm.cluster.path("src")).unwrap();
+            fs::create_dir_all(farm.cluster.path("src/env")).unwrap();
+            for name in names {
+                fs::hard_link(&cached, farm.cluster.path(&format!("src/env/{name}"))).unwrap();
+            }
+            let mut running = farm.sh(&flags, script);
+            let said = (running.finish().0, running.stderr().contains("hard link"));
+            assert_eq!(said, (!is_move, is_move), "{script} with {names:?}");
+        }
+    }
+}

@@ -1,6 +1,10 @@
 //! The times that `kiln exec` shows a native program.
 
-use std::{fs::File, process::Command};
+use std::{
+    fs::File,
+    io::Read,
+    process::{Command, Stdio},
+};
 
 use super::Farm;
 
@@ -118,4 +122,44 @@ fn files_come_back_with_the_times_that_the_program_left() {
         r#"cd src; [ later -nt z ]; [ z -nt set ]
         [ "$(echo $(stat -c %Y a b e/c copy set))" = "1000 1000 1000 1000 946684800" ]"#,
     );
+}
+
+#[test]
+fn folders_and_symlinks_come_back_with_the_times_that_the_program_left() {
+    let farm = farm_after(
+        "cd src; mkdir -p d/in edited grown touched; ln -s none d/link; echo >edited/a
+         touch -hd @1000 d/* *",
+    );
+    kiln_test_modules::write_image(farm.image.as_ref(), &["touch"]).unwrap();
+    let flags = ["-o", &farm.cluster.path("")];
+    farm.printed(&flags, "mv d e");
+    farm.printed(
+        &flags,
+        "cp -a e copy; echo >>edited/a; :>grown/a; ln -s e new; touch -hd @2000 touched new",
+    );
+    let (dir, tool) =
+        (format!("--dir={}::/src", farm.cluster.path("src")), kiln_test_modules::FILES_TOOL);
+    let words = ["exec", &dir, "-o", flags[1], tool, "mv /src/e /src/f", "append /src/edited/a 1"];
+    assert!(farm.cluster.command(&words).status().unwrap().success());
+    let script = "echo $(stat -c %Y f f/* copy copy/* edited touched new); [ grown -nt touched ]";
+    assert_eq!(farm.printed(&[], script), "1000 ".repeat(7) + "2000 2000\n");
+}
+
+#[test]
+fn outputs_are_older_than_a_source_that_was_saved_while_they_were_made() {
+    let farm = farm_after("echo old >src/a; ln -s sh image/bin/cc");
+    // A compile's result lists no times.
+    for (line, output) in [("sh rules", "made"), ("sh rules", "copied"), ("cc rules", "made")] {
+        farm.cluster.write("src/rules", "cp a made; cp -p a copied; head -c 1M /dev/zero");
+        let mut shell = farm.shell(&["-o", &farm.cluster.path("")], line);
+        let mut kiln = shell.stdin(Stdio::null()).stdout(Stdio::piped()).spawn().unwrap();
+        // It writes no file until all that it prints has been read.
+        kiln.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+        run_here(&farm, "echo new >>src/a; sleep 0.05");
+        assert!(kiln.wait_with_output().unwrap().status.success());
+        run_here(
+            &farm,
+            &format!("cd src; [ a -nt {output} ]; [ {output} -nt rules -o {output} = copied ]"),
+        );
+    }
 }

@@ -3,6 +3,8 @@
 //! Where a path leads back to the file that the program saw there, the result is written *in place*:
 //! only over what was stored, and with its removals. Elsewhere it is written as any program's output is.
 
+mod identity;
+
 use std::{
     cell::LazyCell,
     collections::{BTreeMap, HashMap, HashSet},
@@ -14,15 +16,15 @@ use std::{
 use kiln_command::{LeftInScratch, LeftMode};
 use kiln_types::{Handle, Item, Object, ObjectKind};
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, FileType, Timespec, Timestamps, UTIME_NOW, utimensat};
+use rustix::fs::FileType;
+use tokio::task::spawn_blocking;
 
 use super::{
     Original, Originals, Save, Staged, Wanted,
     access::{Access, Executable},
     change::{Change, Content, Found, Refusal, stat_at},
-    dates::{Dates, set_time},
+    dates::{Dates, Period, is_since, modified_ns, set_time},
     download::{Download, Place},
-    hard_links::linked_elsewhere,
     is_temporary,
     lock::Lock,
     mark::{self, MARK},
@@ -51,7 +53,7 @@ pub struct Effects {
     pub in_scratch: LeftInScratch,
     /// The times of what it left.
     pub dates: Dates,
-    /// The inputs that it wrote into, as opposed to replacing them.
+    /// The files that it left which are inputs, perhaps changed or moved, and not new files.
     pub edited: HashSet<PathBuf>,
 }
 
@@ -73,7 +75,7 @@ struct Draft {
     unchanged: Vec<(PathBuf, [bool; 2])>,
     removed_folders: Vec<PathBuf>,
     in_scratch: LeftInScratch,
-    dates: Dates,
+    period: Period,
     edited: HashSet<PathBuf>,
     /// The files that the program saw under other paths.
     seen_as: HashMap<PathBuf, PathBuf>,
@@ -91,6 +93,8 @@ impl LocalFiles {
         save: Save,
         progress: impl Fn(u64),
     ) -> Result<Staged> {
+        let dates = effects.dates.clone();
+        let period = spawn_blocking(|| dates.period()).await?;
         let target = create_folder(path).await?;
         let to_lock = target.descend("".as_ref()).map_err(|error| local_error(path, error))?;
         let (mut staging, noted) = (Staging::new(target, path).await?, Mutex::default());
@@ -98,6 +102,7 @@ impl LocalFiles {
         let download = Download::new(&self.store, &staging, originals.clone());
         download.noting(&noted).run(items, progress).await?;
         let draft = Merge::new(self, &originals, path).draft(effects, noted.into_inner()).await?;
+        let draft = Draft { period, ..draft };
         staging.target_lock = Some(Lock::take(&to_lock, path).await?);
         Ok(Staged { staging, plan: Box::new(move |site| draft.carry_out(site, &originals, save)) })
     }
@@ -142,7 +147,6 @@ impl<'a> Merge<'a> {
     async fn draft(&self, effects: &Effects, staged: Vec<(Place, Item)>) -> Result<Draft> {
         let mut draft = Draft {
             in_scratch: effects.in_scratch.clone(),
-            dates: effects.dates.clone(),
             edited: effects.edited.clone(),
             ..Draft::default()
         };
@@ -278,90 +282,71 @@ impl Draft {
             checked.map_err(|error| site.error_at(path, error))?;
         }
         self.check_unlinked(site, originals)?;
-        self.check_copies_will_do(site)?;
+        self.check_copies_will_do(site, originals)?;
         for folder in std::mem::take(&mut self.removed_folders) {
             self.check_hides_nothing(site, &folder)?;
             self.changes.insert(folder.join(MARK), removal(Found::AnyFile));
         }
         self.save_parked(site, save)?;
         let untouched = self.leave_unchanged(site)?;
-        let times_ns = self.dates.here(originals);
-        let dated = || {
-            self.changes.iter().filter_map(|(path, it)| Some((path, it, *times_ns.get(&**path)?)))
+        let times_ns = self.period.times_ns(originals);
+        let known = |path: &Path| {
+            times_ns.get(path).copied().or_else(|| self.period.moved_ns(originals, path))
         };
-        for (_, change, time_ns) in dated() {
-            change.staged.iter().for_each(|it| set_time(&site.staging, it, time_ns));
+        let time_of = |path: &Path| known(path).unwrap_or(self.period.end_ns);
+        for (path, change) in self.changes.iter().filter(|it| it.1.access != Access::Untouched) {
+            change.staged.iter().for_each(|it| set_time(&site.staging, it, time_of(path)));
         }
+        let folders = self.changes.iter().filter(|it| it.1.left == Content::Folder);
+        let real_path = real(&site.path);
+        let is_in_place = |path: &Path| {
+            let shown = originals.showing(path);
+            shown.is_some_and(|(mount, rest)| real(&mount.path).join(rest) == real_path.join(path))
+        };
+        // A result leaves out a folder of which only the time has changed.
+        let touched =
+            times_ns.keys().filter(|it| !self.changes.contains_key(**it) && is_in_place(it));
+        let (folders, renamed_in) =
+            (folders.map(|it| &**it.0).chain(touched.copied()), self.folders_with_new_names());
+        let folders = Vec::from_iter(folders.filter_map(|path| {
+            let old_ns = stat_at(&site.target, path).ok()?.as_ref().map(modified_ns);
+            let kept_ns = old_ns.filter(|_| self.period.has_rows() && !renamed_in.contains(path));
+            // Another program may have added to it meanwhile.
+            let changed_ns = old_ns.filter(|&it| is_since(self.period.began_ns, it));
+            Some((path, known(path).or(kept_ns)?.max(changed_ns.unwrap_or(i128::MIN))))
+        }));
         match site.apply(&self.changes) {
             Err(Refusal::Changed(path)) if self.was_hidden(site, &path) => {
                 return Err(hidden(&path));
             }
             applied => applied?,
         };
-        for (path, _, time_ns) in dated().filter(|it| it.1.left == Content::Folder) {
-            set_time(&site.target, path, time_ns);
+        for (path, time_ns) in folders {
+            if Content::at(&site.target, path) == Content::Folder {
+                set_time(&site.target, path, time_ns);
+            }
         }
         // It may have been touched, or written anew with the same bytes.
-        for path in
-            untouched.iter().filter(|it| Content::at(&site.target, it) == self.changes[*it].left)
-        {
-            if let Some(&time_ns) = times_ns.get(&**path) {
-                set_time(&site.target, path, time_ns);
-                continue;
-            }
-            let (now, (folder, name)) =
-                (Timespec { tv_sec: 0, tv_nsec: UTIME_NOW }, site.target.locate(path)?);
-            let times = Timestamps { last_access: now, last_modification: now };
-            _ = utimensat(folder, name, &times, AtFlags::SYMLINK_NOFOLLOW);
-        }
-        Ok(())
-    }
-
-    /// A file that the program moved or wrote into comes back as a copy. That lacks the names which the
-    /// program was not shown, and any mode that the user has given the file since.
-    fn check_copies_will_do(&self, site: &Site) -> io::Result<()> {
-        let arrivals = self.arrivals();
-        let linked = HashSet::<_>::from_iter(linked_elsewhere(
-            self.changes.keys().map(|it| site.path.join(it)),
-        ));
-        for (path, change) in &self.changes {
-            let Found::Shown(Content::File(old)) = change.found else { continue };
-            if change.left == Content::File(old) {
-                continue;
-            }
-            let is_moved = change.left == Content::Nothing && arrivals.contains(&old);
-            if (is_moved || self.edited.contains(path)) && linked.contains(&site.path.join(path)) {
-                let why = "the program changed or moved this file, which would part it from a hard link \
-                    that is not written back; mount all of its names, or replace it by a copy";
-                return Err(site.error_at(path, io::Error::other(why)));
-            }
-            let changed_ns = stat_at(&site.target, path)?
-                .map(|it| i128::from(it.st_ctime) * 1_000_000_000 + i128::from(it.st_ctime_nsec));
-            if is_moved && changed_ns.zip(self.dates.began_ns()).is_some_and(|it| it.0 > it.1) {
-                return Err(Refusal::Changed(site.path.join(path)).into());
+        for path in untouched {
+            if Content::at(&site.target, &path) == self.changes[&path].left {
+                set_time(&site.target, &path, time_of(&path));
             }
         }
         Ok(())
     }
 
-    /// Leaves in place the files that the program only opened or touched, and returns their paths.
-    fn leave_unchanged(&mut self, site: &Site) -> io::Result<Vec<PathBuf>> {
-        let mut paths = Vec::new();
-        for (path, [could_run, can_run]) in std::mem::take(&mut self.unchanged) {
-            let Some(change) = self.changes.get_mut(&path) else { continue };
-            let there = stat_at(&site.target, &path)?;
-            let staged = change.staged.as_deref().map(|it| stat_at(&site.staging, it));
-            let staged = staged.transpose()?.flatten();
-            let has_new_mode = could_run != can_run
-                && there.is_some_and(|it| (it.st_mode & 0o100 != 0) != can_run);
-            let may_have_new_links = [there, staged].iter().flatten().any(|it| it.st_nlink > 1)
-                && Content::at(&site.target, &path) == change.left;
-            if !has_new_mode && !may_have_new_links {
-                change.staged = None;
-                paths.push(path);
-            }
-        }
-        Ok(paths)
+    /// Those in which the program added, removed or replaced something. To edit a file is none of those.
+    fn folders_with_new_names(&self) -> HashSet<&Path> {
+        let is_same = |path: &PathBuf, change: &Change| match (&change.found, &change.left) {
+            (Found::Shown(Content::File(_)), Content::File(_)) => self.edited.contains(path),
+            (Found::Shown(Content::Folder), Content::Folder) => true,
+            _ => false,
+        };
+        self.changes
+            .iter()
+            .filter(|it| !is_same(it.0, it.1))
+            .filter_map(|it| it.0.parent())
+            .collect()
     }
 
     /// Run here, a program that moved or removed the folder would have taken such a file along.

@@ -1,0 +1,156 @@
+//! A result holds copies, which lack the hard links that the program was not shown. So a file that the
+//! program kept either stays the same file here, or has no such links, or the result is refused.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    io,
+    path::{Path, PathBuf},
+};
+
+use kiln_types::Handle;
+use rustix::fs::{AtFlags, Stat, linkat, unlinkat};
+
+use super::Draft;
+use crate::write::{
+    Originals,
+    access::Access,
+    change::{Content, Found, Refusal, stat_at},
+    hard_links::linked_elsewhere,
+    staging::Site,
+};
+
+impl Draft {
+    /// Checks the files that the program moved or wrote into. Their copies would also lack any mode that
+    /// the user has given them since.
+    pub(super) fn check_copies_will_do(
+        &self,
+        site: &Site,
+        originals: &Originals,
+    ) -> io::Result<()> {
+        // A WASI program's result says where each came from. For a native one, that goes by the bytes.
+        let (mut sources, mut carried) = (HashSet::new(), HashSet::new());
+        let (displaced, mut has_unknown_source) = (self.displaced(), false);
+        for (path, change) in &self.changes {
+            let Content::File(left) = change.left else { continue };
+            sources.extend(originals.source_of(path));
+            if self.edited.contains(path) && change.found != Found::Shown(Content::File(left)) {
+                carried.insert(left);
+                has_unknown_source |=
+                    change.found == Found::Shown(Content::Nothing) && !displaced.contains(&left);
+            }
+        }
+        let linked = self.linked_elsewhere(site);
+        for (path, change) in &self.changes {
+            let Found::Shown(Content::File(old)) = change.found else { continue };
+            if change.left == Content::File(old) {
+                continue;
+            }
+            let is_moved = sources.contains(path) || carried.contains(&old);
+            if (is_moved || has_unknown_source || self.edited.contains(path))
+                && linked.contains(&site.path.join(path))
+            {
+                return Err(would_part(site, path));
+            }
+            let changed_ns = stat_at(&site.target, path)?
+                .map(|it| i128::from(it.st_ctime) * 1_000_000_000 + i128::from(it.st_ctime_nsec));
+            if is_moved && changed_ns.is_some_and(|it| it > self.period.began_ns) {
+                return Err(Refusal::Changed(site.path.join(path)).into());
+            }
+        }
+        Ok(())
+    }
+
+    /// The bytes of each file that the result replaces or removes.
+    fn displaced(&self) -> HashSet<Handle> {
+        let handles = self.changes.values().map(|it| match it.found {
+            Found::Shown(Content::File(old)) => Some(old),
+            _ => None,
+        });
+        handles.flatten().collect()
+    }
+
+    fn linked_elsewhere(&self, site: &Site) -> HashSet<PathBuf> {
+        HashSet::from_iter(linked_elsewhere(self.changes.keys().map(|it| site.path.join(it))))
+    }
+
+    /// Leaves in place the files whose bytes the program did not change, and returns their paths.
+    pub(super) fn leave_unchanged(&mut self, site: &Site) -> io::Result<Vec<PathBuf>> {
+        let (linked, mut names) = (self.linked_elsewhere(site), self.staged_names(site)?);
+        let mut paths = Vec::new();
+        for (path, [could_run, can_run]) in std::mem::take(&mut self.unchanged) {
+            let change = self.changes.get_mut(&path).filter(|it| it.access != Access::Untouched);
+            let Some(change) = change else { continue };
+            let Some(staged) = &change.staged else { continue };
+            let (there, staged) = (stat_at(&site.target, &path)?, stat_at(&site.staging, staged)?);
+            let has_new_mode = could_run != can_run
+                && there.is_some_and(|it| (it.st_mode & 0o100 != 0) != can_run);
+            let may_have_new_links = [there, staged].iter().flatten().any(|it| it.st_nlink > 1)
+                && Content::at(&site.target, &path) == change.left;
+            if !has_new_mode && !may_have_new_links {
+                change.staged = None;
+                paths.push(path);
+            } else if may_have_new_links
+                && self.edited.contains(&path)
+                && linked.contains(&site.path.join(&path))
+            {
+                if has_new_mode && !matches!(change.access, Access::Exact(_)) {
+                    return Err(would_part(site, &path));
+                }
+                for name in names.remove(&staged.map(inode)).unwrap_or_default() {
+                    self.keep_as_name_of(site, &path, &name, &linked)?;
+                    paths.push(name);
+                }
+            }
+        }
+        Ok(paths)
+    }
+
+    /// The paths of each staged file.
+    fn staged_names(&self, site: &Site) -> io::Result<BTreeMap<Option<Inode>, Vec<PathBuf>>> {
+        let mut names = BTreeMap::<_, Vec<_>>::new();
+        for (path, change) in &self.changes {
+            if let Some(staged) = &change.staged {
+                names
+                    .entry(stat_at(&site.staging, staged)?.map(inode))
+                    .or_default()
+                    .push(path.clone());
+            }
+        }
+        Ok(names)
+    }
+
+    /// Has `name` lead to the file that is at `kept` now.
+    fn keep_as_name_of(
+        &mut self,
+        site: &Site,
+        kept: &Path,
+        name: &Path,
+        linked: &HashSet<PathBuf>,
+    ) -> io::Result<()> {
+        let Some(change) = self.changes.get_mut(name) else { return Ok(()) };
+        if stat_at(&site.target, name)?.map(inode) == stat_at(&site.target, kept)?.map(inode) {
+            change.staged = None;
+        } else if linked.contains(&site.path.join(name)) {
+            return Err(would_part(site, name));
+        } else if let Some(staged) = &change.staged {
+            let ((from, old), (to, new)) =
+                (site.target.locate(kept)?, site.staging.locate(staged)?);
+            unlinkat(&to, new, AtFlags::empty())?;
+            linkat(from, old, to, new, AtFlags::empty()).map_err(|_| would_part(site, kept))?;
+            change.access = Access::Untouched;
+        }
+        Ok(())
+    }
+}
+
+type Inode = (u64, u64);
+
+fn inode(stat: Stat) -> Inode {
+    (stat.st_dev, stat.st_ino)
+}
+
+fn would_part(site: &Site, path: &Path) -> io::Error {
+    let why = "the program changed or moved this file, which would part it from a hard link that is \
+        not written back; mount all of its names, or replace it by a copy";
+    site.error_at(path, io::Error::other(why))
+}
