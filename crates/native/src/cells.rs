@@ -13,7 +13,7 @@ use tokio::{
 };
 
 use crate::{
-    Command,
+    Command, Shortage,
     cgroup::{Cgroup, Counts, Parents},
 };
 
@@ -38,6 +38,9 @@ pub(crate) struct Cell {
     terms: Terms,
     /// The processor time of its earlier commands.
     earlier_time: Duration,
+    parents: Arc<Parents>,
+    /// How many forks those had refused when its latest command began. Any later one may be that command's.
+    earlier_refusals: u64,
 }
 
 impl Cell {
@@ -45,13 +48,21 @@ impl Cell {
     pub(crate) fn counts(&self) -> io::Result<Counts> {
         let counts = self.cgroup.counts()?;
         let processor_time = counts.processor_time.saturating_sub(self.earlier_time);
-        Ok(Counts { processor_time, ..counts })
+        let may_lack_processes = self.parents.refused_forks()? > self.earlier_refusals;
+        let shortage = counts.shortage.or(may_lack_processes.then_some(Shortage::Processes));
+        Ok(Counts { processor_time, shortage, ..counts })
     }
 
     fn renewed(self) -> Option<Self> {
-        let Counts { processor_time, memory_bytes, killed_for_memory, refused_forks } =
-            self.cgroup.counts().ok()?;
-        (memory_bytes <= MAX_LEFT_BYTES && killed_for_memory + refused_forks == 0)
+        let Counts {
+            processor_time,
+            memory_bytes,
+            killed_for_memory,
+            refused_forks,
+            has_been_full,
+            ..
+        } = self.cgroup.counts().ok()?;
+        (memory_bytes <= MAX_LEFT_BYTES && killed_for_memory + refused_forks == 0 && !has_been_full)
             .then_some(Self { earlier_time: processor_time, ..self })
     }
 }
@@ -64,11 +75,19 @@ impl Cells {
     pub(crate) async fn take(&self, command: &Command) -> io::Result<Cell> {
         let (parents, limits) = (self.parents.clone(), command.limits);
         let terms = (command.user, limits.memory_bytes, limits.cores, limits.processes);
+        let earlier_refusals = parents.refused_forks()?;
         if let Some(cell) = self.take_idle(|it| it.1.terms == terms) {
-            return Ok(cell);
+            return Ok(Cell { earlier_refusals, ..cell });
         }
         let cgroup = spawn_blocking(move || Cgroup::create(parents, &limits)).await??;
-        Ok(Cell { cgroup, network: None, terms, earlier_time: Duration::ZERO })
+        Ok(Cell {
+            cgroup,
+            network: None,
+            terms,
+            earlier_time: Duration::ZERO,
+            parents: self.parents.clone(),
+            earlier_refusals,
+        })
     }
 
     fn take_idle(&self, is_wanted: impl Fn(&(Instant, Cell)) -> bool) -> Option<Cell> {

@@ -80,7 +80,7 @@ pub struct Limits {
 /// Which limit ended a command.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Limit {
-    /// [`Limits::memory_bytes`], or the machine's own memory.
+    /// [`Limits::memory_bytes`].
     Memory,
     /// [`Limits::processes`].
     Processes,

@@ -15,7 +15,7 @@ use kiln_observation::{ObjectId, Recorder};
 use kiln_types::Item;
 use rustix::fs::{OFlags, XattrFlags, fsetxattr};
 
-use crate::{Ending, Limit, Output, Source, SourceError};
+use crate::{Ending, Limit, Output, Source, SourceError, protocol::Need};
 
 /// Roughly what is kept for a path, beside its bytes.
 const PATH_BYTES: u64 = 64;
@@ -41,6 +41,8 @@ pub(crate) enum Fragile {
     Mapped(String),
     /// The path of a folder that is renamed. That would take many steps, and make it another folder.
     Folder(String),
+    /// This is no input, but is likewise found by one run and mended in the next.
+    Sandbox(Need),
 }
 
 /// The files and folders that are copied up before a command starts. They count as written.
@@ -57,7 +59,8 @@ impl CopiedUp {
     }
 
     pub(crate) fn files(&self) -> Vec<Vec<String>> {
-        let files = self.inputs.iter().filter(|it| !matches!(it.0, Fragile::Folder(_)));
+        let files =
+            self.inputs.iter().filter(|it| matches!(it.0, Fragile::Linked(_) | Fragile::Mapped(_)));
         files.map(|it| it.1.clone()).collect()
     }
 
@@ -80,6 +83,7 @@ impl CopiedUp {
                     names(file, &mut output.recorder, source, limit_bytes).await?
                 }
                 Fragile::Mapped(path) | Fragile::Folder(path) => vec![path.clone()],
+                Fragile::Sandbox(_) => Vec::new(),
             };
             self.size_bytes += paths.iter().map(|it| PATH_BYTES + it.len() as u64).sum::<u64>();
             if self.size_bytes + output.recorder.size_bytes() as u64 > limit_bytes {

@@ -20,6 +20,18 @@ pub enum Error {
     Source(SourceError),
     #[error("this machine could not run the command: {0}")]
     Machine(#[from] io::Error),
+    #[error(transparent)]
+    Shortage(Shortage),
+}
+
+/// What a command was refused, though it was within its own limits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message documents it")]
+pub enum Shortage {
+    #[error("its machine or its cgroup ran out of memory; raise MemoryMax, or lower memory_bytes")]
+    Memory,
+    #[error("its cgroup allows too few processes; raise TasksMax")]
+    Processes,
 }
 
 /// One thing that a machine needs, to enforce all that a command's sandbox promises.

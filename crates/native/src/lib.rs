@@ -21,6 +21,7 @@
 //!
 //! Files are observed exactly. [`Runner::platform`] stands for what else differs between machines. The
 //! clock, randomness and scheduling are not observed, so a command may give other bytes each time.
+//! Only a compile's random bytes are watched, by `view/chance.rs`.
 
 mod cells;
 mod cgroup;
@@ -42,12 +43,14 @@ mod view;
 pub use changes::{Change, ChangeKind, Changes};
 pub use command::{Command, Ending, Limit, Limits, Mount, Output, Source, SourceError, Usage};
 pub use control::Control;
-pub use error::{Error, Missing, Unsupported};
+pub use error::{Error, Missing, Shortage, Unsupported};
 pub use helper::helper_main;
 pub use runner::{HelperCommand, Runner};
 pub use view::Reached;
 
 /// The user and the group that every command sees itself as. Outside, it is the owner's user.
 const GUEST_ID: u32 = 1000;
+/// Compilers and C libraries draw up to this many random bytes at a time, for names and hash tables.
+const SEED_BYTES: u32 = 8;
 /// The longest path that Linux accepts.
 const MAX_PATH_BYTES: usize = 4095;

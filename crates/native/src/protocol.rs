@@ -28,7 +28,7 @@ const MAX_FDS: usize = 16;
 /// The owner's first message to the helper. Without cgroups, the helper only says what else is missing.
 pub(crate) type Greeting = Option<ParentPaths>;
 
-/// The helper's answer. Success comes with the FUSE connection.
+/// The helper's answer. Success comes with the FUSE connections for views and for random bytes.
 pub(crate) type Readiness = Result<(), Vec<(Missing, String)>>;
 
 /// Asks the watchdog to start a command. It comes with the [`StartFds`].
@@ -103,9 +103,29 @@ pub(crate) struct Setup {
     pub(crate) umask: u32,
     pub(crate) cores: u32,
     pub(crate) memory_bytes: u64,
+    /// See `view/chance.rs`.
+    pub(crate) watches_chance: bool,
+    pub(crate) interruptions: Interruptions,
 }
 
-/// What process 1 says. All but the first three are its last word, once it is the only process left.
+/// What process 1 does about signals that interrupt the calls which it answers: see `helper/signals.rs`.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Interruptions {
+    Reported,
+    Mended,
+    Ignored,
+}
+
+/// What a command gets only once a run has shown the need.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Need {
+    RandomDevices,
+    MendedInterruptions,
+    /// It calls `ptrace`, and a process can have only one tracer.
+    OwnTracer,
+}
+
+/// What process 1 says. All but the first five are its last word, once it is the only process left.
 /// Those come with the overlay's upper folder, except for `Failed`.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Report {
@@ -116,6 +136,10 @@ pub(crate) enum Report {
     Mapped(String),
     /// The command has renamed the input folder at this path.
     Remade(String),
+    /// The command must run again, with this.
+    Needs(Need),
+    /// A compile has asked the kernel for more random bytes than a seed has.
+    Drew,
     Exited(u8),
     Signalled(i32),
     WantedStdin,

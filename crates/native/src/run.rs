@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use kiln_command::MAX_CORES;
+use kiln_command::{Known, MAX_CORES};
 use kiln_observation::Recorder;
 use rustix::{
     fs::{MemfdFlags, memfd_create},
@@ -28,7 +28,10 @@ use crate::{
     cells::Cell,
     control::Wishes,
     copied_up::{CopiedUp, Fragile},
-    protocol::{self, FullReport, InitFds, LeaseEnded, Report, Setup, Socket, Start, StartFds},
+    protocol::{
+        self, FullReport, InitFds, Interruptions, LeaseEnded, Need, Report, Setup, Socket, Start,
+        StartFds,
+    },
     runner::Helper,
     spoiled::Spoiled,
     view::{Halt, OpenView, View},
@@ -52,7 +55,7 @@ pub(crate) async fn run(
     check(command)?;
     let view = View::new(command, processor, recorder, source)?;
     let mut run = Run::launch(helper, command, copied_up, view, control).await?;
-    let stop = run.watch().await.unwrap_or_else(|error| Stop::Failed(error.into()));
+    let stop = run.watch().await.unwrap_or_else(Stop::Failed);
     run.conclude(stop).await
 }
 
@@ -89,6 +92,7 @@ struct Run<'a> {
     limits: Limits,
     copied_up: &'a CopiedUp,
     spoiled: Spoiled,
+    has_drawn: bool,
     usage: Usage,
     /// For how long it has run unfrozen, as of that instant.
     ran: (Duration, Instant),
@@ -143,6 +147,7 @@ impl<'a> Run<'a> {
             limits: command.limits,
             copied_up,
             spoiled: Spoiled::default(),
+            has_drawn: copied_up.has(&Fragile::Sandbox(Need::RandomDevices)),
             usage: Usage::default(),
             ran: (Duration::ZERO, Instant::now()),
             is_frozen,
@@ -155,7 +160,7 @@ impl<'a> Run<'a> {
         })
     }
 
-    async fn watch(&mut self) -> io::Result<Stop> {
+    async fn watch(&mut self) -> Result<Stop, Error> {
         let mut checks = interval_at(Instant::now() + CHECK_PERIOD, CHECK_PERIOD);
         checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -166,7 +171,7 @@ impl<'a> Run<'a> {
                         Some(stop) => return Ok(stop),
                         None => None,
                     },
-                    None => return Err(killed()),
+                    None => return Err(killed().into()),
                 },
                 // A killed process 1 may be unable to exit until the view is halted. So its report
                 // is not waited for once the lease has ended, or the watchdog has let go or died.
@@ -207,6 +212,8 @@ impl<'a> Run<'a> {
                 let folder = Some(Fragile::Folder(path)).filter(|it| !self.copied_up.has(it));
                 self.spoiled.inputs.extend(folder);
             }
+            Report::Needs(need) => _ = self.spoiled.inputs.insert(Fragile::Sandbox(need)),
+            Report::Drew => self.has_drawn = true,
             _ => return Some(Stop::Reported(report, fds.pop())),
         }
         None
@@ -219,6 +226,9 @@ impl<'a> Run<'a> {
 
     /// A spoiled run has less time, since it will be repeated.
     fn check_inputs(&mut self) -> Option<Limit> {
+        if self.view.view.chance.has_drawn() {
+            self.spoiled.inputs.insert(Fragile::Sandbox(Need::RandomDevices));
+        }
         let found = self.view.view.found().ok()?;
         let files = self.spoiled.next_few(&found.fragile).iter();
         self.spoiled.look_for(files.filter(|it| !self.copied_up.has(&it.1)));
@@ -254,13 +264,18 @@ impl<'a> Run<'a> {
 
     /// A shell goes on when a child is killed or cannot be forked, and may even succeed. So those
     /// are counted, and are the command's ending whatever it did next.
-    fn check_limits(&mut self) -> io::Result<Option<Limit>> {
+    fn check_limits(&mut self) -> Result<Option<Limit>, Error> {
         let counts = self.cell.counts()?;
         let memory_bytes = counts.memory_bytes + self.view.view.size_bytes() + self.stream_bytes();
         let peak_memory_bytes = self.usage.peak_memory_bytes.max(memory_bytes);
         self.usage =
             Usage { processor_time: counts.processor_time, memory_bytes, peak_memory_bytes };
         self.control.report(self.usage);
+        if let Some(shortage) =
+            counts.shortage.filter(|_| peak_memory_bytes <= self.limits.memory_bytes)
+        {
+            return Err(Error::Shortage(shortage));
+        }
         let checks = [
             (
                 counts.killed_for_memory > 0 || memory_bytes > self.limits.memory_bytes,
@@ -323,6 +338,10 @@ impl<'a> Run<'a> {
 
     async fn output(mut self, ending: Ending, upper: Option<OwnedFd>) -> Result<Output, Error> {
         let found = self.view.view.take_found().ok_or(Error::Cancelled)?;
+        if !self.view.view.chance.has_only_seeded() {
+            self.spoiled.inputs.insert(Fragile::Sandbox(Need::RandomDevices));
+        }
+        let has_drawn = self.has_drawn;
         let (spoiled, time) = (std::mem::take(&mut self.spoiled), self.running_time());
         let room_bytes = self.limits.memory_bytes;
         let lists_observed = self.view.view.lists_observed;
@@ -335,7 +354,7 @@ impl<'a> Run<'a> {
                 spoiled.finish(&found.fragile, listed),
                 changes.and_then(|it| Ok((it, observed?))),
                 found.may_have_seen_times(),
-                found.reached(),
+                found.reached(has_drawn),
                 found.recorder,
             )
         };
@@ -406,7 +425,14 @@ fn ending_of_report(
 ) -> io::Result<(Ending, Option<OwnedFd>)> {
     match (report, upper) {
         (Report::Failed(why), _) => Err(io::Error::other(why)),
-        (Report::Processes | Report::Mapped(_) | Report::Remade(_), _) => Err(killed()),
+        (
+            Report::Processes
+            | Report::Mapped(_)
+            | Report::Remade(_)
+            | Report::Needs(_)
+            | Report::Drew,
+            _,
+        ) => Err(killed()),
         (Report::Misuse(why), _) => Ok((Ending::Misuse(why), None)),
         (Report::WantedStdin, _) => Ok((Ending::WantedStdin, None)),
         (_, None) => Err(io::Error::other("no descriptor is free")),
@@ -422,7 +448,16 @@ fn setup_file(
     view: u64,
     retired_views: Vec<u64>,
 ) -> io::Result<OwnedFd> {
+    let needs = |need| copied_up.has(&Fragile::Sandbox(need));
+    let may_be_shared =
+        Known::command(&command.args).is_some_and(|it| it.is_compile() && it.is_repeatable());
     let setup = Setup {
+        watches_chance: may_be_shared && !needs(Need::RandomDevices),
+        interruptions: match needs(Need::MendedInterruptions) {
+            _ if needs(Need::OwnTracer) || !cfg!(target_arch = "x86_64") => Interruptions::Ignored,
+            true => Interruptions::Mended,
+            false => Interruptions::Reported,
+        },
         view,
         retired_views,
         args: command.args.clone(),

@@ -120,7 +120,7 @@ impl Runner {
     }
 
     /// Builds a whole sandbox, in which there is no program to find.
-    async fn try_a_command(&self) -> Result<(), String> {
+    pub async fn try_a_command(&self) -> Result<(), String> {
         let time = Duration::from_secs(60);
         let limits = Limits {
             memory_bytes: 64 << 20,
@@ -196,12 +196,12 @@ async fn spawn_helper(
         .doing(command.program.display())?;
     socket.send(&cgroups, &[]).await?;
     let answer = socket.receive::<Readiness>().await?;
-    let (readiness, mut fds) = answer.ok_or_else(|| io::Error::other("it ended at once"))?;
+    let (readiness, fds) = answer.ok_or_else(|| io::Error::other("it ended at once"))?;
     if let Err(missing) = readiness {
         return Ok(Err(Unsupported(missing)));
     }
-    let connection = fds.pop().ok_or_else(|| io::Error::other("no descriptor is free"))?;
-    Ok(Ok((socket, Server::start(connection)?)))
+    let [views, chance] = fds.try_into().map_err(|_| io::Error::other("no descriptor is free"))?;
+    Ok(Ok((socket, Server::start(views, chance)?)))
 }
 
 struct NoObjects;

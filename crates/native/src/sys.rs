@@ -19,9 +19,9 @@ use rustix::{
     thread::{UnshareFlags, unshare_unsafe},
 };
 
-/// As the last argument of `renameat2`, which has no use for it, this keeps the filter from
+/// As the last argument of `renameat2` or `ptrace`, which have no use for it, this keeps the filter from
 /// passing the call to process 1. It grants nothing.
-pub(crate) const DIRECT_RENAME: u32 = 0x6b69_6c6e;
+pub(crate) const DIRECT_CALL: u32 = 0x6b69_6c6e;
 const CLONE_INTO_CGROUP: u64 = 1 << 33;
 const SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP: u64 = 1;
 
@@ -73,16 +73,61 @@ pub(crate) fn close_streams() -> io::Result<()> {
 
 /// Has a program stop before its first instruction, until [`release`] is called.
 pub(crate) fn hold_at_start(command: &mut Command) {
-    // SAFETY: The closure makes one system call, which ignores its pointers.
-    unsafe {
-        command.pre_exec(|| check(libc::ptrace(libc::PTRACE_TRACEME, 0, 0usize, 0usize)).map(drop))
-    };
+    // SAFETY: The closure makes one system call, which takes no pointer.
+    unsafe { command.pre_exec(|| ptrace(libc::PTRACE_TRACEME as _, None, 0)) };
+}
+
+/// # Safety
+/// `data` must be valid for `request`, if that takes it for a pointer.
+unsafe fn ptrace(request: c_long, thread: Option<Pid>, data: usize) -> io::Result<()> {
+    let (thread, direct) = (c_long::from(Pid::as_raw(thread)), c_long::from(DIRECT_CALL));
+    // SAFETY: The caller has vouched for the only pointer.
+    check(unsafe { syscall(libc::SYS_ptrace, request, thread, 0usize, data, 0usize, direct) })
+        .map(drop)
 }
 
 /// Lets a held program go on, with this signal unless it is zero. It may have been killed already.
 pub(crate) fn release(pid: Pid, signal: i32) {
     // SAFETY: This request takes no pointer.
-    unsafe { libc::ptrace(libc::PTRACE_DETACH, pid.as_raw_pid(), 0usize, signal as usize) };
+    _ = unsafe { ptrace(libc::PTRACE_DETACH as _, Some(pid), signal as usize) };
+}
+
+/// Traces a process, and the threads and processes that it starts.
+pub(crate) fn seize(pid: Pid) -> io::Result<()> {
+    let options = libc::PTRACE_O_TRACEFORK | libc::PTRACE_O_TRACEVFORK | libc::PTRACE_O_TRACECLONE;
+    // SAFETY: This request takes no pointer.
+    unsafe { ptrace(libc::PTRACE_SEIZE as _, Some(pid), options as usize) }
+}
+
+/// Like [`release`], but the thread stays traced.
+pub(crate) fn resume(thread: Pid, signal: i32) {
+    // SAFETY: This request takes no pointer.
+    _ = unsafe { ptrace(libc::PTRACE_CONT as _, Some(thread), signal as usize) };
+}
+
+/// Has a traced thread wait for `SIGCONT`.
+pub(crate) fn leave_stopped(thread: Pid) {
+    // SAFETY: This request takes no pointer.
+    _ = unsafe { ptrace(libc::PTRACE_LISTEN as _, Some(thread), 0) };
+}
+
+/// If a signal has interrupted a traced thread's call, and its number and second argument `fit`, has that
+/// call made again after any handler.
+#[cfg(target_arch = "x86_64")]
+pub(crate) fn restart_call_if(thread: Pid, fit: fn(c_long, u64) -> bool) {
+    const ERESTARTSYS: i64 = 512;
+    const ERESTARTNOINTR: i64 = 513;
+    // SAFETY: The structure is all integers, and is the one that these requests write and read.
+    unsafe {
+        let mut registers: libc::user_regs_struct = zeroed();
+        if ptrace(libc::PTRACE_GETREGS as _, Some(thread), &raw mut registers as usize).is_ok()
+            && registers.rax as i64 == -ERESTARTSYS
+            && fit(registers.orig_rax as c_long, registers.rsi)
+        {
+            registers.rax = -ERESTARTNOINTR as u64;
+            _ = ptrace(libc::PTRACE_SETREGS as _, Some(thread), &raw const registers as usize);
+        }
+    }
 }
 
 /// Blocks `SIGCHLD`, and gives a descriptor that is readable while one is pending.
@@ -135,7 +180,7 @@ pub(crate) fn rename(
     let (from_folder, to_folder) = (from_folder.as_raw_fd(), to_folder.as_raw_fd());
     let (call, from, to) = (libc::SYS_renameat2, from.as_ptr(), to.as_ptr());
     // SAFETY: Both strings are valid.
-    let result = unsafe { syscall(call, from_folder, from, to_folder, to, flags, DIRECT_RENAME) };
+    let result = unsafe { syscall(call, from_folder, from, to_folder, to, flags, DIRECT_CALL) };
     let errno = |error| rustix::io::Errno::from_io_error(&error).unwrap_or(rustix::io::Errno::IO);
     check(result).map(drop).map_err(errno)
 }
@@ -184,13 +229,31 @@ impl Listener {
         }
     }
 
-    /// Takes the next call. This fails if its caller has just been interrupted.
+    /// Takes the next call. Once none is waiting, this gives `ENOENT` for each that was interrupted.
     pub(crate) fn receive(&self) -> io::Result<libc::seccomp_notif> {
         // SAFETY: The structure is all integers, and is the one that this request writes.
         unsafe {
             let mut call: libc::seccomp_notif = zeroed();
             check(libc::ioctl(self.0.as_raw_fd(), libc::SECCOMP_IOCTL_NOTIF_RECV, &mut call))?;
             Ok(call)
+        }
+    }
+
+    /// Like [`Self::receive`], but does not wait. The kernel has no flag for that, so a timer interrupts it.
+    pub(crate) fn receive_now(&self) -> io::Result<libc::seccomp_notif> {
+        extern "C" fn do_nothing(_: i32) {}
+        let period = libc::timeval { tv_sec: 0, tv_usec: 100 };
+        let timer = libc::itimerval { it_interval: period, it_value: period };
+        // SAFETY: Zeros are an empty mask and a stopped timer, and the handler does nothing.
+        unsafe {
+            let action =
+                libc::sigaction { sa_sigaction: do_nothing as *const () as usize, ..zeroed() };
+            check(libc::sigaction(libc::SIGALRM, &action, null_mut()))?;
+            check(syscall(libc::SYS_setitimer, libc::ITIMER_REAL, &timer, 0usize))?;
+            let received = self.receive();
+            syscall(libc::SYS_setitimer, libc::ITIMER_REAL, &zeroed::<libc::itimerval>(), 0usize);
+            libc::signal(libc::SIGALRM, libc::SIG_DFL);
+            received
         }
     }
 

@@ -106,7 +106,7 @@ pub enum HealthCheck {
     Peers,
     /// Its store's disk takes writes.
     Disk,
-    /// It can start a compiler, and keep what that makes.
+    /// It can start a compiler, and keep what that makes. If it takes native commands, it can start those.
     Compiler,
     /// It can open more files and connections.
     Descriptors,

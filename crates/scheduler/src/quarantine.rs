@@ -281,7 +281,7 @@ impl fmt::Display for QuarantineReason {
                 "its machine refuses it memory; raise its limits, or lower memory_bytes",
             ),
             Self::Failed(HealthCheck::Compiler) => {
-                f.write_str("it cannot compile modules; its log says why")
+                f.write_str("it cannot compile modules or start commands; its log says why")
             }
         }
     }

@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use kiln_client::{Client, Error};
-use kiln_protocol::watch::{Fate, PendingReason, TaskStatus, TaskView, WhyQueued};
+use kiln_protocol::{
+    GetRoster,
+    watch::{Fate, PendingReason, TaskStatus, TaskView, WhyQueued},
+};
 use kiln_types::{AttemptId, NodeId, Phase, Span};
 
 use crate::{
@@ -27,6 +30,37 @@ fn because(waits_for: &'static str, text: impl Into<String>) -> WaitReason {
 
 /// Asks the task's leader or, if it has a live attempt, that attempt's node.
 pub async fn reason(
+    client: &Client,
+    task: &TaskView,
+    nodes: &BTreeMap<NodeId, String>,
+) -> Result<WaitReason, Error> {
+    let present = present_reason(client, task, nodes).await?;
+    let Some(trouble) = trouble_of_its_node(client, task).await? else { return Ok(present) };
+    Ok(match present.waits_for {
+        // An attempt that is about to be handed back looks like one that has ended.
+        "second_copy" | "ledger" => because("node", trouble),
+        waits_for => because(waits_for, format!("{}; it {trouble}", present.text)),
+    })
+}
+
+/// Says so if a quarantined node has handed the task back, and no other has taken it.
+async fn trouble_of_its_node(client: &Client, task: &TaskView) -> Result<Option<String>, Error> {
+    let attempts = &task.history.attempts;
+    let ended = attempts.iter().rfind(|it| it.fate != Fate::Live);
+    let Some(ended) = ended.filter(|it| it.fate == Fate::Released) else { return Ok(None) };
+    if task.history.status.has_ended() || attempts.last().is_some_and(|it| it.node != ended.node) {
+        return Ok(None);
+    }
+    let shard = task.id.job.shard(client.leaders().shard_count());
+    let roster = client.leaders().call(&GetRoster { shard }).await?;
+    let node = roster.nodes.iter().find(|it| it.info.node.id == ended.node && it.quarantined);
+    Ok(node.map(|it| {
+        let (name, problems) = (&it.info.name, it.problems.join("; "));
+        format!("was handed back by {name}, and no other node has taken it ({name}: {problems})")
+    }))
+}
+
+async fn present_reason(
     client: &Client,
     task: &TaskView,
     nodes: &BTreeMap<NodeId, String>,

@@ -10,7 +10,10 @@ use std::{
     io::{self, Read, Write},
     os::fd::{AsFd, BorrowedFd, OwnedFd},
     path::Path,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     thread::sleep,
     time::{Duration, Instant, UNIX_EPOCH},
 };
@@ -26,13 +29,15 @@ use serde::{Deserialize, Serialize};
 use tokio::{runtime::Handle, task::JoinHandle};
 
 pub(crate) use self::parents::ParentPaths;
-use crate::{Limits, Missing, error::Doing};
+use crate::{Limits, Missing, Shortage, error::Doing};
 
 const NAME_PREFIX: &str = "kiln-command-";
 /// The kernel's limit is this far above the command's, which is enforced by measuring. The kernel
 /// also counts cached pages of inputs. With no room for those, a program near its limit is not
 /// killed, but reads its own code again and again.
 const CACHE_ROOM_BYTES: u64 = 128 << 20;
+/// The kernel can refuse a huge page when a cgroup is this far below its limit.
+const NEAR_LIMIT_BYTES: u64 = 4 << 20;
 const CPU_PERIOD_US: u64 = 100_000;
 /// The most that the kernel accepts.
 const MAX_PROCESSES: u64 = 1 << 22;
@@ -93,6 +98,19 @@ impl Parents {
         Ok(())
     }
 
+    /// How many forks the limits above commands' own have refused. Since Linux 6.11, v2 counts each only
+    /// in the cgroup whose limit was met, in a file that is not there otherwise.
+    pub(crate) fn refused_forks(&self) -> io::Result<u64> {
+        let (mut path, mut count) = (String::from("pids.events.local"), 0);
+        loop {
+            match sum(self.0.v2.as_fd(), &path, &["max"]) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(count),
+                more => count += more?,
+            }
+            path.insert_str(0, "../");
+        }
+    }
+
     fn lock(&self, name: &str) -> io::Result<OwnedFd> {
         let folder = openat(&self.0.v2, name, FOLDER, Mode::empty())?;
         flock(&folder, FlockOperation::NonBlockingLockExclusive)?;
@@ -140,6 +158,10 @@ pub(crate) struct Counts {
     pub(crate) memory_bytes: u64,
     pub(crate) killed_for_memory: u64,
     pub(crate) refused_forks: u64,
+    /// Whether it has ever had as many processes as it may.
+    pub(crate) has_been_full: bool,
+    /// Those two counts include the work of limits above its own. This says if they do.
+    pub(crate) shortage: Option<Shortage>,
 }
 
 /// One command's cgroups. Dropping this kills its processes, and removes them in the background.
@@ -147,6 +169,9 @@ pub(crate) struct Cgroup {
     parents: Arc<Parents>,
     name: String,
     folders: Folders,
+    max_bytes: u64,
+    max_processes: u64,
+    has_killed_at_limit: AtomicBool,
     runtime: Handle,
 }
 
@@ -154,7 +179,18 @@ impl Cgroup {
     pub(crate) fn create(parents: Arc<Parents>, limits: &Limits) -> io::Result<Self> {
         let (name, v2) = parents.claim_name().doing("making a cgroup")?;
         let folders = Folders { v2, v1: Vec::new() };
-        let mut this = Self { parents, name, folders, runtime: Handle::current() };
+        let max_bytes = limits.memory_bytes.saturating_add(CACHE_ROOM_BYTES);
+        // Process 1 is not the command's.
+        let max_processes = (u64::from(limits.processes) + 1).min(MAX_PROCESSES);
+        let mut this = Self {
+            parents,
+            name,
+            folders,
+            max_bytes,
+            max_processes,
+            has_killed_at_limit: false.into(),
+            runtime: Handle::current(),
+        };
         for (controller, parent) in &this.parents.0.v1 {
             match mkdirat(parent, &this.name, Mode::from(0o755)) {
                 // Two controllers may share a hierarchy.
@@ -163,11 +199,9 @@ impl Cgroup {
             }
             this.folders.v1.push((*controller, openat(parent, &this.name, FOLDER, Mode::empty())?));
         }
-        this.limit_memory(limits.memory_bytes.saturating_add(CACHE_ROOM_BYTES))?;
+        this.limit_memory(max_bytes)?;
         this.limit_cores(limits.cores)?;
-        // Process 1 is not the command's.
-        let processes = (u64::from(limits.processes) + 1).min(MAX_PROCESSES);
-        write(this.folder(Controller::Pids).0, "pids.max", processes)?;
+        write(this.folder(Controller::Pids).0, "pids.max", max_processes)?;
         Ok(this)
     }
 
@@ -249,12 +283,39 @@ impl Cgroup {
             Version::V2 => ("memory.events", "anon"),
         };
         let processor_us = sum(self.folders.v2.as_fd(), "cpu.stat", &["usage_usec"])?;
+        let pids = self.folder(Controller::Pids).0;
+        // Each count is read before the peak that explains it.
+        let killed_for_memory = sum(memory, events, &["oom_kill"])?;
+        let refused_forks = sum(pids, "pids.events", &["max"])?;
+        let has_been_full = number(pids, "pids.peak")? >= self.max_processes;
+        let lacks_memory = !self.has_met_memory_limit()? && killed_for_memory > 0;
+        let lacks_processes = !has_been_full && refused_forks > 0;
         Ok(Counts {
             processor_time: Duration::from_micros(processor_us),
             memory_bytes: sum(memory, "memory.stat", &[private, "shmem"])?,
-            killed_for_memory: sum(memory, events, &["oom_kill"])?,
-            refused_forks: sum(self.folder(Controller::Pids).0, "pids.events", &["max"])?,
+            killed_for_memory,
+            refused_forks,
+            has_been_full,
+            shortage: lacks_memory
+                .then_some(Shortage::Memory)
+                .or(lacks_processes.then_some(Shortage::Processes)),
         })
+    }
+
+    /// v1 has only a peak, which cached pages reach too. So only one just before a kill counts.
+    fn has_met_memory_limit(&self) -> io::Result<bool> {
+        const PEAK: &str = "memory.max_usage_in_bytes";
+        let folder = match self.folder(Controller::Memory) {
+            (folder, Version::V1) => folder,
+            (folder, Version::V2) => return Ok(sum(folder, "memory.events", &["oom"])? > 0),
+        };
+        let has_met = number(folder, PEAK)? >= self.max_bytes - NEAR_LIMIT_BYTES;
+        if has_met {
+            write(folder, PEAK, 0)?;
+            let has_killed = sum(folder, "memory.oom_control", &["oom_kill"])? > 0;
+            self.has_killed_at_limit.fetch_or(has_killed, Relaxed);
+        }
+        Ok(self.has_killed_at_limit.load(Relaxed))
     }
 }
 
@@ -294,11 +355,20 @@ fn write(folder: BorrowedFd, file: &str, value: impl ToString) -> io::Result<()>
     File::from(opened).write_all(value.to_string().as_bytes()).doing(file)
 }
 
-/// Adds up some counts in a file that has a name and a count on each line.
-fn sum(folder: BorrowedFd, file: &str, names: &[&str]) -> io::Result<u64> {
+fn read(folder: BorrowedFd, file: &str) -> io::Result<String> {
     let opened = openat(folder, file, OFlags::CLOEXEC, Mode::empty()).doing(file)?;
     let mut text = String::with_capacity(4096);
     File::from(opened).read_to_string(&mut text).doing(file)?;
+    Ok(text)
+}
+
+fn number(folder: BorrowedFd, file: &str) -> io::Result<u64> {
+    read(folder, file)?.trim().parse().map_err(io::Error::other).doing(file)
+}
+
+/// Adds up some counts in a file that has a name and a count on each line.
+fn sum(folder: BorrowedFd, file: &str, names: &[&str]) -> io::Result<u64> {
+    let text = read(folder, file)?;
     let count = |name: &&str| {
         let mut lines = text.lines().filter_map(|line| line.split_once(' '));
         let count = lines.find(|it| it.0 == *name).and_then(|it| it.1.parse::<u64>().ok());

@@ -17,7 +17,7 @@ use rustix::io::Errno;
 use super::rename;
 use crate::{
     platform::KERNEL_RELEASE,
-    protocol::{Report, Setup, send},
+    protocol::{Need, Report, Setup, send},
     sys::{self, Listener},
     view::PROCESSES,
 };
@@ -37,17 +37,36 @@ pub(super) struct Notices<'a> {
     owner: &'a OwnedFd,
     mapped: HashSet<PathBuf>,
     socket_count: u64,
+    /// Where in the vDSO the kernel is asked for a generator's key.
+    key_offset: Option<u64>,
 }
 
 impl<'a> Notices<'a> {
     pub(super) fn new(owner: &'a OwnedFd) -> Self {
-        Self { owner, mapped: HashSet::new(), socket_count: 0 }
+        Self { owner, mapped: HashSet::new(), socket_count: 0, key_offset: None }
     }
 
     pub(super) fn tell(&self, report: fn(String) -> Report, path: &Path) -> Result<(), Report> {
         let path = PathBuf::from_iter(path.iter().skip(1)).to_string_lossy().into();
-        send(self.owner, &(report(path), None::<u64>), &[])
-            .map_err(|it| Report::Failed(it.to_string()))
+        self.send(report(path))
+    }
+
+    fn send(&self, report: Report) -> Result<(), Report> {
+        send(self.owner, &(report, None::<u64>), &[]).map_err(|it| Report::Failed(it.to_string()))
+    }
+
+    /// Gives the last word of a run that is to be repeated. Nobody sees its exit code.
+    pub(super) fn give_up_for(&self, need: Need) -> Report {
+        self.send(Report::Needs(need)).err().unwrap_or(Report::Exited(1))
+    }
+
+    /// With a key, the vDSO would make all random bytes unseen. Without one, it passes on each request.
+    fn answer_draw(&mut self, call: &libc::seccomp_notif) -> Result<Answer, Report> {
+        let offset = offset_in_vdso(call.pid, call.data.instruction_pointer);
+        if offset.is_some_and(|it| it == *self.key_offset.get_or_insert(it)) {
+            return Ok(Answer::Return(Err(Errno::NOSYS)));
+        }
+        self.send(Report::Drew).map(|()| Answer::Proceed)
     }
 
     /// The lookup tells the view, so that a caller can have the work done where there is a network.
@@ -68,12 +87,12 @@ impl<'a> Notices<'a> {
 }
 
 /// An error ends the command.
-pub(super) fn answer_next(
+pub(super) fn answer(
+    call: libc::seccomp_notif,
     listener: &Listener,
     setup: &Setup,
     notices: &mut Notices,
 ) -> Result<(), Report> {
-    let Ok(call) = listener.receive() else { return Ok(()) };
     let [a, b, c, d, e, _] = call.data.args;
     let give = |address, bytes: &[u8], result| {
         let is_written =
@@ -97,6 +116,8 @@ pub(super) fn answer_next(
             notices.tell_of_socket(setup)?;
             Answer::Return(Err(Errno::AFNOSUPPORT))
         }
+        libc::SYS_getrandom => notices.answer_draw(&call)?,
+        libc::SYS_ptrace => return Err(notices.give_up_for(Need::OwnTracer)),
         libc::SYS_mmap => notices.tell_of_mapping(call.pid, e as i32).map(|()| Answer::Proceed)?,
         libc::SYS_renameat2 => rename((a as i32, b), (c as i32, d), e as u32)?,
         SYS_RENAMEAT => rename((a as i32, b), (c as i32, d), 0)?,
@@ -110,6 +131,14 @@ pub(super) fn answer_next(
     };
     listener.answer(libc::seccomp_notif_resp { id: call.id, val, error, flags });
     Ok(())
+}
+
+fn offset_in_vdso(pid: u32, address: u64) -> Option<u64> {
+    let maps = fs::read_to_string(format!("/proc/{PROCESSES}/{pid}/maps")).ok()?;
+    let mut bounds = maps.lines().find(|it| it.ends_with("[vdso]"))?.split(['-', ' ']);
+    let mut bound = || u64::from_str_radix(bounds.next()?, 16).ok();
+    let range = bound()?..bound()?;
+    range.contains(&address).then(|| address - range.start)
 }
 
 /// Whether an error says that the machine is short of something.

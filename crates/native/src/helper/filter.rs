@@ -6,7 +6,11 @@
 
 use libc::{c_long, sock_filter};
 
-use crate::sys::DIRECT_RENAME;
+use crate::{
+    SEED_BYTES,
+    protocol::{Interruptions, Setup},
+    sys::DIRECT_CALL,
+};
 
 /// The architecture's id in `struct seccomp_data`. The calls of any other have other numbers.
 const ARCHITECTURE: u32 = if cfg!(target_arch = "x86_64") { 0xc000_003e } else { 0xc000_00b7 };
@@ -104,8 +108,23 @@ const ANSWER: u32 = libc::SECCOMP_RET_USER_NOTIF;
 const EQUALS: u32 = libc::BPF_JEQ;
 const HAS_ANY: u32 = libc::BPF_JSET;
 
+/// Whether a call with this second argument may be passed to process 1. No signal interrupts one on Linux.
+#[cfg(target_arch = "x86_64")]
+pub(super) fn may_be_answered(call: c_long, second: u64) -> bool {
+    let others = [
+        libc::SYS_renameat2,
+        libc::SYS_mmap,
+        libc::SYS_socket,
+        libc::SYS_getrandom,
+        libc::SYS_ptrace,
+    ];
+    ANSWERED.contains(&call)
+        || others.contains(&call)
+        || call == libc::SYS_ioctl && second as u32 == libc::FIONREAD as u32
+}
+
 /// `withholds_file` says that standard input is a file that the command has not been given.
-pub(super) fn program(withholds_file: bool) -> Vec<sock_filter> {
+pub(super) fn program(setup: &Setup, withholds_file: bool) -> Vec<sock_filter> {
     let mut program = vec![
         load(4),
         jump(EQUALS, ARCHITECTURE, 1, 0),
@@ -123,6 +142,10 @@ pub(super) fn program(withholds_file: bool) -> Vec<sock_filter> {
     }
     program.extend(keep_core_limit());
     program.extend(notice_mappings());
+    if setup.watches_chance {
+        program.extend(notice_draws());
+    }
+    let tracing = if setup.interruptions == Interruptions::Mended { ANSWER } else { ALLOW };
     let (denied, no_family) = (fail(libc::EPERM), fail(libc::EAFNOSUPPORT));
     let unread_count = if withholds_file { ANSWER } else { ALLOW };
     // The call, an argument, a test of that, and what to do if it holds and if it does not.
@@ -134,7 +157,8 @@ pub(super) fn program(withholds_file: bool) -> Vec<sock_filter> {
         // A limit on process 1 could make it fail, which would look like the machine's fault.
         (libc::SYS_prlimit64, 0, (EQUALS, 1), denied, ALLOW),
         (libc::SYS_setrlimit, 0, (EQUALS, CORE_LIMIT), fail(0), ALLOW),
-        (libc::SYS_renameat2, 5, (EQUALS, DIRECT_RENAME), ALLOW, ANSWER),
+        (libc::SYS_renameat2, 5, (EQUALS, DIRECT_CALL), ALLOW, ANSWER),
+        (libc::SYS_ptrace, 5, (EQUALS, DIRECT_CALL), ALLOW, tracing),
         (libc::SYS_ioctl, 1, (EQUALS, libc::FIONREAD as u32), unread_count, ALLOW),
     ];
     for (call, argument, (test, value), if_so, if_not) in by_argument {
@@ -172,6 +196,19 @@ fn notice_mappings() -> [sock_filter; 8] {
         jump(HAS_ANY, libc::MAP_ANONYMOUS as u32, 3, 0),
         load(32),
         jump(HAS_ANY, libc::PROT_WRITE as u32, 1, 0),
+        verdict(ANSWER),
+        load(0),
+    ]
+}
+
+/// Tells process 1 of each request for secure random bytes that is larger than a seed.
+fn notice_draws() -> [sock_filter; 7] {
+    [
+        jump(EQUALS, libc::SYS_getrandom as u32, 0, 5),
+        load(24),
+        jump(libc::BPF_JGT, SEED_BYTES, 0, 3),
+        load(32),
+        jump(HAS_ANY, libc::GRND_INSECURE, 1, 0),
         verdict(ANSWER),
         load(0),
     ]

@@ -33,17 +33,19 @@ use super::{
     calls::{self, Notices},
     filter, mounts,
     proc::Processes,
-    rename,
+    rename, signals,
     stdin::StdinPipe,
 };
 use crate::{
     error::Doing,
     platform,
-    protocol::{FullReport, InitFds, Report, Setup, send},
+    protocol::{FullReport, InitFds, Interruptions, Need, Report, Setup, send},
     sys::{self, Listener},
 };
 
 const FOR_STARTING: CapabilitySet = CapabilitySet::SYS_PTRACE.union(CapabilitySet::SYS_ADMIN);
+/// A command may hang after an interrupted call, so those are looked for when it has been quiet for so long.
+const QUIET_TIME: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
 pub(super) fn run(fds: InitFds, watchdog: OwnedFd) -> ! {
     let InitFds { report, setup, writers, readers, v1_tasks, network } = fds;
@@ -107,7 +109,7 @@ fn supervise(
     } else {
         (outside.stdin, None)
     };
-    let listener = confine(file.is_some() && !setup.has_stdin)?;
+    let listener = confine(&setup, file.is_some() && !setup.has_stdin)?;
     setup.files.iter().for_each(|paths| crate::copied_up::copy_up(paths, outside.upper.as_fd()));
     if let Err(report) = setup.folders.iter().try_for_each(|it| rename::copy_up(it)) {
         return Ok(((report, None), outside.upper));
@@ -115,7 +117,7 @@ fn supervise(
     keep_capabilities(FOR_STARTING)?;
     umask(Mode::from(setup.umask));
     let started = start(&setup, stdin, writers)?;
-    started.map_or(Ok(()), |first| finish_start(first, outside.processes))?;
+    started.map_or(Ok(()), |first| finish_start(&setup, first, outside.processes))?;
     for view in &setup.retired_views {
         // The kernel drops all of a view's names when it finds that the view is gone.
         _ = statat(&outside.views, view.to_string(), AtFlags::empty());
@@ -127,6 +129,12 @@ fn supervise(
     };
     sys::kill_all_others();
     while !matches!(wait(WaitOptions::empty()), Err(Errno::CHILD)) {}
+    let report = match listener.receive_now() {
+        Err(error) if signals::spoils_run(&error, &setup) => {
+            Notices::new(owner).give_up_for(Need::MendedInterruptions)
+        }
+        _ => report,
+    };
     let offset = file.map(|mut it| it.stream_position()).transpose()?;
     // The view is not told of a seek.
     let is_wanted = !setup.has_stdin && offset != setup.stdin_offset;
@@ -134,7 +142,7 @@ fn supervise(
 }
 
 /// Gives up all that the command must not inherit.
-fn confine(withholds_file: bool) -> io::Result<Listener> {
+fn confine(setup: &Setup, withholds_file: bool) -> io::Result<Listener> {
     setsid()?;
     sethostname(calls::HOST_NAME.as_bytes())?;
     setdomainname(b"(none)")?;
@@ -146,7 +154,7 @@ fn confine(withholds_file: bool) -> io::Result<Listener> {
     keep_capabilities(FOR_STARTING | CapabilitySet::DAC_OVERRIDE)?;
     set_dumpable_behavior(DumpableBehavior::NotDumpable)?;
     set_no_new_privs(true)?;
-    Listener::install(&filter::program(withholds_file)).doing("filtering system calls")
+    Listener::install(&filter::program(setup, withholds_file)).doing("filtering system calls")
 }
 
 fn keep_capabilities(kept: CapabilitySet) -> io::Result<()> {
@@ -157,7 +165,7 @@ fn keep_capabilities(kept: CapabilitySet) -> io::Result<()> {
 /// Mounts /proc once the first program is loaded, and only then lets that run. Until then,
 /// /proc/self would have this process's descriptors and the host's own program, and a command could
 /// name those as its working folder, its program or an interpreter.
-fn finish_start(first: Pid, processes: Processes) -> io::Result<()> {
+fn finish_start(setup: &Setup, first: Pid, processes: Processes) -> io::Result<()> {
     let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
     let status = retry_on_intr(|| waitid(WaitId::Pid(first), options))?;
     processes.show()?;
@@ -165,6 +173,9 @@ fn finish_start(first: Pid, processes: Processes) -> io::Result<()> {
     keep_capabilities(CapabilitySet::SYS_PTRACE)?;
     // A program that could be only partly loaded has been sent another signal.
     let signal = status.and_then(|it| it.trapping_signal()).filter(|&it| it != libc::SIGTRAP);
+    if signal.is_none() && setup.interruptions == Interruptions::Mended {
+        return signals::release_traced(first).doing("tracing the command");
+    }
     sys::release(first, signal.unwrap_or(0));
     Ok(())
 }
@@ -209,6 +220,7 @@ fn serve(
     loop {
         _ = signals.read(&mut [0; size_of::<libc::signalfd_siginfo>()]);
         while let Ok(Some((pid, status))) = wait(WaitOptions::NOHANG) {
+            signals::pass_on(pid, status);
             ending = ending.or((pid == first).then(|| report_of(status)).flatten());
         }
         if stdin.as_ref().map_or(Ok(false), StdinPipe::is_wanted)? {
@@ -223,14 +235,22 @@ fn serve(
         fds.extend(
             stdin.iter().flat_map(|it| &it.writer).map(|it| PollFd::new(it, PollFlags::OUT)),
         );
-        retry_on_intr(|| poll(&mut fds, None))?;
+        let is_quiet = retry_on_intr(|| poll(&mut fds, Some(&QUIET_TIME)))? == 0;
         let has_room = fds.get(2 + open_streams.len()).is_some_and(|it| !it.revents().is_empty());
         let mut still_open = fds[2..].iter().map(|it| it.revents().is_empty());
         open_streams.retain(|_| still_open.next() == Some(true));
-        if !fds[0].revents().is_empty()
-            && let Err(report) = calls::answer_next(listener, setup, &mut notices)
-        {
-            return Ok(report);
+        if is_quiet || !fds[0].revents().is_empty() {
+            let answered = match if is_quiet { listener.receive_now() } else { listener.receive() }
+            {
+                Ok(call) => calls::answer(call, listener, setup, &mut notices),
+                Err(error) if signals::spoils_run(&error, setup) => {
+                    Err(notices.give_up_for(Need::MendedInterruptions))
+                }
+                Err(_) => Ok(()),
+            };
+            if let Err(report) = answered {
+                return Ok(report);
+            }
         }
         stdin.as_mut().filter(|_| has_room).map_or(Ok(()), StdinPipe::feed)?;
     }

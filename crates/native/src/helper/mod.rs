@@ -5,6 +5,7 @@
 //!
 //! `mounts` and `proc` make the file systems, and `watchdog` is the helper's loop. `init` is process
 //! 1, which installs the `filter`, and answers some `calls`, of which `rename` is the hardest.
+//! `signals` keeps those calls from being interrupted.
 
 mod calls;
 mod filter;
@@ -13,6 +14,7 @@ mod mounts;
 mod proc;
 mod rename;
 pub(crate) mod shared_memory;
+mod signals;
 mod stdin;
 mod watchdog;
 
@@ -57,7 +59,7 @@ fn serve(owner: BorrowedFd) -> io::Result<()> {
     let parents = greeting.as_ref().map(Parents::open).transpose()?;
     match isolate() {
         // The connection is closed here, so that it ends with the owner.
-        Ok(fuse) => send(owner, &Readiness::Ok(()), &[fuse.as_fd()])?,
+        Ok(fuse) => send(owner, &Readiness::Ok(()), &fuse.each_ref().map(AsFd::as_fd))?,
         Err((missing, error)) => {
             return send(owner, &Readiness::Err(vec![(missing, error.to_string())]), &[]);
         }
@@ -65,8 +67,8 @@ fn serve(owner: BorrowedFd) -> io::Result<()> {
     parents.map_or(Ok(()), |parents| watchdog::run(owner, parents))
 }
 
-/// Leaves the host's users and files, and gives the FUSE connection.
-fn isolate() -> Result<OwnedFd, (Missing, io::Error)> {
+/// Leaves the host's users and files, and gives the FUSE connections.
+fn isolate() -> Result<[OwnedFd; 2], (Missing, io::Error)> {
     let lacks = |missing| move |error| (missing, error);
     enter_user_namespace()
         .and_then(|()| mounts::begin())

@@ -46,7 +46,9 @@ pub(super) fn begin() -> io::Result<()> {
     mount_change("/", private).doing("making mounts private")?;
     mount("tmpfs", STAGE, NO_PRIVILEGE, "mode=755")?;
     chdir(STAGE)?;
-    ["views", "dev", "dev/shm", "proc", "scratch", "root"].into_iter().try_for_each(fs::create_dir)
+    ["views", "chance", "dev", "dev/shm", "proc", "scratch", "root"]
+        .into_iter()
+        .try_for_each(fs::create_dir)
 }
 
 /// Without these, an overlay still mounts, but cannot replace a folder.
@@ -55,14 +57,19 @@ pub(super) fn check_attributes() -> io::Result<()> {
     Ok(removexattr("root", "user.kiln")?)
 }
 
+pub(super) fn mount_views() -> io::Result<[OwnedFd; 2]> {
+    let views = mount_fuse("views", MountFlags::RDONLY, ",default_permissions")?;
+    Ok([views, mount_fuse("chance", MountFlags::NOEXEC, "")?])
+}
+
 /// The kernel requires the connection to be opened in the user namespace that mounts it.
-pub(super) fn mount_views() -> io::Result<OwnedFd> {
+fn mount_fuse(target: &str, flags: MountFlags, more_options: &str) -> io::Result<OwnedFd> {
     let fuse = File::options().read(true).write(true).open("/dev/fuse").doing("/dev/fuse")?;
     let options = format!(
-        "fd={},rootmode=40000,user_id={GUEST_ID},group_id={GUEST_ID},default_permissions",
+        "fd={},rootmode=40000,user_id={GUEST_ID},group_id={GUEST_ID}{more_options}",
         fuse.as_raw_fd()
     );
-    mount("fuse", "views", NO_PRIVILEGE | MountFlags::RDONLY, &options)?;
+    mount("fuse", target, NO_PRIVILEGE | flags, &options)?;
     Ok(fuse.into())
 }
 
@@ -108,6 +115,9 @@ pub(super) fn enter_command(setup: &Setup) -> io::Result<Outside> {
     chdir("/root")?;
     super::shared_memory::keep_open().doing("/dev/shm")?;
     mount_bind("dev/shm", "/dev/shm").doing("/dev/shm")?;
+    for device in ["/dev/random", "/dev/urandom"].into_iter().filter(|_| setup.watches_chance) {
+        mount_bind(format!("/chance/{}", setup.view), device).doing(device)?;
+    }
     mount_move("/dev", "dev").doing("/dev")?;
     make_root_here()?;
     Ok(outside)

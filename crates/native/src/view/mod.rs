@@ -7,8 +7,9 @@
 //!
 //! `layout` places the mounts, this file looks things up in them, and `found` keeps the answers.
 //! `server` takes the kernel's requests, in the format of `wire`, and `files` counts shared nodes.
-//! `proc` is the command's `/proc`, which is no input.
+//! `proc` is the command's `/proc`, which is no input, and `chance` is a compile's random devices.
 
+mod chance;
 mod files;
 mod found;
 mod hard_links;
@@ -45,6 +46,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::reached::Reached;
 use self::{
+    chance::Chance,
     found::{Body, Folder, Node},
     hard_links::PlacedTable,
     layout::{Content, Layout, Terms},
@@ -91,6 +93,7 @@ pub(crate) struct View {
     runtime: Handle,
     limit_bytes: u64,
     pub(crate) proc: Proc,
+    pub(crate) chance: Chance,
     pub(crate) lists_observed: bool,
     /// The table of the files that have names in several mounts.
     between_mounts: Option<PlacedTable>,
@@ -136,6 +139,7 @@ impl View {
             runtime: Handle::current(),
             limit_bytes: command.limits.memory_bytes,
             proc: Proc::new(processor, command.limits),
+            chance: Chance::default(),
             lists_observed: command.lists_observed,
             between_mounts,
             modes,

@@ -13,13 +13,15 @@ pub struct Reached {
     pub programs: Vec<(String, Object)>,
     /// Whether it listed `/`.
     pub has_listed_root: bool,
+    /// Whether it is a compile, and was seen to draw random bytes other than seeds.
+    pub has_drawn: bool,
 }
 
 impl Found {
-    pub(crate) fn reached(&self) -> Reached {
+    pub(crate) fn reached(&self, has_drawn: bool) -> Reached {
         let root = self.root().and_then(|it| self.nodes.get(it));
         let has_listed_root = root.is_some_and(|it| it.listing.is_some());
-        let mut reached = Reached { has_listed_root, ..Reached::default() };
+        let mut reached = Reached { has_listed_root, has_drawn, ..Reached::default() };
         for (name, &index) in self.nodes.iter().flat_map(|it| &it.names) {
             let Some(node) = self.nodes.get(index) else { continue };
             match &node.body {

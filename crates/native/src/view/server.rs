@@ -18,7 +18,7 @@ use parking_lot::{Mutex, RwLock};
 use rustix::io::Errno;
 
 use super::{
-    Body, Halt, INDEX_BITS, Index, PROC, STDIN, TOP, View,
+    Body, Chance, Halt, INDEX_BITS, Index, PROC, STDIN, TOP, View,
     files::{FILE_BIT, SharedFiles},
     proc::PROC_BIT,
     wire::{self, Attributes, FOREVER_S, Operation, REQUEST_BYTES, ROOT_NODE, Reply, Request},
@@ -71,14 +71,18 @@ impl Drop for OpenView {
 }
 
 impl Server {
-    /// Serves a connection until its file system is unmounted.
-    pub(crate) fn start(connection: OwnedFd) -> io::Result<Arc<Self>> {
+    /// Serves both connections until their file systems are unmounted.
+    pub(crate) fn start(connection: OwnedFd, for_chance: OwnedFd) -> io::Result<Arc<Self>> {
         let (views, files) = Default::default();
         let this = Arc::new(Self { connection: Arc::new(connection), views, files });
         for _ in 0..thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS) {
             let this = this.clone();
-            thread::Builder::new().name("kiln-views".into()).spawn(move || this.serve())?;
+            let serve = move || this.serve(&this.connection, |it| this.handle(it));
+            thread::Builder::new().name("kiln-views".into()).spawn(serve)?;
         }
+        let (server, for_chance) = (this.clone(), Arc::new(for_chance));
+        let serve = move || server.serve(&for_chance, |it| server.handle_chance(&for_chance, it));
+        thread::Builder::new().name("kiln-chance".into()).spawn(serve)?;
         Ok(this)
     }
 
@@ -99,19 +103,38 @@ impl Server {
         to_retire.drain(..to_retire.len().min(RETIRED_AT_ONCE)).collect()
     }
 
-    fn serve(self: Arc<Self>) {
+    fn serve(&self, connection: &OwnedFd, handle: impl Fn(Request)) {
         let mut buffer = vec![0; REQUEST_BYTES];
         loop {
-            match rustix::io::read(&self.connection, &mut buffer) {
-                Ok(len) => {
-                    Request::parse(&buffer[..len]).into_iter().for_each(|it| self.handle(it))
-                }
+            match rustix::io::read(connection, &mut buffer) {
+                Ok(len) => Request::parse(&buffer[..len]).into_iter().for_each(&handle),
                 Err(Errno::NODEV | Errno::CONNABORTED) => return,
                 Err(Errno::INTR | Errno::NOENT | Errno::AGAIN) => {}
                 // The kernel has failed a request, and it could be any command's.
                 Err(error) => self.halt_all(&error.into(), |_| true),
             }
         }
+    }
+
+    /// Each view has one file there, whose name is its number.
+    fn handle_chance(&self, connection: &Arc<OwnedFd>, request: Request) {
+        let answer = match request.operation {
+            Operation::Forget(_) => return,
+            Operation::Init { read_ahead_bytes } => Ok(wire::init(read_ahead_bytes)),
+            Operation::StatFs => Ok(wire::statfs()),
+            Operation::Lookup(name) => {
+                let number = String::from_utf8_lossy(name).parse::<u64>().or(Err(Errno::NOENT));
+                number.map(|it| wire::changing_entry(ROOT_NODE + it, &Chance::attributes(), 0))
+            }
+            operation => {
+                match self.views.read().by_number.get(&request.node.wrapping_sub(ROOT_NODE)) {
+                    Some(view) => view.chance.answer(&operation),
+                    None => Err(Errno::NOSYS),
+                }
+            }
+        };
+        let reply = Reply { connection: connection.clone(), unique: request.unique };
+        reply.send(answer.as_deref().map_err(|it| *it));
     }
 
     fn handle(self: &Arc<Self>, request: Request) {
@@ -124,7 +147,7 @@ impl Server {
             }
             Operation::Init { read_ahead_bytes } => Ok(wire::init(read_ahead_bytes)),
             Operation::StatFs => Ok(wire::statfs()),
-            Operation::Other => Err(Errno::NOSYS),
+            Operation::Open | Operation::Other => Err(Errno::NOSYS),
             Operation::Lookup(name) if node == ROOT_NODE => {
                 self.find_view(name).ok_or(Errno::NOENT)
             }

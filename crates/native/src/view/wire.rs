@@ -21,6 +21,7 @@ const VERSION: [u32; 2] = [7, 38];
 const ASYNC_READ: u32 = 1;
 const PARALLEL_DIROPS: u32 = 1 << 18;
 const CACHE_SYMLINKS: u32 = 1 << 23;
+const OPEN_DIRECT_IO: u32 = 1;
 const PAGE_BYTES: u32 = 4096;
 const NS_PER_S: i128 = 1_000_000_000;
 
@@ -40,6 +41,7 @@ pub(super) enum Operation<'a> {
     /// Nodes, each with how many of its lookups the kernel gives up. This has no reply.
     Forget(Vec<(u64, u64)>),
     GetAttr,
+    Open,
     ReadLink,
     Read {
         offset: u64,
@@ -66,6 +68,7 @@ impl<'a> Request<'a> {
             2 => Operation::Forget(vec![(node, body.try_get_u64_ne().ok()?)]),
             3 => Operation::GetAttr,
             5 => Operation::ReadLink,
+            14 => Operation::Open,
             15 | 28 => {
                 let mut body = body.get(8..20)?;
                 let (offset, len) = (body.get_u64_ne(), body.get_u32_ne());
@@ -158,6 +161,13 @@ pub(super) fn entry(node: u64, attributes: &Attributes, valid_s: u64) -> Vec<u8>
 /// The same, for a node whose attributes it must ask for each time.
 pub(super) fn changing_entry(node: u64, attributes: &Attributes, valid_s: u64) -> Vec<u8> {
     ending_in(attributes, &[node, 0, valid_s, 0, 0])
+}
+
+/// Each read of the file then arrives as it was made.
+pub(super) fn opened_without_cache() -> Vec<u8> {
+    let mut out = vec![0; 8];
+    put_u32s(&mut out, &[OPEN_DIRECT_IO, 0]);
+    out
 }
 
 fn ending_in(attributes: &Attributes, start: &[u64]) -> Vec<u8> {

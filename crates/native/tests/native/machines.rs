@@ -32,6 +32,7 @@ pub async fn be_a_user() {
     limits::a_child_that_is_killed_for_memory_is_never_a_success().await;
     boundary::a_command_sees_no_file_or_process_outside().await;
     control::a_cancel_or_a_drop_ends_the_whole_tree_even_if_it_is_frozen().await;
+    crate::signals::no_signal_fails_a_call_that_process_1_answers().await;
     println!("all is well");
 }
 

@@ -16,6 +16,7 @@ macro_rules! tests {
 }
 
 mod boundary;
+mod chance;
 mod control;
 mod files;
 mod job;
@@ -24,6 +25,7 @@ mod machines;
 mod observing;
 mod open;
 mod programs;
+mod signals;
 mod store;
 
 use std::{
@@ -44,6 +46,7 @@ fn main() -> ExitCode {
         _ => {
             let modules = [
                 boundary::tests,
+                chance::tests,
                 control::tests,
                 files::tests,
                 limits::tests,
@@ -51,6 +54,7 @@ fn main() -> ExitCode {
                 observing::tests,
                 open::tests,
                 programs::tests,
+                signals::tests,
             ];
             let tests = modules.iter().flat_map(|it| it()).collect();
             return libtest_mimic::run(&libtest_mimic::Arguments::from_args(), tests).exit_code();

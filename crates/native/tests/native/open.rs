@@ -6,7 +6,7 @@ use crate::{Job, printed};
 
 tests![
     a_killed_process_stays_until_its_paused_owner_answers_it,
-    a_signal_can_interrupt_a_call_that_process_1_answers,
+    a_signal_can_interrupt_a_call_of_a_command_that_uses_ptrace,
     proc_has_the_wrong_type
 ];
 
@@ -18,8 +18,9 @@ async fn a_killed_process_stays_until_its_paused_owner_answers_it() {
 }
 
 /// This takes a handler without `SA_RESTART`, and a signal before process 1 has taken the call.
-async fn a_signal_can_interrupt_a_call_that_process_1_answers() {
-    let script = "import os, signal\n\
+async fn a_signal_can_interrupt_a_call_of_a_command_that_uses_ptrace() {
+    let script = "import ctypes, os, signal\n\
+                  ctypes.CDLL(None).ptrace(7, 0, 0, 0)\n\
                   signal.signal(signal.SIGALRM, lambda *_: None)\n\
                   signal.setitimer(signal.ITIMER_REAL, 2e-4, 2e-4)\n\
                   try: [os.rename('d/f', 'd/f') for _ in range(1000000)]\n\

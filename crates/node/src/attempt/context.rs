@@ -8,7 +8,7 @@ use tokio::runtime;
 
 use super::{logs::AttemptLogs, throttle::LoadThrottle, trace::AttemptTrace};
 use crate::{
-    health::{DescriptorCheck, MemoryCheck},
+    health::{DescriptorCheck, MemoryCheck, NativeCheck},
     hints::Profiles,
     modules::ModuleLoader,
     observation::Observations,
@@ -18,7 +18,8 @@ use crate::{
 pub(crate) struct NodeContext {
     pub(crate) modules: ModuleLoader,
     /// Only on a node whose operator allows native commands.
-    pub(crate) native: Option<kiln_native::Runner>,
+    pub(crate) native: Option<Arc<kiln_native::Runner>>,
+    pub(crate) native_check: Option<NativeCheck>,
     pub(crate) store: Store,
     pub(crate) kv: Kv,
     pub(crate) observations: Arc<Observations>,

@@ -35,6 +35,7 @@ use crate::{inputs::inputs_to_prefetch, modules::ModuleError};
 const PREFETCH_WAIT: Duration = Duration::from_secs(2);
 /// A node that cannot run an attempt waits this long to hand it back, in case it is chosen again.
 const GIVE_UP_PAUSE: Duration = Duration::from_millis(250);
+const MAX_PAUSES: u32 = 20;
 
 pub(crate) struct NodeRunner(pub(crate) Arc<NodeContext>);
 
@@ -63,7 +64,8 @@ impl kiln_worker::Runner for NodeRunner {
         let memory = self.0.memory_check.has_failed().then_some(HealthCheck::Memory);
         // This comes first, since it makes the others fail too.
         let descriptors = self.0.descriptor_check.has_failed().then_some(HealthCheck::Descriptors);
-        [descriptors, disk, compiler, memory].into_iter().flatten().collect()
+        let native = self.0.native_check.as_ref().and_then(|it| it.failed());
+        [descriptors, disk, compiler, memory, native].into_iter().flatten().collect()
     }
 }
 
@@ -82,7 +84,8 @@ async fn run_native(host: Arc<AttemptHost>) {
     let spec = with_readable_arguments(&host).await;
     match native::compute(&host, &spec).await {
         Ok(outcome) => report(host, outcome).await,
-        Err(Stopped) => sleep(GIVE_UP_PAUSE).await,
+        // Each try may exhaust the machine again, so they get further apart.
+        Err(Stopped) => sleep(GIVE_UP_PAUSE * host.attempt.id().number.min(MAX_PAUSES)).await,
     }
 }
 

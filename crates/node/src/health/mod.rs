@@ -2,10 +2,12 @@
 
 pub(crate) mod callbacks;
 mod descriptors;
+mod native;
 mod self_check;
 pub(crate) mod wake_delay;
 
 pub(crate) use self::{
     descriptors::DescriptorCheck,
+    native::NativeCheck,
     self_check::{MemoryCheck, SelfCheck},
 };

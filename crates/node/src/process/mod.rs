@@ -49,7 +49,7 @@ pub use self::{
 use crate::{
     NodeConfig,
     attempt::{AttemptLogs, AttemptTrace, LoadThrottle, NodeContext, NodeRunner},
-    health::{DescriptorCheck, MemoryCheck, callbacks, wake_delay},
+    health::{DescriptorCheck, MemoryCheck, NativeCheck, callbacks, wake_delay},
     hints::Profiles,
     modules::{ModuleLoader, SharedCode},
     observation::Observations,
@@ -186,6 +186,7 @@ fn build_context(
     let bulk = runtimes.bulk.clone();
     let shared_code =
         SharedCode { me: info.node.id, kv: kv.clone(), store: store.clone(), bulk: bulk.clone() };
+    let native = native.map(Arc::new);
     Ok(Arc::new(NodeContext {
         observations: Observations::new(kv.clone(), store.clone(), bulk.clone()),
         profiles: Profiles::new(kv.clone(), bulk.clone()),
@@ -195,6 +196,7 @@ fn build_context(
         throttle: config.shares_machine.then(LoadThrottle::new),
         descriptor_check: DescriptorCheck::default(),
         memory_check: MemoryCheck::start(&bulk),
+        native_check: native.as_ref().map(|it| NativeCheck::start(&bulk, it, network.problems())),
         native,
         store,
         kv,

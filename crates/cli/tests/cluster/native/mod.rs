@@ -1,6 +1,7 @@
 //! Native commands on real nodes, from a shell and from a task. These tests need root.
 
 mod hard_links;
+mod machines;
 mod modes;
 mod open;
 mod overlaps;

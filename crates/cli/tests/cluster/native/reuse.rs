@@ -176,15 +176,28 @@ fn a_script_that_is_named_like_a_compiler_gives_no_other_user_its_result() {
     assert_eq!(["./gcc", "./cc -c :"].map(is_shared), [false, true]);
 }
 
-/// An open bug: see `journal/bugs/compile-gives-another-users-random-key.md`.
 #[test]
-#[should_panic = "it was shared"]
 fn a_compile_that_a_file_sends_to_a_random_device_gives_no_other_user_its_result() {
     let farm = Farm::start("--nodes 1");
     farm.cluster.write("src/source", "head -c0 /dev/urandom");
     symlink("/bin/sh", farm.cluster.path("src/cc")).unwrap();
+    let [_, adas, bobs] =
+        ["ada", "ada", "bob"].map(|it| farm.reused_and_printed(&["--user", it], "./cc source"));
+    assert!(!bobs.0, "it was shared");
+    assert!(!adas.0, "it was repeated");
+}
+
+/// An open bug: see `journal/bugs/compile-gives-another-users-random-key.md`.
+#[test]
+#[should_panic = "it was shared"]
+fn a_compile_that_builds_a_key_of_seeds_gives_no_other_user_its_result() {
+    let mut farm = Farm::start("--nodes 1");
+    farm.cluster.write("src/plugin", "echo $SRANDOM$SRANDOM");
+    farm.image = farm.cluster.path("image");
+    kiln_test_modules::write_image(farm.image.as_ref(), &["bash"]).unwrap();
+    symlink("/bin/bash", farm.cluster.path("src/cc")).unwrap();
     let [_, bobs] =
-        ["ada", "bob"].map(|it| farm.reused_and_printed(&["--user", it], "./cc source"));
+        ["ada", "bob"].map(|it| farm.reused_and_printed(&["--user", it], "./cc plugin"));
     assert!(!bobs.0, "it was shared");
 }
 

@@ -134,6 +134,7 @@ async fn run(
         Err(Error::Source(error)) => error.downcast::<StoreError>().map_err(|_| Stopped)?,
         Err(error) => {
             tracing::warn!(attempt = %attempt.id(), %error, "a native command was given up");
+            host.node.native_check.iter().for_each(|it| it.on_given_up(&error));
             return Err(NoResult::Stopped);
         }
     };

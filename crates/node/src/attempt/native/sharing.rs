@@ -1,5 +1,5 @@
-//! Decides who may reuse a native command's result. Its draws from the kernel cannot be seen, so this
-//! goes by its words, and by where those led.
+//! Decides who may reuse a native command's result. Only a compile's draws from the kernel are seen,
+//! so this also goes by its words, and by where those led.
 
 use std::collections::{HashMap, HashSet};
 
@@ -21,14 +21,14 @@ pub(super) async fn restrict(
     // A path that no word spells out can get to `/dev` only by a symlink, or by a pattern in `/`.
     let may_have_drawn = reached.symlinks.iter().any(|it| Known::may_lead_to_chance(&it.1))
         || reached.has_listed_root && compile.is_none();
-    let is_anybodys = match compile.filter(|_| !may_have_drawn) {
+    let is_anybodys = match compile.filter(|_| !may_have_drawn && !reached.has_drawn) {
         Some(compile) => !has_script(host, &compile.programs, reached).await?,
         None => false,
     };
     if !is_anybodys {
         host.keep_private();
         // A build asks for reuse because of a step's words, and not because its user did.
-        if !spec.options.cache || may_have_drawn && command.lists_observed {
+        if !spec.options.cache || reached.has_drawn || may_have_drawn && command.lists_observed {
             host.taint();
         }
     }
