@@ -182,6 +182,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [blob-in-untagged-enum-becomes-another-variant](bugs/blob-in-untagged-enum-becomes-another-variant.md) | Between tasks, a `Blob` in an untagged enum can arrive as an earlier variant |
 | [brief-disk-failure-waits-for-a-dead-peer](bugs/brief-disk-failure-waits-for-a-dead-peer.md) | A disk that fails for a moment stops a shard of three that has a replica away |
 | [broken-json-becomes-text](bugs/broken-json-becomes-text.md) | A JSON argument with a typing error reached the task as a string |
+| [broken-sandbox-is-called-healthy](bugs/broken-sandbox-is-called-healthy.md) | A node whose sandbox had broken was called healthy |
 | [build-after-ninja-wipes-unpacked-sources](bugs/build-after-ninja-wipes-unpacked-sources.md) | A build after Ninja wiped edits in unpacked sources |
 | [build-leaves-cut-off-module](bugs/build-leaves-cut-off-module.md) | `kiln build -o` on a full disk left a cut-off module, which `make` would take for built |
 | [busy-farm-never-notices-a-stuck-session](bugs/busy-farm-never-notices-a-stuck-session.md) | On a farm in use, a node that lost large packets still kept its tasks |
@@ -198,6 +199,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [carry-says-done-too-soon](bugs/carry-says-done-too-soon.md) | `carry.py` exited 0 with pins and jobs left behind |
 | [change-by-another-target-is-never-noticed](bugs/change-by-another-target-is-never-noticed.md) | A change by another target was never noticed |
 | [chmod-of-a-moved-file-is-lost](bugs/chmod-of-a-moved-file-is-lost.md) | A `chmod` was lost if `kiln exec -o` was moving that file |
+| [chmod-or-touch-parts-a-hard-link](bugs/chmod-or-touch-parts-a-hard-link.md) | `chmod` or `touch` parted a file from a hard link outside the mounts |
 | [chmod-step-makes-users-file-disposable](bugs/chmod-step-makes-users-file-disposable.md) | A `chmod` step made the user's files disposable |
 | [clean-leaves-modules](bugs/clean-leaves-modules.md) | `-t clean` left modules, and removed too much of a target |
 | [cleandead-deletes-a-hand-written-file](bugs/cleandead-deletes-a-hand-written-file.md) | `-t cleandead` deleted a hand-written file |
@@ -294,14 +296,17 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [each-publisher-pays-for-the-same-data](bugs/each-publisher-pays-for-the-same-data.md) | Each task that published a part of one free result was charged for all of it |
 | [each-read-waits-for-dead-holders](bugs/each-read-waits-for-dead-holders.md) | After a lost input had been stored again, each read of it still waited for its dead holders |
 | [early-failures-fill-a-parents-memory](bugs/early-failures-fill-a-parents-memory.md) | One late child still filled the memory of a parent that joins in order, if the others failed |
+| [edit-during-exec-leaves-a-stale-output](bugs/edit-during-exec-leaves-a-stale-output.md) | An edit during `kiln exec` left a stale output that looked fresh |
 | [edit-to-a-patched-file-fails-the-build](bugs/edit-to-a-patched-file-fails-the-build.md) | An edit to a patched file failed the build |
 | [ended-tasks-count-as-waiting](bugs/ended-tasks-count-as-waiting.md) | Tasks that had ended were still counted as waiting |
 | [equal-calls-swap-without-a-transcript](bugs/equal-calls-swap-without-a-transcript.md) | Equal calls got each other's children after an upgrade or a retry |
 | [eviction-for-another-user-fails-a-quota](bugs/eviction-for-another-user-fails-a-quota.md) | Another user's use of memory made a task that fitted its quota fail with over_quota |
+| [exec-drops-a-files-attributes](bugs/exec-drops-a-files-attributes.md) | Editing or moving a file dropped its extended attributes (*partly*) |
 | [exec-drops-a-variable-that-is-not-utf8](bugs/exec-drops-a-variable-that-is-not-utf8.md) | `kiln exec --env NAME` ran the program without a variable whose value was not UTF-8 |
 | [exec-eats-stdin](bugs/exec-eats-stdin.md) | `kiln exec` in a `while read` loop swallowed the list |
 | [exec-fails-on-a-mounted-pipe](bugs/exec-fails-on-a-mounted-pipe.md) | `kiln exec` failed if a mount was a pipe |
 | [exec-keeps-removed-files](bugs/exec-keeps-removed-files.md) | `kiln exec -o .` kept what the program had removed or renamed |
+| [exec-loses-times-of-folders](bugs/exec-loses-times-of-folders.md) | `kiln exec -o` lost the times of folders and symlinks |
 | [exec-output-dates-everything-now](bugs/exec-output-dates-everything-now.md) | `kiln exec -o` dated every file now |
 | [exec-output-fails-across-mounts](bugs/exec-output-fails-across-mounts.md) | `kiln exec -o` cannot write into a subfolder that is a mount |
 | [exec-overwrites-a-later-save](bugs/exec-overwrites-a-later-save.md) | `kiln exec -o .` overwrote a save that was made while it ran |
@@ -441,6 +446,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [k9-unversioned-frames](bugs/k9-unversioned-frames.md) | A change to openraft's types, or to a frame that is written by hand, needed no new version |
 | [key-finds-a-job-with-other-flags](bugs/key-finds-a-job-with-other-flags.md) | `--key K --no-cache` gave the result of a job that reused results, and an empty key was a key |
 | [killed-build-vouches-for-a-stale-output](bugs/killed-build-vouches-for-a-stale-output.md) | A killed build told Ninja that a stale output was fresh |
+| [killed-process-outlasts-a-paused-node](bugs/killed-process-outlasts-a-paused-node.md) | A killed process keeps its memory while its node is paused (*open*) |
 | [large-task-over-a-minute-starves](bugs/large-task-over-a-minute-starves.md) | A large task that takes over a minute was evicted after a minute of every turn |
 | [late-child-fills-its-parents-memory](bugs/late-child-fills-its-parents-memory.md) | One late child made a parent that joins its children in order fail with `memory_limit` |
 | [late-drain-undoes-undrain](bugs/late-drain-undoes-undrain.md) | A late copy of a drain or an undrain could undo a later one |
@@ -489,6 +495,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [lost-part-of-a-reused-result-fails-the-job](bugs/lost-part-of-a-reused-result-fails-the-job.md) | A job fails if a part of a reused result is lost |
 | [lost-result-is-called-unknown](bugs/lost-result-is-called-unknown.md) | A lost result is said never to have existed |
 | [machine-error-reused](bugs/machine-error-reused.md) | A machine's error could become part of a reused result |
+| [machine-is-blamed-on-the-command](bugs/machine-is-blamed-on-the-command.md) | A command was blamed for its machine's shortage of memory or processes |
 | [macro-task-error-is-success](bugs/macro-task-error-is-success.md) | A task that `macro_rules!` declared succeeded when it returned an error |
 | [many-timeouts-let-a-restart-undo-a-cancel](bugs/many-timeouts-let-a-restart-undo-a-cancel.md) | Many timeouts let a restart undo a cancel |
 | [mapped-input-keeps-old-bytes](bugs/mapped-input-keeps-old-bytes.md) | A mapping of an input kept its old bytes |
@@ -611,7 +618,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [printed-handle-in-a-tree-not-gettable](bugs/printed-handle-in-a-tree-not-gettable.md) | `kiln get` does not find the handle that a task printed for a file inside a tree |
 | [printed-map-loses-an-entry](bugs/printed-map-loses-an-entry.md) | A printed result lost an entry of a map whose keys print alike |
 | [private-files-come-back-public](bugs/private-files-come-back-public.md) | Private files came back readable by all |
-| [proc-is-not-procfs](bugs/proc-is-not-procfs.md) | A program that checks the type of `/proc` takes it for unmounted (*partly*) |
+| [proc-is-not-procfs](bugs/proc-is-not-procfs.md) | A program that checks the type of `/proc` took it for unmounted |
 | [project-in-tmp-reruns-reusable-steps](bugs/project-in-tmp-reruns-reusable-steps.md) | Steps of a project under `/tmp` were not reused |
 | [protected-folder-comes-back-writable](bugs/protected-folder-comes-back-writable.md) | A write-protected folder came back writable |
 | [puts-fill-the-disk-and-stop-the-ledger](bugs/puts-fill-the-disk-and-stop-the-ledger.md) | Uploads fill the disk and stop the ledger |
@@ -641,6 +648,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [release-target-runs-twice](bugs/release-target-runs-twice.md) | A target that released and then raised the version ran twice |
 | [remove-cannot-keep-out-a-forgotten-desktop](bugs/remove-cannot-keep-out-a-forgotten-desktop.md) | `remove` could not keep out a transient node that had been down for 15 s |
 | [removed-node-vouches-for-a-stale-list](bugs/removed-node-vouches-for-a-stale-list.md) | A removed node let a revoked operator back in |
+| [removing-a-linked-file-is-taken-for-a-move](bugs/removing-a-linked-file-is-taken-for-a-move.md) | The removal of a linked file was refused as a move |
 | [renamed-folder-is-seen-half-empty](bugs/renamed-folder-is-seen-half-empty.md) | A renamed folder was seen half empty |
 | [renamed-working-folder-is-empty](bugs/renamed-working-folder-is-empty.md) | A native command saw an empty folder if it renamed the one that it worked in (*partly*) |
 | [renaming-a-temporary-file-fails-the-step](bugs/renaming-a-temporary-file-fails-the-step.md) | Renaming a temporary file failed the step |
@@ -715,6 +723,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [set-keyed-by-name-depends-on-whole-trees](bugs/set-keyed-by-name-depends-on-whole-trees.md) | A cached task that passed on a set of named trees ran again after every edit |
 | [set-of-blobs-defeats-reuse](bugs/set-of-blobs-defeats-reuse.md) | Equal `HashSet<Blob>`s were not reused if the parent had got the blobs in another order |
 | [shared-memory-is-another-mount](bugs/shared-memory-is-another-mount.md) | Renames failed in and out of `/dev/shm` |
+| [signal-fails-a-rename](bugs/signal-fails-a-rename.md) | A signal failed a native program's `rename` (*partly*) |
 | [signal-fails-the-start-of-a-sandbox](bugs/signal-fails-the-start-of-a-sandbox.md) | A signal could fail the start of a sandbox |
 | [slow-newcomer-keeps-a-dead-replica-from-being-replaced](bugs/slow-newcomer-keeps-a-dead-replica-from-being-replaced.md) | A replica on a link of under 3 Mbit/s never catches up, and while it is a newcomer no dead replica is replaced |
 | [slow-reader-of-logs-loses-lines](bugs/slow-reader-of-logs-loses-lines.md) | `kiln logs / less` on a running job lost lines, and exited 0 |
@@ -793,6 +802,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [unmounted-disk-is-called-healthy](bugs/unmounted-disk-is-called-healthy.md) | A node whose failed disk was unmounted left quarantine, and wrote copies below the mount point |
 | [untagged-value-that-arrived-whole-is-refused](bugs/untagged-value-that-arrived-whole-is-refused.md) | A value that decodes rightly is refused, if an earlier untagged variant has a list where a later one has a handle |
 | [untagged-variant-arrives-as-another](bugs/untagged-variant-arrives-as-another.md) | A variant of an untagged enum arrived as an earlier one that is written alike |
+| [upgrade-makes-exec-refuse-its-own-key](bugs/upgrade-makes-exec-refuse-its-own-key.md) | `kiln exec --key` refuses an earlier release's job (*open*) |
 | [upgrade-renew-fails-on-expired-node](bugs/upgrade-renew-fails-on-expired-node.md) | `kiln cluster renew` could not renew a running node that had expired, and nothing warned of it |
 | [upgrade-renew-signs-forgery](bugs/upgrade-renew-signs-forgery.md) | `kiln cluster renew FILE` signed a forged credential |
 | [upgrade-reuses-a-listing-that-lacks-a-file](bugs/upgrade-reuses-a-listing-that-lacks-a-file.md) | An upgrade reused a listing that lacked a file |

@@ -13,4 +13,26 @@ Sharing only what has no shell was rejected, since every step of a build has one
 
 **Test.** `a_line_that_can_see_chance_or_the_clock_is_not_repeatable` in `crates/command/src/known.rs`.
 
-**Still open.** A compile whose source, response file or plugin asks for random bytes, as `.incbin "/dev/urandom"` does.
+## Draws that no word shows
+
+A source, a response file or a plugin could still ask for random bytes. Tracing gcc 12, clang 14 and rustc showed what ordinary compiles draw.
+
+| Command | Draws |
+|---|---|
+| Any, in glibc | `getrandom` of 8 bytes |
+| clang | `getrandom` of 4 bytes, eight times for a temporary name |
+| `gcc -flto` | Opens `/dev/urandom`, and reads 8 bytes |
+| rustc | `getrandom` of 16 bytes, marked insecure |
+
+So the first plan, to end sharing at any open, would have ended it for `-flto`. The devices of a compile that may be shared are now files that the node serves (`native/view/chance.rs`).
+One read of up to 8 bytes for each open is a seed. Anything else, or a larger secure `getrandom`, is a draw, and that result is never reused.
+A compiler calls `fstat` on what a source names, so even four embedded bytes count. The vDSO is refused its key, and so passes each request on.
+
+**Cost.** A compile that draws from a device runs twice, the second time with the real one. The sandbox's version is raised, so no earlier result is reused.
+
+**Tests.** `only_a_compile_that_draws_more_than_seeds_is_said_to`, and `a_compile_that_a_file_sends_to_a_random_device_*`.
+
+## Still open
+
+A plugin that draws a few bytes at a time makes the very calls that clang does, and `rdrand` makes none. `a_compile_that_builds_a_key_of_seeds_*` shows it.
+Ending reuse when a compiler loads code from outside its own folder was weighed, but would end it for every compiler from Nix or Spack.

@@ -8,6 +8,8 @@
 
 **What held.** Python's `multiprocessing` by all three start methods; gcc's address, leak and thread sanitizers; `ps`, `top`, `pgrep`, `free` and `nproc`; and `/dev/fd`.
 
-## Still open
+**Fix.** Process 1 answers `statfs` and `fstatfs` for `/proc` itself. That became safe once [signals no longer failed its answers](signal-fails-a-rename.md).
 
-All of it. `proc_has_the_wrong_type` in `crates/native/tests/native/open.rs` shows it.
+**Test.** `proc_has_the_type_of_proc`.
+
+**Cost.** Each of those calls makes a round trip to process 1.

@@ -22,7 +22,7 @@ use std::{fmt::Display, path::Path};
 
 pub use folder::Folder;
 use kiln_objects::{StoreClient, StoreError};
-pub use linux::boot_id;
+pub use linux::{boot_id, tags_of};
 pub use local::{
     Filter, GitIgnores, IGNORE_FILE, LinkedName, LocalPath, Mount, Stamp, Verdict, handle_of,
     is_ignored,

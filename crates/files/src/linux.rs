@@ -1,6 +1,7 @@
 //! The calls that only Linux has. The rest of the crate needs no more than POSIX.
 
 use std::{
+    collections::BTreeMap,
     ffi::OsStr,
     fs::{self, File},
     io,
@@ -11,7 +12,8 @@ use std::{
 use rustix::{
     fs::{
         AtFlags, CWD, OFlags, RenameFlags, StatVfsMountFlags, StatxFlags, Timespec, XattrFlags,
-        fgetxattr, fremovexattr, fsetxattr, fstatfs, fstatvfs, major, renameat_with, statx,
+        fgetxattr, flistxattr, fremovexattr, fsetxattr, fstatfs, fstatvfs, major, renameat_with,
+        statx,
     },
     io::Errno,
     time::{ClockId, clock_gettime},
@@ -26,7 +28,8 @@ const STATX_MNT_ID_UNIQUE: StatxFlags = StatxFlags::from_bits_retain(0x4000);
 const LOOP_MAJOR: u32 = 7;
 
 const ACL: &str = "system.posix_acl_access";
-const MAX_ACL_BYTES: usize = 64 << 10;
+/// The most that an extended attribute can hold, or the list of their names.
+const MAX_ATTRIBUTE_BYTES: usize = 64 << 10;
 
 /// A number that is new each time this machine starts.
 pub fn boot_id() -> Option<u128> {
@@ -107,10 +110,36 @@ pub fn exchange(a: impl AsFd, a_name: &OsStr, b: impl AsFd, b_name: &OsStr) -> i
 
 /// The file's access control list, if it has one.
 pub fn acl_of(file: &File) -> Option<Vec<u8>> {
-    fgetxattr(file, ACL, &mut [0u8; 0]).ok()?;
-    let mut acl = vec![0; MAX_ACL_BYTES];
-    let len_bytes = fgetxattr(file, ACL, &mut acl[..]).ok()?;
-    Some(acl[..len_bytes].into())
+    attribute(file, ACL.as_bytes())
+}
+
+fn attribute(file: &File, name: &[u8]) -> Option<Vec<u8>> {
+    fgetxattr(file, name, &mut [0u8; 0]).ok()?;
+    let mut value = vec![0; MAX_ATTRIBUTE_BYTES];
+    let len_bytes = fgetxattr(file, name, &mut value[..]).ok()?;
+    Some(value[..len_bytes].into())
+}
+
+/// The extended attributes whose names begin with `user.`, such as a file manager's tags and comments.
+pub type Tags = BTreeMap<Vec<u8>, Vec<u8>>;
+
+/// Those of a file or a folder.
+pub fn tags_of(file: &File) -> Tags {
+    if flistxattr(file, &mut [0u8; 0]).unwrap_or(0) == 0 {
+        return Tags::new();
+    }
+    let mut names = vec![0u8; MAX_ATTRIBUTE_BYTES];
+    let len_bytes = flistxattr(file, &mut names[..]).unwrap_or(0);
+    let names = names[..len_bytes].split(|&it| it == 0).filter(|it| it.starts_with(b"user."));
+    names.filter_map(|name| Some((name.into(), attribute(file, name)?))).collect()
+}
+
+/// Like `mv`, this does nothing on a file system that has none.
+pub fn set_tags(file: &File, tags: &Tags) -> io::Result<()> {
+    match tags.iter().try_for_each(|it| fsetxattr(file, &it.0[..], it.1, XattrFlags::empty())) {
+        Err(Errno::OPNOTSUPP) => Ok(()),
+        set => Ok(set?),
+    }
 }
 
 /// Sets or removes the file's access control list.

@@ -198,6 +198,7 @@ impl Job<'_, '_> {
             || fetched.has_fifo
             || self.would_lose_a_file(fetched, effects)
             || self.would_part_a_link(id, effects)
+            || Self::would_lose_tags(effects)
             || failure.is_some() && self.lacks_rights(id, seen)
             || wants_this_machine
             || self.lacks_odd_name(&seen.facts)

@@ -87,6 +87,16 @@ impl Job<'_, '_> {
                 .any(|&it| effects[it].displaces_work())
     }
 
+    /// Whether a step may have moved something that has extended attributes, which a result lacks.
+    pub(super) fn would_lose_tags(effects: &Effects) -> bool {
+        effects.iter().any(|(place, effect)| {
+            matches!(effect.found, State::File { .. } | State::Folder)
+                && effect.left == State::Missing
+                && !effect.is_spare
+                && fs::File::open(place).is_ok_and(|it| !kiln_files::tags_of(&it).is_empty())
+        })
+    }
+
     /// What is here and was kept from the step, but would be replaced, or would go with its folder.
     pub(super) fn unshown_in(&self, effects: &Effects, fetched: &Fetched) -> Vec<String> {
         let shown = &self.fetcher.shown;

@@ -12,7 +12,7 @@ use rustix::{
 use super::change::Content;
 use crate::{
     folder::{Folder, file_type},
-    linux::{acl_of, set_acl},
+    linux::{acl_of, set_acl, set_tags, tags_of},
 };
 
 /// Whether a file that replaces another is executable.
@@ -101,6 +101,10 @@ pub fn grant(
 
 fn keep_access(new: &File, old: &Stat, old_file: Option<File>, access: Access) -> io::Result<()> {
     let staged = fstat(new)?;
+    // A file that was moved here has brought its own.
+    if let Some(old_file) = old_file.as_ref().filter(|_| tags_of(new).is_empty()) {
+        set_tags(new, &tags_of(old_file))?;
+    }
     let mut mode = old.st_mode & if file_type(old) == FileType::Directory { 0o7777 } else { 0o777 };
     let is_as_staged = matches!(access, Access::Inherited { executable: Executable::AsStaged, .. });
     match (staged.st_mode & 0o100 != 0, mode & 0o100 != 0) {

@@ -99,6 +99,7 @@ fn copy(from: &Folder, old: &Path, to: &Folder, new: &Path) -> io::Result<()> {
                 let mut file = File::from(openat(&to, new_name, flags, mode)?);
                 let mut original = from.open_file(old_name)?;
                 io::copy(&mut original, &mut file)?;
+                crate::linux::set_tags(&file, &crate::tags_of(&original))?;
                 // Not every file system keeps a time that is set.
                 _ = file.set_times(FileTimes::new().set_modified(original.metadata()?.modified()?));
                 file.sync_all()?;

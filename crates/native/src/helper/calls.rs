@@ -6,6 +6,7 @@
 
 use std::{
     collections::HashSet,
+    ffi::CStr,
     fs, io,
     os::fd::OwnedFd,
     path::{Path, PathBuf},
@@ -16,6 +17,7 @@ use rustix::io::Errno;
 
 use super::rename;
 use crate::{
+    MAX_PATH_BYTES,
     platform::KERNEL_RELEASE,
     protocol::{Need, Report, Setup, send},
     sys::{self, Listener},
@@ -23,8 +25,10 @@ use crate::{
 };
 
 pub(super) const HOST_NAME: &str = "kiln";
-/// `libc` does not name this for Arm.
+/// `libc` does not name these for Arm.
 pub(super) const SYS_RENAMEAT: libc::c_long = if cfg!(target_arch = "x86_64") { 264 } else { 38 };
+pub(super) const SYS_STATFS: libc::c_long = if cfg!(target_arch = "x86_64") { 137 } else { 43 };
+pub(super) const SYS_FSTATFS: libc::c_long = SYS_STATFS + 1;
 
 pub(super) enum Answer {
     Return(rustix::io::Result<i64>),
@@ -79,7 +83,7 @@ impl<'a> Notices<'a> {
     }
 
     fn tell_of_mapping(&mut self, pid: u32, fd: i32) -> Result<(), Report> {
-        let link = fs::read_link(format!("/proc/{PROCESSES}/{pid}/fd/{fd}")).unwrap_or_default();
+        let link = path_of(pid, fd).unwrap_or_default();
         let path =
             link.to_str().and_then(|it| it.strip_suffix(" (deleted)")).map_or(&*link, Path::new);
         if self.mapped.insert(path.into()) { self.tell(Report::Mapped, path) } else { Ok(()) }
@@ -116,6 +120,11 @@ pub(super) fn answer(
             notices.tell_of_socket(setup)?;
             Answer::Return(Err(Errno::AFNOSUPPORT))
         }
+        SYS_STATFS if path_at(call.pid, a).is_some_and(is_proc) => give(b, &statfs_of_proc(), 0),
+        SYS_FSTATFS if path_of(call.pid, a as i32).is_ok_and(is_proc) => {
+            give(b, &statfs_of_proc(), 0)
+        }
+        SYS_STATFS | SYS_FSTATFS => Answer::Proceed,
         libc::SYS_getrandom => notices.answer_draw(&call)?,
         libc::SYS_ptrace => return Err(notices.give_up_for(Need::OwnTracer)),
         libc::SYS_mmap => notices.tell_of_mapping(call.pid, e as i32).map(|()| Answer::Proceed)?,
@@ -131,6 +140,28 @@ pub(super) fn answer(
     };
     listener.answer(libc::seccomp_notif_resp { id: call.id, val, error, flags });
     Ok(())
+}
+
+fn path_of(pid: u32, fd: i32) -> io::Result<PathBuf> {
+    fs::read_link(format!("/proc/{PROCESSES}/{pid}/fd/{fd}"))
+}
+
+fn path_at(pid: u32, address: u64) -> Option<PathBuf> {
+    let mut bytes = [0; MAX_PATH_BYTES + 1];
+    let len = sys::read_memory(pid, address, &mut bytes).ok()?;
+    let path = CStr::from_bytes_until_nul(&bytes[..len]).ok()?.to_str().ok()?;
+    Some(fs::read_link(format!("/proc/{PROCESSES}/{pid}/cwd")).ok()?.join(path))
+}
+
+fn is_proc(path: PathBuf) -> bool {
+    path == Path::new("/proc")
+}
+
+/// A `struct statfs`. Some programs take `/proc` for unmounted unless it has this type.
+fn statfs_of_proc() -> Vec<u8> {
+    let (page_bytes, name_bytes) = (4096, 255);
+    let fields = [libc::PROC_SUPER_MAGIC, page_bytes, 0, 0, 0, 0, 0, 0, name_bytes, page_bytes];
+    fields.into_iter().chain([0; 5]).flat_map(|it| it.to_ne_bytes()).collect()
 }
 
 fn offset_in_vdso(pid: u32, address: u64) -> Option<u64> {

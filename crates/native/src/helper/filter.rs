@@ -6,6 +6,7 @@
 
 use libc::{c_long, sock_filter};
 
+use super::calls::{SYS_FSTATFS, SYS_RENAMEAT, SYS_STATFS};
 use crate::{
     SEED_BYTES,
     protocol::{Interruptions, Setup},
@@ -85,8 +86,10 @@ const IGNORED: &[c_long] = &[libc::SYS_sync, libc::SYS_sched_setaffinity];
 const ANSWERED: &[c_long] = &[
     libc::SYS_uname,
     libc::SYS_sysinfo,
+    SYS_STATFS,
+    SYS_FSTATFS,
     libc::SYS_sched_getaffinity,
-    super::calls::SYS_RENAMEAT,
+    SYS_RENAMEAT,
     #[cfg(target_arch = "x86_64")]
     libc::SYS_rename,
 ];

@@ -2,12 +2,11 @@
 
 use kiln_native::Ending;
 
-use crate::{Job, printed};
+use crate::Job;
 
 tests![
     a_killed_process_stays_until_its_paused_owner_answers_it,
     a_signal_can_interrupt_a_call_of_a_command_that_uses_ptrace,
-    proc_has_the_wrong_type
 ];
 
 /// It can never run again, but it keeps its memory.
@@ -30,9 +29,4 @@ async fn a_signal_can_interrupt_a_call_of_a_command_that_uses_ptrace() {
     assert_eq!(output.ending, Ending::Exited(1), "if this is fixed, make it an ordinary test");
     let stderr = String::from_utf8_lossy(&output.stderr);
     assert!(stderr.contains("InterruptedError"), "{stderr}");
-}
-
-async fn proc_has_the_wrong_type() {
-    let kind = printed(Job::start().await.sh("stat -fc %T /proc")).await;
-    assert!(kind.starts_with("fuse"), "if this is fixed, make it an ordinary test");
 }

@@ -8,6 +8,7 @@ use kiln_native::{Ending, Error};
 use crate::{Job, printed, stdout};
 
 tests![
+    proc_has_the_type_of_proc,
     a_command_gets_its_arguments_variables_folder_and_input,
     an_exit_code_or_a_signal_comes_back_with_both_streams,
     a_program_that_cannot_start_exits_as_in_a_shell,
@@ -175,4 +176,12 @@ async fn a_malformed_command_is_refused() {
         let command = job.command.clone();
         assert!(matches!(job.try_run().await, Err(Error::Invalid(_))), "{command:?}");
     }
+}
+
+async fn proc_has_the_type_of_proc() {
+    let by_descriptor = "import ctypes, os; it = (ctypes.c_long * 15)()\n\
+                         ctypes.CDLL(None).fstatfs(os.open('/proc', 0), it); print('%x' % it[0])";
+    let script = format!("stat -fc %T /proc /proc/ /proc/self /; python3 -SBc \"{by_descriptor}\"");
+    let job = Job::start().await.with_python();
+    assert_eq!(printed(job.sh(&script)).await, "proc\nproc\nproc\noverlayfs\n9fa0\n");
 }

@@ -12,7 +12,8 @@ impl Cgroup {
     fn new(controller: &str) -> Self {
         let all = fs::read_to_string("/proc/self/cgroup").unwrap();
         let own = all.lines().find_map(|it| it.split_once(&format!(":{controller}:"))).unwrap().1;
-        let path = format!("/sys/fs/cgroup/{controller}{own}/kiln-test-{}", std::process::id());
+        let folder = if controller.is_empty() { "unified" } else { controller };
+        let path = format!("/sys/fs/cgroup/{folder}{own}/kiln-test-{}", std::process::id());
         fs::create_dir(&path).unwrap();
         Self(path.into())
     }
@@ -40,11 +41,11 @@ fn check([controller, usage, limit]: [&str; 3], room: u64, script: &str, advice:
     shell.envs(up.get_envs().filter_map(|it| Some(it.0).zip(it.1)));
     assert!(shell.output().unwrap().status.success());
     farm.printed(&["--label=short"], "true");
-    let used: u64 = fs::read_to_string(cgroup.0.join(usage)).unwrap().trim().parse().unwrap();
+    let used = fs::read_to_string(cgroup.0.join(usage)).map_or(0, |it| it.trim().parse().unwrap());
     let allow = |room: u64| fs::write(cgroup.0.join(limit), (used + room).to_string()).unwrap();
     allow(room);
 
-    let mut running = farm.sh(&["--label=short"], script);
+    let mut running = farm.sh(&["--label=short", "--memory=1GiB"], script);
     wait_until("`status` and `why` say what is lacking", || {
         assert!(!running.has_ended(), "{}", running.stderr());
         let node = farm.cluster.status().nodes.remove(2);
@@ -53,7 +54,7 @@ fn check([controller, usage, limit]: [&str; 3], room: u64, script: &str, advice:
             && farm.cluster.kiln(&["why"]).finish().1.contains(advice)
     });
     farm.printed(&[], script);
-    allow(20 * room);
+    allow(20 * room.max(1));
     assert!(running.finish().0, "{}", running.stderr());
 }
 
@@ -69,4 +70,9 @@ fn a_command_outlasts_its_machines_shortage_of_memory() {
 fn a_command_outlasts_its_machines_shortage_of_processes() {
     let script = "i=0; while [ $i -lt 200 ]; do sleep 99 >&- 2>&- & i=$((i+1)); done";
     check(["pids", "pids.current", "pids.max"], 100, script, "TasksMax");
+}
+
+#[test]
+fn a_command_outlasts_a_broken_sandbox() {
+    check(["", "none", "cgroup.max.depth"], 0, "true", "making a cgroup");
 }

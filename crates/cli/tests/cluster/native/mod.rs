@@ -9,6 +9,7 @@ mod promises;
 mod reuse;
 mod running;
 mod scratch;
+mod tags;
 mod times;
 
 use std::{fs, os::unix::fs::symlink, path::Path, process::Command};

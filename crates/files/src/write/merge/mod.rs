@@ -4,6 +4,7 @@
 //! only over what was stored, and with its removals. Elsewhere it is written as any program's output is.
 
 mod identity;
+mod tags;
 
 use std::{
     cell::LazyCell,
@@ -289,6 +290,7 @@ impl Draft {
         }
         self.save_parked(site, save)?;
         let untouched = self.leave_unchanged(site)?;
+        let folder_tags = self.carry_tags(site, originals)?;
         let times_ns = self.period.times_ns(originals);
         let known = |path: &Path| {
             times_ns.get(path).copied().or_else(|| self.period.moved_ns(originals, path))
@@ -321,6 +323,7 @@ impl Draft {
             }
             applied => applied?,
         };
+        folder_tags.iter().try_for_each(|(path, it)| tags::set_at(&site.target, path, it))?;
         for (path, time_ns) in folders {
             if Content::at(&site.target, path) == Content::Folder {
                 set_time(&site.target, path, time_ns);

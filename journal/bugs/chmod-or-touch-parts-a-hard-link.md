@@ -1,0 +1,13 @@
+# `chmod` or `touch` parted a file from a hard link outside the mounts
+
+**Found** by independent testing of commands.
+
+**How it showed.** After `kiln exec -o`, the other name kept its old mode or time, and no longer followed edits.
+
+**Cause.** A file with several names was always replaced, in case its links had changed. The refusal covered only changed bytes. Opening it for writing, linking it, or removing another of its names parted it too.
+
+**Fix.** If the result says that it is still the input, it stays, and its mode and time are set in place. A new name is linked to it (`files/write/merge/identity.rs`).
+
+**Test.** `a_name_outside_the_mounts_follows_a_change_of_mode_or_time`.
+
+**Cost.** None is known. A result does not say which input a file was, so moving a file over a linked one with equal bytes counts as keeping the linked one.
