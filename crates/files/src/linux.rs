@@ -12,8 +12,8 @@ use std::{
 use rustix::{
     fs::{
         AtFlags, CWD, OFlags, RenameFlags, StatVfsMountFlags, StatxFlags, Timespec, XattrFlags,
-        fgetxattr, flistxattr, fremovexattr, fsetxattr, fstatfs, fstatvfs, major, renameat_with,
-        statx,
+        fgetxattr, flistxattr, flistxattr_query, fremovexattr, fsetxattr, fstatfs, fstatvfs, major,
+        renameat_with, statx,
     },
     io::Errno,
     time::{ClockId, clock_gettime},
@@ -125,7 +125,7 @@ pub type Tags = BTreeMap<Vec<u8>, Vec<u8>>;
 
 /// Those of a file or a folder.
 pub fn tags_of(file: &File) -> Tags {
-    if flistxattr(file, &mut [0u8; 0]).unwrap_or(0) == 0 {
+    if flistxattr_query(file).unwrap_or(0) == 0 {
         return Tags::new();
     }
     let mut names = vec![0u8; MAX_ATTRIBUTE_BYTES];

@@ -101,7 +101,8 @@ impl Changes {
         &self.times
     }
 
-    /// Likewise the path of each file that began as a copy of an input.
+    /// Likewise the path of each file that began as a copy of an input. Then, each after a `/`, the old
+    /// paths of the inputs that it may have renamed.
     pub fn edited(&self) -> &str {
         &self.edited
     }
@@ -156,7 +157,8 @@ impl Changes {
             }
         }
         let scratch_sources = walk.has_scratch_data.then(|| walk.sources()).transpose()?;
-        let Walk { list, modes, mut dated, fifo, edited, .. } = walk;
+        let Walk { list, modes, mut dated, fifo, mut edited, .. } = walk;
+        edited.extend(inputs.renamed.iter().flat_map(|it| ["/", it, "\0"]));
         let apart = if inputs.lists_times_apart { std::mem::take(&mut dated) } else { Vec::new() };
         let times = inputs.time_rows(&apart).map(|it| it + "\0").collect();
         Ok(Self {

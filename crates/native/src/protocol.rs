@@ -125,7 +125,7 @@ pub(crate) enum Need {
     OwnTracer,
 }
 
-/// What process 1 says. All but the first five are its last word, once it is the only process left.
+/// What process 1 says. All but the first six are its last word, once it is the only process left.
 /// Those come with the overlay's upper folder, except for `Failed`.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Report {
@@ -136,6 +136,8 @@ pub(crate) enum Report {
     Mapped(String),
     /// The command has renamed the input folder at this path.
     Remade(String),
+    /// The command is about to rename whatever is at this path.
+    Renaming(String),
     /// The command must run again, with this.
     Needs(Need),
     /// A compile has asked the kernel for more random bytes than a seed has.

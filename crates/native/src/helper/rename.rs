@@ -52,10 +52,11 @@ pub(super) fn answer(
     let needs_help = |(from, to): &(Place, Place)| {
         is_exchange || from.is_in_shared_memory != to.is_in_shared_memory || from.is_folder()
     };
-    let Some((from, to)) = Place::find(pid, from).zip(Place::find(pid, to)).filter(needs_help)
-    else {
-        return Ok(Answer::Proceed);
-    };
+    let places = Place::find(pid, from).zip(Place::find(pid, to));
+    if let Some(path) = places.as_ref().and_then(|it| it.0.path()) {
+        notices.tell(Report::Renaming, &path)?;
+    }
+    let Some((from, to)) = places.filter(needs_help) else { return Ok(Answer::Proceed) };
     let rename = || sys::rename(from.at(), to.at(), flags);
     let mut renamed = rename();
     for place in [Some(&from), is_exchange.then_some(&to)].into_iter().flatten() {

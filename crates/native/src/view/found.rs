@@ -1,7 +1,7 @@
 //! What one command has found in its view so far.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeSet, HashMap, HashSet},
     sync::Arc,
 };
 
@@ -31,6 +31,8 @@ pub(crate) struct Found {
     pub(super) files: HashMap<u64, Index>,
     /// The files that it has found at these paths, and must not change unless they were copied up.
     pub(crate) fragile: Vec<(String, Fragile)>,
+    /// The paths of the inputs that it may have renamed.
+    pub(crate) renamed: BTreeSet<String>,
     /// Its umask, if it has a table of modes.
     pub(super) umask: Option<u32>,
     /// Whether process 1 has finished opening a standard input that is withheld.
@@ -119,6 +121,7 @@ impl Found {
             nodes: vec![top],
             files: HashMap::new(),
             fragile: Vec::new(),
+            renamed: BTreeSet::new(),
             umask: None,
             is_stdin_open: false,
             own_bytes: 0,
@@ -181,14 +184,20 @@ impl Found {
 
     /// Notes that the command has mapped the file at `path`, if the inputs have one there.
     pub(crate) fn keep_mapped(&mut self, path: String) {
-        let walk = |root| path.split('/').try_fold(root, |folder, name| self.child(folder, name));
-        if self
-            .root()
-            .and_then(walk)
-            .is_some_and(|it| matches!(self.nodes[it].body, Body::File(..)))
-        {
+        if self.at(&path).is_some_and(|it| matches!(self.nodes[it].body, Body::File(..))) {
             self.keep_fragile(path.clone(), Fragile::Mapped(path));
         }
+    }
+
+    pub(crate) fn keep_renamed(&mut self, path: String) {
+        let size_bytes = LISTED_BYTES + 2 * path.len() as u64;
+        if self.lists_times_apart && self.at(&path).is_some() && self.renamed.insert(path) {
+            self.own_bytes += size_bytes;
+        }
+    }
+
+    fn at(&self, path: &str) -> Option<Index> {
+        path.split('/').try_fold(self.root()?, |folder, name| self.child(folder, name))
     }
 
     /// All that has been found, each after its folder's prefix and its name.

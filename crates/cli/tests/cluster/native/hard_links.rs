@@ -239,12 +239,16 @@ fn the_removal_of_a_linked_file_is_told_from_its_move() {
         for (script, is_move) in [
             ("rm -r env; :>new", false),
             ("cp -p env/a new; ln new newer; rm -r env", false),
+            ("rm -r env; :>log", false),
+            ("mv env/a log; rm -r env", true),
+            ("mv env/a log; echo more >>log; rm -r env", true),
             ("mv env/a new; rm -r env", true),
             ("mv env/a new; echo more >>new; rm -r env", true),
             ("mv env/a new; rm -f env/b; echo other >env/a", true),
         ] {
             fs::remove_dir_all(farm.cluster.path("src")).unwrap();
             fs::create_dir_all(farm.cluster.path("src/env")).unwrap();
+            farm.cluster.write("src/log", "old");
             for name in names {
                 fs::hard_link(&cached, farm.cluster.path(&format!("src/env/{name}"))).unwrap();
             }

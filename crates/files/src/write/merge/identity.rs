@@ -28,15 +28,17 @@ impl Draft {
         originals: &Originals,
     ) -> io::Result<()> {
         // A WASI program's result says where each came from. For a native one, that goes by the bytes.
-        let (mut sources, mut carried) = (HashSet::new(), HashSet::new());
+        let (mut sources, mut carried, mut overwritten) =
+            (HashSet::new(), HashSet::new(), HashSet::new());
         let (displaced, mut has_unknown_source) = (self.displaced(), false);
         for (path, change) in &self.changes {
             let Content::File(left) = change.left else { continue };
             sources.extend(originals.source_of(path));
-            if self.edited.contains(path) && change.found != Found::Shown(Content::File(left)) {
+            if self.edited.contains(path) && change.found == Found::Shown(Content::Nothing) {
                 carried.insert(left);
-                has_unknown_source |=
-                    change.found == Found::Shown(Content::Nothing) && !displaced.contains(&left);
+                has_unknown_source |= !displaced.contains(&left);
+            } else if self.edited.contains(path) {
+                overwritten.insert(left);
             }
         }
         let linked = self.linked_elsewhere(site);
@@ -45,7 +47,10 @@ impl Draft {
             if change.left == Content::File(old) {
                 continue;
             }
-            let is_moved = sources.contains(path) || carried.contains(&old);
+            let is_moved = sources.contains(path)
+                || carried.contains(&old)
+                || !overwritten.is_empty() && self.was_renamed(path)
+                || overwritten.contains(&old) && path.ancestors().any(|it| self.was_renamed(it));
             if (is_moved || has_unknown_source || self.edited.contains(path))
                 && linked.contains(&site.path.join(path))
             {
@@ -58,6 +63,10 @@ impl Draft {
             }
         }
         Ok(())
+    }
+
+    pub(super) fn was_renamed(&self, path: &Path) -> bool {
+        self.edited.contains(&Path::new("/").join(path))
     }
 
     /// The bytes of each file that the result replaces or removes.

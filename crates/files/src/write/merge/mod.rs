@@ -54,7 +54,8 @@ pub struct Effects {
     pub in_scratch: LeftInScratch,
     /// The times of what it left.
     pub dates: Dates,
-    /// The files that it left which are inputs, perhaps changed or moved, and not new files.
+    /// The files that it left which are inputs, perhaps changed or moved, and not new files. An
+    /// absolute path among them is that of an input which it may have renamed.
     pub edited: HashSet<PathBuf>,
 }
 

@@ -100,6 +100,8 @@ impl Draft {
             let Content::File(left) = change.left else { continue };
             let is_input = self.edited.contains(path);
             let equal = by_bytes.get(&left).filter(|_| is_input).and_then(|it| it.most_like(path));
+            let equal = equal
+                .filter(|it| self.is_new(path) || it.ancestors().any(|it| self.was_renamed(it)));
             match originals.source_of(path).or(equal.map(PathBuf::from)) {
                 Some(source) => moves.push((&**path, source)),
                 None => rewritten.extend((is_input && self.is_new(path)).then_some(&**path)),
