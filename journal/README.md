@@ -199,7 +199,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [carry-says-done-too-soon](bugs/carry-says-done-too-soon.md) | `carry.py` exited 0 with pins and jobs left behind |
 | [change-by-another-target-is-never-noticed](bugs/change-by-another-target-is-never-noticed.md) | A change by another target was never noticed |
 | [chmod-of-a-moved-file-is-lost](bugs/chmod-of-a-moved-file-is-lost.md) | A `chmod` was lost if `kiln exec -o` was moving that file |
-| [chmod-or-touch-parts-a-hard-link](bugs/chmod-or-touch-parts-a-hard-link.md) | `chmod` or `touch` parted a file from a hard link outside the mounts |
+| [chmod-or-touch-parts-a-hard-link](bugs/chmod-or-touch-parts-a-hard-link.md) | `chmod` or `touch` parted a file from a hard link outside the mounts (*partly*) |
 | [chmod-step-makes-users-file-disposable](bugs/chmod-step-makes-users-file-disposable.md) | A `chmod` step made the user's files disposable |
 | [clean-leaves-modules](bugs/clean-leaves-modules.md) | `-t clean` left modules, and removed too much of a target |
 | [cleandead-deletes-a-hand-written-file](bugs/cleandead-deletes-a-hand-written-file.md) | `-t cleandead` deleted a hand-written file |

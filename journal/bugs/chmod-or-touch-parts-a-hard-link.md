@@ -10,4 +10,9 @@
 
 **Test.** `a_name_outside_the_mounts_follows_a_change_of_mode_or_time`.
 
-**Cost.** None is known. A result does not say which input a file was, so moving a file over a linked one with equal bytes counts as keeping the linked one.
+**Cost.** A result does not say which input a file was, so moving an input over a linked file is refused, even if their bytes are equal.
+
+## Still open
+
+300 random scripts of three commands were run locally and with `-o`, on files with outside links and attributes. They found three faults in these fixes, which were mended, and an older one.
+A write to a linked file is lost if the program then removes that name: `a_write_reaches_a_name_outside_though_its_own_is_removed`. The overlay keeps no trace of the write, and to refuse every removal would refuse `rm -r venv`.

@@ -278,9 +278,7 @@ impl Walk<'_> {
             }
             FileType::Symlink => {
                 let target = readlinkat(folder, raw_name, Vec::new())?.into_string();
-                if self.inputs.lists_times_apart {
-                    self.note_time(&path, &stat, None)?;
-                }
+                self.note_time(&path, &stat, None)?;
                 let why = |_| format!("the command left a symlink that is not UTF-8: /{path}");
                 Some(ChangeKind::Symlink(target.map_err(why).map_err(Halt::Misuse)?))
             }

@@ -110,8 +110,7 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
     let is_auto = args.times == Times::Auto && has_real_times;
     let may_retry = is_auto && command.known.as_ref().is_some_and(Known::is_compile);
     let mut times = None;
-    let carries_times = |it: &Known| args.output.is_some() && it.only_moves();
-    if args.times == Times::Real || is_auto && command.known.as_ref().is_none_or(carries_times) {
+    if args.times == Times::Real || is_auto && args.needs_real_times(command.known.as_ref()) {
         times = Some(real_times(&client, &args).await?);
     }
     let (task, joined, code, output) = loop {
@@ -337,6 +336,10 @@ impl ExecArgs {
         self.cache
             || self.image.is_none()
             || known.is_some_and(|it| it.is_compile() && it.is_repeatable())
+    }
+
+    fn needs_real_times(&self, known: Option<&Known>) -> bool {
+        known.is_none_or(|it| self.output.is_some() && it.only_moves())
     }
 
     fn cwd(&self) -> String {

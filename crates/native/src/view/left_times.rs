@@ -38,6 +38,9 @@ impl Found {
     /// the inputs that shows through it.
     pub(crate) fn dated(&self, path: &str, stat: &Stat, merged: Option<Index>) -> Option<Dated> {
         let run_ns = self.lists_times_since_ns?..=now_ns(ClockId::Realtime);
+        if FileType::from_raw_mode(stat.st_mode).is_symlink() && !self.lists_times_apart {
+            return None;
+        }
         let time_ns = nanoseconds(stat.st_mtime, stat.st_mtime_nsec as i64);
         // The clock may have been set meanwhile.
         let is_written = run_ns.contains(&time_ns)

@@ -240,7 +240,7 @@ fn the_removal_of_a_linked_file_is_told_from_its_move() {
             ("rm -r env; :>new", false),
             ("cp -p env/a new; ln new newer; rm -r env", false),
             ("rm -r env; :>log", false),
-            ("mv env/a log; rm -r env", true),
+            ("rm log; mv env/a log; rm -r env", true),
             ("mv env/a log; echo more >>log; rm -r env", true),
             ("mv env/a new; rm -r env", true),
             ("mv env/a new; echo more >>new; rm -r env", true),

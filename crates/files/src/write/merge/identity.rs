@@ -85,8 +85,11 @@ impl Draft {
     /// Leaves in place the files whose bytes the program did not change, and returns their paths.
     pub(super) fn leave_unchanged(&mut self, site: &Site) -> io::Result<Vec<PathBuf>> {
         let (linked, mut names) = (self.linked_elsewhere(site), self.staged_names(site)?);
-        let mut paths = Vec::new();
-        for (path, [could_run, can_run]) in std::mem::take(&mut self.unchanged) {
+        // One of these may have been moved over a file that seems unchanged.
+        let renamed = self.changes.iter().filter(|it| self.was_renamed(it.0));
+        let (renamed, mut paths) =
+            (Vec::from_iter(renamed.map(|it| it.1.found.clone())), Vec::new());
+        for (path, [could_run, can_run]) in self.unchanged.clone() {
             let change = self.changes.get_mut(&path).filter(|it| it.access != Access::Untouched);
             let Some(change) = change else { continue };
             let Some(staged) = &change.staged else { continue };
@@ -102,7 +105,9 @@ impl Draft {
                 && self.edited.contains(&path)
                 && linked.contains(&site.path.join(&path))
             {
-                if has_new_mode && !matches!(change.access, Access::Exact(_)) {
+                if has_new_mode && !matches!(change.access, Access::Exact(_))
+                    || renamed.contains(&change.found)
+                {
                     return Err(would_part(site, &path));
                 }
                 for name in names.remove(&staged.map(inode)).unwrap_or_default() {

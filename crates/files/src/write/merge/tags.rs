@@ -15,7 +15,7 @@ use crate::{
     linux::{Tags, set_tags, tags_of},
     write::{
         Originals,
-        change::{Content, Found},
+        change::{Content, Found, stat_at},
         staging::Site,
     },
 };
@@ -56,6 +56,7 @@ impl Draft {
         if tags.is_empty() {
             return Ok(of_folders);
         }
+        let is_free = |it: &Path| matches!(stat_at(&site.target, it), Ok(None));
         let moves = self.moved_files(originals);
         for (to, from) in &moves {
             if let Some((tags, staged)) = tags.get(&**from).zip(self.changes[*to].staged.as_ref()) {
@@ -63,14 +64,14 @@ impl Draft {
             }
             paired.extend([*to, from]);
             let folders = to.ancestors().zip(from.ancestors()).skip(1);
-            for (to, from) in folders.take_while(|it| self.is_new(it.0) && self.is_gone(it.1)) {
+            for (to, from) in folders.take_while(|it| is_free(it.0) && self.is_gone(it.1)) {
                 of_folders.extend(tags.get(from).map(|it| (to, it.clone())));
                 paired.extend([to, from]);
             }
         }
         let filled = HashSet::<_>::from_iter(self.changes.keys().filter_map(|it| it.parent()));
         let is_unexplained = |it: &Path| !paired.contains(it) && !filled.contains(it);
-        let new = self.changes.iter().filter(|it| self.is_new(it.0) && is_unexplained(it.0));
+        let new = self.changes.iter().filter(|it| is_unexplained(it.0) && is_free(it.0));
         let has_folder = new.clone().any(|it| it.1.left == Content::Folder);
         let has_file = new.clone().any(|it| self.edited.contains(it.0));
         let may_be_moved = |it: &Path| match self.changes[it].found {
@@ -89,20 +90,30 @@ impl Draft {
     fn moved_files(&self, originals: &Originals) -> Vec<(&Path, PathBuf)> {
         let changed =
             self.changes.iter().filter(|it| it.1.found != Found::Shown(it.1.left.clone()));
-        let mut by_bytes = HashMap::<Handle, Endings>::new();
+        let mut by_bytes = HashMap::<(Handle, bool), Endings>::new();
         for (path, change) in changed.clone() {
             if let Found::Shown(Content::File(old)) = change.found {
-                by_bytes.entry(old).or_default().add(path);
+                by_bytes
+                    .entry((old, path.ancestors().any(|it| self.was_renamed(it))))
+                    .or_default()
+                    .add(path);
             }
         }
+        let kept =
+            self.unchanged.iter().filter_map(|(path, _)| match self.changes.get(path)?.left {
+                Content::File(handle) => Some((handle, &**path)),
+                _ => None,
+            });
+        let kept = HashMap::<_, _>::from_iter(kept);
         let (mut moves, mut rewritten) = (Vec::new(), Vec::new());
         for (path, change) in changed {
             let Content::File(left) = change.left else { continue };
             let is_input = self.edited.contains(path);
-            let equal = by_bytes.get(&left).filter(|_| is_input).and_then(|it| it.most_like(path));
-            let equal = equal
-                .filter(|it| self.is_new(path) || it.ancestors().any(|it| self.was_renamed(it)));
-            match originals.source_of(path).or(equal.map(PathBuf::from)) {
+            let renamed = by_bytes.get(&(left, true));
+            let equal = renamed.or(by_bytes.get(&(left, false)).filter(|_| self.is_new(path)));
+            let equal = equal.filter(|_| is_input).and_then(|it| it.most_like(path));
+            let linked = kept.get(&left).copied().filter(|_| is_input && self.is_new(path));
+            match originals.source_of(path).or(equal.or(linked).map(PathBuf::from)) {
                 Some(source) => moves.push((&**path, source)),
                 None => rewritten.extend((is_input && self.is_new(path)).then_some(&**path)),
             }
