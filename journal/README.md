@@ -262,6 +262,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [copied-header-fails-under-pragma-once](bugs/copied-header-fails-under-pragma-once.md) | A copied `#pragma once` header failed the compile |
 | [copied-local-cluster-takes-over](bugs/copied-local-cluster-takes-over.md) | A copy of a local cluster, given other ports, takes the original's place |
 | [copied-node-votes-twice-and-loses-jobs](bugs/copied-node-votes-twice-and-loses-jobs.md) | A node's folder was copied to a new machine, the old one booted again, and accepted jobs were lost |
+| [copied-time-stays-stale](bugs/copied-time-stays-stale.md) | A copy kept the old time of an undeclared input *(partly)* |
 | [copies-count-on-a-node-that-loses-large-packets](bugs/copies-count-on-a-node-that-loses-large-packets.md) | Copies count on a node that cannot serve them |
 | [copy-loses-executable-only-on-cluster](bugs/copy-loses-executable-only-on-cluster.md) | `cargo test` kept a copied script executable, and let a task catch a panic |
 | [core-client-aborts-at-exit](bugs/core-client-aborts-at-exit.md) | A client that had done its work sometimes died of SIGABRT as it exited |
@@ -452,6 +453,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [late-drain-undoes-undrain](bugs/late-drain-undoes-undrain.md) | A late copy of a drain or an undrain could undo a later one |
 | [late-keyed-submit-starts-a-second-job](bugs/late-keyed-submit-starts-a-second-job.md) | A late copy of a submit with a key started a second job, once the first had been deleted |
 | [late-report-names-deleted-pack](bugs/late-report-names-deleted-pack.md) | A late report gave a name to a pack that had been deleted |
+| [later-chmod-passes-for-an-edit](bugs/later-chmod-passes-for-an-edit.md) | A recheck took a later step's work for an edit *(partly)* |
 | [leader-that-loses-large-packets-stops-its-shard](bugs/leader-that-loses-large-packets-stops-its-shard.md) | A leader whose link loses only full-sized packets, as with a wrong MTU, is never replaced |
 | [leader-that-takes-no-new-connections-locks-users-out](bugs/leader-that-takes-no-new-connections-locks-users-out.md) | A leader whose port takes no new connections goes on leading, and users' commands fail |
 | [ledger-equal-siblings-shift](bugs/ledger-equal-siblings-shift.md) | A restarted parent was reattached to the wrong ones of several equal children |
@@ -483,6 +485,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [local-nested-names-not-fetched](bugs/local-nested-names-not-fetched.md) | A job could publish both `game` and `game/more`, and `kiln run` then wrote none of its outputs |
 | [local-outputs-escape-by-case](bugs/local-outputs-escape-by-case.md) | On a disk that ignores case, a job's outputs overwrote and deleted files outside their folder |
 | [local-put-follows-swapped-symlink](bugs/local-put-follows-swapped-symlink.md) | A file that became a symlink during a put was followed, so a file outside the folder was stored |
+| [local-recheck-has-the-real-files](bugs/local-recheck-has-the-real-files.md) | A recheck on this machine repeated a patch, removed a repository, or downloaded over an edit |
 | [local-recheck-unpacks-over-edits](bugs/local-recheck-unpacks-over-edits.md) | A recheck on this machine unpacked over edits |
 | [local-run-trusts-mapped-files](bugs/local-run-trusts-mapped-files.md) | On an overlay over a tmpfs, `kiln run` sent a mapped file's old bytes, and left a changed output as it was |
 | [local-shared-target-dir](bugs/local-shared-target-dir.md) | Two checkouts that shared `build.target-dir` ran each other's code |
@@ -523,6 +526,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [ninja-drops-the-times-that-a-step-set](bugs/ninja-drops-the-times-that-a-step-set.md) | A step that goes by times sees wrong ones on an earlier step's files (*partly*) |
 | [ninja-edit-saved-during-write-back](bugs/ninja-edit-saved-during-write-back.md) | A save was overwritten while results were being written |
 | [ninja-failed-step-overwrites-unsent-file](bugs/ninja-failed-step-overwrites-unsent-file.md) | A failed step overwrote a private file with its default |
+| [ninja-follows-a-recheck-over-edits](bugs/ninja-follows-a-recheck-over-edits.md) | Plain Ninja unpacked over edits after an unfinished recheck *(partly)* |
 | [ninja-forgets-a-large-unsent-folder](bugs/ninja-forgets-a-large-unsent-folder.md) | `kiln ninja` never noticed an edit in a large unsent folder |
 | [ninja-ignores-caches-and-settings](bugs/ninja-ignores-caches-and-settings.md) | `kiln ninja` missed files in `~/.cache`, and dropped those written there |
 | [ninja-incremental-step-drops-members](bugs/ninja-incremental-step-drops-members.md) | A step that updates its output lost what had not changed |
@@ -559,6 +563,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [old-disk-after-unjoint-change-loses-jobs](bugs/old-disk-after-unjoint-change-loses-jobs.md) | One old disk lost accepted jobs, after a shard of four had changed its voters with two of them away |
 | [old-disk-prunes-a-pinned-upload](bugs/old-disk-prunes-a-pinned-upload.md) | One node that came back on an old disk made every node delete most of a pinned upload |
 | [old-job-restored-for-ever](bugs/old-job-restored-for-ever.md) | In a job over five days old, a second loss of one result would restart its reader without end |
+| [old-password-is-uploaded](bugs/old-password-is-uploaded.md) | A password that had been changed was uploaded |
 | [old-twin-stops-a-degraded-shard](bugs/old-twin-stops-a-degraded-shard.md) | An old machine that boots while another replica is away stops the shard |
 | [older-file-during-build-stays-stale](bugs/older-file-during-build-stays-stale.md) | If an older file replaced a source during a build, every later build gave the code that was gone |
 | [oldest-jobs-keep-scarce-slots](bugs/oldest-jobs-keep-scarce-slots.md) | The oldest jobs kept slots that were too few to share (*partly*) |
@@ -781,10 +786,12 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [timed-parents-of-two-users-evict-each-other](bugs/timed-parents-of-two-users-evict-each-other.md) | Two users' parents that waited with timers evicted each other for ever |
 | [times-before-1970-compare-equal](bugs/times-before-1970-compare-equal.md) | Times before 1970 compared equal |
 | [timestamp-macro-gives-a-made-up-date](bugs/timestamp-macro-gives-a-made-up-date.md) | `__TIMESTAMP__` gave a made-up date |
+| [touched-stamp-still-writes](bugs/touched-stamp-still-writes.md) | A step whose stamp had been touched still wrote its files |
 | [transient-node-forgotten-by-some-shards](bugs/transient-node-forgotten-by-some-shards.md) | Jobs failed with `no_eligible_node`, or waited, according to their shard |
 | [transient-nodes-task-runs-without-end](bugs/transient-nodes-task-runs-without-end.md) | A transient node's task runs without end |
 | [tree-of-small-blobs-is-charged-twice](bugs/tree-of-small-blobs-is-charged-twice.md) | A tree of many small blobs counts twice against its user's quota |
 | [tree-with-too-long-a-path](bugs/tree-with-too-long-a-path.md) | `Tree::from_paths` made a tree that could never be fetched |
+| [turns-at-a-file-overfill-a-pool](bugs/turns-at-a-file-overfill-a-pool.md) | Steps that took turns at a file overfilled their pool *(partly)* |
 | [twin-fails-task-for-quota](bugs/twin-fails-task-for-quota.md) | A speculative attempt could fail a task that would have fitted in its quota |
 | [twin-with-a-late-network-stops-a-degraded-shard](bugs/twin-with-a-late-network-stops-a-degraded-shard.md) | A copy of a node that starts before its network still stops a shard that has another replica away |
 | [twins-wait-for-each-other-and-fail](bugs/twins-wait-for-each-other-and-fail.md) | A task and its speculative attempt waited for each other's room, and then failed |

@@ -50,7 +50,7 @@ Now each changed place is written, kept because the step is up to date without i
 | Give a recheck's outputs their old times | Needs no state, but `make` and CMake's `install` would then skip the new bytes. |
 | Touch the followers, so that Ninja finds them fresh | Ninja's log would vouch for a step whose declared input has changed. |
 | Build the followers too | Does not survive Ctrl-C or a failure. |
-| **Record the time that each file would have had** | Built. The row is written before the file, outside the cache. Plain Ninja does not read it, so the user's edits are saved when a build leaves such steps behind. |
+| **Record the time that each file would have had** | Built. The row is written before the file, outside the cache. Plain Ninja does not read it, so a build that leaves risky steps behind puts those times back on the files. |
 
 ### A step on this machine
 
@@ -60,12 +60,32 @@ Now each changed place is written, kept because the step is up to date without i
 | Run only what the cluster has run to the end | Fails every build after a commit, if a step runs `git describe`. |
 | Refuse whenever the project has edits | Nearly every project has. |
 | Copy the edits, and put back all that change | Would undo a save that the user makes meanwhile. |
-| **Copy the edits, and put back those that no save explains** | Built. The others are saved, and named. |
+| Copy the edits, and put back those that no save explains | Built, and [replaced](#confinement). It is in cee0cc65. |
 
 All but the chosen options were weighed on paper. One wrong guess was tried: that a stamp which a local recheck touched should always count as new. `mkdir -p` then had sources unpacked again, so it counts only if some other file changed.
 
 ### What is left
 
 - After plain Ninja, only times tell an edit from a later step's work. A wrong guess fails the build or replaces a file of which there is a copy.
-- Nothing tells a patch from a generator on this machine, since a trial there would do the harm.
 - A new program or variable gives no failure for a step that cannot run twice. Each update of the C library would otherwise fail every `PATCH_COMMAND`.
+
+## Confinement
+
+Copying edits lost three ways: a patch was repeated, a repository was not among the copies, and a download over an edit looked like an editor's save. Each came from guessing afterwards what a step had done.
+Now a step that Ninja would not run never has the real files to write.
+
+| Option | Verdict |
+|---|---|
+| Never recheck here, and refuse if an input has changed | Fails the build after each commit, if a step runs `git describe`. It is the fallback where there are no user namespaces. |
+| The nodes' sandbox | Needs FUSE, cgroups and stored trees, and these steps read what must not be stored. |
+| Rehearse in a view, then run for real | The second run may differ from the first. |
+| **Run under overlays, and sift the upper layers** | Built. One rule and one writer now serve both places. |
+
+All but the last were weighed on paper. Nothing was timed. A step that needs a trial runs four times, where it ran once. One that is known to use the network gets no trial, and is refused instead.
+
+What went wrong:
+
+- The trial's doubled command was not passed to the local run, so a patch passed for a generator. The old expected failure caught that.
+- Only the outermost of nested overlays was mounted. All tests passed as root. For an ordinary user below root's folders, every write failed with `EOVERFLOW`, since an overlay cannot copy up a folder whose owner is not mapped.
+
+A view does not hold back what a step asks of a server outside it, such as Docker's. Files of another owner or group cannot be changed in it, so such a recheck fails.

@@ -107,6 +107,8 @@ impl LocalFiles {
             let reading = Arc::new(Reading { local, folder, is_last, has_changed, unproved });
             match self.put_root(&reading, Arc::new(root), &progress).await {
                 Err(StoreError::Local(_)) if reading.has_changed.load(Relaxed) && !is_last => {}
+                // The files are still here, so what the cluster has dropped can be sent again.
+                Err(StoreError::UploadStalled) if !is_last => {}
                 outcome => return Ok((outcome?, linked_names)),
             }
         }

@@ -42,6 +42,8 @@ struct Vertex {
     /// The cost of the longest path that begins with it.
     rank: u64,
     pool: Option<usize>,
+    /// The pool in which it takes turns at a file. It needs room in both.
+    turn: Option<usize>,
 }
 
 /// The highest rank goes first, and then the earliest step.
@@ -268,27 +270,37 @@ impl Graph {
     pub(crate) fn take(&mut self) -> Option<usize> {
         loop {
             let entry @ (_, Reverse(step)) = self.ready.pop()?;
-            let Some(pool) = self.vertices[step].pool else { return Some(step) };
-            let pool = &mut self.pools[pool];
-            if pool.room > 0 {
-                pool.room -= 1;
+            let Some(full) = self.pools_of(step).find(|&it| self.pools[it].room == 0) else {
+                self.pools_of(step).for_each(|it| self.pools[it].room -= 1);
                 return Some(step);
+            };
+            self.pools[full].queue.push(entry);
+            // It may have been woken for the room in its other pool, which the next step can have.
+            for pool in self.pools_of(step) {
+                if self.pools[pool].room > 0 {
+                    self.ready.extend(self.pools[pool].queue.pop());
+                }
             }
-            pool.queue.push(entry);
         }
+    }
+
+    fn pools_of(&self, step: usize) -> impl Iterator<Item = usize> + use<> {
+        self.vertices[step].pool.into_iter().chain(self.vertices[step].turn)
     }
 
     fn leave_pool(&mut self, step: usize) {
-        if let Some(pool) = self.vertices[step].pool.filter(|_| self.state(step) != State::Held) {
-            self.pools[pool].room += 1;
-            self.ready.extend(self.pools[pool].queue.pop());
+        if self.state(step) != State::Held {
+            for pool in self.pools_of(step) {
+                self.pools[pool].room += 1;
+                self.ready.extend(self.pools[pool].queue.pop());
+            }
         }
     }
 
-    /// Lets a step be taken again, perhaps in another pool.
-    pub(crate) fn put_back(&mut self, step: usize, pool: Option<usize>) {
+    /// Lets a step be taken again, perhaps only in its `turn`.
+    pub(crate) fn put_back(&mut self, step: usize, turn: Option<usize>) {
         self.leave_pool(step);
-        self.vertices[step].pool = pool.or(self.vertices[step].pool);
+        self.vertices[step].turn = turn.or(self.vertices[step].turn);
         self.vertices[step].state = State::Open;
         self.queue_if_ready(step);
     }

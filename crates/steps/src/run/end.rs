@@ -50,7 +50,7 @@ enum Verdict {
     Accepted { digest: u64, is_success: bool },
     /// The step has no result, for this reason.
     Failed(String),
-    /// The step must run again, perhaps in another pool.
+    /// The step must run again, perhaps in one more pool.
     Again(Option<usize>),
     /// It failed for want of a file that some other step may yet make.
     Held,

@@ -304,3 +304,14 @@ fn a_large_project_s_views_take_a_few_entries_for_each_step() {
     assert_eq!(ended, plan.steps.len());
     assert!(farm.written_entries.get() < 2 * ended, "{}", farm.written_entries.get());
 }
+
+#[test]
+fn steps_that_take_turns_at_a_file_stay_in_their_pool() {
+    let steps =
+        (0..24).map(|step| (step.to_string(), vec![], format!("=x >{step} +log{}", step / 8)));
+    let mut plan = Plan { pools: vec![3], ..plan(steps) };
+    (0..24).for_each(|step| action(&mut plan, step).pool = Some(0));
+    for built in builds(&plan, "") {
+        assert_eq!((built.most_at_once, built.reports.len()), (3, 24));
+    }
+}

@@ -16,7 +16,7 @@ use std::{
 };
 
 use rustix::{
-    fs::{Mode, OFlags, XattrFlags},
+    fs::{Access, Mode, OFlags, XattrFlags},
     mount::{MountFlags, MountPropagationFlags, mount, mount_change},
     process::{Pid, Signal, chdir, getegid, geteuid, kill_process},
     thread::{UnshareFlags, unshare_unsafe},
@@ -28,7 +28,7 @@ use crate::{paths, shown::is_system};
 
 pub struct View {
     scratch: TempDir,
-    /// The folders that have overlays. None is inside another.
+    /// The folders that have overlays. Each comes before those inside it.
     tops: Vec<String>,
 }
 
@@ -51,15 +51,18 @@ pub fn tops_for(places: BTreeSet<String>) -> io::Result<Vec<String>> {
             let entries = fs::read_dir(top).into_iter().flatten().flatten();
             let inner = entries.filter_map(|it| it.path().into_os_string().into_string().ok());
             unvisited.extend(inner.filter(|it| is_folder(it)));
-        } else {
+        } else if rustix::fs::access(top, Access::WRITE_OK).is_ok() {
             while is_own(top) && !has_mounts(paths::parent(top)) {
                 top = paths::parent(top);
             }
             tops.insert(top.to_owned());
         }
     }
-    let is_outermost = |top: &&String| !paths::ancestors(top).skip(1).any(|it| tops.contains(it));
-    Ok(tops.iter().filter(is_outermost).cloned().collect())
+    let is_covered = |top: &str| {
+        let mut own = paths::ancestors(top).take_while(|it| is_own(it));
+        own.any(|it| tops.contains(paths::parent(it)))
+    };
+    Ok(tops.iter().filter(|it| !is_covered(it)).cloned().collect())
 }
 
 impl View {

@@ -93,3 +93,17 @@ fn a_machine_with_no_namespaces_goes_by_ninja_unless_something_has_changed() {
     fs::remove_file(site.path("build/out")).unwrap();
     assert!(kiln().0 && site.read("build/out") == "new");
 }
+
+#[test]
+fn a_project_below_another_users_folders_can_be_rechecked() {
+    let mut site = Site::start();
+    site.project = site.cluster.path("home/theirs/too/project");
+    ["src/a", "src/.env"].iter().for_each(|it| site.write(it, "old"));
+    // Only root can give them away. For others, the folders above the test's are root's already.
+    site.run("chown", &["1234:1234", "..", "../.."]);
+    site.describe("build out: do ../src/a\n  line = cp ../src/.env out");
+    site.kiln(&[]);
+    site.edit("src/.env", "new");
+    site.kiln(&[]);
+    assert_eq!(site.read("build/out"), "new");
+}

@@ -20,6 +20,7 @@ mod replacing;
 mod scratch;
 mod seen;
 mod shown;
+mod stalls;
 mod times;
 mod turns;
 mod unsent;

@@ -85,3 +85,29 @@ fn a_running_step_may_finish_after_a_failure_however_many_wait() {
     site.kiln_fails(&[]);
     assert!(site.run("sh", &["-c", "ls build/out*"]).0, "it was cancelled");
 }
+#[test]
+#[should_panic = "Ninja unpacked over the edit"]
+fn ninja_keeps_an_edit_after_a_build_that_was_killed_between_rechecks() {
+    let site = Site::start();
+    site.edit_both_ends("cmp pack ../src/version || sleep $${CCACHE_DISABLE}00; UNPACK");
+    let mut running = site.start_kiln(&[]);
+    crate::harness::wait_until("the first recheck is written", || {
+        site.read("build/pack") == "new" && running.stderr().contains("[1/")
+    });
+    running.signal(rustix::process::Signal::KILL);
+    assert!(!running.finish().0 && site.ninja(&[]).0);
+    assert_eq!(site.read("build/lib/a"), "mine", "Ninja unpacked over the edit");
+}
+
+#[test]
+#[should_panic = "the time was missed"]
+fn a_side_output_follows_a_comparison_of_times() {
+    let site = Site::start();
+    site.write("src/a", "");
+    site.edit("src/b", "");
+    site.describe("build stamp: do\n  line = ls -t ../src/a ../src/b >order; touch stamp");
+    site.kiln(&[]);
+    site.edit("src/a", "");
+    site.kiln(&[]);
+    assert!(site.read("build/order").starts_with("../src/a"), "the time was missed");
+}
