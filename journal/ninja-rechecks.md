@@ -89,3 +89,19 @@ What went wrong:
 - Only the outermost of nested overlays was mounted. All tests passed as root. For an ordinary user below root's folders, every write failed with `EOVERFLOW`, since an overlay cannot copy up a folder whose owner is not mapped.
 
 A view does not hold back what a step asks of a server outside it, such as Docker's. Files of another owner or group cannot be changed in it, so such a recheck fails.
+
+### What it broke
+
+Independent testing of bd852391 found these. None was there before it, and no fix has been tried yet.
+
+- [recheck-deploys-four-times](../testing/known-bugs/other/recheck-deploys-four-times)
+- [recheck-drops-a-download-in-the-cache](../testing/known-bugs/answers/recheck-drops-a-download-in-the-cache)
+- [recheck-drops-an-output-in-pycache](../testing/known-bugs/answers/recheck-drops-an-output-in-pycache)
+- [recheck-fails-on-other-owners](../testing/known-bugs/progress/recheck-fails-on-other-owners)
+- [recheck-has-a-server-overwrite-an-edit](../testing/known-bugs/data/recheck-has-a-server-overwrite-an-edit)
+- [recheck-has-a-server-read-old-files](../testing/known-bugs/answers/recheck-has-a-server-read-old-files)
+- [recheck-ignores-a-held-lock](../testing/known-bugs/answers/recheck-ignores-a-held-lock)
+- [recheck-refuses-a-nested-build](../testing/known-bugs/progress/recheck-refuses-a-nested-build)
+- [recheck-refuses-a-new-download](../testing/known-bugs/progress/recheck-refuses-a-new-download)
+- [recheck-repeats-requests-for-a-shared-log](../testing/known-bugs/other/recheck-repeats-requests-for-a-shared-log)
+- [used-step-misses-a-changed-input](../testing/known-bugs/answers/used-step-misses-a-changed-input)
