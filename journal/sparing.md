@@ -17,7 +17,7 @@ Its successor sends its first entry only to the newcomer, and dies. The deposed 
 | Option | What happened |
 |---|---|
 | Begin the change only if all who stay are sound | Not built. A leader learns of a death 2 s late, so this only narrows the window. |
-| Spare a voter that is in no odd set | Built, in the commit "Let a sound majority restart beside a dead spare member or an unwritable log". **The model lost a commit.** The leaver is elected, and commits with a forgotten acknowledgement. The deposed leader then goes on to the three new voters, and is elected by two. |
+| Spare a voter that is in no odd set | Built, in 5a2227c6. **The model lost a commit.** The leaver is elected, and commits with a forgotten acknowledgement. The deposed leader then goes on to the three new voters, and is elected by two. |
 | **The same, but not while any answer comes from a leader** | Chosen. A leader that has no quorum in such a membership resigns after about 4 s, by starting its replica again. |
 
 The wrong guess was that only the silent replica could be acting on a membership that no answer has. One that has answered can append it afterwards.
