@@ -76,7 +76,8 @@ pub enum Action {
     /// A root's guest has returned, and its node is about to confirm the copies of the job's names.
     /// From now on, a child that would add to those is cancelled instead, as the root's end would do.
     Return,
-    /// Adds to the task's transcript. It comes before the spawn that it ends with, or after the cancel.
+    /// Adds to the task's transcript. A part that ends with a spawn comes before that, and one that ends with a
+    /// cancel after it.
     Transcribe(TranscriptPart),
     /// Gives up the attempt, which has departed from its transcript before repeating a cancel in it.
     Depart,
@@ -89,7 +90,7 @@ pub struct TranscriptPart {
     pub offset: u32,
     /// As `worker/transcript/step.rs` encodes them.
     pub steps: Bytes,
-    /// Whether the transcript has all that the guest has observed, and so decides all its cancels so far.
+    /// Whether later attempts are held to all its cancels so far. Only a node of format 11 says no.
     pub is_complete: bool,
     /// What the guest's monotonic clock says.
     pub clock: Duration,

@@ -62,6 +62,59 @@ fn guest(attempt: &Attempt) -> BoxFuture<'_, Result<Outcome, Stopped>> {
                 tokio::time::timeout(SECOND, timer).await.map_err(|_| Stopped)??;
                 return Ok(value("timed out"));
             }
+            // Its first attempt is lost before it has set its timer.
+            name @ ("timed_spawns_then_sets_a_timer" | "timed_sets_a_timer_then_spawns") => {
+                spawn(attempt, "second", payload(0), 1).await?;
+                if number == 1 {
+                    return is_lost_after(9 * SECOND).await;
+                }
+                attempt.sleep_once(12 * SECOND).await?;
+                let before = (name == "timed_sets_a_timer_then_spawns").then(|| monotonic(attempt));
+                spawn(attempt, "second", payload(1), 1).await?;
+                let began = before.unwrap_or_else(|| monotonic(attempt));
+                join(attempt, 2).await?;
+                let is_in_time = monotonic(attempt) < began + 2 * SECOND;
+                return Ok(value(if is_in_time { "in time" } else { "timed out" }));
+            }
+            "timed_sets_a_timer_after_a_wait_and_is_put_out_each_second" => {
+                spawn(attempt, "second", payload(0), 1).await?;
+                spawn(attempt, "endless", payload(0), 1).await?;
+                join(attempt, 1).await?;
+                let deadline = monotonic(attempt) + 10 * SECOND;
+                while let Some(left) = deadline.checked_sub(monotonic(attempt)) {
+                    let timer = attempt.wait(Some(left + SECOND / 100));
+                    tokio::time::timeout(SECOND, timer).await.map_err(|_| Stopped)??;
+                }
+                return Ok(value("timed out"));
+            }
+            // How often it polls, and whether it cancels, depend on its processor time.
+            name @ ("timed_polls_less"
+            | "timed_polls_more"
+            | "timed_then_joins"
+            | "timed_then_polls_to_the_end") => {
+                let child = spawn(attempt, "takes_ten_seconds", payload(0), 1).await?[0];
+                spawn(attempt, "second", payload(0), 1).await?;
+                attempt.read_clock(ClockKind::Processor, SECOND);
+                let (poll_count, limit) = match (number, name) {
+                    (1, _) => (5, Some(SECOND)),
+                    (_, "timed_polls_less") => (0, None),
+                    (_, "timed_polls_more") => (14, Some(SECOND)),
+                    (_, "timed_then_joins") => (usize::MAX, None),
+                    _ => (usize::MAX, Some(SECOND)),
+                };
+                for _ in 0..poll_count {
+                    if let Some(it) = attempt.wait(limit).await?.iter().find(|it| it.0 == child) {
+                        return Ok(it.1.clone());
+                    }
+                }
+                attempt.sleep_once(SECOND).await?;
+                attempt.cancel(child).await?;
+                if number == 1 {
+                    return is_lost_after(SECOND).await;
+                }
+                while !attempt.wait(None).await?.contains(&(child, Outcome::Cancelled)) {}
+                return Ok(value("cancelled"));
+            }
             "large" => {
                 attempt.set_memory(600 << 20);
                 attempt.sleep(SECOND).await?;
@@ -90,6 +143,15 @@ fn guest(attempt: &Attempt) -> BoxFuture<'_, Result<Outcome, Stopped>> {
         Ok(success(0))
     }
     .boxed()
+}
+
+fn monotonic(attempt: &Attempt) -> Duration {
+    attempt.read_clock(ClockKind::Monotonic, Duration::ZERO)
+}
+
+async fn is_lost_after(time: Duration) -> Result<Outcome, Stopped> {
+    sleep(time).await;
+    Err(Stopped)
 }
 
 /// Gives the job's outcome, and how many times its root started.
@@ -199,5 +261,42 @@ async fn a_parents_clock_and_timers_count_the_time_before_it_started_again() {
         let (began, root) = (Instant::now(), rig.submit(1, entrypoint).await);
         assert_eq!(rig.finish(root).await.outcome, value(result));
         assert!((10 * SECOND..60 * SECOND).contains(&began.elapsed()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timer_that_is_set_after_a_restart_counts_none_of_the_time_before() {
+    for entrypoint in ["timed_spawns_then_sets_a_timer", "timed_sets_a_timer_then_spawns"] {
+        WALL_CLOCK_BEGAN.set(Some(Instant::now()));
+        assert_eq!(run(entrypoint).await, (value("in time"), 2), "{entrypoint}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timer_that_no_spawn_follows_fires_though_its_parent_keeps_being_put_out() {
+    WALL_CLOCK_BEGAN.set(Some(Instant::now()));
+    let job = run("timed_sets_a_timer_after_a_wait_and_is_put_out_each_second");
+    assert_eq!(tokio::time::timeout(60 * SECOND, job).await.unwrap().0, value("timed out"));
+}
+
+/// Gives the job's outcome, and how many times the child that its first attempt cancelled has started.
+async fn run_after_a_cancel(entrypoint: &str) -> (Outcome, usize) {
+    let rig = Rig::start().await;
+    let node = Node::with_slots(&rig, guest, 3).await;
+    let outcome = rig.finish(rig.submit(1, entrypoint).await).await.outcome;
+    (outcome, node.runs("takes_ten_seconds").len())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_undoes_no_cancel_of_a_parent_that_goes_by_its_processor_time() {
+    for entrypoint in ["timed_polls_more", "timed_polls_less"] {
+        assert_eq!(run_after_a_cancel(entrypoint).await, (value("cancelled"), 1), "{entrypoint}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_parent_that_wants_the_child_after_all_sees_nothing_of_its_earlier_cancel() {
+    for entrypoint in ["timed_then_joins", "timed_then_polls_to_the_end"] {
+        assert_eq!(run_after_a_cancel(entrypoint).await, (success(0), 2), "{entrypoint}");
     }
 }

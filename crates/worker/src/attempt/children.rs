@@ -84,7 +84,7 @@ impl Attempt {
         if let Some(ended) = self.repeat_wait(limit).await? {
             return Ok(ended);
         }
-        let left = self.prepare_first_wait(limit).await?;
+        let left = self.prepare_wait(limit).await?;
         let ended = match self.with_transcript(|it| it.next_in_order()).flatten() {
             Some(tasks) => self.collect_exactly(&tasks).await?,
             None => self.wait_for_any(left).await?,
@@ -231,7 +231,7 @@ impl Attempt {
     /// Waits for a timer when there is no task to wait for. Such a guest cannot be parked, so it
     /// gives up its slot only once it has an idle permit. Until then it keeps the slot, which stops
     /// the node from being sent more work, and it can be preempted as usual.
-    async fn idle(&self, limit: Duration) -> Result<(), Stopped> {
+    pub(super) async fn idle(&self, limit: Duration) -> Result<(), Stopped> {
         let slot_time = self.slot_time();
         let release_when_permitted = async {
             let _permit = tokio::select! {

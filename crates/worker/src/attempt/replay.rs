@@ -15,6 +15,11 @@ impl Attempt {
     /// What the guest is to read on a clock that really says `now`.
     pub fn read_clock(&self, clock: ClockKind, now: Duration) -> Duration {
         let time = self.with_transcript(|it| it.read(clock, now)).unwrap_or(now);
+        if clock == ClockKind::Monotonic
+            && self.with_transcript(Transcript::is_part_due_at_reading) == Some(true)
+        {
+            self.send_transcript();
+        }
         self.causes.lock().note_reading((clock == ClockKind::Monotonic).then_some(time));
         time
     }
@@ -36,6 +41,12 @@ impl Attempt {
         match self.with_transcript(|it| it.repeat_wait(limit)).flatten() {
             Some(tasks) => {
                 self.causes.lock().note_wait(limit, &tasks);
+                let drift_left = self.with_transcript(|it| it.drift_left()).flatten();
+                if let Some(time) = limit.min(drift_left).filter(|it| !it.is_zero())
+                    && tasks.is_empty()
+                {
+                    self.idle(time).await?;
+                }
                 self.collect_exactly(&tasks).await.map(Some)
             }
             None => self.check_live().map(|()| None),
@@ -44,18 +55,24 @@ impl Attempt {
 
     /// Call this before each wait that is no repeat. Returns how much of `limit` is left to wait.
     ///
-    /// The clock catches up after the first, and that may fire timers. So that wait must report all the
-    /// children that ended while the task was away.
-    pub(super) async fn prepare_first_wait(
+    /// Timers may have run out while the task was away. So its first wait must report all the children that
+    /// ended meanwhile.
+    pub(super) async fn prepare_wait(
         &self,
         limit: Option<Duration>,
     ) -> Result<Option<Duration>, Stopped> {
-        if self.with_transcript(|it| it.is_behind()) != Some(true) {
+        if limit != Some(Duration::ZERO)
+            && self.with_transcript(|it| it.is_part_due_at_wait(self.is_put_out_often))
+                == Some(true)
+        {
+            self.send_transcript();
+        }
+        if self.with_transcript(Transcript::take_return) != Some(true) {
             return Ok(limit);
         }
         let applied = self.until_outbox(|it| it.pending_attempts().all(|it| it != self.id));
         self.without_slot(applied).await?;
-        let waited = self.is_put_out_often.then(|| self.with_transcript(Transcript::catch_up));
+        let waited = self.is_put_out_often.then(|| self.with_transcript(|it| it.lag()));
         Ok(limit.map(|it| it.saturating_sub(waited.flatten().unwrap_or_default())))
     }
 

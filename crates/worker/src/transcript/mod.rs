@@ -6,15 +6,21 @@
 //!
 //! An attempt that asks or does something else has *departed*. It then gets real answers, though it still
 //! hears of ends in the earlier order. If it has yet to repeat a cancel, it must give way to another
-//! attempt, for which the ledger renews the cancelled child.
+//! attempt, for which the ledger renews the cancelled child. `drift.rs` spares it that if only its timing differs.
 
+mod clock;
+mod drift;
 mod order;
 mod step;
 #[cfg(test)]
 mod tests;
 mod ticks;
 
-use std::{collections::BTreeMap, mem, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    mem,
+    time::Duration,
+};
 
 use bytes::{Buf, Bytes};
 use kiln_protocol::{
@@ -25,6 +31,8 @@ use kiln_types::{ClockKind, TaskId};
 use tokio::time::Instant;
 
 use self::{
+    clock::TaskClock,
+    drift::Leeway,
     order::EarlierOrder,
     step::{Step, TaskKey, shorten},
     ticks::Ticks,
@@ -49,7 +57,10 @@ pub(crate) struct Transcript {
     /// How far it is into a [`Step::Idled`].
     idle_count: u32,
     /// Whether the steps so far have all that the guest has observed.
-    is_complete: bool,
+    is_exact: bool,
+    leeway: Option<Leeway>,
+    /// While it drifts, the reports that it has passed and the guest has yet to be given.
+    overtaken: Option<VecDeque<Vec<TaskKey>>>,
     must_give_way: bool,
     /// The tasks that it waits for, while there are steps ahead.
     awaited: BTreeMap<TaskKey, TaskId>,
@@ -59,10 +70,14 @@ pub(crate) struct Transcript {
     ticks: Ticks,
     last_wall_ns: i64,
     last_monotonic_ns: i64,
-    /// A reading of the task's monotonic clock, and when that was.
-    resumed: (Duration, Instant),
-    /// The same, if the task had never started again. It is `None` once the clock has caught up with that.
-    unbroken: Option<(Duration, Instant)>,
+    clock: TaskClock,
+    /// Whether `unsent` has a reading of that clock, which may be the start of a timer.
+    has_unsent_time: bool,
+    /// Whether the guest has done each of these since its last spawn or cancel, or has made none.
+    has_read_time: bool,
+    has_blocked: bool,
+    /// Whether it may have timers from an earlier attempt, and has yet to make a wait of its own.
+    is_back_from_away: bool,
     /// How many tasks the guest has yet to hear of.
     open_count: usize,
 }
@@ -77,7 +92,9 @@ impl Transcript {
             offset: 0,
             unsent: Vec::new(),
             idle_count: 0,
-            is_complete: true,
+            is_exact: true,
+            leeway: None,
+            overtaken: None,
             must_give_way: false,
             awaited: BTreeMap::new(),
             order: EarlierOrder::default(),
@@ -85,8 +102,11 @@ impl Transcript {
             ticks: Ticks::default(),
             last_wall_ns: 0,
             last_monotonic_ns: 0,
-            resumed: (Duration::ZERO, Instant::now()),
-            unbroken: (has_clocks && is_binding).then(|| (clock, Instant::now())),
+            clock: TaskClock::new(is_binding.then_some(clock)),
+            has_unsent_time: false,
+            has_read_time: true,
+            has_blocked: true,
+            is_back_from_away: has_clocks && is_binding,
             open_count: 0,
         }
     }
@@ -104,20 +124,22 @@ impl Transcript {
 
     /// Call this as the guest starts.
     pub(crate) fn start_clock(&mut self) {
-        self.resumed.1 = Instant::now();
+        self.clock.start();
     }
 
-    /// Whether the monotonic clock still lacks the time between the last spawn or cancel and this attempt.
-    pub(crate) fn is_behind(&self) -> bool {
-        self.unbroken.is_some()
+    /// Is true once, for the first new wait of a parent whose timers may have run out while it was away.
+    pub(crate) fn take_return(&mut self) -> bool {
+        mem::take(&mut self.is_back_from_away)
     }
 
-    /// Adds that time to the clock, and returns it. The guest must not learn of the present before this.
-    pub(crate) fn catch_up(&mut self) -> Duration {
-        let Some((time, at)) = self.unbroken.take() else { return Duration::ZERO };
-        let lost = (time + at.elapsed()).saturating_sub(self.monotonic());
-        self.resumed.0 += lost;
-        lost
+    /// How long ago the guest first came to where it is.
+    pub(crate) fn lag(&self) -> Duration {
+        self.clock.lag()
+    }
+
+    /// If it drifts, for how much longer it may.
+    pub(crate) fn drift_left(&self) -> Option<Duration> {
+        self.overtaken.as_ref().and(self.leeway).map(|it| it.deadline - Instant::now())
     }
 
     pub(crate) fn note_awaited(&mut self, task: TaskId) {
@@ -129,12 +151,12 @@ impl Transcript {
     }
 
     pub(crate) fn note_spawn(&mut self, child: TaskId, first_id: TaskId) {
-        self.repeat_or_add(Step::Spawned(shorten(first_id)));
+        self.repeat_or_add(Step::Spawned(shorten(first_id)), self.readings_in_a_row.is_some());
         self.note_awaited(child);
     }
 
     pub(crate) fn note_cancel(&mut self, first_id: TaskId) {
-        self.repeat_or_add(Step::Cancelled(shorten(first_id)));
+        self.repeat_or_add(Step::Cancelled(shorten(first_id)), true);
     }
 
     /// The tasks whose ends this wait reported in an earlier attempt, if one came so far.
@@ -144,15 +166,35 @@ impl Transcript {
             Some((Step::Heard(keys), len))
                 if keys.iter().all(|it| self.awaited.contains_key(it)) =>
             {
-                let tasks = Vec::from_iter(keys.iter().filter_map(|it| self.awaited.remove(it)));
-                tasks.iter().for_each(|&it| self.order.note_heard(it));
-                self.end_row_of_readings();
+                let tasks = self.hear_again(&keys);
                 self.pass(len);
                 Some(tasks)
             }
-            _ => self.repeat_idling(may_idle).then(Vec::new),
+            _ if self.repeat_idling(may_idle) => Some(Vec::new()),
+            _ => self.wait_adrift(limit),
         };
         repeated.inspect(|tasks| self.open_count = self.open_count.saturating_sub(tasks.len()))
+    }
+
+    fn hear_again(&mut self, keys: &[TaskKey]) -> Vec<TaskId> {
+        let tasks = Vec::from_iter(keys.iter().filter_map(|it| self.awaited.remove(it)));
+        tasks.iter().for_each(|&it| self.order.note_heard(it));
+        self.end_row_of_readings();
+        tasks
+    }
+
+    fn wait_adrift(&mut self, limit: Option<Duration>) -> Option<Vec<TaskId>> {
+        self.drift_or_depart();
+        while let Some(keys) = self.overtaken.as_mut()?.pop_front() {
+            let tasks = self.hear_again(&keys);
+            if !tasks.is_empty() {
+                return Some(tasks);
+            }
+        }
+        if limit.is_none() {
+            self.depart();
+        }
+        limit.map(|_| Vec::new())
     }
 
     /// The tasks whose ends a wait that is no repeat must report, if earlier attempts heard of any.
@@ -164,7 +206,6 @@ impl Transcript {
     pub(crate) fn note_wait(&mut self, limit: Option<Duration>, tasks: &[TaskId]) {
         self.open_count = self.open_count.saturating_sub(tasks.len());
         if !tasks.is_empty() || limit != Some(Duration::ZERO) {
-            self.catch_up();
             self.ticks.end_spin();
         }
         self.note_heard(tasks);
@@ -183,7 +224,7 @@ impl Transcript {
     /// Notes a sleep, and says whether an earlier attempt has slept it already.
     pub(crate) fn has_slept(&mut self) -> bool {
         let has_slept = self.repeat_idling(self.is_binding);
-        if !has_slept {
+        if !has_slept && !self.drift_or_depart() {
             self.ticks.end_spin();
             self.note_heard(&[]);
         }
@@ -193,9 +234,10 @@ impl Transcript {
     /// What the guest is to read on a clock that really says `now`.
     pub(crate) fn read(&mut self, clock: ClockKind, now: Duration) -> Duration {
         if clock == ClockKind::Processor {
-            if self.is_complete {
-                self.repeat_or_add(Step::ReadProcessor);
-                self.is_complete = false;
+            self.peek();
+            if self.is_exact {
+                self.depart();
+                self.note_inexact();
             }
             return now;
         }
@@ -211,17 +253,16 @@ impl Transcript {
                 return advance(&mut self.last_wall_ns, by_ns);
             }
             (Some((Step::ReadMonotonic(by_ns), len)), false) if self.is_binding => {
-                self.resumed.0 = advance(&mut self.last_monotonic_ns, by_ns);
                 self.pass(len);
-                return self.resumed.0;
+                return self.clock.repeat(advance(&mut self.last_monotonic_ns, by_ns));
             }
-            _ => self.depart(),
+            _ => {}
         }
-        if is_wall {
-            self.catch_up();
+        let is_adrift = self.drift_or_depart();
+        let now = if is_wall { now } else { self.clock.read() };
+        if !is_adrift {
+            self.add_reading(is_wall, now.as_nanos() as i64);
         }
-        let now = if is_wall { now } else { self.monotonic() };
-        self.add_reading(is_wall, now.as_nanos() as i64);
         now
     }
 
@@ -243,18 +284,29 @@ impl Transcript {
         if !mem::take(&mut self.has_news) {
             return None;
         }
-        let clock = self.monotonic();
-        if self.readings_in_a_row.is_some() {
-            Step::Reached(clock.as_nanos() as u64).append_to(&mut self.unsent);
-        }
+        self.has_unsent_time = false;
         let (offset, steps) = (self.offset as u32, Bytes::from(mem::take(&mut self.unsent)));
         self.offset += steps.len();
-        let part = TranscriptPart { offset, steps, is_complete: self.is_complete, clock };
+        let part = TranscriptPart { offset, steps, is_complete: true, clock: self.clock.read() };
         (self.offset <= MAX_TRANSCRIPT_BYTES).then_some(part)
     }
 
-    fn monotonic(&self) -> Duration {
-        self.resumed.0 + self.resumed.1.elapsed()
+    /// Call this after each reading of the monotonic clock. The first after a spawn is often the start of
+    /// that child's timeout or measurement, so the ledger must have it without waiting for another spawn.
+    pub(crate) fn is_part_due_at_reading(&mut self) -> bool {
+        !mem::replace(&mut self.has_read_time, true) && self.has_unsent_time
+    }
+
+    /// Call this before each new wait that blocks. If the ledger has all that led to the first after a spawn,
+    /// the next attempt hears which children have ended before it learns how late it is.
+    pub(crate) fn is_part_due_at_wait(&mut self, is_put_out_often: bool) -> bool {
+        (!mem::replace(&mut self.has_blocked, true) || is_put_out_often) && self.has_unsent_time
+    }
+
+    fn note_inexact(&mut self) {
+        if mem::take(&mut self.is_exact) {
+            self.add(&Step::Inexact);
+        }
     }
 
     fn len_bytes(&self) -> usize {
@@ -269,11 +321,13 @@ impl Transcript {
         let Some(count) = self.readings_in_a_row else { return };
         let since = |last_ns: &mut i64| now_ns.wrapping_sub(mem::replace(last_ns, now_ns));
         let step = if count > MAX_READINGS_IN_A_ROW || self.len_bytes() > MAX_TIMED_BYTES {
-            (self.readings_in_a_row, self.is_complete) = (None, false);
+            self.readings_in_a_row = None;
+            self.note_inexact();
             Step::ReadTooOften
         } else if is_wall {
             Step::ReadWall(since(&mut self.last_wall_ns))
         } else {
+            self.has_unsent_time = true;
             Step::ReadMonotonic(since(&mut self.last_monotonic_ns))
         };
         self.add(&step);
@@ -281,7 +335,6 @@ impl Transcript {
 
     fn repeat_idling(&mut self, may_repeat: bool) -> bool {
         let Some((Step::Idled(count), len)) = self.peek().filter(|_| may_repeat) else {
-            self.depart();
             return false;
         };
         self.end_row_of_readings();
@@ -293,16 +346,39 @@ impl Transcript {
         true
     }
 
-    fn repeat_or_add(&mut self, step: Step) {
+    fn repeat_or_add(&mut self, step: Step, is_timed: bool) {
         self.end_row_of_readings();
         self.ticks.end_spin();
-        match self.peek() {
-            Some((next, len)) if next == step => self.pass(len),
-            _ => {
-                self.depart();
-                self.add(&step);
-            }
+        (self.has_read_time, self.has_blocked) = (false, false);
+        if self.peek().is_none_or(|it| it.0 != step) {
+            self.drift_or_depart();
         }
+        if let Some((_, len)) = self.peek().filter(|it| it.0 == step) {
+            self.pass(len);
+            // The times that follow the last cancel are earlier than those that it has read.
+            if self.overtaken.is_some() && self.leeway.is_some_and(|it| it.offset <= self.offset) {
+                self.depart();
+            }
+            return;
+        }
+        self.depart();
+        self.add(&step);
+        if self.has_news && is_timed {
+            let reached = Step::Reached(self.clock.read().as_nanos() as u64);
+            self.add(&reached);
+        }
+    }
+
+    /// Call this when the guest has not taken the next step. Returns whether it drifts.
+    fn drift_or_depart(&mut self) -> bool {
+        if self.leeway.is_none_or(|it| it.offset <= self.offset || it.deadline <= Instant::now()) {
+            self.depart();
+            return false;
+        }
+        self.overtaken.get_or_insert_default();
+        self.idle_count = 0;
+        self.peek();
+        true
     }
 
     fn add(&mut self, step: &Step) {
@@ -321,23 +397,31 @@ impl Transcript {
         loop {
             let (step, len) = Step::first_in(&self.ahead)?;
             match step {
-                Step::Reached(ns) if self.is_binding => self.resumed.0 = Duration::from_nanos(ns),
+                Step::Reached(ns) if self.is_binding => {
+                    self.clock.repeat(Duration::from_nanos(ns));
+                }
                 Step::Reached(_) => {}
+                Step::Inexact | Step::ReadProcessor => {
+                    if mem::take(&mut self.is_exact) && self.is_binding {
+                        self.leeway = Leeway::of(&self.ahead, self.offset);
+                    }
+                }
                 Step::Departed(reports) => self.order = EarlierOrder::new(reports),
-                step => return Some((step, len)),
+                Step::Spawned(_) | Step::Cancelled(_) => return Some((step, len)),
+                _ if self.overtaken.is_none() => return Some((step, len)),
+                Step::Heard(keys) => self.overtaken.get_or_insert_default().push_back(keys),
+                Step::ReadWall(by_ns) => _ = advance(&mut self.last_wall_ns, by_ns),
+                Step::ReadMonotonic(by_ns) => _ = advance(&mut self.last_monotonic_ns, by_ns),
+                Step::Idled(_) | Step::ReadTooOften => {}
             }
             self.pass(len);
         }
     }
 
-    /// The monotonic clock goes on from where the steps that have been repeated leave it.
     fn pass(&mut self, len: usize) {
         self.ahead.advance(len);
         self.offset += len;
-        if self.is_binding {
-            self.start_clock();
-        }
-        if self.ahead.is_empty() {
+        if self.ahead.is_empty() && self.overtaken.is_none() {
             self.stop_repeating();
         }
     }
@@ -349,22 +433,23 @@ impl Transcript {
 
     /// Gives up the steps ahead, if there are any, but for the order of the ends in them.
     pub(crate) fn depart(&mut self) {
-        if self.peek().is_none() && self.ahead.is_empty() {
-            return;
+        self.peek();
+        let mut reports = Vec::from(self.overtaken.take().unwrap_or_default());
+        self.leeway = None;
+        if self.ahead.is_empty() && reports.is_empty() {
+            return self.stop_repeating();
         }
-        let (mut reports, mut do_cancels_stand) = (Vec::new(), self.is_binding && self.is_complete);
         while let Some((step, len)) = Step::first_in(&self.ahead) {
             self.ahead.advance(len);
             match step {
                 Step::Heard(keys) => reports.push(keys),
                 Step::Departed(earlier) => reports.extend(earlier),
-                Step::Cancelled(_) => self.must_give_way |= do_cancels_stand,
-                Step::ReadProcessor | Step::ReadTooOften => do_cancels_stand = false,
+                Step::Cancelled(_) => self.must_give_way |= self.is_binding,
                 _ => {}
             }
         }
         // A later release may have written steps that this one cannot read.
-        self.must_give_way |= do_cancels_stand && !self.ahead.is_empty();
+        self.must_give_way |= self.is_binding && !self.ahead.is_empty();
         reports.extend(self.order.reports());
         self.order = EarlierOrder::new(reports);
         self.stop_repeating();

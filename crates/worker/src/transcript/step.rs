@@ -25,7 +25,7 @@ pub(super) enum Step {
     ReadWall(i64),
     /// The same for the monotonic clock.
     ReadMonotonic(i64),
-    /// It read its processor time, for the first time. That is each attempt's own.
+    /// What format 11 wrote in place of [`Step::Inexact`].
     ReadProcessor,
     /// It has read clocks too often. No more readings follow.
     ReadTooOften,
@@ -35,6 +35,9 @@ pub(super) enum Step {
     Reached(u64),
     /// An attempt departed here from earlier ones, which had gone on to hear of these ends.
     Departed(Vec<Vec<TaskKey>>),
+    /// From here on it observed more than the steps say, such as its processor time. Its cancels still stand,
+    /// so a node of format 11 must give way, as it does at any step that it cannot read.
+    Inexact,
 }
 
 impl Step {

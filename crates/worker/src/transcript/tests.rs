@@ -76,7 +76,7 @@ async fn a_later_attempt_is_shown_the_same_and_its_monotonic_clock_goes_on_from_
     assert!(second.has_slept());
     kept.spawn(&mut second, 3);
     assert_eq!(kept.0, before);
-    assert_eq!(second.read(ClockKind::Monotonic, Duration::ZERO), 5 * SECOND);
+    assert_eq!(second.read(ClockKind::Monotonic, Duration::ZERO), 65 * SECOND);
     assert_eq!(second.read(ClockKind::Wall, 200 * SECOND), 200 * SECOND);
     assert_eq!(second.read(ClockKind::Monotonic, Duration::ZERO), 65 * SECOND);
     assert!(!second.has_slept());
@@ -89,6 +89,7 @@ async fn the_time_that_a_task_was_away_counts_once_it_hears_of_an_end() {
         let mut attempt = kept.start(!kept.0.is_empty());
         kept.spawn(&mut attempt, 0);
         assert_eq!(attempt.read(ClockKind::Monotonic, Duration::ZERO), Duration::ZERO);
+        attempt.is_part_due_at_reading().then(|| kept.take_from(&mut attempt));
         attempt.note_wait(None, &[child(0)]);
         assert_eq!(attempt.read(ClockKind::Monotonic, Duration::ZERO), expected);
     }
@@ -97,6 +98,39 @@ async fn the_time_that_a_task_was_away_counts_once_it_hears_of_an_end() {
 /// Expected to fail: see `docs/known-issues.md`.
 #[test]
 #[should_panic = "the cancel does not stand"]
+fn a_cancel_stands_though_the_transcript_is_full() {
+    let (mut kept, mut first) = Kept::after_three_children();
+    first.note_heard(&vec![child(0); MAX_TRANSCRIPT_BYTES / size_of::<TaskKey>()]);
+    first.note_cancel(child(0));
+    assert!(kept.take_from(&mut first), "the cancel does not stand");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_parent_whose_readings_had_no_room_repeats_its_cancel_and_hears_of_each_end_once() {
+    let mut kept = Kept::default();
+    let begin = |kept: &mut Kept, sleep_count| {
+        let mut attempt = kept.start(true);
+        kept.begin(&mut attempt, SECOND);
+        for it in 1..sleep_count {
+            attempt.has_slept();
+            assert_eq!(attempt.read(ClockKind::Wall, it * SECOND), it * SECOND);
+        }
+        attempt
+    };
+    let mut first = begin(&mut kept, 420_000);
+    first.note_heard(&[child(1)]);
+    first.note_cancel(child(0));
+    assert!(kept.take_from(&mut first) && kept.0.len() > MAX_TIMED_BYTES);
+    for sleep_count in [410_000, 430_000] {
+        let mut next = begin(&mut kept, sleep_count);
+        next.note_cancel(child(0));
+        kept.take_from(&mut next);
+        assert_eq!(next.repeat_wait(None), None);
+        assert_eq!((hear_in_order(&mut next), next.must_give_way()), (vec![child(1)], false));
+    }
+}
+
+#[test]
 fn a_cancel_stands_though_its_parent_has_read_its_processor_time() {
     let (mut kept, mut first) = Kept::after_three_children();
     first.read(ClockKind::Processor, SECOND);
@@ -129,7 +163,7 @@ fn an_attempt_that_departs_gives_way_just_if_a_cancel_stands_that_it_has_yet_to_
         let mut first = begin(&mut kept);
         first.note_cancel(child(0));
         let stands = kept.take_from(&mut first) && is_binding;
-        assert_eq!(stands, is_binding && !reads_processor);
+        assert_eq!(stands, is_binding);
         for repeats_it in [false, true] {
             let mut second = begin(&mut kept);
             repeats_it.then(|| second.note_cancel(child(0)));
@@ -151,10 +185,11 @@ fn a_guest_that_spins_on_a_clock_leaves_a_short_transcript_that_still_has_the_or
     let mut first = begin(&mut kept);
     [1, 0].into_iter().for_each(|it| first.note_heard(&[child(it)]));
     first.note_cancel(child(2));
-    assert!(!kept.take_from(&mut first) && kept.0.len() < 4 * MAX_READINGS_IN_A_ROW as usize);
+    assert!(kept.take_from(&mut first) && kept.0.len() < 4 * MAX_READINGS_IN_A_ROW as usize);
     let mut second = begin(&mut kept);
-    assert_eq!(second.repeat_wait(None), None);
-    assert_eq!(hear_in_order(&mut second), [1, 0].map(child));
+    assert_eq!([1, 0].map(|_| second.repeat_wait(None)), [1, 0].map(|it| Some(vec![child(it)])));
+    second.note_cancel(child(2));
+    second.depart();
     assert!(!second.must_give_way());
 }
 

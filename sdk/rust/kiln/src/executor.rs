@@ -210,13 +210,14 @@ pub(crate) fn timer_key(deadline_ns: u64) -> TimerKey {
     })
 }
 
-/// Sets the timer, or with no waker clears it.
-pub(crate) fn set_timer(key: TimerKey, waker: Option<Waker>) {
+/// Sets the timer, or with no waker clears it. Returns whether it was set.
+pub(crate) fn set_timer(key: TimerKey, waker: Option<Waker>) -> bool {
     // The old waker is dropped outside the borrow, since that can run any code.
-    let _old = WAITS.with_borrow_mut(|waits| match waker {
+    let old = WAITS.with_borrow_mut(|waits| match waker {
         Some(waker) => waits.timers.insert(key, waker),
         None => waits.timers.remove(&key),
     });
+    old.is_some()
 }
 
 struct Woken(AtomicBool);
@@ -254,6 +255,15 @@ pub(crate) fn block_on<T>(mut future: Pin<&mut dyn Future<Output = T>>) -> T {
 /// ends can cost the slot, so a task that only reads and spawns does not.
 pub(crate) fn catch_up() {
     if WAITS.with_borrow(|waits| waits.is_joining) { wait(Some(0)) } else { fire_timers() }
+}
+
+/// Asks the host about ends, if some future may be waiting for one, and says whether there were any.
+pub(crate) fn hears_of_an_end() -> bool {
+    let (is_joining, count) = WAITS.with_borrow(|waits| (waits.is_joining, waits.pending.len()));
+    if is_joining {
+        wait(Some(0));
+    }
+    WAITS.with_borrow(|waits| waits.pending.len() < count)
 }
 
 fn next_deadline_ns() -> Option<u64> {

@@ -1,6 +1,7 @@
 //! Clocks and timers, which all need the `clock` capability.
 
 use std::{
+    mem,
     pin::Pin,
     task::{Context, Poll},
     time::Duration,
@@ -28,7 +29,8 @@ pub fn sleep(duration: Duration) {
 /// A future that is ready after `duration`. A task that awaits it gives its slot up.
 /// Once it has fired, the task's result is not reused: it may have been a timeout.
 pub fn timer(duration: Duration) -> Timer {
-    Timer(executor::timer_key(sys::monotonic_ns().saturating_add(nanoseconds(duration))))
+    let key = executor::timer_key(sys::monotonic_ns().saturating_add(nanoseconds(duration)));
+    Timer { key, was_polled: false }
 }
 
 fn nanoseconds(duration: Duration) -> u64 {
@@ -37,24 +39,34 @@ fn nanoseconds(duration: Duration) -> u64 {
 
 /// See [`timer`].
 #[must_use = "a timer does nothing unless it is awaited"]
-pub struct Timer(executor::TimerKey);
+pub struct Timer {
+    key: executor::TimerKey,
+    was_polled: bool,
+}
 
 impl Future for Timer {
     type Output = ();
 
-    fn poll(self: Pin<&mut Self>, context: &mut Context) -> Poll<()> {
-        let (deadline_ns, _) = self.0;
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<()> {
+        let ((deadline_ns, _), was_polled) = (self.key, mem::replace(&mut self.was_polled, true));
         if sys::monotonic_ns() >= deadline_ns {
+            // Unless the executor has fired it, the time passed while the task computed, or was paused or
+            // restarted. A child that ended meanwhile must be able to win its race.
+            let is_fired = !executor::set_timer(self.key, None) && was_polled;
+            if !is_fired && executor::hears_of_an_end() {
+                context.waker().wake_by_ref();
+                return Poll::Pending;
+            }
             sys::forbid_reuse();
             return Poll::Ready(());
         }
-        executor::set_timer(self.0, Some(context.waker().clone()));
+        executor::set_timer(self.key, Some(context.waker().clone()));
         Poll::Pending
     }
 }
 
 impl Drop for Timer {
     fn drop(&mut self) {
-        executor::set_timer(self.0, None);
+        executor::set_timer(self.key, None);
     }
 }
