@@ -34,6 +34,17 @@ impl Job {
         low
     }
 
+    /// Whether it has tasks only because something restarted.
+    pub fn has_orphans(&self) -> bool {
+        self.counts.tasks > self.wanted.tasks
+    }
+
+    /// Those of them that have a live attempt.
+    pub fn running_orphans(&self) -> impl Iterator<Item = ScannedTask> {
+        let open = self.tasks.scan_where(|page| !page.open_options.is_empty());
+        open.filter(|it| !it.is_wanted() && it.recomputes.is_none() && !it.live().is_empty())
+    }
+
     /// Whether no attempt before this one has spawned the child, under any id.
     fn is_new_to(&self, attempt: AttemptId, id: TaskId) -> bool {
         self.tasks[&id].first_spawned_by == attempt.number && self.selves_of(id).count() == 1

@@ -304,7 +304,7 @@ pub struct AttemptSnapshot {
     pub awaits_quota: bool,
     /// Whether it waits for other attempts to leave as much memory as an earlier one needed.
     pub awaits_memory: bool,
-    /// Whether any task that it has spawned or awaited has yet to end.
+    /// Whether only the end of another task can wake it. A node of format 11 says so even if it has a timer.
     pub awaits_tasks: bool,
     /// Where in the log `log` begins. Later than was asked for, if the node has dropped the start.
     pub log_from: u64,

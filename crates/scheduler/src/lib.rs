@@ -24,6 +24,7 @@ mod fairness;
 mod farm;
 mod gossip;
 mod length;
+mod orphans;
 mod overdue;
 mod parents;
 mod pending_reason;
@@ -57,6 +58,7 @@ use crate::{
     farm::{Farm, Restriction},
     gossip::GossipExchange,
     length::PathEstimate,
+    orphans::Orphans,
     overdue::Overdue,
     parents::Parents,
     placement::Placement,
@@ -85,6 +87,7 @@ pub struct Scheduler {
     /// The tasks whose assignment has been decided, and has not yet committed.
     assigning: HashSet<TaskId>,
     bids: Bids,
+    orphans: Orphans,
     overdue: Overdue,
     parents: Parents,
     stragglers: Stragglers,
@@ -113,6 +116,7 @@ impl Scheduler {
             placement,
             assigning: HashSet::new(),
             bids: Bids::default(),
+            orphans: Orphans::default(),
             overdue: Overdue::default(),
             parents: Parents::default(),
             stragglers: Stragglers::default(),
@@ -140,6 +144,7 @@ impl Scheduler {
             }
             SchedulerEvent::Tick { node_count } => {
                 self.quarantine.review_all(ledger, farm, now, out);
+                self.orphans.review(ledger, shares, now, out);
                 self.reuse.tick(now);
                 self.place_overdue(ledger, now, out);
                 self.speculate(ledger, now, out);

@@ -17,7 +17,7 @@ const RESTART_TIER: i64 = i64::MIN;
 /// take every slot only to put each other out again. It still becomes overdue, in case it has a timer to act on.
 const PUT_OUT_TIER: i64 = ORPHAN_TIER - 1;
 /// A task that its restarted parent has not spawned again goes last, because nothing may need it.
-const ORPHAN_TIER: i64 = i64::MAX;
+pub(crate) const ORPHAN_TIER: i64 = i64::MAX;
 
 /// Placement compares each node that it considers with all that a task avoids.
 const MAX_AVOIDED: usize = 64;

@@ -100,7 +100,8 @@ async fn present_reason(
                     because("memory", format!("waits for memory (on {node}): {why}"))
                 }
                 Some(Some(((phase, lasted), it))) => {
-                    on_node(task, phase, lasted, it.awaits_tasks, node)
+                    let may_join = it.awaits_tasks || task.history.status == TaskStatus::Waiting;
+                    on_node(task, phase, lasted, may_join, node)
                 }
                 Some(None) => because("ledger", format!("is on its way to or from {node}")),
                 None => {

@@ -24,7 +24,7 @@ mod transcript;
 use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
 
 use kiln_net::{Revoked, Router};
-use kiln_protocol::{Leaders, control::StopFenced, session::HealthCheck};
+use kiln_protocol::{Leaders, control::StopFenced, session::HealthCheck, watch::AttemptSnapshot};
 pub use kiln_types::Stopped;
 use kiln_types::{AttemptId, NodeInfo, Phase, ShardId};
 use tokio::{
@@ -193,16 +193,6 @@ impl Worker {
         self.0.down.subscribe()
     }
 
-    /// What an attempt is doing, and for how long it has been, if it is on this node.
-    pub fn phase(&self, attempt: AttemptId) -> Option<(Phase, Duration)> {
-        self.0.state.lock().slots.phase(attempt)
-    }
-
-    /// Whether an attempt waits to reserve as much memory as an earlier one had.
-    pub fn awaits_memory(&self, attempt: AttemptId) -> bool {
-        self.0.state.lock().attempts.get(&attempt).is_some_and(|record| record.awaits_memory)
-    }
-
     /// How much of the node's memory for attempts none of them has or has reserved.
     pub fn spare_memory_bytes(&self) -> u64 {
         self.0.config.info.memory_bytes.saturating_sub(self.0.state.lock().memory.used_bytes)
@@ -224,9 +214,21 @@ impl Worker {
         }
     }
 
-    /// Whether any task that an attempt has spawned or awaited has yet to end.
-    pub fn awaits_tasks(&self, attempt: AttemptId) -> bool {
-        self.0.state.lock().attempts.get(&attempt).is_some_and(|record| !record.open.is_empty())
+    /// The worker's part of the answer to a [`Peek`](kiln_protocol::watch::Peek).
+    pub fn snapshot(&self, attempt: AttemptId) -> AttemptSnapshot {
+        let state = self.0.state.lock();
+        let record = state.attempts.get(&attempt);
+        AttemptSnapshot {
+            attempt,
+            phase: state.slots.phase(attempt).map(|(phase, lasted)| (phase, lasted.into())),
+            phases: None,
+            awaits_disk_space: false,
+            awaits_quota: false,
+            awaits_memory: record.is_some_and(|it| it.awaits_memory),
+            awaits_tasks: record.is_some_and(|it| it.waits_without_timer()),
+            log_from: 0,
+            log: Default::default(),
+        }
     }
 
     /// Subscribes to whether an operator is draining this node.

@@ -242,6 +242,10 @@ impl Boot {
 
         leaders.serve(router);
         worker.serve(router);
+        let peeked = worker.clone();
+        router.on_call(move |_, kiln_protocol::watch::Peek(attempts)| {
+            std::future::ready(attempts.iter().map(|it| peeked.snapshot(it.0)).collect())
+        });
         shards.serve(router);
         let history = self.history.clone();
         shards.start(tap(started, history.clone()), Arc::new(AdmitAll(shape.results, shape.blobs)));

@@ -45,6 +45,14 @@ impl Ledger {
 }
 
 impl Job {
+    /// Whether a cancel by this id would reach whatever replaces the task. That takes its spec, which is
+    /// gone if it has been forgotten under each of its ids.
+    pub fn can_cancel(&self, id: TaskId) -> bool {
+        let has_step = || self.ids_of_step(id).iter().any(|it| self.tasks.contains_key(it));
+        self.tasks.contains_key(&id)
+            || self.has_forgotten(id) && (self.outcome().is_some() || has_step())
+    }
+
     /// Whether the task has its result, and none is known to run in its place.
     fn is_too_late_to_cancel(&self, id: TaskId) -> bool {
         let is_over = |id: &TaskId| self.tasks.get(id).is_none_or(|it| it.decided().is_some());

@@ -4,14 +4,14 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kiln_types::{AttemptId, Failure, FailureKind, TaskId};
+use kiln_types::{AttemptId, Failure, FailureKind, NodeRef, TaskId};
 
 use super::calls::{Keys, Likeness};
 use crate::{Job, Ledger, LedgerCommand, TaskState};
 
 /// A parent has this long to spawn the marked step itself, before a successor is looked for.
 const SEARCH_AFTER: Duration = Duration::from_secs(3);
-/// It is stuck if it has no other child to wait for, and its job has not changed for this long.
+/// It seems stuck if it has no other child to wait for, and its job has not changed for this long.
 const STUCK_WHEN_IDLE_FOR: Duration = Duration::from_secs(10);
 /// Its other children may be waiting for the lookalike too.
 const STUCK_AFTER: Duration = Duration::from_secs(600);
@@ -21,12 +21,19 @@ impl Job {
         let search = self.lookalikes.searches.get(&id).filter(|it| !it.held.is_empty())?;
         let parent = self.tasks.get(&id).filter(|it| it.state != TaskState::Waiting)?;
         let held_for = Duration::from_micros(now_unix_us.saturating_sub(search.held_unix_us));
-        let idle_for = Duration::from(self.activity.age(now_unix_us) - self.activity.changed);
         let is_stuck = held_for >= STUCK_AFTER
-            || held_for.min(idle_for) >= STUCK_WHEN_IDLE_FOR && !self.has_free_children(id);
+            || parent.state == TaskState::Parked && self.seems_stuck(id, now_unix_us);
         let is_due = is_stuck || held_for >= SEARCH_AFTER && !search.is_searched;
         let parent = AttemptId { task: id, number: parent.attempts };
         is_due.then_some(LedgerCommand::SettleLookalikes { parent, is_stuck })
+    }
+
+    fn seems_stuck(&self, id: TaskId, now_unix_us: u64) -> bool {
+        self.lookalikes.searches.get(&id).filter(|it| !it.held.is_empty()).is_some_and(|search| {
+            let held_for = Duration::from_micros(now_unix_us.saturating_sub(search.held_unix_us));
+            let idle_for = Duration::from(self.activity.age(now_unix_us) - self.activity.changed);
+            held_for.min(idle_for) >= STUCK_WHEN_IDLE_FOR && !self.has_free_children(id)
+        })
     }
 
     /// Whether the task's latest attempt has an unfinished child that needs no lookalike to end.
@@ -50,6 +57,20 @@ impl Ledger {
         self.unfinished_jobs().flat_map(move |job| {
             let parents = job.lookalikes.searches.keys();
             parents.filter_map(move |&id| job.due_settlement(id, now_unix_us))
+        })
+    }
+
+    /// The live parents that are stuck, unless their nodes find them computing or waiting for a timer.
+    pub fn parents_that_seem_stuck(
+        &self,
+        now_unix_us: u64,
+    ) -> impl Iterator<Item = (AttemptId, NodeRef)> {
+        self.unfinished_jobs().flat_map(move |job| {
+            job.lookalikes.searches.keys().filter_map(move |&task| {
+                let live = job.tasks.get(&task)?.live().first()?;
+                let attempt = AttemptId { task, number: live.number };
+                job.seems_stuck(task, now_unix_us).then_some((attempt, live.node))
+            })
         })
     }
 

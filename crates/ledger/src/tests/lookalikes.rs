@@ -27,6 +27,9 @@ fn states<const N: usize>(rig: &Rig, tasks: [TaskId; N]) -> [Seen; N] {
 fn wait(rig: &mut Rig, seconds: u64) {
     let due = Vec::from_iter(rig.ledger.due_settlements(seconds * 1_000_000));
     due.into_iter().for_each(|it| drop(rig.apply(it)));
+    for (parent, _) in Vec::from_iter(rig.ledger.parents_that_seem_stuck(seconds * 1_000_000)) {
+        rig.apply(LedgerCommand::SettleLookalikes { parent, is_stuck: true });
+    }
 }
 
 pub(super) fn has_failed_as_unclear(rig: &Rig) -> bool {

@@ -77,15 +77,10 @@ impl AttemptLogs {
         let logs = self.clone();
         router.on_call(move |_, Peek(attempts)| {
             let snapshot = |&(attempt, seen_bytes): &(AttemptId, u64)| AttemptSnapshot {
-                attempt,
-                phase: worker.phase(attempt).map(|(phase, lasted)| (phase, lasted.into())),
-                phases: None,
                 awaits_disk_space: store.awaits_disk_space(attempt),
                 awaits_quota: store.awaits_quota(attempt),
-                awaits_memory: worker.awaits_memory(attempt),
-                awaits_tasks: worker.awaits_tasks(attempt),
                 log_from: seen_bytes,
-                log: Bytes::new(),
+                ..worker.snapshot(attempt)
             };
             logs.clone().fill(attempts.iter().take(PEEK_ATTEMPTS).map(snapshot).collect())
         });

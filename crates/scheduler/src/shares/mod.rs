@@ -240,6 +240,12 @@ impl Shares {
         self.places.contains_key(&task)
     }
 
+    /// Whether some task of the job waits that is no orphan, and below none.
+    pub(crate) fn has_wanted_task(&self, user: &str, job: JobId, now: Instant) -> bool {
+        let job = self.users.get(user).and_then(|user| user.jobs.get(&job));
+        job.is_some_and(|job| job.heads(now).any(|it| it.tier < crate::waiting::ORPHAN_TIER))
+    }
+
     /// Whether this task counts towards a share for a slot on this node.
     pub(crate) fn is_charged(&self, task: TaskId, node: NodeId) -> bool {
         self.charged.contains_key(&(task, node))

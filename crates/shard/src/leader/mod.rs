@@ -236,6 +236,11 @@ impl Leader {
             Finished::WakeDelays { began, better_off } => {
                 self.transfer.on_measured(began, better_off)
             }
+            Finished::ParentPeek { parent, is_blocked } => {
+                if is_blocked {
+                    Cancels::on_blocked(&state.ledger, &mut self.proposals, parent);
+                }
+            }
             Finished::AdoptionPause => self.tell_scheduler(state, SchedulerEvent::Adopt),
         }
     }
@@ -255,7 +260,7 @@ impl Leader {
         self.detector.watch(&self.io, &self.cancels.overdue_nodes(now), stops, now);
         self.cancels.review_fences(now, |node| self.detector.is_out_of_reach(&self.sessions, node));
         self.forget_departed(state, now);
-        self.cancels.settle_lookalikes(ledger, &mut self.proposals, now);
+        self.cancels.settle_lookalikes(&self.io, ledger, &mut self.proposals, now);
         self.has_roster_changed |= self.undialable.borrow_and_update().has_changed();
         if mem::take(&mut self.has_roster_changed) {
             self.spread_roster(state);

@@ -92,6 +92,10 @@ impl Node {
         let leaders = node.leaders.get_or_init(|| leaders).clone();
         let (worker, mut router) = (Worker::new(config, leaders), Router::new());
         worker.serve(&mut router);
+        let peeked = worker.clone();
+        router.on_call(move |_, kiln_protocol::watch::Peek(attempts)| {
+            std::future::ready(attempts.iter().map(|it| peeked.snapshot(it.0)).collect())
+        });
         node.endpoint.serve(router);
         worker.start(Arc::new(node.clone()));
         while rig

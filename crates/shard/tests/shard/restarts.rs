@@ -4,7 +4,7 @@ use std::{cell::RefCell, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use kiln_protocol::{
-    MissingPacks, Recompute,
+    Cancel, CancelReply, MissingPacks, Recompute,
     events::{Action, AttemptReport, Spawn},
 };
 use kiln_types::{
@@ -114,6 +114,34 @@ fn guest(attempt: &Attempt) -> BoxFuture<'_, Result<Outcome, Stopped>> {
                 }
                 while !attempt.wait(None).await?.contains(&(child, Outcome::Cancelled)) {}
                 return Ok(value("cancelled"));
+            }
+            // A client cancels its endless child. Its next attempt first makes a new call of that entrypoint.
+            name @ ("timed_and_busy" | "timed_and_computes" | "timed_and_stuck") => {
+                if number > 1 {
+                    spawn(attempt, "endless", payload(2), 1).await?;
+                    match name {
+                        "timed_and_busy" => drop(attempt.wait(Some(30 * SECOND)).await?),
+                        "timed_and_computes" => attempt.sleep(30 * SECOND).await?,
+                        _ => drop(join(attempt, 1).await?),
+                    }
+                } else {
+                    spawn(attempt, "endless", payload(1), 1).await?;
+                }
+                spawn(attempt, "endless", payload(0), 1).await?;
+                assert_eq!(join(attempt, 1).await?, [Outcome::Cancelled]);
+                if number == 1 {
+                    return is_lost_after(SECOND).await;
+                }
+            }
+            "timed_and_leaves_a_worker_behind" => {
+                spawn(attempt, "endless", payload(0), 1).await?;
+                attempt.wait(Some(SECOND)).await?;
+                spawn(attempt, "endless", payload(number), 1).await?;
+                if number == 1 {
+                    return is_lost_after(SECOND).await;
+                }
+                spawn(attempt, "second", payload(0), 1).await?;
+                join(attempt, 1).await?;
             }
             "large" => {
                 attempt.set_memory(600 << 20);
@@ -299,4 +327,53 @@ async fn a_restarted_parent_that_wants_the_child_after_all_sees_nothing_of_its_e
     for entrypoint in ["timed_then_joins", "timed_then_polls_to_the_end"] {
         assert_eq!(run_after_a_cancel(entrypoint).await, (success(0), 2), "{entrypoint}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_parent_that_has_yet_to_repeat_a_cancelled_call_fails_only_if_nothing_can_wake_it() {
+    for entrypoint in ["timed_and_busy", "timed_and_computes", "timed_and_stuck"] {
+        WALL_CLOCK_BEGAN.set(Some(Instant::now()));
+        let rig = Rig::start().await;
+        let _node = Node::with_slots(&rig, guest, 4).await;
+        let (began, root) = (Instant::now(), rig.submit(1, entrypoint).await);
+        sleep(2 * SECOND).await;
+        rig.call(&Cancel { task: root.child(spec("endless").hash(), 0) }).await;
+        let outcome = rig.finish(root).await.outcome;
+        assert_eq!(
+            outcome == success(0),
+            entrypoint != "timed_and_stuck",
+            "{entrypoint}: {outcome:?}"
+        );
+        assert!(began.elapsed() < 40 * SECOND);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_orphan_that_never_ends_gives_its_slot_to_a_task_that_is_wanted() {
+    let rig = Rig::start().await;
+    let _node = Node::with_slots(&rig, guest, 3).await;
+    let job = rig.finish(rig.submit(1, "timed_and_leaves_a_worker_behind").await);
+    assert_eq!(tokio::time::timeout(30 * SECOND, job).await.unwrap().outcome, success(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancel_is_not_acknowledged_if_nothing_is_left_to_tell_what_replaces_its_task() {
+    let rig = Rig::start().await;
+    let mut worker = rig.worker().await;
+    rig.submit(1, "root").await;
+    let root = worker.next_start().await;
+    let heavy = kiln_types::Spec { args: payload(1 << 20), ..spec("step") };
+    let ids = Vec::from_iter((0..9).map(|it| root.task.child(heavy.hash(), it)));
+    for &id in &ids {
+        worker.send_event(root, Action::Spawn(Spawn::of(id, heavy.clone().into())));
+        worker.send_event(root, Action::Cancel(id));
+    }
+    worker.send_event(root, Action::Release);
+    let root = AttemptId { number: 2, ..root };
+    while worker.next_start().await != root {}
+    worker.spawn(root, spec("step"));
+    worker.stay_up(SECOND).await;
+    let cancel = Cancel { task: ids[0] };
+    let (reply, _) = tokio::join!(rig.call(&cancel), worker.stay_up(10 * SECOND));
+    assert!(matches!(reply, CancelReply::Unknown), "{reply:?}");
 }

@@ -5,11 +5,9 @@
 //! until no node can start any of them, and the nodes in reach have stopped them.
 
 mod fences;
+mod lookalikes;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use kiln_ledger::{Ledger, LedgerCommand};
 use kiln_protocol::{control::StopFenced, session::SessionId};
@@ -18,8 +16,6 @@ use tokio::{sync::oneshot, time::Instant};
 
 use self::fences::Fences;
 use super::{AfterCommit, LeaderIo, Proposals, leases::Grant};
-
-const SETTLE_EVERY: Duration = Duration::from_secs(1);
 
 /// Who waits for a cancel to be acknowledged.
 pub(super) enum Requester {
@@ -131,23 +127,6 @@ impl Cancels {
             self.is_sweep_step_pending = true;
             self.last_swept = Some(job);
             proposals.propose(vec![LedgerCommand::Sweep(job)], AfterCommit::Swept(job));
-        }
-    }
-
-    /// Call this on each tick. `Ledger::settle_lookalikes` in `ledger/lookalikes/settling.rs` does the rest.
-    pub(super) fn settle_lookalikes(
-        &mut self,
-        ledger: &Ledger,
-        proposals: &mut Proposals,
-        now: Instant,
-    ) {
-        if self.settled_at.is_some_and(|at| now < at + SETTLE_EVERY) {
-            return;
-        }
-        self.settled_at = Some(now);
-        let commands = Vec::from_iter(ledger.due_settlements(proposals.unix_us()));
-        if !commands.is_empty() {
-            proposals.propose(commands, AfterCommit::Nothing);
         }
     }
 
