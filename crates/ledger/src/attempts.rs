@@ -9,7 +9,7 @@ use kiln_protocol::{
 };
 use kiln_types::{
     AttemptId, Failure, FailureKind, Incarnation, NamesDigest, NodeInfo, NodeRef, Object, Outcome,
-    TaskId,
+    Rules, TaskId,
 };
 
 use crate::{
@@ -318,6 +318,10 @@ impl Ledger {
             // Its node has survived it, and its user could otherwise have one cleared for each retry.
             task.crashes = task.crashes.min(Suspicion::FATAL_CRASH - 1);
             self.release_from_transcript(attempt.task);
+            // A twin began before this failure, so it is no retry.
+            if self.rules >= Rules::Format12 {
+                self.fence_twin_of(attempt);
+            }
             return self.displace(attempt, AttemptExit::Retired);
         }
         debug_assert!(task.accepted.is_none(), "promise 2: {attempt} is the second to be accepted");

@@ -36,12 +36,17 @@ struct DoubtfulCall {
     birth_order: u32,
     /// Why its child was first spawned, unless that is new.
     first_cause: Option<SpawnCause>,
+    /// Why the call was made before any renewal, and why it is made now.
+    #[serde(default)]
+    moments: Option<[SpawnCause; 2]>,
 }
 
 impl DoubtfulCall {
-    /// New children are as good as each other, and so are those that were spawned at one moment.
+    /// New children are as good as each other, and so are those that were spawned at one moment. Calls that
+    /// were made together, and now are again, stay so even if one has been renewed.
     fn is_interchangeable_with(self, other: Self) -> bool {
         self.first_cause == other.first_cause && self.first_cause != Some(SpawnCause::UNKNOWN)
+            || self.moments == other.moments && self.moments.is_some()
     }
 }
 
@@ -72,7 +77,16 @@ impl Job {
         (is_doubtful && !self.may_share(&spawn.spec)).then(|| DoubtfulCall {
             birth_order: parent.spawn_count,
             first_cause: child.map(|it| it.cause),
+            moments: None,
         })
+    }
+
+    fn moments_of(&self, parent: TaskId, spawn: &Spawn, hash: SpecHash) -> Option<[SpawnCause; 2]> {
+        let is_new = !self.tasks.contains_key(&spawn.child);
+        let id = if is_new { self.renewals.next_first_id(parent, hash) } else { spawn.child };
+        let selves = self.selves_of(id).filter(|it| it.parent == Some(parent));
+        let moments = [selves.min_by_key(|it| it.first_spawned_by)?.cause, spawn.cause];
+        (!moments.contains(&SpawnCause::UNKNOWN)).then_some(moments)
     }
 
     /// The children of `parent` that a later attempt could be given as guesses.
@@ -93,6 +107,8 @@ impl Ledger {
         let AttemptId { task: parent, number } = attempt;
         let job = self.job(parent.job).filter(|_| number > 1 && self.rules >= Rules::Format11)?;
         let (call, hash) = (job.as_doubtful(attempt, spawn)?, job.renewals.first_hash(&spawn.spec));
+        let moments = job.moments_of(parent, spawn, hash).filter(|_| self.rules >= Rules::Format12);
+        let call = DoubtfulCall { moments, ..call };
         let job = self.job_mut(parent.job)?;
         let guesses = job.guesses.entry(parent).or_default();
         if std::mem::replace(&mut guesses.attempt, number) != number {

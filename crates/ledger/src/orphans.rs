@@ -135,9 +135,8 @@ impl Ledger {
         Some(())
     }
 
-    /// Call this when an attempt has cancelled its child `id`. If no earlier attempt spawned that, an orphan with
-    /// the same entrypoint may be the same step, and may work until it is cancelled. So those are given up,
-    /// but an attempt that has repeated some call of that entrypoint gives up only those with the same cause.
+    /// What format 11 did when an attempt cancelled a new child `id`: it guessed which orphans were the same
+    /// step, and gave those up. Now they only give way, as `scheduler/orphans.rs` explains.
     pub(crate) fn cancel_orphans_like(&mut self, attempt: AttemptId, id: TaskId) -> Option<()> {
         let job = self.job_mut(id.job).filter(|job| job.tasks[&attempt.task].has_orphans())?;
         let entrypoint = job.tasks[&id].spec.entrypoint.clone();

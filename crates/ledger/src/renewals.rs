@@ -79,6 +79,12 @@ impl Renewals {
         }
     }
 
+    /// The first id that `parent`'s next child with this hash will have, if its spawns are being counted.
+    pub(crate) fn next_first_id(&self, parent: TaskId, first_hash: SpecHash) -> TaskId {
+        let count = self.occurrences.get(&parent).and_then(|it| it.get(&first_hash));
+        self.first_id(parent).child(first_hash, count.copied().unwrap_or(0))
+    }
+
     /// Returns false if the latest attempt of `parent` has been here with `entrypoint` before.
     pub(crate) fn note_first_cancel_of(&mut self, parent: TaskId, entrypoint: &str) -> bool {
         self.given_up.entry(parent).or_default().insert(entrypoint.into())

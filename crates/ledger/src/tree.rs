@@ -202,7 +202,9 @@ impl Ledger {
         }
         parent.cancelled.push(id);
         self.end(id, Outcome::Cancelled);
-        self.cancel_orphans_like(attempt, id);
+        if self.rules < Rules::Format12 {
+            self.cancel_orphans_like(attempt, id);
+        }
     }
 
     pub(crate) fn reuse(&mut self, id: TaskId, result: Arc<Payload>, is_private: bool) {

@@ -11,7 +11,7 @@ use crate::{
     allowance::Allowance,
     bounded,
     crowd::Seat,
-    dialect::{BEHIND, MAX_PARTS},
+    dialect::MAX_PARTS,
     frame::{EncodedFrame, FrameKind},
     hello::{self, Purpose, Verdict},
     responder, shared_bytes, stream,
@@ -68,7 +68,7 @@ impl Router {
                 _ => shared_bytes::decode(&dialect.read(up, request, MAX_PARTS)?)?,
             };
             let encode = move |reply| match dialect.frame(FrameKind::Reply, (), (down, &reply)) {
-                Err(NetError::Version { .. }) => Err(BEHIND),
+                Err(NetError::Version { .. }) => Err(dialect.behind()),
                 frame => frame,
             };
             Ok(handler(peer, request).map(encode).boxed())

@@ -5,6 +5,7 @@
 //! cancel them, or their ancestor may be waiting for it. They may be reading the result that it is to
 //! recompute. Nothing can tell, so this does not try to. Instead each of a job's overdue tasks waits a
 //! little longer than the last, so that those which keep coming back cannot keep the rest from the slots.
+//! Each restarted parent that ends shows that the turns are of use, and lets more through with no pause.
 
 use std::{
     collections::{BTreeSet, HashMap, HashSet},
@@ -27,6 +28,8 @@ const DEEPEST_LEVEL: u32 = 50;
 const PAUSE_STEP: Duration = Duration::from_millis(250);
 /// Each search for a node may look through the whole roster, so only a few are made at a time.
 const SEARCHES_PER_TICK: usize = 4;
+const PASSES_PER_END: u32 = 2;
+const MAX_PASSES: u32 = 64;
 
 #[derive(Default)]
 pub(crate) struct Overdue {
@@ -40,6 +43,8 @@ pub(crate) struct Overdue {
 struct Pause {
     length: Duration,
     ends: Instant,
+    /// How many overdue tasks may follow each other with no pause.
+    passes: u32,
 }
 
 impl Overdue {
@@ -99,9 +104,25 @@ impl Overdue {
         placed
     }
 
+    /// Call this whenever a task ends.
+    pub(crate) fn note_end(&mut self, job: JobId, task: &Task) {
+        if task.attempts > 1
+            && task.has_children()
+            && task.has_accepted_attempt()
+            && let Some(pause) = self.pauses.get_mut(&job)
+        {
+            pause.length = Duration::ZERO;
+            pause.passes = MAX_PASSES.min(pause.passes + PASSES_PER_END);
+        }
+    }
+
     fn pause(&mut self, job: JobId, now: Instant) {
+        if let Some(pause) = self.pauses.get_mut(&job).filter(|it| it.passes > 0) {
+            (pause.passes, pause.ends) = (pause.passes - 1, now);
+            return;
+        }
         let length = self.pauses.get(&job).map_or(Duration::ZERO, |it| it.length) + PAUSE_STEP;
-        self.pauses.insert(job, Pause { length, ends: now + length });
+        self.pauses.insert(job, Pause { length, ends: now + length, passes: 0 });
     }
 }
 

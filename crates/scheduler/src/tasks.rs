@@ -45,6 +45,7 @@ impl Scheduler {
             }
             Effect::Ended(task) => {
                 self.forget(task);
+                ledger.task(task).inspect(|it| self.overdue.note_end(task.job, it));
                 // A parent that was put behind its children goes ahead once the last has ended.
                 if let Some(parent) = ledger.task(task).and_then(|task| task.parent)
                     && self.placement.shares.is_waiting(parent)

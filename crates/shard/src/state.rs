@@ -49,7 +49,7 @@ impl ShardState {
             self.ledger.convert_from_format_7();
         }
         if self.format <= 10 && format > 10 {
-            self.ledger.convert_from_format_10();
+            self.ledger.convert_from_format_10(Rules::of_format(format));
         }
         self.ledger.enter_rules(Rules::of_format(format));
         self.catalog.enter_rules(Rules::of_format(format));

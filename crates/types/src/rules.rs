@@ -10,8 +10,9 @@ pub enum Rules {
     Format8,
     Format9,
     Format10,
-    #[default]
     Format11,
+    #[default]
+    Format12,
 }
 
 impl Rules {
@@ -21,7 +22,8 @@ impl Rules {
             ..=8 => Self::Format8,
             9 => Self::Format9,
             10 => Self::Format10,
-            11.. => Self::Format11,
+            11 => Self::Format11,
+            12.. => Self::Format12,
         }
     }
 
@@ -30,7 +32,7 @@ impl Rules {
     pub fn for_guests(self) -> Self {
         match self {
             Self::Format8 => Self::Format8,
-            Self::Format9 | Self::Format10 | Self::Format11 => Self::Format9,
+            Self::Format9 | Self::Format10 | Self::Format11 | Self::Format12 => Self::Format9,
         }
     }
 

@@ -23,14 +23,14 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{conversions::Conversion, transcode::Transcoder};
 pub use crate::{
-    message::Message,
+    message::{Message, Release},
     schema::{Schema, Shape},
     translate::TranslateError,
 };
 
 /// The format that this release writes: how a node's folder and a shard's data are encoded, and the
 /// rules by which a shard applies its log. CONTRIBUTING.md says when and how to raise it.
-pub const FORMAT_VERSION: u32 = 11;
+pub const FORMAT_VERSION: u32 = 12;
 
 /// The oldest format that this release reads. Its values have no mark.
 pub const OLDEST_FORMAT: u32 = 7;

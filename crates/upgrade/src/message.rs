@@ -1,6 +1,6 @@
-//! Says a message in the terms of the release before this one, and reads what that release says.
+//! Says a message in the terms of either of the two releases before this one, and reads what they say.
 //!
-//! That release's shapes are recorded in `messages/`. Today's are traced when they are first needed.
+//! Their shapes are recorded in `messages/`. Today's are traced when they are first needed.
 
 use std::{
     borrow::Cow,
@@ -18,8 +18,20 @@ use crate::{
     translate::{Plan, Side},
 };
 
-static PREVIOUS: LazyLock<Schema> =
-    LazyLock::new(|| include_str!("../messages/10.json").parse().expect("a test reads it"));
+/// The schemas of the wire versions that this release still speaks, newest first.
+static PREVIOUS: [LazyLock<Schema>; 2] = [
+    LazyLock::new(|| include_str!("../messages/11.json").parse().expect("a test reads it")),
+    LazyLock::new(|| include_str!("../messages/10.json").parse().expect("a test reads it")),
+];
+
+/// An earlier release that this one talks to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Release {
+    /// The one before this.
+    Previous,
+    /// The one before that.
+    BeforePrevious,
+}
 
 /// The plans that read the other release's encoding, and that write it.
 struct Plans {
@@ -46,25 +58,34 @@ impl Message {
         Self { direction: "down", ..Self::up::<T>(method) }
     }
 
-    /// Gives today's encoding of what the previous release sent, unless that has over `max_parts` values.
+    /// Gives today's encoding of what an earlier release sent, unless that has over `max_parts` values.
     pub fn read_previous(
         self,
+        release: Release,
         bytes: &[u8],
         max_parts: usize,
     ) -> Result<Cow<'_, [u8]>, TranslateError> {
-        apply(&self.plans()?.read, bytes, max_parts)
+        apply(&self.plans(release)?.read, bytes, max_parts)
     }
 
-    /// Gives the previous release's encoding of what this one would send.
-    pub fn write_previous(self, bytes: &[u8]) -> Result<Cow<'_, [u8]>, TranslateError> {
-        apply(&self.plans()?.write, bytes, usize::MAX)
+    /// Gives an earlier release's encoding of what this one would send.
+    pub fn write_previous(
+        self,
+        release: Release,
+        bytes: &[u8],
+    ) -> Result<Cow<'_, [u8]>, TranslateError> {
+        apply(&self.plans(release)?.write, bytes, usize::MAX)
     }
 
-    fn plans(self) -> Result<Arc<Plans>, TranslateError> {
-        type Made = BTreeMap<[&'static str; 2], Result<Arc<Plans>, TranslateError>>;
+    fn plans(self, release: Release) -> Result<Arc<Plans>, TranslateError> {
+        type Made = BTreeMap<(Release, [&'static str; 2]), Result<Arc<Plans>, TranslateError>>;
         static MADE: Mutex<Made> = Mutex::new(BTreeMap::new());
-        let make = || Schema::from_iter([self]).plans(&PREVIOUS, &self.to_string()).map(Arc::new);
-        MADE.lock().entry([self.method, self.direction]).or_insert_with(make).clone()
+        let make = || {
+            Schema::from_iter([self])
+                .plans(Schema::of_messages(release), &self.to_string())
+                .map(Arc::new)
+        };
+        MADE.lock().entry((release, [self.method, self.direction])).or_insert_with(make).clone()
     }
 }
 
@@ -95,9 +116,9 @@ impl FromIterator<Message> for Schema {
 }
 
 impl Schema {
-    /// The schema of the previous release's messages.
-    pub fn of_previous_messages() -> &'static Self {
-        &PREVIOUS
+    /// The schema of an earlier release's messages.
+    pub fn of_messages(release: Release) -> &'static Self {
+        &PREVIOUS[release as usize]
     }
 
     /// Each of its messages that `other` encodes differently, and whether that can be translated.

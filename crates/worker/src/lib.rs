@@ -26,7 +26,7 @@ use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
 use kiln_net::{Revoked, Router};
 use kiln_protocol::{Leaders, control::StopFenced, session::HealthCheck, watch::AttemptSnapshot};
 pub use kiln_types::Stopped;
-use kiln_types::{AttemptId, NodeInfo, Phase, ShardId};
+use kiln_types::{AttemptId, NodeInfo, ShardId};
 use tokio::{
     sync::{Notify, broadcast, watch},
     time::{Instant, sleep, sleep_until},

@@ -107,8 +107,9 @@ fn is_for_unclear_cancel(outcome: &Outcome) -> bool {
     matches!(outcome, Outcome::Failed(it) if it.message.contains("which of those the cancel was"))
 }
 
-/// Whether a client's cancel was at or below a step whose parent has made another call in its place: one that
-/// came before the step in one attempt, and was not made at all by an attempt that had the step.
+/// Whether a client's cancel was at or below a step whose parent has made another call in its place: one that an
+/// attempt with the step did not make, and that a later one made before the step. Such a call may be the step
+/// with other arguments, or another step, so neither to run it nor to cancel it would keep the promises.
 fn has_unclear_cancel(record: &HistoryData, job: JobId) -> bool {
     let cancels = record.cancels.iter().filter(|it| it.by.is_none() && it.task.job == job);
     let is_in_time = |cancel: &&CancelRecord| {
@@ -121,9 +122,11 @@ fn has_unclear_cancel(record: &HistoryData, job: JobId) -> bool {
             record.runs.iter().filter(|it| record.first_id(it.0.task) == record.first_id(parent));
         let steps =
             |run: &AttemptRun| Vec::from_iter(run.spawned.iter().map(|it| record.first_id(it.0)));
-        let (runs, step) = (Vec::from_iter(runs.map(|it| steps(it.1))), record.first_id(task));
-        runs.iter().filter(|with| with.contains(&step)).any(|with| {
-            let mut before = runs.iter().flat_map(|run| run.iter().take_while(|&&it| it != step));
+        let runs = Vec::from_iter(runs.map(|(_, run)| (run.started, steps(run))));
+        let step = record.first_id(task);
+        runs.iter().filter(|(_, with)| with.contains(&step)).any(|(started, with)| {
+            let later = runs.iter().filter(|it| it.0 > *started);
+            let mut before = later.flat_map(|(_, run)| run.iter().take_while(|&&it| it != step));
             before.any(|it| !with.contains(it))
         })
     })
@@ -193,8 +196,7 @@ fn only_wanted_cancels_show(record: &HistoryData) -> CheckResult {
     Ok(())
 }
 
-/// A restarted parent gets the same children, but for those that an earlier attempt cancelled. Equal calls
-/// may run again only if two attempts have made one of them on hearing of different ends.
+/// A restarted parent gets the same children, but for those that an earlier attempt cancelled.
 fn children_are_not_repeated(record: &HistoryData) -> CheckResult {
     let cancelled = record.cancels.iter().filter(|cancel| cancel.by.is_some());
     let cancelled: BTreeSet<_> = cancelled.map(|cancel| cancel.task).collect();
@@ -207,16 +209,8 @@ fn children_are_not_repeated(record: &HistoryData) -> CheckResult {
             children.extend([child].into_iter().filter(|child| !cancelled.contains(child)));
         }
     }
-    for ((parent, spec), (most_at_once, children)) in by_spec {
-        let calls = runs_of(record, parent).flat_map(|(_, run)| {
-            run.spawned.iter().filter(|it| it.1 == spec).map(|it| (it.0, &run.woken_by[&it.0]))
-        });
-        let calls = Vec::from_iter(BTreeSet::from_iter(calls));
-        let are_mixed_up = most_at_once > 1 && calls.windows(2).any(|it| it[0].0 == it[1].0);
-        ensure!(
-            children.len() <= most_at_once || are_mixed_up,
-            "{parent} repeated a child: {children:?}"
-        );
+    for ((parent, _), (most_at_once, children)) in by_spec {
+        ensure!(children.len() <= most_at_once, "{parent} repeated a child: {children:?}");
     }
     Ok(())
 }
@@ -274,15 +268,9 @@ fn may_be_too_late(record: &HistoryData, cancel: &CancelRecord, acknowledged: Du
         && !selves.any(was_offered_later)
 }
 
-/// Whether the ledger had `task` when the cancel came, and could know it for the cancelled step. A deploy with
-/// another time in its arguments could as well be another step than one that has finished.
+/// Whether the ledger had `task` when the cancel came.
 fn was_there_at(record: &HistoryData, cancel: &CancelRecord, task: TaskId) -> bool {
-    let spec = |task| {
-        let mut calls = record.runs.values().flat_map(|run| &run.spawned);
-        calls.find(|it| it.0 == task).map(|it| it.1)
-    };
-    let is_same_call = || !record.deploys.contains(&task) || spec(task) == spec(cancel.task);
-    task == cancel.task || was_spawned_by(record, task, cancel.sent) && is_same_call()
+    task == cancel.task || was_spawned_by(record, task, cancel.sent)
 }
 
 /// Whether the ledger must have had the task by `time`. An attempt's spawns commit in order.

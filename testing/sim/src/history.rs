@@ -65,8 +65,6 @@ pub(crate) struct AttemptRun {
     pub ended: Option<Duration>,
     /// Each child, with its spec's hash.
     pub spawned: Vec<(TaskId, SpecHash)>,
-    /// The ends that it had last heard of when it spawned each.
-    pub woken_by: BTreeMap<TaskId, Vec<TaskId>>,
     /// What it saw that no run without restarts could show. It must then not be accepted.
     pub misled_by: Option<&'static str>,
     /// What it offered as its result.

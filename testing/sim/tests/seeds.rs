@@ -47,6 +47,7 @@ fn the_promises_hold_while_many_shards_share_the_slots() {
 fn a_job_with_restarts_gives_what_some_run_without_them_could() {
     let totals = check(Scenario::Restarts, &Vec::from_iter(0..24));
     assert_met(&totals, 50, &["jobs", "parents that repeated themselves"]);
+    assert_eq!(totals.get("jobs failed for an unclear cancel"), 0);
 }
 
 #[test]

@@ -7,11 +7,12 @@ use kiln_net::{
 };
 use kiln_protocol::{GetRoster, trust::DescribeMessages};
 use kiln_types::ShardId;
-use kiln_upgrade::{Schema, TranslateError};
+use kiln_upgrade::{Release, Schema, TranslateError};
 use serde::{Deserialize, Serialize};
 
 use crate::harness::Cluster;
 
+const EARLIER: [Release; 2] = [Release::Previous, Release::BeforePrevious];
 const UPGRADE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../upgrade");
 
 #[tokio::test]
@@ -24,7 +25,7 @@ async fn messages_are_as_recorded_and_each_of_the_previous_release_can_be_transl
 
     // Replicas of two releases never talk.
     let crosses = |name: &str| !name.starts_with("/consensus.") || name.contains(".status/");
-    let changed = Schema::of_previous_messages().changed_messages(&now).into_iter();
+    let changed = EARLIER.into_iter().flat_map(|it| Schema::of_messages(it).changed_messages(&now));
     let broken: Vec<TranslateError> =
         changed.filter(|it| crosses(it.0)).filter_map(|it| it.1.err()).collect();
     assert_eq!(broken, [], "the previous release would not be understood");
@@ -45,9 +46,12 @@ async fn messages_are_as_recorded_and_each_of_the_previous_release_can_be_transl
 }
 
 #[test]
-fn the_binary_holds_the_messages_of_the_wire_version_before_its_own() {
-    let recorded = fs::read_to_string(format!("{UPGRADE}/messages/{}.json", WIRE_VERSION - 1));
-    assert!(recorded.unwrap().parse::<Schema>().unwrap() == *Schema::of_previous_messages());
+fn the_binary_holds_the_messages_of_the_wire_versions_before_its_own() {
+    for (back, release) in (1..).zip(EARLIER) {
+        let recorded =
+            fs::read_to_string(format!("{UPGRADE}/messages/{}.json", WIRE_VERSION - back));
+        assert!(recorded.unwrap().parse::<Schema>().unwrap() == *Schema::of_messages(release));
+    }
 }
 
 /// Speaks the previous wire version to everyone.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kiln_types::TaskId;
+use kiln_types::{Rules, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::Job;
@@ -41,13 +41,19 @@ impl Keys {
 
 impl Job {
     /// Of some tasks that are each like one step by some key, the one that is closer than all the others.
-    pub(super) fn closest_of(&self, candidates: &[(TaskId, Key)]) -> Option<(TaskId, Key)> {
+    /// One entrypoint may serve many steps, so that alone shows nothing.
+    pub(super) fn closest_of(
+        &self,
+        candidates: &[(TaskId, Key)],
+        rules: Rules,
+    ) -> Option<(TaskId, Key)> {
         let distance = |&(id, by): &(TaskId, Key)| {
             Keys::of(self, id).closest_first().iter().position(|&key| key == by)
         };
         let least = candidates.iter().map(distance).min()?;
         let mut closest = candidates.iter().copied().filter(|it| distance(it) == least);
-        closest.next().filter(|_| closest.next().is_none())
+        let (id, by) = closest.next().filter(|_| closest.next().is_none())?;
+        (rules < Rules::Format12 || by != Keys::of(self, id).entrypoint).then_some((id, by))
     }
 }
 

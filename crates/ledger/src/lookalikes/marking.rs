@@ -16,10 +16,10 @@ impl Ledger {
     pub(crate) fn cancel(&mut self, id: TaskId) -> Option<()> {
         let is_known = |job: &&Job| job.tasks.contains_key(&id) || job.has_forgotten(id);
         self.job(id.job).filter(is_known).filter(|job| job.outcome().is_none())?;
-        let has_marks = self.rules >= Rules::Format11;
+        let (rules, has_marks) = (self.rules, self.rules >= Rules::Format11);
         let job =
             self.job_mut(id.job).filter(|job| !has_marks || !job.is_too_late_to_cancel(id))?;
-        let unclear = if has_marks { job.mark_cancelled(id) } else { None };
+        let unclear = if has_marks { job.mark_cancelled(id, rules) } else { None };
         let ids = job.ids_of_step(id);
         ids.last().into_iter().chain([&id]).for_each(|&it| job.renewals.note_cancelled(it));
         self.charge_for_lookalikes(id);
@@ -27,11 +27,14 @@ impl Ledger {
         self.fail_for_lookalike(unclear?)
     }
 
-    /// Call this before the first command of format 11. Earlier formats kept a client's cancel only by its id.
-    pub fn convert_from_format_10(&mut self) {
+    /// Call this before the first command under the later `rules`. Earlier formats kept a client's cancel only by its id.
+    pub fn convert_from_format_10(&mut self, rules: Rules) {
         for (_, id) in self.live_jobs.clone() {
             let Some(job) = self.job_mut(id) else { continue };
-            job.renewals.all_cancelled().into_iter().for_each(|it| _ = job.mark_cancelled(it));
+            job.renewals
+                .all_cancelled()
+                .into_iter()
+                .for_each(|it| _ = job.mark_cancelled(it, rules));
             self.charge_for_lookalikes(id.root());
         }
     }
@@ -61,7 +64,7 @@ impl Job {
     }
 
     /// Marks the task and its ancestors. Returns an unfinished task that may or may not be in the place of one.
-    fn mark_cancelled(&mut self, id: TaskId) -> Option<TaskId> {
+    fn mark_cancelled(&mut self, id: TaskId, rules: Rules) -> Option<TaskId> {
         let mut ids = [id].into_iter().chain(self.ids_of_step(id));
         let line = Vec::from_iter(self.lineage(ids.find(|it| self.tasks.contains_key(it))?));
         let mut unclear = None;
@@ -70,8 +73,8 @@ impl Job {
             if self.tasks[&child].recomputes.is_none() && !self.is_marked(parent, child) {
                 self.mark(parent, child);
                 for parent in self.ids_of_step(parent) {
-                    unclear = unclear.or(self.look_for_successors(parent, child));
-                    self.bring_search_up_to_date(parent, child);
+                    unclear = unclear.or(self.look_for_successors(parent, child, rules));
+                    self.bring_search_up_to_date(parent, child, rules);
                 }
             }
         }
@@ -118,8 +121,14 @@ impl Job {
             .max_by_key(|it| self.tasks[it].spawned_by)
     }
 
-    fn bring_search_up_to_date(&mut self, parent: TaskId, marked: TaskId) -> Option<()> {
-        let number = self.tasks.get(&parent).filter(|it| it.decided().is_none())?.attempts;
+    fn bring_search_up_to_date(
+        &mut self,
+        parent: TaskId,
+        marked: TaskId,
+        rules: Rules,
+    ) -> Option<()> {
+        let number =
+            self.tasks.get(&parent).filter(|it| it.decided().is_none())?.spawning_attempt(rules);
         let (keys, step) = (Keys::of(self, marked), self.step_of(marked));
         match self.latest_for_step(parent, marked).filter(|it| self.tasks[it].spawned_by == number)
         {
@@ -146,7 +155,12 @@ impl Job {
     }
 
     /// These lookalikes may have started, so they cannot be held. Returns an unfinished one that is unclear.
-    fn look_for_successors(&mut self, parent: TaskId, marked: TaskId) -> Option<TaskId> {
+    fn look_for_successors(
+        &mut self,
+        parent: TaskId,
+        marked: TaskId,
+        rules: Rules,
+    ) -> Option<TaskId> {
         let lookalikes = self.spawned_in_place_of(parent, marked).filter(|it| !it.is_empty())?;
         let (calls, step) = (self.calls_beside(marked), self.step_of(marked));
         let (mut by_attempt, mut unclear) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
@@ -160,7 +174,7 @@ impl Job {
             }
         }
         for candidates in by_attempt.into_values() {
-            match self.closest_of(&candidates) {
+            match self.closest_of(&candidates, rules) {
                 Some((id, by)) => self.note_successor(parent, id, step, by),
                 None => unclear.extend(candidates.iter().map(|it| it.0)),
             }
@@ -172,6 +186,14 @@ impl Job {
 }
 
 impl Task {
+    /// The attempt that makes its calls. That is not the latest, if a straggler has beaten its twin.
+    pub(super) fn spawning_attempt(&self, rules: Rules) -> u32 {
+        self.live()
+            .first()
+            .filter(|_| rules >= Rules::Format12)
+            .map_or(self.attempts, |it| it.number)
+    }
+
     /// Whether it is a sibling that was there while `other` was still wanted, and so has not replaced that.
     fn is_known_beside(&self, other: &Self) -> bool {
         self.parent == other.parent && self.first_spawned_by <= other.spawned_by

@@ -2,9 +2,12 @@
 //!
 //! Time decides only when to stop waiting. A succession that proves wrong is undone, and the rest fail the job.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use kiln_types::{AttemptId, Failure, FailureKind, NodeRef, TaskId};
+use kiln_types::{AttemptId, Failure, FailureKind, NodeRef, Rules, TaskId};
 
 use super::calls::{Keys, Likeness};
 use crate::{Job, Ledger, LedgerCommand, TaskState};
@@ -24,7 +27,7 @@ impl Job {
         let is_stuck = held_for >= STUCK_AFTER
             || parent.state == TaskState::Parked && self.seems_stuck(id, now_unix_us);
         let is_due = is_stuck || held_for >= SEARCH_AFTER && !search.is_searched;
-        let parent = AttemptId { task: id, number: parent.attempts };
+        let parent = AttemptId { task: id, number: parent.spawning_attempt(Rules::default()) };
         is_due.then_some(LedgerCommand::SettleLookalikes { parent, is_stuck })
     }
 
@@ -32,18 +35,20 @@ impl Job {
         self.lookalikes.searches.get(&id).filter(|it| !it.held.is_empty()).is_some_and(|search| {
             let held_for = Duration::from_micros(now_unix_us.saturating_sub(search.held_unix_us));
             let idle_for = Duration::from(self.activity.age(now_unix_us) - self.activity.changed);
-            held_for.min(idle_for) >= STUCK_WHEN_IDLE_FOR && !self.has_free_children(id)
+            held_for.min(idle_for) >= STUCK_WHEN_IDLE_FOR
+                && !self.has_free_children(id, &search.held)
         })
     }
 
-    /// Whether the task's latest attempt has an unfinished child that needs no lookalike to end.
-    fn has_free_children(&self, id: TaskId) -> bool {
+    /// Whether the attempt that spawned `held` has an unfinished child that needs no lookalike to end.
+    fn has_free_children(&self, id: TaskId, held: &BTreeSet<TaskId>) -> bool {
+        let number = held.iter().filter_map(|it| self.tasks.get(it)).map(|it| it.spawned_by).max();
         let parent = &self.tasks[&id];
         let is_open_sibling = |it: &TaskId| {
             self.tasks.get(it).is_some_and(|it| it.parent == Some(id) && it.outcome().is_none())
         };
         parent.children.iter().map(|it| &self.tasks[it]).any(|child| {
-            child.spawned_by == parent.attempts
+            Some(child.spawned_by) == number
                 && child.outcome().is_none()
                 && !child.is_held_as_lookalike()
                 && !child.spec.args.tasks.iter().any(is_open_sibling)
@@ -77,11 +82,11 @@ impl Ledger {
     /// Finds the successors among an attempt's lookalikes. If it `is_stuck`, any other fails the job, and
     /// only then does this return `Some`.
     pub(crate) fn settle_lookalikes(&mut self, attempt: AttemptId, is_stuck: bool) -> Option<()> {
-        let (job, parent) = (self.job(attempt.task.job)?, attempt.task);
+        let (job, parent, rules) = (self.job(attempt.task.job)?, attempt.task, self.rules);
         let search = job.lookalikes.searches.get(&parent).filter(|it| !it.held.is_empty())?;
         job.tasks
             .get(&parent)
-            .filter(|it| it.attempts == attempt.number && it.decided().is_none())?;
+            .filter(|it| it.spawning_attempt(rules) == attempt.number && it.decided().is_none())?;
         let mut candidates = BTreeMap::<_, Vec<_>>::new();
         for &id in &search.held {
             if let Likeness::Only { step, by } = job.likeness(parent, Keys::of(job, id))
@@ -92,7 +97,7 @@ impl Ledger {
         }
         for (step, candidates) in candidates {
             let job = self.job_mut(parent.job)?;
-            if let Some((id, by)) = job.closest_of(&candidates) {
+            if let Some((id, by)) = job.closest_of(&candidates, rules) {
                 job.note_successor(parent, id, step, by);
                 self.find_marked(attempt, id);
             }

@@ -131,3 +131,16 @@ fn a_lost_part_of_a_reused_result_makes_the_root_start_afresh_once() {
     lose(&mut rig, again.attempt, WRITER);
     assert!(rig.ledger.is_live(again.attempt));
 }
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic = "it needed nothing that was lost"]
+fn a_fresh_start_spares_a_running_child_that_needs_nothing_lost() {
+    let mut rig = Rig::new();
+    let mut root = Parent::start(&mut rig, JOB.root());
+    let [maker, bystander] = ["maker", "bystander"].map(|it| root.spawn(&mut rig, it));
+    make(&mut rig, maker, WRITER, "old");
+    let running = rig.assign(bystander, 2);
+    lose(&mut rig, root.attempt, WRITER);
+    assert!(rig.ledger.is_live(running), "it needed nothing that was lost");
+}

@@ -110,7 +110,7 @@ fn a_new_call_runs_once_the_cancelled_one_has_followed_it() {
 fn an_attempt_that_was_told_of_the_wrong_cancel_does_not_count() {
     let (mut rig, mut root) = after_a_cancelled_upload();
     for is_misled in [true, false] {
-        let symbols = root.spawn_spec(&mut rig, call("upload", "symbols", 1));
+        let symbols = root.spawn_spec(&mut rig, call("upload", "game", 2));
         wait(&mut rig, 3);
         let game = root.spawn_spec(&mut rig, call("upload", "game", 1));
         assert_eq!(rig.ledger.is_live(root.attempt), !is_misled);
@@ -122,8 +122,8 @@ fn an_attempt_that_was_told_of_the_wrong_cancel_does_not_count() {
 #[test]
 fn a_second_call_that_is_as_like_the_cancelled_one_fails_the_job_even_if_its_parent_gives_it_up() {
     let (mut rig, mut root) = after_a_cancelled_upload();
-    let uploads = ["symbols 2", "game 2"].map(|name| {
-        let upload = root.spawn_spec(&mut rig, call("upload", name, 1));
+    let uploads = [2, 3].map(|binary| {
+        let upload = root.spawn_spec(&mut rig, call("upload", "game", binary));
         wait(&mut rig, 3);
         upload
     });
@@ -175,8 +175,8 @@ fn a_cancel_from_before_the_upgrade_holds_for_lookalikes_too() {
     rig.ledger.enter_rules(Rules::Format10);
     let task = release(&mut rig, 1, ["us", "eu"], 1)[1];
     rig.apply(LedgerCommand::Cancel { task });
-    rig.ledger.convert_from_format_10();
-    rig.ledger.enter_rules(Rules::Format11);
+    rig.ledger.convert_from_format_10(Rules::default());
+    rig.ledger.enter_rules(Rules::default());
     let steps = release(&mut rig, 1, ["us", "eu"], 2);
     assert_eq!(states(&rig, steps), [Free, Cancelled, Free]);
 }
@@ -193,8 +193,9 @@ fn a_parents_cancel_of_a_new_child_spares_the_calls_that_it_has_been_repeating()
 }
 
 #[test]
-fn a_parents_cancel_of_a_new_child_ends_the_orphans_like_it() {
+fn in_format_11_a_parents_cancel_of_a_new_child_ends_the_orphans_like_it() {
     let mut rig = Rig::new();
+    rig.ledger.enter_rules(Rules::Format11);
     let old = release(&mut rig, 0, ["us", "eu"], 1);
     let mut root = Parent::start(&mut rig, JOB.root());
     let new = root.spawn_spec(&mut rig, call("ship", "us", 2));
@@ -208,8 +209,10 @@ fn a_parents_cancel_of_a_new_child_ends_the_orphans_like_it() {
 }
 
 #[test]
-fn a_parent_that_repeats_some_calls_still_gives_up_the_orphan_in_its_cancelled_childs_place() {
+fn in_format_11_a_parent_that_repeats_some_calls_gives_up_the_orphan_in_its_cancelled_childs_place()
+{
     let mut rig = Rig::new();
+    rig.ledger.enter_rules(Rules::Format11);
     let [(_, old), (root, new)] = ["seed 1", "seed 2"].map(|seed| {
         let mut root = Parent::start(&mut rig, JOB.root());
         root.spawn_spec(&mut rig, call("search", "baseline", 1));
@@ -218,4 +221,98 @@ fn a_parent_that_repeats_some_calls_still_gives_up_the_orphan_in_its_cancelled_c
     });
     rig.send_event(root.attempt, Action::Cancel(new));
     assert_eq!(states(&rig, [old]), [Cancelled]);
+}
+
+/// Checks that `holds` is true today, and that format 11's entries still have its bug.
+fn is_mended_in_format_12(holds: impl Fn(&mut Rig) -> bool) {
+    for rules in [Rules::Format11, Rules::default()] {
+        let mut rig = Rig::new();
+        rig.ledger.enter_rules(rules);
+        assert_eq!(holds(&mut rig), rules > Rules::Format11, "under {rules:?}");
+    }
+}
+
+/// Starts the task, and a speculative attempt beside it.
+fn straggler(rig: &mut Rig, task: TaskId) -> Parent {
+    let root = Parent::start(rig, task);
+    let nodes = Vec::from_iter(rig.ledger.roster().members().map(|it| it.info.node));
+    for node in nodes {
+        rig.apply(LedgerCommand::Speculate { of: root.attempt, node });
+    }
+    assert!(rig.ledger.is_live(AttemptId { number: 2, ..root.attempt }));
+    root
+}
+
+#[test]
+fn no_call_is_cancelled_for_having_only_the_entrypoint_of_a_cancelled_one() {
+    is_mended_in_format_12(|rig| {
+        let task = Parent::start(rig, JOB.root()).spawn_spec(rig, call("step", "docs", 1));
+        rig.apply(LedgerCommand::Cancel { task });
+        let mut root = Parent::start(rig, JOB.root());
+        let tests = root.spawn_spec(rig, call("step", "tests", 1));
+        wait(rig, 3);
+        let is_held = states(rig, [tests]) == [Held];
+        rig.finish(root.attempt, value(0));
+        is_held && has_failed_as_unclear(rig)
+    });
+}
+
+#[test]
+fn a_cancel_below_a_straggler_that_has_beaten_its_twin_holds_up_no_later_step() {
+    is_mended_in_format_12(|rig| {
+        let mut root = straggler(rig, JOB.root());
+        let task = root.spawn_spec(rig, call("step", "docs", 1));
+        rig.apply(LedgerCommand::Cancel { task });
+        let tests = root.spawn_spec(rig, call("step", "tests", 1));
+        states(rig, [tests]) == [Free]
+    });
+}
+
+#[test]
+fn a_parents_cancel_of_a_new_child_ends_no_child_that_it_has_yet_to_ask_for_again() {
+    is_mended_in_format_12(|rig| {
+        let old = release(rig, 0, ["us", "eu"], 1);
+        let mut root = Parent::start(rig, JOB.root());
+        let probe = root.spawn_spec(rig, call("ship", "probe", 1));
+        rig.send_event(root.attempt, Action::Cancel(probe));
+        states(rig, old) == [Free; 3]
+    });
+}
+
+#[test]
+fn a_child_does_not_run_again_because_an_equal_one_that_was_spawned_with_it_is_renewed() {
+    is_mended_in_format_12(|rig| {
+        [7, 8, 9].into_iter().all(|cause| {
+            let mut root = Parent::start(rig, JOB.root());
+            let twins = [(); 2].map(|()| root.spawn_after(rig, spec("sample"), SpawnCause(cause)));
+            (cause == 7).then(|| rig.send_event(root.attempt, Action::Cancel(twins[0])));
+            rig.ledger.is_live(root.attempt)
+        })
+    });
+}
+
+#[test]
+fn a_twin_that_fails_along_with_its_straggler_uses_up_no_retry() {
+    is_mended_in_format_12(|rig| {
+        let mut flaky = spec("flaky");
+        flaky.options.retries = 1;
+        let task = Parent::start(rig, JOB.root()).spawn_spec(rig, flaky);
+        let first = straggler(rig, task).attempt;
+        for number in [1, 2] {
+            let failure =
+                kiln_types::Failure::new(kiln_types::FailureKind::Error, "a passing fault");
+            rig.finish(AttemptId { number, ..first }, failure.into());
+        }
+        rig.state(task) == &TaskState::Waiting
+    });
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic = "another step was cancelled"]
+fn no_call_is_cancelled_for_differing_only_in_its_data_from_one_that_a_retry_leaves_out() {
+    let (mut rig, mut root) = after_a_cancelled_upload();
+    let other = root.spawn_spec(&mut rig, call("upload", "game", 2));
+    wait(&mut rig, 3);
+    assert_ne!(states(&rig, [other]), [Cancelled], "another step was cancelled");
 }

@@ -81,8 +81,7 @@ impl Tls {
     }
 
     fn admit(&self, pipe: TlsStream<impl Pipe>) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
-        let is_current = pipe.get_ref().1.alpn_protocol() == Some(&Dialect::Current.protocol());
-        let dialect = if is_current { Dialect::Current } else { Dialect::Previous };
+        let dialect = Dialect::of_protocol(pipe.get_ref().1.alpn_protocol());
         let node = self.credential.peer_certificate(pipe.get_ref().1)?.identity;
         // Passed on as it is, the error would seem to be about this side's credential.
         let distrust = |error: NetError| NetError::Untrusted(error.to_string());

@@ -101,7 +101,10 @@ impl Leader {
         let session = self.sessions.open(&info, orders);
         self.detector.on_connected(&mut self.sessions, node.id);
         self.departures.on_connected(node);
-        self.settings.insert(node.id, (wire_version.max(kiln_net::WIRE_VERSION - 1), settings));
+        self.settings.insert(
+            node.id,
+            (wire_version.max(kiln_net::Dialect::BeforePrevious.version()), settings),
+        );
         // A node that was down or cut off learns of all revocations as soon as it is back.
         let revoked = state.registry.revoked();
         if self.io.shard == REGISTRY_SHARD || !revoked.is_empty() {

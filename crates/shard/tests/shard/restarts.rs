@@ -143,6 +143,24 @@ fn guest(attempt: &Attempt) -> BoxFuture<'_, Result<Outcome, Stopped>> {
                 spawn(attempt, "second", payload(0), 1).await?;
                 join(attempt, 1).await?;
             }
+            // Its first attempt is lost long after it has seen its child end in time.
+            name @ ("timed_wins_and_waits" | "timed_wins_and_computes") => {
+                spawn(attempt, "endless", payload(0), 1).await?;
+                spawn(attempt, "second", payload(0), 1).await?;
+                let deadline = monotonic(attempt) + 5 * SECOND;
+                join(attempt, 1).await?;
+                let is_in_time = monotonic(attempt) < deadline;
+                if number == 1 {
+                    if name == "timed_wins_and_waits" {
+                        attempt.wait(Some(SECOND)).await?;
+                    } else {
+                        sleep(SECOND / 10).await;
+                        attempt.checkpoint_after_grace().await?;
+                    }
+                    return is_lost_after(9 * SECOND).await;
+                }
+                return Ok(value(if is_in_time { "in time" } else { "timed out" }));
+            }
             "large" => {
                 attempt.set_memory(600 << 20);
                 attempt.sleep(SECOND).await?;
@@ -376,4 +394,12 @@ async fn a_cancel_is_not_acknowledged_if_nothing_is_left_to_tell_what_replaces_i
     let cancel = Cancel { task: ids[0] };
     let (reply, _) = tokio::join!(rig.call(&cancel), worker.stay_up(10 * SECOND));
     assert!(matches!(reply, CancelReply::Unknown), "{reply:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_race_that_a_child_has_won_stays_won_though_no_spawn_followed() {
+    for entrypoint in ["timed_wins_and_waits", "timed_wins_and_computes"] {
+        WALL_CLOCK_BEGAN.set(Some(Instant::now()));
+        assert_eq!(run(entrypoint).await, (value("in time"), 2), "{entrypoint}");
+    }
 }

@@ -246,5 +246,10 @@ async fn a_node_of_the_last_release_can_be_told_to_start_a_new_job() {
     rig.submit(1, "root").await;
     let start = worker.next(|it| matches!(it, Order::Start(_)).then_some(vec![it])).await;
     let orders = kiln_upgrade::Message::down::<Vec<Order>>("shard.session");
-    assert_eq!(orders.write_previous(&postcard::to_stdvec(&start).unwrap()).err(), None);
+    for release in [kiln_upgrade::Release::Previous, kiln_upgrade::Release::BeforePrevious] {
+        assert_eq!(
+            orders.write_previous(release, &postcard::to_stdvec(&start).unwrap()).err(),
+            None
+        );
+    }
 }

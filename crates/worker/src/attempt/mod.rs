@@ -118,7 +118,8 @@ impl Attempt {
             job_rules: start.job_rules,
             job_secret: start.job_secret,
             causes: Mutex::default(),
-            is_put_out_often: start.times_put_out >= replay::PUT_OUT_TOO_OFTEN,
+            is_put_out_often: start.times_put_out >= replay::PUT_OUT_TOO_OFTEN
+                || start.times_put_out > 0 && start.is_overdue,
             earlier_misses: start.misses,
             first_miss: std::sync::OnceLock::new(),
             quota: start.quota,
@@ -283,6 +284,7 @@ impl Attempt {
     /// Like [`Self::checkpoint`], but a guest that has only just got its slot keeps it. Many are done
     /// sooner than they could be suspended and resumed.
     pub async fn checkpoint_after_grace(&self) -> Result<(), Stopped> {
+        self.send_readings_due_within(Duration::ZERO);
         if self.is_in_grace() { self.check_lease() } else { self.checkpoint().await }
     }
 

@@ -9,17 +9,14 @@ use super::Attempt;
 use crate::{slots::AwayReason, transcript::Transcript};
 
 /// A task that has been put out this often in a row might never stay for long enough to see its timer fire.
+/// Nor might one that has been put out and then gets a node only by being overdue.
 pub(super) const PUT_OUT_TOO_OFTEN: u8 = 3;
 
 impl Attempt {
     /// What the guest is to read on a clock that really says `now`.
     pub fn read_clock(&self, clock: ClockKind, now: Duration) -> Duration {
         let time = self.with_transcript(|it| it.read(clock, now)).unwrap_or(now);
-        if clock == ClockKind::Monotonic
-            && self.with_transcript(Transcript::is_part_due_at_reading) == Some(true)
-        {
-            self.send_transcript();
-        }
+        self.send_readings_due_within(Duration::ZERO);
         self.causes.lock().note_reading((clock == ClockKind::Monotonic).then_some(time));
         time
     }
@@ -28,7 +25,10 @@ impl Attempt {
     pub async fn sleep_once(&self, duration: Duration) -> Result<(), Stopped> {
         match self.with_transcript(Transcript::has_slept) {
             Some(true) => self.check_live(),
-            _ => self.sleep(duration).await,
+            _ => {
+                self.send_readings_due_within(duration);
+                self.sleep(duration).await
+            }
         }
     }
 
@@ -61,12 +61,7 @@ impl Attempt {
         &self,
         limit: Option<Duration>,
     ) -> Result<Option<Duration>, Stopped> {
-        if limit != Some(Duration::ZERO)
-            && self.with_transcript(|it| it.is_part_due_at_wait(self.is_put_out_often))
-                == Some(true)
-        {
-            self.send_transcript();
-        }
+        self.send_readings_due_within(limit.unwrap_or(Duration::MAX));
         if self.with_transcript(Transcript::take_return) != Some(true) {
             return Ok(limit);
         }
@@ -97,7 +92,14 @@ impl Attempt {
         Ok(ended)
     }
 
-    /// Gives the ledger what the guest observed before the spawn or cancel that it has just made.
+    /// `time` is how long the guest may now be out of reach, in a wait or a sleep.
+    pub(super) fn send_readings_due_within(&self, time: Duration) {
+        if self.transcript.as_ref().is_some_and(|it| it.lock().is_part_due_within(time)) {
+            self.send_transcript();
+        }
+    }
+
+    /// Gives the ledger what the guest has observed so far.
     pub(super) fn send_transcript(&self) {
         if self.recomputes.is_none()
             && let Some(part) = self.with_transcript(Transcript::take_part).flatten()

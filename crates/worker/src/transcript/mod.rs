@@ -1,7 +1,7 @@
 //! Shows a parent that has started again what its earlier attempts saw, and notes what it sees next.
 //!
 //! A guest's spec decides all that it does, but for what its waits report and what its clocks say. Those go
-//! into its task's *transcript*, which is sent to the ledger with each spawn or cancel that follows them. The
+//! into its task's *transcript*, which is sent to the ledger with each spawn or cancel, and as `pace.rs` says. The
 //! next attempt is given the same answers, so it makes the same spawns and cancels, and goes on from there.
 //!
 //! An attempt that asks or does something else has *departed*. It then gets real answers, though it still
@@ -11,6 +11,7 @@
 mod clock;
 mod drift;
 mod order;
+mod pace;
 mod step;
 #[cfg(test)]
 mod tests;
@@ -34,6 +35,7 @@ use self::{
     clock::TaskClock,
     drift::Leeway,
     order::EarlierOrder,
+    pace::Pace,
     step::{Step, TaskKey, shorten},
     ticks::Ticks,
 };
@@ -71,11 +73,7 @@ pub(crate) struct Transcript {
     last_wall_ns: i64,
     last_monotonic_ns: i64,
     clock: TaskClock,
-    /// Whether `unsent` has a reading of that clock, which may be the start of a timer.
-    has_unsent_time: bool,
-    /// Whether the guest has done each of these since its last spawn or cancel, or has made none.
-    has_read_time: bool,
-    has_blocked: bool,
+    pace: Pace,
     /// Whether it may have timers from an earlier attempt, and has yet to make a wait of its own.
     is_back_from_away: bool,
     /// How many tasks the guest has yet to hear of.
@@ -103,9 +101,7 @@ impl Transcript {
             last_wall_ns: 0,
             last_monotonic_ns: 0,
             clock: TaskClock::new(is_binding.then_some(clock)),
-            has_unsent_time: false,
-            has_read_time: true,
-            has_blocked: true,
+            pace: Pace::default(),
             is_back_from_away: has_clocks && is_binding,
             open_count: 0,
         }
@@ -217,6 +213,7 @@ impl Transcript {
             (self.idle_count, self.has_news) = (self.idle_count.saturating_add(1), true);
         } else {
             tasks.iter().for_each(|&it| self.order.note_heard(it));
+            self.pace.note_end();
             self.add(&Step::Heard(tasks.iter().map(|&it| shorten(it)).collect()));
         }
     }
@@ -284,23 +281,16 @@ impl Transcript {
         if !mem::take(&mut self.has_news) {
             return None;
         }
-        self.has_unsent_time = false;
+        self.pace.note_sent();
         let (offset, steps) = (self.offset as u32, Bytes::from(mem::take(&mut self.unsent)));
         self.offset += steps.len();
         let part = TranscriptPart { offset, steps, is_complete: true, clock: self.clock.read() };
         (self.offset <= MAX_TRANSCRIPT_BYTES).then_some(part)
     }
 
-    /// Call this after each reading of the monotonic clock. The first after a spawn is often the start of
-    /// that child's timeout or measurement, so the ledger must have it without waiting for another spawn.
-    pub(crate) fn is_part_due_at_reading(&mut self) -> bool {
-        !mem::replace(&mut self.has_read_time, true) && self.has_unsent_time
-    }
-
-    /// Call this before each new wait that blocks. If the ledger has all that led to the first after a spawn,
-    /// the next attempt hears which children have ended before it learns how late it is.
-    pub(crate) fn is_part_due_at_wait(&mut self, is_put_out_often: bool) -> bool {
-        (!mem::replace(&mut self.has_blocked, true) || is_put_out_often) && self.has_unsent_time
+    /// Whether the ledger must have a part before this much more time has passed.
+    pub(crate) fn is_part_due_within(&self, time: Duration) -> bool {
+        self.pace.is_due_within(time)
     }
 
     fn note_inexact(&mut self) {
@@ -327,7 +317,7 @@ impl Transcript {
         } else if is_wall {
             Step::ReadWall(since(&mut self.last_wall_ns))
         } else {
-            self.has_unsent_time = true;
+            self.pace.note_reading();
             Step::ReadMonotonic(since(&mut self.last_monotonic_ns))
         };
         self.add(&step);
@@ -349,7 +339,7 @@ impl Transcript {
     fn repeat_or_add(&mut self, step: Step, is_timed: bool) {
         self.end_row_of_readings();
         self.ticks.end_spin();
-        (self.has_read_time, self.has_blocked) = (false, false);
+        self.pace.note_spawn_or_cancel();
         if self.peek().is_none_or(|it| it.0 != step) {
             self.drift_or_depart();
         }

@@ -89,7 +89,7 @@ async fn the_time_that_a_task_was_away_counts_once_it_hears_of_an_end() {
         let mut attempt = kept.start(!kept.0.is_empty());
         kept.spawn(&mut attempt, 0);
         assert_eq!(attempt.read(ClockKind::Monotonic, Duration::ZERO), Duration::ZERO);
-        attempt.is_part_due_at_reading().then(|| kept.take_from(&mut attempt));
+        attempt.is_part_due_within(Duration::ZERO).then(|| kept.take_from(&mut attempt));
         attempt.note_wait(None, &[child(0)]);
         assert_eq!(attempt.read(ClockKind::Monotonic, Duration::ZERO), expected);
     }

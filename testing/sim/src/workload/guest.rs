@@ -48,7 +48,6 @@ impl Runner for SimRunner {
             per_task_rng,
             per_attempt_rng,
             open: BTreeSet::new(),
-            last_heard: Vec::new(),
         };
         tokio::spawn(async move {
             let run = async {
@@ -75,7 +74,6 @@ pub(super) struct SimGuest {
     pub(super) per_attempt_rng: Rng,
     /// The tasks that it has not seen end.
     open: BTreeSet<TaskId>,
-    last_heard: Vec<TaskId>,
 }
 
 impl Drop for SimGuest {
@@ -143,7 +141,6 @@ impl SimGuest {
             active: started,
             ended: None,
             spawned,
-            woken_by: Default::default(),
             misled_by: None,
             finished: None,
             is_repeatable: false,
@@ -220,7 +217,6 @@ impl SimGuest {
             self.host.history.lock().cached.insert(child, hash);
         }
         self.note(|run| run.spawned.push((child, hash)));
-        self.note(|run| _ = run.woken_by.insert(child, self.last_heard.clone()));
         self.open.insert(child);
         Ok(child)
     }
@@ -248,7 +244,6 @@ impl SimGuest {
         limit: Option<Duration>,
     ) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
         let ended = self.attempt.wait(limit).await?;
-        self.last_heard = ended.iter().map(|it| it.0).collect();
         for (task, outcome) in ended.clone() {
             let by = Some(self.attempt.id());
             self.host.history.lock().joins.push(JoinRecord { task, outcome, by, published: None });
