@@ -22,6 +22,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [transcripts](transcripts.md) | Showing a restarted parent what its earlier attempts saw |
 | [equal-calls](equal-calls.md) | Equal calls and the clock, for a parent that is not shown all that it saw before |
 | [lookalikes](lookalikes.md) | Holding back a call that may be a cancelled step with other arguments |
+| [true-clock](true-clock.md) | A restarted parent's clock is never behind, and its cancels stand |
 | [fresh-starts](fresh-starts.md) | Restarting an ancestor when lost data cannot be made again |
 | [ledger-room](ledger-room.md) | What a job does when the ledger's disk is short, and the simpler rules that lost |
 | [blame](blame.md) | When a task is said to kill nodes |
@@ -186,11 +187,14 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [build-after-ninja-wipes-unpacked-sources](bugs/build-after-ninja-wipes-unpacked-sources.md) | A build after Ninja wiped edits in unpacked sources |
 | [build-leaves-cut-off-module](bugs/build-leaves-cut-off-module.md) | `kiln build -o` on a full disk left a cut-off module, which `make` would take for built |
 | [busy-farm-never-notices-a-stuck-session](bugs/busy-farm-never-notices-a-stuck-session.md) | On a farm in use, a node that lost large packets still kept its tasks |
+| [busy-parent-is-failed-as-stuck](bugs/busy-parent-is-failed-as-stuck.md) | A retried parent that was busy for 10 s had its job failed as stuck |
 | [byte-order-mark-breaks-credentials](bugs/byte-order-mark-breaks-credentials.md) | A byte order mark made a cluster file, a credential or a JSON argument fail with no word of it |
 | [cached-tasks-garbage-eats-the-quota](bugs/cached-tasks-garbage-eats-the-quota.md) | A cached task's garbage uses up its user's quota |
 | [call-into-a-module-runs-a-namesake](bugs/call-into-a-module-runs-a-namesake.md) | `texture::cook(png).module(&blob)` ran another crate's `cook` |
 | [cancel-acknowledged-to-another-attempt](bugs/cancel-acknowledged-to-another-attempt.md) | An attempt could take the acknowledgement of its predecessor's cancel for its own |
+| [cancel-below-a-straggler-cancels-another-step](bugs/cancel-below-a-straggler-cancels-another-step.md) | A cancel below a straggler also cancelled another step |
 | [cancel-of-a-finished-task-fails-the-restarted-job](bugs/cancel-of-a-finished-task-fails-the-restarted-job.md) | A cancel that had come too late took effect after a restart |
+| [cancel-of-a-forgotten-id-misses](bugs/cancel-of-a-forgotten-id-misses.md) | A cancel by a forgotten id was acknowledged, and missed the task's replacement |
 | [cancel-spreads-to-lookalikes](bugs/cancel-spreads-to-lookalikes.md) | A client's cancel spread to other calls of the same entrypoint |
 | [cancel-waits-a-lease-for-many-silent-nodes](bugs/cancel-waits-a-lease-for-many-silent-nodes.md) | A cancel took 8 s once 129 nodes were silent |
 | [cancelled-workers-run-on-and-hang-the-job](bugs/cancelled-workers-run-on-and-hang-the-job.md) | Workers that their parent had cancelled ran on under their old ids |
@@ -350,6 +354,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [forgotten-task-stops-the-ledger](bugs/forgotten-task-stops-the-ledger.md) | A root's restart panicked the ledger, after a child that it had cancelled was forgotten |
 | [forward-speaks-in-another-nodes-name](bugs/forward-speaks-in-another-nodes-name.md) | A node could send a Raft message in another's name, by having that one forward it |
 | [fourth-replica-makes-two-deaths-fatal](bugs/fourth-replica-makes-two-deaths-fatal.md) | A farm that had grown from three machines was lost if one of those and the newest died together |
+| [fresh-start-cancels-bystanders](bugs/fresh-start-cancels-bystanders.md) | A fresh start cancels running children that need nothing lost (*open*) |
 | [fresh-start-undoes-a-clients-cancel](bugs/fresh-start-undoes-a-clients-cancel.md) | A fresh start ran a step that a client had cancelled |
 | [full-disk-of-an-empty-node-is-called-healthy](bugs/full-disk-of-an-empty-node-is-called-healthy.md) | A full disk was called healthy if its node had no copies |
 | [full-disks-give-memory-limit](bugs/full-disks-give-memory-limit.md) | While the disks were full, a task that held many small blobs failed with `memory_limit` |
@@ -596,6 +601,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [ops-stale-contact-locks-users-out](bugs/ops-stale-contact-locks-users-out.md) | One stale contact made every command fail with `untrusted` |
 | [ops-status-says-dead-node-leads](bugs/ops-status-says-dead-node-leads.md) | `status` said that a dead node led a shard, once its successor at that address did |
 | [ops-users-get-wrong-quorum-advice](bugs/ops-users-get-wrong-quorum-advice.md) | Without a quorum, users were told to start a node that was running |
+| [orphan-keeps-its-slot](bugs/orphan-keeps-its-slot.md) | An endless orphan kept its slot, and hung its job |
 | [others-jobs-fail-a-small-build](bugs/others-jobs-fail-a-small-build.md) | Two users' sleeping jobs made a third's small build fail |
 | [others-work-fails-a-large-job](bugs/others-work-fails-a-large-job.md) | An accepted job failed when other users filled the ledger's room, and that room was a sixteenth of the free space (*partly*) |
 | [output-with-mark-is-fetched-once](bugs/output-with-mark-is-fetched-once.md) | An output that held a file called `.kiln-outputs` could be written only once |
@@ -624,6 +630,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [printed-map-loses-an-entry](bugs/printed-map-loses-an-entry.md) | A printed result lost an entry of a map whose keys print alike |
 | [private-files-come-back-public](bugs/private-files-come-back-public.md) | Private files came back readable by all |
 | [proc-is-not-procfs](bugs/proc-is-not-procfs.md) | A program that checks the type of `/proc` took it for unmounted |
+| [processor-time-lets-a-restart-undo-a-cancel](bugs/processor-time-lets-a-restart-undo-a-cancel.md) | A restart undid the cancel of a parent that had read its processor time (*partly*) |
 | [project-in-tmp-reruns-reusable-steps](bugs/project-in-tmp-reruns-reusable-steps.md) | Steps of a project under `/tmp` were not reused |
 | [protected-folder-comes-back-writable](bugs/protected-folder-comes-back-writable.md) | A write-protected folder came back writable |
 | [puts-fill-the-disk-and-stop-the-ledger](bugs/puts-fill-the-disk-and-stop-the-ledger.md) | Uploads fill the disk and stop the ledger |
@@ -659,6 +666,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [renaming-a-temporary-file-fails-the-step](bugs/renaming-a-temporary-file-fails-the-step.md) | Renaming a temporary file failed the step |
 | [renew-replaces-a-symlink](bugs/renew-replaces-a-symlink.md) | `kiln cluster renew FILE` replaced a symlink, and left the credential that it led to |
 | [renew-reports-a-node-it-never-reached](bugs/renew-reports-a-node-it-never-reached.md) | `cluster renew` listed a node that was down, if another had its address |
+| [renewed-twin-repeats-its-sibling](bugs/renewed-twin-repeats-its-sibling.md) | A finished child ran again because an equal one was renewed |
 | [repeated-spend-charged-twice](bugs/repeated-spend-charged-twice.md) | A task's write was charged twice, and could fail with `over_quota` |
 | [replaced-leader-shows-an-old-view](bugs/replaced-leader-shows-an-old-view.md) | `kiln tasks` showed a job as running just after a join had said that it succeeded |
 | [replaced-machine-boots-and-shuts-out-the-new](bugs/replaced-machine-boots-and-shuts-out-the-new.md) | After a replaced machine had booted once more, the node's new process was shut out for good, and said nothing |
@@ -676,14 +684,18 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [rest-operators-list-misses-latest-jobs](bugs/rest-operators-list-misses-latest-jobs.md) | An operator's `kiln jobs` showed older jobs in place of the latest |
 | [rest-returned-data-beats-quota](bugs/rest-returned-data-beats-quota.md) | A user kept any multiple of their quota by having jobs return what had become free |
 | [restart-beside-a-dead-fourth-stops-a-shard](bugs/restart-beside-a-dead-fourth-stops-a-shard.md) | A restart stops a shard that is giving up a dead fourth replica |
+| [restart-fires-a-new-timeout-at-once](bugs/restart-fires-a-new-timeout-at-once.md) | A restart fired a timer that was set after it |
 | [restart-of-a-replica-fails-a-job](bugs/restart-of-a-replica-fails-a-job.md) | A clean restart of one replica failed a running job, if another replica's disk was small |
 | [restart-reseeds-a-task-and-undoes-a-cancel](bugs/restart-reseeds-a-task-and-undoes-a-cancel.md) | A renewed task drew other random bytes, and so undid a client's cancel |
 | [restart-shortens-a-measured-time](bugs/restart-shortens-a-measured-time.md) | A restarted parent measured too short a time around its child |
 | [restart-swaps-two-branches-results](bugs/restart-swaps-two-branches-results.md) | After a restart, two branches of a parent got each other's children |
+| [restart-times-out-a-step-that-was-in-time](bugs/restart-times-out-a-step-that-was-in-time.md) | A restart timed out a step that had ended in time |
 | [restart-with-a-cut-link-locks-users-out](bugs/restart-with-a-cut-link-locks-users-out.md) | After a restart, one cut link between two leaders locked every user out |
 | [restarted-parent-pays-twice](bugs/restarted-parent-pays-twice.md) | A parent that was restarted between two children paid twice for what it gave them |
 | [restored-folder-waits-for-a-removed-node](bugs/restored-folder-waits-for-a-removed-node.md) | `bootstrap` failed in a restored folder that listed a removed node |
 | [result-reused-under-another-memory-limit](bugs/result-reused-under-another-memory-limit.md) | A result was reused under another limit on memory |
+| [retry-cancels-a-child-that-it-wants](bugs/retry-cancels-a-child-that-it-wants.md) | A retry cancelled a child that it wanted |
+| [retry-cancels-another-call-of-the-entrypoint](bugs/retry-cancels-another-call-of-the-entrypoint.md) | A retry that left out a cancelled step had another step cancelled (*partly*) |
 | [reuse-another-user-stalls-a-chain](bugs/reuse-another-user-stalls-a-chain.md) | One user's queued tasks held another's job up for 2 s a step |
 | [reuse-equal-tasks-run-many-times](bugs/reuse-equal-tasks-run-many-times.md) | Two equal builds that started together both ran nearly everything |
 | [reuse-gives-different-assets-one-id](bugs/reuse-gives-different-assets-one-id.md) | Reuse gave different assets one id |
@@ -737,6 +749,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [source-away-for-a-build-stays-stale](bugs/source-away-for-a-build-stays-stale.md) | A build gave stale code if a source was away during another build, and an older folder then took its place |
 | [spare-is-never-given-a-replica](bugs/spare-is-never-given-a-replica.md) | Commits stay in one rack beside a sound spare |
 | [staged-install-overwrites-the-live-folder](bugs/staged-install-overwrites-the-live-folder.md) | A step lacked `DESTDIR` and other variables, in silence |
+| [speculative-attempt-uses-up-a-retry](bugs/speculative-attempt-uses-up-a-retry.md) | A speculative attempt used up a task's retry |
 | [stale-claim-keeps-a-restarted-replica-out](bugs/stale-claim-keeps-a-restarted-replica-out.md) | A restarted replica of three never voted again, if its peers differed about where a former member was |
 | [stale-claim-stops-a-shard](bugs/stale-claim-stops-a-shard.md) | A spare node remembered a leader's old address, and the shard stopped when it went to replace a dead replica |
 | [stale-recheck-exits-0](bugs/stale-recheck-exits-0.md) | A step that could not be rechecked stayed stale, with exit code 0 |
@@ -810,6 +823,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [untagged-value-that-arrived-whole-is-refused](bugs/untagged-value-that-arrived-whole-is-refused.md) | A value that decodes rightly is refused, if an earlier untagged variant has a list where a later one has a handle |
 | [untagged-variant-arrives-as-another](bugs/untagged-variant-arrives-as-another.md) | A variant of an untagged enum arrived as an earlier one that is written alike |
 | [upgrade-makes-exec-refuse-its-own-key](bugs/upgrade-makes-exec-refuse-its-own-key.md) | `kiln exec --key` refuses an earlier release's job (*open*) |
+| [upgrade-redraws-a-parents-random-id](bugs/upgrade-redraws-a-parents-random-id.md) | A parent that began on a node of format 10 draws other random bytes when it restarts (*open*) |
 | [upgrade-renew-fails-on-expired-node](bugs/upgrade-renew-fails-on-expired-node.md) | `kiln cluster renew` could not renew a running node that had expired, and nothing warned of it |
 | [upgrade-renew-signs-forgery](bugs/upgrade-renew-signs-forgery.md) | `kiln cluster renew FILE` signed a forged credential |
 | [upgrade-reuses-a-listing-that-lacks-a-file](bugs/upgrade-reuses-a-listing-that-lacks-a-file.md) | An upgrade reused a listing that lacked a file |

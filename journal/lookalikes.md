@@ -48,8 +48,7 @@ so it is decided at once.
   It no longer binds one with other arguments, which Kiln cannot know for the same step.
 - The ledger's test of random commands during sweeps leaves out a command that would fail its job early.
 
-## Left
+## Since then
 
-- An orphan that never ends keeps its slot, if its parent repeats other calls of that entrypoint and spawns its replacement after a timer.
-- A parent that waits for a timer or computes for 10 s is taken for stuck. Its node would have to say when it waits for children alone.
-- A match by entrypoint alone is wrong if a retry leaves the cancelled step out, and makes one other call of that entrypoint.
+Format 12 no longer [matches by entrypoint alone](bugs/retry-cancels-another-call-of-the-entrypoint.md), [gives up orphans](bugs/retry-cancels-a-child-that-it-wants.md),
+or [takes a busy parent for stuck](bugs/busy-parent-is-failed-as-stuck.md). [The checks](true-clock.md#the-simulations-checks) are stricter again.

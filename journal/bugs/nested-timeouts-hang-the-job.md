@@ -10,6 +10,8 @@
 
 **Test.** `a_parents_clock_and_timers_count_the_time_before_it_started_again`.
 
-**Left.** With thousands of such parents, the scheduler is also slow to give them slots. That has not been changed.
+**With thousands of such parents,** the scheduler was also slow to give them slots, since each pause between a job's overdue tasks was longer than the last.
+Now each restarted parent that ends lets two more through, and an overdue one does not wait its timer out again. The script with `--defaults` shows that, and CI has no test of it.
+None of its tests had ended after 90 s. Now the job ends within that time.
 
 **Cost.** None. Such parents still start again many times while they wait: 8,461 attempts at 182 tasks in the script.
