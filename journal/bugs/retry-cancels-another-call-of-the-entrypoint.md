@@ -6,11 +6,13 @@
 
 **Cause.** The only call of an entrypoint was taken for the cancelled step, whatever its arguments.
 
-**Fix.** An entrypoint alone matches nothing. The call is held, and the job fails with the reason unless the cancelled call follows.
+**Fix.** An entrypoint alone matches nothing, unless the job has made a fresh start. The call is held, and the job fails with the reason unless the cancelled call follows.
 
 **Test.** `no_call_is_cancelled_for_having_only_the_entrypoint_of_a_cancelled_one`.
 
 **Cost.** A job now fails if a user cancels a step whose argument is the time, and its parent is retried. Kiln sees just the same in both cases.
 
-**Still open.** Calls that differ only in their blobs and trees are still matched, or else every fresh start below a cancel would fail its job:
+**Wrong guess.** The rule at first had no exception. Lost data then failed the job of [an earlier bug](fresh-start-undoes-a-clients-cancel.md), whose step had other plain arguments afterwards.
+
+**Still open.** The old guess remains in a job that has made a fresh start. Calls that differ only in their blobs and trees are still matched, or else every fresh start below a cancel would fail its job:
 `no_call_is_cancelled_for_differing_only_in_its_data_from_one_that_a_retry_leaves_out`.

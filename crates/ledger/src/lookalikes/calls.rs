@@ -41,7 +41,7 @@ impl Keys {
 
 impl Job {
     /// Of some tasks that are each like one step by some key, the one that is closer than all the others.
-    /// One entrypoint may serve many steps, so that alone shows nothing.
+    /// One entrypoint may serve many steps, so that alone counts only once lost data has changed the job's values.
     pub(super) fn closest_of(
         &self,
         candidates: &[(TaskId, Key)],
@@ -53,7 +53,8 @@ impl Job {
         let least = candidates.iter().map(distance).min()?;
         let mut closest = candidates.iter().copied().filter(|it| distance(it) == least);
         let (id, by) = closest.next().filter(|_| closest.next().is_none())?;
-        (rules < Rules::Format12 || by != Keys::of(self, id).entrypoint).then_some((id, by))
+        let is_entrypoint_enough = rules < Rules::Format12 || self.has_started_afresh();
+        (is_entrypoint_enough || by != Keys::of(self, id).entrypoint).then_some((id, by))
     }
 }
 
