@@ -62,105 +62,6 @@ fn guest(attempt: &Attempt) -> BoxFuture<'_, Result<Outcome, Stopped>> {
                 tokio::time::timeout(SECOND, timer).await.map_err(|_| Stopped)??;
                 return Ok(value("timed out"));
             }
-            // Its first attempt is lost before it has set its timer.
-            name @ ("timed_spawns_then_sets_a_timer" | "timed_sets_a_timer_then_spawns") => {
-                spawn(attempt, "second", payload(0), 1).await?;
-                if number == 1 {
-                    return is_lost_after(9 * SECOND).await;
-                }
-                attempt.sleep_once(12 * SECOND).await?;
-                let before = (name == "timed_sets_a_timer_then_spawns").then(|| monotonic(attempt));
-                spawn(attempt, "second", payload(1), 1).await?;
-                let began = before.unwrap_or_else(|| monotonic(attempt));
-                join(attempt, 2).await?;
-                let is_in_time = monotonic(attempt) < began + 2 * SECOND;
-                return Ok(value(if is_in_time { "in time" } else { "timed out" }));
-            }
-            "timed_sets_a_timer_after_a_wait_and_is_put_out_each_second" => {
-                spawn(attempt, "second", payload(0), 1).await?;
-                spawn(attempt, "endless", payload(0), 1).await?;
-                join(attempt, 1).await?;
-                let deadline = monotonic(attempt) + 10 * SECOND;
-                while let Some(left) = deadline.checked_sub(monotonic(attempt)) {
-                    let timer = attempt.wait(Some(left + SECOND / 100));
-                    tokio::time::timeout(SECOND, timer).await.map_err(|_| Stopped)??;
-                }
-                return Ok(value("timed out"));
-            }
-            // How often it polls, and whether it cancels, depend on its processor time.
-            name @ ("timed_polls_less"
-            | "timed_polls_more"
-            | "timed_then_joins"
-            | "timed_then_polls_to_the_end") => {
-                let child = spawn(attempt, "takes_ten_seconds", payload(0), 1).await?[0];
-                spawn(attempt, "second", payload(0), 1).await?;
-                attempt.read_clock(ClockKind::Processor, SECOND);
-                let (poll_count, limit) = match (number, name) {
-                    (1, _) => (5, Some(SECOND)),
-                    (_, "timed_polls_less") => (0, None),
-                    (_, "timed_polls_more") => (14, Some(SECOND)),
-                    (_, "timed_then_joins") => (usize::MAX, None),
-                    _ => (usize::MAX, Some(SECOND)),
-                };
-                for _ in 0..poll_count {
-                    if let Some(it) = attempt.wait(limit).await?.iter().find(|it| it.0 == child) {
-                        return Ok(it.1.clone());
-                    }
-                }
-                attempt.sleep_once(SECOND).await?;
-                attempt.cancel(child).await?;
-                if number == 1 {
-                    return is_lost_after(SECOND).await;
-                }
-                while !attempt.wait(None).await?.contains(&(child, Outcome::Cancelled)) {}
-                return Ok(value("cancelled"));
-            }
-            // A client cancels its endless child. Its next attempt first makes a new call of that entrypoint.
-            name @ ("timed_and_busy" | "timed_and_computes" | "timed_and_stuck") => {
-                if number > 1 {
-                    spawn(attempt, "endless", payload(2), 1).await?;
-                    match name {
-                        "timed_and_busy" => drop(attempt.wait(Some(30 * SECOND)).await?),
-                        "timed_and_computes" => attempt.sleep(30 * SECOND).await?,
-                        _ => drop(join(attempt, 1).await?),
-                    }
-                } else {
-                    spawn(attempt, "endless", payload(1), 1).await?;
-                }
-                spawn(attempt, "endless", payload(0), 1).await?;
-                assert_eq!(join(attempt, 1).await?, [Outcome::Cancelled]);
-                if number == 1 {
-                    return is_lost_after(SECOND).await;
-                }
-            }
-            "timed_and_leaves_a_worker_behind" => {
-                spawn(attempt, "endless", payload(0), 1).await?;
-                attempt.wait(Some(SECOND)).await?;
-                spawn(attempt, "endless", payload(number), 1).await?;
-                if number == 1 {
-                    return is_lost_after(SECOND).await;
-                }
-                spawn(attempt, "second", payload(0), 1).await?;
-                join(attempt, 1).await?;
-            }
-            // Its first attempt is lost long after it has seen its child end in time.
-            name @ ("timed_wins_and_waits" | "timed_wins_and_computes") => {
-                spawn(attempt, "endless", payload(0), 1).await?;
-                spawn(attempt, "second", payload(0), 1).await?;
-                let deadline = monotonic(attempt) + 5 * SECOND;
-                join(attempt, 1).await?;
-                let is_in_time = monotonic(attempt) < deadline;
-                if number == 1 {
-                    if name == "timed_wins_and_waits" {
-                        attempt.wait(Some(SECOND)).await?;
-                    } else {
-                        sleep(SECOND / 10).await;
-                        attempt.checkpoint_after_grace().await?;
-                    }
-                    return is_lost_after(9 * SECOND).await;
-                }
-                return Ok(value(if is_in_time { "in time" } else { "timed out" }));
-            }
             "large" => {
                 attempt.set_memory(600 << 20);
                 attempt.sleep(SECOND).await?;
@@ -184,11 +85,124 @@ fn guest(attempt: &Attempt) -> BoxFuture<'_, Result<Outcome, Stopped>> {
             }
             "suspect" => attempt.sleep(5 * SECOND).await?,
             "second" => attempt.sleep(SECOND).await?,
-            _ => attempt.sleep(Duration::MAX).await?,
+            _ => return guest_with_timers(attempt, number).await,
         }
         Ok(success(0))
     }
     .boxed()
+}
+
+async fn guest_with_timers(attempt: &Attempt, number: usize) -> Result<Outcome, Stopped> {
+    match attempt.spec().entrypoint.as_str() {
+        // Its first attempt is lost before it has set its timer.
+        name @ ("timed_spawns_then_sets_a_timer" | "timed_sets_a_timer_then_spawns") => {
+            spawn(attempt, "second", payload(0), 1).await?;
+            if number == 1 {
+                return is_lost_after(9 * SECOND).await;
+            }
+            attempt.sleep_once(12 * SECOND).await?;
+            let before = (name == "timed_sets_a_timer_then_spawns").then(|| monotonic(attempt));
+            spawn(attempt, "second", payload(1), 1).await?;
+            let began = before.unwrap_or_else(|| monotonic(attempt));
+            join(attempt, 2).await?;
+            let is_in_time = monotonic(attempt) < began + 2 * SECOND;
+            return Ok(value(if is_in_time { "in time" } else { "timed out" }));
+        }
+        "timed_sets_a_timer_after_a_wait_and_is_put_out_each_second" => {
+            spawn(attempt, "second", payload(0), 1).await?;
+            spawn(attempt, "endless", payload(0), 1).await?;
+            join(attempt, 1).await?;
+            let deadline = monotonic(attempt) + 10 * SECOND;
+            while let Some(left) = deadline.checked_sub(monotonic(attempt)) {
+                let timer = attempt.wait(Some(left + SECOND / 100));
+                tokio::time::timeout(SECOND, timer).await.map_err(|_| Stopped)??;
+            }
+            return Ok(value("timed out"));
+        }
+        // Its first attempt is lost long after it has seen its child end in time.
+        name @ ("timed_wins_and_waits" | "timed_wins_and_computes") => {
+            spawn(attempt, "endless", payload(0), 1).await?;
+            spawn(attempt, "second", payload(0), 1).await?;
+            let deadline = monotonic(attempt) + 5 * SECOND;
+            join(attempt, 1).await?;
+            let is_in_time = monotonic(attempt) < deadline;
+            if number == 1 {
+                if name == "timed_wins_and_waits" {
+                    attempt.wait(Some(SECOND)).await?;
+                } else {
+                    sleep(SECOND / 10).await;
+                    attempt.checkpoint_after_grace().await?;
+                }
+                return is_lost_after(9 * SECOND).await;
+            }
+            return Ok(value(if is_in_time { "in time" } else { "timed out" }));
+        }
+        _ => return guest_with_cancels(attempt, number).await,
+    }
+    Ok(success(0))
+}
+
+async fn guest_with_cancels(attempt: &Attempt, number: usize) -> Result<Outcome, Stopped> {
+    match attempt.spec().entrypoint.as_str() {
+        // How often it polls, and whether it cancels, depend on its processor time.
+        name @ ("timed_polls_less"
+        | "timed_polls_more"
+        | "timed_then_joins"
+        | "timed_then_polls_to_the_end") => {
+            let child = spawn(attempt, "takes_ten_seconds", payload(0), 1).await?[0];
+            spawn(attempt, "second", payload(0), 1).await?;
+            attempt.read_clock(ClockKind::Processor, SECOND);
+            let (poll_count, limit) = match (number, name) {
+                (1, _) => (5, Some(SECOND)),
+                (_, "timed_polls_less") => (0, None),
+                (_, "timed_polls_more") => (14, Some(SECOND)),
+                (_, "timed_then_joins") => (usize::MAX, None),
+                _ => (usize::MAX, Some(SECOND)),
+            };
+            for _ in 0..poll_count {
+                if let Some(it) = attempt.wait(limit).await?.iter().find(|it| it.0 == child) {
+                    return Ok(it.1.clone());
+                }
+            }
+            attempt.sleep_once(SECOND).await?;
+            attempt.cancel(child).await?;
+            if number == 1 {
+                return is_lost_after(SECOND).await;
+            }
+            while !attempt.wait(None).await?.contains(&(child, Outcome::Cancelled)) {}
+            return Ok(value("cancelled"));
+        }
+        // A client cancels its endless child. Its next attempt first makes a new call of that entrypoint.
+        name @ ("timed_and_busy" | "timed_and_computes" | "timed_and_stuck") => {
+            if number > 1 {
+                spawn(attempt, "endless", payload(2), 1).await?;
+                match name {
+                    "timed_and_busy" => drop(attempt.wait(Some(30 * SECOND)).await?),
+                    "timed_and_computes" => attempt.sleep(30 * SECOND).await?,
+                    _ => drop(join(attempt, 1).await?),
+                }
+            } else {
+                spawn(attempt, "endless", payload(1), 1).await?;
+            }
+            spawn(attempt, "endless", payload(0), 1).await?;
+            assert_eq!(join(attempt, 1).await?, [Outcome::Cancelled]);
+            if number == 1 {
+                return is_lost_after(SECOND).await;
+            }
+        }
+        "timed_and_leaves_a_worker_behind" => {
+            spawn(attempt, "endless", payload(0), 1).await?;
+            attempt.wait(Some(SECOND)).await?;
+            spawn(attempt, "endless", payload(number), 1).await?;
+            if number == 1 {
+                return is_lost_after(SECOND).await;
+            }
+            spawn(attempt, "second", payload(0), 1).await?;
+            join(attempt, 1).await?;
+        }
+        _ => attempt.sleep(Duration::MAX).await?,
+    }
+    Ok(success(0))
 }
 
 fn monotonic(attempt: &Attempt) -> Duration {
