@@ -106,7 +106,7 @@ async fn guest_with_timers(attempt: &Attempt, number: usize) -> Result<Outcome, 
             let began = before.unwrap_or_else(|| monotonic(attempt));
             join(attempt, 2).await?;
             let is_in_time = monotonic(attempt) < began + 2 * SECOND;
-            return Ok(value(if is_in_time { "in time" } else { "timed out" }));
+            Ok(value(if is_in_time { "in time" } else { "timed out" }))
         }
         "timed_sets_a_timer_after_a_wait_and_is_put_out_each_second" => {
             spawn(attempt, "second", payload(0), 1).await?;
@@ -117,7 +117,7 @@ async fn guest_with_timers(attempt: &Attempt, number: usize) -> Result<Outcome, 
                 let timer = attempt.wait(Some(left + SECOND / 100));
                 tokio::time::timeout(SECOND, timer).await.map_err(|_| Stopped)??;
             }
-            return Ok(value("timed out"));
+            Ok(value("timed out"))
         }
         // Its first attempt is lost long after it has seen its child end in time.
         name @ ("timed_wins_and_waits" | "timed_wins_and_computes") => {
@@ -135,11 +135,10 @@ async fn guest_with_timers(attempt: &Attempt, number: usize) -> Result<Outcome, 
                 }
                 return is_lost_after(9 * SECOND).await;
             }
-            return Ok(value(if is_in_time { "in time" } else { "timed out" }));
+            Ok(value(if is_in_time { "in time" } else { "timed out" }))
         }
-        _ => return guest_with_cancels(attempt, number).await,
+        _ => guest_with_cancels(attempt, number).await,
     }
-    Ok(success(0))
 }
 
 async fn guest_with_cancels(attempt: &Attempt, number: usize) -> Result<Outcome, Stopped> {
