@@ -6,8 +6,8 @@
 
 **Cause.** An output that another step had changed was not saved.
 
-**Fix.** It is saved and named, like an edited one.
+**Fix.** At first it was saved and named, like an edited one. Now [it stays](install-ships-the-unsigned-program.md) until its step is stale.
 
-**Test.** cli `what_another_target_has_put_in_an_output_is_saved_before_that_is_made_again`.
+**Test.** cli `what_a_later_target_has_put_in_an_output_stays_until_that_is_stale`.
 
-**Cost.** A copy of each such output.
+**Cost.** A copy of each such output that a recheck replaces.
