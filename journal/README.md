@@ -833,6 +833,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [upgrade-user-named-operator](bugs/upgrade-user-named-operator.md) | `add-user operator` made an ordinary user who owned the first operator's jobs |
 | [upgrade-waiting-client-says-no-quorum](bugs/upgrade-waiting-client-says-no-quorum.md) | A command that waited through an upgrade failed with `no_quorum` |
 | [upgrade-wipes-edits-in-unpacked-sources](bugs/upgrade-wipes-edits-in-unpacked-sources.md) | An upgrade, or a touched stamp, had sources unpacked over edits |
+| [used-step-misses-a-changed-input](bugs/used-step-misses-a-changed-input.md) | A step missed an input that a local step had changed |
 | [user-gets-node-on-slow-link-quarantined](bugs/user-gets-node-on-slow-link-quarantined.md) | One user's large arguments can get a node on a very slow link quarantined, and others' tasks moved |
 | [users-abandoned-submits-fill-leader](bugs/users-abandoned-submits-fill-leader.md) | Abandoned submits left lookups behind without bound |
 | [users-decode-stalls-control-thread](bugs/users-decode-stalls-control-thread.md) | Sixteen refused submits stalled every node for 30 s |

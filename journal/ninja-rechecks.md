@@ -104,4 +104,4 @@ Independent testing of bd852391 found these. None was there before it, and no fi
 - [recheck-refuses-a-nested-build](../testing/known-bugs/progress/recheck-refuses-a-nested-build)
 - [recheck-refuses-a-new-download](../testing/known-bugs/progress/recheck-refuses-a-new-download)
 - [recheck-repeats-requests-for-a-shared-log](../testing/known-bugs/other/recheck-repeats-requests-for-a-shared-log)
-- [used-step-misses-a-changed-input](../testing/known-bugs/answers/used-step-misses-a-changed-input)
+- [used-step-misses-a-changed-input](bugs/used-step-misses-a-changed-input.md)

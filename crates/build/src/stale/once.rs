@@ -33,7 +33,7 @@ impl Build<'_> {
         let steps = survey.unsettled().filter(|&it| project.step(it).is_some());
         let awaited = project.with_all_ancestors(steps.flat_map(|it| project.before(it)).collect());
         let is_awaited = |it: &EdgeId| awaited.contains(it) || self.awaited.contains(it);
-        if has_job || here.iter().any(is_awaited) {
+        if has_job || here.iter().any(|it| is_awaited(it) || !is_console(*it)) {
             // They keep their order among themselves.
             let mut waits = false;
             here.retain(|&id| {
@@ -42,6 +42,9 @@ impl Build<'_> {
                 !(is_last && waits)
             });
         }
+        // They take turns in any case, and one may make stale what the next is to use.
+        let first = here.iter().copied().find(|&it| is_console(it));
+        here.retain(|&it| !is_console(it) || Some(it) == first);
     }
 
     /// Names those steps whose inputs this build has since made again.

@@ -91,3 +91,38 @@ fn a_target_may_tidy_a_generated_source_without_depending_on_it() {
         assert_eq!(site.read("src/made"), "tidy\n", "{pool}");
     }
 }
+
+#[test]
+fn a_console_step_waits_for_what_another_step_here_has_made_stale() {
+    let site = Site::start();
+    for pool in ["", "console"] {
+        _ = std::fs::remove_dir_all(site.path(""));
+        ["src/version", "src/header"].iter().for_each(|it| site.write(it, "1"));
+        site.describe(&format!(
+            "build fetch: do ../src/version\n  line = cp ../src/version ../src/header; touch fetch\n  pool = {pool}\n\
+             build app: do\n  line = cp ../src/header app\n\
+             build pack: do app ../src/version\n  line = cp app pack\n  pool = console"
+        ));
+        site.kiln(&["--local", "fetch"]);
+        site.edit("src/version", "2");
+        site.kiln(&["--local", "fetch"]);
+        assert_eq!(site.read("build/pack"), "2", "{pool}");
+    }
+}
+
+/// `docs/known-issues.md` has this.
+#[test]
+#[should_panic = "it is stale"]
+fn any_step_here_waits_for_what_another_has_made_stale() {
+    let site = Site::start();
+    ["src/version", "src/header"].iter().for_each(|it| site.write(it, "1"));
+    site.describe(
+        "build fetch: do ../src/version\n  line = cp ../src/version ../src/header; touch fetch\n\
+         build app: do\n  line = cp ../src/header app\n\
+         build pack: do app ../src/version\n  line = cp app pack",
+    );
+    site.kiln(&["--local", "fetch", "--local", "pack"]);
+    site.edit("src/version", "2");
+    site.kiln(&["--local", "fetch", "--local", "pack"]);
+    assert_eq!(site.read("build/pack"), "2", "it is stale");
+}
