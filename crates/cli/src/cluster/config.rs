@@ -70,6 +70,9 @@ impl FromStr for ConfigOverride {
         let (target, value) = text.split_once('=').ok_or("give [NODE:]FIELD=VALUE")?;
         let (node, field) =
             target.split_once(':').map_or((None, target), |(n, f)| (Some(n.into()), f));
+        if field == "alone" {
+            return Err("Kiln sets `alone` itself, since it has a node confirm data with one copy");
+        }
         Ok(Self {
             node,
             field: field.into(),

@@ -26,6 +26,11 @@ impl NodeConfig {
                 "a node of a pool must have `true`".into(),
             ),
             (
+                "alone",
+                !self.alone || !self.transient && contacts.len() <= 1,
+                "this node would confirm data with one copy; leave it out unless the cluster has no other node".into(),
+            ),
+            (
                 "listen",
                 listen.port() != 0,
                 "give a port, so that it stays the same after a restart".into(),
