@@ -38,7 +38,7 @@ impl Roster {
     }
 
     /// The nodes of a pool that has been removed are revoked, so no task may wait for them.
-    fn may_serve(&self, info: &NodeInfo) -> bool {
+    pub fn may_serve(&self, info: &NodeInfo) -> bool {
         pool_of(&info.name).is_none_or(|pool| self.pools().contains_key(pool))
     }
 }

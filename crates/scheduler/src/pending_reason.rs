@@ -33,7 +33,8 @@ impl Scheduler {
             .filter(|node| node.info.suits(&needs.labels, needs.memory_bytes))
             .partition(|node| node.is_in_service() && takes_it(node.info.node.id));
         if up.is_empty() {
-            let away = away.iter().take(NAMED_NODES).map(|node| node.info.name.clone()).collect();
+            let away = away.iter().filter(|node| ledger.roster().may_serve(&node.info));
+            let away = away.take(NAMED_NODES).map(|node| node.info.name.clone()).collect();
             let Needs { labels, memory_bytes } = needs;
             return Some(PendingReason::Node { labels, memory_bytes, away });
         }

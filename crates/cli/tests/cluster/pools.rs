@@ -117,6 +117,41 @@ fn a_pools_token_and_nodes_end_with_the_pool_or_with_its_operator() {
 }
 
 #[test]
+fn no_node_of_a_larger_cluster_may_confirm_data_alone() {
+    let cluster = Cluster::start();
+    let token = add_pool(&cluster, "");
+    let dir = cluster.path("member");
+    let mut refused = cluster.kiln(&["cluster", "join", &token, "-o", &dir, "--set=alone=true"]);
+    assert!(!refused.finish().0 && refused.stderr().contains("one copy"), "{}", refused.stderr());
+
+    let member = text(&join(&cluster, &token).ok()["config"]);
+    for config in [&member, cluster.node("n0").config.to_str().unwrap()] {
+        let others = std::fs::read_to_string(config).unwrap().replace("alone = false\n", "");
+        std::fs::write(config, format!("alone = true\n{others}")).unwrap();
+        let mut check = cluster.kiln(&["node", "--check", "--config", config]);
+        let (is_accepted, said) = check.finish();
+        std::fs::write(config, others).unwrap();
+        assert!(!is_accepted && (said + &check.stderr()).contains("one copy"));
+    }
+}
+
+#[test]
+fn nobody_is_told_to_bring_back_a_node_of_a_removed_pool() {
+    let cluster = Cluster::start();
+    let _node = start_member(&cluster, &add_pool(&cluster, ""));
+    wait_until("it has joined", || pool(&cluster)["nodes"] == 1);
+    cluster.kiln(&words(r#"cluster add-pool next --slots 1 --set labels=["gpu"]"#)).ok();
+    let job = cluster.submit("spin --label gpu");
+    wait_until("it runs", || cluster.kiln(&["tasks", &job]).ok()["job"]["running"] == 1);
+    cluster.kiln(&words("cluster remove-pool spot")).ok();
+    wait_until("it waits for a node", || {
+        let why = cluster.kiln(&["why", &job]).ok().to_string();
+        assert!(!why.contains("bring back"), "{why}");
+        why.contains("start one")
+    });
+}
+
+#[test]
 fn a_pools_token_expires_and_a_user_cannot_make_one() {
     let cluster = Cluster::start();
     let token = add_pool(&cluster, "--valid-for 1s");
