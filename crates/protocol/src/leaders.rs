@@ -401,6 +401,8 @@ impl Leaders {
         let shard = request.shard(self.shard_count());
         let mut known = self.watch(shard);
         let (mut last_error, mut refusal) = (None, None);
+        // An upgraded node may yet take the lead, so this counts only if it is the last reply.
+        let mut mismatch = None;
         // A leader holds a join for a while, and that is no outage.
         let mut may_be_polling = C::METHOD == Join::METHOD;
         while refusal.is_none() && !patience.is_spent() {
@@ -416,11 +418,13 @@ impl Leaders {
                     patience.refund(JOIN_POLL);
                 }
                 let Some(reply) = reply else { continue };
+                mismatch = None;
                 last_error = Some(match reply {
                     Some(Ok(Ok(answer))) => return Ok(answer),
                     Some(Ok(Err(_))) => format!("{} no longer leads", leader.address),
                     Some(Err(error)) => {
                         refusal = is_final(&error).then(|| error.clone());
+                        mismatch = matches!(error, NetError::Version { .. }).then(|| error.clone());
                         format!("{}: {error}", leader.address)
                     }
                     None => format!("{} did not answer", leader.address),
@@ -431,6 +435,7 @@ impl Leaders {
         }
         let search_error = self.search.lock().last_error.clone();
         let last_error = last_error.or(search_error).unwrap_or("none was elected".into());
+        let refusal = refusal.or(mismatch.filter(|_| self.is_client()));
         let refusal = refusal.or(self.is_crowded_out().then_some(NetError::TooManyConnections));
         Err(NoLeader { shard, waited: patience.spent(), last_error, refusal })
     }

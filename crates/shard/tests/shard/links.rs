@@ -129,6 +129,27 @@ async fn a_client_that_every_node_turns_away_says_why_without_waiting() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_client_that_is_ahead_of_only_the_leader_waits_and_then_says_so() {
+    let rig = Rig::start().await;
+    rig.call(&GetRoster { shard: SHARD }).await;
+    let hub = kiln_net::testing::Hub::new();
+    let [old, new] = ["old", "new"].map(|name| hub.endpoint(name, Role::Node));
+    let mut leader = rig.user.watch(SHARD).borrow().unwrap();
+    leader.address = old.address();
+    let (known, mut router) = (Leaders::new(new.network(), Vec::new(), 1), Router::new());
+    known.learn(SHARD, leader);
+    known.serve(&mut router);
+    new.serve(router);
+
+    let mismatch = Some(NetError::Version { ours: 2, theirs: 1 });
+    let network = cut(&hub.endpoint("ada", Role::User), &[old.address()], mismatch.clone());
+    let client = Leaders::new(network, vec![new.address()], 1);
+    let failure = client.call(&GetRoster { shard: SHARD }).await.unwrap_err();
+    assert_eq!(failure.refusal, mismatch);
+    assert!(failure.waited > client.patience() / 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_job_whose_records_holders_are_down_is_unreadable() {
     let rig = Rig::start().await;
     let mut worker = rig.worker().await;
