@@ -608,6 +608,11 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [overdue-task-returns-to-refusing-node](bugs/overdue-task-returns-to-refusing-node.md) | An overdue task could be sent again and again to a node that kept handing it back |
 | [overpruned-copy-counts-for-a-result](bugs/overpruned-copy-counts-for-a-result.md) | A result was accepted with one whole copy, and one that lacked its records |
 | [page-misleads](bugs/page-misleads.md) | The web page left things out in silence, and blamed the wrong jobs |
+| [failed-command-is-shown-as-succeeded](bugs/failed-command-is-shown-as-succeeded.md) | A command that exited with an error was shown as succeeded |
+| [ninja-and-page-count-reuse-differently](bugs/ninja-and-page-count-reuse-differently.md) | `kiln ninja` and the page gave different counts of what one job reused |
+| [old-leader-is-called-no-quorum](bugs/old-leader-is-called-no-quorum.md) | A new client said `no_quorum` of a leader that was only too old |
+| [any-node-may-be-called-alone](bugs/any-node-may-be-called-alone.md) | Any node could be told that it was alone |
+| [why-names-a-revoked-pool-node](bugs/why-names-a-revoked-pool-node.md) | `kiln why` said to bring back a node that was revoked |
 | [panic-in-debug-information-refuses-a-module](bugs/panic-in-debug-information-refuses-a-module.md) | A panic while reading debug information would have refused a sound module |
 | [parents-calls-not-forwarded](bugs/parents-calls-not-forwarded.md) | A parent behind a cut link never ended, since some of its calls were not forwarded |
 | [parents-turns-evict-a-child-for-ever](bugs/parents-turns-evict-a-child-for-ever.md) | A parent's turns at memory evicted its child for ever (*partly*) |

@@ -96,7 +96,7 @@ impl<B> Default for Settings<B> {
 }
 
 #[derive(Deserialize)]
-struct Encoded {
+pub(crate) struct Encoded {
     args: Vec<String>,
     env: Vec<String>,
     stdin: Option<HandleIndex>,

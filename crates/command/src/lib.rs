@@ -3,12 +3,14 @@
 //! Both are ordinary payloads, so nothing but a command's runner needs to know what it is.
 //! `docs/tools.md` describes them for those who write clients.
 
+mod exit;
 mod invocation;
 mod known;
 mod result;
 mod shell;
 mod streams;
 
+pub use exit::failing_code;
 pub use invocation::{Invocation, MAX_CORES, MAX_LIST_BYTES, Settings, cores_of, strings_in};
 pub use known::Known;
 pub use result::{CommandResult, LeftInScratch, LeftMode};

@@ -48,7 +48,7 @@ pub struct JobView {
     pub running: u64,
     /// How many are [`TaskStatus::Waiting`].
     pub waiting: u64,
-    /// How many have failed.
+    /// How many have failed. A command that exited with a code other than 0 counts only as the root.
     pub failed: u64,
     /// How many were cancelled.
     pub cancelled: u64,
@@ -97,7 +97,8 @@ pub struct TaskView {
     pub may_log: bool,
     /// Whether it is suspected of killing nodes, and its node has yet to try it.
     pub is_standing_by: bool,
-    /// The start of its failure's message, if it has failed.
+    /// The start of its failure's message, if it has failed. A command that exited with a code other
+    /// than 0 has one too, although its status says that it has a value.
     pub error: Option<String>,
     /// What tells that message from others that start alike, if it is longer.
     pub long_error: Option<LongError>,

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use kiln_protocol::watch::TaskView;
 use kiln_types::Failure;
 
-use crate::Tasks;
+use crate::{Tasks, is_failed_command};
 
 /// The path from the root down to the task that caused `failed` to fail with `message`.
 ///
@@ -33,7 +33,7 @@ const GAP: &str = " ... ";
 
 /// How many bytes of the task's own message are known to be in `message`, if it is there at all.
 fn part_in(message: &str, task: &TaskView) -> Option<usize> {
-    let start = task.error.as_deref()?;
+    let start = task.error.as_deref().filter(|_| !is_failed_command(task))?;
     let from_start = &message[message.find(start)?..];
     let Some(long) = &task.long_error else { return Some(start.len()) };
     let is_whole = |at: usize| {
@@ -49,10 +49,16 @@ fn part_in(message: &str, task: &TaskView) -> Option<usize> {
 
 #[cfg(test)]
 mod tests {
-    use kiln_protocol::watch::LongError;
+    use kiln_protocol::watch::{LongError, TaskStatus};
 
     use super::*;
-    use crate::testing::{job, task};
+    use crate::testing::{self, job};
+
+    fn task(index: u32, parent: Option<u32>, times_ms: [u64; 3]) -> TaskView {
+        let mut task = testing::task(index, parent, times_ms);
+        task.history.status = TaskStatus::Failed;
+        task
+    }
 
     #[test]
     fn a_failure_that_was_shrugged_off_is_not_blamed() {

@@ -7,7 +7,7 @@ use kiln_protocol::watch::{AttemptRecord, CallView, Fate, JobView, TaskView};
 use kiln_types::{Handle, NodeId, Phase, Phases};
 use serde_json::{Value, json};
 
-use crate::{EntrypointUse, PathStep, SlotUse, TimeSplit, fate_word, job_word, label, status_word};
+use crate::{EntrypointUse, PathStep, SlotUse, TimeSplit, fate_word, job_word, label, task_word};
 
 /// A job's summary.
 pub fn job(job: &JobView) -> Value {
@@ -50,7 +50,7 @@ pub fn task(task: &TaskView, nodes: &BTreeMap<NodeId, String>) -> Value {
         "entrypoint": task.call.entrypoint,
         "label": label(&task.call),
         "objects": objects(&task.call),
-        "state": status_word(history.status),
+        "state": task_word(task),
         "error": task.error,
         "spawned_ms": history.spawned.ms(),
         "ended_ms": history.status.has_ended().then(|| history.ended.ms()),

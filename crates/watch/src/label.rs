@@ -1,8 +1,10 @@
 //! Formats calls, states and times for display.
 
-use kiln_protocol::watch::{CallView, Fate, JobView, TaskStatus};
+use kiln_protocol::watch::{CallView, Fate, JobView, TaskStatus, TaskView};
 use kiln_types::{Handle, Span};
 use rmp::{Marker, decode};
+
+use crate::is_failed_command;
 
 const ARGS_CHARS: usize = 72;
 
@@ -157,7 +159,11 @@ fn string(bytes: &mut &[u8], out: &mut String) -> Option<()> {
 }
 
 /// A task's state as one word, which scripts may rely on.
-pub fn status_word(status: TaskStatus) -> &'static str {
+pub fn task_word(task: &TaskView) -> &'static str {
+    if is_failed_command(task) { "failed" } else { status_word(task.history.status) }
+}
+
+fn status_word(status: TaskStatus) -> &'static str {
     match status {
         TaskStatus::Queued => "queued",
         TaskStatus::Running { .. } => "running",
@@ -172,7 +178,12 @@ pub fn status_word(status: TaskStatus) -> &'static str {
 /// A job's state as one word. A job counts as running even while its root task only waits.
 pub fn job_word(job: &JobView) -> &'static str {
     let has_begun = job.counts.attempts > 0 && !job.status.has_ended();
-    if has_begun { "running" } else { status_word(job.status) }
+    let is_failed_command = job.counts.tasks == 1 && job.failed == 1;
+    match job.status {
+        _ if has_begun => "running",
+        _ if is_failed_command => "failed",
+        status => status_word(status),
+    }
 }
 
 /// What became of an attempt, as one word.

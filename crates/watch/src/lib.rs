@@ -6,6 +6,7 @@
 //! Labels, messages and logs come from guests. Whoever shows them must make them safe to show.
 
 mod critical;
+mod exit;
 mod failure;
 pub mod json;
 mod label;
@@ -21,12 +22,13 @@ mod why;
 mod testing;
 
 pub use critical::{PathStep, TimeSplit, critical_path};
+pub use exit::{is_failed_command, output_tail};
 pub use failure::failure_path;
 pub use kiln_protocol::watch::{
     AttemptRecord, Fate, JobView, PEEK_BYTES, Select, TaskStatus, TaskView, TasksPage,
 };
 pub use kiln_protocol::{CauseTotal, MissCause, Misses};
-pub use label::{fate_word, job_word, label, status_word, time};
+pub use label::{fate_word, job_word, label, task_word, time};
 pub use logs::{LogFollower, LogLine, LogTail, log_tail};
 pub use misses::{cause_json, cause_text, misses};
 pub use queries::{

@@ -1,13 +1,13 @@
 //! Reads logs: from the store for attempts that finished, and from their nodes for the rest.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use futures::{StreamExt, stream};
 use kiln_client::{Client, Error};
 use kiln_protocol::watch::{AttemptRecord, Fate, PEEK_ATTEMPTS, PEEK_BYTES, TaskStatus, TaskView};
-use kiln_types::{AttemptId, NodeId, Object};
+use kiln_types::{AttemptId, NodeId, Object, TaskId};
 
-use crate::{Tasks, fate_word, queries::peek};
+use crate::{Tasks, exit::streams, fate_word, is_failed_command, output_tail, queries::peek};
 
 const READ_BYTES: u64 = 1 << 20;
 const NODES_AT_ONCE: usize = 16;
@@ -30,6 +30,8 @@ pub struct LogLine<'a> {
 pub struct LogFollower {
     with_superseded: bool,
     cursors: HashMap<AttemptId, LogCursor>,
+    /// The failed commands whose output has been shown.
+    failed_commands: HashSet<TaskId>,
     has_made_a_pass: bool,
 }
 
@@ -65,7 +67,12 @@ fn id((task, attempt): LogSource) -> AttemptId {
 impl LogFollower {
     /// Leaves superseded attempts out unless `with_superseded`.
     pub fn new(with_superseded: bool) -> Self {
-        Self { with_superseded, cursors: HashMap::new(), has_made_a_pass: false }
+        Self {
+            with_superseded,
+            cursors: HashMap::new(),
+            failed_commands: HashSet::new(),
+            has_made_a_pass: false,
+        }
     }
 
     /// Whether every stored log that was to be shown could be read.
@@ -88,8 +95,9 @@ impl LogFollower {
         mut show: impl FnMut(LogLine),
     ) -> Result<(), Error> {
         let mut on_nodes = BTreeMap::<NodeId, Vec<LogSource>>::new();
-        let tasks = tasks.subtree(top).into_iter();
-        let sources = tasks.flat_map(|task| task.history.attempts.iter().map(move |it| (task, it)));
+        let tasks = tasks.subtree(top);
+        let sources =
+            tasks.iter().flat_map(|&task| task.history.attempts.iter().map(move |it| (task, it)));
         for source in sources.filter(|&source| may_have_log(source)) {
             let cursor = self.cursors.entry(id(source)).or_default();
             cursor.is_behind = false;
@@ -113,6 +121,11 @@ impl LogFollower {
         let mut batches: Vec<_> = batches.map(<[_]>::to_vec).collect();
         while !batches.is_empty() {
             batches = self.peek_once(client, batches, &mut show).await?;
+        }
+        for task in tasks {
+            if is_failed_command(task) && self.failed_commands.insert(task.id) {
+                show_output(client, task, &mut show).await?;
+            }
         }
         Ok(())
     }
@@ -219,6 +232,26 @@ impl LogCursor {
     }
 }
 
+/// Shows what a command printed. That is kept for less long than a log, so its loss is only remarked on.
+async fn show_output(
+    client: &Client,
+    task: &TaskView,
+    show: &mut impl FnMut(LogLine),
+) -> Result<(), Error> {
+    let (ended, node) = (task.history.ended, NodeId::from_name(""));
+    let (fate, phases) = (Fate::Accepted, Default::default());
+    let reuse = AttemptRecord { number: 0, node, began: ended, ended, fate, phases, log: None };
+    let source = (task, task.attempt().unwrap_or(&reuse));
+    for stream in streams(&client.join(task.id).await?)? {
+        let mut cursor = LogCursor::default();
+        cursor.read(client, source, &stream, show).await;
+        if !cursor.partial.is_empty() {
+            cursor.take(source, cursor.seen_bytes, b"\n", show);
+        }
+    }
+    Ok(())
+}
+
 fn remark((task, attempt): LogSource, text: &str, show: &mut impl FnMut(LogLine)) {
     show(LogLine { task, attempt, text, is_remark: true });
 }
@@ -233,12 +266,15 @@ pub struct LogTail {
 }
 
 /// The last `most_bytes` of the log of the attempt that counts: the accepted one, or else the latest that
-/// is not superseded. `task` must have been fetched with its logs.
+/// is not superseded. `task` must have been fetched with its logs. A failed command gives what it printed.
 pub async fn log_tail(
     client: &Client,
     task: &TaskView,
     most_bytes: usize,
 ) -> Result<LogTail, Error> {
+    if is_failed_command(task) {
+        return output_tail(client, &client.join(task.id).await?, most_bytes).await;
+    }
     let mut attempts = task.history.attempts.iter().rev().filter(|it| !it.fate.is_superseded());
     let Some(attempt) = attempts.next().filter(|it| may_have_log((task, it))) else {
         return Ok(LogTail::default());

@@ -7,7 +7,7 @@ use kiln_client::{Client, Error};
 use kiln_protocol::watch::{Fate, JobView, PEEK_ATTEMPTS, Select, TaskStatus, TaskView, TasksPage};
 use kiln_types::{AttemptId, JobId, NodeId, TaskId};
 
-use crate::{critical_path, page, queries::peek};
+use crate::{critical_path, is_failed_command, page, queries::peek};
 
 /// The most calls to nodes that one explanation makes, and how many of those are under way at once.
 const RECALL_CALLS: usize = 256;
@@ -60,6 +60,9 @@ impl Tasks {
             let Some(from) = this.next else { break };
             this = page(client, self.job.id, self.select, self.version, from).await?;
         }
+        let failed_commands =
+            self.iter().filter(|it| it.index > 0 && is_failed_command(it)).count();
+        self.job.failed += failed_commands as u64;
         (self.version, self.is_final) = (version, is_final);
         Ok(())
     }

@@ -14,7 +14,7 @@ use kiln_protocol::watch::{AttemptRecord, Fate, TaskView};
 use kiln_types::{NodeId, Span};
 use serde_json::{Value, json};
 
-use crate::{Tasks, critical_path, fate_word, json::phases, label, status_word};
+use crate::{Tasks, critical_path, fate_word, json::phases, label, task_word};
 
 /// Perfetto takes process and thread 0 for the kernel's idle task.
 const PATH_ROW: TraceRow = TraceRow { process: 1, thread: 1 };
@@ -94,7 +94,7 @@ fn slice(row: TraceRow, task: &TaskView, category: &str, (from, until): (Span, S
         "args": {
             "task": task.id.to_string(),
             "call": label(&task.call),
-            "state": status_word(task.history.status),
+            "state": task_word(task),
         },
     })
 }

@@ -11,7 +11,7 @@ use kiln_types::{AttemptId, NodeId, Phase, Span};
 
 use crate::{
     queries::{or_client_error, peek},
-    status_word, time,
+    task_word, time,
 };
 
 /// What a task is waiting for.
@@ -68,7 +68,7 @@ async fn present_reason(
     let live = task.history.attempts.iter().find(|attempt| attempt.fate == Fate::Live);
     Ok(match (task.history.status, live) {
         (status, _) if status.has_ended() => {
-            because("nothing", format!("has ended ({})", status_word(status)))
+            because("nothing", format!("has ended ({})", task_word(task)))
         }
         (TaskStatus::Waiting, None) => because("child", "waits for other tasks, and is parked"),
         (_, None) => {

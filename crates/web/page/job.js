@@ -40,7 +40,7 @@ export function showJob(view, startOfId) {
     chart.style.visibility = "";
     timeline.setNow(page.job.elapsed_ms);
     show(top, heading(page.job));
-    show(summary, totals(page.job));
+    show(summary, totals({ ...page.job, failed: tasks.filter((task) => task.state === "failed").length }));
     show(key, colourKey(timeline.layout));
     if (first.job.ended < first.job.tasks) {
       show(path, longestRunning(tasks, page.job, pick));
@@ -51,7 +51,7 @@ export function showJob(view, startOfId) {
     timeline.setPath(ending.critical_path.steps, tasks);
     const pickAt = ({ index }) => pick(tasks[index]);
     show(path, criticalPath(ending.critical_path, pickAt), slotUse(ending.slot_use, pickAt));
-    const blamed = ending.failure_path.map((index) => tasks[index]);
+    const blamed = [...ending.failure_path, ...ending.failed_commands].map((index) => tasks[index]);
     failure.hidden = blamed.length === 0;
     show(failure, failurePath(blamed, pick));
     if (!picked.task || picked.task.index === 0) pick(blamed.at(-1) ?? tasks[0]);

@@ -11,7 +11,7 @@ use kiln_client::{Client, Error};
 use kiln_types::{JobId, Outcome, ParseError, TaskId};
 use kiln_watch::{
     JobView, LogTail, Select, SlotUse, TaskStatus, Tasks, TimeSplit, critical_path, failure_path,
-    json as describe,
+    is_failed_command, json as describe,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -152,6 +152,8 @@ async fn task(State(client): State<Client>, Query(query): Query<ApiQuery>) -> Ap
     {
         answer["failure"] =
             json!({ "message": failure.to_string(), "backtrace": failure.backtrace });
+    } else if is_failed_command(&task) {
+        answer["failure"] = json!({ "message": task.error, "backtrace": [] });
     }
     Ok(Json(answer))
 }
@@ -170,9 +172,13 @@ async fn ending(State(client): State<Client>, Query(query): Query<ApiQuery>) -> 
         Outcome::Failed(failure) => failure_path(&tasks, root, &failure.message),
         _ => Vec::new(),
     };
+    // With nothing to blame, this finds only a root that is itself a command.
+    let origin = blamed.last().map(|task| task.index);
+    let commands = tasks.iter().filter(|task| task.parent == origin && is_failed_command(task));
     Ok(Json(json!({
         "critical_path": describe::critical_path(&steps),
         "slot_use": describe::slot_use(&used, TimeSplit::of(&steps)),
+        "failed_commands": Vec::from_iter(commands.map(|task| task.index)),
         "failure_path": Vec::from_iter(blamed.iter().map(|task| task.index)),
     })))
 }

@@ -1,7 +1,8 @@
 //! `kiln rerun`: runs one task again as a job of its own.
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use kiln_types::TaskId;
+use kiln_watch::{one_task, output_tail};
 
 use super::{
     join::{JoinReport, wait},
@@ -9,9 +10,12 @@ use super::{
 };
 use crate::{
     Context,
-    output::note,
+    errors::Fields,
+    output::{note, printable},
     watch::{TaskSelector, web},
 };
+
+const SHOWN_BYTES: usize = 32 << 10;
 
 pub async fn rerun(context: &Context, task: TaskSelector) -> Result<()> {
     let client = context.connect().await?;
@@ -22,7 +26,20 @@ pub async fn rerun(context: &Context, task: TaskSelector) -> Result<()> {
         web::print_link(context, &client, root.job);
     };
     let wait = async |root| wait(context, &client, root).await;
-    let (_, (_, JoinReport { json, text })) =
+    let (root, (joined, JoinReport { mut json, text })) =
         until_interrupted(&client, submit, false, announce, wait).await?;
-    context.print(json, text)
+    // It has a value, so it has an error only if it is a command that exited with one.
+    let Some(exit) = one_task(&client, root).await?.0.error else {
+        return context.print(json, text);
+    };
+    match output_tail(&client, &joined, SHOWN_BYTES).await {
+        Ok(tail) if tail.is_cut => note(printable(&format!(
+            "the end of its output follows; `kiln logs` has all of it\n{}",
+            tail.text.trim_end()
+        ))),
+        Ok(tail) => note(printable(tail.text.trim_end())),
+        Err(error) => note(format!("cannot read the command's output: {error}")),
+    }
+    json["state"] = "failed".into();
+    Err(anyhow!(exit).context(Fields("the command failed", json)))
 }

@@ -8,13 +8,17 @@ use std::{
     os::unix::{fs::symlink, process::CommandExt},
     path::{Path, PathBuf, absolute},
     process::Command,
+    time::Duration,
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
+use futures::future::join_all;
 use kiln_build::{Build, Counts, Options, PROGRAM_NAME};
+use kiln_client::Client;
+use kiln_types::JobId;
 use progress::Progress;
 use serde_json::json;
-use tokio::sync::OnceCell;
+use tokio::{sync::OnceCell, time::timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -127,15 +131,30 @@ pub async fn ninja(context: &Context, args: NinjaArgs) -> Result<()> {
     };
     let outcome = build.run(async || client.get_or_try_init(&connect).await.cloned()).await;
     let Counts { job, steps, ran, reused } = build.counts();
-    progress.finish(outcome.is_ok().then_some(build.counts()));
+    let tasks_reused = match outcome {
+        Ok(()) => tasks_reused(client.get(), &progress.jobs()).await,
+        Err(_) => None,
+    };
+    progress.finish(outcome.is_ok().then_some(build.counts()), tasks_reused);
     // The process is about to end, and a large build's tables take a while to free.
     std::mem::forget(build);
-    let fields = json!({ "job": job.map(|it| it.to_string()), "steps": steps, "ran": ran, "reused": reused });
+    let fields = json!({
+        "job": job.map(|it| it.to_string()), "steps": steps, "ran": ran, "reused": reused,
+        "tasks_reused": tasks_reused,
+    });
     match outcome {
         Ok(()) if context.json => output::line(fields),
         Ok(()) => Ok(()),
         Err(error) => Err(unwrap_cluster_error(error).context(Fields("the build stopped", fields))),
     }
+}
+
+/// The cluster's own count, which `kiln jobs` and the page show too. A build that is done does not
+/// wait for a cluster that has gone since.
+async fn tasks_reused(client: Option<&Client>, jobs: &[JobId]) -> Option<u64> {
+    const PATIENCE: Duration = Duration::from_secs(5);
+    let count = async |job: &JobId| Some(client?.join(job.root()).await.ok()?.counts.reused);
+    timeout(PATIENCE, join_all(jobs.iter().map(count))).await.ok()?.into_iter().sum()
 }
 
 /// The client's own error is what gives a report its code, and its advice about an outage.

@@ -2,11 +2,15 @@
 
 use std::{
     io::{self, IsTerminal, Write},
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Mutex,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use console::Term;
 use kiln_build::{Counts, Event, StepReport};
+use kiln_types::JobId;
 
 use super::NinjaArgs;
 use crate::output::{Blocking, note, printable};
@@ -22,6 +26,7 @@ pub struct Progress {
     /// Whether each line of progress replaces the last.
     overwrites: bool,
     has_shown_step: AtomicBool,
+    jobs: Mutex<Vec<JobId>>,
 }
 
 impl Progress {
@@ -34,6 +39,7 @@ impl Progress {
             spares_stdout,
             overwrites: io::stderr().is_terminal() && !is_dumb && !args.quiet,
             has_shown_step: false.into(),
+            jobs: Mutex::default(),
         }
     }
 
@@ -44,22 +50,35 @@ impl Progress {
             Event::Sending { read_bytes: 0 } => self.replace_line("sending files"),
             Event::Sending { read_bytes } => self
                 .replace_line(&format!("sending the image: {}", indicatif::HumanBytes(read_bytes))),
-            Event::Submitted(job) => self.replace_line(&format!("job {job}")),
+            Event::Submitted(job) => {
+                self.jobs.lock().expect("nothing panics with it").push(job);
+                self.replace_line(&format!("job {job}"));
+            }
             Event::Warning(text) => note(format!("warning: {}", printable(&text))),
         }
     }
 
+    /// The jobs that the build has sent.
+    pub fn jobs(&self) -> Vec<JobId> {
+        self.jobs.lock().expect("nothing panics with it").clone()
+    }
+
     /// `counts` are those of a build that succeeded.
-    pub fn finish(&self, counts: Option<Counts>) {
+    pub fn finish(&self, counts: Option<Counts>, tasks_reused: Option<u64>) {
         self.replace_line("");
-        let Some(Counts { job, ran, reused, .. }) = counts.filter(|_| !self.is_quiet) else {
+        let Some(Counts { job, ran, .. }) = counts.filter(|_| !self.is_quiet) else {
             return;
         };
         if !self.has_shown_step.load(Relaxed) {
             // Meson looks for these very words.
             self.print("ninja: no work to do.\n".as_bytes());
         } else if let Some(job) = job {
-            note(format!("job {job}: {ran} ran, {reused} reused"));
+            let others = match self.jobs().len() {
+                0 | 1 => String::new(),
+                count => format!(" and {} before it", count - 1),
+            };
+            let reused = tasks_reused.map(|it| format!(", {it} reused")).unwrap_or_default();
+            note(format!("job {job}{others}: {ran} ran{reused}"));
         }
     }
 

@@ -5,9 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::Result;
 use indicatif::HumanDuration;
 use kiln_types::Span;
-use kiln_watch::{
-    JobView, Select, TaskStatus, TaskView, Tasks, job_word, label, status_word, time,
-};
+use kiln_watch::{JobView, Select, TaskStatus, TaskView, Tasks, job_word, label, task_word, time};
 use serde_json::json;
 
 use super::target;
@@ -86,7 +84,7 @@ pub async fn tasks(context: &Context, args: TasksArgs) -> Result<()> {
     let tasks = Tasks::fetch(&client, top.job, Select::All).await?;
     let mut listed = tasks.subtree(tasks.find(top)?);
     if !args.state.is_empty() {
-        listed.retain(|task| args.state.iter().any(|it| it == status_word(task.history.status)));
+        listed.retain(|task| args.state.iter().any(|it| it == task_word(task)));
     }
     if args.slowest {
         listed.sort_by_key(|task| std::cmp::Reverse(time_on_node(task, &tasks.job)));
@@ -124,7 +122,7 @@ fn task_row(tasks: &Tasks, task: &TaskView, with_handles: bool) -> [String; 7] {
     [
         task.index.to_string(),
         or_dash(task.parent.map(|parent| parent.to_string())),
-        status_word(task.history.status).into(),
+        task_word(task).into(),
         or_dash(time_on_node(task, &tasks.job).map(time)),
         or_dash(task.attempt().map(|attempt| tasks.node_name(attempt.node).into())),
         task.history.attempts.last().map_or(0, |attempt| attempt.number).to_string(),

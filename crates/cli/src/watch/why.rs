@@ -4,7 +4,7 @@ use anyhow::Result;
 use kiln_client::Client;
 use kiln_types::Span;
 use kiln_watch::{
-    PathStep, Select, SlotUse, TaskView, Tasks, TimeSplit, critical_path, label, status_word, time,
+    PathStep, Select, SlotUse, TaskView, Tasks, TimeSplit, critical_path, label, task_word, time,
 };
 use serde_json::{Value, json};
 
@@ -43,7 +43,7 @@ pub async fn explain(context: &Context, target: target::TargetArgs) -> Result<()
         what_it_waits_for(&client, &tasks, top).await?
     };
     json["task"] = json!(id.to_string());
-    json["state"] = json!(status_word(top.history.status));
+    json["state"] = json!(task_word(top));
     context.print(json, printable(&text))
 }
 
@@ -90,7 +90,7 @@ async fn what_it_waits_for(
 fn where_time_went(tasks: &Tasks, top: &TaskView, used: &SlotUse) -> (Value, String) {
     let steps = critical_path(tasks, top);
     let split = TimeSplit::of(&steps);
-    let state = status_word(top.history.status);
+    let state = task_word(top);
     let total = split.total();
     let count = steps.len();
     let title = format!("{} {state} in {}. Its critical path:\n", label(&top.call), time(total));

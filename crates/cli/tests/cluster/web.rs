@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// Submits as a person would, and gives the link that is printed.
-fn submit_for_link(cluster: &Cluster, call: &[&str]) -> String {
+pub fn submit_for_link(cluster: &Cluster, call: &[&str]) -> String {
     let mut submit = Running::start(&mut cluster.command(&[&["submit", &PROBES], call].concat()));
     assert!(submit.finish().0, "{}", submit.stderr());
     let stderr = submit.stderr();

@@ -25,6 +25,7 @@ mod times;
 mod turns;
 mod unsent;
 mod user;
+mod watching;
 
 use std::{
     collections::BTreeMap,

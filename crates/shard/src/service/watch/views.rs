@@ -1,7 +1,7 @@
 //! Copies tasks out of a job, a page at a time.
 
 use bytes::Bytes;
-use kiln_ledger::{Job, Roster};
+use kiln_ledger::{Job, Roster, Task};
 use kiln_protocol::{
     session::fit_in_frame,
     watch::{CallView, Fate, GetTasks, JobView, LongError, Select, TaskView, TasksPage},
@@ -77,7 +77,7 @@ pub(super) fn job_view(id: JobId, job: &Job, unix_us: u64) -> JobView {
         counts: job.counts,
         running: activity.running.len() as u64,
         waiting: activity.waiting,
-        failed: activity.failed,
+        failed: activity.failed + u64::from(failing_code(root).is_some()),
         cancelled: activity.cancelled,
         version: activity.version,
     }
@@ -98,6 +98,7 @@ fn task_view(job: &Job, position: usize, with_logs: bool) -> Option<TaskView> {
         Some(Outcome::Failed(failure)) => Some(failure.message.as_str()),
         _ => None,
     };
+    let exit = failing_code(task).map(|code| format!("it exited with code {code}"));
     Some(TaskView {
         id,
         index: job.index_at(position) as u32,
@@ -106,10 +107,15 @@ fn task_view(job: &Job, position: usize, with_logs: bool) -> Option<TaskView> {
         call: call_view(&task.spec),
         may_log: task.spec.caps.allows(Cap::Log),
         is_standing_by: task.live().iter().any(|it| task.is_standing_by(it.number)),
-        error: message.map(start_of),
+        error: message.map(start_of).or(exit),
         long_error: message.and_then(long_error),
         history,
     })
+}
+
+fn failing_code(task: &Task) -> Option<u32> {
+    let Outcome::Succeeded(result) = task.outcome()? else { return None };
+    kiln_command::failing_code(&task.spec.args.value, &result.value)
 }
 
 fn call_view(spec: &Spec) -> CallView {
