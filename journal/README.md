@@ -444,7 +444,10 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [k43-snapshots-not-fuzzed](bugs/k43-snapshots-not-fuzzed.md) | No fuzzer decoded a snapshot, and a wrong length in one aborted the node (*partly*) |
 | [k5-lost-seal](bugs/k5-lost-seal.md) | Damage to a log's last frame was taken for a torn write, if a power loss had taken its seal |
 | [k53-lone-forced-replica-must-be-forced-again](bugs/k53-lone-forced-replica-must-be-forced-again.md) | A shard that was forced down to one replica must be forced again if it restarts before it grows |
+| [k54-starved-node-repeats-a-finished-task](bugs/k54-starved-node-repeats-a-finished-task.md) | A healthy node that stands still is taken for lost, and its finished task runs again (*open*) |
+| [k56-paused-node-keeps-a-cancelled-guest](bugs/k56-paused-node-keeps-a-cancelled-guest.md) | A paused node keeps a cancelled guest until it wakes (*open*) |
 | [k6-index-trusted-without-proof](bugs/k6-index-trusted-without-proof.md) | The index of files gave old bytes on a slow network file system, and after a mapped write that was not written back |
+| [k64-sixteen-users-take-all-connections](bugs/k64-sixteen-users-take-all-connections.md) | Sixteen users can take all of a node's connections for users (*open*) |
 | [k69-anothers-unpin-takes-a-user-over-quota](bugs/k69-anothers-unpin-takes-a-user-over-quota.md) | One user's unpin took another past their quota (*partly*) |
 | [k68-often-paused-leader-stays](bugs/k68-often-paused-leader-stays.md) | A leader that is paused briefly and often stays, and is called healthy |
 | [k7-superseded-attempts-record](bugs/k7-superseded-attempts-record.md) | A superseded attempt left a record of what it had read |

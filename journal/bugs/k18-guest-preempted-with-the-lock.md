@@ -17,3 +17,7 @@ serving those while it waits, and the thread's other tasks no longer block. The 
 
 **Still open.** Starting any attempt takes a few other locks that guests hold briefly, which has no test. The losses on separate machines and on 6,000 nodes were not run again, so it is not shown that they had this cause.
 At a load of about 100, `a_flood_of_submissions_costs_no_lease` once lost a healthy node as silent. It passed at 50, and the cause is not known.
+
+One such lock is the loader's `modules`. A session takes it in `NodeRunner::run`, through `Sandbox::loaded`, and a guest's thread takes it in `Sandbox::dry_run`.
+A script cannot show that every time, since the thread must lose its processor during one lookup, and a signal stops all of a node's threads. A unit test could hold the lock.
+The proposed fix is for a session to hand each admitted attempt to another thread, through a queue with no lock, so that it runs none of the runner's code to start one. That adds a switch to each start, and was not built.

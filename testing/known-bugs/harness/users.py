@@ -1,11 +1,7 @@
 """Local clusters with several users, and a client that stores packs of its own making. It needs the `blake3` package."""
 
-import base64
 import os
-import socket
-import ssl
 import struct
-import tempfile
 import time
 from pathlib import Path
 
@@ -13,6 +9,7 @@ from blake3 import blake3
 
 from .base import Inconclusive
 from .local import LocalCluster
+from .wire import Wire, blob, seq, var
 
 GUEST = Path(__file__).with_name("users.rs").read_text()
 
@@ -28,74 +25,6 @@ class SharedCluster(LocalCluster):
 
     def wire(self, user, address, bulk=False):
         return Wire(self.path(user, "credential.pem"), address, bulk)
-
-
-def var(n):
-    out = bytearray()
-    while n > 127:
-        out.append(n & 127 | 128)
-        n >>= 7
-    return bytes(out + bytes([n]))
-
-
-def blob(data):
-    return var(len(data)) + data
-
-
-def seq(items):
-    return var(len(items)) + b"".join(items)
-
-
-class Wire:
-    """One connection in Kiln's wire protocol, with a user's own credential."""
-
-    def __init__(self, credential, address, bulk):
-        certificates, key = open(credential).read().split("-----BEGIN PRIVATE KEY-----")
-        # OpenSSL reads only the first version of PKCS #8.
-        key = b"\x30\x2e\x02\x01\x00" + base64.b64decode(key.split("-----")[0])[5:48]
-        own = certificates[certificates.index("-----BEGIN CERTIFICATE", 10) :]
-        own += f"-----BEGIN PRIVATE KEY-----\n{base64.b64encode(key).decode()}\n-----END PRIVATE KEY-----\n"
-        with tempfile.NamedTemporaryFile("w") as file:
-            file.write(own)
-            file.flush()
-            tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-            tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
-            tls.load_cert_chain(file.name)
-        host, port = address.rsplit(":", 1)
-        for version in range(4, 12):
-            self.pipe = tls.wrap_socket(socket.create_connection((host, int(port)), timeout=60))
-            self.pipe.sendall(b"KILN" + struct.pack("<HH", version, 1) + bytes([bulk]))
-            _, theirs, length = struct.unpack("<4sHH", self.read(8))
-            if self.read(length) == b"\0" and theirs == version:
-                self.count = 0
-                return
-        raise Inconclusive("the node refused the connection")
-
-    def read(self, length):
-        data = b""
-        while len(data) < length:
-            more = self.pipe.recv(length - len(data))
-            if not more:
-                raise ConnectionError("closed")
-            data += more
-        return data
-
-    def send(self, method, request):
-        self.count += 1
-        body = blob(method.encode()) + request
-        self.pipe.sendall(struct.pack("<IBQ", len(body), 0, self.count) + body)
-
-    def reply(self):
-        """The next reply's body, or None if the node answered with an error of the network layer."""
-        while True:
-            length, kind, _ = struct.unpack("<IBQ", self.read(13))
-            body = self.read(length)
-            if kind in (1, 2):
-                return body if kind == 1 else None
-
-    def call(self, method, request):
-        self.send(method, request)
-        return self.reply()
 
 
 def keyed(key, data):
