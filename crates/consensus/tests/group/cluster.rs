@@ -44,6 +44,8 @@ pub struct Node {
     pub network: Network,
     pub applied: Arc<Mutex<Applied>>,
     pub replicas: Option<Replicas<String>>,
+    /// A call that fails, from the node's next start.
+    pub deaf_to: Option<&'static str>,
 }
 
 pub struct Cluster {
@@ -107,7 +109,15 @@ impl Cluster {
             let (disk, applied) = <(MemoryDisk, _)>::default();
             disk.set_sync_time(Duration::from_millis(1));
             let network = endpoint.network();
-            cluster.nodes.push(Node { info, disk, endpoint, network, applied, replicas: None });
+            cluster.nodes.push(Node {
+                info,
+                disk,
+                endpoint,
+                network,
+                applied,
+                replicas: None,
+                deaf_to: None,
+            });
             cluster.start(index).await;
         }
         cluster.bootstrap(replica_count).await;
@@ -134,6 +144,9 @@ impl Cluster {
         let mut router = Router::new();
         replicas.serve(&mut router);
         router.on_call(|_, Unanswered(_)| std::future::pending());
+        if let Some(deaf_to) = node.deaf_to {
+            router.gate(move |_, method| method != deaf_to);
+        }
         node.endpoint.serve(router);
         node.replicas = Some(replicas);
         node.applied = Arc::default();

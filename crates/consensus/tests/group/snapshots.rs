@@ -31,3 +31,19 @@ async fn a_snapshot_that_conflicts_with_the_end_of_a_log_leaves_its_commits_alon
     cluster.settle(&[0, 1, 3], &expected).await;
     assert_eq!(cluster.nodes[0].applied.lock().restores, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_voter_that_answers_heartbeats_but_takes_no_snapshot_is_replaced() {
+    let mut cluster = Cluster::new(4, 3).await;
+    let expected = Vec::from_iter((0..10).map(|it| it.to_string().repeat(100_000)));
+    cluster.commit(&expected[0]).await;
+    cluster.kill(2).await;
+    for command in &expected[1..] {
+        cluster.commit(command).await;
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+    }
+    cluster.nodes[2].deaf_to = Some("consensus.snapshot_chunk");
+    cluster.start(2).await;
+    cluster.offer(&[0, 1, 3]).await;
+    cluster.settle(&[0, 1, 3], &expected).await;
+}
