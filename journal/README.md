@@ -306,8 +306,10 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [ended-tasks-count-as-waiting](bugs/ended-tasks-count-as-waiting.md) | Tasks that had ended were still counted as waiting |
 | [equal-calls-swap-without-a-transcript](bugs/equal-calls-swap-without-a-transcript.md) | Equal calls got each other's children after an upgrade or a retry |
 | [eviction-for-another-user-fails-a-quota](bugs/eviction-for-another-user-fails-a-quota.md) | Another user's use of memory made a task that fitted its quota fail with over_quota |
+| [exec-changes-a-file-outside-its-mounts](bugs/exec-changes-a-file-outside-its-mounts.md) | `kiln exec -o` gave a file outside its mounts another file's mode and time |
 | [exec-drops-a-files-attributes](bugs/exec-drops-a-files-attributes.md) | Editing or moving a file dropped its extended attributes (*partly*) |
 | [exec-drops-a-variable-that-is-not-utf8](bugs/exec-drops-a-variable-that-is-not-utf8.md) | `kiln exec --env NAME` ran the program without a variable whose value was not UTF-8 |
+| [exec-drops-an-empty-folders-attributes](bugs/exec-drops-an-empty-folders-attributes.md) | Some moves still drop extended attributes (*open*) |
 | [exec-eats-stdin](bugs/exec-eats-stdin.md) | `kiln exec` in a `while read` loop swallowed the list |
 | [exec-fails-on-a-mounted-pipe](bugs/exec-fails-on-a-mounted-pipe.md) | `kiln exec` failed if a mount was a pipe |
 | [exec-keeps-removed-files](bugs/exec-keeps-removed-files.md) | `kiln exec -o .` kept what the program had removed or renamed |
@@ -318,6 +320,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [exec-overwrites-ignored-file](bugs/exec-overwrites-ignored-file.md) | `kiln exec --dir .::/ -o .` overwrote a file that `.kilnignore` had hidden from the program |
 | [exec-refuses-folder-above](bugs/exec-refuses-folder-above.md) | `kiln exec --dir ../src` failed with a backtrace of the program |
 | [exec-refuses-its-own-key](bugs/exec-refuses-its-own-key.md) | `kiln exec` refused its own key |
+| [exec-refuses-to-remove-a-linked-file](bugs/exec-refuses-to-remove-a-linked-file.md) | `kiln exec -o` refuses some harmless results for a linked file (*open*) |
 | [exec-replaces-a-file-behind-a-symlink](bugs/exec-replaces-a-file-behind-a-symlink.md) | `kiln exec -o` replaced a file behind a mounted symlink |
 | [exec-reverts-a-file-that-was-only-read](bugs/exec-reverts-a-file-that-was-only-read.md) | `kiln exec -o` reverted a file that the program had only read |
 | [external-project-never-settles](bugs/external-project-never-settles.md) | An `ExternalProject` was configured in every build |

@@ -21,3 +21,4 @@
 
 A traced command that calls `ptrace` runs a third time, untraced, and can get `EINTR` as before: `a_signal_can_interrupt_a_call_of_a_command_that_uses_ptrace`.
 Arm decides on a restart in another way, and no such machine was at hand, so nothing is traced there.
+Independent testing found that `statfs` joined these calls with [the fix to `/proc`'s type](proc-is-not-procfs.md), and that `-fsanitize=address` is enough to call `ptrace`.

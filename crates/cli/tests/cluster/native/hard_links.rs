@@ -1,6 +1,9 @@
 //! Files that have several names, on their way in and out.
 
-use std::{fs, os::unix::fs::MetadataExt};
+use std::{
+    fs,
+    os::unix::fs::{MetadataExt, PermissionsExt},
+};
 
 use kiln_client::{Blob, JobRequest, Tree};
 use kiln_command::{CommandResult, Settings};
@@ -229,6 +232,36 @@ fn a_name_outside_the_mounts_follows_a_change_of_mode_or_time() {
         let other = fs::metadata(path("other")).unwrap();
         assert_eq!((other.mode() & 0o777, other.mtime(), other.nlink()), expected, "{script}");
     }
+}
+
+#[test]
+fn a_file_outside_the_mounts_is_not_taken_for_an_equal_one_that_replaced_its_name() {
+    let farm = Farm::start("--nodes 1");
+    let (outside, flags) = (farm.cluster.write("outside", "same"), ["-o", &farm.cluster.path("")]);
+    fs::set_permissions(&outside, fs::Permissions::from_mode(0o600)).unwrap();
+    let state = || fs::metadata(&outside).map(|it| (it.mode(), it.modified().unwrap(), it.nlink()));
+    for script in [
+        "ln -f d/a e/a",
+        "rm -r e; mv d e",
+        "rm e/a; ln d/a e/a; rm d/a",
+        "cat e/a >other; mv other e/a",
+        "cat e/a >other; ln -f other e/a; rm other",
+        "ln e/a spare; ln -f d/a e/a; mv spare d/a",
+    ] {
+        fs::remove_dir_all(farm.cluster.path("src")).unwrap();
+        fs::create_dir_all(farm.cluster.path("src/e")).unwrap();
+        fs::hard_link(&outside, farm.cluster.path("src/e/a")).unwrap();
+        farm.cluster.write("src/d/a", "same");
+        farm.cluster.write("src/other", "other");
+        let (before, mut running) = (state().unwrap(), farm.sh(&flags, script));
+        let is_written = running.finish().0;
+        assert_eq!(state().unwrap(), before, "{script}");
+        assert!(!is_written && running.stderr().contains("hard link"), "{script}");
+    }
+    // The name that is left is in the result, but nothing about it changes.
+    fs::hard_link(&outside, farm.cluster.path("src/b")).unwrap();
+    farm.printed(&flags, "rm b other d/a");
+    assert_eq!(state().unwrap().2, 2);
 }
 
 #[test]

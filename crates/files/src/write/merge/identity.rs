@@ -15,9 +15,18 @@ use crate::write::{
     Originals,
     access::Access,
     change::{Content, Found, Refusal, stat_at},
+    dates::modified_ns,
     hard_links::linked_elsewhere,
     staging::Site,
 };
+
+/// The paths of the files that stay in place.
+#[derive(Default)]
+pub(super) struct Kept {
+    pub(super) private: Vec<PathBuf>,
+    /// These also have names that are not written back.
+    pub(super) shared: Vec<PathBuf>,
+}
 
 impl Draft {
     /// Checks the files that the program moved or wrote into. Their copies would also lack any mode that
@@ -82,13 +91,14 @@ impl Draft {
         HashSet::from_iter(linked_elsewhere(self.changes.keys().map(|it| site.path.join(it))))
     }
 
-    /// Leaves in place the files whose bytes the program did not change, and returns their paths.
-    pub(super) fn leave_unchanged(&mut self, site: &Site) -> io::Result<Vec<PathBuf>> {
+    /// Leaves in place the files whose bytes the program did not change.
+    pub(super) fn leave_unchanged(&mut self, site: &Site) -> io::Result<Kept> {
         let (linked, mut names) = (self.linked_elsewhere(site), self.staged_names(site)?);
         // One of these may have been moved over a file that seems unchanged.
-        let renamed = self.changes.iter().filter(|it| self.was_renamed(it.0));
-        let (renamed, mut paths) =
-            (Vec::from_iter(renamed.map(|it| it.1.found.clone())), Vec::new());
+        let renamed =
+            self.changes.iter().filter(|it| it.0.ancestors().any(|it| self.was_renamed(it)));
+        let (renamed, mut kept) =
+            (Vec::from_iter(renamed.map(|it| it.1.found.clone())), Kept::default());
         for (path, [could_run, can_run]) in self.unchanged.clone() {
             let change = self.changes.get_mut(&path).filter(|it| it.access != Access::Untouched);
             let Some(change) = change else { continue };
@@ -100,7 +110,7 @@ impl Draft {
                 && Content::at(&site.target, &path) == change.left;
             if !has_new_mode && !may_have_new_links {
                 change.staged = None;
-                paths.push(path);
+                kept.private.push(path);
             } else if may_have_new_links
                 && self.edited.contains(&path)
                 && linked.contains(&site.path.join(&path))
@@ -112,11 +122,55 @@ impl Draft {
                 }
                 for name in names.remove(&staged.map(inode)).unwrap_or_default() {
                     self.keep_as_name_of(site, &path, &name, &linked)?;
-                    paths.push(name);
+                    kept.shared.push(name);
                 }
             }
         }
-        Ok(paths)
+        Ok(kept)
+    }
+
+    /// Refuses to give a shared file a new mode, time or name, unless the program surely did that to the
+    /// same file. A result says that a file was an input, but not which. Any input that the program linked
+    /// or moved there is in the result too, so it is sure only if there is no other.
+    pub(super) fn check_shared(
+        &self,
+        site: &Site,
+        kept: &Kept,
+        time_of: impl Fn(&Path) -> i128,
+    ) -> io::Result<()> {
+        if kept.shared.is_empty() || self.has_one_input(site)? {
+            return Ok(());
+        }
+        for path in &kept.shared {
+            let change = &self.changes[path];
+            let stays_as_it_is = stat_at(&site.target, path)?.is_some_and(|it| {
+                let mode = it.st_mode & 0o7777;
+                change.access.of_existing(mode) == mode && modified_ns(&it) == time_of(path)
+            });
+            if change.staged.is_some() || !stays_as_it_is {
+                let why = "this file has a hard link that is not written back, and the program may \
+                    have changed it or put an equal file in its place; mount all of its names, or \
+                    change it in a command of its own";
+                return Err(site.error_at(path, io::Error::other(why)));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether all the inputs that the program may have changed or removed are names of one file.
+    fn has_one_input(&self, site: &Site) -> io::Result<bool> {
+        let mut inputs = HashSet::new();
+        for (path, change) in &self.changes {
+            match (&change.found, &change.left) {
+                (Found::Shown(Content::File(_)), _) => {
+                    inputs.insert(stat_at(&site.target, path)?.map(inode));
+                }
+                (Found::Shown(_), _) | (_, Content::Folder | Content::Nothing) => {}
+                // The image or another mount may have had a file here.
+                _ => return Ok(false),
+            }
+        }
+        Ok(inputs.len() == 1 && !self.has_removal_elsewhere)
     }
 
     /// The paths of each staged file.

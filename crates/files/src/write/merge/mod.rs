@@ -76,6 +76,8 @@ struct Draft {
     /// The files that have the bytes that they were given with, with their executable bits then and now.
     unchanged: Vec<(PathBuf, [bool; 2])>,
     removed_folders: Vec<PathBuf>,
+    /// Whether the program removed something that is not in place.
+    has_removal_elsewhere: bool,
     in_scratch: LeftInScratch,
     period: Period,
     edited: HashSet<PathBuf>,
@@ -155,6 +157,7 @@ impl<'a> Merge<'a> {
         let is_plain = |it: &&PathBuf| it.components().all(|it| matches!(it, Component::Normal(_)));
         for path in effects.removed.iter().filter(is_plain) {
             self.draft_removal(path, &mut draft).await?;
+            draft.has_removal_elsewhere |= !draft.changes.contains_key(path);
         }
         for (Place { staged, path }, item) in staged.into_iter().skip(1) {
             let (left, given) = (Content::from(&item), self.given_at(&path).await?);
@@ -290,13 +293,14 @@ impl Draft {
             self.changes.insert(folder.join(MARK), removal(Found::AnyFile));
         }
         self.save_parked(site, save)?;
-        let untouched = self.leave_unchanged(site)?;
+        let kept = self.leave_unchanged(site)?;
         let folder_tags = self.carry_tags(site, originals)?;
         let times_ns = self.period.times_ns(originals);
         let known = |path: &Path| {
             times_ns.get(path).copied().or_else(|| self.period.moved_ns(originals, path))
         };
         let time_of = |path: &Path| known(path).unwrap_or(self.period.end_ns);
+        self.check_shared(site, &kept, time_of)?;
         for (path, change) in self.changes.iter().filter(|it| it.1.access != Access::Untouched) {
             change.staged.iter().for_each(|it| set_time(&site.staging, it, time_of(path)));
         }
@@ -331,7 +335,7 @@ impl Draft {
             }
         }
         // It may have been touched, or written anew with the same bytes.
-        for path in untouched {
+        for path in kept.private.into_iter().chain(kept.shared) {
             if Content::at(&site.target, &path) == self.changes[&path].left {
                 set_time(&site.target, &path, time_of(&path));
             }
