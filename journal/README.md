@@ -263,6 +263,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [commands-fail-on-non-blocking-pipes](bugs/commands-fail-on-non-blocking-pipes.md) | `kiln exec` and `kiln put -` failed on a pipe that was non-blocking |
 | [compactor-trusts-an-overpruned-copy](bugs/compactor-trusts-an-overpruned-copy.md) | Compaction deleted a pinned upload from every node, on the word of a copy that lacked it |
 | [compile-gives-another-users-random-key](bugs/compile-gives-another-users-random-key.md) | A compile gave one user another's random bytes (*partly*) |
+| [confined-recheck-is-cut-off](bugs/confined-recheck-is-cut-off.md) | A recheck under overlays dropped files, ignored locks and repeated deployments |
 | [copied-header-fails-under-pragma-once](bugs/copied-header-fails-under-pragma-once.md) | A copied `#pragma once` header failed the compile |
 | [copied-local-cluster-takes-over](bugs/copied-local-cluster-takes-over.md) | A copy of a local cluster, given other ports, takes the original's place |
 | [copied-node-votes-twice-and-loses-jobs](bugs/copied-node-votes-twice-and-loses-jobs.md) | A node's folder was copied to a new machine, the old one booted again, and accepted jobs were lost |
@@ -496,7 +497,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [local-nested-names-not-fetched](bugs/local-nested-names-not-fetched.md) | A job could publish both `game` and `game/more`, and `kiln run` then wrote none of its outputs |
 | [local-outputs-escape-by-case](bugs/local-outputs-escape-by-case.md) | On a disk that ignores case, a job's outputs overwrote and deleted files outside their folder |
 | [local-put-follows-swapped-symlink](bugs/local-put-follows-swapped-symlink.md) | A file that became a symlink during a put was followed, so a file outside the folder was stored |
-| [local-recheck-has-the-real-files](bugs/local-recheck-has-the-real-files.md) | A recheck on this machine repeated a patch, removed a repository, or downloaded over an edit |
+| [local-recheck-has-the-real-files](bugs/local-recheck-has-the-real-files.md) | A recheck on this machine repeated a patch, removed a repository, or downloaded over an edit *(open)* |
 | [local-recheck-unpacks-over-edits](bugs/local-recheck-unpacks-over-edits.md) | A recheck on this machine unpacked over edits |
 | [local-run-trusts-mapped-files](bugs/local-run-trusts-mapped-files.md) | On an overlay over a tmpfs, `kiln run` sent a mapped file's old bytes, and left a changed output as it was |
 | [local-shared-target-dir](bugs/local-shared-target-dir.md) | Two checkouts that shared `build.target-dir` ran each other's code |

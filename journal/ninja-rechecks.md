@@ -60,48 +60,52 @@ Now each changed place is written, kept because the step is up to date without i
 | Run only what the cluster has run to the end | Fails every build after a commit, if a step runs `git describe`. |
 | Refuse whenever the project has edits | Nearly every project has. |
 | Copy the edits, and put back all that change | Would undo a save that the user makes meanwhile. |
-| Copy the edits, and put back those that no save explains | Built, and [replaced](#confinement). It is in cee0cc65. |
+| **Copy the edits, and put back those that no save explains** | Built. The others are saved, and named. |
+| Run the step under overlays | Built in bd852391, and [taken out](#confinement). |
 
 All but the chosen options were weighed on paper. One wrong guess was tried: that a stamp which a local recheck touched should always count as new. `mkdir -p` then had sources unpacked again, so it counts only if some other file changed.
 
 ### What is left
 
 - After plain Ninja, only times tell an edit from a later step's work. A wrong guess fails the build or replaces a file of which there is a copy.
+- Nothing tells a patch from a generator on this machine, since a trial there would do the harm.
 - A new program or variable gives no failure for a step that cannot run twice. Each update of the C library would otherwise fail every `PATCH_COMMAND`.
 
 ## Confinement
 
 Copying edits lost three ways: a patch was repeated, a repository was not among the copies, and a download over an edit looked like an editor's save. Each came from guessing afterwards what a step had done.
-Now a step that Ninja would not run never has the real files to write.
+So bd852391 gave such a step no real files to write. That design [lost](#why-it-lost).
 
 | Option | Verdict |
 |---|---|
-| Never recheck here, and refuse if an input has changed | Fails the build after each commit, if a step runs `git describe`. It is the fallback where there are no user namespaces. |
+| Never recheck here, and refuse if an input has changed | Fails the build after each commit, if a step runs `git describe`. It was the fallback where there were no user namespaces. |
 | The nodes' sandbox | Needs FUSE, cgroups and stored trees, and these steps read what must not be stored. |
 | Rehearse in a view, then run for real | The second run may differ from the first. |
-| **Run under overlays, and sift the upper layers** | Built. One rule and one writer now serve both places. |
+| Run under overlays, and sift the upper layers | Built, so that one rule and one writer served both places. |
 
-All but the last were weighed on paper. Nothing was timed. A step that needs a trial runs four times, where it ran once. One that is known to use the network gets no trial, and is refused instead.
+All but the last were weighed on paper. Nothing was timed. A step that needed a trial ran four times instead of once. One that was known to use the network got no trial, and was refused instead.
 
 What went wrong:
 
 - The trial's doubled command was not passed to the local run, so a patch passed for a generator. The old expected failure caught that.
 - Only the outermost of nested overlays was mounted. All tests passed as root. For an ordinary user below root's folders, every write failed with `EOVERFLOW`, since an overlay cannot copy up a folder whose owner is not mapped.
 
-A view does not hold back what a step asks of a server outside it, such as Docker's. Files of another owner or group cannot be changed in it, so such a recheck fails.
+### Why it lost
 
-### What it broke
+The wrong guess was that a step's files are all that it does. A step runs on this machine because it needs the machine: its servers, locks, caches, owners and network.
+A view cut it off from the first four, and held back nothing on the last, so trials repeated deployments. Those harms came with ordinary builds, and most gave no warning.
+The three losses that it cured need an edit, a patch or a repository among the step's own files. So the copies are back, and those three are [open again](bugs/local-recheck-has-the-real-files.md).
 
-Independent testing of bd852391 found these. None was there before it, and no fix has been tried yet.
+Independent testing of bd852391 found these. None was there before it. The last came from another part of that commit, and the rest went with the view.
 
-- [recheck-deploys-four-times](../testing/known-bugs/other/recheck-deploys-four-times)
-- [recheck-drops-a-download-in-the-cache](../testing/known-bugs/answers/recheck-drops-a-download-in-the-cache)
-- [recheck-drops-an-output-in-pycache](../testing/known-bugs/answers/recheck-drops-an-output-in-pycache)
-- [recheck-fails-on-other-owners](../testing/known-bugs/progress/recheck-fails-on-other-owners)
-- [recheck-has-a-server-overwrite-an-edit](../testing/known-bugs/data/recheck-has-a-server-overwrite-an-edit)
-- [recheck-has-a-server-read-old-files](../testing/known-bugs/answers/recheck-has-a-server-read-old-files)
-- [recheck-ignores-a-held-lock](../testing/known-bugs/answers/recheck-ignores-a-held-lock)
-- [recheck-refuses-a-nested-build](../testing/known-bugs/progress/recheck-refuses-a-nested-build)
-- [recheck-refuses-a-new-download](../testing/known-bugs/progress/recheck-refuses-a-new-download)
-- [recheck-repeats-requests-for-a-shared-log](../testing/known-bugs/other/recheck-repeats-requests-for-a-shared-log)
+- [recheck-deploys-four-times](../testing/known-bugs/fixed/recheck-deploys-four-times)
+- [recheck-drops-a-download-in-the-cache](../testing/known-bugs/fixed/recheck-drops-a-download-in-the-cache)
+- [recheck-drops-an-output-in-pycache](../testing/known-bugs/fixed/recheck-drops-an-output-in-pycache)
+- [recheck-fails-on-other-owners](../testing/known-bugs/fixed/recheck-fails-on-other-owners)
+- [recheck-has-a-server-overwrite-an-edit](../testing/known-bugs/fixed/recheck-has-a-server-overwrite-an-edit)
+- [recheck-has-a-server-read-old-files](../testing/known-bugs/fixed/recheck-has-a-server-read-old-files)
+- [recheck-ignores-a-held-lock](../testing/known-bugs/fixed/recheck-ignores-a-held-lock)
+- [recheck-refuses-a-nested-build](../testing/known-bugs/fixed/recheck-refuses-a-nested-build)
+- [recheck-refuses-a-new-download](../testing/known-bugs/fixed/recheck-refuses-a-new-download)
+- [recheck-repeats-requests-for-a-shared-log](../testing/known-bugs/fixed/recheck-repeats-requests-for-a-shared-log)
 - [used-step-misses-a-changed-input](bugs/used-step-misses-a-changed-input.md)

@@ -6,8 +6,8 @@
 
 **Cause.** The step ran on the real files, and Kiln guessed afterwards which copies to put back.
 
-**Fix.** It [runs under overlays](../ninja-rechecks.md#confinement), and its result is sifted.
+**Still open.** bd852391 ran the step under overlays, and sifted its result. That cured all three, but [caused worse bugs](../ninja-rechecks.md#why-it-lost), and was taken out.
 
-**Test.** cli `ninja::confined`, and `a_step_on_this_machine_repeats_no_patch_when_its_input_has_changed`.
+For the download, `plan_here` takes the step's undeclared output for an input. One narrow fix was weighed on paper: a file that was born during the step's run is no input. But many editors save a new file, and another step may have made a real input at that time.
 
-**Cost.** Such a step has no terminal, and may run four times. Without user namespaces, a changed input fails the build.
+**Tests,** all expected to fail: cli `a_step_on_this_machine_repeats_no_patch_when_its_input_has_changed`, `a_repository_in_unpacked_sources_stays`, `a_step_that_gives_up_on_the_cluster_writes_over_no_edit_after_ninja` and `an_edit_is_in_its_place_while_the_step_that_removes_it_runs`.

@@ -6,7 +6,7 @@
 
 **Cause.** Only a complete try on the cluster could show what a step replaces.
 
-**Fix.** The edits are [copied first](../ninja-rechecks.md#a-step-on-this-machine). If the step undoes one, it is put back and the build fails. [Confinement](../ninja-rechecks.md#confinement) has since replaced that.
+**Fix.** The edits are [copied first](../ninja-rechecks.md#a-step-on-this-machine). If the step undoes one, it is put back and the build fails.
 
 **Test.** cli `a_step_on_this_machine_unpacks_over_no_edit_until_its_output_is_removed`.
 

@@ -11,3 +11,5 @@
 **Test.** cli `what_follows_a_recheck_is_only_rechecked_in_later_builds_too`.
 
 **Still open.** A killed build cannot put them back: `ninja_keeps_an_edit_after_a_build_that_was_killed`. Two fixes were weighed on paper. With the old times from the start, a follower that runs `make` would skip the new bytes. With followers dated in the future, Ninja would miss real edits.
+
+Ctrl-C during a recheck on this machine removes the outputs that the step has touched, so Ninja runs it in full. A warning names copies of the edits. Test: `an_edit_is_in_its_place_while_the_step_that_removes_it_runs`. Only [the view that lost](../ninja-rechecks.md#why-it-lost) cured that.

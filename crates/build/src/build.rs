@@ -259,28 +259,22 @@ impl<'a> Build<'a> {
                 self.save_memory();
                 outcome?;
             } else if !self.recalls_writers_for(&here) {
-                let is_due = |it: &EdgeId| self.is_all_here || self.is_due(&survey, *it);
-                let ids = Vec::from_iter(here.iter().copied().filter(is_due));
-                // Only a step that Ninja would run is let loose on the real files.
-                if ids.is_empty() {
-                    let outcome = self.recheck_here(here, &survey, &mut logs).await;
-                    self.save_memory();
-                    outcome?;
-                    continue;
-                }
-                ids.iter()
-                    .filter_map(|&it| self.project.step(it))
-                    .try_for_each(|it| logs.disown(it))?;
+                let (ids, guard) = self.clear_to_run_here(here, &survey, &mut logs)?;
                 let steps = ids.iter().filter_map(|&it| self.project.step(it));
-                let befores = AHashMap::from_iter(steps.map(|it| (it.id, self.before(it))));
+                let befores =
+                    AHashMap::from_iter(steps.map(|it| (it.id, self.before(it, &survey))));
                 self.note_overtaken_by(&ids);
                 // A step may itself build in this folder, as `meson test` does.
                 drop(lock);
                 let spare = self.outputs_to_hide(&survey, &ids);
-                let ended = self.run_here(&ids).await;
+                let mut ended = self.run_here(&ids).await;
                 lock = self.lock().await?;
                 logs = Logs::load(&self.project.log_folder())?;
-                self.rechecks.renewals = Renewals::load(self.options, &self.project.folder)?;
+                // A nested build may have put old times back. A recheck's own are not yet final.
+                if befores.values().all(|it| it.is_due) {
+                    self.rechecks.renewals = Renewals::load(self.options, &self.project.folder)?;
+                }
+                guard.map(|it| self.lift(it, &mut ended, &mut logs)).transpose()?;
                 for (id, success) in ended {
                     self.record_here(id, (&befores[&id], success), &survey, &mut logs)?;
                 }
@@ -291,9 +285,10 @@ impl<'a> Build<'a> {
     }
 
     /// To be called before these steps run on this machine.
-    pub(crate) fn note_overtaken_by(&mut self, ids: &[EdgeId]) {
+    fn note_overtaken_by(&mut self, ids: &[EdgeId]) {
         let before = self.project.with_all_ancestors(ids.into());
-        self.overtaken.extend(self.fates.keys().filter(|it| !before.contains(it)));
+        self.overtaken
+            .extend(self.fates.keys().filter(|it| !ids.is_empty() && !before.contains(it)));
         self.used.extend(before.into_iter().filter(|it| !self.is_all_here && !ids.contains(it)));
     }
 

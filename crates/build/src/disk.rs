@@ -173,15 +173,3 @@ pub fn just_now_ns() -> i64 {
     let now = rustix::time::clock_gettime(rustix::time::ClockId::RealtimeCoarse);
     nanoseconds(now.tv_sec, now.tv_nsec) - 1
 }
-
-/// `top`, and all that is below it through no symlink.
-pub fn all_within(top: &str) -> Vec<String> {
-    let (mut places, mut visited_count) = (vec![top.to_owned()], 0);
-    while let Some(place) = places.get(visited_count) {
-        let is_folder = fs::symlink_metadata(place).is_ok_and(|it| it.is_dir());
-        let entries = is_folder.then(|| fs::read_dir(place)).into_iter().flatten().flatten();
-        places.extend(entries.filter_map(|it| it.ok()?.path().to_str().map(String::from)));
-        visited_count += 1;
-    }
-    places
-}

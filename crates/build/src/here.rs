@@ -19,9 +19,7 @@ use crate::{
     error::{At, Error, Result},
     paths,
     project::Step,
-    recheck::{Confinement, View},
     record::{InputTimes, Success, caught_up_ns},
-    shown::without_launcher,
 };
 
 /// How long a command has to end by itself once the build is interrupted.
@@ -46,10 +44,8 @@ impl Returned {
 }
 
 /// A step that is running.
-pub struct Started {
-    pub id: EdgeId,
-    /// Where it runs, if it is only rechecked.
-    pub view: Option<View>,
+struct Started {
+    id: EdgeId,
     at: Instant,
     time_ns: i64,
     /// An input that is newer than this was changed after the step began.
@@ -62,19 +58,12 @@ impl Build<'_> {
     /// success if any.
     pub(crate) async fn run_here(&mut self, ids: &[EdgeId]) -> Vec<(EdgeId, Option<Success>)> {
         let watch = self.watch_secrets(ids);
-        let ended =
-            self.run_all(&watch.steps, None, |build, it| (it.0.id, build.end(&it.0, it.1))).await;
+        let ended = self.run_all(&watch.steps).await;
         self.keep_private(watch);
         ended
     }
 
-    /// Calls `end` as each step ends.
-    pub(crate) async fn run_all<T>(
-        &mut self,
-        ids: &[EdgeId],
-        confinement: Option<&Confinement>,
-        end: impl Fn(&mut Self, Ended) -> T,
-    ) -> Vec<T> {
+    async fn run_all(&mut self, ids: &[EdgeId]) -> Vec<(EdgeId, Option<Success>)> {
         let pool_of = |it: &&EdgeId| self.project.manifest.edge(**it).pool();
         let (free, pooled): (Vec<EdgeId>, Vec<_>) =
             ids.iter().partition(|it| pool_of(it).is_none());
@@ -87,22 +76,17 @@ impl Build<'_> {
                     && self.failures_left() != Some(0)
                     && let Some(id) = waiting.next()
                 {
-                    running.extend(self.start(id, confinement));
+                    running.extend(self.start(id));
                 }
-                let Some(next) = running.next().await else { break };
-                ended.push(end(self, next));
+                let Some((started, outcome)) = running.next().await else { break };
+                ended.push((started.id, self.end(&started, outcome)));
             }
         }
         ended
     }
 
-    fn start(
-        &mut self,
-        id: EdgeId,
-        confinement: Option<&Confinement>,
-    ) -> Option<impl Future<Output = Ended> + use<>> {
-        // What a recheck prints counts only if its result does.
-        let is_console = self.project.manifest.edge(id).is_console() && confinement.is_none();
+    fn start(&mut self, id: EdgeId) -> Option<impl Future<Output = (Started, Outcome)> + use<>> {
+        let is_console = self.project.manifest.edge(id).is_console();
         if is_console {
             self.report(id, Fate::Ran, &[], &[]);
         }
@@ -111,21 +95,12 @@ impl Build<'_> {
         let time_ns = just_now_ns();
         let outputs_ns = step.outputs().map(|it| self.project.modified_ns(it)).collect();
         let limit_ns = caught_up_ns(time_ns, newest_ns);
-        let (mut view, interrupt) = (None, self.interrupt.clone());
-        let command = self.prepare(step, is_console).and_then(|mut command| {
-            if let Some(confinement) = confinement {
-                let folder = &self.project.folder;
-                view.insert(confinement.view().at(folder)?)
-                    .confine(&mut command, folder)
-                    .at(folder)?;
-            }
-            Ok(command)
-        });
-        let started = Started { id, view, at: Instant::now(), time_ns, limit_ns, outputs_ns };
+        let started = Started { id, at: Instant::now(), time_ns, limit_ns, outputs_ns };
+        let (command, interrupt) = (self.prepare(step), self.interrupt.clone());
         Some(async move { (started, async { run(command?, is_console, interrupt).await }.await) })
     }
 
-    fn prepare(&self, step: Step, is_console: bool) -> Result<Command> {
+    fn prepare(&self, step: Step) -> Result<Command> {
         for path in step.files().map(|it| self.project.absolute(it)) {
             fs::create_dir_all(paths::parent(&path)).at(paths::parent(&path))?;
         }
@@ -134,13 +109,8 @@ impl Build<'_> {
         }
         let mut command = Command::new("/bin/sh");
         command.arg("-c").current_dir(&self.project.folder).kill_on_drop(true);
-        if !is_console {
-            // A compiler's launcher would have its server write the real files.
-            let line = match self.rechecks.due_ns.contains_key(&step.id) {
-                true => without_launcher(&step.command.line).to_string(),
-                false => step.command.line.to_string(),
-            };
-            command.arg(with_one_stream(&self.rechecks.line(step.id, line)));
+        if !step.edge.is_console() {
+            command.arg(with_one_stream(&step.command.line));
             command
                 .stdin(Stdio::null())
                 .stdout(Stdio::piped())
@@ -161,12 +131,13 @@ impl Build<'_> {
             returned.guessed.retain(|it| !fs::metadata(it).is_ok_and(is_written));
         }
         let (step, mut messages) = (self.project.step(started.id)?, Vec::new());
-        let success = outcome.and_then(|(printed, failure)| {
-            messages = printed;
-            failure.map_or_else(
-                || self.success(step, started, &mut messages),
-                |it| Err(Error::Refused(it)),
-            )
+        let success = outcome.and_then(|output| {
+            messages = [output.stdout, output.stderr].concat();
+            match output.status.code() {
+                Some(0) => self.success(step, started, &mut messages),
+                Some(code) => Err(Error::Refused(format!("it exited with code {code}"))),
+                None => Err(Error::Refused(format!("it ended with {}", output.status))),
+            }
         });
         match &success {
             Ok(_) if step.edge.is_console() => {}
@@ -186,12 +157,7 @@ impl Build<'_> {
         }
     }
 
-    pub(crate) fn success(
-        &self,
-        step: Step,
-        started: &Started,
-        messages: &mut Vec<u8>,
-    ) -> Result<Success> {
+    fn success(&self, step: Step, started: &Started, messages: &mut Vec<u8>) -> Result<Success> {
         let (project, command) = (&self.project, step.command);
         let discovered = self.consume_lists(step, messages)?;
         // A generator rewrites some of its own inputs.
@@ -204,9 +170,7 @@ impl Build<'_> {
     }
 }
 
-/// What a command printed, and why it failed, if it did.
-type Outcome = Result<(Vec<u8>, Option<String>)>;
-pub type Ended = (Started, Outcome);
+type Outcome = Result<std::process::Output>;
 
 /// Ninja gives a command one pipe for both of its streams.
 pub fn with_one_stream(line: &str) -> String {
@@ -219,13 +183,7 @@ async fn run(mut command: Command, is_console: bool, interrupt: CancellationToke
     let pid = child.id().and_then(|it| Pid::from_raw(it as i32));
     let mut output = std::pin::pin!(child.wait_with_output());
     if let Some(output) = interrupt.run_until_cancelled(&mut output).await {
-        let output = output.at(shell)?;
-        let failure = match output.status.code() {
-            Some(0) => None,
-            Some(code) => Some(format!("it exited with code {code}")),
-            None => Some(format!("it ended with {}", output.status)),
-        };
-        return Ok(([output.stdout, output.stderr].concat(), failure));
+        return output.at(shell);
     }
     let kill = if is_console { kill_process } else { kill_process_group };
     _ = pid.map(|it| kill(it, Signal::TERM));

@@ -122,7 +122,7 @@ impl Build<'_> {
             description: &step.command.description,
             command: &step.command.line,
             outputs: step.outputs().collect(),
-            has_console: step.edge.is_console() && !self.rechecks.due_ns.contains_key(&id),
+            has_console: step.edge.is_console(),
             messages,
             failure,
         }));

@@ -1,6 +1,6 @@
 //! Records a step that ran on this machine, from its files as they were before and after.
 
-use std::fs;
+use std::{fs, time::SystemTime};
 
 use ahash::AHashSet;
 use kiln_ninja::EdgeId;
@@ -17,22 +17,33 @@ use crate::{
     stale::Survey,
 };
 
-/// A due step that is about to run.
+/// A step that is about to run.
 pub struct Before {
+    pub is_due: bool,
     time_ns: i64,
     /// The places that it may read, and does not declare.
     read: Vec<(String, State)>,
+    /// Its outputs, if Ninja finds them fresh.
+    fresh: Vec<(String, State, SystemTime)>,
 }
 
 impl Build<'_> {
-    pub(crate) fn before(&self, step: Step) -> Before {
+    pub(crate) fn before(&self, step: Step, survey: &Survey) -> Before {
+        let is_due = self.is_all_here || self.is_due(survey, step.id);
         let mut resolver = Resolver::new(&self.project.folder);
         let declared = timed_inputs(step.edge).map(|it| self.project.manifest.path(it));
         let declared = AHashSet::from_iter(declared.map(|it| resolver.route(it).end));
         let read = self.places_read_here(step, &[]).into_iter().filter(|it| !declared.contains(it));
+        let outputs = step.outputs().filter(|_| !is_due && !survey.status(step.id).is_old);
+        let fresh = outputs.map(|it| resolver.route(it).end).filter_map(|place| {
+            let (state, time) = (self.disk.state(&place), fs::metadata(&place).ok()?.modified());
+            Some((place, state, time.ok()?))
+        });
         Before {
+            is_due,
             time_ns: just_now_ns(),
             read: read.map(|it| (it.clone(), self.disk.state(&it))).collect(),
+            fresh: fresh.collect(),
         }
     }
 
@@ -43,6 +54,14 @@ impl Build<'_> {
         survey: &Survey,
         logs: &mut Logs,
     ) -> Result<()> {
+        // A recheck that changed nothing must not make Ninja run what follows it.
+        let fresh = before.fresh.iter().filter(|_| !self.rechecks.was_busy(id));
+        for (place, _, time) in fresh.filter(|it| self.disk.state(&it.0) == it.1) {
+            _ = fs::File::open(place).and_then(|it| it.set_modified(*time));
+        }
+        if success.is_some() || !before.is_due {
+            self.pass_on(survey, id, before.is_due);
+        }
         let Some(success) = success else {
             self.remember_reworked(id, before, survey, logs);
             // It may have done half of its work, so it stays stale even if its inputs are put back.
@@ -51,7 +70,6 @@ impl Build<'_> {
             past.into_iter().for_each(|it| it.saw = it.saw.iter().chain([lost]).collect());
             return self.forget(id, logs);
         };
-        self.pass_on(survey, id, true);
         let past = self.project.step(id).and_then(|it| self.memory.steps.get_mut(it.name));
         let own = past.map(|it| std::mem::take(&mut it.changed_as_it_ran)).unwrap_or_default();
         self.record_success_here(id, &success, logs)?;
@@ -62,7 +80,7 @@ impl Build<'_> {
         Ok(())
     }
 
-    pub(crate) fn record_success_here(
+    fn record_success_here(
         &mut self,
         id: EdgeId,
         success: &Success,

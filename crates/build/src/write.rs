@@ -333,7 +333,7 @@ fn new_folder() -> Change {
     Change { found, left: Content::Folder, staged: None, access }
 }
 
-pub fn content(state: &State) -> Content {
+fn content(state: &State) -> Content {
     match state {
         State::Missing => Content::Nothing,
         State::Folder | State::Listing(_) => Content::Folder,

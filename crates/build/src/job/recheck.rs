@@ -1,6 +1,10 @@
 //! Holds back from a result all that `recheck` does not allow, and voids the steps that saw that.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::Path,
+};
 
 use kiln_driver::Finished;
 use kiln_ninja::EdgeId;
@@ -8,12 +12,12 @@ use kiln_ninja::EdgeId;
 use super::{Job, observed::Seen};
 use crate::{
     build::Fate,
-    disk::{State, all_within, begins_as},
+    disk::{State, begins_as},
     error::Result,
     fetch::{Change, Fetched},
     memory::FactId,
     paths::{self, has_any_within},
-    recheck::{Outcome, Rerun, Ruling, Spared, repeats_itself},
+    recheck::{Outcome, Rerun, Ruling, Spared},
     write::Effects,
 };
 
@@ -94,7 +98,7 @@ impl Job<'_, '_> {
             }
             outcome.insert(place.clone(), state);
         }
-        Rerun { saw, outcome, appended, has_failed, has_newer_input: false }
+        Rerun { saw, outcome, appended, has_failed }
     }
 
     /// Whether a step's view may have had a change that was not made here. Rechecks that only add to
@@ -125,10 +129,29 @@ impl Job<'_, '_> {
     }
 }
 
+/// Whether what `longer` adds to the file at `place` is in that file already.
+fn repeats_itself(longer: &Path, place: &str) -> bool {
+    let (Ok(new), Ok(old)) = (fs::read(longer), fs::metadata(place)) else { return false };
+    let parts = new.split_at_checked(old.len() as usize);
+    parts.is_some_and(|(old, added)| memchr::memmem::find(old, added).is_some())
+}
+
 /// Takes the spared places out of `effects`. A folder that has one stays.
 pub(super) fn leave_out(effects: &mut Effects, spared: &BTreeSet<String>) {
     effects.retain(|place, it| match (&it.found, &it.left) {
         (State::Folder, left) if *left != State::Folder => !has_any_within(spared, place),
         _ => !spared.contains(place),
     });
+}
+
+/// `top`, and all that is below it through no symlink.
+fn all_within(top: &str) -> Vec<String> {
+    let (mut places, mut visited_count) = (vec![top.to_owned()], 0);
+    while let Some(place) = places.get(visited_count) {
+        let is_folder = fs::symlink_metadata(place).is_ok_and(|it| it.is_dir());
+        let entries = is_folder.then(|| fs::read_dir(place)).into_iter().flatten().flatten();
+        places.extend(entries.filter_map(|it| it.ok()?.path().to_str().map(String::from)));
+        visited_count += 1;
+    }
+    places
 }

@@ -55,7 +55,7 @@ fn is_in_repository(place: &str) -> bool {
 }
 
 /// Whether `folder` is a cache, or another build's folder with no sources in it.
-fn is_kept_by_a_tool(folder: &str) -> bool {
+pub(super) fn is_kept_by_a_tool(folder: &str) -> bool {
     let has = |it| Path::new(folder).join(it).exists();
     paths::split(folder).1 == PYTHON_CACHE
         || has("CACHEDIR.TAG")
@@ -256,6 +256,10 @@ impl<'a> LastRun<'a> {
     /// What the step made at `place` when Kiln last ran it, whether or not that was written.
     pub fn made(&self, place: &str) -> Option<&'a State> {
         self.left.get(place).copied().or_else(|| self.past?.spared.get(place))
+    }
+
+    pub fn spared(&self) -> impl Iterator<Item = &'a String> + use<'a> {
+        self.past.into_iter().flat_map(|it| it.spared.keys())
     }
 
     pub fn cannot_repeat(&self) -> bool {

@@ -1,11 +1,10 @@
 //! Decides whether a step that Ninja would not run is run on this machine.
 //!
-//! A view holds back only its files, and not what it does over the network. So it runs only if
-//! something that it is known to depend on has changed, or if the cluster has shown all that it does.
+//! Nothing can hold back a part of what it does here. So it runs only if something that it is known
+//! to depend on has changed, and then under a [`Guard`].
 
 use std::{
     fs::File,
-    io,
     path::Path,
     time::{Duration, UNIX_EPOCH},
 };
@@ -15,7 +14,9 @@ use kiln_ninja::EdgeId;
 
 use super::{
     Grounds,
+    guard::Guard,
     last_run::{LastRun, applies_patches},
+    would_replace,
 };
 use crate::{
     build::{Build, Fate},
@@ -34,11 +35,12 @@ pub(super) struct Preview {
     pub has_product: bool,
     /// It changed a file that is not beside its outputs, or added to one.
     pub has_side_effects: bool,
+    /// A file that it replaced, and that the user may have changed.
+    pub replaced_edit: Option<String>,
 }
 
 enum Plan {
-    /// With whether something is known to have changed.
-    Run(bool),
+    Run,
     /// Nothing that it depends on has changed.
     Stand,
     /// It is first to show on the cluster what it does.
@@ -47,69 +49,66 @@ enum Plan {
 }
 
 impl Build<'_> {
-    /// Gives those of these stale steps that are to run, each with whether something that it depends
-    /// on is known to have changed.
-    pub(super) fn plan_rechecks(
+    /// Gives those of these stale steps that are to run now. The log has ceased to vouch for them.
+    /// Rechecks run apart from due steps, which may rightly replace the user's files.
+    pub(crate) fn clear_to_run_here(
         &mut self,
         stale: Vec<EdgeId>,
         survey: &Survey,
         logs: &mut Logs,
-    ) -> Result<Vec<(EdgeId, bool)>> {
-        let mut planned = Vec::new();
+    ) -> Result<(Vec<EdgeId>, Option<Guard>)> {
+        let is_due = |it: &EdgeId| self.is_all_here || self.is_due(survey, *it);
+        let due = Vec::from_iter(stale.iter().copied().filter(is_due));
+        if !due.is_empty() {
+            due.iter()
+                .filter_map(|&it| self.project.step(it))
+                .try_for_each(|it| logs.disown(it))?;
+            return Ok((due, None));
+        }
+        let (mut ids, mut all_filled) = (Vec::new(), Vec::new());
         for id in stale {
-            let has_filled = self.doubt_guesses(id, logs);
-            match self.plan_here(id, has_filled, survey, logs)? {
-                Plan::Run(has_evidence) => {
-                    planned.push((id, has_evidence));
+            let filled = self.doubt_guesses(id, logs);
+            match self.plan_here(id, !filled.is_empty(), survey, logs)? {
+                Plan::Run => {
+                    self.pass_on(survey, id, false);
+                    ids.push(id);
+                    all_filled.extend(filled);
                     continue;
                 }
-                Plan::Stand => self.let_stand_here(id, logs)?,
+                Plan::Stand => {
+                    let discovered = self.keep_fresh_for_ninja(id, logs)?;
+                    self.remember_unobserved(id, &discovered, logs);
+                    self.fates.entry(id).or_insert(Fate::Reused);
+                }
                 Plan::Refuse(why) => self.refuse(id, &[], vec![why]),
                 Plan::Preview => {}
             }
             let past = self.project.step(id).and_then(|it| self.memory.steps.get_mut(it.name));
             past.into_iter().for_each(|it| it.runs_here = false);
         }
-        self.rechecks.left.take();
-        Ok(planned)
+        let guard = self.prepare_rechecks(&ids, &all_filled, survey, logs)?;
+        Ok((ids, guard))
     }
 
-    /// On a machine that cannot confine them, steps that are only in doubt stand, as under Ninja.
-    pub(super) fn do_without_running(
+    fn prepare_rechecks(
         &mut self,
-        planned: &[(EdgeId, bool)],
-        error: &io::Error,
+        ids: &[EdgeId],
+        filled: &[String],
+        survey: &Survey,
         logs: &mut Logs,
-    ) -> Result<()> {
-        let why = format!(
-            "something that it reads or made has changed, and this machine cannot hold back its \
-             writes, which takes a user namespace and an overlay: {error}"
-        );
-        for &(id, has_evidence) in planned {
-            match has_evidence {
-                true => self.refuse_with_advice(id, &[], vec![why.clone()]),
-                false => self.let_stand_here(id, logs)?,
-            }
-        }
-        Ok(())
-    }
-
-    pub(super) fn let_stand_here(&mut self, id: EdgeId, logs: &mut Logs) -> Result<()> {
-        let discovered = self.keep_fresh_for_ninja(id, logs)?;
-        self.remember_unobserved(id, &discovered, logs);
-        self.fates.entry(id).or_insert(Fate::Reused);
-        Ok(())
-    }
-
-    /// The places at which a change is a ground to run a step.
-    pub(super) fn places_that_count(&self, id: EdgeId, logs: &Logs) -> Result<Vec<String>> {
-        let Some(step) = self.project.step(id) else { return Ok(Vec::new()) };
-        let mut read = self.places_read_here(step, &self.logged_inputs(step, logs)?);
-        // A step that lacked its repository has looked for one in every folder above.
-        if self.returned.get(&id).is_some_and(|it| it.is_for_good) {
-            read.retain(|it| Path::new(it).exists());
-        }
-        Ok(read)
+    ) -> Result<Option<Guard>> {
+        self.rechecks.left.take();
+        let steps = ids.iter().filter_map(|&it| self.project.step(it));
+        let lasts = steps.map(|it| LastRun::of(self, it, survey.status(it.id).grounds, logs));
+        let lasts = Vec::from_iter(lasts);
+        let is_risky =
+            |it: &LastRun| !self.is_compile(it.step) || it.edited_outputs().next().is_some();
+        let guard =
+            lasts.iter().any(is_risky).then(|| self.guard(&lasts, filled, logs)).transpose()?;
+        // An empty output cannot be left half written.
+        lasts.iter().filter(|it| !it.is_stamp).try_for_each(|it| logs.disown(it.step))?;
+        let outputs = Vec::from_iter(lasts.into_iter().flat_map(|it| it.outputs));
+        self.rechecks.renewals.begin(outputs.iter()).map(|()| guard)
     }
 
     /// Lets a step's last run stand for Ninja too, although a recheck may have renewed its inputs.
@@ -139,10 +138,10 @@ impl Build<'_> {
     }
 
     /// A step that gave up on the cluster may not read the folders that it missed, but unpack into
-    /// them. What is in those is no ground to run it. Returns whether there are any.
-    fn doubt_guesses(&mut self, id: EdgeId, logs: &Logs) -> bool {
+    /// them. What is in those is no ground to run it. Gives those folders.
+    fn doubt_guesses(&mut self, id: EdgeId, logs: &Logs) -> Vec<String> {
         let (Some(step), Some(returned)) = (self.project.step(id), self.returned.get(&id)) else {
-            return false;
+            return Vec::new();
         };
         let last = LastRun::of(self, step, None, logs);
         let saw = self.memory.steps.get(step.name).into_iter().flat_map(|it| it.saw.iter());
@@ -152,7 +151,7 @@ impl Build<'_> {
         let filled = AHashSet::from_iter(returned.guessed.iter().filter(is_filled).cloned());
         let is_read = |it: &String| !paths::ancestors(it).any(|it| filled.contains(it));
         self.returned.entry(id).and_modify(|it| it.guessed.retain(is_read));
-        !filled.is_empty()
+        filled.into_iter().collect()
     }
 
     fn plan_here(
@@ -162,19 +161,18 @@ impl Build<'_> {
         survey: &Survey,
         logs: &Logs,
     ) -> Result<Plan> {
-        let Some(step) = self.project.step(id) else { return Ok(Plan::Stand) };
-        if self.rechecks.on_trial.contains_key(&id) || self.rechecks.trials.contains_key(&id) {
-            return Ok(Plan::Run(true));
-        }
+        let Some(step) = self.project.step(id) else { return Ok(Plan::Run) };
         let last = LastRun::of(self, step, survey.status(id).grounds, logs);
         let came_back = self.past(step).is_some_and(|it| it.runs_here);
         if last.is_stamp && came_back && !self.returned.contains_key(&id) {
             return Ok(Plan::Preview);
         }
-        // A step that lacked its repository may have skipped most of its work.
+        let read = self.places_read_here(step, &self.logged_inputs(step, logs)?);
+        // A step that lacked its repository may have skipped most of its work, and has looked for
+        // one in every folder above.
         let is_for_good = self.returned.get(&id).is_some_and(|it| it.is_for_good);
-        let found = last.grounds(self.places_that_count(id, logs)?.iter().map(String::as_str));
-        let grounds = match found {
+        let read = read.iter().filter(|it| !is_for_good || Path::new(it).exists());
+        let grounds = match last.grounds(read.map(String::as_str)) {
             _ if survey.status(id).is_old => Grounds::Files,
             Grounds::None if has_filled => Grounds::Weak,
             grounds => grounds,
@@ -195,15 +193,14 @@ impl Build<'_> {
                 !last.is_stamp && self.reads_secrets(id) && !self.rechecks.has_side_effects(id)
             }
         };
-        let plan = if !is_stale || last.is_vouched_for() {
-            Plan::Stand
-        } else if is_patched && last.is_stamp {
-            Plan::Refuse("it would apply its patches a second time".into())
-        } else {
-            // A folder's time moves whenever anything is added to it.
-            let read = self.places_that_count(id, logs)?;
-            let files = read.iter().map(String::as_str).filter(|it| Path::new(it).is_file());
-            Plan::Run(is_edited || grounds == Grounds::Files || last.grounds(files) > Grounds::None)
+        let plan = match preview.and_then(|it| it.replaced_edit.as_ref()) {
+            _ if !is_stale || last.is_vouched_for() => Plan::Stand,
+            _ if is_patched && last.is_stamp => {
+                Plan::Refuse("it would apply its patches a second time".into())
+            }
+            None => Plan::Run,
+            Some(_) if grounds < Grounds::Files && last.is_stamp => Plan::Stand,
+            Some(place) => Plan::Refuse(would_replace(place)),
         };
         let due_ns = last.due_ns;
         self.rechecks.due_ns.insert(id, due_ns);

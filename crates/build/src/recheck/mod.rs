@@ -8,15 +8,15 @@
 //! | Module | Its job |
 //! |---|---|
 //! | `last_run` | Tells what has changed since a step last ran, under either tool, and who changed it. |
-//! | `rule` | Applies the rule to each place that a run has changed. |
+//! | `rule` | Applies the rule to each place that a run on the cluster has changed. |
 //! | `sift` | Rules on the whole of such a run. |
-//! | `local` | Decides whether a step that must run on this machine has cause to. |
-//! | `confined` | Runs it where it can change no real file, and has its result sifted too. |
+//! | `local` | Decides whether a step runs on this machine, where nothing can be held back. |
+//! | `guard` | Keeps the user's edits through such a run. |
 //! | `renewals` | Sees to it that what follows a recheck is only rechecked, in later builds too. |
-//! | `copies` | Saves the files that a recheck replaces. |
+//! | `copies` | Finds the files that the user may have edited, and saves them. |
 
-mod confined;
 mod copies;
+mod guard;
 mod last_run;
 mod local;
 mod renewals;
@@ -26,11 +26,10 @@ mod sift;
 use std::sync::OnceLock;
 
 use ahash::{AHashMap, AHashSet};
-pub use confined::{Confinement, View};
 use kiln_ninja::EdgeId;
 pub use last_run::Grounds;
 pub use renewals::Renewals;
-pub use rule::{Outcome, Rerun, Spared, repeats_itself};
+pub use rule::{Outcome, Rerun, Spared};
 pub use sift::Ruling;
 
 use crate::{
@@ -52,6 +51,8 @@ pub struct Rechecks {
     rewritten: AHashMap<String, EdgeId>,
     /// What the steps that came back from the cluster would have done there.
     previews: AHashMap<EdgeId, local::Preview>,
+    /// The rechecks on this machine during which files changed that no step declares.
+    busy: AHashSet<EdgeId>,
     /// What the steps of other build folders have left, once that is needed.
     left_by_others: OnceLock<AHashSet<(String, State)>>,
     /// The steps that had left each state when this build began to recheck.
@@ -59,6 +60,10 @@ pub struct Rechecks {
 }
 
 impl Rechecks {
+    pub fn was_busy(&self, id: EdgeId) -> bool {
+        self.busy.contains(&id)
+    }
+
     pub fn has_side_effects(&self, id: EdgeId) -> bool {
         self.previews.get(&id).is_some_and(|it| it.has_side_effects)
     }
@@ -74,21 +79,17 @@ fn would_replace(place: &str) -> String {
 }
 
 impl Build<'_> {
-    /// Fails a step that could not be brought up to date. A compiler's own messages say enough.
-    pub(crate) fn refuse(&mut self, id: EdgeId, messages: &[u8], failure: Vec<String>) {
-        match self.project.step(id).is_some_and(|it| self.is_compile(it)) {
-            true => self.report(id, Fate::Failed, messages, &failure),
-            false => self.refuse_with_advice(id, messages, failure),
+    /// Fails a step that could not be brought up to date, and says what the user can do.
+    pub(crate) fn refuse(&mut self, id: EdgeId, messages: &[u8], mut failure: Vec<String>) {
+        let Some(step) = self.project.step(id) else { return };
+        if !self.is_compile(step) {
+            let name = step.name;
+            failure.push(format!(
+                "{name} is stale, although Ninja would not run its step; \
+                 remove {name} to run the step in full, or touch it to keep things as they are"
+            ));
+            self.memory.refused.insert(name.into(), self.project.modified_ns(name));
         }
-    }
-
-    fn refuse_with_advice(&mut self, id: EdgeId, messages: &[u8], mut failure: Vec<String>) {
-        let Some(name) = self.project.step(id).map(|it| it.name) else { return };
-        failure.push(format!(
-            "{name} is stale, although Ninja would not run its step; \
-             remove {name} to run the step in full, or touch it to keep things as they are"
-        ));
-        self.memory.refused.insert(name.into(), self.project.modified_ns(name));
         self.report(id, Fate::Failed, messages, &failure);
     }
 }

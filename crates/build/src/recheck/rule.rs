@@ -1,10 +1,6 @@
-//! Applies the rule of rechecks to each place that a run has changed.
+//! Applies the rule of rechecks to each place that a run on the cluster has changed.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fs,
-    path::Path,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     Grounds,
@@ -21,15 +17,13 @@ use crate::{
 /// The state in which a run left each place that it changed.
 pub type Outcome = BTreeMap<String, State>;
 
-/// What a recheck did, on the cluster or in its view of this machine.
+/// What a recheck did on the cluster.
 pub struct Rerun<'a> {
     pub saw: &'a [FactId],
     pub outcome: Outcome,
     /// The files that it only added to, and whether each has that same text already.
     pub appended: BTreeMap<String, bool>,
     pub has_failed: bool,
-    /// Whether an input is known to have changed, although `saw` may lack it.
-    pub has_newer_input: bool,
 }
 
 /// What a command did when it was run once, and when it was run twice over, unless that failed.
@@ -106,7 +100,6 @@ impl<'a> Comparison<'a> {
         let patched = BTreeSet::from_iter(patched);
         let grounds = match patched.iter().any(|it| rerun.has_failed && last.is_fresh(it)) {
             true => Grounds::Files,
-            false if rerun.has_newer_input => Grounds::Files,
             false => last.grounds(read.iter().filter(|it| *it.1 != State::Folder).map(|it| it.0)),
         };
         let states = rerun.outcome.iter().map(|(place, new)| (place, build.disk.state(place), new));
@@ -164,12 +157,7 @@ impl<'a> Comparison<'a> {
     pub fn choose(&self, it: &Difference, trial: Option<&Trial>) -> Option<Choice> {
         let made = self.last.made(it.place);
         let is_as_before = made == Some(it.new);
-        let does_new_work = self.is_outdated()
-            || self.has_new_output
-                && self.grounds > Grounds::None
-                && !self.has_edited_output
-                && !self.is_repeat();
-        let is_news = !is_as_before && (does_new_work || self.has_cause() && made.is_some());
+        let is_news = !is_as_before && (self.is_outdated() || self.has_cause() && made.is_some());
         let write_if = |is_needed| Some(if is_needed { Choice::Write } else { Choice::Keep });
         // A file that the user has cut short also begins as the step's does, but grows only once.
         let is_added_to = || Some(it.is_appended && !is_as_before && trial?.goes_further(it.place));
@@ -282,11 +270,4 @@ impl<'a> Comparison<'a> {
         }
         spared
     }
-}
-
-/// Whether what `longer` adds to the file at `place` is in that file already.
-pub fn repeats_itself(longer: &Path, place: &str) -> bool {
-    let (Ok(new), Ok(old)) = (fs::read(longer), fs::metadata(place)) else { return false };
-    let parts = new.split_at_checked(old.len() as usize);
-    parts.is_some_and(|(old, added)| memchr::memmem::find(old, added).is_some())
 }

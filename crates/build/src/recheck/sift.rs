@@ -1,4 +1,4 @@
-//! Rules on what a recheck did.
+//! Rules on what a recheck did on the cluster.
 
 use kiln_ninja::EdgeId;
 
@@ -49,7 +49,7 @@ impl Build<'_> {
             match last.author(place, &now) {
                 _ if is_appended => {}
                 _ if last.is_product(place) && *new != State::Missing => preview.has_product = true,
-                Author::User | Author::OtherStep => {}
+                Author::User | Author::OtherStep => preview.replaced_edit = Some(place.clone()),
                 _ => preview.has_product |= paths::is_within(place, &self.project.folder),
             }
         }

@@ -40,15 +40,6 @@ pub struct Watch {
     reads: Option<OwnedFd>,
 }
 
-impl Watch {
-    /// For steps whose reads the kernel will not report.
-    pub fn assume_reads(&mut self) {
-        if self.before.as_ref().is_some_and(|it| !it.secrets().is_empty()) {
-            self.reads = None;
-        }
-    }
-}
-
 impl Build<'_> {
     /// Chooses which of these steps run now. Those that are known to read secrets run apart from the
     /// others, so that all which changes meanwhile is theirs.
@@ -121,7 +112,7 @@ impl Build<'_> {
 }
 
 /// Watches files, and all that is in folders.
-pub fn watch_reads(mut unwatched: Vec<PathBuf>) -> io::Result<OwnedFd> {
+fn watch_reads(mut unwatched: Vec<PathBuf>) -> io::Result<OwnedFd> {
     let events = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?;
     while let Some(path) = unwatched.pop() {
         // A file that is only mapped is not "accessed".
@@ -139,7 +130,7 @@ pub fn watch_reads(mut unwatched: Vec<PathBuf>) -> io::Result<OwnedFd> {
 }
 
 /// A queue that has overflowed counts too.
-pub fn has_read_a_file(events: OwnedFd) -> bool {
+fn has_read_a_file(events: OwnedFd) -> bool {
     let mut buffer = [MaybeUninit::uninit(); 4096];
     let mut reader = inotify::Reader::new(events, &mut buffer);
     loop {

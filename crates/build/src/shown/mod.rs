@@ -28,7 +28,6 @@ use std::{
 
 use ahash::AHashSet;
 pub use choose::{Choice, is_system};
-pub use derived::{has_read_a_file, watch_reads};
 pub use habits::Habits;
 pub use hidden::Hidden;
 use kiln_ninja::EdgeId;

@@ -9,7 +9,7 @@ use crate::{Event, build::Build, project::Step};
 
 impl Build<'_> {
     /// To be called when a step has ended on this machine. Only one that is there to make files may
-    /// yet be rechecked, in a view that holds back its writes.
+    /// yet be rechecked.
     pub(crate) fn note_ran_here(&mut self, id: EdgeId) {
         let acts = |step: Step| {
             step.edge.is_console()

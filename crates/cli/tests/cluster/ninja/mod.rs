@@ -2,13 +2,13 @@
 
 mod chance;
 mod cleaning;
-mod confined;
 mod differential;
 mod generators;
 mod graph;
 mod hard_links;
 mod keeping;
 mod last_steps;
+mod local_rechecks;
 mod modes;
 mod odd_files;
 mod once;
