@@ -363,6 +363,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [full-disk-of-an-empty-node-is-called-healthy](bugs/full-disk-of-an-empty-node-is-called-healthy.md) | A full disk was called healthy if its node had no copies |
 | [full-disks-give-memory-limit](bugs/full-disks-give-memory-limit.md) | While the disks were full, a task that held many small blobs failed with `memory_limit` |
 | [full-nodes-multiply-a-puts-charge](bugs/full-nodes-multiply-a-puts-charge.md) | A put was charged for a copy on each full node that refused it |
+| [garbage-fails-a-job-that-keeps-nothing](bugs/garbage-fails-a-job-that-keeps-nothing.md) | Garbage fails a job that keeps nothing |
 | [gatherer-of-small-blobs-cannot-be-recomputed](bugs/gatherer-of-small-blobs-cannot-be-recomputed.md) | A task that gathered many small blobs into a tree could no longer be computed again |
 | [get-never-finds-the-new-leader](bugs/get-never-finds-the-new-leader.md) | `kiln get` never finds a new leader |
 | [get-over-quota-says-unknown-object](bugs/get-over-quota-says-unknown-object.md) | `kiln get` called a small inner result unknown if its user was over quota |

@@ -119,11 +119,12 @@ fn a_stale_patch_that_only_ninja_has_run_fails_the_build_too() {
 
 fn change_the_input_of_a_patch(is_after_kiln: bool) {
     let site = Site::start();
+    let pause = if is_after_kiln { "" } else { "sleep 0.02; " };
     for patch in ["read x <a; echo `cat input` $$x >a", "cmp a b && echo `cat input` old >a"] {
         _ = fs::remove_dir_all(site.path(""));
         ["src/a", "src/b", "src/input"].iter().for_each(|it| site.write(it, "old\n"));
         site.describe(&format!(
-            "build stamp: do ../src/b\n  line = (cd ../src; cp input copy; sleep 0.02; {patch}) && touch stamp"
+            "build stamp: do ../src/b\n  line = (cd ../src; cp input copy; {pause}{patch}) && touch stamp"
         ));
         let began = std::time::Instant::now();
         assert!(site.ninja(&[]).0);
