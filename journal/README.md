@@ -620,6 +620,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [ninja-and-page-count-reuse-differently](bugs/ninja-and-page-count-reuse-differently.md) | `kiln ninja` and the page gave different counts of what one job reused |
 | [old-leader-is-called-no-quorum](bugs/old-leader-is-called-no-quorum.md) | A new client said `no_quorum` of a leader that was only too old |
 | [any-node-may-be-called-alone](bugs/any-node-may-be-called-alone.md) | Any node could be told that it was alone |
+| [stalled-upload-fails-the-build](bugs/stalled-upload-fails-the-build.md) | A stalled upload failed the build (*partly*) |
 | [why-names-a-revoked-pool-node](bugs/why-names-a-revoked-pool-node.md) | `kiln why` said to bring back a node that was revoked |
 | [panic-in-debug-information-refuses-a-module](bugs/panic-in-debug-information-refuses-a-module.md) | A panic while reading debug information would have refused a sound module |
 | [parents-calls-not-forwarded](bugs/parents-calls-not-forwarded.md) | A parent behind a cut link never ended, since some of its calls were not forwarded |

@@ -594,3 +594,19 @@ de893528 and 68180677 then ran `bench/ninja_project.py` on GoogleTest with its s
 | After one edit, nine builds | 0.38 to 0.46 | 0.40 to 0.53, and once 1.92 |
 | With no change | 0.02 to 0.03 | 0.02 to 0.03 |
 | In an empty folder, all 32 steps reused | 0.26, 0.35, 0.27 | 0.31, 0.31, 0.35 |
+
+## Format 12, at 0d4283f6
+
+Three independent testers found 13 bugs in cee0cc65. Three more, aimed at the fixes, found 16. Ten of those came from [confining rechecks](ninja-rechecks.md) (bd852391), which 001be7e5 took out again. This is not a final check.
+
+| Run | Result |
+|---|---|
+| A tester's own load and checker on cee0cc65: 1,370 jobs and 186 faults | No violation. The older load's checker reported 20 in 437 jobs. The tester traced each to a clock reading that a restarted parent repeats. |
+| The scripts of de893528's 95 losses, wrong answers, leaks and hangs, on 001be7e5 | 91 held. Three need a program of format 9, and the one about a pool's expiry is replaced, as before. |
+| `under_load.py` and `rolling.py` from de893528, on 91f104d1 | 267 uploads and 263 jobs were whole, and no command failed. |
+| Independent testing of the fixes to restarts of shards, for nine minutes | None of about 5,400 jobs was lost in 23 rounds of faults. Only three rounds met a change of members. |
+| An independent review of changed tests, at about 9c04fb6e | Four were weaker. A pause in a test of patches is now only in the case that CI used to ignore. Three are not mended: no test of another target's output checks the saved copy, two tests of orphans' cancels cover only format 11, and a test of the clock no longer loses its reading. |
+
+The simulation's checker is still weaker than de893528's. It excuses a few jobs that fail for an unclear cancel, and replacements of a step whose cancel came too late.
+
+Nobody but their authors has tried the fixes to parents' restarts, to console steps and to reports, or the last one to hard links. Not run on this code: the recorded load, the 30-minute fault harness, 10,000 seeds, and 1,000 nodes.
