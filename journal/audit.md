@@ -610,3 +610,16 @@ Three independent testers found 13 bugs in cee0cc65. Three more, aimed at the fi
 The simulation's checker is still weaker than de893528's. It excuses a few jobs that fail for an unclear cancel, and replacements of a step whose cancel came too late.
 
 Nobody but their authors has tried the fixes to parents' restarts, to console steps and to reports, or the last one to hard links. Not run on this code: the recorded load, the 30-minute fault harness, 10,000 seeds, and 1,000 nodes.
+
+**What the fixes cost.** de893528 and 9c04fb6e, which still confined local rechecks, ran in turn on 32 cores, three times each and on new seeds. The commands were `bench/run.py release warm`, and `bench/ninja_project.py` on GoogleTest with its samples. Every answer was right, and every file equalled Ninja's.
+
+| | de893528 | 9c04fb6e |
+|---|---|---|
+| `release`, cold, s | 32.1, 32.4, 31.7 | 32.7, 32.0, 30.6 |
+| `release`, warm, s | 31.7, 32.3, 31.6 | 31.7, 32.0, 30.4 |
+| Everyday p99 in the cold release, ms | 301, 271, 188 | 300, 253, 371 |
+| Everyday p99 in the warm release, ms | 121, 147, 150 | 230, 150, 142 |
+| `kiln ninja`, cold, s | 8.35, 7.59, 7.36 | 8.06, 8.05, 7.86 |
+| After one edit, nine builds, s | 0.32 to 0.43 | 0.38 to 0.52 |
+| With no change, s | 0.02 to 0.03 | 0.02 to 0.03 |
+| In an empty folder, all 32 steps reused, s | 0.28, 0.26, 0.25 | 0.31, 0.36, 0.28 |
