@@ -462,6 +462,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [killed-build-vouches-for-a-stale-output](bugs/killed-build-vouches-for-a-stale-output.md) | A killed build told Ninja that a stale output was fresh |
 | [killed-process-outlasts-a-paused-node](bugs/killed-process-outlasts-a-paused-node.md) | A killed process keeps its memory while its node is paused (*open*) |
 | [large-task-over-a-minute-starves](bugs/large-task-over-a-minute-starves.md) | A large task that takes over a minute was evicted after a minute of every turn |
+| [late-append-after-sparing-loses-a-commit](bugs/late-append-after-sparing-loses-a-commit.md) | A crashed leader's late append, and one old disk, could lose a commit while a shard gave up its fourth replica |
 | [late-child-fills-its-parents-memory](bugs/late-child-fills-its-parents-memory.md) | One late child made a parent that joins its children in order fail with `memory_limit` |
 | [late-drain-undoes-undrain](bugs/late-drain-undoes-undrain.md) | A late copy of a drain or an undrain could undo a later one |
 | [late-keyed-submit-starts-a-second-job](bugs/late-keyed-submit-starts-a-second-job.md) | A late copy of a submit with a key started a second job, once the first had been deleted |

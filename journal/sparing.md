@@ -21,6 +21,7 @@ Its successor sends its first entry only to the newcomer, and dies. The deposed 
 | **The same, but not while any answer comes from a leader** | Chosen. A leader that has no quorum in such a membership resigns after about 4 s, by starting its replica again. |
 
 The wrong guess was that only the silent replica could be acting on a membership that no answer has. One that has answered can append it afterwards.
+A second wrong guess was that a leader which has restarted has no append on its way. [That lost a commit too](bugs/late-append-after-sparing-loses-a-commit.md), so a leader now writes a membership before it sends it.
 
 ## A newcomer
 
@@ -50,5 +51,3 @@ It has forgotten nothing, so if a peer is silent it uses the floor that it remem
 
 Three voters must still hear from a newcomer that has just been announced, and from a leaver that has just lost its vote. Each lasts for one commit. The other replica may hold a forgotten vote, and no answer can show that.
 To close it, a candidate would have to learn from one voter that another has restarted, which changes Raft's messages. That was not tried.
-
-The model of changes delivers each append at once. So it has not searched this: a leader sends the new voters and crashes before writing them, and they arrive only after an old disk has spared the leaver.

@@ -11,7 +11,7 @@ use std::{
 };
 
 use openraft::{
-    LogIdOptionExt, LogState, RaftLogReader,
+    EntryPayload, LogIdOptionExt, LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
 };
 use parking_lot::Mutex;
@@ -213,6 +213,13 @@ impl RaftLog {
         Ok(())
     }
 
+    /// Returns once `records`, and every change before them, are durable.
+    async fn save<'a>(&self, records: impl IntoIterator<Item = LogRecord<'a>>) -> io::Result<()> {
+        let (tell, flushed) = oneshot::channel();
+        self.change(records, Some(Box::new(|result| _ = tell.send(result))))?;
+        flushed.await.map_err(|_| stopped())?
+    }
+
     fn read(&self, start: u64, end: u64, limit_bytes: usize) -> Vec<RaftEntry> {
         let contents = &self.0.state.lock().contents;
         let range = contents.count_before(start)..contents.count_before(end.max(start));
@@ -269,12 +276,19 @@ impl RaftLogReader<Types> for RaftLog {
         Ok(self.read(start, end, usize::MAX))
     }
 
+    /// A leader reads here what it sends. A membership goes out only once it is on this disk, since an append
+    /// can outlive its sender, and a restart takes a membership that no answer has for one that nobody will get.
     async fn limited_get_log_entries(
         &mut self,
         start: u64,
         end: u64,
     ) -> io::Result<Vec<RaftEntry>> {
-        Ok(self.read(start, end, BATCH_BYTES))
+        let (entries, durable) = (self.read(start, end, BATCH_BYTES), self.last_durable());
+        let mut unwritten = entries.iter().filter(|it| Some(it.log_id) > durable);
+        if unwritten.any(|it| matches!(it.payload, EntryPayload::Membership(_))) {
+            self.save([]).await?;
+        }
+        Ok(entries)
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
@@ -295,9 +309,7 @@ impl RaftLogStorage<Types> for RaftLog {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        let (tell, flushed) = oneshot::channel();
-        self.change([LogRecord::Vote(*vote)], Some(Box::new(|result| _ = tell.send(result))))?;
-        flushed.await.map_err(|_| stopped())?
+        self.save([LogRecord::Vote(*vote)]).await
     }
 
     async fn append<I>(&mut self, entries: I, flushed: IOFlushed<Types>) -> io::Result<()>

@@ -49,6 +49,29 @@ async fn a_replica_restarts_while_a_dead_fourth_is_being_given_up() {
     cluster.settle(&[0, 1, 2], &["a", "b"]).await;
 }
 
+/// A restart spares the fourth only because no answer has the three new voters. If an append could still
+/// bring them, two replicas could elect a leader without a commit that the fourth had made.
+#[tokio::test(start_paused = true)]
+async fn no_follower_is_sent_new_voters_that_their_leader_could_forget() {
+    let mut cluster = with_a_dead_fourth().await;
+    let leader = cluster.leader().await.0;
+    let has_new_voters = |it: &Cluster, node| {
+        let members = it.status(node).map(|it| it.members).unwrap_or_default();
+        members.iter().filter(|it| it.voter).count() == 3
+    };
+    sleep(cluster.config.replace_after - Duration::from_secs(2)).await;
+    cluster.nodes[leader].disk.set_sync_time(Duration::from_millis(300));
+    cluster.until("a follower has them", |it| has_new_voters(it, (leader + 1) % 3)).await;
+    let written = cluster.nodes[leader].disk.image();
+    for node in 0..3 {
+        cluster.kill(node).await;
+    }
+    cluster.nodes[leader].disk.restore(&written);
+    cluster.start(leader).await;
+    cluster.stays_leaderless().await;
+    assert!(has_new_voters(&cluster, leader), "its sender has forgotten them");
+}
+
 #[tokio::test(start_paused = true)]
 async fn three_replicas_restart_beside_a_newcomer_that_died_while_it_caught_up() {
     let mut cluster = about_to_grow().await;

@@ -84,6 +84,14 @@ impl State {
         Some(())
     }
 
+    pub fn crash(&mut self, id: Id, model: &Model) -> Option<()> {
+        let me = &mut self.replicas[id];
+        require(!model.has(Rule::WritingFirst) && self.late_append == Some(me.log))?;
+        require(me.leading?.committed < me.log.len())?;
+        me.log = me.log.prefix(me.log.len() - 1);
+        self.restart(id)
+    }
+
     fn report(&self, id: Id) -> Option<Report> {
         let Replica { disk, term, log, .. } = &self.replicas[id];
         let (members, last) = (log.members(), log.last());

@@ -42,6 +42,8 @@ enum Rule {
     AskingLearners,
     /// No voter is spared beside an odd set while an answer comes from a leader.
     AwaitingResignation,
+    /// A leader sends a membership only once that is on its own disk.
+    WritingFirst,
     /// A replica that erases itself leaves a note of the members.
     Notes,
     /// The assumption that no disk is older than two replacements, if another has been emptied.
@@ -69,6 +71,8 @@ struct Model {
     restarts: u8,
     wipes: u8,
     forcings: u8,
+    /// Whether an append that ends a joint membership may arrive after its sender has stopped leading.
+    has_late_append: bool,
     without: Option<Rule>,
 }
 
@@ -106,6 +110,10 @@ enum Action {
         generation: u8,
     },
     Restart(Id),
+    /// A leader restarts without its last entry, which it has sent but not written.
+    Crash(Id),
+    /// The late append reaches this replica.
+    Deliver(Id),
     Recover {
         id: Id,
         heard: Ids,
@@ -198,6 +206,11 @@ impl stateright::Model for Model {
             }
             actions.extend((state.counts.wipes < self.wipes).then_some(Action::Wipe(id)));
             actions.extend((state.counts.restarts < self.restarts).then_some(Action::Restart(id)));
+            if state.late_append.is_some() {
+                actions.push(Action::Deliver(id));
+                actions
+                    .extend((state.counts.restarts < self.restarts).then_some(Action::Crash(id)));
+            }
             if state.counts.old_disks < self.old_disks {
                 Self::list_old_disks(state, id, actions);
             }
@@ -224,6 +237,8 @@ impl stateright::Model for Model {
                 next.roll_back(id, state.replicas[like].log.prefix(length), generation, self)
             }
             Action::Restart(id) => next.restart(id),
+            Action::Crash(id) => next.crash(id, self),
+            Action::Deliver(to) => next.deliver(to),
             Action::Recover { id, heard } => next.recover(id, heard, self),
             Action::Force(kept) => next.force(kept, self),
         }?;

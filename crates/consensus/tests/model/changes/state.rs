@@ -73,6 +73,8 @@ pub struct State {
     /// The voters that the entry names.
     pub kept: Ids,
     pub committed: Log,
+    /// The log of a leader that has ended a joint membership, which is still on its way.
+    pub late_append: Option<Log>,
     pub counts: Counts,
     pub lost_commit: bool,
 }
@@ -137,6 +139,17 @@ impl State {
             follower.log = me.log.prefix(length);
         }
         self.acknowledge(leader, to, length)
+    }
+
+    /// Nobody counts the answer to a late append.
+    pub fn deliver(&mut self, to: Id) -> Option<()> {
+        let (log, follower) = (self.late_append?, &mut self.replicas[to]);
+        let term = log.last().0;
+        require(follower.disk == Disk::Running && follower.generation == 0)?;
+        require(follower.term <= term && !follower.log.starts_with(&log))?;
+        follower.follow(term);
+        follower.log = log;
+        Some(())
     }
 
     /// Commits as soon as it can, which gives a history the most to lose.
@@ -235,7 +248,11 @@ impl State {
         require(may_finish_change(&members.new.to_set(), leader) || !model.has(Rule::HandingOver))?;
         let leavers = Ids(members.old.0 & !members.new.0);
         let learners = if !model.has(Rule::LeaverAsLearner) { Ids::default() } else { leavers };
-        self.propose(leader, Members { learners, ..Members::of(members.new) })
+        self.propose(leader, Members { learners, ..Members::of(members.new) })?;
+        if model.has_late_append && members.is_joint() {
+            self.late_append.get_or_insert(self.replicas[leader].log);
+        }
+        Some(())
     }
 
     /// Goes back to the old voters of a joint membership, which no leader of Kiln's does.
@@ -283,6 +300,7 @@ impl State {
             }
         }
         sorted.committed.rename(rename);
+        sorted.late_append.iter_mut().for_each(|it| it.rename(rename));
         sorted.kept = rename(self.kept);
         sorted.seed = self.seed.and_then(|seed| order.iter().position(|&old| old == seed));
         sorted

@@ -2,7 +2,12 @@
 
 use stateright::{Checker, HasDiscoveries, Model as _};
 
-use super::{CARRIES_ON, Model, NOTHING_LOST, Rule, state::State};
+use super::{
+    Action::{self, *},
+    CARRIES_ON, Model, NOTHING_LOST, Rule,
+    log::Ids,
+    state::State,
+};
 use crate::threads;
 
 /// One replacement in a shard of three, with an election and an old disk.
@@ -16,9 +21,11 @@ const THREE: Model = Model {
     restarts: 0,
     wipes: 0,
     forcings: 0,
+    has_late_append: false,
     without: None,
 };
 const FOUR: Model = Model { voters: 4, most_voters: 4, ..THREE };
+const LATE: Model = Model { most_voters: 3, restarts: 1, has_late_append: true, ..FOUR };
 const FORCED: Model = Model { forcings: 1, ..THREE };
 
 fn check_whole(model: Model) {
@@ -34,9 +41,13 @@ fn check_breaks(rule: Rule, whole: Model) {
     let history = checker.assert_any_discovery(NOTHING_LOST).into_actions();
     println!("without {rule:?}, after {} states: {history:?}", checker.unique_state_count());
     // The whole model may not have been searched to these bounds.
-    let step = |state, &action| whole.next_state(&state, action);
-    let end = history.iter().try_fold(State::new(whole.voters), step);
-    assert!(end.is_none_or(|it| !it.lost_commit), "it is lost with {rule:?} too");
+    assert!(!loses(whole, &history), "it is lost with {rule:?} too");
+}
+
+/// Whether the history is possible, and loses a commit.
+fn loses(model: Model, history: &[Action]) -> bool {
+    let step = |state, &action| model.next_state(&state, action);
+    history.iter().try_fold(State::new(model.voters), step).is_some_and(|it| it.lost_commit)
 }
 
 #[test]
@@ -77,8 +88,34 @@ fn sound_disks_carry_on_after_a_power_loss_in_the_middle_of_a_change() {
     }
 }
 
+#[test]
+fn a_late_append_loses_nothing_if_its_sender_wrote_it_first() {
+    let (leader, leaver, heard) = (0, 1, Ids::first(4).without(1));
+    let history = [
+        Begin { leader, leaver: Some(leaver) },
+        Append { leader, to: 1, length: 2 },
+        Append { leader, to: 2, length: 2 },
+        Append { leader, to: 3, length: 2 },
+        Conclude(leader),
+        Crash(leader),
+        Recover { id: 0, heard },
+        Elect(leaver, Ids::first(3)),
+        Append { leader: leaver, to: 0, length: 3 },
+        RollBack { id: 0, like: 0, length: 1, generation: 0 },
+        Recover { id: 0, heard },
+        Append { leader: leaver, to: 2, length: 3 },
+        Deliver(3),
+        Elect(3, Ids::first(1).with(3)),
+    ];
+    assert!(loses(Model { without: Some(Rule::WritingFirst), ..LATE }, &history));
+    assert!(!loses(LATE, &history));
+    check_whole(Model { restarts: 0, ..LATE });
+}
+
 /// This takes many minutes.
 pub fn check_longer_histories() {
+    check_whole(LATE);
+    check_whole(Model { voters: 3, most_voters: 4, ..LATE });
     check_whole(Model { elections: 2, wipes: 1, ..THREE });
     check_whole(Model { wipes: 1, ..FOUR });
     check_whole(Model { old_disks: 2, ..THREE });
