@@ -15,9 +15,8 @@ serving those while it waits, and the thread's other tasks no longer block. The 
 **Later.** A session now counts the orders that have arrived, read or not, so a held lock does not make it look stuck. The start of a suspect's trial no longer blocks either, which
 `the_start_of_a_suspects_trial_never_waits_for_a_guest_that_has_the_lock` checks.
 
-**Still open.** Starting any attempt takes a few other locks that guests hold briefly, which has no test. The losses on separate machines and on 6,000 nodes were not run again, so it is not shown that they had this cause.
-At a load of about 100, `a_flood_of_submissions_costs_no_lease` once lost a healthy node as silent. It passed at 50, and the cause is not known.
+A session also took the loader's `modules` lock to start any attempt, and a guest's thread takes that for a dry run. The session now only tries it, and otherwise leaves the start to the bulk runtime,
+as it does for a module that is not loaded. `a_nodes_session_never_waits_for_a_guest_that_is_looking_for_a_module` failed before that. Handing every start to another thread would have added a switch to each.
 
-One such lock is the loader's `modules`. A session takes it in `NodeRunner::run`, through `Sandbox::loaded`, and a guest's thread takes it in `Sandbox::dry_run`.
-A script cannot show that every time, since the thread must lose its processor during one lookup, and a signal stops all of a node's threads. A unit test could hold the lock.
-The proposed fix is for a session to hand each admitted attempt to another thread, through a queue with no lock, so that it runs none of the runner's code to start one. That adds a switch to each start, and was not built.
+**Still open.** By reading, one start still takes the worker's lock: that of an attempt on a node whose NaNs differ from its job's, which `kiln status` reports as a problem. The losses on separate machines and on 6,000 nodes were not run again, so it is not shown that they had this cause.
+At a load of about 100, `a_flood_of_submissions_costs_no_lease` once lost a healthy node as silent. It passed at 50, and the cause is not known.

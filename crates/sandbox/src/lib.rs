@@ -143,9 +143,10 @@ impl Sandbox {
         self.loader.load(user, handle, wasm, Some(exchange)).await
     }
 
-    /// The module that `handle` names, if it is in memory.
+    /// The module that `handle` names, if it is in memory and can be had at once. The thread that renews
+    /// a node's leases calls this, and must not wait for a guest's, which has a low priority.
     pub fn loaded(&self, handle: Handle) -> Option<Module> {
-        self.loader.loaded(handle)?.ok()
+        self.loader.try_loaded(handle)?.ok()
     }
 
     /// Runs `future` on the guests' threads, with `runtime` for its timers. It must not block, nor
@@ -178,7 +179,7 @@ impl Sandbox {
     /// returns `None` if the module is not loaded or the task makes no request in time. It blocks
     /// for up to two epochs, so call it only on a guest thread.
     pub fn dry_run(&self, task: TaskId, spec: &Spec) -> Option<FirstStep> {
-        let module = self.loaded(spec.module.handle)?;
+        let module = self.loader.loaded(spec.module.handle)?.ok()?;
         let _permit = self.guest_permits.try_acquire().ok()?;
         guest::first_step(&module, task, spec)
     }

@@ -97,6 +97,11 @@ impl Loader {
         self.modules.lock().get(&handle).filter(|it| !is_evicted(it))
     }
 
+    /// Like [`Self::loaded`], but gives `None` if another thread has the lock.
+    pub(crate) fn try_loaded(&self, handle: Handle) -> Option<Loaded> {
+        self.modules.try_lock()?.get(&handle).filter(|it| !is_evicted(it))
+    }
+
     pub(crate) async fn inspect<E>(
         self: &Arc<Self>,
         user: UserKey,
@@ -203,4 +208,21 @@ async fn on_own_thread<T: Send + 'static>(
     let (sender, receiver) = oneshot::channel();
     thread::Builder::new().name("kiln-compile".into()).spawn(move || _ = sender.send(work()))?;
     receiver.await.map_err(io::Error::other)?
+}
+
+#[test]
+fn a_nodes_session_never_waits_for_a_guest_that_is_looking_for_a_module() {
+    let sandbox = crate::Sandbox::new(SandboxConfig {
+        cache_dir: Default::default(),
+        cache_bytes: 0,
+        compiler: crate::Compiler::InProcess,
+        canonical_nans: false,
+        threads: 1,
+        max_guests: 1,
+    });
+    let handle = format!("blob-{}-3", "ab".repeat(32)).parse().unwrap();
+    let (session, (tell, told)) = (sandbox.clone(), std::sync::mpsc::channel());
+    let _held_by_a_guest = sandbox.loader.modules.lock();
+    thread::spawn(move || tell.send(session.loaded(handle).is_none()));
+    assert_eq!(told.recv_timeout(Duration::from_secs(10)), Ok(true), "the session waited");
 }
