@@ -26,9 +26,9 @@ pub fn least_shards(disk_bytes: u64) -> u16 {
     if disk_bytes >= GROWTH_DISK_BYTES { GROWTH_SHARDS } else { FEW_SHARDS }
 }
 
-/// Every node keeps a session with every shard, so shards are added sparingly.
+/// Every node keeps a session with every shard, so shards are added sparingly. On 6,000 nodes, 16 kept changing leaders.
 pub fn default_shards(node_count: usize, least: u16) -> u16 {
-    (node_count / 250).clamp(least.into(), 16) as u16
+    (node_count / 250).clamp(least.into(), GROWTH_SHARDS.into()) as u16
 }
 
 /// For each shard, its replicas as indices into `sites`, which has each node's.
@@ -62,6 +62,12 @@ mod tests {
 
     fn on<const N: usize>(machines: [&str; N]) -> [Site<'_>; N] {
         machines.map(|it| Site::new(it.split_once('/').map(|it| it.0), it))
+    }
+
+    #[test]
+    fn no_farm_gets_more_shards_by_default_than_were_stable_on_six_thousand_nodes() {
+        let counts = [3, 1_000, 2_000, 6_000].map(|nodes| default_shards(nodes, FEW_SHARDS));
+        assert_eq!(counts, [2, 4, 8, 8]);
     }
 
     #[test]

@@ -40,7 +40,7 @@ pub struct PlanArgs {
 #[derive(clap::Args, Default)]
 pub struct ClusterShape {
     /// How many shards jobs are spread over. It cannot be changed later. Default: one for every 250
-    /// nodes, from 2 to 16. `plan` gives at least 8 if --disk is 20GiB or more.
+    /// nodes, from 2 to 8. `plan` gives 8 if --disk is 20GiB or more.
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     shards: Option<u16>,
     /// How many replicas each shard has. It cannot be changed later. Default: 4, or 3 for as long as
