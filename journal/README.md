@@ -283,6 +283,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [dated-side-output-stays-stale](bugs/dated-side-output-stays-stale.md) | An undeclared output with a date stayed stale |
 | [dead-newcomer-leaves-commits-in-one-rack](bugs/dead-newcomer-leaves-commits-in-one-rack.md) | With two racks, a newcomer's death leaves a second or two of commits in the larger alone |
 | [dead-newcomer-stops-a-restarted-shard](bugs/dead-newcomer-stops-a-restarted-shard.md) | A newcomer that dies while it catches up stops a shard of three that restarts |
+| [default-of-sixteen-shards-is-unstable](bugs/default-of-sixteen-shards-is-unstable.md) | A farm of thousands of nodes got 16 shards by default, which kept changing leaders |
 | [deleted-clusters-nodes-overwrite-the-next](bugs/deleted-clusters-nodes-overwrite-the-next.md) | A deleted cluster's nodes overwrote the next one's ledger |
 | [deleted-job-defeats-reuse](bugs/deleted-job-defeats-reuse.md) | A result was not reused if its job was deleted just after it ended |
 | [depfile-that-names-a-phony](bugs/depfile-that-names-a-phony.md) | A depfile that named a phony output made its step stale for ever |
@@ -447,6 +448,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [k40-half-working-leader-stays](bugs/k40-half-working-leader-stays.md) | A leader that half works stays if only clients, or too few replicas, see the fault |
 | [k42-races-in-cluster-tests](bugs/k42-races-in-cluster-tests.md) | Cluster tests could fail by chance (*open*) |
 | [k43-snapshots-not-fuzzed](bugs/k43-snapshots-not-fuzzed.md) | No fuzzer decoded a snapshot, and a wrong length in one aborted the node (*partly*) |
+| [k46-command-of-format-7-cannot-be-recomputed](bugs/k46-command-of-format-7-cannot-be-recomputed.md) | A job of format 7 failed if it lost a command's result that had a file's time in it |
 | [k5-lost-seal](bugs/k5-lost-seal.md) | Damage to a log's last frame was taken for a torn write, if a power loss had taken its seal |
 | [k53-lone-forced-replica-must-be-forced-again](bugs/k53-lone-forced-replica-must-be-forced-again.md) | A shard that was forced down to one replica must be forced again if it restarts before it grows |
 | [k54-starved-node-repeats-a-finished-task](bugs/k54-starved-node-repeats-a-finished-task.md) | A healthy node that stands still is taken for lost, and its finished task runs again (*open*) |

@@ -88,7 +88,7 @@ So the conversion marks who wrote each live job's packs, and only their recomput
 
 ## Still open
 
-- A command's result of format 7 that has files' times in it cannot be recomputed, since those have changed too. This was found by reading, and needs every copy lost while its job lives.
+- A command's result of format 7 that has files' times in it [cannot be recomputed](bugs/k46-command-of-format-7-cannot-be-recomputed.md), since those have changed too. Its parent starts afresh instead.
 - Releases with different wire versions do not talk, so this upgrade stops the farm. Entries already carry their format, so a leader could go on proposing in the old one until all replicas are new.
   It would then need to write old encodings, which nothing does yet.
 - No gate exists yet, and no conversion from format 8, since there is no format 9.

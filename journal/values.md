@@ -125,7 +125,7 @@ as proof. The property test refuted that: a skipped field, written under its sib
 
 ## What is left
 
-- A type that normalises text or integers is still refused if any part of the value is buffered or untyped. So is a flattened `skip_deserializing` field whose name another flattened field has.
+- A type that normalises text or integers is still refused if any part of the value is buffered or untyped: `a_type_that_normalises_its_text_can*` is expected to fail. Also refused is a flattened `skip_deserializing` field whose name another flattened field has.
 - `Call::named`, the client library and a join with another type do not know both types, so there the reader's type decides, as it does for JSON.
 - Many identical small hash maps under `flatten` or `tag` in one value come back in every order, so none is sorted. That costs only reuse.
 - [Text that is the handle of nothing stored](bugs/valid-arguments-refused.md) is still refused. Only the task knows whether a `String` wants it. To let the task decide, every

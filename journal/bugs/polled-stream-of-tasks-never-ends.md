@@ -8,6 +8,9 @@
 
 **Fix.** After `time::sleep`, a task that is joining others asks the host, as it does between reads. It keeps its slot for the sleep itself.
 
-**Still open.** A loop that only computes calls nothing of the SDK's, and so still sees no end.
+**Still open.** A loop that only computes calls nothing of the SDK's, and so still sees no end. `a_stream_that_is_polled_in_a_loop_that_only_computes_sees_a_child_end` is expected to fail. Two cures were weighed, and neither was built.
+
+- A pending `Task` could wake itself at once, so that the stream polls it again. But it cannot tell such a loop from an `.await`. Every parent would then spin, and keep its slot, while it waits.
+- The host could interrupt the guest to wake it. But a guest has one thread, which may be inside the stream's own code just then.
 
 **Test.** `a_stream_that_is_polled_in_a_loop_sees_a_child_end` in `testing/guests/probes/src/rules.rs`. It failed before.

@@ -25,3 +25,6 @@ These were weighed by reasoning.
 
 **Still open.** The large replay was not run again. It may have had a second cause: an early recount rests eight times as long as its scan took, and a refusal takes two recounts. Every waiting write also asks shard 0 twice a second.
 And a doomed job's later tasks may wait for the refused ones' garbage, if their parent goes on waiting for them.
+
+`testing/known-bugs/progress/job-over-its-quota-is-slow-to-fail` shows that, and is expected to fail. Its first wave of eight tasks was refused in 6 s, the second in 18 s, and the third still waited after 18 s.
+Failing the job at its first `over_quota` was weighed. But a parent may handle that error, and go on with work that fits. Refusing later writes with no recount would fail those too.
