@@ -14,4 +14,4 @@ The proposed fix was not built. When the semaphore is empty, admit a user who ha
 Clients already try again after `TooManyConnections`, so no message changes. A larger semaphore would only raise the number of users that it takes.
 
 Four users can also slow the others' calls. `net/allowance.rs` charges every call to one bucket of four times a user's rate, in order of arrival, so a quiet user waits behind the others' debt.
-The proposed fix is to divide that rate among the active users. This was read, and has no test, since it shows only in timings.
+The proposed fix is to divide that rate among the active users. `a_few_users_who_flood_a_node_with_calls_delay_no_quiet_user` shows it with five users on a simulated clock, and is expected to fail.

@@ -218,3 +218,27 @@ impl Allowance {
         Ok(Some(room))
     }
 }
+
+/// Expected to fail: see `journal/bugs/k64-sixteen-users-take-all-connections.md`.
+#[cfg(test)]
+#[tokio::test(start_paused = true)]
+#[should_panic = "a quiet user waited"]
+async fn a_few_users_who_flood_a_node_with_calls_delay_no_quiet_user() {
+    let limits = UserLimitsConfig::default();
+    let limiters = UserLimiters::new(limits);
+    for user in 0..=USERS_AT_FULL_RATE {
+        for _ in 0..limits.user_connections {
+            let mut allowance = limiters.open(&user.to_string()).unwrap();
+            tokio::spawn(async move {
+                while allowance.admit(Lane::Control, 1).await.is_ok() {
+                    allowance.take_permit();
+                }
+            });
+        }
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let began = Instant::now();
+    limiters.open("quiet").unwrap().admit(Lane::Control, 1).await.unwrap();
+    let waited = began.elapsed();
+    assert!(waited < Duration::from_millis(20), "a quiet user waited {waited:?}");
+}

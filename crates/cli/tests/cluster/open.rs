@@ -1,6 +1,12 @@
 //! Open bugs, which `docs/known-issues.md` describes. Each test is expected to fail.
 
-use crate::harness::{Cluster, PROBES};
+use std::{thread::sleep, time::Duration};
+
+use kiln_protocol::watch::{JobsCursor, ListJobs};
+use kiln_types::JobId;
+use rustix::process::Signal;
+
+use crate::harness::{Cluster, PROBES, text, wait_until};
 
 #[test]
 #[should_panic = "unknown_object"]
@@ -27,4 +33,39 @@ fn live_jobs_take_no_more_than_a_tenth_of_the_disk_budget() {
         [0, 10, 20, 30].map(|it| submit(first + it)).map(|mut it| it.finish().0) == [true; 4]
     };
     assert!(!(10..20).all(accepts_four), "all were accepted");
+}
+
+/// Whether `holds` comes true within three seconds.
+fn soon(holds: impl Fn() -> bool) -> bool {
+    (0..15).any(|_| {
+        sleep(Duration::from_millis(200));
+        holds()
+    })
+}
+
+#[test]
+#[should_panic = "it runs on"]
+fn a_job_ends_with_a_client_that_is_killed() {
+    let cluster = Cluster::start_with("--nodes 1");
+    let state = || cluster.kiln(&["jobs"]).ok()["jobs"][0]["state"].clone();
+    let client = cluster.run("spin");
+    wait_until("it runs", || state() == "running");
+    client.signal(Signal::KILL);
+    assert!(soon(|| state() == "cancelled"), "it runs on");
+}
+
+#[test]
+#[should_panic = "it is still in the ledger"]
+fn a_finished_job_leaves_the_ledger_though_only_two_nodes_have_room() {
+    let cluster = Cluster::start_with("--set n2:disk_bytes=1 --set history.archive_every_ms=300");
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(cluster.client());
+    let job: JobId = text(&cluster.run("add 1 2").ok()["job"]).parse().unwrap();
+    let from = Some(JobsCursor::Archived(u32::MAX, 0));
+    let archived = ListJobs { shard: job.shard(2), user: None, from };
+    let is_archived = || {
+        let page = runtime.block_on(client.leaders().call(&archived)).unwrap();
+        page.jobs.iter().any(|it| it.id == job)
+    };
+    assert!(soon(is_archived), "it is still in the ledger");
 }

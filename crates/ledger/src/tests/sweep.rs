@@ -40,6 +40,20 @@ fn a_large_job_is_cancelled_in_bounded_steps_and_can_do_nothing_meanwhile() {
     assert!(children.iter().all(|&it| rig.ledger.outcome(it) == Some(&Outcome::Cancelled)));
 }
 
+/// Expected to fail. The shard does nothing else during one command.
+#[test]
+#[should_panic = "one step had"]
+fn the_children_of_a_restarted_parent_become_orphans_in_bounded_steps() {
+    let mut rig = Rig::new();
+    let first = rig.assign(JOB.root(), 0);
+    (0..200).for_each(|number| _ = rig.spawn(first, &number.to_string()));
+    rig.lose(0);
+    let (attempt, other) = (rig.assign(JOB.root(), 1), Arc::new(spec("other")));
+    let action = Action::Spawn(Spawn::of(attempt.task.child(other.hash(), 0), other));
+    let step = apply_alone(&mut rig, LedgerCommand::Attempt(AttemptEvent { attempt, action }));
+    assert!(step.len() < 100, "one step had {} effects", step.len());
+}
+
 #[test]
 fn whatever_happens_between_its_steps_a_sweep_leaves_nothing_open_below_an_ended_task() {
     let mut commands_in_sweeps = 0;

@@ -296,3 +296,16 @@ async fn a_chunk_that_is_kept_in_memory_is_not_prefetched_again() {
     let stats = store.stats();
     assert!(stats.prefetched_bytes <= stats.fetched_bytes - fetched_bytes, "{stats:?}");
 }
+
+/// Expected to fail: see `journal/read-around.md`.
+#[tokio::test]
+#[should_panic = "were never read"]
+async fn a_node_fetches_nothing_that_is_not_read_even_after_two_misses() {
+    let (rig, tree) = tree_of(1, 12, 1).await;
+    let store = rig.store(FIRST_READER);
+    let ahead = store.read_ahead();
+    open(store, &ahead, &tree, (0, 9)).await;
+    open(store, &ahead, &tree, (0, 2)).await;
+    let unread_bytes = store.stats().unread_bytes;
+    assert!(unread_bytes == 0, "{unread_bytes} bytes were never read");
+}

@@ -130,6 +130,22 @@ async fn a_timed_pin_lasts_its_time_though_the_clock_s_commands_are_repeated() {
     assert!(began.elapsed() >= lasts, "{:?}", began.elapsed());
 }
 
+/// Slow pages stand for millions of packs, with which a scan outlasts the collector's period.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic = "it still lasts"]
+async fn a_timed_pin_ends_in_time_though_a_scan_outlasts_the_period() {
+    let rig = Rig::new(3, Tuning { hold_ms: 250, ..QUICK });
+    let (client, lasts) = (rig.client(), Duration::from_secs(1));
+    let handle = put(&client, 1, 9000).await;
+    let object = client.resolve(handle).await.unwrap().unwrap();
+    rig.ledger.live.lock().push(object);
+    client.unpin(handle).await.unwrap();
+    rig.ledger.slow_pages.store(20, Relaxed);
+    assert_eq!(client.pin(handle, Some(lasts)).await, Ok(true));
+    tokio::time::sleep(3 * lasts).await;
+    assert!(client.pins().await.unwrap().is_empty(), "it still lasts");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_task_s_write_is_charged_once_though_its_report_is_repeated() {
     let rig = Rig::new(2, QUICK);
