@@ -27,10 +27,11 @@ pub struct Inputs {
     pub times: Option<Object>,
 }
 
-/// Stores `plan`, and returns the job that runs it.
+/// Stores `plan`, and returns the job that runs it. People are shown `name` for it.
 pub async fn request(
     client: &Client,
     plan: &Plan,
+    name: String,
     Inputs { image, folders, times }: Inputs,
 ) -> Result<JobRequest, Error> {
     let encoded = postcard::to_stdvec(plan).expect("plain data always encodes");
@@ -39,8 +40,9 @@ pub async fn request(
     let (guest, plan) = tokio::try_join!(client.put_bytes(GUEST), client.put_bytes(encoded))?;
     let folders = folders.into_iter().map(|(path, tree)| Ok((path, Tree::try_from(tree)?)));
     let folders = folders.collect::<Result<Vec<_>, Error>>()?;
+    let names = [(plan.handle(), name)].into();
     let args = (plan, Tree::try_from(image)?, folders, times.map(Tree::try_from).transpose()?);
-    let mut request = JobRequest::new(guest.handle(), "build", &args)?;
+    let mut request = JobRequest { names, ..JobRequest::new(guest.handle(), "build", &args)? };
     request.overrides.memory_bytes = Some(memory_bytes.min(MAX_MEMORY_BYTES));
     Ok(request)
 }

@@ -11,6 +11,7 @@ mod later;
 mod links;
 mod made_up;
 mod modes;
+mod name;
 mod observed;
 mod order;
 mod plan;
@@ -148,7 +149,7 @@ impl Build<'_> {
             let inputs = shown.send(client, self.image(client), &mapping).await?;
             let sent = Arc::new(Sent::new(client, &inputs, &mapping));
             let wanted = self.wanted(client).await?;
-            Ok::<_, Error>((kiln_driver::request(client, &plan, inputs).await?, sent, wanted))
+            Ok::<_, Error>((self.named_request(client, &plan, inputs).await?, sent, wanted))
         });
         let (request, sent, wanted) = request.await.ok_or(Error::Interrupted)??;
         let writer = Writer::new(shown.clone(), sent.clone(), self.disk.clone())?;

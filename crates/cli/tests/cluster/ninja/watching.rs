@@ -88,3 +88,14 @@ fn nine_steps_alone_on_eight_slots_are_said_to_wait_for_each_other() {
     let job = text(&site.start_kiln(&[]).ok()["job"]);
     page_of(&site, &job).wait_for(".columns", "waited behind each other");
 }
+
+#[test]
+fn a_builds_job_is_named_for_its_folder_and_targets() {
+    let site = Site::start();
+    site.describe("build a: do\n  line = touch a\nbuild b: do\n  line = touch b");
+    for target in ["a", "b"] {
+        site.kiln(&[target]);
+        let latest = site.cluster.kiln(&["jobs"]).ok()["jobs"][0].to_string();
+        assert!(latest.contains(&format!("/project/build {target}>")), "{latest}");
+    }
+}
