@@ -10,4 +10,13 @@
 
 **Test.** `a_pools_nodes_can_be_drained_and_removed_when_forgotten_or_while_a_steady_node_is_down` now tries both names.
 
-**Still open.** A name with one wrong digit passes for a forgotten node's. No fix was tried: shard 0 lists the nodes of only a pool's latest token. `a_name_that_a_pool_never_gave_is_not_called_revoked` is expected to fail.
+**That left two faults.** A name with one wrong digit still passed for a forgotten node's. And `remove spot+` still revoked the whole pool, as reading and then real processes showed: only `revoke` checked the name.
+The test had a steady node down, so its `remove` failed for another reason, after the harm was done.
+
+**Second fix.** Every command that takes a node away checks the name's form first. It then succeeds for a pool's name only if the roster has that node, or the audit log has its join.
+Otherwise `drain` refuses. `revoke` and `remove` bar the name, since a real node's record may have been dropped, and then fail. The list of the revoked is no evidence, or a second try would succeed.
+Shard 0's list of a token's nodes would not do either, since a new token empties it.
+
+**Cost.** For a forgotten node that joined over 20,000 joins ago, the commands fail although it is revoked.
+
+**Tests.** `a_name_that_a_pool_never_gave_is_not_called_revoked` and `removing_a_pools_prefix_as_a_node_leaves_the_pool_alone`.

@@ -3,7 +3,10 @@
 use std::cmp::Reverse;
 
 use futures::future::try_join_all;
-use kiln_protocol::audit::{AuditAction, AuditRecord, ReadAudit, ReportAction};
+use kiln_protocol::{
+    audit::{AuditAction, AuditRecord, ReadAudit, ReportAction},
+    trust::REGISTRY_SHARD,
+};
 use kiln_types::ShardId;
 
 use crate::{Client, Error};
@@ -34,6 +37,14 @@ impl Client {
         records.sort_by_key(|record| Reverse(record.unix_us));
         records.truncate(limit);
         Ok(Audit { records, dropped })
+    }
+
+    /// Whether the log still has the record that a token admitted this node.
+    pub async fn has_audited_join(&self, node: &str) -> Result<bool, Error> {
+        let is_join = |AuditRecord { event, .. }: &AuditRecord| {
+            event.action == AuditAction::RedeemInvitation && event.target == node
+        };
+        Ok(!self.audit_of(REGISTRY_SHARD, 1, &is_join).await?.records.is_empty())
     }
 
     async fn audit_of(

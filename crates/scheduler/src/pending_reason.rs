@@ -10,12 +10,14 @@ use crate::{Needs, Scheduler, reuse::open_tasks, waiting::may_wait_for_others};
 const NAMED_NODES: usize = 5;
 
 impl Scheduler {
-    /// Why the task is still in the queue, or `None` if it is not.
+    /// Why the task is still in the queue, or `None` if it is not. Of the nodes that are away, it
+    /// names only those for whose name `may_return` holds.
     pub fn pending_reason(
         &self,
         ledger: &Ledger,
         id: TaskId,
         task: &Task,
+        may_return: impl Fn(&str) -> bool,
     ) -> Option<PendingReason> {
         if task.state != TaskState::Waiting {
             return None;
@@ -33,7 +35,7 @@ impl Scheduler {
             .filter(|node| node.info.suits(&needs.labels, needs.memory_bytes))
             .partition(|node| node.is_in_service() && takes_it(node.info.node.id));
         if up.is_empty() {
-            let away = away.iter().filter(|node| ledger.roster().may_serve(&node.info));
+            let away = away.iter().filter(|node| may_return(&node.info.name));
             let away = away.take(NAMED_NODES).map(|node| node.info.name.clone()).collect();
             let Needs { labels, memory_bytes } = needs;
             return Some(PendingReason::Node { labels, memory_bytes, away });

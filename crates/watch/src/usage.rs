@@ -12,6 +12,8 @@ use crate::{Tasks, TimeSplit, label, time};
 const FULL_SHARE: f64 = 0.7;
 /// Less queueing than this on the critical path needs no explanation.
 const NOTABLE_QUEUEING_SHARE: f64 = 0.25;
+/// Tasks that compute for less than this on average may not fill the slots, however many are queued.
+const SHORT_TASK_MS: f64 = 100.0;
 
 /// The slots that a task and its descendants held, in attempts whose times are known.
 pub struct SlotUse {
@@ -91,6 +93,13 @@ impl SlotUse {
         self.cluster_slots > 0 && slots >= FULL_SHARE * self.cluster_slots as f64
     }
 
+    /// The tasks' mean compute time, if they are short and outnumber the slots.
+    fn mean_ms_if_many_and_short(&self) -> Option<f64> {
+        let count: u64 = self.entrypoints.iter().map(|it| it.tasks).sum();
+        let mean_ms = self.entrypoints.iter().map(|it| it.compute_ms).sum::<f64>() / count as f64;
+        (count > self.cluster_slots && mean_ms < SHORT_TASK_MS).then_some(mean_ms)
+    }
+
     /// A sentence or two for people. `path` is the critical path's split.
     pub fn summary(&self, path: TimeSplit) -> String {
         let Self { mean_slots, cluster_slots, .. } = self;
@@ -108,11 +117,17 @@ impl SlotUse {
                 "These tasks waited behind each other. They filled the cluster for {}, and {held}.",
                 time(self.full)
             ),
-            (true, false) => format!(
-                "The cluster was not filled by these tasks, which {held}. For {} the slots that \
-                 suited them were busy, or were down.",
-                time(path.queueing)
-            ),
+            (true, false) => match self.mean_ms_if_many_and_short() {
+                Some(mean_ms) => format!(
+                    "These tasks computed for only {mean_ms:.1}ms each, and {held}. If nothing else \
+                     had the slots, the limit was how fast they could be started."
+                ),
+                None => format!(
+                    "The cluster was not filled by these tasks, which {held}. For {} the slots that \
+                     suited them were busy, or were down.",
+                    time(path.queueing)
+                ),
+            },
             (false, false) => format!("The cluster's size was no limit: these tasks {held}."),
         }
     }
@@ -152,5 +167,15 @@ mod tests {
             let summary = SlotUse::of(&tasks, tasks.at(0).unwrap(), 12).summary(path);
             assert!(summary.contains(cause), "{summary}");
         }
+    }
+
+    #[test]
+    fn the_wait_of_many_short_tasks_is_not_blamed_on_busy_or_absent_nodes() {
+        let mut views = vec![task(0, None, [0, 1000, 1000])];
+        views.extend((1..=100).map(|it| task(it as u32, Some(0), [0, 10 * it - 1, 10 * it])));
+        let tasks = job(views);
+        let path = TimeSplit { queueing: ms(999), compute: ms(1), ..TimeSplit::default() };
+        let summary = SlotUse::of(&tasks, tasks.at(0).unwrap(), 12).summary(path);
+        assert!(summary.contains("only 1.0ms each") && !summary.contains("busy"), "{summary}");
     }
 }

@@ -122,7 +122,9 @@ fn queued(reason: PendingReason) -> WaitReason {
             "waits for room on the ledger's disks, which jobs or other data have taken",
         ),
         PendingReason::Slot { slots, queued } => {
-            let why = format!("the {slots} that suit it are taken, and {queued} tasks are queued");
+            let why = format!(
+                "the {slots} that suit it are taken, and its shard has {queued} tasks queued"
+            );
             because("slot", format!("waits for a slot: {why}"))
         }
         PendingReason::Node { labels, memory_bytes, away } => {
@@ -164,4 +166,10 @@ fn a_suspect_that_stands_by_is_not_said_to_wait_for_a_timer() {
         on_node(&task, Phase::Waiting, Span::default(), false, "a").waits_for,
         "stable_node"
     );
+}
+
+#[test]
+fn the_length_of_a_queue_is_given_as_one_shards() {
+    let text = queued(PendingReason::Slot { slots: 2, queued: 5 }).text;
+    assert!(text.ends_with("its shard has 5 tasks queued"), "{text}");
 }

@@ -8,10 +8,11 @@ use std::{
 
 use anyhow::{Context as _, Result, anyhow, ensure};
 use indicatif::HumanDuration;
-use kiln_client::{JoinToken, PoolStatus, addresses_of};
+use kiln_client::{Client, JoinToken, PoolStatus, addresses_of};
 use kiln_net::{Credential, Identity, Principal, Role, pool_of, pool_prefix};
 use kiln_node::NodeConfig;
 use kiln_protocol::pools::{MAX_POOL_JOINS, PoolTokenUse};
+use kiln_store::Shards;
 use kiln_types::{NATIVE_LABEL, PoolShape};
 use serde_json::json;
 
@@ -102,6 +103,32 @@ pub fn pool_of_member(name: &str) -> Option<&str> {
     let is_digit = |it| matches!(it, '0'..='9' | 'a'..='f');
     (serial.len() == SERIAL_DIGITS && serial.chars().all(is_digit)).then_some(pool)
 }
+
+/// Refuses a name that starts as a pool's nodes' do, but has no serial. The prefix alone stands for the whole pool.
+pub fn ensure_node_name(name: &str) -> Result<()> {
+    ensure!(
+        pool_of(name) == pool_of_member(name),
+        "no pool's node is called `{name}`, so nothing was done; check the name, or revoke a whole pool with `revoke --pool`"
+    );
+    Ok(())
+}
+
+/// Fails for a name in a pool unless a node is known to have had it. Shard 0 revokes any such name,
+/// since a node that it has forgotten may return. `done` says what became of the name.
+pub async fn ensure_has_joined(client: &Client, name: &str, done: &str) -> Result<()> {
+    let is_known = pool_of(name).is_none()
+        || client.leaders().roster().await?.iter().any(|it| it.info.name == name)
+        || client.has_audited_join(name).await?;
+    ensure!(
+        is_known,
+        "the cluster has no record of a node `{name}`, so {done}; check the name against \
+         `kiln status` or `kiln audit`"
+    );
+    Ok(())
+}
+
+/// For [`ensure_has_joined`], once the name has been revoked.
+pub const BARRED: &str = "though that name is now barred, it may be that no node has lost access";
 
 fn shape_of(config: &NodeConfig) -> PoolShape {
     let mut labels = config.labels.clone();

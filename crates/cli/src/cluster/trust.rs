@@ -165,10 +165,9 @@ pub async fn users(context: &Context, dir: &Path) -> Result<()> {
 
 pub async fn revoke(context: &Context, dir: &Path, args: RevokeArgs) -> Result<()> {
     let RevokeArgs { name, node, pool } = args;
-    ensure!(
-        !node || pool_of(&name) == super::pool_of_member(&name),
-        "no pool's node is called `{name}`, so nothing was revoked; check the name, or revoke a whole pool with --pool"
-    );
+    if node {
+        pools::ensure_node_name(&name)?;
+    }
     let subject = match (node, pool) {
         (_, true) => Principal::Node(pool_prefix(&name)),
         (true, _) => Principal::Node(name.clone()),
@@ -191,6 +190,9 @@ pub async fn revoke(context: &Context, dir: &Path, args: RevokeArgs) -> Result<(
         "the cluster knows no `{name}`, so nothing was revoked; check the name, add --node if it \
          is a node's or --pool if a pool's, and revoke a node that has never joined from the folder where it was planned"
     );
+    if node {
+        pools::ensure_has_joined(&client, &name, pools::BARRED).await?;
+    }
     context.print(json!({ "revoked": name }), format!("{name} is revoked"))
 }
 

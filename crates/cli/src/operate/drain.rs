@@ -28,6 +28,7 @@ use super::{
 };
 use crate::{
     Context,
+    cluster::{BARRED, ensure_has_joined, ensure_node_name, pool_of_member},
     output::{name_list, note},
     units,
 };
@@ -92,6 +93,9 @@ pub async fn drain(
     let mut drain = DrainOperation::new(context, nodes).await?;
     let report = drain.check_health().await?;
     drain.classify(&report, &[]);
+    for name in &drain.forgotten {
+        ensure_has_joined(&drain.client, name, "nothing was drained").await?;
+    }
     if !drain.are_all_transient() {
         ensure_data_fits(&drain.client, &report, drain.names).await?;
     }
@@ -127,6 +131,10 @@ pub async fn remove(
                 || drain.client.revoke_if_known(Principal::Node(name.clone())).await?,
             "the cluster has no node `{name}`, so it was not revoked; check the name, or remove it from the folder where it was planned"
         );
+        if pool_of_member(name).is_some() {
+            drain.client.revoke(Principal::Node(name.clone())).await?;
+            ensure_has_joined(&drain.client, name, BARRED).await?;
+        }
     }
     drain.begin(&report).await?;
     let mut drained = drain.until_empty(Duration::ZERO).await?;
@@ -149,6 +157,7 @@ pub async fn remove(
 
 impl<'a> DrainOperation<'a> {
     async fn new(context: &Context, NodeNames { names }: &'a NodeNames) -> Result<Self> {
+        names.iter().try_for_each(|name| ensure_node_name(name))?;
         let client = context.connect().await?;
         let ((forgotten, transient), max_wait) = (Default::default(), context.timeout);
         Ok(Self { client, names, forgotten, transient, max_wait, abandon_data: false })
@@ -156,10 +165,7 @@ impl<'a> DrainOperation<'a> {
 
     fn classify(&mut self, HealthReport { status, .. }: &HealthReport, listed: &[NodeEntry]) {
         for name in self.names {
-            let is_in_pool = status
-                .pools
-                .iter()
-                .any(|it| crate::cluster::pool_of_member(name) == Some(&it.name));
+            let is_in_pool = status.pools.iter().any(|it| pool_of_member(name) == Some(&it.name));
             let known = find(status, name).ok();
             if known.is_none() && (is_in_pool || listed.iter().any(|it| it.name == *name)) {
                 self.forgotten.insert(name);

@@ -299,11 +299,47 @@ fn a_pools_token_whose_contacts_have_gone_can_be_given_others() {
 }
 
 #[test]
-#[should_panic = "it is called revoked"]
 fn a_name_that_a_pool_never_gave_is_not_called_revoked() {
     let cluster = Cluster::start();
     let real = text(&join(&cluster, &add_pool(&cluster, "")).ok()["node"]);
     let name = format!("{}000000000000", &real[..real.len() - 12]);
-    let (has_succeeded, _) = cluster.kiln(&["cluster", "revoke", &name, "--node"]).finish();
-    assert!(!has_succeeded, "it is called revoked");
+    // The first try bars the name, which must not pass for a record of such a node.
+    for command in ["revoke --node", "revoke --node", "remove", "drain"] {
+        let refusal = cluster.kiln(&words(&format!("cluster {command} {name}"))).fails("other");
+        assert!(refusal.to_string().contains("no record"), "{refusal}");
+    }
+    // This one has never run, and its token has been replaced.
+    add_pool(&cluster, "");
+    for command in ["drain", "revoke --node", "revoke --node", "remove"] {
+        cluster.kiln(&words(&format!("cluster {command} {real}"))).ok();
+    }
+}
+
+#[test]
+fn removing_a_pools_prefix_as_a_node_leaves_the_pool_alone() {
+    let cluster = Cluster::start();
+    let token = add_pool(&cluster, "");
+    let (has_succeeded, _) = cluster.kiln(&words("cluster remove spot+")).finish();
+    join(&cluster, &token).ok();
+    assert!(!has_succeeded);
+}
+
+#[test]
+fn nobody_is_told_to_bring_back_a_node_that_has_been_revoked() {
+    let cluster = Cluster::start_with(r#"--nodes 4 --slots 1 --set n3:labels=["gpu"]"#);
+    let _node = start_member(&cluster, &add_pool(&cluster, ""));
+    wait_until("it has joined", || pool(&cluster)["nodes"] == 1);
+    let jobs = [(); 2].map(|()| cluster.submit("spin --label gpu"));
+    for job in &jobs {
+        wait_until("it runs", || cluster.kiln(&["tasks", job]).ok()["job"]["running"] == 1);
+    }
+    cluster.kiln(&words("cluster revoke n3 --node")).ok();
+    cluster.kiln(&words("cluster revoke ada")).ok();
+    for job in &jobs {
+        wait_until("it waits for a node", || {
+            let why = cluster.kiln(&["why", job]).ok().to_string();
+            assert!(!why.contains("bring back"), "{why}");
+            why.contains("start one")
+        });
+    }
 }

@@ -62,7 +62,10 @@ impl LocalShards {
             let exists = exists.await?;
             let reason = inbox.ask(move |leader, state| {
                 let (scheduler, ledger) = (leader.scheduler(), &state.ledger);
-                exists.map(|()| scheduler.pending_reason(ledger, task, ledger.task(task)?))
+                let may_return = |node: &str| state.registry.surely_admits(node);
+                exists.map(|()| {
+                    scheduler.pending_reason(ledger, task, ledger.task(task)?, may_return)
+                })
             });
             reason.await
         });
