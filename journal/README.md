@@ -523,7 +523,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [meson-with-sccache-fails-every-compile](bugs/meson-with-sccache-fails-every-compile.md) | Every compile failed if Meson had found sccache |
 | [missed-move-stops-a-shard-after-wait-says-ready](bugs/missed-move-stops-a-shard-after-wait-says-ready.md) | A replica that missed another's move keeps its old claim, and the shard can stop when its leader does |
 | [missing-blob-becomes-text](bugs/missing-blob-becomes-text.md) | A handle that the cluster lacked reached a task as text, and the job succeeded |
-| [misspelt-pool-node-is-called-revoked](bugs/misspelt-pool-node-is-called-revoked.md) | A misspelt name of a pool's node was called revoked (*partly*) |
+| [misspelt-pool-node-is-called-revoked](bugs/misspelt-pool-node-is-called-revoked.md) | A misspelt name of a pool's node was called revoked |
 | [module-cache-deletes-users-files](bugs/module-cache-deletes-users-files.md) | The cache of modules deleted a user's files |
 | [mount-at-refuses-empty-folder](bugs/mount-at-refuses-empty-folder.md) | `mount_at` refused an empty folder of a mounted tree |
 | [mount-behind-a-symlink-loses-its-times](bugs/mount-behind-a-symlink-loses-its-times.md) | A mount behind a symlink of the image lost its real times |
@@ -546,6 +546,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [ninja-forgets-a-large-unsent-folder](bugs/ninja-forgets-a-large-unsent-folder.md) | `kiln ninja` never noticed an edit in a large unsent folder |
 | [ninja-ignores-caches-and-settings](bugs/ninja-ignores-caches-and-settings.md) | `kiln ninja` missed files in `~/.cache`, and dropped those written there |
 | [ninja-incremental-step-drops-members](bugs/ninja-incremental-step-drops-members.md) | A step that updates its output lost what had not changed |
+| [ninja-jobs-have-one-name](bugs/ninja-jobs-have-one-name.md) | All jobs of `kiln ninja` had the same name |
 | [ninja-keys-uploaded](bugs/ninja-keys-uploaded.md) | `kiln ninja` uploaded keys (*partly*) |
 | [ninja-leaves-private-files-in-a-moved-folder](bugs/ninja-leaves-private-files-in-a-moved-folder.md) | A step that moves, removes or lists a folder passes over its private files |
 | [ninja-loses-odd-include-folders](bugs/ninja-loses-odd-include-folders.md) | `kiln ninja` did not send an include folder with a space or `..` in its path |
@@ -625,6 +626,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [any-node-may-be-called-alone](bugs/any-node-may-be-called-alone.md) | Any node could be told that it was alone |
 | [stalled-upload-fails-the-build](bugs/stalled-upload-fails-the-build.md) | A stalled upload failed the build (*partly*) |
 | [why-names-a-revoked-pool-node](bugs/why-names-a-revoked-pool-node.md) | `kiln why` said to bring back a node that was revoked |
+| [why-overstates-what-it-knows-of-queues](bugs/why-overstates-what-it-knows-of-queues.md) | `kiln why` gave one shard's queue as the cluster's, and blamed other jobs for short tasks |
 | [panic-in-debug-information-refuses-a-module](bugs/panic-in-debug-information-refuses-a-module.md) | A panic while reading debug information would have refused a sound module |
 | [parents-calls-not-forwarded](bugs/parents-calls-not-forwarded.md) | A parent behind a cut link never ended, since some of its calls were not forwarded |
 | [parents-turns-evict-a-child-for-ever](bugs/parents-turns-evict-a-child-for-ever.md) | A parent's turns at memory evicted its child for ever (*partly*) |

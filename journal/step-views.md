@@ -118,4 +118,3 @@ another hole: a source that the step also links or touches is not among what it 
 - Nothing observes a local step, so one that lacked its undeclared output runs again only in the next build. The first tests of undoing assumed otherwise, and failed.
 - A step that must run again after a later job has nothing undone, so what it appends appears twice. Three tests in `ninja/repeats.rs` are expected to fail. So it is if each of two steps lists a folder that the other's followers add to.
 - At the limit on failures, if over 64 steps are under way, they get 2 s and are then cancelled. A guest cannot tell which have started.
-- A step that takes turns at a file leaves its own pool meanwhile.

@@ -4,6 +4,7 @@
 //! not kept for reuse. In another user's pack they pay
 //! only for the records that they need, and only once the writer no longer needs the pack. So
 //! nobody pays for data that only someone else keeps alive, or that a writer has stored beside it.
+//! What only a live job needs of another's pack is *inherited*, and goes to an account of its own.
 //! An upload that nobody needs is charged to its writer until it can be collected, or is kept only
 //! for reuse. A task's pack is only loose until then, and is charged to nobody.
 
@@ -18,6 +19,10 @@ use crate::{
     payer::{ChargeReason, NOBODY, Payer},
     tables::{List, MultiMap, Values},
 };
+
+/// Follows a user's name in that of the account which has what their live jobs have inherited.
+/// No user's name has a `+`.
+pub const INHERITED_SUFFIX: &str = "+inherited";
 
 /// What the compactor has found by following links. It is up to a round older than the collector's scan.
 pub struct Shares {
@@ -217,8 +222,13 @@ impl Recount {
                 }
                 _ if is_writer => writers_bytes += size_bytes,
                 ChargeReason::Pinned => found.taken_over_bytes += size_bytes,
-                // The job was accepted while another paid for this, so it is excused as leftovers are.
-                ChargeReason::Running => found.leftover_bytes += size_bytes,
+                // The job was accepted while another paid for this. In an account of its own it still
+                // takes room from every default quota, but gets no request refused.
+                ChargeReason::Running | ChargeReason::Leftover => {
+                    let user = format!("{}{INHERITED_SUFFIX}", payer.user).into();
+                    self.charge(&Payer { reason: ChargeReason::Running, user }, size_bytes);
+                    continue;
+                }
                 _ => {}
             }
             self.charge(payer, size_bytes);

@@ -22,7 +22,7 @@ mod tables;
 #[cfg(test)]
 mod tests;
 
-pub use billing::{Recount, Shares};
+pub use billing::{INHERITED_SUFFIX, Recount, Shares};
 pub use census::Census;
 pub use compaction::{Compaction, CompactionStep, Condemnations};
 pub use gaps::Doubted;

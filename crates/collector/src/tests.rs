@@ -245,15 +245,17 @@ fn packs_that_come_out_of_order_end_the_plan() {
 }
 
 #[test]
-fn what_a_live_job_takes_over_from_another_user_is_excused() {
+fn what_a_live_job_takes_over_from_another_user_has_an_account_of_its_own() {
     let mut cluster = Cluster { needed: vec![id(1), id(2)], ..Cluster::default() };
     cluster.add(id(1), 0, Vec::new());
     cluster.add(id(2), 0, Vec::new()).writer = Some("bob".into());
     let scan = cluster.scan(TestDisk::Sound).unwrap();
     let (mut shares, reason) = (Shares::new(&scan), payer::ChargeReason::Running);
     shares.add(id(2), vec![(payer::Payer { reason, user: "ada".into() }, 700)]).unwrap();
-    let (_, adas) = scan.recount(&SINCE_MS, Some(&shares)).unwrap().into_figures().remove(0);
-    assert_eq!((adas.usage.running_bytes, adas.leftover_bytes), (1700, 700));
+    let figures = scan.recount(&SINCE_MS, Some(&shares)).unwrap().into_figures();
+    let running =
+        figures.iter().map(|(user, it)| (&**user, it.usage.running_bytes, it.leftover_bytes));
+    assert_eq!(Vec::from_iter(running), [("ada", 1000, 0), ("ada+inherited", 700, 0)]);
 }
 
 #[test]
@@ -263,4 +265,27 @@ fn the_collector_keeps_to_its_memory_while_its_disk_is_full() {
     let mut census = Census::new(&memory, SHARD_COUNT);
     census.add_packs(&Vec::from_iter(Cluster::random(0, false).packs.into_values())).unwrap();
     assert!(memory.page_count() <= 8, "{} pages are in memory", memory.page_count());
+}
+
+/// Each step waits for a holder, and nobody's records are pruned until the last has ended.
+#[test]
+#[should_panic = "steps in turn"]
+fn one_deep_tree_holds_up_no_pruning_for_a_round_trip_at_each_level() {
+    let mut cluster = Cluster { needed: vec![id(250)], ..Cluster::default() };
+    for level in 0..=250_u8 {
+        cluster.add(id(level), 0, Vec::from_iter(level.checked_sub(1).map(id))).names.clear();
+    }
+    let scan = cluster.scan(TestDisk::Sound).unwrap();
+    let mut last = Condemnations::none(&scan.packs.memory);
+    let (mut round, mut step_count) = (Compaction::new(scan, &mut last, false).unwrap(), 0);
+    while let Some(CompactionStep::Trace(traces)) = round.next_step().unwrap() {
+        step_count += 1;
+        for trace in traces {
+            let part = kiln_format::Part { hash: NAME.hash, len_bytes: 1 };
+            let links = Vec::from_iter(trace.summary.refs.iter().map(|&it| (it, part)));
+            let traced = TracedRecords { links, size_bytes: 1000, ..TracedRecords::default() };
+            round.on_traced(trace, Some(vec![traced])).unwrap();
+        }
+    }
+    assert!(step_count < 100, "it took {step_count} steps in turn");
 }

@@ -55,6 +55,7 @@ pub use config::{StoreConfig, Wiring};
 pub use earlier::EarlierPacks;
 pub use epochs::HoldDate;
 pub use kiln_catalog::TaskTag;
+pub use kiln_collector::INHERITED_SUFFIX;
 use kiln_disk::{Disk, Usage, Writers};
 use kiln_net::Router;
 pub use kiln_objects::{

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use anyhow::Result;
 use indicatif::DecimalBytes;
 use kiln_client::Error;
-use kiln_store::{Statement, UNLIMITED_BYTES};
+use kiln_store::{INHERITED_SUFFIX, Statement, UNLIMITED_BYTES};
 use serde_json::{Value, json};
 
 use crate::{
@@ -50,6 +50,10 @@ pub async fn usage(context: &Context) -> Result<()> {
 
 fn show(context: &Context, mut statements: Vec<Statement>, only: Option<&str>) -> Result<()> {
     statements.retain(|it| only.is_none_or(|user| *it.user == *user));
+    // Nothing is ever admitted to such an account, so no quota applies to it.
+    for inherited in statements.iter_mut().filter(|it| it.user.ends_with(INHERITED_SUFFIX)) {
+        (inherited.quota_bytes, inherited.is_default) = (UNLIMITED_BYTES, false);
+    }
     statements.sort_by_key(|it| Reverse(it.usage.total_bytes()));
     let header = ["USER", "PINNED", "FINISHED", "RUNNING", "RECENT", "TOTAL", "QUOTA"];
     let json = json!({ "users": Vec::from_iter(statements.iter().map(describe)) });

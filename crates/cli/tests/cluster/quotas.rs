@@ -134,6 +134,51 @@ fn whoever_keeps_anothers_released_data_alive_pays_for_it() {
     });
 }
 
+/// Has ada, whose quota is 2 MB, submit `call` on 20 MB of bob's, who then unpins it. Gives her folder and job.
+fn inherit(cluster: &Cluster, call: &str) -> (String, String) {
+    let [ada, bob] = ["ada", "bob"].map(|name| add_user(cluster, name));
+    let run_as = |dir: &str, args: &[&str]| cluster.kiln(&[args, &["--cluster", dir]].concat());
+    cluster.kiln(&["quota", "ada", "2MB"]).ok();
+    let (module, file) = (cluster.put(&PROBES), cluster.write("large", noise(20_000_000)));
+    let handle = text(&run_as(&bob, &["put", &file]).ok()["handle"]);
+    let job = text(&run_as(&ada, &["submit", &module, call, &handle]).ok()["job"]);
+    run_as(&bob, &["unpin", &handle]).ok();
+    (ada, job)
+}
+
+fn wait_until_inherited(cluster: &Cluster, figure: &str) {
+    wait_until("it has passed from bob", || {
+        ["ada", "ada+inherited"].iter().any(|it| usage(cluster, it, figure) >= 10 * MB)
+            && usage(cluster, "bob", "total_bytes") < MB
+    });
+}
+
+#[test]
+fn anothers_unpin_leaves_the_user_of_a_live_job_her_whole_quota_and_no_more() {
+    let cluster = Cluster::start_with("--set store.hold_ms=1500");
+    let (ada, job) = inherit(&cluster, "keep");
+    wait_until_inherited(&cluster, "running_bytes");
+    let put = |len_bytes| {
+        let bytes = Vec::from_iter(noise(len_bytes).into_iter().rev());
+        cluster.kiln(&["put", &cluster.write("own", bytes), "--cluster", &ada])
+    };
+    put(1_500_000).ok();
+    put(2_500_000).fails("over_quota");
+
+    cluster.kiln(&["cancel", &job]).ok();
+    cluster.kiln(&["delete", &job]).ok();
+    wait_until("the account ends", || usage(&cluster, "ada+inherited", "total_bytes") == 0);
+}
+
+#[test]
+#[should_panic = "she is past her quota"]
+fn anothers_unpin_takes_nobody_past_her_quota_whose_job_has_returned_the_data() {
+    let cluster = Cluster::start_with(r#"--set store.hold_ms=1500 --set labels=["gate"]"#);
+    inherit(&cluster, "relay_argument");
+    wait_until_inherited(&cluster, "finished_bytes");
+    assert!(usage(&cluster, "ada", "total_bytes") <= 2 * MB, "she is past her quota");
+}
+
 #[test]
 fn a_result_that_would_pass_the_quota_says_so_by_its_code() {
     let cluster = Cluster::start();
