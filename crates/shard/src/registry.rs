@@ -265,12 +265,6 @@ impl Registry {
         self.enrolled.contains_key(listed) || self.revoked.contains_key(listed)
     }
 
-    /// Whether no revocation can have shut this node out. A pool's node also ends with its pool or
-    /// its operator, who is not on record, and only shard 0 knows if a revoked name was given again.
-    pub(crate) fn surely_admits(&self, node: &str) -> bool {
-        pool_of(node).is_none() && self.generation(&Principal::Node(node.into())) == 0
-    }
-
     pub(crate) fn revoked(&self) -> &Revoked {
         &self.revoked
     }

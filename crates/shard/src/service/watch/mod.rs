@@ -8,7 +8,7 @@ mod views;
 use std::{sync::Arc, time::Duration};
 
 use kiln_ledger::Submission;
-use kiln_net::{Peer, Router};
+use kiln_net::{Peer, Principal, Router, pool_of};
 use kiln_protocol::{
     ExplainMisses, Leaders, NotLeader, ShardCall, SubmitError,
     audit::AuditAction,
@@ -24,6 +24,7 @@ use crate::{
     archive::JobDetail,
     audit,
     leader::{Inbox, LeaderCall},
+    registry::Registry,
     service::jobs::commit_submission,
     service::lookup::{LookupReply, find_current},
 };
@@ -62,7 +63,7 @@ impl LocalShards {
             let exists = exists.await?;
             let reason = inbox.ask(move |leader, state| {
                 let (scheduler, ledger) = (leader.scheduler(), &state.ledger);
-                let may_return = |node: &str| state.registry.surely_admits(node);
+                let may_return = |node: &str| is_surely_admitted(&state.registry, node);
                 exists.map(|()| {
                     scheduler.pending_reason(ledger, task, ledger.task(task)?, may_return)
                 })
@@ -155,4 +156,10 @@ async fn rerun(
         return Ok(Ok(Err(Refusal::OversizedArguments { size_bytes: size_bytes as u64 }.into())));
     }
     commit_submission(&inbox, &peer, submission, held, event).await.map(Ok)
+}
+
+/// Whether no revocation can have shut this node out. A pool's node also ends with its pool or its
+/// operator, who is not on record, and only shard 0 knows if a revoked name was given again.
+fn is_surely_admitted(registry: &Registry, node: &str) -> bool {
+    pool_of(node).is_none() && registry.generation(&Principal::Node(node.into())) == 0
 }
