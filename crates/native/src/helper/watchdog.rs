@@ -6,13 +6,13 @@
 use std::{
     io,
     os::fd::{AsFd, BorrowedFd, OwnedFd},
-    thread::sleep,
     time::Duration,
 };
 
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::{ioctl_fionbio, retry_on_intr},
+    net::sockopt::socket_peercred,
     process::{PidfdFlags, WaitId, WaitIdOptions, getpid, pidfd_open, waitid},
     time::{ClockId, clock_gettime},
 };
@@ -26,9 +26,8 @@ use crate::{
 
 /// The timeout of `poll` does not count time for which the machine is suspended, and leases do.
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
-/// A dying owner closes its descriptors one by one, so it may hold its cgroups' locks a little
-/// longer than its socket.
-const OWNER_EXIT_TIME: Duration = Duration::from_millis(50);
+/// An owner that lives this long after closing its socket is not dying, and removes its own cgroups.
+const OWNER_EXIT_TIME: Timespec = Timespec { tv_sec: 30, tv_nsec: 0 };
 
 struct Watched {
     /// The pidfd of its process 1.
@@ -60,8 +59,17 @@ pub(super) fn run(owner: BorrowedFd, parents: Parents) -> io::Result<()> {
     }
     commands.iter_mut().for_each(Watched::kill);
     commands.into_iter().for_each(|it| it.reap());
-    sleep(OWNER_EXIT_TIME);
+    // This fails if the owner is gone already.
+    _ = wait_for_exit(owner);
     parents.sweep()
+}
+
+/// A dying owner closes its descriptors one by one, so it may hold its cgroups' locks for longer than
+/// its socket. It holds none once it has exited.
+fn wait_for_exit(owner: BorrowedFd) -> rustix::io::Result<()> {
+    let process = pidfd_open(socket_peercred(owner)?.pid, PidfdFlags::empty())?;
+    let mut exited = [PollFd::new(&process, PollFlags::IN)];
+    retry_on_intr(|| poll(&mut exited, Some(&OWNER_EXIT_TIME))).map(drop)
 }
 
 /// Says whether the owner's socket is readable, and then each command's lease and its pidfd.
@@ -82,19 +90,32 @@ fn wait(owner: BorrowedFd, commands: &[Watched]) -> io::Result<Vec<bool>> {
 /// Forks a command's process 1. It returns that process's descriptors only in that process.
 fn start(request: Start, fds: StartFds, commands: &mut Vec<Watched>) -> Option<InitFds> {
     let StartFds { lease, cgroup, init: init_fds } = fds;
-    if request.lease_end <= now() {
-        _ = send(&lease, &LeaseEnded, &[]);
-        return None;
-    }
-    let forked = ioctl_fionbio(&lease, true).map_err(io::Error::from);
-    match forked.and_then(|()| sys::fork_init(cgroup.as_fd())) {
+    ioctl_fionbio(&lease, true).ok()?;
+    let lease_end = Some(renewed(&lease, request.lease_end)?);
+    match sys::fork_init(cgroup.as_fd()) {
         Ok(None) => return Some(init_fds),
-        Ok(Some(init)) => {
-            commands.push(Watched { init, cgroup, lease, lease_end: Some(request.lease_end) });
-        }
+        Ok(Some(init)) => commands.push(Watched { init, cgroup, lease, lease_end }),
         Err(error) => _ = send(&init_fds.report, &Report::Failed(format!("forking: {error}")), &[]),
     }
     None
+}
+
+/// When a lease ends, or `None` if it has, or its owner has let go. This process may have been held
+/// up, so it reads the clock first, and then every renewal that is waiting.
+fn renewed(lease: &OwnedFd, mut end: Duration) -> Option<Duration> {
+    let time = now();
+    loop {
+        match receive::<Duration>(lease) {
+            Ok(Some((later, _))) => end = later,
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+            Ok(None) | Err(_) => return None,
+        }
+    }
+    if end <= time {
+        // This goes before the kill, so that the owner cannot take what that causes for a result.
+        _ = send(lease, &LeaseEnded, &[]);
+    }
+    Some(end).filter(|&end| end > time)
 }
 
 impl Watched {
@@ -104,17 +125,11 @@ impl Watched {
             self.reap();
             return false;
         }
-        while has_renewal && self.lease_end.is_some() {
-            match receive::<Duration>(&self.lease) {
-                Ok(Some((end, _))) => self.lease_end = Some(end),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
-                Ok(None) | Err(_) => self.kill(),
+        if let Some(end) = self.lease_end.filter(|&end| has_renewal || end <= now()) {
+            self.lease_end = renewed(&self.lease, end);
+            if self.lease_end.is_none() {
+                self.kill();
             }
-        }
-        if self.lease_end.is_some_and(|end| end <= now()) {
-            // This goes first, so that the owner cannot take what the kill causes for a result.
-            _ = send(&self.lease, &LeaseEnded, &[]);
-            self.kill();
         }
         true
     }

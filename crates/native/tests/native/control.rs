@@ -33,8 +33,10 @@ tests![
     cancels_at_any_moment_never_disturb_other_commands,
     a_frozen_command_uses_no_time_and_then_goes_on,
     a_command_lives_only_while_its_lease_is_renewed,
+    a_renewal_counts_though_the_helper_is_late_to_start_its_command,
     a_command_ends_with_the_lease_of_a_paused_owner,
     nothing_is_left_when_the_owner_is_killed,
+    nothing_is_left_by_an_owner_that_keeps_its_locks_longer_than_its_socket,
     what_is_left_when_both_are_killed_goes_at_the_next_start,
     a_killed_helper_gives_no_result_and_is_replaced,
     commands_leave_no_descriptors_or_cgroups,
@@ -42,6 +44,8 @@ tests![
 
 /// With this as its argument, and then a mark, this program runs a command until it is killed.
 pub const OWNER: &str = "--be-an-owner";
+/// With this one, it drops its runner and its command, and never gets to remove their cgroups.
+pub const SLOW_OWNER: &str = "--be-a-slow-owner";
 const PROMISED: Duration = Duration::from_secs(2);
 const LEASE: Duration = Duration::from_secs(2);
 /// How many processes `spin` leaves running.
@@ -269,6 +273,19 @@ async fn a_command_lives_only_while_its_lease_is_renewed() {
     assert!(matches!(it.run.await.unwrap(), Err(Error::LeaseEnded)));
 }
 
+async fn a_renewal_counts_though_the_helper_is_late_to_start_its_command() {
+    let it = Marked::start(Job::start().await, "true").await;
+    let helper = helper_of(&it.mark).0;
+    kill_process(helper, Signal::STOP).unwrap();
+    let job = Job { control: Control::new(boot_time() + LEASE / 2), ..it.job.sh("echo ran") };
+    let run = tokio::spawn(printed(job.clone()));
+    sleep(LEASE / 4).await;
+    job.control.renew(Duration::MAX);
+    sleep(LEASE).await;
+    kill_process(helper, Signal::CONT).unwrap();
+    assert_eq!(run.await.unwrap(), "ran\n");
+}
+
 pub async fn be_an_owner(mark: &str) {
     let mut job = Job::start().await.files(&[("f", "never read")]);
     let never_read = job.store.blob("never read");
@@ -283,6 +300,22 @@ pub async fn be_an_owner(mark: &str) {
     _ = job.try_run().await;
 }
 
+pub fn be_a_slow_owner(mark: &str) {
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().max_blocking_threads(1).enable_all().build();
+    runtime.unwrap().block_on(async {
+        let mark = Mark(mark.into());
+        let run = tokio::spawn(mark.spin(&Job::start().await, "true").try_run());
+        mark.started().await;
+        // Removals wait for this thread, and hold their locks meanwhile.
+        tokio::task::spawn_blocking(|| std::thread::sleep(Duration::MAX));
+        println!();
+        _ = std::io::stdin().read(&mut [0]);
+        run.abort();
+        std::future::pending().await
+    })
+}
+
 struct Owner {
     child: Child,
     mark: Mark,
@@ -291,11 +324,15 @@ struct Owner {
 
 impl Owner {
     async fn start() -> Self {
+        Self::start_as(OWNER).await
+    }
+
+    async fn start_as(role: &str) -> Self {
         let mark = Mark::new();
         let mut owner = Command::new("/proc/self/exe");
         // A group that loses its parent while a member is stopped is hung up, with all of its members.
-        owner.process_group(0);
-        let mut child = owner.args([OWNER, &mark.0]).stdout(Stdio::piped()).spawn().unwrap();
+        owner.process_group(0).stdin(Stdio::piped());
+        let mut child = owner.args([role, &mark.0]).stdout(Stdio::piped()).spawn().unwrap();
         child.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
         let mut this = Self { child, mark, cgroups: Vec::new() };
         this.cgroups = this.mark.started().await;
@@ -353,6 +390,21 @@ async fn nothing_is_left_when_the_owner_is_killed() {
     let helper = helper_of(&owner.mark).1;
     owner.signal(Signal::KILL);
     owner.mark.gone_within(LEASE / 2).await;
+    removed(&owner.cgroups).await;
+    eventually("the helper ended", || read(&helper.join("cmdline")).is_empty().then_some(())).await;
+}
+
+async fn nothing_is_left_by_an_owner_that_keeps_its_locks_longer_than_its_socket() {
+    let mut owner = Owner::start_as(SLOW_OWNER).await;
+    let helper = helper_of(&owner.mark).1;
+    drop(owner.child.stdin.take());
+    eventually("its processes ended", || owner.mark.processes().is_empty().then_some(())).await;
+    // This stands for an exit that is slow.
+    sleep(Duration::from_millis(500)).await;
+    assert!(owner.cgroups.iter().all(|it| it.exists()));
+    // Any other runner on this machine would sweep too, and so hide the fault.
+    assert!(!read(&helper.join("cmdline")).is_empty(), "nobody is left to remove them");
+    owner.signal(Signal::KILL);
     removed(&owner.cgroups).await;
     eventually("the helper ended", || read(&helper.join("cmdline")).is_empty().then_some(())).await;
 }

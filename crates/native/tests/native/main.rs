@@ -42,6 +42,7 @@ fn main() -> ExitCode {
     match args.first().map(String::as_str) {
         Some(job::HELPER) => return kiln_native::helper_main(),
         Some(control::OWNER) => block_on(control::be_an_owner(&args[1])),
+        Some(control::SLOW_OWNER) => control::be_a_slow_owner(&args[1]),
         Some(machines::USER) => block_on(machines::be_a_user()),
         _ => {
             let modules = [
