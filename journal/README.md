@@ -311,7 +311,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [exec-changes-a-file-outside-its-mounts](bugs/exec-changes-a-file-outside-its-mounts.md) | `kiln exec -o` gave a file outside its mounts another file's mode and time |
 | [exec-drops-a-files-attributes](bugs/exec-drops-a-files-attributes.md) | Editing or moving a file dropped its extended attributes (*partly*) |
 | [exec-drops-a-variable-that-is-not-utf8](bugs/exec-drops-a-variable-that-is-not-utf8.md) | `kiln exec --env NAME` ran the program without a variable whose value was not UTF-8 |
-| [exec-drops-an-empty-folders-attributes](bugs/exec-drops-an-empty-folders-attributes.md) | Some moves still drop extended attributes (*open*) |
+| [exec-drops-an-empty-folders-attributes](bugs/exec-drops-an-empty-folders-attributes.md) | Some moves still dropped extended attributes (*partly*) |
 | [exec-eats-stdin](bugs/exec-eats-stdin.md) | `kiln exec` in a `while read` loop swallowed the list |
 | [exec-fails-on-a-mounted-pipe](bugs/exec-fails-on-a-mounted-pipe.md) | `kiln exec` failed if a mount was a pipe |
 | [exec-keeps-removed-files](bugs/exec-keeps-removed-files.md) | `kiln exec -o .` kept what the program had removed or renamed |
@@ -320,6 +320,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [exec-output-fails-across-mounts](bugs/exec-output-fails-across-mounts.md) | `kiln exec -o` cannot write into a subfolder that is a mount |
 | [exec-overwrites-a-later-save](bugs/exec-overwrites-a-later-save.md) | `kiln exec -o .` overwrote a save that was made while it ran |
 | [exec-overwrites-ignored-file](bugs/exec-overwrites-ignored-file.md) | `kiln exec --dir .::/ -o .` overwrote a file that `.kilnignore` had hidden from the program |
+| [exec-parts-a-link-when-the-old-name-gets-a-copy](bugs/exec-parts-a-link-when-the-old-name-gets-a-copy.md) | A moved file was parted from its outside link if its old name got a copy |
 | [exec-refuses-folder-above](bugs/exec-refuses-folder-above.md) | `kiln exec --dir ../src` failed with a backtrace of the program |
 | [exec-refuses-its-own-key](bugs/exec-refuses-its-own-key.md) | `kiln exec` refused its own key |
 | [exec-refuses-to-remove-a-linked-file](bugs/exec-refuses-to-remove-a-linked-file.md) | `kiln exec -o` refuses some harmless results for a linked file (*open*) |
@@ -462,11 +463,13 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [k9-unversioned-frames](bugs/k9-unversioned-frames.md) | A change to openraft's types, or to a frame that is written by hand, needed no new version |
 | [key-finds-a-job-with-other-flags](bugs/key-finds-a-job-with-other-flags.md) | `--key K --no-cache` gave the result of a job that reused results, and an empty key was a key |
 | [killed-build-vouches-for-a-stale-output](bugs/killed-build-vouches-for-a-stale-output.md) | A killed build told Ninja that a stale output was fresh |
+| [killed-node-leaves-its-cgroups](bugs/killed-node-leaves-its-cgroups.md) | A killed node could leave its commands' cgroups |
 | [killed-process-outlasts-a-paused-node](bugs/killed-process-outlasts-a-paused-node.md) | A killed process keeps its memory while its node is paused (*open*) |
 | [large-task-over-a-minute-starves](bugs/large-task-over-a-minute-starves.md) | A large task that takes over a minute was evicted after a minute of every turn |
 | [late-append-after-sparing-loses-a-commit](bugs/late-append-after-sparing-loses-a-commit.md) | A crashed leader's late append, and one old disk, could lose a commit while a shard gave up its fourth replica |
 | [late-child-fills-its-parents-memory](bugs/late-child-fills-its-parents-memory.md) | One late child made a parent that joins its children in order fail with `memory_limit` |
 | [late-drain-undoes-undrain](bugs/late-drain-undoes-undrain.md) | A late copy of a drain or an undrain could undo a later one |
+| [late-helper-ends-a-renewed-lease](bugs/late-helper-ends-a-renewed-lease.md) | A helper that was held up ended a lease that had been renewed |
 | [late-keyed-submit-starts-a-second-job](bugs/late-keyed-submit-starts-a-second-job.md) | A late copy of a submit with a key started a second job, once the first had been deleted |
 | [late-report-names-deleted-pack](bugs/late-report-names-deleted-pack.md) | A late report gave a name to a pack that had been deleted |
 | [later-chmod-passes-for-an-edit](bugs/later-chmod-passes-for-an-edit.md) | A recheck took a later step's work for an edit *(partly)* |

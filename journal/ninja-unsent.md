@@ -61,8 +61,8 @@ A further check asked whether that keeps too much here. A CMake and a Meson proj
 Through seven builds, with a commit, an edit and regeneration, objects, headers and programs equalled Ninja's. So they did in a folder that f6924c3 had left. A second build ran only the version step.
 Of the compiles and links, only the two that held the key came back. With `--dir` for the key and `--map-path`, another checkout reused 17 steps.
 
-It found two small faults, which have no test. `--dir` for a key does not release what a `--local` step makes from it, since `has_private_name` goes by the name alone.
-And under `--map-path`, the header for precompiling still fails in a checkout below `/dev/shm`. The likely cause is that misses under `/dev` do not count.
+It found two small faults. `--dir` for a key does not release what a `--local` step makes from it, since `has_private_name` goes by the name alone.
+And under `--map-path`, the header for precompiling still fails in a checkout below `/dev/shm`. The likely cause is that the sandbox records no miss in its scratch folders. `a_real_path_is_found_though_the_mapped_project_is_in_shared_memory` is expected to fail.
 
 ## Still open
 

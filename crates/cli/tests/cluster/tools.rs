@@ -164,6 +164,20 @@ fn a_time_follows_a_files_bytes_only_for_a_compiler() {
     assert!(real.contains("200") && real.ends_with("true\n"), "{real}");
 }
 
+/// An open bug: see `journal/bugs/times-before-1970-compare-equal.md`.
+#[test]
+#[should_panic = "they seem equally old"]
+fn a_wasi_program_is_told_which_file_from_before_1970_is_newer() {
+    let cluster = Cluster::start_with("--nodes 1");
+    for (name, earlier_s) in [("a", 100), ("b", 200)] {
+        let file = fs::File::open(cluster.write(&format!("src/{name}"), "")).unwrap();
+        file.set_modified(UNIX_EPOCH - Duration::from_secs(earlier_s)).unwrap();
+    }
+    let printed = reused_and_printed(&cluster, &[], &["newer /src/a /src/b"]).1;
+    assert!(printed.trim().parse::<bool>().is_ok(), "{printed}");
+    assert_eq!(printed, "true\n", "they seem equally old");
+}
+
 #[test]
 fn a_compiler_that_checks_a_record_of_a_time_is_reused_in_another_checkout() {
     let cluster = Cluster::start_with("--nodes 1");

@@ -265,6 +265,26 @@ fn a_file_outside_the_mounts_is_not_taken_for_an_equal_one_that_replaced_its_nam
 }
 
 #[test]
+fn the_move_of_a_linked_file_is_refused_though_its_old_name_gets_a_copy() {
+    let farm = Farm::start("--nodes 1");
+    let (outside, flags) = (farm.cluster.write("outside", ""), ["-o", &farm.cluster.path("")]);
+    for (script, is_move) in [
+        ("mv d/a b; cp b d/a; echo new >>b", true),
+        ("mv d old; cp -r old d", true),
+        ("mv d/a b; :>d/a", true),
+        ("mv d old; :>new; rm -r old; mkdir d; :>d/a", false),
+        ("cp d/a b; cp b c; mv c d/a", false),
+    ] {
+        fs::remove_dir_all(farm.cluster.path("src")).unwrap();
+        fs::create_dir_all(farm.cluster.path("src/d")).unwrap();
+        fs::hard_link(&outside, farm.cluster.path("src/d/a")).unwrap();
+        let mut running = farm.sh(&flags, script);
+        let said = (running.finish().0, running.stderr().contains("hard link"));
+        assert_eq!(said, (!is_move, is_move), "{script}");
+    }
+}
+
+#[test]
 fn the_removal_of_a_linked_file_is_told_from_its_move() {
     let farm = Farm::start("--nodes 1");
     let (cached, flags) = (farm.cluster.write("cached", ""), ["-o", &farm.cluster.path("")]);

@@ -106,6 +106,19 @@ fn a_step_finds_a_mapped_file_by_the_real_path_that_a_generator_wrote() {
     assert_eq!(site.kiln(&mapping), (0, 1));
 }
 
+/// An open bug. CMake writes such a path into the header that it precompiles.
+#[test]
+#[should_panic = "the step did not find it"]
+fn a_real_path_is_found_though_the_mapped_project_is_in_shared_memory() {
+    let (mut site, top) = (Site::start(), tempfile::tempdir_in("/dev/shm").unwrap());
+    site.project = format!("{}/project", top.path().display());
+    site.write("src/a", "a");
+    site.write("build/list", &site.path("src/a"));
+    site.describe("build out: do list\n  line = cat `cat list` >out || :");
+    site.kiln(&["--map-path", &format!("{}::/game", site.project)]);
+    assert_eq!(site.read("build/out"), "a", "the step did not find it");
+}
+
 /// Builds with a script that prints `~/settings`, if it finds that at `path`.
 fn assert_script_finds_settings(path: &str) {
     let site = Site::start();

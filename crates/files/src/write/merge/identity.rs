@@ -53,13 +53,14 @@ impl Draft {
         let linked = self.linked_elsewhere(site);
         for (path, change) in &self.changes {
             let Found::Shown(Content::File(old)) = change.found else { continue };
-            if change.left == Content::File(old) {
+            let was_moved_away = sources.contains(path) && originals.source_of(path).is_none();
+            if change.left == Content::File(old) && !was_moved_away && !self.has_made_way(path) {
                 continue;
             }
             let is_moved = sources.contains(path)
                 || carried.contains(&old)
                 || !overwritten.is_empty() && self.was_renamed(path)
-                || overwritten.contains(&old) && path.ancestors().any(|it| self.was_renamed(it));
+                || overwritten.contains(&old) && self.may_have_moved(path);
             if (is_moved || has_unknown_source || self.edited.contains(path))
                 && linked.contains(&site.path.join(path))
             {
@@ -76,6 +77,16 @@ impl Draft {
 
     pub(super) fn was_renamed(&self, path: &Path) -> bool {
         self.edited.contains(&Path::new("/").join(path))
+    }
+
+    /// Whether a native program renamed this input, or a folder above it.
+    pub(super) fn may_have_moved(&self, path: &Path) -> bool {
+        path.ancestors().any(|it| self.was_renamed(it))
+    }
+
+    /// Whether it did, and no input is at that path now, whatever bytes are.
+    pub(super) fn has_made_way(&self, path: &Path) -> bool {
+        self.may_have_moved(path) && !self.edited.contains(path)
     }
 
     /// The bytes of each file that the result replaces or removes.
@@ -95,8 +106,7 @@ impl Draft {
     pub(super) fn leave_unchanged(&mut self, site: &Site) -> io::Result<Kept> {
         let (linked, mut names) = (self.linked_elsewhere(site), self.staged_names(site)?);
         // One of these may have been moved over a file that seems unchanged.
-        let renamed =
-            self.changes.iter().filter(|it| it.0.ancestors().any(|it| self.was_renamed(it)));
+        let renamed = self.changes.iter().filter(|it| self.may_have_moved(it.0));
         let (renamed, mut kept) =
             (Vec::from_iter(renamed.map(|it| it.1.found.clone())), Kept::default());
         for (path, [could_run, can_run]) in self.unchanged.clone() {

@@ -4,6 +4,7 @@
 //! only over what was stored, and with its removals. Elsewhere it is written as any program's output is.
 
 mod identity;
+mod moved_folders;
 mod tags;
 
 use std::{
@@ -288,8 +289,8 @@ impl Draft {
         }
         self.check_unlinked(site, originals)?;
         self.check_copies_will_do(site, originals)?;
-        for folder in std::mem::take(&mut self.removed_folders) {
-            self.check_hides_nothing(site, &folder)?;
+        for folder in &self.removed_folders {
+            self.check_hides_nothing(site, folder)?;
             self.changes.insert(folder.join(MARK), removal(Found::AnyFile));
         }
         self.save_parked(site, save)?;

@@ -9,13 +9,13 @@ use std::{
 
 use kiln_types::Handle;
 
-use super::Draft;
+use super::{Draft, moved_folders::MovedFolders};
 use crate::{
     Folder,
     linux::{Tags, set_tags, tags_of},
     write::{
         Originals,
-        change::{Content, Found, stat_at},
+        change::{Content, Found},
         staging::Site,
     },
 };
@@ -29,12 +29,15 @@ impl<'a> Endings<'a> {
         self.0.insert(path.iter().rev().collect(), path);
     }
 
+    /// The one that ends most like `path`, unless there is a tie.
     fn most_like(&self, path: &'a Path) -> Option<&'a Path> {
         let key = Vec::from_iter(path.iter().rev());
         let near = [self.0.range(..key.clone()).next_back(), self.0.range(key.clone()..).next()];
         let likeness =
             |other: &[&OsStr]| key.iter().zip(other).take_while(|it| it.0 == it.1).count();
-        near.into_iter().flatten().max_by_key(|it| likeness(it.0)).map(|it| *it.1)
+        let ending = &key[..near.into_iter().flatten().map(|it| likeness(it.0)).max()?];
+        let mut best = self.0.range(ending.to_vec()..).take_while(|it| it.0.starts_with(ending));
+        best.next().filter(|_| best.next().is_none()).map(|it| *it.1)
     }
 }
 
@@ -46,57 +49,97 @@ impl Draft {
         site: &Site,
         originals: &Originals,
     ) -> io::Result<HashMap<&Path, Tags>> {
-        let displaced = self.changes.iter().filter(|(_, it)| {
-            matches!(&it.found, Found::Shown(old @ (Content::File(_) | Content::Folder)) if *old != it.left)
+        let files = self.changes.iter().filter(|(path, it)| match &it.found {
+            Found::Shown(old @ Content::File(_)) => *old != it.left || self.has_made_way(path),
+            _ => false,
         });
-        let tags = HashMap::<&Path, _>::from_iter(
-            displaced.filter_map(|(path, _)| Some((&**path, tags_at(&site.target, path)?))),
+        let displaced = files.map(|it| it.0).chain(&self.removed_folders);
+        let tags = BTreeMap::<&Path, _>::from_iter(
+            displaced.filter_map(|path| Some((&**path, tags_at(&site.target, path)?))),
         );
-        let (mut of_folders, mut paired) = (HashMap::new(), HashSet::new());
         if tags.is_empty() {
-            return Ok(of_folders);
+            return Ok(HashMap::new());
         }
-        let is_free = |it: &Path| matches!(stat_at(&site.target, it), Ok(None));
         let moves = self.moved_files(originals);
+        let folders = MovedFolders::find(self, site, originals, &moves);
+        let moves = self.with_files_of(&folders, &moves);
         for (to, from) in &moves {
             if let Some((tags, staged)) = tags.get(&**from).zip(self.changes[*to].staged.as_ref()) {
                 set_at(&site.staging, staged, tags).map_err(|it| site.error_at(to, it))?;
             }
-            paired.extend([*to, from]);
-            let folders = to.ancestors().zip(from.ancestors()).skip(1);
-            for (to, from) in folders.take_while(|it| is_free(it.0) && self.is_gone(it.1)) {
-                of_folders.extend(tags.get(from).map(|it| (to, it.clone())));
-                paired.extend([to, from]);
-            }
         }
-        let filled = HashSet::<_>::from_iter(self.changes.keys().filter_map(|it| it.parent()));
-        let is_unexplained = |it: &Path| !paired.contains(it) && !filled.contains(it);
-        let new = self.changes.iter().filter(|it| is_unexplained(it.0) && is_free(it.0));
-        let has_folder = new.clone().any(|it| it.1.left == Content::Folder);
-        let has_file = new.clone().any(|it| self.edited.contains(it.0));
-        let may_be_moved = |it: &Path| match self.changes[it].found {
-            Found::Shown(Content::Folder) => has_folder,
-            _ => has_file,
-        };
-        let mut gone = tags.keys().filter(|it| self.is_gone(it) && is_unexplained(it));
-        let Some(path) = gone.find(|it| may_be_moved(it)) else { return Ok(of_folders) };
-        let why = "the program may have moved this, which would lose its extended attributes; move or \
-            remove it in a command of its own, or on this machine";
-        Err(site.error_at(path, io::Error::other(why)))
+        // A folder that stays at its path keeps its tags there.
+        let lost_folder = tags.keys().copied().find(|&it| {
+            folders.lost.contains(it)
+                && self.changes[it].left != Content::Folder
+                && !folders.strays.is_empty()
+        });
+        if let Some(path) = lost_folder.or_else(|| self.lost_file(tags.keys().copied(), &moves)) {
+            let why = "the program may have moved this, which would lose its extended attributes; move \
+                or remove it in a command of its own, or on this machine";
+            return Err(site.error_at(path, io::Error::other(why)));
+        }
+        let tags_of = |to: &Path| tags.get(&**folders.sources.get(to)?).cloned();
+        Ok(self.changes.keys().filter_map(|to| Some((&**to, tags_of(to)?))).collect())
     }
 
-    /// Each new path with the old one. A native program's result does not give that, so it is the most
-    /// similar that had the same bytes, or else the only one that is left or has the same name.
+    /// Adds to `moves` the inputs that came with a folder, whether they were edited or have equals.
+    fn with_files_of<'a>(
+        &'a self,
+        folders: &MovedFolders,
+        moves: &[(&'a Path, PathBuf)],
+    ) -> HashMap<&'a Path, PathBuf> {
+        let taken = HashSet::<_>::from_iter(moves.iter().map(|it| &it.1));
+        let inputs = self.changes.iter().filter(|it| self.edited.contains(it.0));
+        let carried = inputs.filter(|it| it.1.staged.is_some()).filter_map(|(to, change)| {
+            let from = folders.sources.get(to.parent()?)?.join(to.file_name()?);
+            let Found::Shown(old @ Content::File(_)) = &self.changes.get(&from)?.found else {
+                return None;
+            };
+            let is_it = *old == change.left || !taken.contains(&from);
+            (is_it && self.may_have_moved(&from) && !self.was_renamed(&from))
+                .then(|| (&**to, from, *old == change.left))
+        });
+        let (equal, edited): (Vec<_>, Vec<_>) = carried.partition(|it| it.2);
+        let settled = HashSet::<_>::from_iter(equal.iter().map(|it| &it.1));
+        // Later entries take the place of earlier ones.
+        let mut all = HashMap::from_iter(edited.into_iter().map(|it| (it.0, it.1)));
+        all.extend(moves.iter().filter(|it| !settled.contains(&it.1)).cloned());
+        all.extend(equal.into_iter().map(|it| (it.0, it.1)));
+        all
+    }
+
+    /// One of `paths` whose file is not among `moves`, though it may be an input that is left elsewhere.
+    fn lost_file<'a>(
+        &self,
+        paths: impl Iterator<Item = &'a Path>,
+        moves: &HashMap<&Path, PathBuf>,
+    ) -> Option<&'a Path> {
+        let (arrived, taken): (HashSet<_>, HashSet<_>) =
+            moves.iter().map(|(to, from)| (*to, &**from)).unzip();
+        let strays = self.changes.iter().filter(|(path, change)| {
+            matches!(change.left, Content::File(_))
+                && self.edited.contains(*path)
+                && !arrived.contains(&***path)
+        });
+        let strays = Vec::from_iter(strays.map(|it| &**it.0));
+        let has_new_stray = strays.iter().any(|it| self.is_new(it));
+        let is_file = |it: &Path| matches!(self.changes[it].found, Found::Shown(Content::File(_)));
+        paths.filter(|it| is_file(it) && !taken.contains(it)).find(|&path| {
+            self.is_gone(path) && has_new_stray
+                || self.may_have_moved(path) && strays.iter().any(|&it| it != path)
+        })
+    }
+
+    /// Each new path with the old one. A native program's result does not give that, so it is one that had
+    /// the same bytes, or else one that is left over.
     fn moved_files(&self, originals: &Originals) -> Vec<(&Path, PathBuf)> {
         let changed =
             self.changes.iter().filter(|it| it.1.found != Found::Shown(it.1.left.clone()));
         let mut by_bytes = HashMap::<(Handle, bool), Endings>::new();
         for (path, change) in changed.clone() {
             if let Found::Shown(Content::File(old)) = change.found {
-                by_bytes
-                    .entry((old, path.ancestors().any(|it| self.was_renamed(it))))
-                    .or_default()
-                    .add(path);
+                by_bytes.entry((old, self.may_have_moved(path))).or_default().add(path);
             }
         }
         let kept =
@@ -121,10 +164,10 @@ impl Draft {
         let (taken, mut rest) =
             (HashSet::<_>::from_iter(moves.iter().map(|it| it.1.clone())), Endings::default());
         let files = by_bytes.values().flat_map(|it| it.0.values());
-        files.filter(|it| self.is_gone(it) && !taken.contains(**it)).for_each(|it| rest.add(it));
+        let files = files.filter(|it| self.is_gone(it) || self.may_have_moved(it));
+        files.filter(|it| !taken.contains(**it)).for_each(|it| rest.add(it));
         for path in rewritten {
-            let is_sure = |it: &&Path| rest.0.len() == 1 || it.file_name() == path.file_name();
-            moves.extend(rest.most_like(path).filter(is_sure).map(|it| (path, it.into())));
+            moves.extend(rest.most_like(path).map(|it| (path, it.into())));
         }
         moves
     }
