@@ -37,6 +37,8 @@ pub(crate) struct WaitState {
     pending: BTreeMap<sys::TaskId, Weak<JoinState>>,
     /// Tasks from the arguments. Each is watched when it is first awaited.
     given: BTreeMap<sys::TaskId, Arc<JoinState>>,
+    /// Ends that a timer has found, and that no future has been shown yet.
+    held: Vec<sys::Ended>,
     timers: BTreeMap<TimerKey, Waker>,
     timer_count: u64,
     /// Whether some future may be waiting for one of `pending`.
@@ -237,7 +239,7 @@ pub(crate) fn block_on<T>(mut future: Pin<&mut dyn Future<Output = T>>) -> T {
         if let Poll::Ready(value) = future.as_mut().poll(&mut Context::from_waker(&waker)) {
             return value;
         }
-        if overlap::take_has_yielded() {
+        if overlap::take_has_yielded() || has_held_ends() {
             catch_up();
         } else if woken.0.load(Relaxed) {
             poll_count = poll_count.wrapping_add(1);
@@ -257,13 +259,18 @@ pub(crate) fn catch_up() {
     if WAITS.with_borrow(|waits| waits.is_joining) { wait(Some(0)) } else { fire_timers() }
 }
 
-/// Asks the host about ends, if some future may be waiting for one, and says whether there were any.
-pub(crate) fn hears_of_an_end() -> bool {
-    let (is_joining, count) = WAITS.with_borrow(|waits| (waits.is_joining, waits.pending.len()));
-    if is_joining {
-        wait(Some(0));
+/// Asks the host about ends, if some future may be waiting for one, and says whether there are any. They are
+/// held for the next [`wait`], so that futures see them along with the timers that are due.
+pub(crate) fn finds_ends() -> bool {
+    if WAITS.with_borrow(|waits| waits.is_joining) && !has_held_ends() {
+        let ends = sys::wait(Some(0));
+        WAITS.with_borrow_mut(|waits| waits.held = ends);
     }
-    WAITS.with_borrow(|waits| waits.pending.len() < count)
+    has_held_ends()
+}
+
+fn has_held_ends() -> bool {
+    WAITS.with_borrow(|waits| !waits.held.is_empty())
 }
 
 fn next_deadline_ns() -> Option<u64> {
@@ -272,18 +279,32 @@ fn next_deadline_ns() -> Option<u64> {
 
 /// Waits in the host, and then wakes the futures whose tasks have ended or whose timers have fired.
 fn wait(timeout_ns: Option<u64>) {
-    for sys::Ended { task, outcome } in sys::wait(timeout_ns) {
+    let held = WAITS.with_borrow_mut(|waits| std::mem::take(&mut waits.held));
+    hear_of(if held.is_empty() { sys::wait(timeout_ns) } else { held });
+    fire_timers();
+}
+
+/// Returns whether there were any.
+fn hear_of(ends: Vec<sys::Ended>) -> bool {
+    let has_any = !ends.is_empty();
+    for sys::Ended { task, outcome } in ends {
         let join = WAITS.with_borrow_mut(|waits| waits.pending.remove(&task));
         if let Some(join) = join.and_then(|join| join.upgrade()) {
             join.end(outcome);
         }
     }
     WAITS.with_borrow_mut(|waits| waits.is_joining &= !waits.pending.is_empty());
-    fire_timers();
+    has_any
 }
 
+/// No timer fires before all the ends that came in time have been heard of. One wait may report only some,
+/// and the task may have been paused or restarted since.
 fn fire_timers() {
-    while next_deadline_ns().is_some_and(|at_ns| at_ns <= sys::monotonic_ns()) {
+    let now_ns = next_deadline_ns().map(|_| sys::monotonic_ns());
+    let is_due = || next_deadline_ns().is_some_and(|at_ns| Some(at_ns) <= now_ns);
+    let is_joining = || WAITS.with_borrow(|waits| waits.is_joining);
+    while is_due() && is_joining() && hear_of(sys::wait(Some(0))) {}
+    while is_due() {
         if let Some((_, waker)) = WAITS.with_borrow_mut(|waits| waits.timers.pop_first()) {
             waker.wake();
         }

@@ -30,7 +30,7 @@ pub fn sleep(duration: Duration) {
 /// Once it has fired, the task's result is not reused: it may have been a timeout.
 pub fn timer(duration: Duration) -> Timer {
     let key = executor::timer_key(sys::monotonic_ns().saturating_add(nanoseconds(duration)));
-    Timer { key, was_polled: false }
+    Timer { key, was_polled: false, has_given_way: false }
 }
 
 fn nanoseconds(duration: Duration) -> u64 {
@@ -42,6 +42,7 @@ fn nanoseconds(duration: Duration) -> u64 {
 pub struct Timer {
     key: executor::TimerKey,
     was_polled: bool,
+    has_given_way: bool,
 }
 
 impl Future for Timer {
@@ -51,14 +52,12 @@ impl Future for Timer {
         let ((deadline_ns, _), was_polled) = (self.key, mem::replace(&mut self.was_polled, true));
         if sys::monotonic_ns() >= deadline_ns {
             // Unless the executor has fired it, the time passed while the task computed, or was paused or
-            // restarted. A child that ended meanwhile must be able to win its race.
+            // restarted. If children have ended meanwhile, they become ready along with it, as after a wait.
             let is_fired = !executor::set_timer(self.key, None) && was_polled;
-            if !is_fired && executor::hears_of_an_end() {
-                context.waker().wake_by_ref();
-                return Poll::Pending;
+            if is_fired || mem::replace(&mut self.has_given_way, true) || !executor::finds_ends() {
+                sys::forbid_reuse();
+                return Poll::Ready(());
             }
-            sys::forbid_reuse();
-            return Poll::Ready(());
         }
         executor::set_timer(self.key, Some(context.waker().clone()));
         Poll::Pending

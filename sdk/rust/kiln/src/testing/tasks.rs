@@ -14,6 +14,8 @@ use crate::{
 
 /// What a line counts for against the limit on logs, besides its text.
 const LINE_BYTES: u64 = 16;
+/// One wait reports about this much of results, as on a cluster.
+const BATCH_BYTES: usize = 256 << 10;
 
 pub fn forbid_reuse() {
     let attempt = current();
@@ -59,7 +61,15 @@ pub fn wait(timeout_ns: Option<u64>) -> Vec<Ended> {
     let timeout = timeout_ns.map_or(Duration::MAX, Duration::from_nanos);
     attempt.cluster.wait_until(attempt.id, timeout, |task| !task.ended.is_empty());
     attempt.stop_if_cancelled();
-    std::mem::take(&mut attempt.cluster.lock().task(attempt.id).ended)
+    let mut state = attempt.cluster.lock();
+    let (ended, mut batch_bytes) = (&mut state.task(attempt.id).ended, 0);
+    let fits = |it: &&Ended| {
+        let has_room = batch_bytes < BATCH_BYTES;
+        batch_bytes += it.outcome.as_ref().map_or(0, |result| result.value.len());
+        has_room
+    };
+    let count = ended.iter().take_while(fits).count();
+    ended.drain(..count).collect()
 }
 
 pub fn recall(task: TaskId) -> Result<Vec<u8>, Failure> {

@@ -1,0 +1,153 @@
+//! Races between children and timers, of which a parent sees nothing until both are over.
+
+use std::{
+    pin::Pin,
+    sync::atomic::{AtomicBool, Ordering::SeqCst},
+    task::Poll,
+    thread,
+    time::Duration,
+};
+
+use futures::{
+    FutureExt, StreamExt,
+    future::{Either, join_all, poll_fn, select},
+    stream::FuturesUnordered,
+};
+use kiln::{Task, time};
+
+/// A timeout that the child misses, and one that it meets.
+const MISSED: Duration = Duration::from_millis(1);
+const MET: Duration = Duration::from_millis(200);
+
+/// Whether each test's child may end, and whether it has. In the test host, tasks share their statics.
+static GATES: [[AtomicBool; 2]; 9] = [const { [const { AtomicBool::new(false) }; 2] }; 9];
+
+fn block_until(flag: &AtomicBool) {
+    while !flag.load(SeqCst) {
+        thread::sleep(Duration::from_millis(1));
+    }
+}
+
+#[kiln::task]
+async fn step(gate: usize) {
+    block_until(&GATES[gate][0]);
+}
+
+#[kiln::task(caps(join, clock))]
+async fn report_end(gate: usize, step: Task<()>) {
+    _ = step.await;
+    GATES[gate][1].store(true, SeqCst);
+    time::sleep(Duration::MAX);
+}
+
+/// A child that is being joined, and its timer. The parent has computed until both were over.
+async fn unseen_race(gate: usize, timeout: Duration) -> (Task<()>, time::Timer) {
+    let mut child = kiln::spawn(step(gate));
+    drop(kiln::spawn(report_end(gate, child.clone())));
+    assert!((&mut child).now_or_never().is_none());
+    next_turn().await;
+    let timer = time::timer(timeout);
+    thread::sleep(MISSED);
+    GATES[gate][0].store(true, SeqCst);
+    block_until(&GATES[gate][1]);
+    thread::sleep(timeout);
+    (child, timer)
+}
+
+async fn next_turn() {
+    let mut is_over = false;
+    poll_fn(|context| {
+        context.waker().wake_by_ref();
+        if std::mem::replace(&mut is_over, true) { Poll::Ready(()) } else { Poll::Pending }
+    })
+    .await;
+}
+
+async fn does_first_win(first: impl Future + Unpin, second: impl Future + Unpin) -> bool {
+    matches!(select(first, second).await, Either::Left(_))
+}
+
+#[kiln::test]
+async fn a_child_that_was_in_time_beats_a_timer_that_is_polled_after_it() {
+    let (child, timer) = unseen_race(0, MET).await;
+    assert!(does_first_win(child, timer).await);
+}
+
+#[kiln::test]
+async fn a_child_that_was_in_time_beats_nested_timers() {
+    let outer = time::timer(MET);
+    let (child, inner) = unseen_race(1, MET).await;
+    let Either::Left((Either::Left(_), _)) = select(select(child, inner), outer).await else {
+        panic!("a timer won");
+    };
+}
+
+#[kiln::task]
+async fn large_step(gate: usize) -> String {
+    block_until(&GATES[gate][0]);
+    "x".repeat(60_000)
+}
+
+#[kiln::task(caps(join, clock))]
+async fn report_ends(gate: usize, steps: Vec<Task<String>>) {
+    join_all(steps).await;
+    GATES[gate][1].store(true, SeqCst);
+    time::sleep(Duration::MAX);
+}
+
+#[kiln::test]
+async fn children_that_were_in_time_beat_a_timer_though_one_wait_cannot_report_them_all() {
+    let steps = Vec::from_iter((0..40).map(|_| kiln::spawn(large_step(8))));
+    drop(kiln::spawn(report_ends(8, steps.clone())));
+    let timer = time::timer(MET);
+    GATES[8][0].store(true, SeqCst);
+    block_until(&GATES[8][1]);
+    thread::sleep(MET);
+    assert!(does_first_win(join_all(steps), timer).await);
+}
+
+#[kiln::test]
+async fn a_timer_that_is_polled_first_beats_a_child_that_was_late() {
+    let (child, timer) = unseen_race(2, MISSED).await;
+    assert!(does_first_win(timer, child).await, "the late child won");
+}
+
+#[kiln::test]
+async fn the_order_of_polling_also_decides_a_race_inside_a_stream() {
+    for (gate, is_timer_first) in [(3, true), (4, false)] {
+        let (child, timer) = unseen_race(gate, MISSED).await;
+        let mut racers: [Pin<Box<dyn Future<Output = ()>>>; 2] =
+            [Box::pin(child.map(drop)), Box::pin(timer)];
+        racers.rotate_left(is_timer_first.into());
+        let [first, second] = racers;
+        let idle = [(); 3].map(|()| std::future::pending().boxed_local());
+        let mut races = FuturesUnordered::from_iter(idle);
+        races.push(does_first_win(first, second).boxed_local());
+        assert_eq!(races.next().await, Some(true), "with the timer first: {is_timer_first}");
+    }
+}
+
+#[kiln::test]
+async fn a_loop_that_never_awaits_sees_both_the_timer_and_the_child() {
+    let (mut child, mut timer) = unseen_race(5, MISSED).await;
+    assert!((0..2).any(|_| (&mut timer).now_or_never().is_some()));
+    assert!((0..2).any(|_| (&mut child).now_or_never().is_some()));
+}
+
+#[kiln::test]
+async fn an_end_is_not_lost_with_the_timer_that_found_it() {
+    let (child, timer) = unseen_race(6, MISSED).await;
+    _ = timer.now_or_never();
+    child.await.unwrap();
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic = "the late child won"]
+fn a_timer_that_is_polled_last_beats_a_child_that_was_late() {
+    let has_child_won = kiln::testing::run(async {
+        let (child, timer) = unseen_race(7, MISSED).await;
+        does_first_win(child, timer).await
+    });
+    assert!(!has_child_won, "the late child won");
+}
