@@ -3,7 +3,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt,
     pin::Pin,
     sync::{
@@ -37,8 +37,10 @@ pub(crate) struct WaitState {
     pending: BTreeMap<sys::TaskId, Weak<JoinState>>,
     /// Tasks from the arguments. Each is watched when it is first awaited.
     given: BTreeMap<sys::TaskId, Arc<JoinState>>,
-    /// Ends that a timer has found, and that no future has been shown yet.
-    held: Vec<sys::Ended>,
+    /// Tasks that have ended since the executor was last idle, and that no future has found ready.
+    unseen: BTreeSet<sys::TaskId>,
+    /// The host has reported every end from before this time.
+    heard_until_ns: u64,
     timers: BTreeMap<TimerKey, Waker>,
     timer_count: u64,
     /// Whether some future may be waiting for one of `pending`.
@@ -146,6 +148,10 @@ impl JoinState {
         wakers.into_iter().for_each(Waker::wake);
     }
 
+    fn take_look(&self) -> Option<&Outcome> {
+        self.outcome.get().inspect(|_| _ = WAITS.with_borrow_mut(|it| it.unseen.remove(&self.id)))
+    }
+
     pub(crate) fn poll(
         self: &Arc<Self>,
         waker: &Waker,
@@ -154,11 +160,12 @@ impl JoinState {
         if let Some(early) = self.early().take() {
             _ = self.outcome.set(early.into_outcome(self.id));
         }
-        if let Some(outcome) = self.outcome.get() {
+        if let Some(outcome) = self.take_look() {
             return Poll::Ready(outcome);
         }
         if !self.watched.load(Relaxed) {
             sys::watch(self.id);
+            WAITS.with_borrow_mut(|waits| waits.heard_until_ns = 0);
             self.expect_outcome();
         }
         let turn = WAITS.with_borrow_mut(|waits| {
@@ -168,7 +175,7 @@ impl JoinState {
         // A loop of `now_or_never` never returns to the executor, which would have asked the host.
         if self.polled_in.swap(turn, Relaxed) == turn {
             wait(Some(0));
-            if let Some(outcome) = self.outcome.get() {
+            if let Some(outcome) = self.take_look() {
                 return Poll::Ready(outcome);
             }
         }
@@ -212,14 +219,13 @@ pub(crate) fn timer_key(deadline_ns: u64) -> TimerKey {
     })
 }
 
-/// Sets the timer, or with no waker clears it. Returns whether it was set.
-pub(crate) fn set_timer(key: TimerKey, waker: Option<Waker>) -> bool {
+/// Sets the timer, or with no waker clears it.
+pub(crate) fn set_timer(key: TimerKey, waker: Option<Waker>) {
     // The old waker is dropped outside the borrow, since that can run any code.
-    let old = WAITS.with_borrow_mut(|waits| match waker {
+    let _old = WAITS.with_borrow_mut(|waits| match waker {
         Some(waker) => waits.timers.insert(key, waker),
         None => waits.timers.remove(&key),
     });
-    old.is_some()
 }
 
 struct Woken(AtomicBool);
@@ -239,7 +245,7 @@ pub(crate) fn block_on<T>(mut future: Pin<&mut dyn Future<Output = T>>) -> T {
         if let Poll::Ready(value) = future.as_mut().poll(&mut Context::from_waker(&waker)) {
             return value;
         }
-        if overlap::take_has_yielded() || has_held_ends() {
+        if overlap::take_has_yielded() {
             catch_up();
         } else if woken.0.load(Relaxed) {
             poll_count = poll_count.wrapping_add(1);
@@ -248,6 +254,7 @@ pub(crate) fn block_on<T>(mut future: Pin<&mut dyn Future<Output = T>>) -> T {
             }
         }
         while !woken.0.swap(false, Relaxed) {
+            WAITS.with_borrow_mut(|waits| waits.unseen.clear());
             wait(next_deadline_ns().map(|at_ns| at_ns.saturating_sub(sys::monotonic_ns())));
         }
     }
@@ -259,18 +266,14 @@ pub(crate) fn catch_up() {
     if WAITS.with_borrow(|waits| waits.is_joining) { wait(Some(0)) } else { fire_timers() }
 }
 
-/// Asks the host about ends, if some future may be waiting for one, and says whether there are any. They are
-/// held for the next [`wait`], so that futures see them along with the timers that are due.
-pub(crate) fn finds_ends() -> bool {
-    if WAITS.with_borrow(|waits| waits.is_joining) && !has_held_ends() {
-        let ends = sys::wait(Some(0));
-        WAITS.with_borrow_mut(|waits| waits.held = ends);
+/// Hears of all the ends from before `deadline_ns`, which may take several reports, and says whether futures have
+/// yet to see any end. `now_ns` must have been read before this call.
+pub(crate) fn has_unseen_ends(deadline_ns: u64, now_ns: u64) -> bool {
+    if WAITS.with_borrow(|waits| waits.heard_until_ns < deadline_ns) {
+        while WAITS.with_borrow(|waits| !waits.pending.is_empty()) && hear_of_ends(Some(0)) {}
+        WAITS.with_borrow_mut(|waits| waits.heard_until_ns = now_ns);
     }
-    has_held_ends()
-}
-
-fn has_held_ends() -> bool {
-    WAITS.with_borrow(|waits| !waits.held.is_empty())
+    WAITS.with_borrow(|waits| !waits.unseen.is_empty())
 }
 
 fn next_deadline_ns() -> Option<u64> {
@@ -279,17 +282,18 @@ fn next_deadline_ns() -> Option<u64> {
 
 /// Waits in the host, and then wakes the futures whose tasks have ended or whose timers have fired.
 fn wait(timeout_ns: Option<u64>) {
-    let held = WAITS.with_borrow_mut(|waits| std::mem::take(&mut waits.held));
-    hear_of(if held.is_empty() { sys::wait(timeout_ns) } else { held });
+    hear_of_ends(timeout_ns);
     fire_timers();
 }
 
 /// Returns whether there were any.
-fn hear_of(ends: Vec<sys::Ended>) -> bool {
+fn hear_of_ends(timeout_ns: Option<u64>) -> bool {
+    let ends = sys::wait(timeout_ns);
     let has_any = !ends.is_empty();
     for sys::Ended { task, outcome } in ends {
         let join = WAITS.with_borrow_mut(|waits| waits.pending.remove(&task));
         if let Some(join) = join.and_then(|join| join.upgrade()) {
+            WAITS.with_borrow_mut(|waits| waits.unseen.insert(task));
             join.end(outcome);
         }
     }
@@ -297,14 +301,8 @@ fn hear_of(ends: Vec<sys::Ended>) -> bool {
     has_any
 }
 
-/// No timer fires before all the ends that came in time have been heard of. One wait may report only some,
-/// and the task may have been paused or restarted since.
 fn fire_timers() {
-    let now_ns = next_deadline_ns().map(|_| sys::monotonic_ns());
-    let is_due = || next_deadline_ns().is_some_and(|at_ns| Some(at_ns) <= now_ns);
-    let is_joining = || WAITS.with_borrow(|waits| waits.is_joining);
-    while is_due() && is_joining() && hear_of(sys::wait(Some(0))) {}
-    while is_due() {
+    while next_deadline_ns().is_some_and(|at_ns| at_ns <= sys::monotonic_ns()) {
         if let Some((_, waker)) = WAITS.with_borrow_mut(|waits| waits.timers.pop_first()) {
             waker.wake();
         }

@@ -1,13 +1,15 @@
 //! Clocks and timers, which all need the `clock` capability.
 
 use std::{
-    mem,
     pin::Pin,
     task::{Context, Poll},
     time::Duration,
 };
 
 use crate::{executor, sys};
+
+/// A timer may hear of an end after its rival has been polled, and be polled before that rival next time.
+const MOST_TIMES_GIVEN_WAY: u8 = 2;
 
 /// Time since this attempt started. A parent that was restarted counts from its first start.
 pub fn monotonic() -> Duration {
@@ -30,7 +32,7 @@ pub fn sleep(duration: Duration) {
 /// Once it has fired, the task's result is not reused: it may have been a timeout.
 pub fn timer(duration: Duration) -> Timer {
     let key = executor::timer_key(sys::monotonic_ns().saturating_add(nanoseconds(duration)));
-    Timer { key, was_polled: false, has_given_way: false }
+    Timer { key, times_given_way: 0 }
 }
 
 fn nanoseconds(duration: Duration) -> u64 {
@@ -41,23 +43,26 @@ fn nanoseconds(duration: Duration) -> u64 {
 #[must_use = "a timer does nothing unless it is awaited"]
 pub struct Timer {
     key: executor::TimerKey,
-    was_polled: bool,
-    has_given_way: bool,
+    times_given_way: u8,
 }
 
 impl Future for Timer {
     type Output = ();
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<()> {
-        let ((deadline_ns, _), was_polled) = (self.key, mem::replace(&mut self.was_polled, true));
-        if sys::monotonic_ns() >= deadline_ns {
-            // Unless the executor has fired it, the time passed while the task computed, or was paused or
-            // restarted. If children have ended meanwhile, they become ready along with it, as after a wait.
-            let is_fired = !executor::set_timer(self.key, None) && was_polled;
-            if is_fired || mem::replace(&mut self.has_given_way, true) || !executor::finds_ends() {
-                sys::forbid_reuse();
-                return Poll::Ready(());
+        let ((deadline_ns, _), now_ns) = (self.key, sys::monotonic_ns());
+        if now_ns >= deadline_ns {
+            // The time may have passed while the task computed, or was paused or restarted. The host does not say
+            // when a task ended, so any that has may have been in time, and goes first.
+            if self.times_given_way < MOST_TIMES_GIVEN_WAY
+                && executor::has_unseen_ends(deadline_ns, now_ns)
+            {
+                self.times_given_way += 1;
+                context.waker().wake_by_ref();
+                return Poll::Pending;
             }
+            sys::forbid_reuse();
+            return Poll::Ready(());
         }
         executor::set_timer(self.key, Some(context.waker().clone()));
         Poll::Pending

@@ -1,7 +1,6 @@
 //! Races between children and timers, of which a parent sees nothing until both are over.
 
 use std::{
-    pin::Pin,
     sync::atomic::{AtomicBool, Ordering::SeqCst},
     task::Poll,
     thread,
@@ -107,31 +106,54 @@ async fn children_that_were_in_time_beat_a_timer_though_one_wait_cannot_report_t
 }
 
 #[kiln::test]
-async fn a_timer_that_is_polled_first_beats_a_child_that_was_late() {
-    let (child, timer) = unseen_race(2, MISSED).await;
-    assert!(does_first_win(timer, child).await, "the late child won");
+async fn a_child_that_was_in_time_beats_a_timer_that_is_polled_before_it() {
+    let (child, timer) = unseen_race(2, MET).await;
+    assert!(!does_first_win(timer, child).await);
 }
 
 #[kiln::test]
-async fn the_order_of_polling_also_decides_a_race_inside_a_stream() {
-    for (gate, is_timer_first) in [(3, true), (4, false)] {
-        let (child, timer) = unseen_race(gate, MISSED).await;
-        let mut racers: [Pin<Box<dyn Future<Output = ()>>>; 2] =
-            [Box::pin(child.map(drop)), Box::pin(timer)];
-        racers.rotate_left(is_timer_first.into());
-        let [first, second] = racers;
-        let idle = [(); 3].map(|()| std::future::pending().boxed_local());
-        let mut races = FuturesUnordered::from_iter(idle);
-        races.push(does_first_win(first, second).boxed_local());
-        assert_eq!(races.next().await, Some(true), "with the timer first: {is_timer_first}");
+async fn a_child_that_was_in_time_beats_a_timer_that_the_same_wait_has_fired() {
+    let (child, mut timer) = (kiln::spawn(step(3)), time::timer(MET));
+    drop(kiln::spawn(report_end(3, child.clone())));
+    let mut race = select(&mut timer, child);
+    _ = (&mut race).now_or_never();
+    GATES[3][0].store(true, SeqCst);
+    block_until(&GATES[3][1]);
+    time::sleep(MET);
+    assert!(matches!(race.await, Either::Right(_)));
+}
+
+#[kiln::test]
+async fn a_child_that_was_in_time_beats_a_timer_with_which_it_takes_turns_to_be_first() {
+    let (mut child, mut timer) = unseen_race(4, MET).await;
+    assert!(select(&mut child, &mut timer).now_or_never().is_none());
+    assert!(!does_first_win(timer, child).await);
+}
+
+#[kiln::test]
+async fn a_timer_fires_though_nothing_takes_the_end_that_it_has_found() {
+    let (_child, mut timer) = unseen_race(5, MISSED).await;
+    assert!((0..3).any(|_| (&mut timer).now_or_never().is_some()));
+}
+
+#[kiln::task]
+async fn nothing() {}
+
+#[kiln::test]
+async fn a_timer_that_is_due_is_ready_at_once_if_each_end_has_been_seen() {
+    let timer = time::timer(MISSED);
+    nothing().await.unwrap();
+    thread::sleep(MISSED);
+    assert!(timer.now_or_never().is_some());
+}
+
+#[kiln::test]
+async fn a_timer_fires_though_children_keep_ending() {
+    let mut children = FuturesUnordered::from_iter((0..4).map(|_| kiln::spawn(nothing())));
+    let mut timer = time::timer(MISSED);
+    while does_first_win(children.next(), &mut timer).await {
+        children.push(kiln::spawn(nothing()));
     }
-}
-
-#[kiln::test]
-async fn a_loop_that_never_awaits_sees_both_the_timer_and_the_child() {
-    let (mut child, mut timer) = unseen_race(5, MISSED).await;
-    assert!((0..2).any(|_| (&mut timer).now_or_never().is_some()));
-    assert!((0..2).any(|_| (&mut child).now_or_never().is_some()));
 }
 
 #[kiln::test]
@@ -144,7 +166,7 @@ async fn an_end_is_not_lost_with_the_timer_that_found_it() {
 /// Expected to fail: see `docs/known-issues.md`.
 #[test]
 #[should_panic = "the late child won"]
-fn a_timer_that_is_polled_last_beats_a_child_that_was_late() {
+fn a_timer_beats_a_child_that_was_late_though_their_parent_saw_neither() {
     let has_child_won = kiln::testing::run(async {
         let (child, timer) = unseen_race(7, MISSED).await;
         does_first_win(child, timer).await
