@@ -4,6 +4,8 @@
 //! that the ledger has lost. So is the agreement of replicas. Promise 3 is the store's, which is
 //! not simulated.
 
+mod job_log;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -11,7 +13,8 @@ use std::{
 
 use kiln_types::{AttemptId, FailureKind, JobId, Outcome, TaskId};
 
-use crate::history::{AttemptRun, CancelRecord, EventCounts, FaultKind, HistoryData};
+use self::job_log::JobLog;
+use crate::history::{AttemptRun, EventCounts, FaultKind, HistoryData};
 
 const REACHABLE_STOP: Duration = Duration::from_secs(2);
 const UNREACHABLE_STOP: Duration = Duration::from_secs(10);
@@ -38,7 +41,8 @@ pub(crate) fn all(record: &HistoryData) -> Result<EventCounts, String> {
     only_wanted_cancels_show(record)?;
     children_are_not_repeated(record)?;
     restarts_leave_no_trace(record, &accepted)?;
-    cancels_are_bounded(record)?;
+    failures_are_due(record, &outcomes, &accepted)?;
+    cancels_are_bounded(record, &outcomes, &accepted)?;
 
     let mut totals = EventCounts::default();
     let reused = outcomes.keys().filter(|&&task| is_reused(record, &outcomes, task));
@@ -82,11 +86,8 @@ fn results_are_of_one_live_attempt(
         match outcome {
             Outcome::Cancelled => continue,
             Outcome::Failed(failure) if failure.kind == FailureKind::KillsNodes => continue,
-            _ if is_for_unclear_cancel(outcome) => {
-                let is_due = task.is_root() && has_unclear_cancel(record, task.job);
-                ensure!(is_due, "promise 5: {task} failed for a cancel that was clear");
-                continue;
-            }
+            // `failures_are_due` judges this, once it is known which attempts were accepted.
+            _ if task.is_root() && is_for_unclear_cancel(outcome) => continue,
             _ => {}
         }
         if is_reused(record, outcomes, task) {
@@ -107,29 +108,17 @@ fn is_for_unclear_cancel(outcome: &Outcome) -> bool {
     matches!(outcome, Outcome::Failed(it) if it.message.contains("which of those the cancel was"))
 }
 
-/// Whether a client's cancel was at or below a step whose parent has made another call in its place: one that an
-/// attempt with the step did not make, and that a later one made before the step. Such a call may be the step
-/// with other arguments, or another step, so neither to run it nor to cancel it would keep the promises.
-fn has_unclear_cancel(record: &HistoryData, job: JobId) -> bool {
-    let cancels = record.cancels.iter().filter(|it| it.by.is_none() && it.task.job == job);
-    let is_in_time = |cancel: &&CancelRecord| {
-        let mut cancelled = record.joins.iter().filter(|it| it.outcome == Outcome::Cancelled);
-        cancelled.any(|it| record.is_cancel_of(cancel, it.task))
-    };
-    cancels.filter(is_in_time).flat_map(|it| record.lineage(it.task)).any(|task| {
-        let Some(&parent) = record.parents.get(&task) else { return false };
-        let runs =
-            record.runs.iter().filter(|it| record.first_id(it.0.task) == record.first_id(parent));
-        let steps =
-            |run: &AttemptRun| Vec::from_iter(run.spawned.iter().map(|it| record.first_id(it.0)));
-        let runs = Vec::from_iter(runs.map(|(_, run)| (run.started, steps(run))));
-        let step = record.first_id(task);
-        runs.iter().filter(|(_, with)| with.contains(&step)).any(|(started, with)| {
-            let later = runs.iter().filter(|it| it.0 > *started);
-            let mut before = later.flat_map(|(_, run)| run.iter().take_while(|&&it| it != step));
-            before.any(|it| !with.contains(it))
-        })
-    })
+/// A job fails for an unclear cancel only if it could not go on but by guessing which step a call is.
+fn failures_are_due(
+    record: &HistoryData,
+    outcomes: &Outcomes,
+    accepted: &AcceptedAttempts,
+) -> CheckResult {
+    for (task, _) in outcomes.iter().filter(|it| is_for_unclear_cancel(it.1)) {
+        let is_due = JobLog::of(record, outcomes, accepted, task.job).has_forced_a_guess();
+        ensure!(is_due, "promise 5: {task} failed for a cancel, though it needed no guess");
+    }
+    Ok(())
 }
 
 fn attempt_that_gave(record: &HistoryData, task: TaskId, outcome: &Outcome) -> Option<AttemptId> {
@@ -231,12 +220,16 @@ fn restarts_leave_no_trace(record: &HistoryData, accepted: &AcceptedAttempts) ->
     Ok(())
 }
 
-fn cancels_are_bounded(record: &HistoryData) -> CheckResult {
+fn cancels_are_bounded(
+    record: &HistoryData,
+    outcomes: &Outcomes,
+    accepted: &AcceptedAttempts,
+) -> CheckResult {
     for cancel in &record.cancels {
         let (task, Some(at)) = (cancel.task, cancel.acknowledged) else { continue };
-        let is_too_late = may_be_too_late(record, cancel, at);
-        let was_there = |it| was_there_at(record, cancel, it);
-        let is_bound = |it| record.is_cancel_of(cancel, it) && (!is_too_late || was_there(it));
+        let log = JobLog::of(record, outcomes, accepted, task.job);
+        let spared = if cancel.by.is_none() { log.spared_by_cancel_of(task) } else { Vec::new() };
+        let is_bound = |it| record.is_cancel_of(cancel, it) && !spared.contains(&it);
         let runs = record.runs.iter().filter(|(id, _)| id.task.job == task.job);
         for (id, run) in runs.filter(|(id, _)| record.lineage(id.task).any(is_bound)) {
             let AttemptRun { started, active, ended, .. } = *run;
@@ -252,39 +245,6 @@ fn cancels_are_bounded(record: &HistoryData) -> CheckResult {
         }
     }
     Ok(())
-}
-
-/// A cancel that finds its step finished does not bind a task that takes that one's place afterwards. The task's
-/// result must have been offered by the acknowledgement, and no other task of the step may have been open.
-fn may_be_too_late(record: &HistoryData, cancel: &CancelRecord, acknowledged: Duration) -> bool {
-    let outcome = |task| record.joins.iter().find(|it| it.task == task).map(|it| &it.outcome);
-    let was_offered_later = |task| {
-        let accepted = outcome(task).and_then(|it| attempt_that_gave(record, task, it));
-        accepted.is_some_and(|it| record.runs[&it].ended > Some(acknowledged))
-    };
-    let selves = record.parents.keys().copied().filter(|&it| record.is_cancel_of(cancel, it));
-    let mut selves = selves.filter(|&it| was_there_at(record, cancel, it));
-    outcome(cancel.task).is_some_and(|it| *it != Outcome::Cancelled)
-        && !selves.any(was_offered_later)
-}
-
-/// Whether the ledger had `task` when the cancel came.
-fn was_there_at(record: &HistoryData, cancel: &CancelRecord, task: TaskId) -> bool {
-    task == cancel.task || was_spawned_by(record, task, cancel.sent)
-}
-
-/// Whether the ledger must have had the task by `time`. An attempt's spawns commit in order.
-fn was_spawned_by(record: &HistoryData, task: TaskId, time: Duration) -> bool {
-    let spawners = record.parents.get(&task).into_iter().flat_map(|&it| runs_of(record, it));
-    let is_first_spawn = |by: &AttemptId, child: TaskId| {
-        let mut others = runs_of(record, by.task).filter(|it| it.0 != by);
-        child == task || others.all(|(_, run)| run.spawned.iter().all(|it| it.0 != child))
-    };
-    let later = spawners.flat_map(|(by, run)| {
-        let children = run.spawned.iter().map(|it| it.0).skip_while(|&it| it != task);
-        children.filter(|&it| is_first_spawn(by, it))
-    });
-    later.flat_map(|it| runs_of(record, it)).any(|(_, run)| run.started <= time)
 }
 
 /// A paused node cannot drop its guests until it wakes. They must not compute then, though.

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use kiln_types::{AttemptId, JobId, Outcome, ShardId, SpecHash, TaskId};
+use kiln_types::{AttemptId, JobId, Outcome, ShardId, Spec, SpecHash, TaskId};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::{commits::Commits, machine::network::Machine, now};
@@ -50,6 +50,8 @@ pub(crate) struct HistoryData {
     pub logs: BTreeMap<(ShardId, u64), u64>,
     /// The same for its state, at some lengths.
     pub states: BTreeMap<(ShardId, u64), u64>,
+    /// What each job's log has been asked, in order.
+    pub requests: BTreeMap<JobId, Vec<Request>>,
     /// What a simulation of [consensus alone](crate::Layers::Consensus) has committed.
     pub commits: Commits,
     /// Violations that were noticed during the run, rather than by the final checks.
@@ -67,6 +69,8 @@ pub(crate) struct AttemptRun {
     pub spawned: Vec<(TaskId, SpecHash)>,
     /// What it saw that no run without restarts could show. It must then not be accepted.
     pub misled_by: Option<&'static str>,
+    /// The tasks of which one must end to wake it, while that is so. It stays if the attempt is stopped then.
+    pub awaited: Option<BTreeSet<TaskId>>,
     /// What it offered as its result.
     pub finished: Option<Outcome>,
     /// Whether it makes no choice of its own, and so must do all that earlier attempts did.
@@ -86,8 +90,28 @@ pub(crate) struct CancelRecord {
     pub task: TaskId,
     /// `None` for a client.
     pub by: Option<AttemptId>,
-    pub sent: Duration,
     pub acknowledged: Option<Duration>,
+}
+
+/// A command that has been committed, whatever the ledger has made of it.
+pub(crate) enum Request {
+    Spawn {
+        by: AttemptId,
+        child: TaskId,
+        spec: Arc<Spec>,
+    },
+    Finish {
+        by: AttemptId,
+        is_success: bool,
+    },
+    Reuse(TaskId),
+    /// `by` is `None` for a client.
+    Cancel {
+        task: TaskId,
+        by: Option<AttemptId>,
+    },
+    /// A leader will wait no longer for this attempt to repeat a cancelled call.
+    GiveUpOn(AttemptId),
 }
 
 pub(crate) struct FaultWindow {
@@ -128,7 +152,7 @@ impl History {
         tracing::debug!(%task, ?by, "cancelling");
         let mut record = self.lock();
         let index = record.cancels.len();
-        record.cancels.push(CancelRecord { task, by, sent: now(), acknowledged: None });
+        record.cancels.push(CancelRecord { task, by, acknowledged: None });
         move || {
             tracing::debug!(%task, "cancelled");
             self.lock().cancels[index].acknowledged = Some(now());

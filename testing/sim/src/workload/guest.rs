@@ -142,6 +142,7 @@ impl SimGuest {
             ended: None,
             spawned,
             misled_by: None,
+            awaited: None,
             finished: None,
             is_repeatable: false,
         };
@@ -243,7 +244,9 @@ impl SimGuest {
         &mut self,
         limit: Option<Duration>,
     ) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
+        self.note(|run| run.awaited = limit.is_none().then(|| self.open.clone()));
         let ended = self.attempt.wait(limit).await?;
+        self.note(|run| run.awaited = None);
         for (task, outcome) in ended.clone() {
             let by = Some(self.attempt.id());
             self.host.history.lock().joins.push(JoinRecord { task, outcome, by, published: None });
