@@ -616,6 +616,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [ops-stale-contact-locks-users-out](bugs/ops-stale-contact-locks-users-out.md) | One stale contact made every command fail with `untrusted` |
 | [ops-status-says-dead-node-leads](bugs/ops-status-says-dead-node-leads.md) | `status` said that a dead node led a shard, once its successor at that address did |
 | [ops-users-get-wrong-quorum-advice](bugs/ops-users-get-wrong-quorum-advice.md) | Without a quorum, users were told to start a node that was running |
+| [orphan-hangs-a-job-with-a-heartbeat](bugs/orphan-hangs-a-job-with-a-heartbeat.md) | An orphan hung its job if any other task of that job kept ending |
 | [orphan-keeps-its-slot](bugs/orphan-keeps-its-slot.md) | An endless orphan kept its slot, and hung its job |
 | [others-jobs-fail-a-small-build](bugs/others-jobs-fail-a-small-build.md) | Two users' sleeping jobs made a third's small build fail |
 | [others-work-fails-a-large-job](bugs/others-work-fails-a-large-job.md) | An accepted job failed when other users filled the ledger's room, and that room was a sixteenth of the free space (*partly*) |
@@ -627,7 +628,12 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [ninja-and-page-count-reuse-differently](bugs/ninja-and-page-count-reuse-differently.md) | `kiln ninja` and the page gave different counts of what one job reused |
 | [old-leader-is-called-no-quorum](bugs/old-leader-is-called-no-quorum.md) | A new client said `no_quorum` of a leader that was only too old |
 | [any-node-may-be-called-alone](bugs/any-node-may-be-called-alone.md) | Any node could be told that it was alone |
+| [parent-with-a-given-task-is-failed-as-stuck](bugs/parent-with-a-given-task-is-failed-as-stuck.md) | A retry that waited for a task from its arguments had its job failed as stuck |
+| [restart-times-out-a-given-task](bugs/restart-times-out-a-given-task.md) | A restart timed out a task from the arguments that had ended in time |
+| [restarted-retry-fires-its-timeout-early](bugs/restarted-retry-fires-its-timeout-early.md) | A retry that restarted fired its timeout early |
+| [slow-handover-shortens-a-parents-clock](bugs/slow-handover-shortens-a-parents-clock.md) | A restarted parent's clock loses the time that its attempt takes to reach a node |
 | [stalled-upload-fails-the-build](bugs/stalled-upload-fails-the-build.md) | A stalled upload failed the build (*partly*) |
+| [timer-beats-children-that-were-in-time](bugs/timer-beats-children-that-were-in-time.md) | A timer beat children that had ended in time, if their parent was away at the deadline |
 | [why-names-a-revoked-pool-node](bugs/why-names-a-revoked-pool-node.md) | `kiln why` said to bring back a node that was revoked |
 | [why-overstates-what-it-knows-of-queues](bugs/why-overstates-what-it-knows-of-queues.md) | `kiln why` gave one shard's queue as the cluster's, and blamed other jobs for short tasks |
 | [panic-in-debug-information-refuses-a-module](bugs/panic-in-debug-information-refuses-a-module.md) | A panic while reading debug information would have refused a sound module |

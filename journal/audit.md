@@ -608,6 +608,7 @@ Three independent testers found 13 bugs in cee0cc65. Three more, aimed at the fi
 | An independent review of changed tests, at about 9c04fb6e | Four were weaker. A pause in a test of patches is now only in the case that CI used to ignore. Three are not mended: no test of another target's output checks the saved copy, two tests of orphans' cancels cover only format 11, and a test of the clock no longer loses its reading. |
 
 The simulation's checker is still weaker than de893528's. It excuses a few jobs that fail for an unclear cancel, and replacements of a step whose cancel came too late.
+It has since been made to [establish both from the log](true-clock.md#both-allowances-are-now-worked-out-from-the-log). The tests of orphans' cancels and of a lost reading have counterparts for format 12.
 
 Nobody but their authors has tried the fixes to parents' restarts, to console steps and to reports, or the last one to hard links. Not run on this code: the recorded load, the 30-minute fault harness, 10,000 seeds, and 1,000 nodes.
 

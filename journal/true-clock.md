@@ -12,7 +12,7 @@ and let [old ones](bugs/restart-times-out-a-step-that-was-in-time.md) win races 
 | Make each new reading true, and send the transcript at the first reading and the first wait after a spawn | Built first. It records no race that is decided later. |
 | **Make each new reading true, and send readings at growing gaps after each spawn or end** | Built. The gaps run from 50 ms to 10 s, and a longer wait or sleep sends them first. |
 
-The first two were weighed by reasoning. To the guest, a restart is now a pause at the end of its transcript. In new modules, a timer that runs out during a pause also lets ended children go first. That part has no test of its own.
+The first two were weighed by reasoning. To the guest, a restart is now a pause at the end of its transcript. In new modules, a timer that runs out during a pause also lets ended children go first.
 
 **Cost.** A parent that reads the monotonic clock sends up to two more small events for each spawn, and about one for each end that wakes it. Others send none. That has not been timed.
 
@@ -35,3 +35,22 @@ The first two were weighed by reasoning. To the guest, a restart is now a pause 
 
 The last cannot go. The guests of `faults` make calls that differ in each attempt, and its client cancels some of those. The ledger then sees just what it would of one step with the time in its arguments.
 To run the new call would break promise 4 for that step, and to cancel it would be wrong for these guests. That was 42 jobs in 1,000 seeds.
+
+### Both allowances are now worked out from the log
+
+The guests' own record could say only that a cancel *may* have been too late, or that a call *may* have been unclear. So the simulation now keeps the order in which each job's spawns, results and cancels were committed,
+and `check/job_log.rs` goes by that. It reads no verdict of the ledger's.
+
+| Outcome | Before | Now |
+|---|---|---|
+| A replacement runs after a client's cancel | The result was offered by the acknowledgement. | The joined result was committed before the cancel, every other task of the step was over, and the replacement was spawned after it. |
+| A job fails for an unclear cancel | Some later attempt made some new call, even one that ran and ended. | A call with the step's entrypoint and new plain arguments has no result, and its attempt has not spawned the step. And either it was under way when the cancel came, or it never started and its parent returned or could be woken by nothing else. |
+
+600 seeds of `faults` passed these checks, with 22 such failures in 14,821 jobs.
+
+## Suspicions that were tested
+
+- **A parent that gives `processor()` to a child, and cancels that, may stall.** It did not, when it was lost before the cancel, lost 29 times after it, or evicted:
+  `a_parent_that_cancels_a_child_whose_argument_is_its_processor_time_gets_over_restarts`.
+- **A late child may win its race.** It can, and [must for now](bugs/timer-beats-children-that-were-in-time.md).
+- **A reading that follows a spawn may be lost with its node.** The next attempt then reads the true time there, so what it measures from that point leaves out the time away, as after a pause just before the reading.

@@ -16,3 +16,6 @@
 
 **Still open.** The old guess remains in a job that has made a fresh start. Calls that differ only in their blobs and trees are still matched, or else every fresh start below a cancel would fail its job:
 `no_call_is_cancelled_for_differing_only_in_its_data_from_one_that_a_retry_leaves_out`.
+
+To fail such a job instead takes a new format. The match is made while a cancel, a parent's result or `SettleLookalikes` is applied, so released logs would replay differently.
+A leader can hold back only the last of those, and has no command that fails a job without matching first.

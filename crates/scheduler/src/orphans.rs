@@ -9,12 +9,12 @@ use std::{
 };
 
 use kiln_ledger::Ledger;
-use kiln_types::{AttemptId, JobId};
+use kiln_types::{AttemptId, JobId, TaskId};
 
 use crate::{Decision, shares::Shares};
 
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
-/// Orphans keep their slots until no task of their job has ended for this long.
+/// Orphans keep their slots until no task of their job has ended for this long, or one has been first in its queue.
 const LEAST_PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -25,6 +25,8 @@ pub(crate) struct Orphans {
 
 struct Standstill {
     ended_count: u64,
+    /// The wanted tasks that have been first in their queues all along.
+    stuck: Vec<TaskId>,
     since: Instant,
     /// It doubles each time that putting orphans out has not helped, so that they can still finish.
     patience: Duration,
@@ -46,11 +48,16 @@ impl Orphans {
         for job in ledger.unfinished_jobs().filter(|job| job.has_orphans()) {
             let Some(id) = job.tasks.first().map(|(root, _)| root.job) else { continue };
             let ended_count = job.counts.ended;
-            let mut standstill = (before.remove(&id).filter(|it| it.ended_count == ended_count))
-                .unwrap_or(Standstill { ended_count, since: now, patience: LEAST_PATIENCE });
-            if now >= standstill.since + standstill.patience
-                && shares.has_wanted_task(&job.user, id, now)
-            {
+            let heads = shares.wanted_heads(&job.user, id, now);
+            let has_wanted_task = !heads.is_empty();
+            let lasting = before.remove(&id).and_then(|mut it| {
+                it.stuck.retain(|task| heads.contains(task));
+                (it.ended_count == ended_count || !it.stuck.is_empty()).then_some(it)
+            });
+            let new =
+                Standstill { ended_count, stuck: heads, since: now, patience: LEAST_PATIENCE };
+            let mut standstill = lasting.unwrap_or(new);
+            if now >= standstill.since + standstill.patience && has_wanted_task {
                 (standstill.since, standstill.patience) = (now, 2 * standstill.patience);
                 let mut by_node = BTreeMap::<_, Vec<_>>::new();
                 for task in job.running_orphans() {

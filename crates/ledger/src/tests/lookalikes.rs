@@ -96,6 +96,26 @@ fn calls_that_cannot_be_told_from_a_cancelled_one_neither_run_nor_end_until_the_
     }
 }
 
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic = "it was taken for stuck"]
+fn a_parked_parent_is_not_taken_for_stuck_while_a_task_from_its_arguments_has_yet_to_end() {
+    let mut rig = Rig::new();
+    let mut root = Parent::start(&mut rig, JOB.root());
+    let given = root.spawn(&mut rig, "warm_up");
+    let args = Payload { tasks: vec![given], ..Payload::default() };
+    let stage = root.spawn_spec(&mut rig, Spec { args, ..spec("stage") });
+    let task = Parent::start(&mut rig, stage).spawn_spec(&mut rig, call("step", "docs", 1));
+    rig.apply(LedgerCommand::Cancel { task });
+    let mut retry = Parent::start(&mut rig, stage);
+    retry.spawn_spec(&mut rig, call("step", "probe", 1));
+    let park = Action::Park { open_children: 1, others: vec![given], is_crowded_out: false };
+    rig.send_event(retry.attempt, park);
+    assert_eq!(rig.state(stage), &TaskState::Parked);
+    wait(&mut rig, 60);
+    assert!(!has_failed_as_unclear(&rig), "it was taken for stuck");
+}
+
 #[test]
 fn a_new_call_runs_once_the_cancelled_one_has_followed_it() {
     let (mut rig, mut root) = after_a_cancelled_upload();
@@ -221,6 +241,47 @@ fn in_format_11_a_parent_that_repeats_some_calls_gives_up_the_orphan_in_its_canc
     });
     rig.send_event(root.attempt, Action::Cancel(new));
     assert_eq!(states(&rig, [old]), [Cancelled]);
+}
+
+/// The scheduler takes the slots of just these, if their job needs them.
+fn running_orphans(rig: &Rig) -> Vec<TaskId> {
+    rig.ledger.job(JOB).unwrap().running_orphans().map(|it| it.id).collect()
+}
+
+#[test]
+fn after_a_parents_cancel_of_a_new_child_the_orphans_like_it_give_way_until_they_are_wanted() {
+    let mut rig = Rig::new();
+    let old = release(&mut rig, 0, ["us", "eu"], 1);
+    let attempts = old.map(|it| rig.assign(it, 1));
+    let mut root = Parent::start(&mut rig, JOB.root());
+    let new = root.spawn_spec(&mut rig, call("ship", "us", 2));
+    rig.send_event(root.attempt, Action::Cancel(new));
+    assert_eq!((states(&rig, [new]), running_orphans(&rig)), ([Cancelled], old.to_vec()));
+
+    assert_eq!(root.spawn_spec(&mut rig, call("ship", "eu", 1)), old[1]);
+    assert!(rig.ledger.is_live(root.attempt) && rig.ledger.is_live(attempts[1]));
+    assert_eq!(running_orphans(&rig), [old[0], old[2]]);
+    assert_eq!(release(&mut rig, 0, ["us", "eu"], 1), old);
+    assert_eq!((states(&rig, old), running_orphans(&rig)), ([Free; 3], Vec::new()));
+}
+
+#[test]
+fn the_orphan_in_a_cancelled_childs_place_gives_way_and_ends_with_its_parent() {
+    let mut rig = Rig::new();
+    let [(_, old), (root, new)] = ["seed 1", "seed 2"].map(|seed| {
+        let mut root = Parent::start(&mut rig, JOB.root());
+        let baseline = root.spawn_spec(&mut rig, call("search", "baseline", 1));
+        let worker = root.spawn_after(&mut rig, call("search", seed, 1), SpawnCause(7));
+        if root.attempt.number == 1 {
+            _ = [baseline, worker].map(|it| rig.assign(it, 1));
+        }
+        (root, worker)
+    });
+    rig.send_event(root.attempt, Action::Cancel(new));
+    assert_eq!(running_orphans(&rig), [old]);
+    rig.finish(root.attempt, value(0));
+    assert_eq!(states(&rig, [old, new]), [Cancelled; 2]);
+    assert_eq!(rig.ledger.outcome(JOB.root()), Some(&value(0)));
 }
 
 /// Checks that `holds` is true today, and that format 11's entries still have its bug.

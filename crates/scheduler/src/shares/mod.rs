@@ -240,10 +240,11 @@ impl Shares {
         self.places.contains_key(&task)
     }
 
-    /// Whether some task of the job waits that is no orphan, and below none.
-    pub(crate) fn has_wanted_task(&self, user: &str, job: JobId, now: Instant) -> bool {
+    /// The tasks that are first in the job's queues, but for orphans and those below one.
+    pub(crate) fn wanted_heads(&self, user: &str, job: JobId, now: Instant) -> Vec<TaskId> {
         let job = self.users.get(user).and_then(|user| user.jobs.get(&job));
-        job.is_some_and(|job| job.heads(now).any(|it| it.tier < crate::waiting::ORPHAN_TIER))
+        let heads = job.into_iter().flat_map(|job| job.heads(now));
+        heads.filter(|it| it.tier < crate::waiting::ORPHAN_TIER).map(|it| it.task).collect()
     }
 
     /// Whether this task counts towards a share for a slot on this node.

@@ -199,6 +199,88 @@ async fn guest_with_cancels(attempt: &Attempt, number: usize) -> Result<Outcome,
             spawn(attempt, "second", payload(0), 1).await?;
             join(attempt, 1).await?;
         }
+        _ => return guest_with_processor_time(attempt, number).await,
+    }
+    Ok(success(0))
+}
+
+/// Each gives an endless worker its processor time, which differs in each attempt, and then cancels that.
+async fn guest_with_processor_time(attempt: &Attempt, number: usize) -> Result<Outcome, Stopped> {
+    let Some(fate) = attempt.spec().entrypoint.strip_prefix("timed_seeds_a_worker_and_") else {
+        return guest_that_comes_back(attempt, number).await;
+    };
+    let needs_room = fate == "makes_room";
+    attempt.set_memory(if needs_room { 600 << 20 } else { 0 });
+    for round in 0..if needs_room { 15 } else { 2 } {
+        let used = attempt.read_clock(ClockKind::Processor, number as u32 * SECOND);
+        let seed = payload(100 * used.as_secs() as usize + round);
+        let worker = spawn(attempt, "endless", seed, 1).await?[0];
+        attempt.wait(Some(SECOND)).await?;
+        if fate == "is_lost_before_its_cancel" && number < 3 {
+            return is_lost_after(SECOND).await;
+        }
+        attempt.cancel(worker).await?;
+        spawn(attempt, if needs_room { "large" } else { "second" }, payload(round), 1).await?;
+        let outcomes = join(attempt, 2).await?;
+        assert!(outcomes.contains(&Outcome::Cancelled) && outcomes.contains(&success(0)));
+        if fate == "is_lost_after_its_cancel" && number < 30 {
+            return is_lost_after(SECOND).await;
+        }
+    }
+    Ok(success(0))
+}
+
+async fn guest_that_comes_back(attempt: &Attempt, number: usize) -> Result<Outcome, Stopped> {
+    match attempt.spec().entrypoint.as_str() {
+        "timed_with_a_heartbeat" => {
+            spawn(attempt, "endless", payload(number), 1).await?;
+            if number == 1 {
+                return is_lost_after(SECOND).await;
+            }
+            let wanted = spawn(attempt, "second", payload(0), 1).await?[0];
+            for beat in 3.. {
+                attempt.cancel(spawn(attempt, "endless", payload(beat), 1).await?[0]).await?;
+                let ended = [attempt.wait(None).await?, attempt.wait(Some(3 * SECOND)).await?];
+                if ended.concat().iter().any(|it| it.0 == wanted) {
+                    break;
+                }
+            }
+        }
+        "passes_on_a_finished_task" => {
+            let tasks = spawn(attempt, "second", payload(0), 1).await?;
+            join(attempt, 1).await?;
+            spawn(attempt, "timed_polls_once", Payload { tasks, ..payload(0) }, 1).await?;
+            return Ok(join(attempt, 1).await?.remove(0));
+        }
+        "passes_on_a_slow_task" => {
+            let tasks = spawn(attempt, "takes_a_minute", payload(0), 1).await?;
+            spawn(attempt, "timed_joins_a_given_task", Payload { tasks, ..payload(0) }, 1).await?;
+            join(attempt, 2).await?;
+        }
+        "takes_a_minute" => attempt.sleep(60 * SECOND).await?,
+        // A client cancels its endless child. Its next attempt first makes a new call of that entrypoint.
+        "timed_joins_a_given_task" => {
+            spawn(attempt, "endless", payload(number), 1).await?;
+            if number > 1 {
+                attempt.watch(attempt.spec().args.tasks[0]);
+                join(attempt, 1).await?;
+            }
+            spawn(attempt, "endless", payload(0), 1).await?;
+            assert_eq!(join(attempt, 1).await?, [Outcome::Cancelled]);
+            if number == 1 {
+                return is_lost_after(SECOND).await;
+            }
+        }
+        "timed_polls_once" => {
+            attempt.watch(attempt.spec().args.tasks[0]);
+            let has_heard = !attempt.wait(Some(Duration::ZERO)).await?.is_empty();
+            return Ok(value(if has_heard { "in time" } else { "timed out" }));
+        }
+        // Its arguments take two seconds to come over a slow link.
+        "spawns_a_large_parent" => {
+            spawn(attempt, "timed_measures", payload(2 << 20), 1).await?;
+            return Ok(join(attempt, 1).await?.remove(0));
+        }
         _ => attempt.sleep(Duration::MAX).await?,
     }
     Ok(success(0))
@@ -361,6 +443,19 @@ async fn a_restarted_parent_that_wants_the_child_after_all_sees_nothing_of_its_e
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_parent_that_cancels_a_child_whose_argument_is_its_processor_time_gets_over_restarts() {
+    for fate in ["is_lost_before_its_cancel", "is_lost_after_its_cancel", "makes_room"] {
+        WALL_CLOCK_BEGAN.set(Some(Instant::now()));
+        let (rig, entrypoint) = (Rig::start().await, format!("timed_seeds_a_worker_and_{fate}"));
+        let node = Node::with_slots(&rig, guest, 2).await;
+        let job = rig.finish(rig.submit(1, &entrypoint).await);
+        let ended = tokio::time::timeout(90 * SECOND, job).await;
+        assert!(node.runs(&entrypoint).len() > 2, "{fate}");
+        assert_eq!(ended.expect(fate).outcome, success(0), "{fate}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_parent_that_has_yet_to_repeat_a_cancelled_call_fails_only_if_nothing_can_wake_it() {
     for entrypoint in ["timed_and_busy", "timed_and_computes", "timed_and_stuck"] {
         WALL_CLOCK_BEGAN.set(Some(Instant::now()));
@@ -415,4 +510,45 @@ async fn a_race_that_a_child_has_won_stays_won_though_no_spawn_followed() {
         WALL_CLOCK_BEGAN.set(Some(Instant::now()));
         assert_eq!(run(entrypoint).await, (value("in time"), 2), "{entrypoint}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_orphan_gives_its_slot_up_though_other_tasks_of_its_job_keep_ending() {
+    let rig = Rig::start().await;
+    let _node = Node::with_slots(&rig, guest, 2).await;
+    let job = rig.finish(rig.submit(1, "timed_with_a_heartbeat").await);
+    assert_eq!(tokio::time::timeout(60 * SECOND, job).await.unwrap().outcome, success(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_poll_before_a_timeout_reports_a_task_from_the_arguments_that_has_ended() {
+    assert_eq!(run("passes_on_a_finished_task").await.0, value("in time"));
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic = "the clock is behind"]
+async fn a_parents_clock_counts_the_time_that_its_next_attempt_took_to_reach_a_node() {
+    WALL_CLOCK_BEGAN.set(Some(Instant::now()));
+    let rig = Rig::start().await;
+    let node = Node::start(&rig, guest).await;
+    let root = rig.submit(1, "spawns_a_large_parent").await;
+    sleep(2 * SECOND).await;
+    node.downlink.slow_down();
+    assert_eq!(rig.finish(root).await.outcome, value("whole"), "the clock is behind");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_parent_is_not_taken_for_stuck_while_a_task_from_its_arguments_has_yet_to_end() {
+    WALL_CLOCK_BEGAN.set(Some(Instant::now()));
+    let rig = Rig::start().await;
+    let node = Node::with_slots(&rig, guest, 6).await;
+    let root = rig.submit(1, "passes_on_a_slow_task").await;
+    sleep(2 * SECOND).await;
+    let args = Payload { tasks: vec![root.child(spec("takes_a_minute").hash(), 0)], ..payload(0) };
+    let parent =
+        root.child(kiln_types::Spec { args, ..spec("timed_joins_a_given_task") }.hash(), 0);
+    rig.call(&Cancel { task: parent.child(spec("endless").hash(), 0) }).await;
+    assert_eq!(rig.finish(root).await.outcome, success(0));
+    assert_eq!(node.runs("timed_joins_a_given_task").len(), 2);
 }

@@ -56,19 +56,32 @@ impl Attempt {
     /// Call this before each wait that is no repeat. Returns how much of `limit` is left to wait.
     ///
     /// Timers may have run out while the task was away. So its first wait must report all the children that
-    /// ended meanwhile.
+    /// ended meanwhile. That wait must also report the tasks from its arguments that have ended, and so must the
+    /// poll that comes before a timer fires.
     pub(super) async fn prepare_wait(
         &self,
         limit: Option<Duration>,
     ) -> Result<Option<Duration>, Stopped> {
         self.send_readings_due_within(limit.unwrap_or(Duration::MAX));
-        if self.with_transcript(Transcript::take_return) != Some(true) {
+        let is_back = self.with_transcript(Transcript::take_return) == Some(true);
+        if is_back || limit == Some(Duration::ZERO) {
+            self.await_watches().await?;
+        }
+        if !is_back {
             return Ok(limit);
         }
         let applied = self.until_outbox(|it| it.pending_attempts().all(|it| it != self.id));
         self.without_slot(applied).await?;
         let waited = self.is_put_out_often.then(|| self.with_transcript(|it| it.lag()));
         Ok(limit.map(|it| it.saturating_sub(waited.flatten().unwrap_or_default())))
+    }
+
+    /// Waits until the leader has said which of the tasks that it watches had ended already.
+    async fn await_watches(&self) -> Result<(), Stopped> {
+        let Some(number) = self.shared.state.lock().unanswered_watch(self.id) else {
+            return Ok(());
+        };
+        self.without_slot(self.until_outbox(|it| number <= it.watched)).await
     }
 
     /// These tasks have ended, so their outcomes are on their way, and the attempt is not parked meanwhile.

@@ -386,7 +386,7 @@ impl<'a> OpenSession<'a> {
                     state.evict();
                 }
                 Order::Watched(through) => {
-                    state.outbox(shard).watched = through;
+                    state.outbox(shard).on_watched(through);
                     state.evict();
                 }
                 Order::AppliedEarlier(through) => _ = state.outbox(shard).on_applied(through),

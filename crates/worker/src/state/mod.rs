@@ -234,6 +234,12 @@ impl WorkerState {
         self.attempts.entry(id).and_modify(|record| record.last_watch = number);
     }
 
+    /// The number of the attempt's last watch, if the leader has yet to answer that.
+    pub(crate) fn unanswered_watch(&mut self, id: AttemptId) -> Option<u64> {
+        let number = self.attempts.get(&id)?.last_watch;
+        (number > self.outbox_of(id).watched).then_some(number)
+    }
+
     /// Whether the leader has answered all of the attempt's spawns and watches. If so, the attempt
     /// has been told of every such task that had already ended.
     pub(crate) fn is_caught_up(&self, id: AttemptId) -> bool {

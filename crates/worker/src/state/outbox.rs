@@ -41,7 +41,7 @@ const EVENT_BYTES: usize = 1 << 10;
 pub(crate) struct ShardOutbox {
     /// Whether the session has something to send, and must be woken once the state is unlocked.
     pub(super) needs_wake: bool,
-    /// Notified when events have been applied, which makes room in the windows.
+    /// Notified when events have been applied, which makes room in the windows, or watches answered.
     pub(crate) drained: Arc<Notify>,
     /// Whether the leader has lately sent work, and so may be about to send more.
     pub(crate) is_sending_work: bool,
@@ -97,6 +97,11 @@ impl ShardOutbox {
         self.watches
     }
 
+    pub(crate) fn on_watched(&mut self, through: u64) {
+        self.watched = through;
+        self.drained.notify_waiters();
+    }
+
     /// Whether a parent in `job` that has spawned `child_count` children may spawn another.
     pub(crate) fn has_room(&self, user: u64, job: JobId, child_count: usize) -> bool {
         let job_bytes = self.bytes_by_job.get(&job).copied().unwrap_or(0);
@@ -146,6 +151,9 @@ impl ShardOutbox {
         self.sent = 0;
         self.bulk_window = BulkWindow::default();
         self.unsent_watches = self.awaited.keys().copied().collect();
+        if self.unsent_watches.is_empty() {
+            self.on_watched(self.watches);
+        }
         for (child, (parent, user)) in self.cancelling.clone() {
             self.push(parent, user, Action::Cancel(child));
         }

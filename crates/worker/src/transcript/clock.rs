@@ -13,13 +13,19 @@ pub(super) struct TaskClock {
     is_resumed: bool,
     /// The latest time that the guest is known to have reached.
     reached: Duration,
+    has_repeated_a_reading: bool,
 }
 
 impl TaskClock {
     /// `age` is what it says by now, if an earlier attempt has started it.
     pub(super) fn new(age: Option<Duration>) -> Self {
         let base = (age.unwrap_or_default(), Instant::now());
-        Self { base, is_resumed: age.is_some(), reached: Duration::ZERO }
+        Self {
+            base,
+            is_resumed: age.is_some(),
+            reached: Duration::ZERO,
+            has_repeated_a_reading: false,
+        }
     }
 
     pub(super) fn start(&mut self) {
@@ -37,12 +43,21 @@ impl TaskClock {
         self.reached
     }
 
-    /// Notes a time from the transcript. The clock never goes back, even if a leader's has.
+    /// Notes a time from the transcript that the guest did not read. A retry starts the clock afresh, and keeps
+    /// the steps before its first reading. So a time among those may be an earlier try's, and moves no clock.
+    pub(super) fn note_reached(&mut self, time: Duration) {
+        match self.has_repeated_a_reading {
+            true => _ = self.repeat(time),
+            false => self.reached = time.min(self.now()),
+        }
+    }
+
+    /// Notes a reading from the transcript. The clock never goes back, even if a leader's has.
     pub(super) fn repeat(&mut self, time: Duration) -> Duration {
         if time > self.now() {
             self.base = (time, Instant::now());
         }
-        self.reached = time;
+        (self.reached, self.has_repeated_a_reading) = (time, true);
         time
     }
 

@@ -388,7 +388,7 @@ impl Transcript {
             let (step, len) = Step::first_in(&self.ahead)?;
             match step {
                 Step::Reached(ns) if self.is_binding => {
-                    self.clock.repeat(Duration::from_nanos(ns));
+                    self.clock.note_reached(Duration::from_nanos(ns));
                 }
                 Step::Reached(_) => {}
                 Step::Inexact | Step::ReadProcessor => {

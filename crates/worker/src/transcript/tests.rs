@@ -95,6 +95,38 @@ async fn the_time_that_a_task_was_away_counts_once_it_hears_of_an_end() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_retry_that_restarts_counts_none_of_the_first_trys_time() {
+    let mut kept = Kept::default();
+    for (is_binding, takes, now) in [(false, 400, 400), (false, 0, 0), (true, 0, 65)] {
+        let mut attempt = kept.start(is_binding);
+        kept.spawn(&mut attempt, 0);
+        tokio::time::advance(takes * SECOND).await;
+        if attempt.repeat_wait(None).is_none() {
+            attempt.note_wait(None, &[child(0)]);
+        }
+        kept.spawn(&mut attempt, 1);
+        attempt.read(ClockKind::Monotonic, Duration::ZERO);
+        kept.take_from(&mut attempt);
+        assert_eq!(attempt.read(ClockKind::Monotonic, Duration::ZERO), now * SECOND);
+    }
+}
+
+/// A reading from before a spawn is kept with that spawn. One that is lost is made again, and is not behind.
+#[tokio::test(start_paused = true)]
+async fn the_time_that_a_task_was_away_counts_though_it_has_lost_its_last_reading() {
+    let mut kept = Kept::default();
+    for away in [Duration::ZERO, 65 * SECOND] {
+        let mut attempt = kept.start(!kept.0.is_empty());
+        assert_eq!(attempt.read(ClockKind::Monotonic, Duration::ZERO), Duration::ZERO);
+        kept.spawn(&mut attempt, 0);
+        assert_eq!(attempt.read(ClockKind::Monotonic, Duration::ZERO), away);
+        tokio::time::advance(SECOND).await;
+        attempt.note_wait(None, &[child(0)]);
+        assert_eq!(attempt.read(ClockKind::Monotonic, Duration::ZERO), away + SECOND);
+    }
+}
+
 /// Expected to fail: see `docs/known-issues.md`.
 #[test]
 #[should_panic = "the cancel does not stand"]

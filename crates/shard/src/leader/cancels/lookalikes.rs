@@ -51,7 +51,11 @@ impl Cancels {
         proposals: &mut Proposals,
         parent: AttemptId,
     ) {
-        if ledger.parents_that_seem_stuck(proposals.unix_us()).any(|it| it.0 == parent) {
+        // The ledger looks only at its children, but a task from its arguments may wake it too.
+        let mut given = ledger.task(parent.task).into_iter().flat_map(|it| &it.spec.args.tasks);
+        if given.all(|&it| ledger.outcome(it).is_some())
+            && ledger.parents_that_seem_stuck(proposals.unix_us()).any(|it| it.0 == parent)
+        {
             let command = LedgerCommand::SettleLookalikes { parent, is_stuck: true };
             proposals.propose(vec![command], AfterCommit::Nothing);
         }

@@ -1,0 +1,19 @@
+# A timer beat children that had ended in time, if their parent was away at the deadline
+
+**Found** by independent testing of restarts, and by the first tests of the SDK's `Timer`.
+
+**How it showed.** A parent raced steps against a timer, and was down or computing at the deadline. The steps had succeeded long before, and it said that they had timed out.
+That took a timer that was polled first, two nested timers, or more results than one wait reports.
+
+**Cause.** A timer asked the host once, gave way once, and did neither if the executor had fired it.
+
+**Fix.** A timer that is due first hears of every end. While futures have yet to see one, it gives way, at most twice. Modules get this when they are built again.
+
+**Test.** `sdk/rust/kiln/tests/timers.rs`. The test host now reports results in batches, as a node does.
+
+**Cost.** One more call to the host for each deadline that passes with children open, and an entry in a set for each end. Neither has been timed.
+
+**Wrong guess.** The first fix (HASH) showed ends and timers together, so that the order of polling decided. A timer that was polled first then beat a late child, but one that was in time too.
+`select!` polls in a random order, so a fault would have timed out half of such races. The SDK says that a timer may fire late, and never that it wins.
+
+**Still open.** A child that was late wins too: `a_timer_beats_a_child_that_was_late_though_their_parent_saw_neither`. To tell the two apart, leaders would have to send the time of each end, and guests be told it.
