@@ -13,7 +13,7 @@ That took a timer that was polled first, two nested timers, or more results than
 
 **Cost.** One more call to the host for each deadline that passes with children open, and an entry in a set for each end. Neither has been timed.
 
-**Wrong guess.** The first fix (HASH) showed ends and timers together, so that the order of polling decided. A timer that was polled first then beat a late child, but one that was in time too.
+**Wrong guess.** The first fix (c66ef428) showed ends and timers together, so that the order of polling decided. A timer that was polled first then beat a late child, but one that was in time too.
 `select!` polls in a random order, so a fault would have timed out half of such races. The SDK says that a timer may fire late, and never that it wins.
 
 **Still open.** A child that was late wins too: `a_timer_beats_a_child_that_was_late_though_their_parent_saw_neither`. To tell the two apart, leaders would have to send the time of each end, and guests be told it.
