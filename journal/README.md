@@ -624,6 +624,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [overdue-task-returns-to-refusing-node](bugs/overdue-task-returns-to-refusing-node.md) | An overdue task could be sent again and again to a node that kept handing it back |
 | [overpruned-copy-counts-for-a-result](bugs/overpruned-copy-counts-for-a-result.md) | A result was accepted with one whole copy, and one that lacked its records |
 | [page-misleads](bugs/page-misleads.md) | The web page left things out in silence, and blamed the wrong jobs |
+| [job-list-click-opens-another-job](bugs/job-list-click-opens-another-job.md) | A click in the list of jobs opened another job if one arrived meanwhile |
 | [failed-command-is-shown-as-succeeded](bugs/failed-command-is-shown-as-succeeded.md) | A command that exited with an error was shown as succeeded |
 | [ninja-and-page-count-reuse-differently](bugs/ninja-and-page-count-reuse-differently.md) | `kiln ninja` and the page gave different counts of what one job reused |
 | [old-leader-is-called-no-quorum](bugs/old-leader-is-called-no-quorum.md) | A new client said `no_quorum` of a leader that was only too old |

@@ -20,11 +20,11 @@ export const tiles = (pairs) =>
   element("div.tiles", pairs.map(([caption, figure]) =>
     element("div.card", element("span.faint", caption), element("b", figure))));
 
-/** `columns` maps each heading to the function that makes its cell. */
-export function table(columns, items, open) {
+/** `columns` maps each heading to the function that makes its cell. Rows that can move need a `key`, which names an item. */
+export function table(columns, items, { open, key } = {}) {
   const row = (item) => {
     const cells = Object.values(columns).map((cell) => element("td", cell(item)));
-    return Object.assign(element(open ? "tr.opens" : "tr", cells), { onclick: () => open?.(item) });
+    return Object.assign(element(open ? "tr.opens" : "tr", cells), { onclick: () => open?.(item), key: key?.(item) });
   };
   const headings = Object.keys(columns).map((heading) => element("th", heading));
   return element("table", element("thead", element("tr", headings)), element("tbody", items.map(row)));

@@ -95,7 +95,8 @@ function longestRunning(tasks, job, pick) {
   const running = tasks.filter((task) => task.state === "running");
   running.sort((a, b) => last(a).began_ms - last(b).began_ms);
   const columns = { Task: call, Node: (task) => last(task).node, Time: (task) => time(job.elapsed_ms - last(task).began_ms) };
-  return card("Running for longest", table(columns, running.slice(0, SHOWN_ROWS), pick), notice("oldest", running));
+  const rows = table(columns, running.slice(0, SHOWN_ROWS), { open: pick, key: (task) => task.index });
+  return card("Running for longest", rows, notice("oldest", running));
 }
 
 function criticalPath({ total_ms, split_ms, steps }, pick) {
@@ -112,7 +113,7 @@ function criticalPath({ total_ms, split_ms, steps }, pick) {
     `Critical path: ${time(total_ms)} through ${count(steps.length)} ${steps.length > 1 ? "tasks" : "task"}`,
     split(split_ms, total_ms),
     legend(PARTS.map((part) => [part, `${part} ${time(split_ms[part])}`])),
-    table(columns, steps.filter((step) => longest.includes(step)), pick),
+    table(columns, steps.filter((step) => longest.includes(step)), { open: pick }),
     notice("longest", steps),
   );
 }
@@ -125,13 +126,13 @@ function slotUse({ summary, entrypoints }, pick) {
     Longest: (row) => time(row.longest_ms),
     "Which was": (row) => call(row.slowest),
   };
-  const rows = table(columns, entrypoints.slice(0, SHOWN_ROWS), (row) => pick(row.slowest));
+  const rows = table(columns, entrypoints.slice(0, SHOWN_ROWS), { open: (row) => pick(row.slowest) });
   return card("Slots", element("p", summary), rows, notice("busiest", entrypoints));
 }
 
 function failurePath(path, pick) {
   const columns = { Task: call, Error: (task) => task.error ?? "" };
-  const rows = table(columns, path.slice(-SHOWN_FAILURES), pick);
+  const rows = table(columns, path.slice(-SHOWN_FAILURES), { open: pick });
   const made = card("Where it failed, from the root", notice("deepest", path, SHOWN_FAILURES), rows);
   made.classList.add("failure");
   return made;

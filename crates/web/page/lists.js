@@ -37,7 +37,7 @@ export function showJobs(view) {
       ]),
       card(
         "Live jobs, then the latest",
-        jobs.length ? table(columns, jobs, (job) => (location.hash = address(job))) : null,
+        jobs.length ? table(columns, jobs, { open: (job) => (location.hash = address(job)), key: address }) : null,
         is_cut ? element("p.faint", `This list stops at ${count(jobs.length)}. \`kiln jobs -n\` shows more.`) : null,
         is_cut || jobs.length ? null : element("p.faint", "There are none yet. `kiln run` starts one."),
       ),
@@ -82,7 +82,7 @@ export function showNodes(view) {
         element("div.title", element("h2", "Health"), pill(health)),
         problems.map((problem) => element("p", problem))),
       card("Shards", table(shardColumns, shards)),
-      nodes && card("Nodes", table(columns, nodes)),
+      nodes && card("Nodes", table(columns, nodes, { key: (node) => node.name })),
     ].filter(Boolean));
   });
 }
@@ -108,7 +108,7 @@ export function showStorage(view) {
         ["Budget", size(sum(nodes, (node) => node.budget_bytes))],
         ["Packs short of copies", count(short_packs)],
       ]),
-      card("Stores", legend([["compute", "copies"], ["queueing", "cache"]]), table(columns, nodes)),
+      card("Stores", legend([["compute", "copies"], ["queueing", "cache"]]), table(columns, nodes, { key: (node) => node.name })),
     );
   });
 }
@@ -126,7 +126,7 @@ export function showPins(view) {
     const { pins, total } = await ask("pins");
     const title = pins.length < total ? `The latest ${count(pins.length)} of ${count(total)} pins` : "Pins, newest first";
     show(view, card(title, pins.length
-      ? table(columns, pins)
+      ? table(columns, pins, { key: (pin) => `${pin.by} ${pin.handle}` })
       : element("p.faint", "There are none. `kiln put` pins what it stores for a day.")));
   });
 }
@@ -143,7 +143,7 @@ export function showAudit(view) {
     const { records, dropped } = await ask("audit");
     show(view, card(
       "Who did what to credentials, quotas, nodes and other users' jobs",
-      records.length ? table(columns, records) : element("p.faint", "Nothing has been recorded yet."),
+      records.length ? table(columns, records, { key: JSON.stringify }) : element("p.faint", "Nothing has been recorded yet."),
       element("p.faint", "`kiln audit` looks further back.", dropped ? ` ${count(dropped)} older records have been dropped.` : ""),
     ));
   });

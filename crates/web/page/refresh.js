@@ -30,20 +30,62 @@ export async function keepFresh(view, everyMs, update) {
   }
 }
 
-/**
- * Makes `place` show `children`. It keeps the nodes that it can, and with them any selection, scrolling
- * or half-made click. Of their handlers it carries over only `onclick`.
- */
-export function show(place, ...children) {
-  const olds = [...place.childNodes];
-  for (const surplus of olds.splice(children.length)) surplus.remove();
-  children.forEach((fresh, at) => (olds[at] ? patch(olds[at], fresh) : place.append(fresh)));
+/** The row on which a button or a finger is down. If it moved, the click would be lost or go to another. */
+let pressed = null;
+/** What places are to show once that row is let go. */
+const postponed = new Map();
+
+function letGo() {
+  pressed = null;
+  // The click comes first.
+  setTimeout(() => [...postponed].forEach(([place, children]) => show(place, ...children)));
 }
 
+addEventListener("pointerdown", (event) => (pressed = event.target.closest("tr.opens")));
+for (const end of ["pointerup", "pointercancel", "contextmenu", "blur"]) addEventListener(end, letGo);
+
+/**
+ * Makes `place` show `children`. It keeps the nodes that it can, and with them any selection, scrolling
+ * or half-made click. Nodes are matched by their `key`, and in order where they have none. Of their
+ * handlers it carries over only `onclick`.
+ */
+export function show(place, ...children) {
+  if (place.contains(pressed)) return void postponed.set(place, children);
+  postponed.delete(place);
+  const olds = [...place.childNodes];
+  const nodes = children.map((fresh) => {
+    const at = olds.findIndex((old) => old.key === fresh.key);
+    return at < 0 ? fresh : patch(olds.splice(at, 1)[0], fresh);
+  });
+  for (const surplus of olds) surplus.remove();
+  arrange(place, nodes);
+}
+
+/** Puts `nodes` in order. Moving a node ends a selection in it, so the others move round such a one. */
+function arrange(place, nodes) {
+  let next = place.firstChild;
+  for (const node of nodes) {
+    if (node !== next && node.parentNode === place && getSelection().containsNode(node, true)) {
+      while (next !== node) {
+        next = next.nextSibling;
+        next.previousSibling.remove();
+      }
+    }
+    if (node === next) next = node.nextSibling;
+    else place.insertBefore(node, next);
+  }
+}
+
+/** Gives the node that has the place of `old` afterwards. */
 function patch(old, fresh) {
-  if (old.nodeName !== fresh.nodeName) return old.replaceWith(fresh);
+  const canKeep = old instanceof Text ? fresh.data?.startsWith(old.data) : old.nodeName === fresh.nodeName;
+  if (!canKeep) {
+    old.replaceWith(fresh);
+    return fresh;
+  }
   if (old instanceof Text) {
-    return fresh.data.startsWith(old.data) ? old.appendData(fresh.data.slice(old.length)) : old.replaceWith(fresh);
+    old.appendData(fresh.data.slice(old.length));
+    return old;
   }
   for (const name of new Set([...old.getAttributeNames(), ...fresh.getAttributeNames()])) {
     // The page's security policy forbids setting a style as an attribute.
@@ -53,4 +95,5 @@ function patch(old, fresh) {
   }
   old.onclick = fresh.onclick;
   show(old, ...fresh.childNodes);
+  return old;
 }

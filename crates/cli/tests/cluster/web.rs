@@ -181,6 +181,50 @@ fn the_list_counts_every_live_job_and_says_where_it_stops() {
     assert_eq!(browser.errors, [""; 0]);
 }
 
+/// Refreshes are counted by their requests, since a page that holds still shows none.
+fn wait_for_a_refresh(browser: &mut Browser) {
+    const ASKED: &str = "performance.getEntriesByType('resource').filter((it) => it.name.includes('/jobs?')).length";
+    let enough = browser.evaluate(ASKED).as_u64().map(|it| it + 2);
+    wait_until("the list is refreshed", || browser.evaluate(ASKED).as_u64() >= enough);
+}
+
+#[test]
+fn a_click_opens_the_job_that_was_pressed_though_another_arrives() {
+    let (cluster, mut browser) = (Cluster::start(), Browser::start());
+    let link = submit_for_link(&cluster, &["echo", "pressed"]);
+    browser.open(link.split('#').next().unwrap());
+    browser.wait_for("tbody", "succeeded");
+    let button = |kind: &str| json!({ "type": kind, "button": "left", "clickCount": 1 });
+    browser.mouse("tbody a", [0.5; 2], button("mousePressed"));
+    submit_for_link(&cluster, &["echo", "newcomer"]);
+    wait_for_a_refresh(&mut browser);
+    browser.mouse("tbody a", [0.5; 2], button("mouseReleased"));
+    browser.wait_for("h1.mono", "echo");
+    assert_eq!(browser.text("h1.mono"), r#"echo("pressed")"#);
+    assert_eq!(browser.errors, [""; 0]);
+}
+
+#[test]
+fn a_selection_stays_with_its_job_while_others_arrive_and_end() {
+    const SELECT: &str = "getSelection().selectAllChildren(document.querySelector('tbody a'))";
+    let (cluster, mut browser) = (Cluster::start(), Browser::start());
+    let link = submit_for_link(&cluster, &["timer", "3600000"]);
+    browser.open(link.split('#').next().unwrap());
+    browser.wait_for("tbody", "timer(3600000)");
+    // A press that opens nothing must not hold the list still for longer than it lasts.
+    browser.mouse("tbody td + td", [0.5; 2], json!({ "type": "mousePressed", "button": "left" }));
+    browser.mouse("h2", [0.5; 2], json!({ "type": "mouseReleased", "button": "left" }));
+    browser.evaluate(SELECT);
+
+    let newcomer = submit_for_link(&cluster, &["timer", "7200000"]);
+    browser.wait_for("tbody tr", "timer(7200000)");
+    assert_eq!(browser.evaluate("`${getSelection()}`"), "timer(3600000)");
+    cluster.kiln(&["cancel", newcomer.rsplit('/').next().unwrap()]).ok();
+    browser.wait_for("tbody tr + tr", "cancelled");
+    assert_eq!(browser.evaluate("`${getSelection()}`"), "timer(3600000)");
+    assert_eq!(browser.errors, [""; 0]);
+}
+
 #[test]
 fn a_short_id_opens_a_job_whose_cancelled_tasks_are_shown_as_such() {
     const COLOUR_OF_EACH: &str = "import('./layout.js').then(({ layOut }) => {
