@@ -101,8 +101,12 @@ enum ClientCommand {
     #[command(flatten)]
     Watch(watch::WatchCommand),
     /// Stores a file or a folder, and prints its handle.
+    ///
+    /// Of permissions, only the executable bit of a folder's files is stored.
     Put(objects::PutArgs),
     /// Downloads a stored file or folder. If that fails, it leaves nothing behind.
+    ///
+    /// New files and folders get what your umask allows, even if the originals were private.
     Get(objects::GetArgs),
     /// Makes root file systems for native programs.
     #[command(subcommand)]
