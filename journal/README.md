@@ -185,6 +185,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [broken-json-becomes-text](bugs/broken-json-becomes-text.md) | A JSON argument with a typing error reached the task as a string |
 | [broken-sandbox-is-called-healthy](bugs/broken-sandbox-is-called-healthy.md) | A node whose sandbox had broken was called healthy |
 | [build-after-ninja-wipes-unpacked-sources](bugs/build-after-ninja-wipes-unpacked-sources.md) | A build after Ninja wiped edits in unpacked sources |
+| [build-beside-a-console-step-is-forgotten](bugs/build-beside-a-console-step-is-forgotten.md) | A build beside a running console step left an output stale |
 | [build-leaves-cut-off-module](bugs/build-leaves-cut-off-module.md) | `kiln build -o` on a full disk left a cut-off module, which `make` would take for built |
 | [busy-farm-never-notices-a-stuck-session](bugs/busy-farm-never-notices-a-stuck-session.md) | On a farm in use, a node that lost large packets still kept its tasks |
 | [busy-parent-is-failed-as-stuck](bugs/busy-parent-is-failed-as-stuck.md) | A retried parent that was busy for 10 s had its job failed as stuck |
@@ -277,6 +278,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [core-rotten-module-poisons-reuse](bugs/core-rotten-module-poisons-reuse.md) | One bit that rotted in a loaded module's file made tasks succeed with wrong results |
 | [critical-path-hides-a-joiners-queueing](bugs/critical-path-hides-a-joiners-queueing.md) | A task that joined one which had ended long ago had its queueing shown as `other` |
 | [critical-path-understates-a-parent](bugs/critical-path-understates-a-parent.md) | A critical path understated the computing of a parent that had waited for a slot |
+| [ctrl-c-kills-a-local-step](bugs/ctrl-c-kills-a-local-step.md) | Ctrl-C killed a step on this machine before it had tidied up |
 | [cut-link-stops-submits-once-contacts-are-replaced](bugs/cut-link-stops-submits-once-contacts-are-replaced.md) | One cut link stopped submits, once the contacts that the nodes began with had been retired |
 | [damaged-copy-admits-an-argument](bugs/damaged-copy-admits-an-argument.md) | A job was accepted with an argument whose only copy was damaged |
 | [damaged-reuse-store-aborts-every-start](bugs/damaged-reuse-store-aborts-every-start.md) | One flipped bit in the reuse store aborted its node at every start |
@@ -504,7 +506,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [local-nested-names-not-fetched](bugs/local-nested-names-not-fetched.md) | A job could publish both `game` and `game/more`, and `kiln run` then wrote none of its outputs |
 | [local-outputs-escape-by-case](bugs/local-outputs-escape-by-case.md) | On a disk that ignores case, a job's outputs overwrote and deleted files outside their folder |
 | [local-put-follows-swapped-symlink](bugs/local-put-follows-swapped-symlink.md) | A file that became a symlink during a put was followed, so a file outside the folder was stored |
-| [local-recheck-has-the-real-files](bugs/local-recheck-has-the-real-files.md) | A recheck on this machine repeated a patch, removed a repository, or downloaded over an edit *(open)* |
+| [local-recheck-has-the-real-files](bugs/local-recheck-has-the-real-files.md) | A recheck on this machine repeated a patch, removed a repository, or downloaded over an edit *(partly)* |
 | [local-recheck-unpacks-over-edits](bugs/local-recheck-unpacks-over-edits.md) | A recheck on this machine unpacked over edits |
 | [local-run-trusts-mapped-files](bugs/local-run-trusts-mapped-files.md) | On an overlay over a tmpfs, `kiln run` sent a mapped file's old bytes, and left a changed output as it was |
 | [local-shared-target-dir](bugs/local-shared-target-dir.md) | Two checkouts that shared `build.target-dir` ran each other's code |
@@ -633,6 +635,11 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [restart-times-out-a-given-task](bugs/restart-times-out-a-given-task.md) | A restart timed out a task from the arguments that had ended in time |
 | [restarted-retry-fires-its-timeout-early](bugs/restarted-retry-fires-its-timeout-early.md) | A retry that restarted fired its timeout early |
 | [slow-handover-shortens-a-parents-clock](bugs/slow-handover-shortens-a-parents-clock.md) | A restarted parent's clock loses the time that its attempt takes to reach a node |
+| [recheck-loses-an-edit-made-during-a-step](bugs/recheck-loses-an-edit-made-during-a-step.md) | A recheck lost an edit that was made while a step ran, with no copy *(partly)* |
+| [recheck-misses-a-folder-that-was-moved-in](bugs/recheck-misses-a-folder-that-was-moved-in.md) | A recheck removed or overwrote a folder that was moved into unpacked sources *(partly)* |
+| [recheck-takes-its-own-file-for-an-edit](bugs/recheck-takes-its-own-file-for-an-edit.md) | A recheck on this machine took its own earlier file for an edit, and failed |
+| [recheck-undoes-a-git-stash-pop](bugs/recheck-undoes-a-git-stash-pop.md) | A recheck on this machine undid the user's `git stash pop` *(partly)* |
+| [script-spells-out-a-variable-and-lacks-it](bugs/script-spells-out-a-variable-and-lacks-it.md) | A script that spelled out a variable ran without it |
 | [stalled-upload-fails-the-build](bugs/stalled-upload-fails-the-build.md) | A stalled upload failed the build (*partly*) |
 | [timer-beats-children-that-were-in-time](bugs/timer-beats-children-that-were-in-time.md) | A timer beat children that had ended in time, if their parent was away at the deadline |
 | [why-names-a-revoked-pool-node](bugs/why-names-a-revoked-pool-node.md) | `kiln why` said to bring back a node that was revoked |

@@ -605,7 +605,7 @@ Three independent testers found 13 bugs in cee0cc65. Three more, aimed at the fi
 | The scripts of de893528's 95 losses, wrong answers, leaks and hangs, on 001be7e5 | 91 held. Three need a program of format 9, and the one about a pool's expiry is replaced, as before. |
 | `under_load.py` and `rolling.py` from de893528, on 91f104d1 | 267 uploads and 263 jobs were whole, and no command failed. |
 | Independent testing of the fixes to restarts of shards, for nine minutes | None of about 5,400 jobs was lost in 23 rounds of faults. Only three rounds met a change of members. |
-| An independent review of changed tests, at about 9c04fb6e | Four were weaker. A pause in a test of patches is now only in the case that CI used to ignore. Three are not mended: no test of another target's output checks the saved copy, two tests of orphans' cancels cover only format 11, and a test of the clock no longer loses its reading. |
+| An independent review of changed tests, at about 9c04fb6e | Four were weaker. A pause in a test of patches is now only in the case that CI used to ignore. A test checks the saved copy of another target's output again. Two are not mended: two tests of orphans' cancels cover only format 11, and a test of the clock no longer loses its reading. |
 
 The simulation's checker is still weaker than de893528's. It excuses a few jobs that fail for an unclear cancel, and replacements of a step whose cancel came too late.
 It has since been made to [establish both from the log](true-clock.md#both-allowances-are-now-worked-out-from-the-log). The tests of orphans' cancels and of a lost reading have counterparts for format 12.

@@ -94,7 +94,7 @@ What went wrong:
 
 The wrong guess was that a step's files are all that it does. A step runs on this machine because it needs the machine: its servers, locks, caches, owners and network.
 A view cut it off from the first four, and held back nothing on the last, so trials repeated deployments. Those harms came with ordinary builds, and most gave no warning.
-The three losses that it cured need an edit, a patch or a repository among the step's own files. So the copies are back, and those three are [open again](bugs/local-recheck-has-the-real-files.md).
+The three losses that it cured need an edit, a patch or a repository among the step's own files. So the copies are back, and [one of those three is still open](bugs/local-recheck-has-the-real-files.md).
 
 Independent testing of bd852391 found these. None was there before it. The last came from another part of that commit, and the rest went with the view.
 

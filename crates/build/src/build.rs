@@ -2,7 +2,7 @@
 
 use std::{
     fs::{File, TryLockError},
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
     time::{Duration, Instant},
 };
 
@@ -63,6 +63,8 @@ pub struct Build<'a> {
     pub(crate) options: &'a Options,
     pub(crate) tell: &'a (dyn Fn(Event) + Sync),
     pub(crate) interrupt: CancellationToken,
+    /// Whether Ctrl-C is the cause of that. It is to be set first.
+    pub is_ctrl_c: Arc<AtomicBool>,
     pub(crate) began: Instant,
     pub(crate) variables: Variables,
     pub(crate) mapping: Mapping,
@@ -128,6 +130,7 @@ impl<'a> Build<'a> {
             options,
             tell,
             interrupt,
+            is_ctrl_c: Arc::default(),
             began: Instant::now(),
             variables,
             mapping: Mapping(options.mapping.clone()),
@@ -234,6 +237,7 @@ impl<'a> Build<'a> {
     ) -> Result<(), E> {
         let mut lock = self.lock().await?;
         let mut logs = Logs::open(&self.project, self.options.is_dry_run)?;
+        self.recover_rechecks(&mut logs)?;
         self.rechecks.renewals = Renewals::load(self.options, &self.project.folder)?;
         self.put_writers_first(targets, &logs)?;
         loop {

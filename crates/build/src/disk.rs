@@ -164,8 +164,20 @@ pub fn changed_ns(metadata: &fs::Metadata) -> i64 {
     nanoseconds(metadata.ctime(), metadata.ctime_nsec())
 }
 
+/// When what is at `place` was created, if its file system says.
+pub fn born_ns(place: &str) -> Option<i64> {
+    let born = fs::symlink_metadata(place).and_then(|it| it.created()).ok()?;
+    Some(born.duration_since(std::time::UNIX_EPOCH).ok()?.as_nanos() as i64)
+}
+
 pub fn nanoseconds(seconds: i64, nanoseconds: i64) -> i64 {
     seconds.saturating_mul(1_000_000_000).saturating_add(nanoseconds)
+}
+
+/// A time that no write so far is after.
+pub fn now_ns() -> i64 {
+    let now = rustix::time::clock_gettime(rustix::time::ClockId::Realtime);
+    nanoseconds(now.tv_sec, now.tv_nsec)
 }
 
 /// The latest time that is earlier than that of any write from now on.

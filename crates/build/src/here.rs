@@ -4,7 +4,11 @@ use std::{
     fs, io,
     path::Path,
     process::Stdio,
-    time::{Duration, Instant},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Instant,
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -22,9 +26,6 @@ use crate::{
     record::{InputTimes, Success, caught_up_ns},
 };
 
-/// How long a command has to end by itself once the build is interrupted.
-const GRACE: Duration = Duration::from_secs(2);
-
 /// What the cluster has shown of a step that must run here.
 #[derive(Default)]
 pub struct Returned {
@@ -32,6 +33,8 @@ pub struct Returned {
     pub seen: Vec<String>,
     /// Those that it may read here, or else write.
     pub guessed: Vec<String>,
+    /// The files that its command, its scripts or its messages name.
+    pub named: Vec<String>,
     /// Otherwise it is tried on the cluster whenever it is stale, to see what it needs by then.
     pub is_for_good: bool,
     pub reads_secrets: bool,
@@ -96,7 +99,8 @@ impl Build<'_> {
         let outputs_ns = step.outputs().map(|it| self.project.modified_ns(it)).collect();
         let limit_ns = caught_up_ns(time_ns, newest_ns);
         let started = Started { id, at: Instant::now(), time_ns, limit_ns, outputs_ns };
-        let (command, interrupt) = (self.prepare(step), self.interrupt.clone());
+        let (command, interrupt) =
+            (self.prepare(step), (self.interrupt.clone(), self.is_ctrl_c.clone()));
         Some(async move { (started, async { run(command?, is_console, interrupt).await }.await) })
     }
 
@@ -177,7 +181,12 @@ pub fn with_one_stream(line: &str) -> String {
     format!("exec 2>&1; {line}")
 }
 
-async fn run(mut command: Command, is_console: bool, interrupt: CancellationToken) -> Outcome {
+/// Like Ninja, this passes an interruption on, and waits for as long as the command tidies up.
+async fn run(
+    mut command: Command,
+    is_console: bool,
+    (interrupt, is_ctrl_c): (CancellationToken, Arc<AtomicBool>),
+) -> Outcome {
     let shell = Path::new("/bin/sh");
     let child = command.spawn().at(shell)?;
     let pid = child.id().and_then(|it| Pid::from_raw(it as i32));
@@ -185,10 +194,14 @@ async fn run(mut command: Command, is_console: bool, interrupt: CancellationToke
     if let Some(output) = interrupt.run_until_cancelled(&mut output).await {
         return output.at(shell);
     }
-    let kill = if is_console { kill_process } else { kill_process_group };
-    _ = pid.map(|it| kill(it, Signal::TERM));
-    if tokio::time::timeout(GRACE, output).await.is_err() {
-        _ = pid.map(|it| kill(it, Signal::KILL));
-    }
+    _ = pid.map(|pid| match (is_console, is_ctrl_c.load(Relaxed)) {
+        // It has that from the terminal, and a second one would end its tidying.
+        (true, true) => Ok(()),
+        (true, false) => kill_process(pid, Signal::TERM),
+        (false, true) => kill_process_group(pid, Signal::INT),
+        (false, false) => kill_process_group(pid, Signal::TERM),
+    });
+    // What the shell has started may outlive it, and holds the pipes.
+    _ = output.await;
     Err(Error::Interrupted)
 }

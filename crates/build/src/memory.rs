@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// The checksum depends on this, so raising the version makes older files count as damaged.
-const CHECKSUM_CONTEXT: &str = "kiln build memory, version 8";
+const CHECKSUM_CONTEXT: &str = "kiln build memory, version 9";
 const KEEP_UNUSED: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// Indexes [`Memory::facts`].
@@ -42,6 +42,8 @@ pub struct Memory {
     pub own_outputs: HashMap<String, kiln_types::Handle, RandomState>,
     /// The steps that could not be rechecked, and the time that each one's output had then.
     pub refused: HashMap<String, Option<i64>, RandomState>,
+    /// When each step's last rechecks on this machine ran and were undone, if they failed.
+    pub undone_ns: HashMap<String, Vec<RangeInclusive<i64>>, RandomState>,
     /// How many facts there were when the unused ones were last dropped.
     used_fact_count: usize,
 }
@@ -62,6 +64,8 @@ pub struct PastStep {
     pub due_ns: Option<i64>,
     /// When it ran, if that was on this machine.
     pub ran_here_ns: Option<RangeInclusive<i64>>,
+    /// When it was rechecked here while undeclared files changed, since it was last due.
+    pub busy_ns: Vec<RangeInclusive<i64>>,
     /// Those of its undeclared inputs that changed while it ran on this machine.
     pub changed_as_it_ran: Vec<String>,
     /// Whether it failed when it was run again for no reason.

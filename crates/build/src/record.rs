@@ -193,6 +193,7 @@ impl Build<'_> {
             spared: Default::default(),
             due_ns: self.rechecks.due_ns.get(&id).copied(),
             ran_here_ns: None,
+            busy_ns: Vec::new(),
             changed_as_it_ran: Vec::new(),
             cannot_repeat: false,
             logged_ns: logs.commands.get(step.name).map(|it| it.time_ns),

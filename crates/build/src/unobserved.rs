@@ -1,21 +1,24 @@
 //! Records a step that ran on this machine, from its files as they were before and after.
 
-use std::{fs, time::SystemTime};
+use std::{collections::BTreeSet, fs, time::SystemTime};
 
 use ahash::AHashSet;
 use kiln_ninja::EdgeId;
 
 use crate::{
     build::{Build, Fate},
-    disk::{State, begins_as, changed_ns, just_now_ns},
+    disk::{State, begins_as, changed_ns, just_now_ns, now_ns},
     error::Result,
     logs::Logs,
-    paths::Resolver,
+    paths::{self, Resolver},
     project::{Step, timed_inputs},
     record::Success,
-    shown::with_inner_parts,
+    shown::{named_files, with_inner_parts},
     stale::Survey,
 };
+
+/// A file that an earlier recheck wrote counts as an edit.
+const MAX_BUSY_RUNS: usize = 1000;
 
 /// A step that is about to run.
 pub struct Before {
@@ -64,10 +67,8 @@ impl Build<'_> {
         }
         let Some(success) = success else {
             self.remember_reworked(id, before, survey, logs);
-            // It may have done half of its work, so it stays stale even if its inputs are put back.
-            let lost = self.memory.add_fact(&self.project.folder, State::Lost);
-            let past = self.project.step(id).and_then(|it| self.memory.steps.get_mut(it.name));
-            past.into_iter().for_each(|it| it.saw = it.saw.iter().chain([lost]).collect());
+            let name = self.project.step(id).map(|it| it.name.to_owned());
+            name.inspect(|it| self.distrust(it));
             return self.forget(id, logs);
         };
         let past = self.project.step(id).and_then(|it| self.memory.steps.get_mut(it.name));
@@ -78,6 +79,25 @@ impl Build<'_> {
             self.remember_reworked(id, before, survey, logs);
         }
         Ok(())
+    }
+
+    /// The step may have done half of its work, so it stays stale even if its inputs are put back.
+    pub(crate) fn distrust(&mut self, name: &str) {
+        let lost = self.memory.add_fact(&self.project.folder, State::Lost);
+        if let Some(past) = self.memory.steps.get_mut(name) {
+            past.saw = past.saw.iter().chain([lost]).collect();
+        }
+    }
+
+    /// The files that a step names, and does not declare.
+    pub(crate) fn files_named_by(&self, step: Step) -> BTreeSet<String> {
+        let (folder, manifest) = (&self.project.folder, &self.project.manifest);
+        let mut named = named_files(paths::words(&step.command.line), folder);
+        named.extend(self.returned.get(&step.id).into_iter().flat_map(|it| it.named.clone()));
+        let mut resolver = Resolver::new(folder);
+        let declared = step.edge.inputs().iter().map(|&it| manifest.path(it)).chain(step.files());
+        declared.for_each(|it| _ = named.remove(&resolver.place(it)));
+        named
     }
 
     fn record_success_here(
@@ -111,6 +131,11 @@ impl Build<'_> {
             makers
                 .extend(self.project.manifest.edge_ids().filter(|&it| !survey.status(it).is_stale));
         }
+        // Another build may have run beside this step.
+        let is_rebuilt = |it: Step| {
+            it.id != id && logs.commands.get(it.name).is_some_and(|it| it.time_ns > before.time_ns)
+        };
+        makers.retain(|&it| !self.project.step(it).is_some_and(is_rebuilt));
         let pasts = makers.iter().filter_map(|&it| memory.steps.get(self.project.step(it)?.name));
         let is_written = |it: fs::Metadata| it.is_file() && changed_ns(&it) > before.time_ns;
         let left = pasts.flat_map(|it| it.left.iter()).map(|it| memory.fact(it));
@@ -149,7 +174,9 @@ impl Build<'_> {
         let lost = Vec::from_iter(saved.map(|it| self.memory.add_fact(&it.0, State::Lost)));
         if let Some(past) = self.memory.steps.get_mut(step.name) {
             past.saw = past.saw.iter().chain(lost).collect();
-            past.ran_here_ns = Some(before.time_ns..=just_now_ns());
+            past.ran_here_ns = Some(before.time_ns..=now_ns());
+            past.busy_ns.extend(past.ran_here_ns.clone().filter(|_| self.rechecks.was_busy(id)));
+            past.busy_ns.drain(..past.busy_ns.len().saturating_sub(MAX_BUSY_RUNS));
             past.changed_as_it_ran = changed.iter().map(|it| it.0.clone()).collect();
         }
     }
@@ -192,10 +219,11 @@ impl Build<'_> {
         let holds = |it: &u32| self.disk.state(self.memory.fact(*it).0) == *self.memory.fact(*it).1;
         left.extend(past.into_iter().flat_map(|it| it.left.iter()).filter(holds));
         let past = past.filter(|_| is_recheck);
-        let kept = past.map(|it| (it.spared.clone(), it.ran_here_ns.clone())).unwrap_or_default();
+        let kept = past.map(|it| (it.spared.clone(), it.ran_here_ns.clone(), it.busy_ns.clone()));
         self.remember(id, (saw, left), logs);
         if let Some(past) = self.memory.steps.get_mut(&name) {
-            (past.is_observed, (past.spared, past.ran_here_ns)) = (false, kept);
+            past.is_observed = false;
+            (past.spared, past.ran_here_ns, past.busy_ns) = kept.unwrap_or_default();
         }
     }
 }

@@ -61,6 +61,11 @@ impl Signals {
         reason(self.0.recv().await)
     }
 
+    /// Waits for a signal, and returns whether it is that of Ctrl-C.
+    pub async fn next_is_ctrl_c(&mut self) -> bool {
+        self.0.recv().await == Some(SignalKind::interrupt())
+    }
+
     /// Stops catching them. It fails if one has come that was not waited for.
     pub fn release(mut self) -> Result<()> {
         self.0.close();

@@ -177,6 +177,7 @@ impl Job<'_, '_> {
                 || unsent.iter().any(is_anothers_unwatched)
                 || unsent.iter().any(|it| it.may_be_secret(&named, &guessed)),
             guessed,
+            named: named.into_iter().collect(),
         };
         // These would run here whatever was sent.
         let installs = [step.rule(), step.name].concat().contains("install");

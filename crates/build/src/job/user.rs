@@ -61,9 +61,14 @@ pub struct Wanted {
 impl Wants {
     fn of(text: &str, kept_back: &AHashSet<String>) -> Self {
         let mut all = Self::default();
-        for line in text.lines().filter(|it| !it.trim_start().starts_with('#')) {
+        let asks = ["environ", "getenv", "process.env", "ENV"].iter().any(|it| text.contains(it));
+        let is_quoted = |line: &str, name: &str| {
+            ['"', '\''].iter().any(|quote| line.contains(&format!("{quote}{name}{quote}")))
+        };
+        for line in text.lines().filter(|it| !is_comment(it)) {
             let names = line.split(|it| !is_in_name(it)).filter(|it| kept_back.contains(*it));
-            all.variables.extend(names.filter(|it| reads(line, it)).map(String::from));
+            let read = names.filter(|it| reads(line, it) || asks && is_quoted(line, it));
+            all.variables.extend(read.map(String::from));
             all.gets_names |= CALLS.iter().any(|it| line.contains(it));
         }
         all
@@ -134,6 +139,15 @@ pub fn leaves_a_made_up_name(wants: &Wants, fetched: &Fetched) -> bool {
         || programs.contains(&"id") && leaves(MADE_UP_ID)
 }
 
+/// A script that makes a header has lines such as `#define`.
+fn is_comment(line: &str) -> bool {
+    let is_code = |rest: &str| {
+        ["define ", "if", "elif ", "include", "pragma "].iter().any(|it| rest.starts_with(it))
+            || rest.trim_start().starts_with("define ")
+    };
+    line.trim_start().strip_prefix('#').is_some_and(|it| !is_code(it))
+}
+
 fn is_in_name(letter: char) -> bool {
     letter.is_ascii_alphanumeric() || letter == '_'
 }
@@ -145,9 +159,28 @@ fn reads(line: &str, name: &str) -> bool {
         let opener = before.trim_end_matches(['{', '(', '[', '.', '"', '\'']);
         let mut call = opener.rsplit(|it| !is_in_name(it) && it != '.');
         let is_env = |it: &str| it.to_lowercase().contains("env");
+        let word =
+            before.strip_suffix(' ').and_then(|it| it.rsplit([' ', '\t', '(', '`', '/']).next());
+        let is_bare = word.is_some_and(|it| ["printenv", "ifdef", "ifndef"].contains(&it))
+            || ["[ -v ", "test -v ", "! -v "].iter().any(|it| before.ends_with(it))
+            || before.rsplit_once("$((").is_some_and(|it| !it.1.contains("))"))
+                && !before.ends_with(is_in_name);
         !line[at + name.len()..].starts_with(is_in_name)
-            && (opener.ends_with('$') || opener != before && call.next().is_some_and(is_env))
+            && (is_bare
+                || opener.ends_with('$')
+                || opener != before && call.next().is_some_and(is_env))
     })
+}
+
+#[test]
+fn a_variable_is_found_wherever_a_script_spells_it_out() {
+    let finds = |text| !Wants::of(text, &AHashSet::from_iter(["N".into()])).variables.is_empty();
+    let shell = ["cat <<E\n#define A ${N:-0}\nE", "printenv N", "$(( N + 1 ))", "[[ -v N ]]"];
+    let others = ["'N' in os.environ", "os.environ.get(\n  \"N\"\n)", "getenv(key='N')", "ifdef N"];
+    shell.into_iter().chain(others).for_each(|it| assert!(finds(it), "{it}"));
+    ["# $N", "f('N')", "$((1)) N", "echo N", "grep -v N"]
+        .into_iter()
+        .for_each(|it| assert!(!finds(it), "{it}"));
 }
 
 #[test]

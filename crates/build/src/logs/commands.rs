@@ -3,6 +3,7 @@
 use std::{path::PathBuf, process::Command, sync::LazyLock};
 
 use ahash::AHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::LogFile;
 use crate::error::Result;
@@ -25,7 +26,7 @@ static INSTALLED_VERSION: LazyLock<u32> = LazyLock::new(|| {
     }
 });
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     /// These two count from the start of the build.
     pub start_ms: u64,

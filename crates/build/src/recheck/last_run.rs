@@ -10,7 +10,7 @@ use kiln_ninja::EdgeId;
 
 use crate::{
     build::Build,
-    disk::{PYTHON_CACHE, State, changed_ns, modified_ns, nanoseconds},
+    disk::{PYTHON_CACHE, State, born_ns, changed_ns, modified_ns, nanoseconds},
     environment::SEARCH_MARKER,
     logs::{self, Logs},
     memory::{FactId, MemoryFile, PastStep},
@@ -198,8 +198,73 @@ impl<'a> LastRun<'a> {
 
     /// Whether `place` is a folder that the step may have made or filled.
     pub fn may_have_filled(&self, place: &str) -> bool {
-        let began_ns = self.due_ns.saturating_sub(self.ran_ns.end() - self.ran_ns.start());
-        fs::symlink_metadata(place).is_ok_and(|it| it.is_dir() && changed_ns(&it) >= began_ns)
+        fs::symlink_metadata(place)
+            .is_ok_and(|it| it.is_dir() && changed_ns(&it) >= self.began_ns())
+    }
+
+    /// Whether a recheck of it was running here at that time.
+    pub fn was_busy_at(&self, time_ns: i64) -> bool {
+        self.past.is_some_and(|past| past.busy_ns.iter().any(|it| it.contains(&time_ns)))
+    }
+
+    /// The start of its last run that was no recheck.
+    pub fn began_ns(&self) -> i64 {
+        self.due_ns.saturating_sub(self.ran_ns.end() - self.ran_ns.start())
+    }
+
+    /// Whether what is at `place` was created while it ran, as the file system says.
+    pub fn saw_birth_of(&self, place: &str) -> bool {
+        let undone_ns = self.build.memory.undone_ns.get(self.step.name).into_iter().flatten();
+        let runs_ns = [self.began_ns()..=self.due_ns, self.ran_ns.clone()];
+        born_ns(place)
+            .is_some_and(|born_ns| undone_ns.chain(&runs_ns).any(|it| it.contains(&born_ns)))
+    }
+
+    /// Whether `place` is in a folder that it made, or is one.
+    pub fn has_unpacked(&self, place: &str) -> bool {
+        let top = &self.build.project.folder;
+        paths::ancestors(place)
+            .take_while(|it| !paths::is_within(top, it))
+            .any(|it| self.saw_birth_of(it))
+    }
+
+    /// Whether a build folder beside this one has been built since `place` changed.
+    fn may_be_anothers(&self, place: &str) -> bool {
+        let (top, time_ns) = (Path::new(&self.build.project.folder), modified_ns(place));
+        let beside = fs::read_dir(top.with_file_name("")).into_iter().flatten().flatten();
+        let mut others = beside.map(|it| it.path()).filter(|it| it != top);
+        others.any(|it| modified_ns(it.join(logs::NAMES[0])) >= time_ns)
+    }
+
+    /// The undeclared files that it names and seems to have made, but for products.
+    pub fn possible_outputs(&self) -> impl Iterator<Item = String> {
+        let is_own = |it: &String| self.left.contains_key(it.as_str()) || self.saw_birth_of(it);
+        let named = self.build.files_named_by(self.step).into_iter();
+        named.filter(move |it| is_own(it) && !self.is_product(it) && !self.may_be_anothers(it))
+    }
+
+    /// Whether the files in `folder` that are older than its run must have been moved there since.
+    /// That leaves their own times alone.
+    pub fn has_older_guests(&self, folder: &str) -> bool {
+        let is_renamed = |it: fs::Metadata| {
+            changed_ns(&it) > self.due_ns
+                && modified_ns(folder) < Some(self.began_ns())
+                && modified_ns(paths::parent(folder)) >= Some(changed_ns(&it) - TICK_NS)
+        };
+        !paths::is_within(&self.build.project.folder, folder)
+            && (self.saw_birth_of(folder) || fs::metadata(folder).is_ok_and(is_renamed))
+    }
+
+    /// Whether `place` has not changed since before it ran, so that it cannot have written that.
+    pub fn is_younger_than(&self, place: &str) -> bool {
+        fs::symlink_metadata(place)
+            .is_ok_and(|it| it.is_file() && changed_ns(&it) < self.began_ns())
+    }
+
+    fn was_moved_in(&self, place: &str) -> bool {
+        !self.files.contains(place)
+            && self.is_younger_than(place)
+            && paths::ancestors(place).skip(1).any(|it| self.has_older_guests(it))
     }
 
     /// `now` is the state of `place`.
@@ -229,7 +294,7 @@ impl<'a> LastRun<'a> {
             Author::Step
         } else if !self.build.left_by(place, now).is_empty() {
             Author::OtherStep
-        } else if is_older && !is_known_edited {
+        } else if is_older && !is_known_edited && !self.was_moved_in(place) {
             Author::Earlier
         } else {
             Author::User
@@ -253,6 +318,12 @@ impl<'a> LastRun<'a> {
         })
     }
 
+    /// Its outputs that another step has changed, or the user while that step ran.
+    pub fn reworked_outputs(&self) -> impl Iterator<Item = (&String, State)> {
+        let states = self.outputs.iter().map(|it| (it, self.build.disk.state(it)));
+        states.filter(|it| self.author(it.0, &it.1) == Author::OtherStep)
+    }
+
     /// What the step made at `place` when Kiln last ran it, whether or not that was written.
     pub fn made(&self, place: &str) -> Option<&'a State> {
         self.left.get(place).copied().or_else(|| self.past?.spared.get(place))
@@ -260,6 +331,10 @@ impl<'a> LastRun<'a> {
 
     pub fn spared(&self) -> impl Iterator<Item = &'a String> + use<'a> {
         self.past.into_iter().flat_map(|it| it.spared.keys())
+    }
+
+    pub fn is_compile(&self) -> bool {
+        self.build.is_compile(self.step)
     }
 
     pub fn cannot_repeat(&self) -> bool {

@@ -101,8 +101,10 @@ impl Build<'_> {
         let steps = ids.iter().filter_map(|&it| self.project.step(it));
         let lasts = steps.map(|it| LastRun::of(self, it, survey.status(it.id).grounds, logs));
         let lasts = Vec::from_iter(lasts);
-        let is_risky =
-            |it: &LastRun| !self.is_compile(it.step) || it.edited_outputs().next().is_some();
+        let is_risky = |it: &LastRun| {
+            !self.is_compile(it.step)
+                || it.edited_outputs().chain(it.reworked_outputs()).next().is_some()
+        };
         let guard =
             lasts.iter().any(is_risky).then(|| self.guard(&lasts, filled, logs)).transpose()?;
         // An empty output cannot be left half written.

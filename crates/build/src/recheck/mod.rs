@@ -12,14 +12,20 @@
 //! | `sift` | Rules on the whole of such a run. |
 //! | `local` | Decides whether a step runs on this machine, where nothing can be held back. |
 //! | `guard` | Keeps the user's edits through such a run. |
+//! | `blame` | Tells whether such a run or the user has replaced an edit. |
+//! | `kept` | Puts back what the guard has kept, after a kill too. |
+//! | `repositories` | Keeps a repository that is inside unpacked sources. |
 //! | `renewals` | Sees to it that what follows a recheck is only rechecked, in later builds too. |
 //! | `copies` | Finds the files that the user may have edited, and saves them. |
 
+mod blame;
 mod copies;
 mod guard;
+mod kept;
 mod last_run;
 mod local;
 mod renewals;
+mod repositories;
 mod rule;
 mod sift;
 

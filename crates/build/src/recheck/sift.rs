@@ -118,6 +118,9 @@ impl Build<'_> {
                     self.save_and_tell(it.place)?
                 }
                 _ if it.is_product => {}
+                Author::Earlier if comparison.last.is_younger_than(it.place) => {
+                    self.save_and_tell(it.place)?
+                }
                 _ => _ = self.save_file(it.place)?,
             }
             written.push(it.place.into());

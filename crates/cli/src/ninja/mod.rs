@@ -8,6 +8,10 @@ use std::{
     os::unix::{fs::symlink, process::CommandExt},
     path::{Path, PathBuf, absolute},
     process::Command,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -118,7 +122,7 @@ pub async fn ninja(context: &Context, args: NinjaArgs) -> Result<()> {
     let (progress, interrupt) = (Progress::new(&args, context.json), CancellationToken::new());
     let tell = |event: kiln_build::Event| progress.show(event);
     let mut build = Build::new(&options, &tell, interrupt.clone())?;
-    tokio::spawn(heed(Signals::catch()?, interrupt));
+    tokio::spawn(heed(Signals::catch()?, interrupt, build.is_ctrl_c.clone()));
     let client = OnceCell::new();
     let connect = async || {
         match context.connect().await {
@@ -166,8 +170,8 @@ fn unwrap_cluster_error(error: anyhow::Error) -> anyhow::Error {
     }
 }
 
-async fn heed(mut signals: Signals, interrupt: CancellationToken) {
-    signals.next().await;
+async fn heed(mut signals: Signals, interrupt: CancellationToken, is_ctrl_c: Arc<AtomicBool>) {
+    is_ctrl_c.store(signals.next_is_ctrl_c().await, Relaxed);
     note("cancelling; press Ctrl-C again to leave without waiting");
     interrupt.cancel();
     futures::future::join(tokio::time::sleep(CANCEL_PATIENCE), signals.next()).await;

@@ -1,6 +1,7 @@
 //! Targets that use what has been built: they run, sign, release or install it.
 
 use super::Site;
+use crate::harness::wait_until;
 
 const POOLS: [&str; 2] = ["", "console"];
 
@@ -72,4 +73,37 @@ fn a_test_that_declares_nothing_finds_real_paths_under_map_path() {
     ["list", "test"].iter().for_each(|it| _ = site.kiln(&["--map-path", &mapping, it]));
     assert_eq!(site.read("../tested"), "a");
     assert_eq!(site.kiln(&["--map-path", &mapping]), (0, 1));
+}
+
+#[test]
+fn a_build_beside_a_running_program_is_not_taken_for_its_work() {
+    let site = Site::start();
+    site.build_app(
+        "build packed: do\n  line = cp ../src/asset packed\nbuild play: do packed\n  \
+           line = touch ~/began; until [ -e ~/quit ]; do sleep 0.01; done\n  pool = console",
+    );
+    site.write("src/asset", "old");
+    let playing = site.start_kiln(&["play"]);
+    wait_until("it has begun", || std::fs::exists(site.path("../began")).unwrap());
+    site.edit("src/asset", "an experiment");
+    site.kiln(&["packed"]);
+    site.write("../quit", "");
+    playing.ok();
+    site.edit("src/asset", "old");
+    site.kiln(&["packed"]);
+    assert_eq!(site.read("build/packed"), "old");
+}
+
+#[test]
+fn ctrl_c_reaches_a_step_here_once_and_it_may_take_its_time() {
+    let site = Site::start();
+    // The terminal sends it to a console step too.
+    for (pool, others) in [("", ""), ("console", "$$$$")] {
+        site.build_app(&format!(
+            "build play: do\n  line = trap 'sleep 2.5; echo saved >>../src/a; exit' INT; \
+               kill -INT $$PPID {others}; while :; do sleep 0.01; done\n  pool = {pool}"
+        ));
+        site.kiln_fails(&["--local", "play", "play"]);
+        assert_eq!(site.read("src/a"), "1\nsaved\n");
+    }
 }

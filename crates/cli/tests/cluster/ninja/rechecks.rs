@@ -157,7 +157,8 @@ impl Site {
              build stamp: do alias\n  line = {}",
             unpack.replace("UNPACK", "rm -rf lib; mkdir lib; cp pack lib/a; touch stamp")
         ));
-        assert!(self.ninja(&[]).0);
+        // Ninja's log does not tell a folder that a step made from one that was made just before.
+        assert!(self.run("sleep", &["0.2"]).0 && self.ninja(&[]).0);
         self.edit("build/lib/a", "mine");
         self.write("src/a", "new");
     }
@@ -165,7 +166,7 @@ impl Site {
 
 /// The text of the copy whose path follows `words`, at the end of a line.
 #[track_caller]
-fn saved(said: &str, words: &str) -> String {
+pub(super) fn saved(said: &str, words: &str) -> String {
     let copy = said.split(words).nth(1).and_then(|it| it.lines().next());
     fs::read_to_string(copy.expect(said)).unwrap()
 }
@@ -351,6 +352,21 @@ fn edits_stay_although_a_later_step_has_passed_over_them_or_they_only_cut_a_file
     edits.iter().for_each(|it| site.edit(it.0, it.1));
     site.doubt(&[], || edits.iter().for_each(|it| assert_eq!(site.read(it.0), it.1)));
     site.assert_settled();
+}
+
+#[test]
+fn what_another_target_has_put_in_an_output_is_saved_before_that_is_made_again() {
+    let site = Site::start();
+    site.write("src/seed", "old\n");
+    site.describe(
+        "build db: do\n  line = cp ../src/seed db\nbuild play: do db\n  line = echo mine >db\ndefault db",
+    );
+    site.kiln(&["play"]);
+    site.edit("src/seed", "new\n");
+    let mut running = site.start_kiln(&[]);
+    assert!(running.finish().0);
+    assert_eq!(saved(&running.stderr(), "the old file is now "), "mine\n");
+    assert_eq!(site.read("build/db"), "new\n");
 }
 
 #[test]
