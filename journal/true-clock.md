@@ -46,7 +46,7 @@ and `check/job_log.rs` goes by that. It reads no verdict of the ledger's.
 | A replacement runs after a client's cancel | The result was offered by the acknowledgement. | The joined result was committed before the cancel, every other task of the step was over, and the replacement was spawned after it. |
 | A job fails for an unclear cancel | Some later attempt made some new call, even one that ran and ended. | A call with the step's entrypoint and new plain arguments has no result, and its attempt has not spawned the step. And either it was under way when the cancel came, or it never started and its parent returned or could be woken by nothing else. |
 
-600 seeds of `faults` passed these checks, with 22 such failures in 14,821 jobs.
+600 seeds of `faults` passed these checks, with 22 such failures in 14,821 jobs. A leader that was made to give up on held calls at once failed them in 3 seeds of 124.
 
 ## Suspicions that were tested
 
