@@ -17,3 +17,6 @@ That took a timer that was polled first, two nested timers, or more results than
 `select!` polls in a random order, so a fault would have timed out half of such races. The SDK says that a timer may fire late, and never that it wins.
 
 **Still open.** A child that was late wins too: `a_timer_beats_a_child_that_was_late_though_their_parent_saw_neither`. To tell the two apart, leaders would have to send the time of each end, and guests be told it.
+
+**What the fix broke.** A loop that made a new timer for each round of computing never timed out, if a child had ended that nothing joined yet. Each timer gave way to that same end. Independent testing of the fix found it.
+Now a timer that is dropped after giving way for nothing lets later ones go first, so such a loop runs one round more. Test: `a_new_timer_in_each_round_fires_though_nothing_takes_an_end`.

@@ -39,6 +39,8 @@ pub(crate) struct WaitState {
     given: BTreeMap<sys::TaskId, Arc<JoinState>>,
     /// Tasks that have ended since the executor was last idle, and that no future has found ready.
     unseen: BTreeSet<sys::TaskId>,
+    /// How many have left `unseen` because a future found them ready.
+    seen_count: u64,
     /// The host has reported every end from before this time.
     heard_until_ns: u64,
     timers: BTreeMap<TimerKey, Waker>,
@@ -149,7 +151,9 @@ impl JoinState {
     }
 
     fn take_look(&self) -> Option<&Outcome> {
-        self.outcome.get().inspect(|_| _ = WAITS.with_borrow_mut(|it| it.unseen.remove(&self.id)))
+        let outcome = self.outcome.get()?;
+        WAITS.with_borrow_mut(|it| it.seen_count += u64::from(it.unseen.remove(&self.id)));
+        Some(outcome)
     }
 
     pub(crate) fn poll(
@@ -254,7 +258,7 @@ pub(crate) fn block_on<T>(mut future: Pin<&mut dyn Future<Output = T>>) -> T {
             }
         }
         while !woken.0.swap(false, Relaxed) {
-            WAITS.with_borrow_mut(|waits| waits.unseen.clear());
+            pass_over_ends();
             wait(next_deadline_ns().map(|at_ns| at_ns.saturating_sub(sys::monotonic_ns())));
         }
     }
@@ -274,6 +278,15 @@ pub(crate) fn has_unseen_ends(deadline_ns: u64, now_ns: u64) -> bool {
         WAITS.with_borrow_mut(|waits| waits.heard_until_ns = now_ns);
     }
     WAITS.with_borrow(|waits| !waits.unseen.is_empty())
+}
+
+pub(crate) fn seen_count() -> u64 {
+    WAITS.with_borrow(|waits| waits.seen_count)
+}
+
+/// Lets timers go before the ends that have been heard of so far.
+pub(crate) fn pass_over_ends() {
+    WAITS.with_borrow_mut(|waits| waits.unseen.clear());
 }
 
 fn next_deadline_ns() -> Option<u64> {

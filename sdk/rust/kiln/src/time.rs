@@ -32,7 +32,7 @@ pub fn sleep(duration: Duration) {
 /// Once it has fired, the task's result is not reused: it may have been a timeout.
 pub fn timer(duration: Duration) -> Timer {
     let key = executor::timer_key(sys::monotonic_ns().saturating_add(nanoseconds(duration)));
-    Timer { key, times_given_way: 0 }
+    Timer { key, times_given_way: 0, seen_before: None }
 }
 
 fn nanoseconds(duration: Duration) -> u64 {
@@ -44,6 +44,8 @@ fn nanoseconds(duration: Duration) -> u64 {
 pub struct Timer {
     key: executor::TimerKey,
     times_given_way: u8,
+    /// How many ends had been seen when it first gave way.
+    seen_before: Option<u64>,
 }
 
 impl Future for Timer {
@@ -58,6 +60,7 @@ impl Future for Timer {
                 && executor::has_unseen_ends(deadline_ns, now_ns)
             {
                 self.times_given_way += 1;
+                self.seen_before.get_or_insert_with(executor::seen_count);
                 context.waker().wake_by_ref();
                 return Poll::Pending;
             }
@@ -72,5 +75,9 @@ impl Future for Timer {
 impl Drop for Timer {
     fn drop(&mut self) {
         executor::set_timer(self.key, None);
+        // It gave way for nothing. A loop that makes a timer for each round would do so for ever.
+        if self.seen_before == Some(executor::seen_count()) {
+            executor::pass_over_ends();
+        }
     }
 }

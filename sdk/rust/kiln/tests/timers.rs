@@ -19,7 +19,7 @@ const MISSED: Duration = Duration::from_millis(1);
 const MET: Duration = Duration::from_millis(200);
 
 /// Whether each test's child may end, and whether it has. In the test host, tasks share their statics.
-static GATES: [[AtomicBool; 2]; 9] = [const { [const { AtomicBool::new(false) }; 2] }; 9];
+static GATES: [[AtomicBool; 2]; 11] = [const { [const { AtomicBool::new(false) }; 2] }; 11];
 
 fn block_until(flag: &AtomicBool) {
     while !flag.load(SeqCst) {
@@ -134,6 +134,23 @@ async fn a_child_that_was_in_time_beats_a_timer_with_which_it_takes_turns_to_be_
 async fn a_timer_fires_though_nothing_takes_the_end_that_it_has_found() {
     let (_child, mut timer) = unseen_race(5, MISSED).await;
     assert!((0..3).any(|_| (&mut timer).now_or_never().is_some()));
+}
+
+#[kiln::test]
+async fn a_new_timer_in_each_round_fires_though_nothing_takes_an_end() {
+    let _unjoined = unseen_race(9, MISSED).await;
+    assert!((0..3).any(|_| time::timer(Duration::ZERO).now_or_never().is_some()));
+}
+
+#[kiln::test]
+async fn children_that_were_in_time_each_beat_a_timer_that_is_polled_before_them() {
+    let steps = Vec::from_iter((0..4).map(|_| kiln::spawn(large_step(10))));
+    drop(kiln::spawn(report_ends(10, steps.clone())));
+    let races = Vec::from_iter(steps.into_iter().map(|it| does_first_win(time::timer(MET), it)));
+    GATES[10][0].store(true, SeqCst);
+    block_until(&GATES[10][1]);
+    thread::sleep(MET);
+    assert_eq!(join_all(races).await, [false; 4]);
 }
 
 #[kiln::task]
