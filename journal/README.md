@@ -325,6 +325,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [exec-parts-a-link-when-the-old-name-gets-a-copy](bugs/exec-parts-a-link-when-the-old-name-gets-a-copy.md) | A moved file was parted from its outside link if its old name got a copy |
 | [exec-refuses-folder-above](bugs/exec-refuses-folder-above.md) | `kiln exec --dir ../src` failed with a backtrace of the program |
 | [exec-refuses-its-own-key](bugs/exec-refuses-its-own-key.md) | `kiln exec` refused its own key |
+| [exec-refuses-a-moved-folder-with-attributes](bugs/exec-refuses-a-moved-folder-with-attributes.md) | `kiln exec -o` refuses some harmless moves of files with attributes (*open*) |
 | [exec-refuses-to-remove-a-linked-file](bugs/exec-refuses-to-remove-a-linked-file.md) | `kiln exec -o` refuses some harmless results for a linked file (*open*) |
 | [exec-replaces-a-file-behind-a-symlink](bugs/exec-replaces-a-file-behind-a-symlink.md) | `kiln exec -o` replaced a file behind a mounted symlink |
 | [exec-reverts-a-file-that-was-only-read](bugs/exec-reverts-a-file-that-was-only-read.md) | `kiln exec -o` reverted a file that the program had only read |

@@ -7,7 +7,8 @@
 **Cause.** Kiln sent SIGTERM whatever it had got, and SIGKILL after 2 s.
 
 **Fix.** Like Ninja, it passes SIGINT on, but not to a console step, which has it from the terminal. Then it waits for the step's pipes to close. A first version waited only for the shell, and a job in the background then unpacked over an edit whose copy was gone.
+A second waited for as long as such a job lived, since it ignores SIGINT. So the step's group now gets SIGTERM once the shell has ended.
 
-**Test.** cli `ctrl_c_reaches_a_step_here_once_and_it_may_take_its_time`.
+**Tests.** cli `ctrl_c_reaches_a_step_here_once_and_it_may_take_its_time` and `ctrl_c_ends_a_job_that_a_step_here_has_left_in_the_background`.
 
-**Cost.** A step that ignores the signal holds up the build until a second one. So does a job in the background, which is [still open](../../testing/known-bugs/progress/ctrl-c-waits-for-a-background-job). Sending it SIGTERM once the shell has ended was not tried.
+**Cost.** A step that ignores the signal holds up the build until a second one.

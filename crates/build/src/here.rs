@@ -3,7 +3,7 @@
 use std::{
     fs, io,
     path::Path,
-    process::Stdio,
+    process::{Output, Stdio},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -11,10 +11,17 @@ use std::{
     time::Instant,
 };
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt, TryFutureExt,
+    future::{join, try_join3},
+    stream::FuturesUnordered,
+};
 use kiln_ninja::EdgeId;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
-use tokio::process::Command;
+use tokio::{
+    io::{AsyncRead, AsyncReadExt},
+    process::Command,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -174,7 +181,7 @@ impl Build<'_> {
     }
 }
 
-type Outcome = Result<std::process::Output>;
+type Outcome = Result<Output>;
 
 /// Ninja gives a command one pipe for both of its streams.
 pub fn with_one_stream(line: &str) -> String {
@@ -188,9 +195,18 @@ async fn run(
     (interrupt, is_ctrl_c): (CancellationToken, Arc<AtomicBool>),
 ) -> Outcome {
     let shell = Path::new("/bin/sh");
-    let child = command.spawn().at(shell)?;
+    let mut child = command.spawn().at(shell)?;
     let pid = child.id().and_then(|it| Pid::from_raw(it as i32));
-    let mut output = std::pin::pin!(child.wait_with_output());
+    let (stdout, stderr) = (read_all(child.stdout.take()), read_all(child.stderr.take()));
+    let shell_ended = CancellationToken::new();
+    let status = child.wait().inspect(|_| shell_ended.cancel());
+    let mut output = std::pin::pin!(
+        try_join3(status, stdout, stderr).map_ok(|(status, stdout, stderr)| Output {
+            status,
+            stdout,
+            stderr
+        })
+    );
     if let Some(output) = interrupt.run_until_cancelled(&mut output).await {
         return output.at(shell);
     }
@@ -201,7 +217,18 @@ async fn run(
         (false, true) => kill_process_group(pid, Signal::INT),
         (false, false) => kill_process_group(pid, Signal::TERM),
     });
-    // What the shell has started may outlive it, and holds the pipes.
-    _ = output.await;
+    // What the shell has started with `&` ignores SIGINT, outlives it, and holds the pipes.
+    let group = pid.filter(|_| !is_console && is_ctrl_c.load(Relaxed));
+    let end_jobs =
+        shell_ended.cancelled().map(|()| group.map(|it| kill_process_group(it, Signal::TERM)));
+    _ = join(output, end_jobs).await;
     Err(Error::Interrupted)
+}
+
+async fn read_all(pipe: Option<impl AsyncRead + Unpin>) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::new();
+    if let Some(mut pipe) = pipe {
+        pipe.read_to_end(&mut bytes).await?;
+    }
+    Ok(bytes)
 }

@@ -107,3 +107,13 @@ fn ctrl_c_reaches_a_step_here_once_and_it_may_take_its_time() {
         assert_eq!(site.read("src/a"), "1\nsaved\n");
     }
 }
+
+#[test]
+fn ctrl_c_ends_a_job_that_a_step_here_has_left_in_the_background() {
+    let site = Site::start();
+    site.build_app(
+        "build play: do\n  line = (kill -INT $$PPID; sleep 30; echo late >>../src/a) & wait",
+    );
+    site.kiln_fails(&["--local", "play", "play"]);
+    assert_eq!(site.read("src/a"), "1\n");
+}
