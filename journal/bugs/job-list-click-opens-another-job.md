@@ -14,3 +14,5 @@ selected one. Keys alone would still let the pressed row slide from under the po
 `crates/cli/tests/cluster/web.rs`.
 
 **Cost.** A table stands still for as long as one of its rows is held down.
+
+**Still open.** With emulated touch, 9 of 27 taps opened another job. A tap's click comes in a later event than its `pointerup`, so the postponed refresh can run between them. No fix was tried, and there is no test.

@@ -8,6 +8,9 @@ use std::{
 use super::{Site, rechecks::saved};
 use crate::harness::wait_until;
 
+/// Ninja's log does not tell a folder that a step made from one that was made just before.
+const SOURCES_AGE: Duration = Duration::from_millis(200);
+
 #[test]
 fn a_step_that_gives_up_on_the_cluster_writes_over_no_edit_after_ninja() {
     let site = Site::start();
@@ -104,7 +107,7 @@ fn what_the_user_does_during_a_recheck_to_a_file_that_is_not_the_steps_stays() {
     for (more, user) in
         [("", "rm src/code; echo popped >src/code"), ("cp pack ../src/h;", with_git)]
     {
-        site.edit_both_ends(&format!(
+        site.edit_both_ends_after(SOURCES_AGE, &format!(
             "{more} cmp pack ../src/version || {{ touch began; until [ -e go ]; do sleep 0.01; done; }}; \
              touch stamp\n  pool = console"
         ));
@@ -121,7 +124,7 @@ fn what_the_user_does_during_a_recheck_to_a_file_that_is_not_the_steps_stays() {
 fn a_script_that_unpacks_over_an_edit_among_the_sources_has_it_put_back() {
     let site = Site::start();
     site.write("../unpack", "echo >../src/.git/index; for f in a b; do rm -f ../src/lib-$f; cp pack ../src/lib-$f; done");
-    site.edit_both_ends("sh ~/unpack; touch stamp\n  pool = console");
+    site.edit_both_ends_after(SOURCES_AGE, "sh ~/unpack; touch stamp\n  pool = console");
     site.edit("src/lib-a", "mine");
     assert!(site.kiln_fails(&[]).contains("src/lib-a were undone"));
     assert_eq!(site.read("src/lib-a"), "mine");
@@ -216,7 +219,7 @@ fn an_edit_during_a_step_here_stays_in_its_place() {
 #[should_panic = "the link was removed"]
 fn a_symlink_in_unpacked_sources_stays() {
     let site = Site::start();
-    site.edit_both_ends("UNPACK\n  pool = console");
+    site.edit_both_ends_after(SOURCES_AGE, "UNPACK\n  pool = console");
     std::os::unix::fs::symlink("a", site.path("build/lib/link")).unwrap();
     site.kiln_fails(&[]);
     assert!(fs::read_link(site.path("build/lib/link")).is_ok(), "the link was removed");
@@ -227,7 +230,8 @@ fn a_symlink_in_unpacked_sources_stays() {
 #[should_panic = "it came back"]
 fn a_file_that_the_user_removes_during_a_recheck_stays_away() {
     let site = Site::start();
-    site.edit_both_ends(
+    site.edit_both_ends_after(
+        SOURCES_AGE,
         "cmp pack ../src/version || { touch began; until [ -e go ]; do sleep 0.01; done; }; \
          touch stamp\n  pool = console",
     );
@@ -257,7 +261,7 @@ fn two_build_folders_can_make_the_same_undeclared_file_here() {
 /// Ninja's log dates the end of a step that has a full output only to within its duration, or a second.
 fn edit_well_after(site: &Site, unpack: &str) {
     let began = Instant::now();
-    site.edit_both_ends(unpack);
+    site.edit_both_ends_after(SOURCES_AGE, unpack);
     std::thread::sleep(began.elapsed().min(Duration::from_secs(1)));
     site.edit("build/lib/a", "mine");
 }
@@ -300,7 +304,8 @@ fn the_next_build_puts_back_what_a_killed_recheck_has_undone() {
 #[test]
 fn what_is_saved_after_a_killed_recheck_stays() {
     let site = Site::start();
-    site.edit_both_ends(
+    site.edit_both_ends_after(
+        SOURCES_AGE,
         "cmp pack ../src/version || kill -KILL $$PPID; touch stamp\n  pool = console",
     );
     site.kiln_fails(&[]);

@@ -1,6 +1,6 @@
 //! A step that Ninja would not run, and that Kiln runs from its own doubt, costs the user nothing.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, time::Duration};
 
 use super::Site;
 use crate::harness::wait_until;
@@ -132,7 +132,7 @@ fn change_the_input_of_a_patch(is_after_kiln: bool) {
             site.kiln(&[]);
         } else {
             // Ninja's log dates a step's end only to within its duration, and a tick of the clock.
-            std::thread::sleep(began.elapsed() + std::time::Duration::from_millis(30));
+            std::thread::sleep(began.elapsed() + Duration::from_millis(30));
         }
         site.edit("src/input", "new\n");
         for _ in 0..2 {
@@ -150,6 +150,11 @@ fn change_the_input_of_a_patch(is_after_kiln: bool) {
 impl Site {
     /// Has Ninja pack and unpack a file. Then edits both that, which nothing declares, and the result.
     pub(super) fn edit_both_ends(&self, unpack: &str) {
+        self.edit_both_ends_after(Duration::ZERO, unpack);
+    }
+
+    /// The same, in sources that are `age` old when Ninja starts.
+    pub(super) fn edit_both_ends_after(&self, age: Duration, unpack: &str) {
         _ = fs::remove_dir_all(self.path(""));
         ["src/a", "src/version", "src/.git/HEAD"].iter().for_each(|it| self.write(it, "old"));
         self.describe(&format!(
@@ -157,8 +162,8 @@ impl Site {
              build stamp: do alias\n  line = {}",
             unpack.replace("UNPACK", "rm -rf lib; mkdir lib; cp pack lib/a; touch stamp")
         ));
-        // Ninja's log does not tell a folder that a step made from one that was made just before.
-        assert!(self.run("sleep", &["0.2"]).0 && self.ninja(&[]).0);
+        std::thread::sleep(age);
+        assert!(self.ninja(&[]).0);
         self.edit("build/lib/a", "mine");
         self.write("src/a", "new");
     }
@@ -300,7 +305,7 @@ fn a_check_that_ninja_ran_fails_once_its_undeclared_input_is_broken() {
     site.describe("build stamp: do\n  line = sh ../src/check && touch stamp");
     assert!(site.ninja(&[]).0);
     site.write("src/check", "false");
-    let later = std::time::SystemTime::now() + std::time::Duration::from_secs(5);
+    let later = std::time::SystemTime::now() + Duration::from_secs(5);
     std::fs::File::open(site.path("src/check")).unwrap().set_modified(later).unwrap();
     site.kiln_fails(&[]);
 }
