@@ -779,6 +779,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [shared-memory-is-another-mount](bugs/shared-memory-is-another-mount.md) | Renames failed in and out of `/dev/shm` |
 | [signal-fails-a-rename](bugs/signal-fails-a-rename.md) | A signal failed a native program's `rename` (*partly*) |
 | [signal-fails-the-start-of-a-sandbox](bugs/signal-fails-the-start-of-a-sandbox.md) | A signal could fail the start of a sandbox |
+| [simulation-misjudges-a-shard-forced-to-one](bugs/simulation-misjudges-a-shard-forced-to-one.md) | Six simulated seeds failed after a shard was forced down to one replica (*open*) |
 | [slow-newcomer-keeps-a-dead-replica-from-being-replaced](bugs/slow-newcomer-keeps-a-dead-replica-from-being-replaced.md) | A replica on a link of under 3 Mbit/s never catches up, and while it is a newcomer no dead replica is replaced |
 | [slow-reader-of-logs-loses-lines](bugs/slow-reader-of-logs-loses-lines.md) | `kiln logs / less` on a running job lost lines, and exited 0 |
 | [slow-sync-taken-for-a-hang](bugs/slow-sync-taken-for-a-hang.md) | With little patience, one slow sync failed a sound disk |
@@ -787,6 +788,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [spare-is-never-given-a-replica](bugs/spare-is-never-given-a-replica.md) | Commits stay in one rack beside a sound spare |
 | [staged-install-overwrites-the-live-folder](bugs/staged-install-overwrites-the-live-folder.md) | A step lacked `DESTDIR` and other variables, in silence |
 | [speculative-attempt-uses-up-a-retry](bugs/speculative-attempt-uses-up-a-retry.md) | A speculative attempt used up a task's retry |
+| [stalled-commit-shortens-a-parents-clock](bugs/stalled-commit-shortens-a-parents-clock.md) | A restarted parent's clock loses the time for which its shard could not commit (*open*) |
 | [stale-claim-keeps-a-restarted-replica-out](bugs/stale-claim-keeps-a-restarted-replica-out.md) | A restarted replica of three never voted again, if its peers differed about where a former member was |
 | [stale-claim-stops-a-shard](bugs/stale-claim-stops-a-shard.md) | A spare node remembered a leader's old address, and the shard stopped when it went to replace a dead replica |
 | [stale-recheck-exits-0](bugs/stale-recheck-exits-0.md) | A step that could not be rechecked stayed stale, with exit code 0 |

@@ -119,3 +119,55 @@ fn a_shard_goes_on_after_a_move_or_a_forcing_that_meets_another_fault() {
 fn a_node_that_is_moved_before_it_has_joined_is_not_shut_out_by_its_original() {
     check(Scenario::Changes, &[10_100_869, 10_101_745]);
 }
+
+/// Says whether every seed fails with `reason`, so that one seed cannot hide a change in another.
+fn check_each(seeds: &[u64], reason: &str) {
+    let (_, failures) = run_seeds(Scenario::Consensus, seeds, None);
+    let failures = Vec::from_iter(failures.iter().map(ToString::to_string));
+    let alike = failures.iter().filter(|it| it.contains(reason)).count();
+    assert!(alike == failures.len(), "a seed fails for another reason: {failures:?}");
+    assert!(alike == 0 || alike == seeds.len(), "only some seeds fail: {failures:?}");
+    assert!(failures.is_empty(), "every seed fails as recorded: {failures:?}");
+}
+
+/// Expected to fail: see `journal/bugs/simulation-misjudges-a-shard-forced-to-one.md`.
+#[test]
+#[should_panic = "every seed fails as recorded"]
+fn the_scenario_spares_the_only_disk_of_a_forced_shard() {
+    check_each(&[13_100_471, 13_100_728, 13_104_419], "a forced recovery lost commits");
+}
+
+/// Expected to fail: see the same file.
+#[test]
+#[should_panic = "until every replica applies a new commit"]
+fn the_scenario_lets_no_abandoned_majority_outlive_a_forced_shard() {
+    check(Scenario::Consensus, &[13_101_248]);
+}
+
+/// Expected to fail: see the same file.
+#[test]
+#[should_panic = "until the shard commits"]
+fn the_checker_sees_a_forced_shard_commit_under_a_newcomer() {
+    check(Scenario::Consensus, &[13_105_217]);
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic = "none of those nodes has a replica of it that can run"]
+fn a_shard_can_be_forced_again_after_its_only_voter_is_lost() {
+    check(Scenario::Consensus, &[13_102_759]);
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic = "until every shard is at full strength"]
+fn a_node_that_is_moved_before_it_has_joined_keeps_its_new_replica() {
+    check(Scenario::Changes, &[13_100_495]);
+}
+
+/// Expected to fail: see `docs/known-issues.md`.
+#[test]
+#[should_panic = "saw a child take longer than it did itself"]
+fn a_parents_clock_counts_a_stall_of_its_shard() {
+    check(Scenario::Restarts, &[13_100_349]);
+}
