@@ -624,3 +624,50 @@ Nobody but their authors has tried the fixes to parents' restarts, to console st
 | After one edit, nine builds, s | 0.32 to 0.43 | 0.38 to 0.52 |
 | With no change, s | 0.02 to 0.03 | 0.02 to 0.03 |
 | In an empty folder, all 32 steps reused, s | 0.28, 0.26, 0.25 | 0.31, 0.36, 0.28 |
+
+## Format 12, at 87d3b3ad
+
+87d3b3ad is the last commit that changes the product. Three independent testers found 21 bugs in f024b201. Three more, aimed at the fixes, found 18, and the six that the last of them found are all open.
+**So testing has not run dry.** Most finds were in rechecks on this machine and in timers of restarted parents, where each fix has so far left or caused another bug.
+
+These ran on a release build of 87d3b3ad, on one machine of 32 cores, at a load of 60 to 130.
+
+| Run | Result |
+|---|---|
+| An independent load and checker, for 10 minutes on each of seeds 130101 to 130103: about 470,000 checks | No violation. Once in 8,324 checks a finished task ran again with no fault near, which that checker only notes. |
+| The scripts of de893528's 103 open bugs | 101 held. Two can no longer set up their attacks: see below. |
+| The 29 controls of its hangs | 28 held, and the last is one of those two. |
+| The scripts of 134 earlier bugs | 130 held, and none showed its bug. Three are outdated, as before. `reuse-record-of-another-run` proved nothing in two tries, since the results of its deleted jobs were still reused. |
+| 10,000 simulated seeds from 13100000: 6,000 of `consensus`, 1,500 of `faults`, 1,000 of `changes`, 700 of `restarts`, 500 of `half-working` and 300 of `rush` | **Eight failed.** [Six](bugs/simulation-misjudges-a-shard-forced-to-one.md) are faults of the scenario or its checker, one of which may hide a fault of `force-recover`. One is [a new wrong answer](bugs/stalled-commit-shortens-a-parents-clock.md), and one looks like [a known stop](bugs/unjoined-original-shuts-out-a-moved-node.md). |
+| The fault tests of CI, on slightly earlier code, at a load of about 130 | **Five failed,** since small jobs were late. Four passed at a load of 80, and the hostile user's only on a quiet machine. |
+| The cluster tests of rechecks and of Ctrl-C, 20 times | All passed. |
+
+The pool's expiry has a replacement, as before. `pool-task-stalls-while-old-nodes-hold-its-input` needs nodes of format 9 to work beside new ones, which no longer talk to them. It holds with de893528 as the old release, and `bootstrap` for `found`. Nobody has reviewed that variant.
+
+**The load is not quite the earlier one.** It has racks, transient nodes and races with timers. But no retried task changes its calls in a job that may be cancelled, and no task needs a transient node. Its checker accepts a parent's nonce from an earlier attempt, and checks a stamp instead.
+An independent review found no rule removed. It has no upgrades, forced recoveries, pools, full disks, native commands or builds.
+
+**Checkers and tests.** By that review, the simulation's checker is tighter than at f024b201, but still accepts two things that de893528's did not: a job that fails for an unclear cancel, and a replacement of a step whose cancel came too late.
+The test of a download after Ninja now expects a refusal that keeps the edit, where it expected success. One test interrupts a recheck with SIGTERM instead of SIGINT. A pause that had been added to five older tests is out again.
+
+**Not in this record:** the 30-minute fault harness, the three failures on 1,000 nodes, the README's commands and the package. None had ended on this code when it was written.
+The controls of the other scripts, `under_load.py` and `rolling.py` were not run on it. Nobody but their authors has aimed at the changes to writing memberships, to the loader's lock, to orphans or to the native helper.
+
+**What the fixes cost.** de893528 and 87d3b3ad ran in turn on 32 cores, three times each and on new seeds. The commands were `bench/run.py release warm`, and `bench/ninja_project.py` on GoogleTest with `-Dgtest_build_samples=ON`, on three native nodes.
+Every answer was right, and every file equalled Ninja's.
+
+| | de893528 | 87d3b3ad |
+|---|---|---|
+| `release`, cold, s | 37.5, 31.3, 31.0 | 32.1, 33.5, 32.8 |
+| `release`, warm, s | 36.2, 31.1, 31.0 | 31.6, 33.0, 32.3 |
+| Cold, against the free farm | 1.26, 1.10, 1.10 | 1.12, 1.13, 1.13 |
+| Everyday p99 in the cold release, ms | 401, 172, 158 | 368, 307, 274 |
+| Everyday p99 in the warm release, ms | 274, 109, 133 | 163, 153, 106 |
+| `kiln ninja`, cold, s | 7.23, 5.36, 6.20 | 5.45, 6.03, 5.95 |
+| After one edit, nine builds, s | 0.37 to 0.54 | 0.36 to 0.45 |
+| With no change, s | 0.02 to 0.03 | 0.02 to 0.04 |
+| In an empty folder, all 32 steps reused, s | 0.32, 0.25, 0.27 | 0.27, 0.29, 0.36 |
+| Waiting for the host's processors, s | 142, 9, 3 | 10, 20, 21 |
+
+The old code's first run was on a noisy host. Against its other two, the release is about 5% slower, or 2% against the free farm, and its everyday p99 nearly twice as long. The new code's host was busier too, so part of that may be noise.
+This project has no generators and no local steps, so the cost of rechecks is not measured.
