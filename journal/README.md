@@ -393,6 +393,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [guest-some-becomes-none](bugs/guest-some-becomes-none.md) | `Some(None)`, `Some(())` and the like arrived as `None` |
 | [guest-time-limit-in-host-call](bugs/guest-time-limit-in-host-call.md) | The time limit was not checked inside a long WASI call |
 | [half-caught-up-witness-loses-jobs](bugs/half-caught-up-witness-loses-jobs.md) | A witness that still held an undo let a change of voters finish, and one old disk then lost joined jobs |
+| [harness-puts-an-old-cache-in-a-wiped-folder](bugs/harness-puts-an-old-cache-in-a-wiped-folder.md) | The long run of the fault harness failed on a wiped node that would not start (*open*) |
 | [half-deaf-follower-keeps-its-replica](bugs/half-deaf-follower-keeps-its-replica.md) | A follower that loses large packets keeps its replica |
 | [hashmap-argument-defeats-reuse](bugs/hashmap-argument-defeats-reuse.md) | A cached task that was given a `HashMap` ran again in every job |
 | [host-name-with-ipv6-never-starts](bugs/host-name-with-ipv6-never-starts.md) | A farm that was planned with host names never started, if they also had IPv6 addresses |

@@ -641,6 +641,8 @@ These ran on a release build of 87d3b3ad, on one machine of 32 cores, at a load 
 | 10,000 simulated seeds from 13100000: 6,000 of `consensus`, 1,500 of `faults`, 1,000 of `changes`, 700 of `restarts`, 500 of `half-working` and 300 of `rush` | **Eight failed.** [Six](bugs/simulation-misjudges-a-shard-forced-to-one.md) are faults of the scenario or its checker, one of which may hide a fault of `force-recover`. One is [a new wrong answer](bugs/stalled-commit-shortens-a-parents-clock.md), and one looks like [a known stop](bugs/unjoined-original-shuts-out-a-moved-node.md). |
 | The fault tests of CI, on slightly earlier code, at a load of about 130 | **Five failed,** since small jobs were late. Four passed at a load of 80, and the hostile user's only on a quiet machine. |
 | The cluster tests of rechecks and of Ctrl-C, 20 times | All passed. |
+| The harness for 30 minutes on 100 nodes, seed 101011: 349 faults, 22,769 jobs | **Failed.** [A wiped node refused the old reuse store that the harness gave it](bugs/harness-puts-an-old-cache-in-a-wiped-folder.md), so the last checks never ran. |
+| The README's first build, its pipeline, `cargo xtask demo` and `cargo xtask dist`, in a fresh clone under `/tmp` | All worked. |
 
 The pool's expiry has a replacement, as before. `pool-task-stalls-while-old-nodes-hold-its-input` needs nodes of format 9 to work beside new ones, which no longer talk to them. It holds with de893528 as the old release, and `bootstrap` for `found`. Nobody has reviewed that variant.
 
@@ -650,7 +652,7 @@ An independent review found no rule removed. It has no upgrades, forced recoveri
 **Checkers and tests.** By that review, the simulation's checker is tighter than at f024b201, but still accepts two things that de893528's did not: a job that fails for an unclear cancel, and a replacement of a step whose cancel came too late.
 The test of a download after Ninja now expects a refusal that keeps the edit, where it expected success. One test interrupts a recheck with SIGTERM instead of SIGINT. A pause that had been added to five older tests is out again.
 
-**Not in this record:** the 30-minute fault harness, the three failures on 1,000 nodes, the README's commands and the package. None had ended on this code when it was written.
+**Not in this record:** the three failures on 1,000 nodes, and the main job from the package. Neither had run on this code when it was written.
 The controls of the other scripts, `under_load.py` and `rolling.py` were not run on it. Nobody but their authors has aimed at the changes to writing memberships, to the loader's lock, to orphans or to the native helper.
 
 **What the fixes cost.** de893528 and 87d3b3ad ran in turn on 32 cores, three times each and on new seeds. The commands were `bench/run.py release warm`, and `bench/ninja_project.py` on GoogleTest with `-Dgtest_build_samples=ON`, on three native nodes.
