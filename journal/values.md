@@ -130,3 +130,5 @@ as proof. The property test refuted that: a skipped field, written under its sib
 - Many identical small hash maps under `flatten` or `tag` in one value come back in every order, so none is sorted. That costs only reuse.
 - [Text that is the handle of nothing stored](bugs/valid-arguments-refused.md) is still refused. Only the task knows whether a `String` wants it. To let the task decide, every
   missing blob in a struct would turn from `unknown_object` at the submit into an `error` of a job, and the client would have to know which modules understand that.
+
+The sections above describe format 12. [Equality](value-equality.md) replaced their probes and their use of `Debug`.

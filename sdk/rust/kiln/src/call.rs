@@ -2,9 +2,9 @@
 
 use std::{marker::PhantomData, ops::RangeBounds, time::Duration};
 
-use serde::{Serialize, de::DeserializeOwned};
+use serde::Serialize;
 
-use crate::{Blob, Object, Result, payload, show::Show, sys};
+use crate::{Blob, Object, Result, payload, sys};
 
 /// An entrypoint with its arguments. Give it to [`spawn`](crate::spawn), or await it to spawn and
 /// join in one step. Its methods override what the entrypoint declares.
@@ -47,13 +47,13 @@ impl<T> Call<T> {
 
     /// Makes the call that a task's generated function returns.
     #[doc(hidden)]
-    pub fn __of_task<A: Serialize + DeserializeOwned>(
+    pub fn __of_task(
         home: (&'static str, bool),
         entrypoint: &str,
-        args: &A,
-        show: Show<A>,
+        count: u32,
+        push_all: &dyn Fn(&mut payload::Arguments) -> Result<()>,
     ) -> Self {
-        let args = payload::encode_arguments(args, show);
+        let args = payload::encode_arguments(count, push_all);
         Self { home: Some(home), ..Self::with_args(entrypoint, args) }
     }
 

@@ -2,10 +2,11 @@
 
 use std::pin::Pin;
 
+use kiln_sdk_value::Equality;
 use serde::{Serialize, de::DeserializeOwned};
 
 pub use crate::sys::Received;
-use crate::{Context, Error, Result, executor, payload, show::Show, sys};
+use crate::{Context, Error, Result, executor, payload, sys};
 
 /// An attempt, from decoding its arguments to encoding its result.
 pub type TaskFuture = Pin<Box<dyn Future<Output = Result<sys::Sent>>>>;
@@ -67,7 +68,7 @@ impl<T, E: Into<Error>> Fallible for Result<T, E> {
 }
 
 /// Wraps a task's body in the decoding and encoding of its boundary.
-pub fn enter<A, T, F>(args: Received, show: Show<T>, body: fn(A) -> F) -> TaskFuture
+pub fn enter<A, T, F>(args: Received, equality: Equality<T>, body: fn(A) -> F) -> TaskFuture
 where
     A: Serialize + DeserializeOwned + 'static,
     T: Serialize + DeserializeOwned + 'static,
@@ -76,7 +77,7 @@ where
     Box::pin(async move {
         let args =
             payload::decode_arguments(&args).context("the arguments do not fit the entrypoint")?;
-        payload::encode_result(&body(args).await?, show).context("the result")
+        payload::encode_result(&body(args).await?, equality).context("the result")
     })
 }
 

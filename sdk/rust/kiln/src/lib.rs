@@ -21,6 +21,7 @@
 mod blob;
 mod call;
 mod entrypoint;
+mod equality;
 mod error;
 mod executor;
 pub mod fs;
@@ -28,7 +29,6 @@ mod overlap;
 mod payload;
 pub mod process;
 mod shape;
-mod show;
 mod sys;
 mod task;
 #[cfg(not(target_family = "wasm"))]
@@ -86,8 +86,8 @@ pub mod __private {
 
     pub use crate::{
         entrypoint::{Entrypoint, Fallible, Received, TaskFuture, enter, travels},
+        equality::{EqualityOf, Incomparable},
         shape::{Shape, ShapeOf, Unknown},
-        show::{Opaque, ShowOf},
         sys::log,
     };
 

@@ -10,14 +10,14 @@ use std::{
     hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
 };
 
-use kiln_sdk_value::{Checked, Form, Handle, Kind, Mention, Receiver, Sender, Show};
+use kiln_sdk_value::{Checked, Equality, Form, Handle, Kind, Mention, Receiver, Sender};
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{DeserializeOwned, Error as _},
     ser::Error as _,
 };
 
-use crate::{Error, Result, sys};
+use crate::{Context, Error, Result, sys};
 
 /// Each level of a type such as `Option<Box<Self>>` counts twice.
 const MAX_DEPTH: u32 = 2048;
@@ -35,6 +35,8 @@ pub trait Object {
 struct Table {
     handles: Vec<Handle>,
     indices: BTreeMap<Handle, u32>,
+    /// How many of them earlier arguments have used, and so must keep their indices.
+    settled: usize,
 }
 
 impl Table {
@@ -47,6 +49,11 @@ impl Table {
 
     fn index(&mut self, handle: Handle) -> u32 {
         self.indices.get(&handle).copied().unwrap_or_else(|| self.push(handle))
+    }
+
+    fn forget_unsettled(&mut self) {
+        self.handles.truncate(self.settled);
+        self.indices.retain(|_, index| (*index as usize) < self.settled);
     }
 
     fn ids(&self) -> Vec<u32> {
@@ -89,8 +96,7 @@ impl Tables {
         self.table(handle.kind).indices.contains_key(&handle)
     }
 
-    fn sent_with(mut self, value: Result<Vec<u8>, kiln_sdk_value::Error>) -> Result<sys::Sent> {
-        let value = value?;
+    fn sent_with(mut self, value: Vec<u8>) -> Result<sys::Sent> {
         // Some other serializer took it, so the reader would get only this attempt's id for it.
         if !std::mem::take(&mut self.typed).into_iter().all(|it| self.has(it)) {
             return Err(Error::msg(OUTSIDE));
@@ -155,7 +161,8 @@ impl Sender for Reader {
     fn renumber(&self, mentions: &[(Kind, u32)]) {
         let handles = Vec::from_iter(mentions.iter().filter_map(|it| Incoming.handle(it.0, it.1)));
         in_tables(|it| {
-            (it.objects, it.tasks) = Default::default();
+            it.objects.forget_unsettled();
+            it.tasks.forget_unsettled();
             handles.into_iter().map(|handle| it.table(handle.kind).index(handle)).max()
         });
     }
@@ -209,33 +216,49 @@ pub(crate) fn encode(value: &impl Serialize) -> Result<sys::Sent> {
 
 pub(crate) fn encode_for(reader: Reader, value: &impl Serialize) -> Result<sys::Sent> {
     let (value, tables) = with_tables(Tables::default(), || kiln_sdk_value::encode(value, &reader));
-    tables.sent_with(value)
+    tables.sent_with(value?)
 }
 
-/// Encodes the arguments of a task that takes this very type, unless they would arrive changed.
-pub(crate) fn encode_arguments<T: Serialize + DeserializeOwned>(
-    args: &T,
-    show: Show<T>,
+/// The arguments so far of a task whose parameters' types are known.
+pub struct Arguments(Vec<u8>);
+
+impl Arguments {
+    /// Adds the argument called `name`, unless it could arrive changed.
+    pub fn push<T: Serialize + DeserializeOwned>(
+        &mut self,
+        name: &str,
+        value: &T,
+        equality: Equality<T>,
+    ) -> Result<()> {
+        let bytes = kiln_sdk_value::encode_checked(value, equality, &Reader::Task, &Incoming)
+            .and_then(Checked::into_argument);
+        self.0.extend(bytes.context(format_args!("`{name}`"))?);
+        in_tables(|it| {
+            (it.objects.settled, it.tasks.settled) =
+                (it.objects.handles.len(), it.tasks.handles.len());
+            Some(())
+        });
+        Ok(())
+    }
+}
+
+/// Encodes the `count` arguments that `push_all` gives.
+pub(crate) fn encode_arguments(
+    count: u32,
+    push_all: &dyn Fn(&mut Arguments) -> Result<()>,
 ) -> Result<sys::Sent> {
-    encode_checked(args, show, |checked| checked.change.map_or(Ok(checked.bytes), Err))
+    let mut arguments = Arguments(kiln_sdk_value::start_of_array(count));
+    let (pushed, tables) = with_tables(Tables::default(), || push_all(&mut arguments));
+    pushed.and_then(|()| tables.sent_with(arguments.0))
 }
 
-/// A result that would arrive changed is left for a join to refuse, since it may only be printed.
 pub(crate) fn encode_result<T: Serialize + DeserializeOwned>(
     result: &T,
-    show: Show<T>,
+    equality: Equality<T>,
 ) -> Result<sys::Sent> {
-    encode_checked(result, show, |checked| Ok(checked.with_warning()))
-}
-
-fn encode_checked<T: Serialize + DeserializeOwned>(
-    value: &T,
-    show: Show<T>,
-    finish: fn(Checked) -> Result<Vec<u8>, kiln_sdk_value::Error>,
-) -> Result<sys::Sent> {
-    let encode = || kiln_sdk_value::encode_checked(value, show, &Reader::Task, &Incoming);
+    let encode = || kiln_sdk_value::encode_checked(result, equality, &Reader::Task, &Incoming);
     let (checked, tables) = with_tables(Tables::default(), encode);
-    tables.sent_with(checked.and_then(finish))
+    tables.sent_with(checked?.into_result())
 }
 
 pub(crate) fn decode_arguments<T: Serialize + DeserializeOwned>(args: &sys::Received) -> Result<T> {
@@ -358,10 +381,7 @@ macro_rules! object {
 
         impl std::fmt::Debug for $name {
             fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
-                match $crate::show::is_showing() {
-                    true => write!(f, "{}", self.id),
-                    false => std::fmt::Display::fmt(self, f),
-                }
+                std::fmt::Display::fmt(self, f)
             }
         }
     };
@@ -369,7 +389,7 @@ macro_rules! object {
 pub(crate) use object;
 
 #[cfg(test)]
-mod lost_fields;
+mod exactness;
 #[cfg(test)]
 mod properties;
 #[cfg(test)]

@@ -93,6 +93,13 @@ impl<T> Clone for Task<T> {
     }
 }
 
+/// Handles are equal if they name the same task. A refused spawn names none.
+impl<T> PartialEq for Task<T> {
+    fn eq(&self, other: &Self) -> bool {
+        matches!((&self.join, &other.join), (Ok(this), Ok(other)) if this.id == other.id)
+    }
+}
+
 impl<T> Serialize for Task<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         payload::serialize_task(self.join.as_ref().map_err(S::Error::custom)?.id, serializer)

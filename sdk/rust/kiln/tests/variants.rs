@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, fmt::Debug, net::Ipv4Addr, path::PathBuf};
 
-use kiln::{Blob, Result};
+use kiln::{Blob, Result, Task};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -29,18 +29,27 @@ enum Source {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Asset {
     sources: Vec<Source>,
-    #[serde(skip)]
-    cached: Source,
 }
 
 #[derive(Serialize, Deserialize)]
 #[serde(untagged)]
-enum NoDebug {
+enum NoEquality {
     Pixels(u32),
     Percent(u32),
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
+struct Plain {
+    scale: u8,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind")]
+enum Pending {
+    Size { of: Task<u32> },
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "kind")]
 enum Paint {
     Flat {
@@ -60,8 +69,19 @@ async fn half() -> Result<Option<Box<Source>>> {
 }
 
 #[kiln::task]
-async fn is_in_pixels(_scale: u8, size: NoDebug) -> Result<bool> {
-    Ok(matches!(size, NoDebug::Pixels(_)))
+async fn is_in_pixels(_scale: u8, size: NoEquality) -> Result<bool> {
+    Ok(matches!(size, NoEquality::Pixels(_)))
+}
+
+#[kiln::task]
+async fn size() -> u32 {
+    7
+}
+
+#[kiln::task(caps(join))]
+async fn scaled(plain: Plain, pending: Pending) -> Result<u32> {
+    let Pending::Size { of } = pending;
+    Ok(u32::from(plain.scale) * of.await?)
 }
 
 #[kiln::task]
@@ -79,24 +99,23 @@ fn sizes() -> HashMap<String, u8> {
 
 #[kiln::test]
 async fn a_variant_does_not_arrive_as_another_that_writes_the_same() -> Result<()> {
-    for (source, sent, read) in [
-        (Source::Hidden, "Hidden", "Missing"),
-        (Source::Percent(50), "Percent", "Pixels"),
-        (Source::Icon(Blob::from_bytes(b"icon")?), "Icon", "File"),
-        (Source::Path("it's \"(é".into()), "Path", "Name"),
-        (Source::Ip(Ipv4Addr::LOCALHOST), "Ip", "Name"),
-        (Source::Square { sizes: sizes() }, "Square", "Circle"),
+    for source in [
+        Source::Hidden,
+        Source::Percent(50),
+        Source::Icon(Blob::from_bytes(b"icon")?),
+        Source::Path("it's \"(é".into()),
+        Source::Ip(Ipv4Addr::LOCALHOST),
+        Source::Square { sizes: sizes() },
     ] {
-        let asset = Asset { sources: vec![Source::Pixels(50), source], cached: Source::Missing };
-        assert_refused(echo(asset).await, &format!("`{sent}` would arrive changed, as `{read}`"));
+        let asset = Asset { sources: vec![Source::Pixels(50), source] };
+        assert_refused(echo(asset).await, "`asset`: `variants::Asset` would arrive changed");
     }
-    assert_refused(half().await, "`Percent` would arrive changed");
-    assert_refused(is_in_pixels(1, NoDebug::Percent(50)).await, "would arrive changed");
+    assert_refused(half().await, "would arrive changed");
     Ok(())
 }
 
 #[kiln::test]
-async fn the_first_such_variant_arrives_beside_a_skipped_field() -> Result<()> {
+async fn the_first_such_variant_arrives() -> Result<()> {
     let sources = vec![
         Source::Missing,
         Source::Pixels(50),
@@ -104,15 +123,20 @@ async fn the_first_such_variant_arrives_beside_a_skipped_field() -> Result<()> {
         Source::Name("Percent(50)".into()),
         Source::Circle { sizes: sizes() },
     ];
-    for cached in [Source::Hidden, Source::Percent(50), Source::Name("a".repeat(50 << 20))] {
-        assert_eq!(echo(Asset { sources: sources.clone(), cached }).await?.sources, sources);
-    }
-    assert!(is_in_pixels(1, NoDebug::Pixels(50)).await?);
+    assert_eq!(echo(Asset { sources: sources.clone() }).await?.sources, sources);
+    Ok(())
+}
+
+#[kiln::test]
+async fn only_the_argument_that_serde_chooses_for_must_have_equality() -> Result<()> {
+    let advice = "add `#[derive(PartialEq)]`";
+    assert_refused(is_in_pixels(1, NoEquality::Pixels(50)).await, advice);
+    assert_eq!(scaled(Plain { scale: 3 }, Pending::Size { of: kiln::spawn(size()) }).await?, 21);
     Ok(())
 }
 
 #[kiln::test]
 async fn a_buffered_field_that_is_written_under_another_name_is_refused() -> Result<()> {
-    assert_refused(paint(Paint::Flat { tint: Some(1) }).await, "only as `tint`");
+    assert_refused(paint(Paint::Flat { tint: Some(1) }).await, "would arrive changed");
     paint(Paint::Flat { tint: None }).await
 }

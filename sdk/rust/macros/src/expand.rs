@@ -50,7 +50,8 @@ pub(crate) fn task(settings: TokenStream, function: TokenStream) -> Result<Token
         (quote!((#(#names,)*)), quote!((#(#shapes,)*)))
     };
     let (value, into_result) = returns(&sig.output);
-    let (show_params, show_value) = (shapes.iter().map(show), show(&value));
+    let (equalities, equality) = (shapes.iter().map(equality), equality(&value));
+    let (count, labels) = (params.len() as u32, names.iter().map(|it| it.unraw().to_string()));
     // The body is a method so that its name, used inside it, still means the function that makes a
     // `Call`. It is polled through a frame of the same name, which stays in backtraces.
     let body = quote_spanned!(sig.span()=> KilnBody::#ident(#(#names),*));
@@ -61,8 +62,8 @@ pub(crate) fn task(settings: TokenStream, function: TokenStream) -> Result<Token
         #vis fn #ident(#(#names: #shapes),*) -> ::kiln::Call<#value> {
             #[allow(unexpected_cfgs)]
             const __KILN_CRATE: (&str, bool) = (#crate_name, ::std::cfg!(kiln_module));
-            ::kiln::Call::__of_task::<#tuple_shape>(__KILN_CRATE, #name, &#tuple, |#tuple, __kiln_out| {
-                #(#show_params(#names, __kiln_out)?;)*
+            ::kiln::Call::__of_task(__KILN_CRATE, #name, #count, &|__kiln_arguments| {
+                #(__kiln_arguments.push(#labels, &#names, #equalities)?;)*
                 ::std::result::Result::Ok(())
             })
         }
@@ -96,7 +97,7 @@ pub(crate) fn task(settings: TokenStream, function: TokenStream) -> Result<Token
                 name: #name,
                 #[cfg(not(target_family = "wasm"))]
                 declared: #natively,
-                start: |args| ::kiln::__private::enter(args, #show_value, |#tuple: #tuple_shape| async move {
+                start: |args| ::kiln::__private::enter(args, #equality, |#tuple: #tuple_shape| async move {
                     let mut body = ::std::pin::pin!(#body);
                     #into_result(::std::future::poll_fn(|context| {
                         KilnTask::#ident(|| ::std::future::Future::poll(body.as_mut(), context))
@@ -110,12 +111,12 @@ pub(crate) fn task(settings: TokenStream, function: TokenStream) -> Result<Token
     })
 }
 
-/// The function that shows a value of this type, with `Debug` if it has that.
-fn show(shape: &impl ToTokens) -> TokenStream {
+/// This type's `==`, if it has one.
+fn equality(shape: &impl ToTokens) -> TokenStream {
     quote!(({
         #[allow(unused_imports)]
-        use ::kiln::__private::Opaque as _;
-        ::kiln::__private::ShowOf::<#shape>::SHOW
+        use ::kiln::__private::Incomparable as _;
+        ::kiln::__private::EqualityOf::<#shape>::EQUALITY
     }))
 }
 

@@ -1,7 +1,7 @@
 //! The decoder. It also reads what JSON can give only as text: a map's key that is a number or a
 //! `bool`, an integer of over 64 bits, and a number that is not finite.
 
-use std::{collections::BTreeSet, str::FromStr};
+use std::{collections::BTreeSet, mem, str::FromStr};
 
 use rmp::{Marker, decode};
 use serde::{
@@ -14,6 +14,7 @@ use crate::{
     floats::{self, Fragile, Probe, narrow},
     handle::{TYPED_HANDLE, Wrapped},
     inside,
+    outline::{Owner, ReadStruct},
     summary::{Digest, NonFinite},
 };
 
@@ -86,6 +87,8 @@ pub(crate) struct Reading {
     pub(crate) narrowed: BTreeSet<usize>,
     /// Whether the text that a map begins with, which may be a tag, is part of the paths into it.
     pub(crate) heeds_tags: bool,
+    /// Whether the decoder notes what each struct is given.
+    pub(crate) notes_structs: bool,
 }
 
 /// The doubts that a reading met, and how much it gave of what they are about.
@@ -110,13 +113,16 @@ pub(crate) struct Decoder<'de, 'a> {
     receiver: &'a dyn Receiver,
     reading: &'a Reading,
     pub(crate) doubts: Doubts,
-    /// Whether Serde chose what to make of anything. It does for what it has buffered, for a short
-    /// tuple, and for a variant whose name the type does not read.
+    /// Whether a type took whatever was next, as one with `tag`, `untagged` or `flatten` does.
     pub(crate) has_serde_chosen: bool,
-    /// The names that are read by each struct that has passed over a field.
-    pub(crate) other_names: BTreeSet<&'static str>,
-    /// Those of the innermost struct that is being read.
-    names: &'static [&'static str],
+    /// Whether a tuple was given fewer fields than it has.
+    pub(crate) has_short_tuple: bool,
+    /// What each struct was given, if the reading asks for that.
+    pub(crate) structs: BTreeSet<ReadStruct<'de>>,
+    /// The keys so far of the map that is being read, on the same request.
+    keys: Vec<&'de [u8]>,
+    /// Those of the map that was read last.
+    last_keys: Vec<&'de [u8]>,
     /// The path to the next value.
     place: Digest,
     depth_left: u32,
@@ -160,8 +166,10 @@ impl<'de, 'a> Decoder<'de, 'a> {
             reading,
             doubts: Doubts::default(),
             has_serde_chosen: false,
-            other_names: BTreeSet::new(),
-            names: &[],
+            has_short_tuple: false,
+            structs: BTreeSet::new(),
+            keys: Vec::new(),
+            last_keys: Vec::new(),
             place: Digest::default(),
             depth_left: receiver.max_depth(),
             is_key: false,
@@ -341,6 +349,19 @@ impl<'de, 'a> Decoder<'de, 'a> {
         value
     }
 
+    fn read_struct<V: Visitor<'de>>(
+        &mut self,
+        owner: Owner<'de>,
+        reads: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value> {
+        let value = self.visit(true, visitor)?;
+        if self.reading.notes_structs {
+            self.structs.insert(ReadStruct { owner, reads, given: mem::take(&mut self.last_keys) });
+        }
+        Ok(value)
+    }
+
     /// Has `visit` read the `count` items of an array or a map, and fails if it leaves any.
     fn items<T>(
         &mut self,
@@ -349,8 +370,10 @@ impl<'de, 'a> Decoder<'de, 'a> {
     ) -> Result<T> {
         self.is_key = false;
         self.nested(|decoder| {
+            let outer_keys = mem::take(&mut decoder.keys);
             let mut items = Items { place: decoder.place.number(0), decoder, count, left: count };
             let value = visit(&mut items)?;
+            items.decoder.last_keys = mem::replace(&mut items.decoder.keys, outer_keys);
             match items.left {
                 0 => Ok(value),
                 left => Err(Error::new(format_args!(
@@ -396,7 +419,6 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de, '_> {
     }
 
     fn deserialize_ignored_any<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value> {
-        self.other_names.extend(self.names);
         self.skip().and_then(|()| visitor.visit_unit())
     }
 
@@ -454,35 +476,31 @@ impl<'de> Deserializer<'de> for &mut Decoder<'de, '_> {
         visitor: V,
     ) -> Result<V::Value> {
         let given = decode::read_array_len(&mut { self.rest });
-        self.has_serde_chosen |= given.is_ok_and(|it| (it as usize) < len);
+        self.has_short_tuple |= given.is_ok_and(|it| (it as usize) < len);
         self.visit(true, visitor)
     }
 
     fn deserialize_struct<V: Visitor<'de>>(
         self,
-        _: &str,
+        name: &'static str,
         names: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value> {
-        let outer = std::mem::replace(&mut self.names, names);
-        let value = self.visit(true, visitor);
-        self.names = outer;
-        value
+        self.read_struct(Owner { name, variant: "" }, names, visitor)
     }
 
     fn deserialize_enum<V: Visitor<'de>>(
         self,
-        _: &str,
-        variants: &[&str],
+        name: &'static str,
+        _: &[&str],
         visitor: V,
     ) -> Result<V::Value> {
         self.enter(MAP);
         let has_content = self.marker()? == Marker::FixMap(1);
         self.take(has_content.into())?;
-        let name = self.peek_text();
-        self.has_serde_chosen |= !variants.iter().any(|it| it.as_bytes() == name);
+        let owner = Owner { name, variant: str::from_utf8(self.peek_text()).unwrap_or_default() };
         self.is_key = false;
-        self.nested(|decoder| visitor.visit_enum(Variant { decoder, has_content }))
+        self.nested(|decoder| visitor.visit_enum(Variant { decoder, owner, has_content }))
     }
 
     /// Serde would take a number for the index of a variant, which the encoder never writes. It is
@@ -535,6 +553,9 @@ impl<'de> de::MapAccess<'de> for Items<'_, 'de, '_> {
 
     fn next_key_seed<K: DeserializeSeed<'de>>(&mut self, seed: K) -> Result<Option<K::Value>> {
         let before = self.decoder.rest;
+        if self.decoder.reading.notes_structs && self.left > 0 {
+            self.decoder.keys.push(self.decoder.peek_text());
+        }
         self.decoder.is_key = true;
         let key = de::SeqAccess::next_element_seed(self, seed);
         self.decoder.is_key = false;
@@ -555,6 +576,7 @@ impl<'de> de::MapAccess<'de> for Items<'_, 'de, '_> {
 /// An enum's variant: its name, and perhaps a value after that.
 struct Variant<'d, 'de, 'a> {
     decoder: &'d mut Decoder<'de, 'a>,
+    owner: Owner<'de>,
     has_content: bool,
 }
 
@@ -594,6 +616,7 @@ impl<'de> de::VariantAccess<'de> for Variant<'_, 'de, '_> {
         names: &'static [&'static str],
         visitor: V,
     ) -> Result<V::Value> {
-        self.content()?.deserialize_struct("", names, visitor)
+        let owner = self.owner;
+        self.content()?.read_struct(owner, names, visitor)
     }
 }

@@ -1,7 +1,7 @@
 //! Encodes a task's arguments and result. A value arrives as it was sent, or is refused.
 //!
-//! One rule holds that: what is read is written again, and must be what was sent. A sender that knows
-//! the reader's type applies it in [`encode_checked`]. For JSON, the reader does in [`decode_arguments`].
+//! A sender that knows the reader's type makes sure of that in [`encode_checked`]. Arguments that were
+//! given as JSON have no such sender, so their reader does, in [`decode_arguments`].
 //!
 //! The encoding is MessagePack, in the shape that JSON would have. What that alone would lose is
 //! written as a map of one entry with a reserved key:
@@ -23,9 +23,9 @@ mod de;
 mod floats;
 mod handle;
 mod order;
+mod outline;
 mod read_back;
 mod ser;
-mod shown;
 mod summary;
 
 use std::fmt;
@@ -33,9 +33,8 @@ use std::fmt;
 pub use arguments::decode_arguments;
 pub use de::{Form, Receiver, decode, decode_to_print};
 pub use handle::{Handle, Kind, Mention};
-pub use read_back::{Checked, encode_checked};
-pub use ser::{Sender, encode};
-pub use shown::Show;
+pub use read_back::{Checked, Equality, encode_checked};
+pub use ser::{Sender, encode, start_of_array};
 
 const SOME: &str = "$some";
 const INT: &str = "$int";

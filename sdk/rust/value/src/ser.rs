@@ -10,7 +10,8 @@ use crate::{
     handle::TYPED_HANDLE,
     inside,
     order::{is_unordered, sorted},
-    summary::{Digest, Field, NonFinite, Run, Summary, Tuple},
+    outline::{Owner, Part, Role},
+    summary::{Digest, NonFinite, Run, Summary},
 };
 
 const NIL: u8 = 0xc0;
@@ -44,6 +45,13 @@ pub fn encode(value: &impl Serialize, sender: &dyn Sender) -> Result<Vec<u8>> {
     Ok(write(&|encoder| value.serialize(encoder), Some(sender), &Plan::default())?.out)
 }
 
+/// What comes before the encodings of an array's `count` items.
+pub fn start_of_array(count: u32) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    _ = encode::write_array_len(&mut bytes, count);
+    bytes
+}
+
 /// A value whose type is hidden, so that a module has only one copy of the code that works on it.
 pub(crate) type Source<'v> = dyn Fn(&mut Encoder) -> Result<Digest> + 'v;
 
@@ -52,17 +60,8 @@ pub(crate) type Source<'v> = dyn Fn(&mut Encoder) -> Result<Digest> + 'v;
 pub(crate) struct Plan {
     /// The runs to sort.
     pub(crate) unordered: BTreeSet<Digest>,
-    /// The fields whose values count for nothing in the digest.
-    pub(crate) unread: BTreeSet<Digest>,
-    /// The field that is written as these bytes.
-    pub(crate) poisoned: Option<(Digest, &'static [u8])>,
-    /// The field that is written under this other name.
-    pub(crate) renamed: Option<(Digest, String)>,
-    /// The tuples that are written at this other length, by leaving out or repeating their last field.
-    pub(crate) resized: Option<(Tuple, u32)>,
-    /// Whether a finite float's value counts for nothing in the digest.
-    pub(crate) blurs_floats: bool,
-    pub(crate) lists_fields: bool,
+    /// Whether the summary is to have the value's outline.
+    pub(crate) is_outlined: bool,
 }
 
 /// With no sender, only the summary is of use.
@@ -72,8 +71,8 @@ pub(crate) fn write<'a>(
     plan: &'a Plan,
 ) -> Result<Encoder<'a>> {
     let (out, mentions) = (Vec::with_capacity(64), Vec::new());
-    let mut encoder =
-        Encoder { out, mentions, summary: Summary::default(), depth: 0, sender, plan };
+    let (summary, place) = (Summary::default(), Digest::default());
+    let mut encoder = Encoder { out, mentions, summary, depth: 0, place, sender, plan };
     encoder.summary.digest = value(&mut encoder)?;
     Ok(encoder)
 }
@@ -85,6 +84,8 @@ pub(crate) struct Encoder<'a> {
     pub(crate) summary: Summary,
     /// How many arrays and maps are open.
     depth: u32,
+    /// The path to the next value.
+    place: Digest,
     sender: Option<&'a dyn Sender>,
     plan: &'a Plan,
 }
@@ -104,9 +105,7 @@ impl<'a> Encoder<'a> {
 
     fn float(&mut self, width_bits: u64, number: f64) -> Digest {
         self.summary.non_finite.floats += usize::from(!number.is_finite());
-        let value =
-            if self.plan.blurs_floats { number.is_finite().into() } else { number.to_bits() };
-        Digest::default().number(width_bits).number(value)
+        Digest::default().number(width_bits).number(number.to_bits())
     }
 
     /// Makes all from `start` the value of a map whose only key is the reserved `key`.
@@ -179,13 +178,13 @@ impl<'a> Encoder<'a> {
         let (start, kind) = (self.out.len(), Digest::of(name).number(marker.into()));
         self.out.push(marker);
         Ok(Compound {
-            name,
+            owner: Owner { name, variant: "" },
+            place: self.place,
             kind,
             parts: Digest::default(),
             start,
             count: 0,
             variant_start: None,
-            last_start: start,
             key: Entry::default(),
             run: Vec::new(),
             has_handle: false,
@@ -196,53 +195,33 @@ impl<'a> Encoder<'a> {
     fn begin_variant(
         &mut self,
         marker: u8,
-        name: &'static str,
-        variant: &str,
+        owner: Owner<'static>,
+        index: u32,
     ) -> Result<Compound<'_, 'a>> {
         let variant_start = Some(self.out.len());
         self.out.push(EMPTY_MAP);
-        let variant = self.text(variant)?;
-        let content = self.begin(marker, name)?;
-        Ok(Compound { variant_start, kind: content.kind.then(variant), ..content })
+        let variant = self.variant(owner, index)?;
+        let content = self.begin(marker, owner.name)?;
+        Ok(Compound { variant_start, owner, kind: content.kind.then(variant), ..content })
     }
 
-    /// Notes the value that was just written after `key`, and gives its digest.
-    fn field(
-        &mut self,
-        id: Digest,
-        owner: Option<(&'static str, Digest)>,
-        key: Range<usize>,
-        value: Digest,
-    ) -> Digest {
-        if self.plan.unread.contains(&id) {
-            return Digest::default();
+    fn variant(&mut self, owner: Owner<'static>, index: u32) -> Result<Digest> {
+        self.note(owner, owner.variant, Role::Variant(index));
+        self.text(owner.variant)
+    }
+
+    fn note(&mut self, owner: Owner<'static>, name: &'static str, role: Role) {
+        if self.plan.is_outlined {
+            self.summary.outline.push(Part { owner, name, role, inside: 0 });
         }
-        if self.plan.lists_fields {
-            let position = self.summary.fields.len();
-            let field = self.summary.fields.entry(id).or_insert_with(|| {
-                let name = String::from_utf8_lossy(sort_key(&self.out[key.clone()]).0).into();
-                Field { name, owner, position, ..Field::default() }
-            });
-            (field.values, field.count) = (field.values.with(value), field.count + 1);
-        }
-        if let Some((_, poison)) = self.plan.poisoned.filter(|it| it.0 == id) {
-            self.out.truncate(key.end);
-            self.out.extend(poison);
-        } else if let Some((_, name)) = self.plan.renamed.as_ref().filter(|it| it.0 == id) {
-            let value = self.out.split_off(key.end);
-            self.out.truncate(key.start);
-            _ = encode::write_str(&mut self.out, name);
-            self.out.extend(value);
-        }
-        value
     }
 
     /// Sorts `run` if the plan says so, and otherwise notes it if it is out of order.
-    fn end_run(&mut self, run: &[Entry]) {
+    fn end_run(&mut self, place: Digest, run: &[Entry]) {
         let mut keys =
             Vec::from_iter(run.iter().map(|it| (sort_key(&self.out[it.key.clone()]), it)));
         let (Some(first), false) = (run.first(), keys.is_sorted_by_key(|it| it.0)) else { return };
-        let digest = run.iter().fold(Digest::default(), |digest, entry| digest.then(entry.digest));
+        let digest = run.iter().fold(place, |digest, entry| digest.then(entry.digest));
         if !self.plan.unordered.contains(&digest) {
             return self.summary.runs.push(Run { digest, len: run.len() });
         }
@@ -272,6 +251,7 @@ struct Entry {
     key: Range<usize>,
     end: usize,
     mentions: Range<usize>,
+    /// Of its key.
     digest: Digest,
     /// Whether it is from a collection, and not a field of a flattened struct.
     is_collected: bool,
@@ -280,16 +260,16 @@ struct Entry {
 /// An array or a map. Its header is finished last, since Serde may not know its length.
 pub(crate) struct Compound<'e, 'a> {
     encoder: &'e mut Encoder<'a>,
-    /// The name of its type, where Serde gives one.
-    name: &'static str,
+    /// Its type, which has no name where Serde gives none.
+    owner: Owner<'static>,
+    /// The path to it.
+    place: Digest,
     kind: Digest,
     parts: Digest,
     start: usize,
     count: u32,
     /// Where the variant that it is the content of begins.
     variant_start: Option<usize>,
-    /// Where its latest item begins.
-    last_start: usize,
     /// A map's latest entry, which has no value yet.
     key: Entry,
     run: Vec<Entry>,
@@ -298,23 +278,19 @@ pub(crate) struct Compound<'e, 'a> {
 }
 
 impl Compound<'_, '_> {
+    /// Writes the next item. `step` tells it from the others, in the paths into it.
     #[inline]
-    fn push<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<Digest> {
-        (self.count, self.last_start) = (self.count + 1, self.encoder.out.len());
+    fn push<T: Serialize + ?Sized>(&mut self, step: Digest, value: &T) -> Result<Digest> {
+        (self.count, self.encoder.place) = (self.count + 1, self.place.then(step));
         value.serialize(&mut *self.encoder)
     }
 
     fn end_entry(&mut self, value: Digest) {
         let Self { encoder, key: entry, .. } = self;
-        let value = match entry.is_collected {
-            true => value,
-            false => encoder.field(entry.digest, None, entry.key.clone(), value),
-        };
         (entry.end, entry.mentions.end) = (encoder.out.len(), encoder.mentions.len());
-        entry.digest = entry.digest.then(value);
-        self.parts = self.parts.with(entry.digest);
+        self.parts = self.parts.with(entry.digest.then(value));
         self.has_handle |= encoder.index_of_entry(&encoder.out[entry.key.start..]).is_some();
-        if entry.is_collected && self.name.is_empty() {
+        if entry.is_collected && self.owner.name.is_empty() {
             self.run.push(entry.clone());
         } else {
             self.end_run();
@@ -323,26 +299,13 @@ impl Compound<'_, '_> {
 
     fn end_run(&mut self) {
         if !self.run.is_empty() {
-            self.encoder.end_run(&std::mem::take(&mut self.run));
+            self.encoder.end_run(self.place, &std::mem::take(&mut self.run));
         }
     }
 
     fn end_array(self) -> Result<Digest> {
         self.encoder.header(self.start, self.count)?;
         self.end_variant()
-    }
-
-    fn end_tuple(mut self) -> Result<Digest> {
-        let tuple = Tuple { kind: self.kind, len: self.count, name: self.name };
-        *self.encoder.summary.tuples.entry(tuple).or_default() += 1;
-        if let Some((_, len)) = self.encoder.plan.resized.filter(|it| it.0 == tuple) {
-            match len < self.count {
-                true => self.encoder.out.truncate(self.last_start),
-                false => self.encoder.out.extend_from_within(self.last_start..),
-            }
-            self.count = len;
-        }
-        self.end_array()
     }
 
     fn end_map(mut self) -> Result<Digest> {
@@ -466,8 +429,13 @@ impl<'e, 'a> ser::Serializer for &'e mut Encoder<'a> {
         Ok(Digest::of(name).number(NIL.into()))
     }
 
-    fn serialize_unit_variant(self, name: &str, _: u32, variant: &str) -> Result<Digest> {
-        Ok(Digest::of(name).then(self.text(variant)?))
+    fn serialize_unit_variant(
+        self,
+        name: &'static str,
+        index: u32,
+        variant: &'static str,
+    ) -> Result<Digest> {
+        Ok(Digest::of(name).then(self.variant(Owner { name, variant }, index)?))
     }
 
     fn serialize_newtype_struct<T: Serialize + ?Sized>(
@@ -482,12 +450,13 @@ impl<'e, 'a> ser::Serializer for &'e mut Encoder<'a> {
     fn serialize_newtype_variant<T: Serialize + ?Sized>(
         self,
         name: &'static str,
-        _: u32,
+        index: u32,
         variant: &'static str,
         value: &T,
     ) -> Result<Digest> {
         let mut map = self.begin(EMPTY_MAP, name)?;
-        ser::SerializeStruct::serialize_field(&mut map, variant, value)?;
+        let key = map.encoder.variant(Owner { name, variant }, index)?;
+        map.parts = key.then(map.push(key, value)?);
         map.end_map()
     }
 
@@ -519,11 +488,11 @@ impl<'e, 'a> ser::Serializer for &'e mut Encoder<'a> {
     fn serialize_tuple_variant(
         self,
         name: &'static str,
-        _: u32,
-        variant: &str,
+        index: u32,
+        variant: &'static str,
         _: usize,
     ) -> Result<Compound<'e, 'a>> {
-        self.begin_variant(EMPTY_ARRAY, name, variant)
+        self.begin_variant(EMPTY_ARRAY, Owner { name, variant }, index)
     }
 
     fn serialize_map(self, len: Option<usize>) -> Result<Compound<'e, 'a>> {
@@ -556,38 +525,39 @@ impl<'e, 'a> ser::Serializer for &'e mut Encoder<'a> {
     fn serialize_struct_variant(
         self,
         name: &'static str,
-        _: u32,
-        variant: &str,
+        index: u32,
+        variant: &'static str,
         _: usize,
     ) -> Result<Compound<'e, 'a>> {
-        self.begin_variant(EMPTY_MAP, name, variant)
+        self.begin_variant(EMPTY_MAP, Owner { name, variant }, index)
     }
 }
 
 macro_rules! arrays {
-    ($($trait:ident::$method:ident => $add:ident, $end:ident;)*) => {$(
+    ($($trait:ident::$method:ident => $add:ident;)*) => {$(
         impl ser::$trait for Compound<'_, '_> {
             type Ok = Digest;
             type Error = Error;
 
             #[inline]
             fn $method<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<()> {
-                self.parts = self.parts.$add(self.push(value)?);
+                let position = Digest::default().number(self.count.into());
+                self.parts = self.parts.$add(self.push(position, value)?);
                 Ok(())
             }
 
             fn end(self) -> Result<Digest> {
-                self.$end()
+                self.end_array()
             }
         }
     )*};
 }
 
 arrays! {
-    SerializeSeq::serialize_element => with, end_array;
-    SerializeTuple::serialize_element => then, end_array;
-    SerializeTupleStruct::serialize_field => then, end_tuple;
-    SerializeTupleVariant::serialize_field => then, end_tuple;
+    SerializeSeq::serialize_element => with;
+    SerializeTuple::serialize_element => then;
+    SerializeTupleStruct::serialize_field => then;
+    SerializeTupleVariant::serialize_field => then;
 }
 
 macro_rules! structs {
@@ -597,24 +567,25 @@ macro_rules! structs {
             type Error = Error;
 
             fn serialize_field<T: Serialize + ?Sized>(&mut self, key: &'static str, value: &T) -> Result<()> {
-                let start = self.encoder.out.len();
+                let noted = self.encoder.summary.outline.len();
+                self.encoder.note(self.owner, key, Role::Field);
                 let id = self.kind.then(self.encoder.text(key)?);
-                let (value, owner) = (self.push(value)?, Some((self.name, self.kind)));
-                let value = self.encoder.field(id, owner, start..self.last_start, value);
+                let value = self.push(id, value)?;
+                if let [field, inside @ ..] = &mut self.encoder.summary.outline[noted..] {
+                    field.inside = inside.len();
+                }
                 self.parts = self.parts.with(id.then(value));
                 Ok(())
             }
 
             /// The type has the field all the same, which tells it from a type that lacks it.
             fn skip_field(&mut self, key: &'static str) -> Result<()> {
+                self.encoder.note(self.owner, key, Role::LeftOut);
                 self.parts = self.parts.with(self.kind.then(Digest::of(key)).then(Digest::default()));
                 Ok(())
             }
 
             fn end(self) -> Result<Digest> {
-                if self.encoder.plan.lists_fields {
-                    *self.encoder.summary.structs.entry(self.kind).or_default() += 1;
-                }
                 self.end_map()
             }
         }
@@ -638,7 +609,7 @@ impl ser::SerializeMap for Compound<'_, '_> {
     }
 
     fn serialize_value<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<()> {
-        let value = self.push(value)?;
+        let value = self.push(self.key.digest, value)?;
         self.end_entry(value);
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! What the encoder learns of a value besides its bytes, by which two values are compared.
 
-use std::collections::BTreeMap;
+use crate::outline::Outline;
 
 /// A hash of all that Serde shows of a value: its data, the widths of its numbers and the names of
 /// its types. The order of a collection is left out, since that of a hash set means nothing.
@@ -40,31 +40,11 @@ impl Digest {
     }
 }
 
-/// All the values of one field of one type.
-#[derive(Default)]
-pub(crate) struct Field {
-    pub(crate) values: Digest,
-    pub(crate) count: usize,
-    pub(crate) name: String,
-    /// The name and the digest of its type, which Serde does not give under `flatten`.
-    pub(crate) owner: Option<(&'static str, Digest)>,
-    /// How many fields were complete before it. A field is complete after those inside it.
-    pub(crate) position: usize,
-}
-
-/// A tuple struct or a tuple variant, and how many of its fields were written.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Tuple {
-    pub(crate) kind: Digest,
-    pub(crate) len: u32,
-    pub(crate) name: &'static str,
-}
-
 /// Entries of a map that came one by one and out of order, from a collection of an unknown type.
 /// That is how Serde writes a map under `flatten`, or in an enum with a `tag`.
 #[derive(Clone, Copy)]
 pub(crate) struct Run {
-    /// Of the entries, in their order.
+    /// Of the path to the map, and of the keys in their order.
     pub(crate) digest: Digest,
     pub(crate) len: usize,
 }
@@ -74,10 +54,7 @@ pub(crate) struct Summary {
     pub(crate) digest: Digest,
     pub(crate) runs: Vec<Run>,
     /// It is filled only on request.
-    pub(crate) fields: BTreeMap<Digest, Field>,
-    /// How many structs it has of each type, on the same request.
-    pub(crate) structs: BTreeMap<Digest, usize>,
-    pub(crate) tuples: BTreeMap<Tuple, usize>,
+    pub(crate) outline: Outline,
     /// How many handles it holds as handles, and not in an untyped value.
     pub(crate) typed_handles: usize,
     pub(crate) has_f32s: bool,
@@ -87,34 +64,6 @@ pub(crate) struct Summary {
     /// Whether it has a map of unknown length, as a struct with a flattened field is.
     pub(crate) may_be_flattened: bool,
     pub(crate) non_finite: NonFinite,
-}
-
-impl Summary {
-    /// A field that `sent` left out of some struct, and that this has.
-    pub(crate) fn filled_field(&self, sent: &Self) -> Option<&Field> {
-        let is_filled = |(id, field): &(&Digest, &Field)| {
-            let structs = |of: &Self| field.owner.and_then(|it| of.structs.get(&it.1).copied());
-            let count = sent.fields.get(id).map_or(0, |it| it.count);
-            let left_out = |of, count| structs(of).unwrap_or(0).saturating_sub(count);
-            field.count > count && left_out(self, field.count) < left_out(sent, count)
-        };
-        self.fields.iter().find(is_filled).map(|it| it.1)
-    }
-
-    /// A tuple of `sent` that has another length here.
-    pub(crate) fn resized_tuple(&self, sent: &Self) -> Option<Tuple> {
-        let is_gained = |it: &Tuple| self.has_more(it, sent);
-        let mut lost = sent.tuples.keys().copied().filter(|it| sent.has_more(it, self));
-        lost.find(|lost| self.tuples.keys().any(|it| it.kind == lost.kind && is_gained(it)))
-    }
-
-    pub(crate) fn has_more(&self, tuple: &Tuple, other: &Self) -> bool {
-        self.tuples.get(tuple) > other.tuples.get(tuple)
-    }
-
-    pub(crate) fn values_of(&self, field: Digest) -> Option<Digest> {
-        self.fields.get(&field).map(|it| it.values)
-    }
 }
 
 /// How often a value has a float that is not finite, and how often the text of one.

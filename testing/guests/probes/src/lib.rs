@@ -46,13 +46,13 @@ mod scene {
     pub type Title = String;
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, PartialEq)]
 #[serde(tag = "kind")]
 enum Buffered {
     Note { text: Untyped },
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, PartialEq)]
 #[serde(untagged)]
 enum Untyped {
     Text(String),

@@ -4,8 +4,11 @@ use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 
 use serde_json::{Value, json};
 
-use super::{tests::delivered, *};
-use crate::{Blob, show::ShowOf};
+use super::{
+    tests::{delivered, encode_argument},
+    *,
+};
+use crate::Blob;
 
 const CASES: u64 = 10_000;
 
@@ -259,8 +262,8 @@ fn a_value_arrives_as_it_was_sent_or_is_refused_and_never_without_need() {
         let value = make();
         let unchecked = decode::<Any>(&delivered(encode(&value).unwrap()));
         let as_argument =
-            encode_arguments(&value, ShowOf::SHOW).and_then(|it| decode_arguments(&delivered(it)));
-        let as_result = decode(&delivered(encode_result(&value, ShowOf::SHOW).unwrap()));
+            encode_argument(&value, Some(Any::eq)).and_then(|it| decode_arguments(&delivered(it)));
+        let as_result = decode(&delivered(encode_result(&value, Some(Any::eq)).unwrap()));
         for arrived in [as_argument, as_result] {
             match arrived {
                 Ok::<Any, _>(arrived) => assert_eq!(arrived, value),
@@ -274,9 +277,18 @@ fn a_value_arrives_as_it_was_sent_or_is_refused_and_never_without_need() {
 }
 
 #[test]
+fn a_value_that_cannot_be_compared_never_arrives_changed() {
+    for_all(|make, _| {
+        if let Ok(sent) = encode_argument(&make(), None) {
+            assert_eq!(decode_arguments::<Any>(&delivered(sent)).unwrap(), make());
+        }
+    });
+}
+
+#[test]
 fn equal_values_are_equal_arguments() {
     for_all(|make, is_doubtful| {
-        let sent = || encode_arguments(&make(), ShowOf::SHOW).map(|it| (it.value, it.objects)).ok();
+        let sent = || encode_argument(&make(), Some(Any::eq)).map(|it| (it.value, it.objects)).ok();
         assert!(is_doubtful || sent() == sent(), "{:?}", make());
     });
 }

@@ -1,15 +1,22 @@
 use super::*;
-use crate::{
-    Blob,
-    show::{Opaque, ShowOf},
-};
+use crate::Blob;
 
-fn encode_arguments<T: Serialize + DeserializeOwned>(args: &T) -> Result<sys::Sent> {
-    super::encode_arguments(args, <ShowOf<T> as Opaque<T>>::SHOW)
+/// Encodes one argument, without the array around it.
+pub(super) fn encode_argument<T: Serialize + DeserializeOwned>(
+    value: &T,
+    equality: Equality<T>,
+) -> Result<sys::Sent> {
+    let mut sent = super::encode_arguments(1, &|it| it.push("value", value, equality))?;
+    sent.value.remove(0);
+    Ok(sent)
 }
 
-fn encode_result<T: Serialize + DeserializeOwned>(result: &T) -> Result<sys::Sent> {
-    super::encode_result(result, <ShowOf<T> as Opaque<T>>::SHOW)
+fn encode_arguments<T: Serialize + DeserializeOwned + PartialEq>(value: &T) -> Result<sys::Sent> {
+    encode_argument(value, Some(T::eq))
+}
+
+fn encode_result<T: Serialize + DeserializeOwned + PartialEq>(result: &T) -> Result<sys::Sent> {
+    super::encode_result(result, Some(T::eq))
 }
 
 #[test]
@@ -284,7 +291,7 @@ fn something_that_holds_nothing_is_not_nothing() {
 
 #[test]
 fn equal_hash_maps_encode_equally_when_they_are_flattened() {
-    #[derive(Serialize, Deserialize)]
+    #[derive(Serialize, Deserialize, PartialEq)]
     struct Settings {
         #[serde(flatten)]
         more: std::collections::HashMap<String, u32>,
@@ -294,11 +301,9 @@ fn equal_hash_maps_encode_equally_when_they_are_flattened() {
     assert!(sent() == sent(), "its order shows");
 }
 
-/// Expected to fail: see `docs/known-issues.md`.
 #[test]
-#[should_panic = "their order shows"]
 fn many_equal_small_hash_maps_encode_equally_when_they_are_flattened() {
-    #[derive(Serialize, Deserialize)]
+    #[derive(Serialize, Deserialize, PartialEq)]
     struct Item {
         #[serde(flatten)]
         flags: std::collections::HashMap<String, bool>,
@@ -308,36 +313,22 @@ fn many_equal_small_hash_maps_encode_equally_when_they_are_flattened() {
     assert!(sent() == sent(), "their order shows");
 }
 
-/// Expected to fail: see `docs/known-issues.md`.
 #[test]
-#[should_panic = "would arrive changed"]
-fn a_type_that_normalises_its_text_can_be_sent_in_a_tagged_enum() {
-    #[derive(Serialize, Deserialize)]
-    #[serde(from = "String")]
-    struct Lower(String);
-    impl From<String> for Lower {
-        fn from(text: String) -> Self {
-            Self(text.to_lowercase())
-        }
-    }
-    #[derive(Serialize, Deserialize)]
-    #[serde(tag = "kind")]
-    enum Place {
-        Host { name: Lower },
-    }
-    assert!(encode_arguments(&Lower("A".into())).is_ok());
-    encode_arguments(&Place::Host { name: Lower("A".into()) })
-        .map_err(|it| it.to_string())
-        .unwrap();
-}
-
-#[test]
-fn a_value_that_would_change_is_refused_with_the_field_that_has_it() {
-    let value = (1, Field { file: Either::<f32, f64>::Second(1e39) });
-    let as_argument = encode_arguments(&value).unwrap_err().to_string();
-    assert!(as_argument.starts_with("`file` in `Field` would arrive changed"), "{as_argument}");
-    let as_result = received::<(u8, Field<Either<f32, f64>>)>(encode_result(&value).unwrap());
-    assert_eq!(as_result.unwrap_err().to_string(), as_argument);
+fn sorting_one_arguments_map_leaves_the_handles_of_another_alone() {
+    type Files = Flat<std::collections::HashMap<String, Blob>>;
+    let files =
+        || Files { inner: (0..20).map(|it| (it.to_string(), Blob::from_raw(it))).collect() };
+    let sent = || {
+        let push_all = |it: &mut Arguments| {
+            it.push("first", &[Blob::from_raw(99), Blob::from_raw(7)], None)?;
+            it.push("files", &files(), Some(Files::eq))
+        };
+        super::encode_arguments(2, &push_all).unwrap()
+    };
+    assert_eq!((sent().value, sent().objects), (sent().value, sent().objects));
+    let (first, rest): ([Blob; 2], Files) = arrived(sent());
+    assert_eq!(first.map(|it| it.id()), [99, 7]);
+    assert!(rest == files());
 }
 
 #[test]
@@ -373,7 +364,7 @@ fn typed_in(id: sys::ObjectId) -> sys::Received {
     delivered(sys::Sent { value, objects: vec![id], tasks: vec![] })
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, PartialEq)]
 struct Flat<T> {
     #[serde(flatten)]
     inner: T,
@@ -404,69 +395,6 @@ fn a_value_that_no_reader_could_take_for_its_depth_is_refused_by_its_sender() {
     let encode = || encode(&Bottomless).unwrap_err().to_string();
     let thread = std::thread::Builder::new().stack_size(16 << 20).spawn(encode).unwrap();
     assert_eq!(thread.join().unwrap(), "the value is nested too deeply");
-}
-
-/// What arrives of `value` as an argument. A result must fare alike.
-pub(super) fn passed<T: Serialize + DeserializeOwned>(value: T) -> Result<T> {
-    let as_result = received::<T>(encode_result(&value)?);
-    let as_argument = encode_arguments(&value).and_then(|it| decode_arguments(&delivered(it)));
-    assert_eq!(as_result.is_ok(), as_argument.is_ok());
-    as_argument
-}
-
-#[test]
-fn a_types_own_conversions_apply_but_a_skipped_field_gets_no_other_value() {
-    #[derive(Serialize, Deserialize)]
-    #[serde(from = "String")]
-    struct Lowercase(String);
-    impl From<String> for Lowercase {
-        fn from(text: String) -> Self {
-            Self(text.to_lowercase())
-        }
-    }
-    #[derive(Serialize, Deserialize)]
-    struct User {
-        name: Lowercase,
-        #[serde(default = "one", skip_serializing_if = "Option::is_none")]
-        level: Option<u8>,
-        #[serde(skip_serializing_if = "Option::is_none")]
-        age: Option<u8>,
-    }
-    fn one() -> Option<u8> {
-        Some(1)
-    }
-    let user = |level, age| passed(User { name: Lowercase("Ann".into()), level, age });
-    assert_eq!(user(Some(2), Some(9)).unwrap().name.0, "ann");
-    assert_eq!(user(Some(2), None).unwrap().name.0, "ann");
-    assert!(user(None, None).is_err());
-    assert!(passed(Either::<Lowercase, String>::Second("Ann".into())).is_err());
-}
-
-#[test]
-fn a_flattened_none_does_not_arrive_as_a_struct_of_empty_fields() {
-    assert!(passed(Flat { inner: None::<Options> }).is_err());
-}
-
-/// Such a float, as a duration in seconds is, would otherwise be refused for only some values.
-#[test]
-fn a_float_that_its_type_converts_inexactly_is_not_refused() {
-    #[derive(Clone, Serialize, Deserialize)]
-    #[serde(from = "f64", into = "f64")]
-    struct Nanos(u64);
-    impl From<f64> for Nanos {
-        fn from(seconds: f64) -> Self {
-            Self((seconds * 1e9) as u64)
-        }
-    }
-    impl From<Nanos> for f64 {
-        fn from(nanos: Nanos) -> Self {
-            nanos.0 as f64 / 1e9
-        }
-    }
-    for nanos in 0..1000 {
-        let flat = passed(Flat { inner: Field { file: Nanos(nanos) } }).unwrap();
-        assert!(flat.inner.file.0.abs_diff(nanos) <= 1);
-    }
 }
 
 #[test]
