@@ -32,6 +32,8 @@ pub struct LogFollower {
     cursors: HashMap<AttemptId, LogCursor>,
     /// The failed commands whose output has been shown.
     failed_commands: HashSet<TaskId>,
+    /// Whether what one of them printed could not be read.
+    lacks_output: bool,
     has_made_a_pass: bool,
 }
 
@@ -71,13 +73,14 @@ impl LogFollower {
             with_superseded,
             cursors: HashMap::new(),
             failed_commands: HashSet::new(),
+            lacks_output: false,
             has_made_a_pass: false,
         }
     }
 
     /// Whether every stored log that was to be shown could be read.
     pub fn is_whole(&self) -> bool {
-        !self.cursors.values().any(|cursor| cursor.is_unreadable)
+        !self.lacks_output && !self.cursors.values().any(|cursor| cursor.is_unreadable)
     }
 
     /// Whether a log could not be read on, because the listing of tasks was out of date.
@@ -124,7 +127,7 @@ impl LogFollower {
         }
         for task in tasks {
             if is_failed_command(task) && self.failed_commands.insert(task.id) {
-                show_output(client, task, &mut show).await?;
+                self.lacks_output |= !show_output(client, task, &mut show).await?;
             }
         }
         Ok(())
@@ -232,12 +235,13 @@ impl LogCursor {
     }
 }
 
-/// Shows what a command printed. That is kept for less long than a log, so its loss is only remarked on.
+/// Shows what a command printed, and says whether all of that could be read.
 async fn show_output(
     client: &Client,
     task: &TaskView,
     show: &mut impl FnMut(LogLine),
-) -> Result<(), Error> {
+) -> Result<bool, Error> {
+    let mut is_whole = true;
     let (ended, node) = (task.history.ended, NodeId::from_name(""));
     let (fate, phases) = (Fate::Accepted, Default::default());
     let reuse = AttemptRecord { number: 0, node, began: ended, ended, fate, phases, log: None };
@@ -248,8 +252,9 @@ async fn show_output(
         if !cursor.partial.is_empty() {
             cursor.take(source, cursor.seen_bytes, b"\n", show);
         }
+        is_whole &= !cursor.is_unreadable;
     }
-    Ok(())
+    Ok(is_whole)
 }
 
 fn remark((task, attempt): LogSource, text: &str, show: &mut impl FnMut(LogLine)) {

@@ -2,9 +2,11 @@
 
 use futures::future::join_all;
 use kiln_client::JobRequest;
+use kiln_test_modules::{FILES_TASKS, FILES_TOOL};
 
 use crate::{
     harness::{Cluster, PROBES, noise, text, wait_until},
+    holds::await_epochs,
     observation::await_records,
 };
 
@@ -90,4 +92,27 @@ fn a_key_finds_its_job_after_the_jobs_arguments_have_been_collected() {
         let other = ["submit", "--key", "nightly", flag, &module, "skim", &blob];
         cluster.kiln(&other).fails("unknown_object");
     }
+}
+
+#[test]
+fn a_failed_commands_output_lasts_as_long_as_its_job() {
+    let cluster = Cluster::start_with(
+        "--nodes 3 --slots 2 --set store.hold_ms=4000 --set history.archive_every_ms=1000 \
+         --set history.inner_objects_ms=1000",
+    );
+    let [module, tool] = [FILES_TASKS, FILES_TOOL].map(|it| cluster.put(it));
+    cluster.write("src/large", noise(2 << 20));
+    let sources = cluster.put(&cluster.path("src"));
+    let print = format!("print {}", "cooked\n".repeat(3000));
+    let scripts = serde_json::json!([[print, "warn bad-header", "exit 3"]]).to_string();
+    let failed =
+        cluster.kiln(&["run", &module, "run_all", &tool, &sources, &scripts]).fails("error");
+    let before_bytes = durable_bytes(&cluster);
+    cluster.kiln(&["unpin", &sources]).ok();
+    wait_until("its input is collected", || durable_bytes(&cluster) < before_bytes - (2 << 20));
+    await_epochs(&cluster, 2);
+
+    let (is_whole, logs) = cluster.kiln(&["logs", &text(&failed["job"])]).finish();
+    assert!(is_whole && logs.contains("bad-header"), "{logs}");
+    assert_eq!(logs.matches("cooked").count(), 3000);
 }

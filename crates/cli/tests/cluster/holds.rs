@@ -15,7 +15,7 @@ use crate::{
 const MIB: usize = 1 << 20;
 
 /// The collector and the compactor each open an epoch in each of their rounds.
-fn await_epochs(cluster: &Cluster, count: u64) {
+pub fn await_epochs(cluster: &Cluster, count: u64) {
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let client = runtime.block_on(cluster.client());
     let latest = || match runtime.block_on(client.leaders().read(ShardId(0), Query::Epoch)) {

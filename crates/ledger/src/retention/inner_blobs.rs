@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use kiln_types::{Home, Object, Outcome};
 
-use crate::{Job, TaskState};
+use crate::{Job, Task, TaskState};
 
 /// To drop a smaller blob would save next to nothing.
 const LEAST_BYTES: usize = 64;
@@ -34,11 +34,14 @@ impl Job {
     }
 
     /// Keeps only the handles, as if the blobs had been collected. This is for a copy of a finished job.
-    pub fn drop_inner_blobs(&mut self) {
+    /// It leaves the results of the tasks that `keeps_result`.
+    pub fn drop_inner_blobs(&mut self, keeps_result: impl Fn(&Task) -> bool) {
         for position in 1..self.tasks.len() {
             let task = &mut self.tasks[position];
             drop_bytes(&mut Arc::make_mut(&mut task.spec).args.objects);
-            if let TaskState::Ended(Outcome::Succeeded(result)) = &mut task.state {
+            if !keeps_result(task)
+                && let TaskState::Ended(Outcome::Succeeded(result)) = &mut task.state
+            {
                 drop_bytes(&mut Arc::make_mut(result).objects);
             }
         }

@@ -1,7 +1,7 @@
 //! Which stored objects a job refers to, and which of them the collector must keep.
 
-use kiln_ledger::{Job, ScannedTask};
-use kiln_types::{Home, Object, Outcome, PackId};
+use kiln_ledger::{Job, ScannedTask, Task};
+use kiln_types::{Home, Object, ObjectKind, Outcome, PackId};
 
 /// Whether an object must be kept.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -13,17 +13,25 @@ pub(crate) enum Need {
 
 /// The stored objects that one of a job's tasks refers to. Some come twice.
 ///
-/// A finished job needs what a join of it gives, and its tasks' logs.
+/// A finished job needs what a join of it gives, its tasks' logs, and what its failed commands printed.
 pub(crate) fn objects_of<'a>(
     job: &'a Job,
     task: &'a ScannedTask,
 ) -> impl Iterator<Item = (&'a Object, Need)> {
     let result = task.outcome().map_or(&[][..], Outcome::objects);
     let given = (task.position == 0).then(|| job.outputs().chain(result)).into_iter().flatten();
-    let needed = given.chain(task.logs()).map(|object| (object, Need::Needed));
+    let printed = failing_code(task).map_or(&[][..], |_| result);
+    let printed = printed.iter().filter(|it| it.handle.kind == ObjectKind::Blob);
+    let needed = given.chain(task.logs()).chain(printed).map(|object| (object, Need::Needed));
     let need = if job.outcome().is_none() { Need::Needed } else { Need::Spare };
     let all = needed.chain(task.objects().map(move |object| (object, need)));
     all.filter(|(object, _)| !matches!(object.home, Home::Inline(_)))
+}
+
+/// The exit code of a command, unless that is 0. Such a command has a result, and no log.
+pub(crate) fn failing_code(task: &Task) -> Option<u32> {
+    let Outcome::Succeeded(result) = task.outcome()? else { return None };
+    kiln_command::failing_code(&task.spec.args.value, &result.value)
 }
 
 /// The packs that have the roots of a task's result, if later tasks may reuse that.

@@ -10,7 +10,7 @@ use kiln_ledger::{Archival, ArchiveBatch, Ledger, LedgerCommand};
 use kiln_protocol::NotLeader;
 use tokio::time::{Instant, timeout_at};
 
-use super::{BlobError, HistorySettings, StoredBlob, format, off_thread};
+use super::{BlobError, HistorySettings, StoredBlob, format, off_thread, references::failing_code};
 use crate::{
     ShardServices,
     leader::{Inbox, LeaderCall},
@@ -119,7 +119,9 @@ impl ArchiveWriter {
         let drops_blobs = blob_bytes > FEW_BLOB_BYTES && self.services.blobs().is_half_full().await;
         let encode = move || {
             if drops_blobs {
-                jobs.iter_mut().for_each(|(_, job)| Arc::make_mut(job).drop_inner_blobs());
+                for (_, job) in &mut jobs {
+                    Arc::make_mut(job).drop_inner_blobs(|task| failing_code(task).is_some());
+                }
             }
             format::encode(&jobs)
         };

@@ -1,12 +1,14 @@
 //! Copies tasks out of a job, a page at a time.
 
 use bytes::Bytes;
-use kiln_ledger::{Job, Roster, Task};
+use kiln_ledger::{Job, Roster};
 use kiln_protocol::{
     session::fit_in_frame,
     watch::{CallView, Fate, GetTasks, JobView, LongError, Select, TaskView, TasksPage},
 };
 use kiln_types::{Cap, Failure, JobId, NAMED_OBJECTS, Outcome, Spec};
+
+use crate::archive::references::failing_code;
 
 /// A page ends after this many tasks have been looked at, whether or not they were wanted.
 /// That keeps the leader's pause to a millisecond or two.
@@ -111,11 +113,6 @@ fn task_view(job: &Job, position: usize, with_logs: bool) -> Option<TaskView> {
         long_error: message.and_then(long_error),
         history,
     })
-}
-
-fn failing_code(task: &Task) -> Option<u32> {
-    let Outcome::Succeeded(result) = task.outcome()? else { return None };
-    kiln_command::failing_code(&task.spec.args.value, &result.value)
 }
 
 fn call_view(spec: &Spec) -> CallView {
