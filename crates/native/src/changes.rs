@@ -14,7 +14,7 @@ use kiln_format::hard_links::TABLE;
 use rustix::{
     fs::{
         AtFlags, Dir, FileType, Mode, OFlags, ResolveFlags, SeekFrom, Stat, chmodat, fchmod,
-        fgetxattr, openat2, readlinkat, seek, statat,
+        fgetxattr, flistxattr, flistxattr_query, openat2, readlinkat, seek, statat,
     },
     io::Errno,
 };
@@ -101,8 +101,7 @@ impl Changes {
         &self.times
     }
 
-    /// Likewise the path of each file that began as a copy of an input. Then, each after a `/`, the old
-    /// paths of the inputs that it may have renamed.
+    /// Likewise the path of each file that began as a copy of an input.
     pub fn edited(&self) -> &str {
         &self.edited
     }
@@ -157,8 +156,7 @@ impl Changes {
             }
         }
         let scratch_sources = walk.has_scratch_data.then(|| walk.sources()).transpose()?;
-        let Walk { list, modes, mut dated, fifo, mut edited, .. } = walk;
-        edited.extend(inputs.renamed.iter().flat_map(|it| ["/", it, "\0"]));
+        let Walk { list, modes, mut dated, fifo, edited, .. } = walk;
         let apart = if inputs.lists_times_apart { std::mem::take(&mut dated) } else { Vec::new() };
         let times = inputs.time_rows(&apart).map(|it| it + "\0").collect();
         Ok(Self {
@@ -263,18 +261,12 @@ impl Walk<'_> {
         let kind = match kind {
             FileType::Directory => {
                 let inner = open(folder.as_fd(), name.unwrap_or_default(), OFlags::DIRECTORY)?;
+                check_has_no_attributes(&inner, &path)?;
                 return self.visit_folder(inner, path, [shown, input], &stat);
             }
             FileType::RegularFile => {
-                if self.inputs.lists_times_apart && is_copied_up(folder.as_fd(), raw_name)? {
-                    self.take_room(path.len())?;
-                    self.edited.extend([&path, "\0"]);
-                }
-                self.note_time(&path, &stat, None)?;
-                Some(ChangeKind::File {
-                    len_bytes: stat.st_size as u64,
-                    executable: stat.st_mode & 0o100 != 0,
-                })
+                let file = open(folder.as_fd(), raw_name, OFlags::NONBLOCK)?;
+                Some(self.visit_file(&file, &path, &stat)?)
             }
             FileType::Symlink => {
                 let target = readlinkat(folder, raw_name, Vec::new())?.into_string();
@@ -294,6 +286,19 @@ impl Walk<'_> {
             self.push(&path, ChangeKind::Removed)?;
         }
         kind.map_or(Ok(()), |kind| self.push(&path, kind).map(|()| self.note_mode(&stat, shown)))
+    }
+
+    fn visit_file(&mut self, file: &OwnedFd, path: &str, stat: &Stat) -> Result<ChangeKind, Halt> {
+        check_has_no_attributes(file, path)?;
+        if self.inputs.lists_times_apart && is_copied_up(file)? {
+            self.take_room(path.len())?;
+            self.edited.extend([path, "\0"]);
+        }
+        self.note_time(path, stat, None)?;
+        Ok(ChangeKind::File {
+            len_bytes: stat.st_size as u64,
+            executable: stat.st_mode & 0o100 != 0,
+        })
     }
 
     /// `input` is what was `shown` at this path, unless that has gone with a folder above it.
@@ -369,10 +374,25 @@ impl Walk<'_> {
     }
 }
 
+/// No tree holds extended attributes, so a result would lack those that the command set. Those of the
+/// overlay and of a security module are not the command's.
+fn check_has_no_attributes(file: &OwnedFd, path: &str) -> Result<(), Halt> {
+    let mut names = vec![0u8; flistxattr_query(file)?];
+    let len_bytes = flistxattr(file, &mut names[..])?;
+    let is_own = |name: &&[u8]| {
+        name.starts_with(b"system.posix_acl_")
+            || name.starts_with(b"user.") && !name.starts_with(b"user.overlay.")
+    };
+    let Some(name) = names[..len_bytes].split(|&it| it == 0).find(is_own) else { return Ok(()) };
+    Err(Halt::Misuse(format!(
+        "the command left the extended attribute {} on /{path}, and no result can hold extended attributes",
+        name.escape_ascii()
+    )))
+}
+
 /// An overlay marks the files that it copies up, unless they have several names. Process 1 marks those.
-fn is_copied_up(folder: BorrowedFd, name: &CStr) -> rustix::io::Result<bool> {
-    let file = open(folder, name, OFlags::NONBLOCK)?;
-    let has = |mark| match fgetxattr(&file, mark, &mut [0u8; 0]) {
+fn is_copied_up(file: &OwnedFd) -> rustix::io::Result<bool> {
+    let has = |mark| match fgetxattr(file, mark, &mut [0u8; 0]) {
         Err(Errno::NODATA) => Ok(false),
         read => read.map(|_| true),
     };

@@ -136,8 +136,6 @@ pub(crate) enum Report {
     Mapped(String),
     /// The command has renamed the input folder at this path.
     Remade(String),
-    /// The command is about to rename whatever is at this path.
-    Renaming(String),
     /// The command must run again, with this.
     Needs(Need),
     /// A compile has asked the kernel for more random bytes than a seed has.

@@ -212,10 +212,6 @@ impl<'a> Run<'a> {
                 let folder = Some(Fragile::Folder(path)).filter(|it| !self.copied_up.has(it));
                 self.spoiled.inputs.extend(folder);
             }
-            Report::Renaming(path) => match self.view.view.found() {
-                Ok(mut found) => found.keep_renamed(path),
-                Err(why) => self.view.view.halt(why),
-            },
             Report::Needs(need) => _ = self.spoiled.inputs.insert(Fragile::Sandbox(need)),
             Report::Drew => self.has_drawn = true,
             _ => return Some(Stop::Reported(report, fds.pop())),
@@ -433,7 +429,6 @@ fn ending_of_report(
             Report::Processes
             | Report::Mapped(_)
             | Report::Remade(_)
-            | Report::Renaming(_)
             | Report::Needs(_)
             | Report::Drew,
             _,

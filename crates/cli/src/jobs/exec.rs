@@ -58,6 +58,7 @@ pub struct ExecArgs {
     #[arg(long = "env", value_name = "NAME[=VALUE]")]
     variables: Vec<String>,
     /// Where to write the files that the program makes or changes: /src/a.o goes to OUT/src/a.o.
+    /// Nothing there is moved or removed.
     #[arg(short, long, value_name = "OUT")]
     output: Option<PathBuf>,
     /// The program's own name, argv[0]. Default: the name of its file.

@@ -1,14 +1,20 @@
-//! `kiln exec -o`: does in a folder here what the program did to its files.
+//! `kiln exec -o`: downloads the program's files, and lists the user's files that it removed.
 
-use std::path::{Path, PathBuf};
+use std::{
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context as _, Result, bail};
-use kiln_client::{Blob, Client};
+use kiln_client::{Blob, Client, Error};
 use kiln_command::{LeftInScratch, LeftMode};
 use kiln_files::{Dates, Effects, Originals};
 
 use super::exec::CommandResult;
-use crate::objects::{fetch, fetch_progress};
+use crate::{
+    objects::{fetch, fetch_progress},
+    output::{Blocking, printable},
+};
 
 pub async fn write_back(
     client: &Client,
@@ -31,26 +37,42 @@ pub async fn write_back(
     originals.moves = std::iter::from_fn(|| paths.next().zip(paths.next())).collect();
     // Any file's bytes may have come on standard input, and the empty path is above them all.
     let sources = output.scratch_sources.as_ref().map(|_| if had_input { "\0" } else { &*sources });
+    let (local, files) = (client.files(), output.files.object().clone());
+    let removed = removed.split_terminator('\0').map(Path::new);
+    let removed = local.removed_in_place(removed, &files, folder, &originals).await;
     let effects = Effects {
-        files: output.files.object().clone(),
-        removed: removed.split_terminator('\0').map(PathBuf::from).collect(),
+        files,
+        removed: removed.map_err(Error::from)?,
         modes: is_native
             .then(|| LeftMode::in_rows(&modes).map(|(path, it)| (path.into(), it)).collect()),
         in_scratch: LeftInScratch::new(output.has_empty_scratch, sources),
         dates: Dates { rows, ..dates },
         edited: edited.split_terminator('\0').map(PathBuf::from).collect(),
     };
-    let (local, unwritable) =
-        (client.files(), || format!("cannot write the program's files in {}", folder.display()));
+    let unwritable = || format!("cannot write the program's files in {}", folder.display());
     let save = super::outputs::saver("is to go, but the program may have kept a copy in its /tmp");
     let stage = local.stage_merge(&effects, folder, originals, save, fetch_progress());
     fetch(stage).await.with_context(unwritable)?;
+    list_removed(folder, &effects.removed);
     let Some(fifo) = &output.fifo else { return Ok(()) };
     bail!(
         "the program left a FIFO at {:?}, which Kiln cannot fetch, so only its other files were \
          written; have it remove that, or make it in /tmp",
         format!("/{fifo}")
     )
+}
+
+/// Unlike a note, this also goes to a pipe: a script that counts on the removals must not miss it.
+/// `removed` is in order, and a folder stands for all that is in it.
+fn list_removed(folder: &Path, removed: &[PathBuf]) {
+    let mut tops = removed.to_vec();
+    tops.dedup_by(|path, top| path.starts_with(top));
+    for path in tops {
+        let path = folder.join(path);
+        let path = path.strip_prefix(".").unwrap_or(&path).to_string_lossy();
+        let said = format!("kiln: the program removed or moved {path}, which is still here");
+        _ = writeln!(Blocking(io::stderr()), "{}", printable(&said));
+    }
 }
 
 pub(super) async fn list(client: &Client, blob: &Option<Blob>) -> Result<String> {

@@ -164,18 +164,17 @@ fn a_time_follows_a_files_bytes_only_for_a_compiler() {
     assert!(real.contains("200") && real.ends_with("true\n"), "{real}");
 }
 
-/// An open bug: see `journal/bugs/times-before-1970-compare-equal.md`.
 #[test]
-#[should_panic = "they seem equally old"]
-fn a_wasi_program_is_told_which_file_from_before_1970_is_newer() {
+fn a_wasi_program_is_never_shown_another_time_for_a_file_from_before_1970() {
     let cluster = Cluster::start_with("--nodes 1");
     for (name, earlier_s) in [("a", 100), ("b", 200)] {
         let file = fs::File::open(cluster.write(&format!("src/{name}"), "")).unwrap();
         file.set_modified(UNIX_EPOCH - Duration::from_secs(earlier_s)).unwrap();
     }
-    let printed = reused_and_printed(&cluster, &[], &["newer /src/a /src/b"]).1;
-    assert!(printed.trim().parse::<bool>().is_ok(), "{printed}");
-    assert_eq!(printed, "true\n", "they seem equally old");
+    let mut running = exec(&cluster, &[], &["newer /src/a /src/b"]);
+    assert_eq!(running.finish(), (false, String::new()));
+    assert!(running.stderr().contains("/src/a is dated before 1970"), "{}", running.stderr());
+    assert!(exec(&cluster, &["--times=content"], &["cat /src/a"]).finish().0);
 }
 
 #[test]
@@ -415,7 +414,7 @@ fn a_file_that_a_program_moves_to_its_scratch_folder_is_kept_and_named() {
     let cluster = Cluster::start_with("--nodes 1");
     let (file, flags) = (cluster.write("src/d/a", "the only copy"), ["-o", &cluster.path("")]);
     let mut running = exec(&cluster, &flags, &["mv /src/d/a /tmp/a"]);
-    assert!(!running.finish().0 && running.stderr().contains("src/d/a"));
+    assert!(running.finish().0 && running.stderr().contains("src/d/a, which is still here"));
     assert_eq!(fs::read_to_string(&file).unwrap(), "the only copy");
     for steps in [
         &["mv /src/d /tmp/d", "mkdir /src/d", "write /src/d/a new"],

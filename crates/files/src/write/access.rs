@@ -101,8 +101,7 @@ pub fn grant(
 
 fn keep_access(new: &File, old: &Stat, old_file: Option<File>, access: Access) -> io::Result<()> {
     let staged = fstat(new)?;
-    // A file that was moved here has brought its own.
-    if let Some(old_file) = old_file.as_ref().filter(|_| tags_of(new).is_empty()) {
+    if let Some(old_file) = &old_file {
         set_tags(new, &tags_of(old_file))?;
     }
     let mut mode = old.st_mode & if file_type(old) == FileType::Directory { 0o7777 } else { 0o777 };

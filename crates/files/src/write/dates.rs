@@ -136,6 +136,10 @@ pub(super) fn modified_ns(stat: &Stat) -> i128 {
     i128::from(stat.st_mtime) * SECOND_NS + i128::from(stat.st_mtime_nsec)
 }
 
+pub(super) fn changed_ns(stat: &Stat) -> i128 {
+    i128::from(stat.st_ctime) * SECOND_NS + i128::from(stat.st_ctime_nsec)
+}
+
 fn now_ns(clock: ClockId) -> i128 {
     let now = clock_gettime(clock);
     i128::from(now.tv_sec) * SECOND_NS + i128::from(now.tv_nsec)

@@ -53,10 +53,6 @@ pub(super) fn answer(
         is_exchange || from.is_in_shared_memory != to.is_in_shared_memory || from.is_folder()
     };
     let places = Place::find(pid, from).zip(Place::find(pid, to));
-    // The view must have been asked for the name before it hears of this.
-    if let Some(path) = places.as_ref().filter(|it| it.0.exists()).and_then(|it| it.0.path()) {
-        notices.tell(Report::Renaming, &path)?;
-    }
     let Some((from, to)) = places.filter(needs_help) else { return Ok(Answer::Proceed) };
     let rename = || sys::rename(from.at(), to.at(), flags);
     let mut renamed = rename();
@@ -133,10 +129,6 @@ impl Place {
 
     fn path(&self) -> Option<PathBuf> {
         Some(path_of(&self.folder)?.join(self.name.to_str().ok()?))
-    }
-
-    fn exists(&self) -> bool {
-        statat(&self.folder, &self.name, AtFlags::SYMLINK_NOFOLLOW).is_ok()
     }
 
     fn is_folder(&self) -> bool {

@@ -1,7 +1,7 @@
 //! What one command has found in its view so far.
 
 use std::{
-    collections::{BTreeSet, HashMap, HashSet},
+    collections::{HashMap, HashSet},
     sync::Arc,
 };
 
@@ -31,8 +31,6 @@ pub(crate) struct Found {
     pub(super) files: HashMap<u64, Index>,
     /// The files that it has found at these paths, and must not change unless they were copied up.
     pub(crate) fragile: Vec<(String, Fragile)>,
-    /// The paths of the inputs that it may have renamed.
-    pub(crate) renamed: BTreeSet<String>,
     /// Its umask, if it has a table of modes.
     pub(super) umask: Option<u32>,
     /// Whether process 1 has finished opening a standard input that is withheld.
@@ -121,7 +119,6 @@ impl Found {
             nodes: vec![top],
             files: HashMap::new(),
             fragile: Vec::new(),
-            renamed: BTreeSet::new(),
             umask: None,
             is_stdin_open: false,
             own_bytes: 0,
@@ -186,13 +183,6 @@ impl Found {
     pub(crate) fn keep_mapped(&mut self, path: String) {
         if self.at(&path).is_some_and(|it| matches!(self.nodes[it].body, Body::File(..))) {
             self.keep_fragile(path.clone(), Fragile::Mapped(path));
-        }
-    }
-
-    pub(crate) fn keep_renamed(&mut self, path: String) {
-        let size_bytes = LISTED_BYTES + 2 * path.len() as u64;
-        if self.lists_times_apart && self.at(&path).is_some() && self.renamed.insert(path) {
-            self.own_bytes += size_bytes;
         }
     }
 

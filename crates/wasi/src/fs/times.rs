@@ -1,6 +1,7 @@
 //! Gives nodes their times by the rule in `kiln_format::times`.
 
 use kiln_format::times::{UNDATED_NS, time_in_row};
+use kiln_types::{Failure, FailureKind};
 
 use super::{FileData, FileSystem, FsNodeId, NodeData};
 use crate::{ClockKind, Halt, HostItem, ObjectId, WasiHost};
@@ -67,8 +68,15 @@ impl FileSystem {
             && let Some(row) = self.times.row(host, &path.name()).await?
             && let Some(time_ns) = time_in_row(&row)
         {
-            // WASI has no times before 1970.
-            let time_ns = time_ns.clamp(0, u64::MAX.into()) as u64;
+            // Any other time in its place would mislead a program that compares times, as `make` does.
+            let Ok(time_ns) = u64::try_from(time_ns) else {
+                let message = format!(
+                    "/{} is dated before 1970 or after 2554, which WASI cannot express; touch it, or \
+                     use `--times content`",
+                    self.first_path(id, None).unwrap_or_default()
+                );
+                return Err(Failure::new(FailureKind::Misuse, message).into());
+            };
             self.times.latest_ns = self.times.latest_ns.max(time_ns);
             return Ok(time_ns);
         }

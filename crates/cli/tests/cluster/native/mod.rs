@@ -1,6 +1,8 @@
 //! Native commands on real nodes, from a shell and from a task. These tests need root.
 
+mod downloads;
 mod hard_links;
+mod keeping;
 mod machines;
 mod modes;
 mod open;
@@ -9,10 +11,15 @@ mod promises;
 mod reuse;
 mod running;
 mod scratch;
-mod tags;
 mod times;
 
-use std::{fs, os::unix::fs::symlink, path::Path, process::Command};
+use std::{
+    collections::BTreeMap,
+    fs,
+    os::unix::fs::{MetadataExt, symlink},
+    path::{Path, PathBuf},
+    process::Command,
+};
 
 use crate::{
     harness::{Cluster, Running},
@@ -70,4 +77,20 @@ impl Farm {
         let call = [kiln_test_modules::FILES_TASKS, entrypoint, &self.image, &sources, script];
         self.cluster.kiln(&[&["run", "--no-fetch"], flags, &call].concat())
     }
+}
+
+/// The mode of all that is below `top`, and its bytes or a symlink's target, by its path from there.
+pub fn files_in(top: &str) -> BTreeMap<String, (u32, Vec<u8>)> {
+    let (mut files, mut unlisted) = (BTreeMap::new(), vec![PathBuf::from(top)]);
+    while let Some(folder) = unlisted.pop() {
+        for path in folder.read_dir().unwrap().map(|it| it.unwrap().path()) {
+            let metadata = path.symlink_metadata().unwrap();
+            let target = fs::read_link(&path).map(|it| it.into_os_string().into_encoded_bytes());
+            let bytes = target.or_else(|_| fs::read(&path)).unwrap_or_default();
+            let name = path.strip_prefix(top).unwrap().to_string_lossy().into();
+            files.insert(name, (metadata.mode(), bytes));
+            unlisted.extend(metadata.is_dir().then_some(path));
+        }
+    }
+    files
 }

@@ -26,7 +26,9 @@ fn a_command_leaves_the_modes_that_it_would_here() {
         let expected = here(&src, &format!("({prepare}); {script}; {describe}"));
         here(&src, &format!("chmod 755 .; {prepare}"));
         farm.printed(&["-o", &top], script);
-        assert_eq!(here(&src, describe), expected, "{script}");
+        // What it moved is also still under its old name.
+        let left = here(&src, describe);
+        assert!(expected.lines().all(|it| left.lines().any(|own| own == it)), "{script}: {left}");
     }
 }
 

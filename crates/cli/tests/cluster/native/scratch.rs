@@ -12,7 +12,7 @@ fn a_file_that_a_program_puts_in_a_scratch_folder_is_kept_and_named() {
     for script in ["cat takes/art >/tmp/art && rm takes/art", "mv takes /dev/shm"] {
         let mut running = farm.sh(&flags, script);
         let (succeeded, said) = (running.finish().0, running.stderr());
-        assert!(!succeeded && said.contains("src/takes/art: the program"), "{script}: {said}");
+        assert!(succeeded && said.contains("which is still here"), "{script}: {said}");
         assert_eq!(fs::read_to_string(&file).unwrap(), "the only copy");
     }
     for script in [
@@ -52,7 +52,7 @@ fn a_folder_that_is_mounted_over_a_scratch_folder_keeps_what_is_moved_there() {
         let dir = format!("--dir={}::/{scratch}", farm.cluster.path("empty"));
         farm.printed(&[&dir, "-o", &farm.cluster.path("")], &format!("mv art /{scratch}"));
         let moved = fs::read_to_string(farm.cluster.path(&format!("{scratch}/art"))).unwrap();
-        assert_eq!((&*moved, fs::exists(file).unwrap()), ("the only copy", false));
+        assert_eq!((&*moved, fs::exists(file).unwrap()), ("the only copy", true));
     }
 }
 

@@ -1,15 +1,12 @@
-//! Does to a folder of the user's what a program did to its files, and leaves the others alone.
+//! Downloads a program's files into a folder of the user's. It adds and replaces, and never moves or
+//! removes, so a file that the program renamed is here under both names afterwards.
 //!
 //! Where a path leads back to the file that the program saw there, the result is written *in place*:
-//! only over what was stored, and with its removals. Elsewhere it is written as any program's output is.
-
-mod identity;
-mod moved_folders;
-mod tags;
+//! only over what was stored. Elsewhere it is written as any program's output is.
 
 use std::{
     cell::LazyCell,
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     fs, io,
     os::unix::fs::MetadataExt,
     path::{Component, Path, PathBuf},
@@ -25,9 +22,9 @@ use super::{
     Original, Originals, Save, Staged, Wanted,
     access::{Access, Executable},
     change::{Change, Content, Found, Refusal, stat_at},
-    dates::{Dates, Period, is_since, modified_ns, set_time},
+    dates::{Dates, Period, changed_ns, is_since, modified_ns, set_time},
     download::{Download, Place},
-    is_temporary,
+    hard_links::linked_elsewhere,
     lock::Lock,
     mark::{self, MARK},
     originals::real,
@@ -39,6 +36,7 @@ use super::{
 use crate::{
     LocalFiles, Result,
     folder::file_type,
+    linux::tags_of,
     local::{IGNORE_FILE, is_ignored},
     local_error,
 };
@@ -47,7 +45,7 @@ use crate::{
 pub struct Effects {
     /// What it made or changed.
     pub files: Object,
-    /// What it removed first, with all that was below.
+    /// What [`LocalFiles::removed_in_place`] gave. None of it is removed here.
     pub removed: Vec<PathBuf>,
     /// The permissions that it chose. `None` if it is a program that cannot choose any.
     pub modes: Option<HashMap<PathBuf, LeftMode>>,
@@ -55,8 +53,7 @@ pub struct Effects {
     pub in_scratch: LeftInScratch,
     /// The times of what it left.
     pub dates: Dates,
-    /// The files that it left which are inputs, perhaps changed or moved, and not new files. An
-    /// absolute path among them is that of an input which it may have renamed.
+    /// The inputs that it wrote into. Unlike replacing a file, that leaves the folder's time alone.
     pub edited: HashSet<PathBuf>,
 }
 
@@ -76,9 +73,7 @@ struct Draft {
     changes: BTreeMap<PathBuf, Change>,
     /// The files that have the bytes that they were given with, with their executable bits then and now.
     unchanged: Vec<(PathBuf, [bool; 2])>,
-    removed_folders: Vec<PathBuf>,
-    /// Whether the program removed something that is not in place.
-    has_removal_elsewhere: bool,
+    removed: Vec<PathBuf>,
     in_scratch: LeftInScratch,
     period: Period,
     edited: HashSet<PathBuf>,
@@ -110,6 +105,29 @@ impl LocalFiles {
         let draft = Draft { period, ..draft };
         staging.target_lock = Some(Lock::take(&to_lock, path).await?);
         Ok(Staged { staging, plan: Box::new(move |site| draft.carry_out(site, &originals, save)) })
+    }
+
+    /// All that a program removed or moved away from the mounts that are in place in the folder
+    /// `target`, in order. `removed` may name just the tops of that, and things that it made again.
+    pub async fn removed_in_place(
+        &self,
+        removed: impl Iterator<Item = &Path>,
+        left: &Object,
+        target: &Path,
+        originals: &Originals,
+    ) -> Result<Vec<PathBuf>> {
+        let merge = Merge::new(self, originals, target);
+        let is_plain = |it: &&Path| it.components().all(|it| matches!(it, Component::Normal(_)));
+        let mut gone = BTreeSet::new();
+        for path in removed.filter(is_plain) {
+            gone.extend(merge.shown_below(path).await?);
+        }
+        if !gone.is_empty() {
+            for (path, _) in self.with_all_below("".as_ref(), left.clone().into()).await? {
+                gone.remove(&path);
+            }
+        }
+        Ok(gone.into_iter().collect())
     }
 
     /// What is at `path` in `object`, or `object` itself if that is empty.
@@ -153,16 +171,16 @@ impl<'a> Merge<'a> {
         let mut draft = Draft {
             in_scratch: effects.in_scratch.clone(),
             edited: effects.edited.clone(),
+            removed: effects.removed.clone(),
             ..Draft::default()
         };
-        let is_plain = |it: &&PathBuf| it.components().all(|it| matches!(it, Component::Normal(_)));
-        for path in effects.removed.iter().filter(is_plain) {
-            self.draft_removal(path, &mut draft).await?;
-            draft.has_removal_elsewhere |= !draft.changes.contains_key(path);
-        }
         for (Place { staged, path }, item) in staged.into_iter().skip(1) {
             let (left, given) = (Content::from(&item), self.given_at(&path).await?);
             let found = match &given {
+                // A folder cannot take a file's place, nor a file a folder's, without a removal.
+                Some(given) if matches!(given, Item::Folder(_)) != (left == Content::Folder) => {
+                    Found::AnyFile
+                }
                 Some(given) => Found::Shown(given.into()),
                 None if left == Content::Folder => Found::AnyFile,
                 None => self.unseen_at(&path, &mut draft).await?,
@@ -195,24 +213,20 @@ impl<'a> Merge<'a> {
         Ok(draft)
     }
 
-    /// Only what the program saw is removed.
-    async fn draft_removal(&self, removed: &Path, draft: &mut Draft) -> Result<()> {
+    /// The paths at and below `path` at which the program saw something that is in place.
+    async fn shown_below(&self, path: &Path) -> Result<Vec<PathBuf>> {
+        let mut shown = Vec::new();
         for &mount in &self.in_place {
-            let top = if mount.inside.starts_with(removed) { &mount.inside } else { removed };
+            let top = if mount.inside.starts_with(path) { &mount.inside } else { path };
             let Ok(rest) = top.strip_prefix(&mount.inside) else { continue };
             let Some(item) = self.stored(mount, rest).await? else { continue };
-            for (path, item) in self.files.with_all_below(top, item).await? {
-                let is_seen =
-                    self.originals.showing(&path).is_some_and(|it| std::ptr::eq(it.0, mount));
-                if is_seen && path != Path::new("") {
-                    draft
-                        .removed_folders
-                        .extend(matches!(item, Item::Folder(_)).then(|| path.clone()));
-                    draft.changes.insert(path, removal(Found::Shown((&item).into())));
-                }
-            }
+            let is_seen = |it: &PathBuf| {
+                self.originals.showing(it).is_some_and(|it| std::ptr::eq(it.0, mount))
+            };
+            let stored = self.files.with_all_below(top, item).await?;
+            shown.extend(stored.into_iter().map(|it| it.0).filter(is_seen));
         }
-        Ok(())
+        Ok(shown)
     }
 
     async fn stored(&self, mount: &Original, rest: &Path) -> Result<Option<Item>> {
@@ -247,22 +261,15 @@ impl<'a> Merge<'a> {
 }
 
 impl Draft {
-    /// Saves each file that is to go, if the program may have put the only copy in its scratch folder.
-    /// Fails if it seems to have moved one there, since a later command may count on finding it.
+    /// Saves each file that is to be replaced, if the program may have put the only copy in its scratch
+    /// folder.
     fn save_parked(&self, site: &Site, mut save: Save) -> io::Result<()> {
         let arrivals = self.arrivals();
         for (path, change) in &self.changes {
             let Found::Shown(Content::File(old)) = change.found else { continue };
-            let (seen, is_removed) =
-                (self.seen_as.get(path).unwrap_or(path), change.left == Content::Nothing);
             let stays = change.left == Content::File(old) || arrivals.contains(&old);
-            if stays || !self.in_scratch.may_hold(seen, is_removed) {
+            if stays || !self.in_scratch.may_hold(self.seen_as.get(path).unwrap_or(path), false) {
                 continue;
-            } else if is_removed && self.in_scratch.may_hold(seen, false) {
-                let why = "the program read and removed this file, and may have moved it to its /tmp or \
-                    /dev/shm, which are not kept, so nothing was written; mount a folder there with --dir, \
-                    or choose another folder";
-                return Err(site.error_at(path, io::Error::other(why)));
             } else if Content::at(&site.target, path) != Content::File(old) {
                 // Applying the change decides what that means.
                 continue;
@@ -288,21 +295,28 @@ impl Draft {
             checked.map_err(|error| site.error_at(path, error))?;
         }
         self.check_unlinked(site, originals)?;
-        self.check_copies_will_do(site, originals)?;
-        for folder in &self.removed_folders {
-            self.check_hides_nothing(site, folder)?;
-            self.changes.insert(folder.join(MARK), removal(Found::AnyFile));
-        }
-        self.save_parked(site, save)?;
-        let kept = self.leave_unchanged(site)?;
-        let folder_tags = self.carry_tags(site, originals)?;
+        self.check_removed(site)?;
         let times_ns = self.period.times_ns(originals);
         let known = |path: &Path| {
             times_ns.get(path).copied().or_else(|| self.period.moved_ns(originals, path))
         };
         let time_of = |path: &Path| known(path).unwrap_or(self.period.end_ns);
-        self.check_shared(site, &kept, time_of)?;
-        for (path, change) in self.changes.iter().filter(|it| it.1.access != Access::Untouched) {
+        let paths = self.changes.keys().map(|it| site.path.join(it));
+        let linked = HashSet::from_iter(linked_elsewhere(paths));
+        let mut kept = Vec::new();
+        for (path, runs) in &self.unchanged {
+            let Some(change) = self.changes.get_mut(path) else { continue };
+            let is_linked = linked.contains(&site.path.join(path));
+            if can_stay(site, path, change, *runs, is_linked.then(|| time_of(path)))? {
+                change.staged = None;
+                kept.push(path);
+            }
+        }
+        for (path, _) in self.changes.iter().filter(|it| it.1.staged.is_some()) {
+            check_replaceable(site, path, &linked).map_err(|error| site.error_at(path, error))?;
+        }
+        self.save_parked(site, save)?;
+        for (path, change) in &self.changes {
             change.staged.iter().for_each(|it| set_time(&site.staging, it, time_of(path)));
         }
         let folders = self.changes.iter().filter(|it| it.1.left == Content::Folder);
@@ -329,22 +343,21 @@ impl Draft {
             }
             applied => applied?,
         };
-        folder_tags.iter().try_for_each(|(path, it)| tags::set_at(&site.target, path, it))?;
         for (path, time_ns) in folders {
             if Content::at(&site.target, path) == Content::Folder {
                 set_time(&site.target, path, time_ns);
             }
         }
         // It may have been touched, or written anew with the same bytes.
-        for path in kept.private.into_iter().chain(kept.shared) {
-            if Content::at(&site.target, &path) == self.changes[&path].left {
-                set_time(&site.target, &path, time_of(&path));
+        for path in kept {
+            if Content::at(&site.target, path) == self.changes[path].left {
+                set_time(&site.target, path, time_of(path));
             }
         }
         Ok(())
     }
 
-    /// Those in which the program added, removed or replaced something. To edit a file is none of those.
+    /// Those in which the program added or replaced something. To edit a file is neither.
     fn folders_with_new_names(&self) -> HashSet<&Path> {
         let is_same = |path: &PathBuf, change: &Change| match (&change.found, &change.left) {
             (Found::Shown(Content::File(_)), Content::File(_)) => self.edited.contains(path),
@@ -358,12 +371,25 @@ impl Draft {
             .collect()
     }
 
-    /// Run here, a program that moved or removed the folder would have taken such a file along.
-    fn check_hides_nothing(&self, site: &Site, folder: &Path) -> io::Result<()> {
-        let names = site.target.descend(folder).and_then(|it| it.names()).unwrap_or_default();
-        let names = names.iter().filter(|it| !is_temporary(it));
-        let mut paths = names.map(|it| site.path.join(folder).join(it));
-        paths.find(|it| self.was_hidden(site, it)).map_or(Ok(()), |it| Err(hidden(&it)))
+    /// Checks that to leave the files that the program removed is all that differs from a run here.
+    fn check_removed(&self, site: &Site) -> io::Result<()> {
+        let paths = self.changes.keys().chain(&self.removed).map(|it| site.path.join(it));
+        let linked = HashSet::<PathBuf>::from_iter(linked_elsewhere(paths));
+        for path in &self.removed {
+            // No result says what the program wrote into a file before it removed that name.
+            if linked.contains(&site.path.join(path)) {
+                let why = "the program removed or moved this file, and may first have changed it, \
+                    but it has a hard link that the program did not see, so nothing was written; \
+                    mount all of its names, or choose another folder";
+                return Err(site.error_at(path, io::Error::other(why)));
+            }
+            // Its copy under a new name would lack the bytes or the mode that it has been given since.
+            let stat = stat_at(&site.target, path)?.filter(|it| file_type(it).is_file());
+            if stat.is_some_and(|it| is_since(self.period.began_ns, changed_ns(&it))) {
+                return Err(Refusal::Changed(site.path.join(path)).into());
+            }
+        }
+        Ok(())
     }
 
     /// Refuses to replace a file that the program may have looked for in vain, through a symlink that
@@ -394,8 +420,52 @@ impl Draft {
     }
 }
 
-fn removal(found: Found) -> Change {
-    Change { found, left: Content::Nothing, staged: None, access: Access::Untouched }
+/// Whether a file that has the bytes that it was given with need not be replaced. If it has hard links
+/// that are not written, `linked_time_ns` is the time that it is to have.
+fn can_stay(
+    site: &Site,
+    path: &Path,
+    change: &Change,
+    [could_run, can_run]: [bool; 2],
+    linked_time_ns: Option<i128>,
+) -> io::Result<bool> {
+    let staged = change.staged.as_ref().map(|it| stat_at(&site.staging, it)).transpose()?.flatten();
+    let Some(there) = stat_at(&site.target, path)? else { return Ok(true) };
+    let mode = there.st_mode & 0o7777;
+    if could_run != can_run && (mode & 0o100 != 0) != can_run {
+        return Ok(false);
+    }
+    let has_new_names = staged.is_some_and(|it| it.st_nlink > 1);
+    let is_right = match linked_time_ns {
+        // The program may have put an equal file in its place, so the other names must see no change.
+        Some(time_ns) => {
+            !has_new_names
+                && change.access.of_existing(mode) == mode
+                && modified_ns(&there) == time_ns
+        }
+        // The copies are linked to each other as the program left them.
+        None => !has_new_names && there.st_nlink == 1,
+    };
+    // A later save of a file that the program only opened stands.
+    Ok(is_right || Content::at(&site.target, path) != change.left)
+}
+
+/// A new file would lack the old one's other names and its attributes. Whether it should have them
+/// depends on how the program wrote it, which no result says for sure.
+fn check_replaceable(site: &Site, path: &Path, linked: &HashSet<PathBuf>) -> io::Result<()> {
+    let has_tags = || {
+        let file = site.target.locate(path).and_then(|(folder, name)| folder.open_file(name));
+        file.is_ok_and(|it| !tags_of(&it).is_empty())
+    };
+    let what = match stat_at(&site.target, path)?.filter(|it| file_type(it).is_file()) {
+        Some(_) if linked.contains(&site.path.join(path)) => "another hard link",
+        Some(_) if has_tags() => "extended attributes",
+        _ => return Ok(()),
+    };
+    Err(io::Error::other(format!(
+        "this file has {what}, which a new one would lack, so nothing was written; choose another \
+         folder, and copy the result over it"
+    )))
 }
 
 fn hidden(path: &Path) -> io::Error {
