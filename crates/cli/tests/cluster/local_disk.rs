@@ -524,7 +524,12 @@ fn braces_are_plain_in_an_ignore_file_and_a_folder_that_one_excludes_is_refused(
 fn an_ignore_file_that_was_saved_so_that_it_would_match_nothing_is_refused() {
     let cluster = one_node();
     let utf_16 = Vec::from_iter("\u{feff}secret\r\n".encode_utf16().flat_map(u16::to_le_bytes));
-    for (rules, cause) in [(&utf_16[..], "UTF-16"), (b"other\rsecret\r", "carriage returns")] {
+    for (rules, cause) in [
+        (&utf_16[..], "UTF-16"),
+        (b"other\rsecret\r", "carriage returns"),
+        (br"Art\raw", "line 1"),
+        (b"a\n./secret.txt", "line 2"),
+    ] {
         cluster.write("in/.kilnignore", rules);
         let (succeeded, said) = cluster.kiln(&["put", &cluster.path("in")]).finish();
         assert!(!succeeded && said.contains(".kilnignore") && said.contains(cause), "{said}");

@@ -33,7 +33,7 @@ impl GitIgnores {
         let above = above.map(|it| self.rules_in(it)).unwrap_or_default();
         let files = [".gitignore", ".git/info/exclude"].map(|it| folder.join(it));
         let texts = files.iter().filter(|it| it.is_file()).flat_map(fs::read);
-        let own = texts.flat_map(|it| IgnoreFile::parse(folder, &it)).map(Arc::new);
+        let own = texts.flat_map(|it| IgnoreFile::parse_as_git(folder, &it)).map(Arc::new);
         let rules = Rules::from_iter(own.chain(above.iter().cloned()));
         self.0.lock().insert(folder.into(), rules.clone());
         rules

@@ -38,18 +38,24 @@ enum ByteSet {
 }
 
 impl IgnoreFile {
-    /// A line that is not a pattern is an error, since the files that it means would be sent.
+    /// A line that is not a pattern is an error, since the files that it means would be sent. So is one
+    /// that Git accepts, but that surely does not mean to Git what it means to its author.
     pub fn parse(folder: &Path, text: &[u8]) -> io::Result<Self> {
+        let file = Self::parse_as_git(folder, text)?;
+        match lines(text).find_map(|(line, number)| Some((number, slip_in(line, folder)?))) {
+            Some((number, slip)) => Err(io::Error::other(format!("line {number} {slip}"))),
+            None => Ok(file),
+        }
+    }
+
+    /// Accepts each line that can match something, or that Git passes over in silence.
+    pub fn parse_as_git(folder: &Path, text: &[u8]) -> io::Result<Self> {
         if text.contains(&0) {
             return Err(io::Error::other("it has a NUL, as UTF-16 does; save it as UTF-8"));
         } else if !text.contains(&b'\n') && text.trim_ascii_end().contains(&b'\r') {
             return Err(io::Error::other("its lines end in carriage returns; use line feeds"));
         }
-        let lines =
-            text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text).split(|it| *it == b'\n');
-        let lines = lines.map(|line| trim(line.strip_suffix(b"\r").unwrap_or(line))).zip(1..);
-        let lines = lines.filter(|(line, _)| !matches!(line, [] | [b'#', ..]));
-        let patterns = lines.map(|(line, number)| {
+        let patterns = lines(text).map(|(line, number)| {
             let why = "has a `[` that is not closed, an unknown class, or a `\\` at its end";
             Pattern::parse(line).ok_or_else(|| io::Error::other(format!("line {number} {why}")))
         });
@@ -64,6 +70,44 @@ impl IgnoreFile {
         let found = self.patterns.iter().rev().find(|it| it.matches(&names, is_folder))?;
         Some(!found.is_negated)
     }
+}
+
+/// The lines that are neither empty nor comments, with their numbers.
+fn lines(text: &[u8]) -> impl Iterator<Item = (&[u8], usize)> {
+    let lines = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text).split(|it| *it == b'\n');
+    let lines = lines.map(|line| trim(line.strip_suffix(b"\r").unwrap_or(line))).zip(1..);
+    lines.filter(|(line, _)| !matches!(line, [] | [b'#', ..]))
+}
+
+/// Why a line of the ignore file in `folder` would miss the files that it seems to name.
+fn slip_in(line: &[u8], folder: &Path) -> Option<&'static str> {
+    let line = String::from_utf8_lossy(line);
+    if matches!(line.trim_start().chars().next(), None | Some('#')) {
+        return None;
+    }
+    let line = line.strip_prefix('!').unwrap_or(&line);
+    // These escapes are common in Git, and no path that was written on Windows looks like them.
+    let mut plain = line.replace("\\ ", "_").replace("[\\\\]", "_");
+    if plain.contains("\\]") {
+        plain = plain.replace("\\[", "_").replace("\\]", "_");
+    }
+    let plain = ["\\#", "\\!"].iter().find_map(|it| plain.strip_prefix(it)).unwrap_or(&plain);
+    // A project in `/src` may well have a `/src` of its own.
+    let is_whole_path = folder.iter().count() > 2 && Path::new(line).starts_with(folder);
+    let is_quoted = ['"', '\''].iter().any(|&it| plain.starts_with(it) && plain.ends_with(it));
+    Some(if plain.contains('\\') {
+        "has a `\\`, which does not part folders here; write `/`, or `[*]` for a plain `*`"
+    } else if plain.contains("//") || plain.split('/').any(|it| it == "." || it == "..") {
+        "has `.`, `..` or `//` in its path, and so matches nothing; write `/name` for a file beside this one"
+    } else if is_whole_path || plain.starts_with("~/") || plain.get(1..3) == Some(":/") {
+        "is a whole path; write the path from this file's folder"
+    } else if plain.trim() != plain || is_quoted {
+        "begins or ends with white space or quotes, which would be part of the name; remove them"
+    } else if plain.contains(" #") || plain.contains("\t#") {
+        "ends in a comment, which would be part of the name; give that its own line, or write `[#]`"
+    } else {
+        return None;
+    })
 }
 
 /// Whether the folder above `path` is one like `/tmp`, where anybody may make files, and has an
@@ -236,7 +280,7 @@ mod tests {
             ("\\#*\n!#b\n#c", "#c", "#b"),
             ("*\n!?/", "ab", "#/"),
         ] {
-            let file = IgnoreFile::parse("/top".as_ref(), line.as_bytes()).unwrap();
+            let file = IgnoreFile::parse_as_git("/top".as_ref(), line.as_bytes()).unwrap();
             let ignores = |path: &str| {
                 file.ignores(&Path::new("/top").join(path), path.ends_with('/')) == Some(true)
             };
@@ -244,6 +288,24 @@ mod tests {
         }
         for line in ["a[", "a\\", "[[:none:]]", "[]"] {
             assert!(IgnoreFile::parse("/".as_ref(), line.as_bytes()).is_err(), "{line:?}");
+        }
+    }
+
+    #[test]
+    fn a_line_that_would_miss_the_files_that_it_seems_to_name_is_refused() {
+        let parse = |line: &str| {
+            IgnoreFile::parse("/home/ada".as_ref(), format!("first\n{line}").as_bytes()).map(drop)
+        };
+        let paths =
+            [r"Art\raw", r"Art\*.psd", r"Art\[Rr]aw", r".\key", "./key", "../key", "a//key"];
+        let others = ["/home/ada/key", "~/key", "C:/key", " key", "key\t", "\"a b\"", "key # mine"];
+        for line in paths.into_iter().chain(others) {
+            assert!(parse(line).is_err_and(|it| it.to_string().starts_with("line 2 ")), "{line}");
+        }
+        for line in
+            [r"\#*", r"\!a", r"a\ ", r"a\[1\]", r"[\\]", "a [#]1", "  # note", "\t", ".*", "/home"]
+        {
+            assert!(parse(line).is_ok(), "{line}");
         }
     }
 }
