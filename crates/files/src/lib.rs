@@ -24,8 +24,8 @@ pub use folder::Folder;
 use kiln_objects::{StoreClient, StoreError};
 pub use linux::{boot_id, tags_of};
 pub use local::{
-    Filter, GitIgnores, IGNORE_FILE, LinkedName, LocalPath, Mount, Stamp, Verdict, handle_of,
-    is_ignored,
+    Filter, GitIgnores, IGNORE_FILE, IgnoreFile, LinkedName, LocalPath, Mount, Stamp, Verdict,
+    handle_of, ignored_by, is_below_strangers_file, is_ignored,
 };
 pub use modes::ModeTable;
 pub use put_image::ImageAdditions;

@@ -24,7 +24,7 @@ use std::{
 
 pub use git_ignores::GitIgnores;
 pub use hard_links::LinkedName;
-pub use ignore::IGNORE_FILE;
+pub use ignore::{IGNORE_FILE, IgnoreFile, ignored_by, is_below_strangers_file};
 use kiln_types::{Handle, PackId};
 pub(super) use read::{CheckedFile, hash_file};
 pub use read::{Verdict, handle_of};

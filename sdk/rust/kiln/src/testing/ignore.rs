@@ -13,6 +13,7 @@ use std::{
 /// The name of the files that say what to leave out, in the syntax of `.gitignore`.
 pub const IGNORE_FILE: &str = ".kilnignore";
 
+/// The patterns of one ignore file.
 pub struct IgnoreFile {
     /// The folder that it is in.
     pub folder: PathBuf,
