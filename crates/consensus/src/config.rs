@@ -1,6 +1,8 @@
 //! What can be tuned, and the timing that cannot. `journal/consensus.md` explains the figures.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
+
+use kiln_types::NodeId;
 
 /// How a node's replicas behave.
 #[derive(Clone, Debug)]
@@ -16,6 +18,8 @@ pub struct ConsensusConfig {
     /// Whether a shard of three replicas takes a fourth while a fourth machine is in service, and
     /// gives that up when none is. A shard of four can restart without one, and one of three cannot.
     pub adds_fourth_replica: bool,
+    /// The only nodes that a leader gives replicas to. If it is empty, any node will do.
+    pub replica_nodes: BTreeSet<NodeId>,
     /// Whether this node may vanish at any moment, and so refuses every replica.
     pub is_transient: bool,
     /// How long a replica may be silent before its leader replaces it. One whose node says that it
@@ -33,6 +37,7 @@ impl Default for ConsensusConfig {
             shard_count: 1,
             syncs_seals: false,
             adds_fourth_replica: false,
+            replica_nodes: BTreeSet::new(),
             is_transient: false,
             replace_after: Duration::from_secs(45),
             snapshot_after_bytes: 8 << 20,
@@ -41,6 +46,10 @@ impl Default for ConsensusConfig {
 }
 
 impl ConsensusConfig {
+    pub(crate) fn allows_replica_on(&self, node: NodeId) -> bool {
+        self.replica_nodes.is_empty() || self.replica_nodes.contains(&node)
+    }
+
     /// A leader with the wrong number would not see some shards' pins and jobs, and would collect
     /// their objects.
     pub(crate) fn check_shard_count(&self, theirs: u16) -> Result<(), String> {

@@ -193,8 +193,7 @@ pub async fn bootstrap(
         ids.push(ask(network, address, create).await?.map_err(|reason| refused(address, reason))?);
     }
 
-    let envelope =
-        RaftEnvelope { shard, lineage: ids[0], to: ids[0], from: contacts[0].clone(), rack: None };
+    let envelope = RaftEnvelope { shard, lineage: ids[0], to: ids[0], from: contacts[0].clone() };
     let replicas: BTreeMap<_, _> = ids.into_iter().zip(contacts).collect();
     let initialize = Initialize { envelope, members: Membership::from(replicas) };
     ask(network, members[0], initialize).await?.map_err(|reason| refused(members[0], reason))

@@ -65,11 +65,7 @@ impl<C: LogCommand> Replicas<C> {
         let this = Self(Arc::new(ReplicasInner {
             disk: Arc::new(disk),
             // Other control calls can carry megabytes, which a vote or a heartbeat must not wait for.
-            peers: Arc::new(Peers {
-                network: network.with_own_connections(),
-                me: info.into(),
-                rack: info.rack.clone(),
-            }),
+            peers: Arc::new(Peers { network: network.with_own_connections(), me: info.into() }),
             config,
             incarnation: info.node.incarnation,
             runtime: runtime::Handle::current(),

@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::QUORUM_TIMEOUT;
 
+pub(crate) const COMMITS_NOTHING: &str = "it commits nothing while most of its replicas are in";
+
 /// One replica's view of its shard.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReplicaStatus {
@@ -46,6 +48,11 @@ impl ReplicaStatus {
             ReplicaRole::Leader | ReplicaRole::Voter => self.trouble.as_deref(),
             _ => Some(self.trouble.as_deref().unwrap_or("it is catching up")),
         }
+    }
+
+    /// Whether it leads, but commits nothing since one of several racks or machines has most of its voters.
+    pub fn awaits_second_domain(&self) -> bool {
+        self.trouble.as_ref().is_some_and(|it| it.starts_with(COMMITS_NOTHING))
     }
 
     /// Whether it has restarted, and has had no answer from a replica that it must hear from.

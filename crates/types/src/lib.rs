@@ -40,7 +40,7 @@ pub use outcome::{Failure, FailureKind, NamesDigest, Outcome, Publication, Refus
 pub use platform::{NATIVE_LABEL, Platform};
 pub use records::{MAX_PACK_RECORDS, RecordSet};
 pub use rules::Rules;
-pub use site::{Site, Spread};
+pub use site::{DomainKind, Site, Spread};
 pub use spec::{
     Equivalent, HANDLE_BYTES, Limits, MAX_PAYLOAD_BYTES, MAX_SHOWN_PATH_BYTES, NAMED_OBJECTS,
     Options, Payload, Read, ResultDigest, Spec,

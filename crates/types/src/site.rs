@@ -26,6 +26,39 @@ impl<'a> Site<'a> {
     }
 }
 
+/// A kind of failure domain, which is a group of nodes that may be lost together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DomainKind {
+    /// A rack, or a machine that names none.
+    Rack,
+    /// A machine.
+    Machine,
+}
+
+impl DomainKind {
+    /// The larger kind is first.
+    pub const ALL: [Self; 2] = [Self::Rack, Self::Machine];
+
+    /// The largest kind of domain of which `sites` are in more than one.
+    pub fn dividing(sites: &[Site]) -> Option<Self> {
+        Self::ALL.into_iter().find(|kind| kind.divides(sites.iter().copied()))
+    }
+
+    /// The name of the domain that `site` is in.
+    pub fn of(self, site: Site<'_>) -> &str {
+        match self {
+            Self::Rack => site.rack,
+            Self::Machine => site.machine,
+        }
+    }
+
+    /// Whether `sites` are in more than one domain of this kind.
+    pub fn divides<'a>(self, sites: impl IntoIterator<Item = Site<'a>>) -> bool {
+        let mut domains = sites.into_iter().map(|it| self.of(it));
+        domains.next().is_some_and(|first| domains.any(|it| it != first))
+    }
+}
+
 /// How many machines and racks some nodes are on.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Spread {

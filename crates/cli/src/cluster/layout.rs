@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kiln_types::Site;
+use kiln_types::{DomainKind, Site};
 
 /// A shard of four replicas can restart while one is missing, and a shard of three cannot. But two
 /// replicas in one rack are lost together, so the fourth needs a rack of its own, or a machine if
@@ -11,6 +11,33 @@ pub fn default_replicas(sites: &[Site]) -> u8 {
     let racks = BTreeSet::from_iter(sites.iter().map(|it| it.rack)).len();
     let machines = BTreeSet::from_iter(sites.iter().map(|it| it.machine)).len();
     (if racks > 1 { racks } else { machines }).clamp(3, 4) as u8
+}
+
+/// The two racks of a farm that has just two, or else its two machines.
+pub fn two_domains<'a>(sites: &[Site<'a>]) -> Option<[&'a str; 2]> {
+    let kind = DomainKind::dividing(sites)?;
+    Vec::from_iter(BTreeSet::from_iter(sites.iter().map(|&it| kind.of(it)))).try_into().ok()
+}
+
+/// What it costs to have only those two.
+pub fn cost_of_two([one, other]: [&str; 2]) -> String {
+    format!(
+        "the shards stop if either {one} or {other} is lost, until it is back or you run \
+         `kiln cluster force-recover`; that loses nothing. With a third rack or machine, they carry on"
+    )
+}
+
+/// The number of replicas nearest to `wanted` of which no rack or machine need have a majority.
+/// Two racks cannot share three, so they have four if they can.
+pub fn spreadable_count(sites: &[Site], wanted: u8) -> u8 {
+    let Some(kind) = DomainKind::dividing(sites) else { return wanted };
+    let mut sizes = BTreeMap::<_, usize>::new();
+    sites.iter().for_each(|&it| *sizes.entry(kind.of(it)).or_default() += 1);
+    let fits = |&count: &u8| {
+        let most_in_one = usize::from(count / 2);
+        sizes.values().map(|&it| it.min(most_in_one)).sum::<usize>() >= count.into()
+    };
+    [wanted].into_iter().chain((2..=wanted.max(4)).rev()).find(fits).unwrap_or(2)
 }
 
 /// Enough for a cluster that stays small, as one does that cannot outgrow its machine.
@@ -68,6 +95,16 @@ mod tests {
     fn no_farm_gets_more_shards_by_default_than_were_stable_on_six_thousand_nodes() {
         let counts = [3, 1_000, 2_000, 6_000].map(|nodes| default_shards(nodes, FEW_SHARDS));
         assert_eq!(counts, [2, 4, 8, 8]);
+    }
+
+    #[test]
+    fn no_rack_or_machine_is_planned_a_majority() {
+        assert_eq!(spreadable_count(&on(["a"; 3]), 3), 3);
+        assert_eq!(spreadable_count(&on(["a", "a", "b"]), 3), 2);
+        assert_eq!(spreadable_count(&on(["a/1", "a/1", "a/2", "a/2"]), 3), 4);
+        assert_eq!(spreadable_count(&on(["a/1", "a/2", "a/3", "a/4", "b/5", "c/6"]), 5), 4);
+        let sites = on(["a/1", "a/2", "a/3", "b/4", "b/5"]);
+        assert_eq!(replicas(&sites, 1, spreadable_count(&sites, 3)), [[0, 3, 1, 4]]);
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context as _, Result, ensure};
-use kiln_client::{ClusterFile, NodeStatus, Settings, resolve};
+use kiln_client::{Client, ClusterFile, NodeStatus, Settings, resolve};
 use kiln_net::{Identity, Role};
 use kiln_node::{NodeConfig, write_private};
 use kiln_protocol::GetConfig;
@@ -86,17 +86,22 @@ pub fn with_shared_settings(own: NodeConfig, file: &ClusterFile, shared: NodeCon
         history: shared.history,
         canonical_nans: shared.canonical_nans,
         adds_fourth_replica: shared.adds_fourth_replica,
+        replicas_on: shared.replicas_on,
         ..own
     }
 }
 
 /// The configuration that shard 0's leader runs with.
 pub async fn leaders_config(context: &Context, folder: &ClusterFolder) -> Result<NodeConfig> {
-    let client = context.connect_to(folder.path()).await?;
+    config_of_leader(&context.connect_to(folder.path()).await?, context.timeout).await
+}
+
+/// The same, for a caller that is connected already.
+pub async fn config_of_leader(client: &Client, max_wait: Duration) -> Result<NodeConfig> {
     if !client.is_operator() {
         return Err(kiln_client::Error::NotOperator.into());
     }
-    let deadline = Instant::now() + context.timeout;
+    let deadline = Instant::now() + max_wait;
     loop {
         let status = client.status().await?;
         let leads = |node: &&NodeStatus| status.shards[0].leader.as_ref() == Some(&node.name);

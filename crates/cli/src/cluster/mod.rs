@@ -20,7 +20,11 @@ use std::path::PathBuf;
 use anyhow::Result;
 use folder::ClusterFolder;
 
-pub use self::pools::{BARRED, ensure_has_joined, ensure_node_name, pool_of_member};
+pub use self::{
+    layout::{cost_of_two, two_domains},
+    members::config_of_leader,
+    pools::{BARRED, ensure_has_joined, ensure_node_name, pool_of_member},
+};
 use crate::{
     Context,
     operate::{drain, wait},

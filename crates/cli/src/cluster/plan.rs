@@ -1,11 +1,12 @@
 //! `kiln cluster plan`, and the part of `up` that makes a new cluster's files.
 
-use std::path::PathBuf;
+use std::{collections::BTreeSet, path::PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use kiln_client::{ClusterFile, NodeEntry};
 use kiln_net::{Identity, Role};
 use kiln_node::NodeConfig;
+use kiln_types::{DomainKind, Site};
 
 use super::{
     config::{ConfigOverride, RemoteNode, apply, template},
@@ -44,9 +45,13 @@ pub struct ClusterShape {
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     shards: Option<u16>,
     /// How many replicas each shard has. It cannot be changed later. Default: 4, or 3 for as long as
-    /// there are fewer than four machines.
+    /// there are fewer than four machines. Two racks or machines have equal numbers.
     #[arg(long, value_parser = clap::value_parser!(u8).range(3..=6))]
     replicas: Option<u8>,
+    /// Puts the shards' replicas only on these nodes, now and when one is replaced. Default: any node
+    /// that is not transient.
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    replicas_on: Vec<String>,
     /// Lets the nodes run native Linux programs too, whose sandbox is the kernel. Read
     /// docs/security.md first.
     #[arg(long)]
@@ -60,7 +65,10 @@ pub struct ClusterShape {
 impl ClusterShape {
     /// Whether any flag but `--native` was given.
     pub(super) fn has_settings(&self) -> bool {
-        self.shards.is_some() || self.replicas.is_some() || !self.set.is_empty()
+        self.shards.is_some()
+            || self.replicas.is_some()
+            || !self.replicas_on.is_empty()
+            || !self.set.is_empty()
     }
 }
 
@@ -97,6 +105,22 @@ pub fn run(context: &Context, folder: &ClusterFolder, args: PlanArgs) -> Result<
 }
 
 impl ClusterShape {
+    /// How many replicas each shard begins with, on the nodes at `hosts`.
+    fn replica_count(&self, hosts: &[Site]) -> Result<u8> {
+        let wanted = self.replicas.unwrap_or(layout::default_replicas(hosts));
+        ensure!(
+            usize::from(wanted) <= hosts.len().max(3),
+            "{wanted} replicas need as many nodes that are not transient; name more, or leave --replicas out"
+        );
+        let count = layout::spreadable_count(hosts, wanted);
+        if self.replicas.is_some() && count != wanted {
+            note(format!(
+                "each shard has {count} replicas, and not {wanted}, since no rack or machine may have most of them"
+            ));
+        }
+        Ok(count)
+    }
+
     /// How many replicas all the shards of a local cluster of `node_count` have, with a newcomer each.
     pub(super) fn most_replicas(&self, node_count: usize) -> usize {
         let shards = self.shards.unwrap_or(layout::default_shards(node_count, layout::FEW_SHARDS));
@@ -114,7 +138,11 @@ pub fn write(
     local_dir: impl Fn(&str) -> Option<PathBuf>,
 ) -> Result<ClusterFile> {
     check_names(&nodes, &shape.set)?;
-    let nodes = nodes.into_iter().map(|node| NodeConfig { native: shape.native, ..node });
+    let nodes = nodes.into_iter().map(|node| NodeConfig {
+        native: shape.native,
+        replicas_on: BTreeSet::from_iter(shape.replicas_on.clone()),
+        ..node
+    });
     let nodes = nodes.map(|node| apply(&shape.set, &node)).collect::<Result<Vec<_>>>()?;
     check_addresses(&nodes)?;
     let shards = shape.shards.unwrap_or(layout::default_shards(nodes.len(), least_shards));
@@ -123,20 +151,19 @@ pub fn write(
         steady.len() >= nodes.len().min(2),
         "transient nodes keep no copies, so two or more others are needed, and better three"
     );
-    let sites = Vec::from_iter(steady.iter().map(|it| it.site()));
-    let replica_count = shape.replicas.unwrap_or(layout::default_replicas(&sites));
-    ensure!(
-        usize::from(replica_count) <= steady.len().max(3),
-        "{replica_count} replicas need as many nodes that are not transient; name more, or leave --replicas out"
-    );
+    let hosts = replica_hosts(&steady)?;
+    let sites = Vec::from_iter(hosts.iter().map(|it| it.site()));
+    let replica_count = shape.replica_count(&sites)?;
     let replicas = layout::replicas(&sites, shards, replica_count);
-    let (initial_members, others): (Vec<_>, Vec<_>) =
-        (0..steady.len()).partition(|node| replicas.iter().any(|shard| shard.contains(node)));
+    let is_member =
+        |node: &&NodeConfig| replicas.iter().flatten().any(|&it| hosts[it].name == node.name);
+    let (initial_members, others): (Vec<&NodeConfig>, Vec<_>) =
+        steady.iter().copied().partition(is_member);
     let contacts = initial_members.iter().chain(others.iter().take(SPARE_CONTACTS));
-    let contacts: Vec<_> = contacts.map(|&node| address(steady[node])).collect();
+    let contacts: Vec<_> = contacts.map(|node| address(node)).collect();
     let alone = nodes.len() == 1;
-    let is_short_of_machines = shape.replicas.is_none() && replica_count == 3;
-    warn_if_small(steady.len());
+    let is_short_of_machines = shape.replicas.is_none() && layout::default_replicas(&sites) == 3;
+    warn_if_small(&sites);
 
     let authority = folder.new_authority()?;
     let write_node = |node: &NodeConfig| {
@@ -157,7 +184,7 @@ pub fn write(
             },
         )
     };
-    let names = |shard: &Vec<usize>| shard.iter().map(|&node| steady[node].name.clone()).collect();
+    let names = |shard: &Vec<usize>| shard.iter().map(|&node| hosts[node].name.clone()).collect();
     let file = ClusterFile {
         shards: replicas.iter().map(names).collect(),
         bootstrapped: false,
@@ -182,6 +209,32 @@ pub fn write(
     Ok(file)
 }
 
+/// The nodes of `steady` that may have replicas.
+fn replica_hosts<'a>(steady: &[&'a NodeConfig]) -> Result<Vec<&'a NodeConfig>> {
+    let Some(names) = steady.first().map(|it| &it.replicas_on).filter(|it| !it.is_empty()) else {
+        return Ok(steady.to_vec());
+    };
+    for name in names {
+        ensure!(
+            steady.iter().any(|it| it.name == *name),
+            "--replicas-on names `{name}`, which is transient or is not one of the nodes"
+        );
+    }
+    let hosts = Vec::from_iter(steady.iter().copied().filter(|it| names.contains(&it.name)));
+    ensure!(
+        hosts.len() >= steady.len().min(2),
+        "a shard on one node would be lost with it; name two or more in --replicas-on, and better four"
+    );
+    let kind = DomainKind::dividing(&Vec::from_iter(steady.iter().map(|it| it.site())));
+    if let Some(kind) = kind.filter(|kind| !kind.divides(hosts.iter().map(|it| it.site()))) {
+        let domain = kind.of(hosts[0].site());
+        bail!(
+            "the shards would be lost with {domain}; name a node outside it in --replicas-on too"
+        );
+    }
+    Ok(hosts)
+}
+
 /// Writes the nodes' files on several threads. Each node needs four fsyncs, and a disk can batch
 /// them.
 fn in_parallel(
@@ -197,7 +250,7 @@ fn in_parallel(
 }
 
 fn check_names(nodes: &[NodeConfig], settings: &[ConfigOverride]) -> Result<()> {
-    let mut names = std::collections::BTreeSet::new();
+    let mut names = BTreeSet::new();
     for NodeConfig { name, .. } in nodes {
         ensure!(names.insert(name), "two nodes are called `{name}`; rename one");
     }
@@ -208,7 +261,7 @@ fn check_names(nodes: &[NodeConfig], settings: &[ConfigOverride]) -> Result<()> 
 }
 
 fn check_addresses(nodes: &[NodeConfig]) -> Result<()> {
-    let mut addresses = std::collections::BTreeSet::new();
+    let mut addresses = BTreeSet::new();
     for address in nodes.iter().map(address) {
         ensure!(!addresses.contains(&address), "two nodes are at {address}; give each its own");
         addresses.insert(address);
@@ -216,8 +269,11 @@ fn check_addresses(nodes: &[NodeConfig]) -> Result<()> {
     Ok(())
 }
 
-fn warn_if_small(node_count: usize) {
-    match node_count {
+fn warn_if_small(hosts: &[Site]) {
+    if let Some(two) = layout::two_domains(hosts) {
+        return note(format!("warning: {}", layout::cost_of_two(two)));
+    }
+    match hosts.len() {
         1 => note(
             "WARNING: a cluster of one node keeps ONE COPY of everything, and loses it all with that node's disk",
         ),

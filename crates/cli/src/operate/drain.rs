@@ -28,7 +28,7 @@ use super::{
 };
 use crate::{
     Context,
-    cluster::{BARRED, ensure_has_joined, ensure_node_name, pool_of_member},
+    cluster::{BARRED, config_of_leader, ensure_has_joined, ensure_node_name, pool_of_member},
     output::{name_list, note},
     units,
 };
@@ -230,11 +230,12 @@ impl<'a> DrainOperation<'a> {
     async fn begin(&self, report: &HealthReport) -> Result<()> {
         let in_service = self.nodes(report)?.into_iter().filter(|node| !node.draining);
         let in_service = Vec::from_iter(in_service.map(|node| &node.name));
-        self.ensure_enough_stay(report, NodeStatus::is_in_service)?;
+        let hosts = config_of_leader(&self.client, self.max_wait).await?.replicas_on;
+        self.ensure_enough_stay(report, &hosts, NodeStatus::is_in_service)?;
         self.take(DrainStep::Begin).await?;
         // Of two drains that begin together, at least one sees the other now.
         let report = self.check_health().await?;
-        if let Err(too_few) = self.ensure_enough_stay(&report, |node| !node.draining) {
+        if let Err(too_few) = self.ensure_enough_stay(&report, &hosts, |node| !node.draining) {
             let undo = in_service.into_iter().map(|name| self.client.drain(name, DrainStep::Undo));
             try_join_all(undo).await?;
             bail!("other nodes began to drain at the same time: {too_few}");
@@ -242,9 +243,11 @@ impl<'a> DrainOperation<'a> {
         Ok(())
     }
 
+    /// `hosts` names the only nodes that may have replicas, unless it is empty.
     fn ensure_enough_stay(
         &self,
         report: &HealthReport,
+        hosts: &BTreeSet<String>,
         serves: fn(&NodeStatus) -> bool,
     ) -> Result<()> {
         let HealthReport { status, survey, .. } = report;
@@ -256,6 +259,13 @@ impl<'a> DrainOperation<'a> {
             left >= needed || self.are_all_transient(),
             "that would leave {left} nodes in service, and a shard's replicas need {needed}; \
              add a node first, or just stop this one if it is coming back"
+        );
+        let hosts_left = report.steady_nodes().filter(stays).filter(|it| hosts.contains(&it.name));
+        let hosts_left = hosts_left.count();
+        ensure!(
+            hosts_left >= needed || !self.names.iter().any(|name| hosts.contains(name)),
+            "that would leave {hosts_left} of the nodes in `replicas_on` in service, and a shard's replicas \
+             need {needed}; add another to that setting first, or just stop this one if it is coming back"
         );
         let (kept, needed) = (report.keepers().filter(stays).count(), left.min(2));
         ensure!(

@@ -13,7 +13,10 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{quorum::lost_quorums, replicas::ReplicaSurvey};
-use crate::output::{name_list, printable};
+use crate::{
+    cluster::{cost_of_two, two_domains},
+    output::{name_list, printable},
+};
 
 /// A store is nearly full when its copies take this many times the room that is left.
 const FULL_RATIO: u64 = 9;
@@ -204,6 +207,15 @@ impl HealthReport {
         }
     }
 
+    /// What it costs that the shards' replicas are in just two racks, or on just two machines.
+    pub fn cost_of_two_domains(&self) -> Option<String> {
+        let members = self.survey.shards().flat_map(|it| self.survey.members(it));
+        let holders = BTreeSet::from_iter(members.map(|it| it.node));
+        let nodes = self.steady_nodes().filter(|it| holders.contains(&NodeId::from_name(&it.name)));
+        two_domains(&Vec::from_iter(nodes.map(NodeStatus::site)))
+            .map(|it| printable(&cost_of_two(it)).to_string())
+    }
+
     /// No shard can outlive each of fewer than three racks.
     fn rack_problems(&self) -> Vec<String> {
         let nodes = Vec::from_iter(self.steady_nodes());
@@ -261,7 +273,8 @@ impl HealthReport {
         let lines =
             Vec::from_iter(shards.map(|it| format!("shard {} has NO LEADER{hint}", it.shard)));
         // A shard whose leader answered has a quorum, even if its replicas are slow to answer us.
-        if lines.is_empty() { lines } else { [lost_quorums(&self.survey), lines].concat() }
+        let advice = if lines.is_empty() { Vec::new() } else { lost_quorums(&self.survey) };
+        [advice, lines, self.survey.held_shards()].concat()
     }
 
     fn pack_problems(&self) -> Vec<String> {

@@ -94,6 +94,10 @@ impl ShardMember<'_> {
         self.is_voter && (self.is_joining || !self.is_leaving)
     }
 
+    fn is_held(&self) -> bool {
+        matches!(self.answer, ReplicaAnswer::Replica(it) if it.awaits_second_domain())
+    }
+
     pub fn role(&self) -> Option<ReplicaRole> {
         match self.answer {
             ReplicaAnswer::Replica(replica) => Some(replica.role),
@@ -285,6 +289,22 @@ impl ReplicaSurvey {
         heard.find(|it| it.role == ReplicaRole::Leader && it.term == term && it.trouble.is_none())
     }
 
+    /// A sentence for each shard that commits nothing, since one rack or machine has most of its voters.
+    pub fn held_shards(&self) -> Vec<String> {
+        let describe = |leader: &ReplicaStatus| {
+            let members = self.members(leader.shard);
+            let left = members.iter().filter(|it| it.has_survived()).map(ShardMember::label);
+            format!(
+                "shard {} has STOPPED: {}. It moves them as soon as a node elsewhere answers. If none \
+                 will ever return, an operator can run `kiln cluster force-recover {}`.",
+                leader.shard,
+                leader.trouble.as_deref().unwrap_or_default(),
+                Vec::from_iter(left).join(" "),
+            )
+        };
+        self.replicas.values().filter(|it| it.awaits_second_domain()).map(describe).collect()
+    }
+
     /// A sentence for each shard that would lose its quorum with one machine, where `machine_of`
     /// gives each node's.
     pub fn fragile_shards<'a>(
@@ -313,7 +333,7 @@ impl ReplicaSurvey {
             let members = self.members(shard);
             if members.is_empty() {
                 problems.push(format!("shard {shard}: no node in reach knows its replicas"));
-            } else if self.leader(shard).is_none() {
+            } else if self.leader(shard).is_none() && !members.iter().any(ShardMember::is_held) {
                 problems.push(format!("shard {shard}: no replica in reach leads it"));
             }
             problems.extend(members.iter().filter_map(|member| {

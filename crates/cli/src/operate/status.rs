@@ -97,6 +97,7 @@ fn to_json(report: &HealthReport) -> Result<Value> {
     }
     json["health"] = json!(report.health());
     json["problems"] = json!(report.problems());
+    json["notes"] = json!(Vec::from_iter(report.cost_of_two_domains()));
     json["capacity"] = json!(report.capacity());
     json["packs"] = json!(report.packs);
     json["store"] = json!(store_use(report).map(|(used_bytes, budget_bytes)| {
@@ -162,6 +163,7 @@ fn summary(report: &HealthReport) -> Vec<String> {
         None => format!("store     {room}; packs short of copies could not be counted now"),
     });
     lines.extend(shards.iter().map(|shard| shard_line(report, shard)));
+    lines.extend(report.cost_of_two_domains().map(|cost| format!("note      {cost}")));
     lines
 }
 

@@ -197,9 +197,9 @@ fn wait_counts_packs_that_lose_a_copy_while_it_waits() {
 }
 
 #[test]
-fn a_machine_with_most_of_a_shards_replicas_may_not_go() {
+fn a_machine_with_half_of_a_shards_replicas_may_not_go() {
     let cluster = Cluster::start_with("--nodes 3 --slots 1 --set n0:machine=other");
     let said = refusal(&cluster, "cluster wait --timeout 10s");
-    assert!(said.contains("would stop without localhost, which has 2 of its 3 replicas"), "{said}");
+    assert!(said.contains("would stop without other, which has 1 of its 2 replicas"), "{said}");
     assert_eq!(run(&cluster, "status").ok()["health"], "degraded");
 }

@@ -8,7 +8,6 @@ use futures::{
     stream::{self, BoxStream},
 };
 use kiln_net::{Call, Receiver, Sender};
-use kiln_types::NodeId;
 use openraft::{
     RaftNetworkFactory,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
@@ -23,8 +22,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 use super::{
     CallError,
     wire::{
-        Append, AppendAnswer, Appended, Appends, InstallSnapshot, RaftEnvelope, RequestVote,
-        SnapshotChunk, SnapshotId, TransferLeader,
+        Append, Appended, Appends, InstallSnapshot, RaftEnvelope, RequestVote, SnapshotChunk,
+        SnapshotId, TransferLeader,
     },
 };
 use crate::{
@@ -66,7 +65,7 @@ impl RaftNetworkFactory<Types> for PeerClients {
     async fn new_client(&mut self, to: ReplicaId, member: &RaftMember) -> PeerClient {
         let handle = self.handle.clone();
         let envelope = handle.peers.envelope(handle.shard(), self.lineage, to);
-        PeerClient { handle, node: member.node, address: member.address, envelope, pipelined: true }
+        PeerClient { handle, address: member.address, envelope, pipelined: true }
     }
 
     /// Heartbeats are plain calls, so that they never queue behind appends.
@@ -77,7 +76,6 @@ impl RaftNetworkFactory<Types> for PeerClients {
 
 pub(crate) struct PeerClient {
     handle: Arc<ReplicaHandle>,
-    node: NodeId,
     address: SocketAddr,
     envelope: RaftEnvelope,
     pipelined: bool,
@@ -85,24 +83,6 @@ pub(crate) struct PeerClient {
 
 fn unreachable(error: impl Into<CallError>) -> Unreachable<Types> {
     Unreachable::new(&error.into())
-}
-
-/// Gives Raft the answer of the replica `id`, once that cannot lead to a commit in one rack alone.
-async fn pass_on(
-    handle: Arc<ReplicaHandle>,
-    id: ReplicaId,
-    node: NodeId,
-    AppendAnswer { appended, rack }: AppendAnswer,
-) -> AppendOutcome {
-    let stopped = || Unreachable::from_string("this replica no longer leads");
-    let running = handle.running().ok_or_else(stopped)?;
-    running.racks.note(node, &rack);
-    match appended {
-        Appended::Through(last) if !running.until_countable(id, last).await => {
-            Err(stopped().into())
-        }
-        appended => Ok(appended.into()),
-    }
 }
 
 impl PeerClient {
@@ -144,8 +124,7 @@ impl PeerClient {
             let answer = pipeline.next().await.map_err(unreachable)?;
             Ok(answer.map(|answer| (answer, pipeline)))
         });
-        let (handle, id, node) = (self.handle.clone(), self.envelope.to, self.node);
-        Ok(answers.and_then(move |answer| pass_on(handle.clone(), id, node, answer)).boxed())
+        Ok(answers.map_ok(AppendResult::from).boxed())
     }
 
     async fn send_snapshot(
@@ -249,7 +228,7 @@ struct Pipeline<S> {
     envelope: RaftEnvelope,
     input: Option<S>,
     sender: Sender<Append>,
-    receiver: Receiver<AppendAnswer>,
+    receiver: Receiver<Appended>,
     /// When each append was sent or the one before it was answered, whichever was later, and its size in bytes.
     unanswered: std::collections::VecDeque<(Instant, usize)>,
     has_sent: bool,
@@ -259,7 +238,7 @@ struct Pipeline<S> {
 }
 
 impl<S: Stream<Item = AppendEntriesRequest<Types>> + Unpin> Pipeline<S> {
-    async fn next(&mut self) -> Result<Option<AppendAnswer>, CallError> {
+    async fn next(&mut self) -> Result<Option<Appended>, CallError> {
         while self.input.is_some() || !self.unanswered.is_empty() {
             let has_room = self.unanswered.len() < WINDOW_APPENDS
                 && self.unanswered.iter().map(|(_, bytes)| bytes).sum::<usize>() < WINDOW_BYTES;

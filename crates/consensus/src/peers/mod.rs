@@ -64,11 +64,10 @@ pub(crate) async fn ask_around(
 pub(crate) struct Peers {
     pub network: Network,
     pub me: RaftMember,
-    pub rack: Option<String>,
 }
 
 impl Peers {
     pub fn envelope(&self, shard: ShardId, lineage: u64, to: ReplicaId) -> RaftEnvelope {
-        RaftEnvelope { shard, lineage, to, from: self.me.clone(), rack: self.rack.clone() }
+        RaftEnvelope { shard, lineage, to, from: self.me.clone() }
     }
 }

@@ -10,9 +10,9 @@ use openraft::raft::{
 };
 
 use super::wire::{
-    Append, AppendAnswer, Appended, Appends, CreateReplica, DiskState, ForceRecover, ForceReplica,
-    ForcingStep, GetRoom, GetStatus, Initialize, InstallSnapshot, MakeWay, Probe, ProbeReply,
-    RaftEnvelope, RequestVote, SendCanary, SnapshotChunk, TransferLeader,
+    Append, Appended, Appends, CreateReplica, DiskState, ForceRecover, ForceReplica, ForcingStep,
+    GetRoom, GetStatus, Initialize, InstallSnapshot, MakeWay, Probe, ProbeReply, RaftEnvelope,
+    RequestVote, SendCanary, SnapshotChunk, TransferLeader,
 };
 use crate::{
     LogCommand, ReplicaStatus, Replicas,
@@ -85,7 +85,6 @@ impl<C: LogCommand> Replicas<C> {
         let handle = self.handle(envelope.shard)?;
         handle.heard_from(&envelope.from);
         let running = handle.running()?;
-        running.racks.note(envelope.from.node, &envelope.rack);
         Some(running).filter(|it| it.id() == envelope.to && it.lineage.key() == envelope.lineage)
     }
 
@@ -127,20 +126,18 @@ impl<C: LogCommand> Replicas<C> {
     async fn on_appends(
         self,
         peer: &Peer,
-        answers: Sender<AppendAnswer>,
+        answers: Sender<Appended>,
         mut appends: Receiver<Append>,
     ) -> Option<()> {
         let first = appends.recv().await.filter(|first| is_sender(peer, &first.envelope.from))?;
         let running = self.recipient(&first.envelope)?;
-        let rack = self.handle(first.envelope.shard)?.peers.rack.clone();
         let rest =
             stream::unfold(appends, async |mut appends| Some((appends.recv().await?, appends)));
         let requests = stream::iter([first]).chain(rest).map(|append| append.request);
         let mut results = std::pin::pin!(running.raft.stream_append(requests));
         drop(running);
         loop {
-            let appended = results.next().await?.ok()?.into();
-            answers.send(&AppendAnswer { appended, rack: rack.clone() }).ok()?;
+            answers.send(&results.next().await?.ok()?.into()).ok()?;
         }
     }
 

@@ -60,14 +60,7 @@ impl Stream for Appends {
     const ACCESS: Access = Access::Node;
     const SKEW: Skew = Skew::Never;
     type Up = Append;
-    type Down = AppendAnswer;
-}
-
-#[derive(Serialize, Deserialize)]
-pub(crate) struct AppendAnswer {
-    pub appended: Appended,
-    /// The rack of the replica that answers.
-    pub rack: Option<String>,
+    type Down = Appended;
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -77,8 +70,6 @@ pub(crate) struct RaftEnvelope {
     pub lineage: u64,
     pub to: ReplicaId,
     pub from: RaftMember,
-    /// The sender's rack.
-    pub rack: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -253,7 +244,7 @@ pub(crate) struct ReplicaProgress {
     pub members: Membership,
     /// Whether it leads, or has just heard from a leader.
     pub led: bool,
-    /// Whether it leads, and a quorum has lately answered it.
+    /// Whether it leads, a quorum has lately answered it, and no one rack has most of its voters.
     pub has_quorum: bool,
     /// Whether it has reached its floor since it started, which shows that its disk is not old.
     pub is_recovered: bool,

@@ -1,5 +1,5 @@
 //! The decisions that keep a bad disk from losing a commit, without their I/O: how a replica recovers,
-//! when the voters may change, and when a forced recovery may lose something.
+//! when the voters may change, when one rack could commit alone, and when a forced recovery may lose something.
 //!
 //! `tests/model` compiles this very file and checks it in every interleaving, so it imports only `std`.
 //! `Position` is the end of a log, in the order by which Raft compares logs.
@@ -129,7 +129,15 @@ pub(crate) fn may_begin_change<Id: Copy + Ord>(
     holds: impl Fn(Id) -> bool,
 ) -> bool {
     let staying = old & new;
-    staying.iter().filter(|&&id| holds(id)).count() >= staying.len().min(2)
+    let needed = if old.len() > 2 { 2 } else { staying.len() };
+    staying.iter().filter(|&&id| holds(id)).count() >= needed
+}
+
+/// The rack or machine that has more than half of some voters, given each voter's. It could commit by
+/// itself, and take those commits with it when it is lost.
+pub(crate) fn majority_domain<Domain: Copy + PartialEq>(voters: &[Domain]) -> Option<Domain> {
+    let count = |domain| voters.iter().filter(|&&it| it == domain).count();
+    voters.iter().copied().find(|&domain| 2 * count(domain) > voters.len())
 }
 
 /// Whether `leader` may append the membership that ends a joint one. It must hand over if it is no

@@ -25,6 +25,7 @@ use crate::{
     },
     raft::{Membership, RaftMember, ReplicaId, is_voter},
     recovery::lending::Loan,
+    status::COMMITS_NOTHING,
     storage::ReplicaFiles,
 };
 
@@ -252,10 +253,7 @@ impl ReplicaHandle {
                     role == ReplicaRole::Leader && (is_joint || has_learner || !is_committed);
                 let leads = role == ReplicaRole::Leader;
                 let is_out_of_touch = running.silence().is_none_or(|it| it > QUORUM_TIMEOUT);
-                let trouble = is_out_of_touch.then(|| match leads {
-                    true => "most of the other replicas do not answer it".into(),
-                    false => "it hears from no leader".into(),
-                });
+                let trouble = trouble_of(&running, leads, is_out_of_touch);
                 let silence = |id| running.silence_of(id).filter(|_| leads);
                 ReplicaStatus {
                     generation: running.lineage.generation(),
@@ -270,6 +268,16 @@ impl ReplicaHandle {
                 }
             }
         })
+    }
+}
+
+fn trouble_of(running: &RunningReplica, leads: bool, is_out_of_touch: bool) -> Option<String> {
+    match (is_out_of_touch, leads) {
+        (true, true) => Some("most of the other replicas do not answer it".into()),
+        (true, false) => Some("it hears from no leader".into()),
+        (false, _) => {
+            running.majority_holder.lock().as_ref().map(|it| format!("{COMMITS_NOTHING} {it}"))
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! What a leader may do.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeSet, VecDeque},
     marker::PhantomData,
     sync::Arc,
 };
@@ -11,14 +11,13 @@ use kiln_types::{NodeId, NodeInfo, ShardIdentity};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
-    time::sleep,
+    time::{sleep, timeout},
 };
 
-use super::RunningReplica;
+use super::{RunningReplica, farm::Farm};
 use crate::{
-    LogCommand,
+    ConsensusConfig, LogCommand,
     config::{BATCH_BYTES, HEARTBEAT},
-    raft::RaftMember,
 };
 
 /// The largest command, encoded. Proposing a larger one ends the leadership.
@@ -116,27 +115,22 @@ impl<C> Leadership<C> {
         running.is_fit(target).await && running.transfer_leadership(target).await
     }
 
+    /// Names all the farm's steady nodes, even those that are down. Each call replaces the last.
+    /// Nothing commits before the first, or while one of several racks has most of the voters.
+    pub fn describe_farm<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeInfo>) {
+        self.leader.farm.send_modify(|farm| farm.describe(nodes));
+    }
+
     /// Names the nodes that are up, from which to replace a replica whose node stays silent. Each
     /// call replaces the last. A few on each machine are enough.
     pub fn offer_hosts(&self, live: Vec<NodeInfo>) {
-        let mut racks = self.leader.racks.lock();
-        for info in &live {
-            match &info.rack {
-                Some(rack) => racks.insert(info.node.id, rack.clone()),
-                None => racks.remove(&info.node.id),
-            };
-        }
-        drop(racks);
-        if !*self.leader.over.borrow() {
-            self.leader.running.racks.offer(self.node(), &live);
-        }
-        *self.leader.hosts.lock() = live.iter().map(RaftMember::from).collect();
+        self.leader.farm.send_modify(|farm| farm.offer(&live));
     }
 
     /// Names the nodes whose replicas are to be replaced although they are sound. Each call replaces
     /// the last.
     pub fn evacuate(&self, nodes: BTreeSet<NodeId>) {
-        *self.leader.leaving.lock() = nodes;
+        self.leader.farm.send_modify(|farm| farm.evacuate(nodes));
     }
 }
 
@@ -164,10 +158,7 @@ pub(super) struct LeaderState {
     pub leadership_id: u64,
     pub raft_term: u64,
     pub running: Arc<RunningReplica>,
-    pub hosts: Mutex<Vec<RaftMember>>,
-    /// The rack of each node that has been offered with one, even if it is away now.
-    pub racks: Mutex<BTreeMap<NodeId, String>>,
-    pub leaving: Mutex<BTreeSet<NodeId>>,
+    pub farm: watch::Sender<Farm>,
     pub room_bytes: Mutex<Option<u64>>,
     backlog: Mutex<ProposalBacklog>,
     proposed: Notify,
@@ -175,19 +166,44 @@ pub(super) struct LeaderState {
 }
 
 impl LeaderState {
-    pub fn new(running: Arc<RunningReplica>, raft_term: u64, leadership_id: u64) -> Arc<Self> {
+    pub fn new(
+        running: Arc<RunningReplica>,
+        config: &ConsensusConfig,
+        raft_term: u64,
+        leadership_id: u64,
+    ) -> Arc<Self> {
+        let farm = watch::Sender::new(Farm::new(config.clone(), running.lineage.generation() > 0));
         Arc::new(Self {
             leadership_id,
             raft_term,
             running,
-            hosts: Mutex::default(),
-            racks: Mutex::default(),
-            leaving: Mutex::default(),
+            farm,
             room_bytes: Mutex::default(),
             backlog: Mutex::default(),
             proposed: Notify::new(),
             over: watch::Sender::new(false),
         })
+    }
+
+    /// The rack or machine that has most of the voters, although the farm has another.
+    pub fn majority_holder(&self) -> Option<String> {
+        let members = self.running.metric(|it| it.membership_config.clone());
+        // A cluster of one node cannot grow, and promises nothing of a second.
+        let may_grow = self.running.planned_count > 1;
+        self.farm
+            .borrow()
+            .majority_holder(members.membership())
+            .filter(|_| may_grow)
+            .map(Into::into)
+    }
+
+    /// Waits until any majority of the voters is in two racks or on two machines, if the farm has two.
+    /// This keeps promise 1 for small results and pins, which are only in the log.
+    pub async fn until_spread(&self) {
+        let mut farm = self.farm.subscribe();
+        while !farm.borrow_and_update().is_described || self.majority_holder().is_some() {
+            _ = timeout(HEARTBEAT / 5, farm.changed()).await;
+        }
     }
 
     pub fn end(&self) {

@@ -369,7 +369,6 @@ impl<C: LogCommand> Lifecycle<C> {
             note = watchdog::until_removed(handle, &running) => LifecycleStep::Erase(note),
             never = watchdog::look_for_forcings(handle, &running) => match never {},
             never = super::fitness::run(handle, &running) => match never {},
-            never = super::racks::run(handle, &running) => match never {},
             never = scrub::run(handle, &running, &snapshots) => match never {},
             never = running.enable_elections_at_floor() => match never {},
             never = proposer::run(handle, &running, &event_sender) => match never {},

@@ -1,4 +1,4 @@
-//! How a leader changes its shard's voters, one at a time. `placement` chooses each change.
+//! How a leader changes its shard's voters, one or two at a time. `placement` chooses each change.
 //!
 //! A newcomer catches up as a provisional learner, which no restart waits for, and is then announced.
 //! Until two voters that stay know of that, the change may be dropped, since no majority has changed.
@@ -12,7 +12,8 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
+use kiln_types::DomainKind;
 use openraft::{
     ChangeMembers, EntryPayload, raft::Precondition, type_config::alias::CommittedLeaderIdOf,
 };
@@ -38,6 +39,8 @@ const INTERVAL: Duration = Duration::from_millis(250);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long a change waits for a replica that is silent.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How many nodes are asked at once whether they could take a replica.
+const MOST_PROBED: usize = 32;
 const MAX_PATIENCE: u32 = 256;
 /// Growth can wait, so a host that cannot take a replica does not keep the members changing.
 const RETRY_GROWTH_AFTER: Duration = Duration::from_secs(30);
@@ -51,6 +54,7 @@ pub(super) async fn run(handle: &ReplicaHandle, leader: &LeaderState) -> Infalli
         leader,
         running: &leader.running,
         began,
+        step_count: 0,
         failures: 0,
         failing: Mutex::default(),
         lagging: Mutex::default(),
@@ -72,6 +76,7 @@ struct MembershipKeeper<'a> {
     leader: &'a LeaderState,
     running: &'a RunningReplica,
     began: Instant,
+    step_count: usize,
     /// See [`Placement::failures`].
     failures: usize,
     failing: Mutex<BTreeMap<ReplicaId, Failing>>,
@@ -93,6 +98,7 @@ struct Failing {
 
 impl MembershipKeeper<'_> {
     async fn step(&mut self) -> Result<(), String> {
+        self.step_count += 1;
         let members = self.running.members();
         if members.get_joint_config().len() > 1 || members.non_write_voter_ids().next().is_some() {
             let _changing = self.running.changing.lock().await;
@@ -101,7 +107,7 @@ impl MembershipKeeper<'_> {
         let placement = self.survey(&members).await;
         if let Some(change) = placement.next_change() {
             let outcome = self.carry_out(&members, &change).await;
-            if outcome.is_err() && change.leaver.is_none() {
+            if outcome.is_err() && change.leavers.is_empty() {
                 self.next_growth = Instant::now() + RETRY_GROWTH_AFTER;
             }
             return outcome.inspect(|()| (self.failures, self.patience) = (0, 1));
@@ -119,39 +125,53 @@ impl MembershipKeeper<'_> {
         self.lagging.lock().retain(|&id, (held, _)| {
             members.get_node(&id).is_some() && self.running.matched(id) <= *held
         });
-        let mut voters =
-            join_all(members.nodes().map(|(&id, member)| self.examine(id, member))).await;
-        let (mut hosts, mut racks) =
-            (self.leader.hosts.lock().clone(), self.leader.racks.lock().clone());
-        // In a farm of one rack, it is machines that replicas must be spread over.
-        let is_one = racks.values().min() == racks.values().max();
-        if is_one && hosts.iter().all(|it| racks.contains_key(&it.node)) {
-            racks.clear();
-        }
-        // Every commit waits while no replica outside this rack is up, so those get no time to return.
-        let spares = self.running.racks.awaited_spares(self.running.id(), members);
-        if !spares.is_empty() {
-            for voter in &mut voters {
-                voter.is_overdue |=
-                    !voter.is_sound || self.running.racks.is_down(voter.member.node);
-            }
-            hosts = spares;
-        }
+        let voters = join_all(members.nodes().map(|(&id, member)| self.examine(id, member))).await;
+        let hosts = self.leader.farm.borrow().hosts.clone();
+        let placement = self.place(members, voters, hosts);
+        let Some(domain) = placement.majority_without(&[]) else { return placement };
+        let hosts = self.answering_outside(members, domain).await;
+        Placement { is_divided: true, ..self.place(members, placement.voters, hosts) }
+    }
+
+    fn place(&self, members: &Membership, voters: Vec<Voter>, hosts: Vec<RaftMember>) -> Placement {
+        let (farm, size) =
+            (self.leader.farm.borrow(), self.running.size_range(&self.handle.config));
+        let division = farm.division(members, &farm.hosts);
+        let domain = |it: &RaftMember| {
+            (it.node, division.unwrap_or(DomainKind::Machine).of(farm.site(it)).to_owned())
+        };
+        let knows_voters = farm.knows_voters(members);
         Placement {
+            domains: voters.iter().map(|it| &it.member).chain(&hosts).map(domain).collect(),
+            is_divided: division.is_some() && knows_voters && size.most > 1,
             voters,
             leader: self.running.id(),
             hosts,
-            racks,
-            size: self.running.size_range(&self.handle.config),
+            size,
             first_host: self.handle.shard().0.into(),
             failures: self.failures,
-            may_grow: Instant::now() >= self.next_growth,
+            may_grow: knows_voters && Instant::now() >= self.next_growth,
         }
+    }
+
+    /// Some nodes outside `domain` that answer now. The roster cannot say which are up, since it
+    /// changes only by commands, and those wait while `domain` has most of the voters.
+    async fn answering_outside(&self, members: &Membership, domain: &str) -> Vec<RaftMember> {
+        let mut outside = {
+            let farm = self.leader.farm.borrow();
+            let kind = farm.division(members, &farm.hosts).unwrap_or(DomainKind::Machine);
+            Vec::from_iter(farm.candidates().filter(|it| kind.of(farm.site(it)) != domain).cloned())
+        };
+        let start = (self.step_count * MOST_PROBED).checked_rem(outside.len()).unwrap_or(0);
+        outside.rotate_left(start);
+        let answers = join_all(outside.iter().take(MOST_PROBED).map(|it| self.probe(it))).await;
+        answers.into_iter().flatten().map(|it| it.from).collect()
     }
 
     async fn examine(&self, id: ReplicaId, member: &RaftMember) -> Voter {
         // A node's machine or address may have changed since the log recorded them.
-        let offered = self.leader.hosts.lock().iter().find(|it| it.node == member.node).cloned();
+        let offered =
+            self.leader.farm.borrow().hosts.iter().find(|it| it.node == member.node).cloned();
         let (mut vacancy, mut failed_for) = (None, Duration::ZERO);
         if self.silence(id, self.began) >= INTERVAL {
             match self.probe(member).await {
@@ -172,7 +192,7 @@ impl MembershipKeeper<'_> {
                 && !self.failing.lock().contains_key(&id),
             is_overdue: silence.max(failed_for).max(stuck_for) > self.handle.config.replace_after,
             vacancy,
-            is_leaving: self.leader.leaving.lock().contains(&member.node),
+            is_leaving: self.leader.farm.borrow().leaving.contains(&member.node),
         }
     }
 
@@ -201,24 +221,30 @@ impl MembershipKeeper<'_> {
         let _changing = running.changing.lock().await;
         let old = BTreeSet::from_iter(members.voter_ids());
         let mut voters = old.clone();
-        voters.retain(|&id| Some(id) != change.leaver);
-        let Some(host) = &change.host else {
-            tracing::info!(%shard, id = change.leaver, "giving up a replica that has no host");
+        voters.retain(|id| !change.leavers.contains(id));
+        if change.hosts.is_empty() {
+            tracing::info!(%shard, ids = ?change.leavers, "giving up a replica that has no host");
             return self.change_voters(old, voters).await;
-        };
-        let id = self.create(members, host).await?;
-        let what = match (change.leaver, voters.len()) {
-            (Some(_), _) => "replacing a",
-            (None, 2) => "adding a third",
-            (None, 3) => "adding a fourth",
-            (None, _) => "adding a",
-        };
-        tracing::info!(%shard, lost = change.leaver, id, host = %host.address, "{what} replica");
-        self.append(vec![old.clone(), old.clone()], Some((id, host))).await?;
+        }
+        let mut learners = Vec::new();
+        for host in &change.hosts {
+            let id = self.create(members, host).await?;
+            let what = match (change.leavers.is_empty(), voters.len() + learners.len()) {
+                (false, _) => "replacing a",
+                (true, 2) => "adding a third",
+                (true, 3) => "adding a fourth",
+                (true, _) => "adding a",
+            };
+            let lost = change.leavers.first();
+            tracing::info!(%shard, lost, id, host = %host.address, "{what} replica");
+            learners.push((id, host));
+        }
+        self.append(vec![old.clone(), old.clone()], &learners).await?;
         let catch_up = async {
+            let each = learners.iter().map(|&(id, host)| self.until_caught_up(id, host));
             tokio::select! {
                 biased;
-                outcome = self.until_caught_up(id, host) => outcome,
+                outcome = try_join_all(each) => outcome.map(|it| !it.contains(&false)),
                 () = self.until_repair_is_due(members, change), if !change.is_repair => {
                     Err("a lost replica must be replaced first".into())
                 }
@@ -227,13 +253,14 @@ impl MembershipKeeper<'_> {
         let caught_up = timeout(self.handle.config.replace_after * self.patience, catch_up).await;
         if !caught_up.unwrap_or(Ok(false))? {
             self.patience = (2 * self.patience).min(MAX_PATIENCE);
-            return Err(format!("the new replica at {} is silent or too slow", host.address));
+            let hosts = Vec::from_iter(change.hosts.iter().map(|it| it.address.to_string()));
+            return Err(format!("the new replica at {} is silent or too slow", hosts.join(" or ")));
         }
-        voters.insert(id);
+        voters.extend(learners.iter().map(|it| it.0));
         // A restart waits for an announced newcomer, so none is announced until the rest can follow at once.
         self.until_witnessed(&old, &voters).await?;
         running.confirmed_term().await.ok_or("most of the replicas do not answer")?;
-        self.append(vec![old.clone()], Some((id, host))).await?;
+        self.append(vec![old.clone()], &learners).await?;
         self.change_voters(old, voters).await
     }
 
@@ -267,9 +294,7 @@ impl MembershipKeeper<'_> {
             |it: ProbeReply| it.has_failed || it.state_in(&self.running.lineage).lacks(id);
         while self.running.matched(id) < goal {
             let silence = self.silence(id, began);
-            let others =
-                self.running.racks.awaited_spares(self.running.id(), &self.running.members());
-            if silence > SILENCE_TIMEOUT * self.patience || !others.is_empty() {
+            if silence > SILENCE_TIMEOUT * self.patience {
                 return Ok(false);
             }
             if silence > INTERVAL && self.probe(host).await.is_ok_and(has_failed) {
@@ -282,7 +307,7 @@ impl MembershipKeeper<'_> {
 
     /// Returns once some voter needs replacing more than `change` needs finishing.
     async fn until_repair_is_due(&self, members: &Membership, change: &VoterChange) {
-        let goes_first = |it: VoterChange| it.is_repair && it.leaver != change.leaver;
+        let goes_first = |it: VoterChange| it.is_repair && it.leavers != change.leavers;
         loop {
             sleep(INTERVAL).await;
             if self.survey(members).await.next_change().is_some_and(goes_first) {
@@ -296,7 +321,7 @@ impl MembershipKeeper<'_> {
     /// a majority of the old voters must know of the change before the new ones commit on their own.
     async fn change_voters(&self, old: Voters, new: Voters) -> Result<(), String> {
         self.until_witnessed(&old, &new).await?;
-        let joint = self.append(vec![old, new], None).await?;
+        let joint = self.append(vec![old, new], &[]).await?;
         self.finish(joint).await
     }
 
@@ -313,17 +338,19 @@ impl MembershipKeeper<'_> {
         known.map_err(|_| "a replica that is to stay is away or behind".into())
     }
 
-    /// Commits a membership of the voters `sets`, who must all be members now, and of `learner`.
+    /// Commits a membership of the voters `sets`, who must all be members now, and of `learners`.
     async fn append(
         &self,
         sets: Vec<Voters>,
-        learner: Option<(ReplicaId, &RaftMember)>,
+        learners: &[(ReplicaId, &RaftMember)],
     ) -> Result<Membership, String> {
         let (raft, before) =
             (&self.running.raft, self.running.metric(|it| it.membership_config.clone()));
         let nodes = before.membership().nodes().map(|(&id, it)| (id, it));
         let voters = nodes.filter(|(id, _)| sets.iter().any(|it| it.contains(id)));
-        let nodes = BTreeMap::from_iter(voters.chain(learner).map(|(id, it)| (id, it.clone())));
+        let nodes = BTreeMap::from_iter(
+            voters.chain(learners.iter().copied()).map(|(id, it)| (id, it.clone())),
+        );
         let members = Membership::new(sets, nodes).map_err(|it| it.to_string())?;
         let unchanged =
             Precondition::LastMembershipLogId { last_membership_log_id: *before.log_id() };
@@ -341,7 +368,7 @@ impl MembershipKeeper<'_> {
     async fn finish(&self, members: Membership) -> Result<(), String> {
         let Some(new) = members.get_joint_config().last() else { return Ok(()) };
         if is_provisional(members.get_joint_config()) {
-            return self.append(vec![new.clone()], None).await.map(drop);
+            return self.append(vec![new.clone()], &[]).await.map(drop);
         }
         if !may_finish_change(new, self.running.id()) {
             self.hand_over(|id| new.contains(&id)).await;

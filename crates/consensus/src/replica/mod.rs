@@ -5,10 +5,11 @@
 //!   `watchdog` notices a dead leader, `compaction` keeps the log short, and `scrub` checks the files.
 //! - While it leads, `proposer` passes the commands of its `leadership` to Raft, `membership`
 //!   changes the voters as `placement` chooses, `room` watches the disks, and `transfer` can hand the shard to another voter.
-//!   `fitness` does so if the leader only half works. `racks` keeps each commit in two racks.
+//!   `fitness` does so if the leader only half works. `farm` keeps any one rack from committing alone.
 
 mod compaction;
 mod event_sender;
+mod farm;
 pub(crate) mod fitness;
 mod handle;
 pub(crate) mod leadership;
@@ -16,7 +17,6 @@ mod lifecycle;
 mod membership;
 mod placement;
 mod proposer;
-mod racks;
 mod room;
 mod running;
 mod scrub;

@@ -43,7 +43,7 @@ pub(super) async fn run<C: LogCommand>(
             sleep(HEARTBEAT / 10).await;
             continue;
         };
-        let leader = LeaderState::new(running.clone(), term, begun.log_id.index);
+        let leader = LeaderState::new(running.clone(), &handle.config, term, begun.log_id.index);
         tracing::info!(shard = %handle.shard(), term, leadership_id = leader.leadership_id, "leading");
         event_sender.lead(&leader).await;
         tokio::select! {
@@ -53,12 +53,12 @@ pub(super) async fn run<C: LogCommand>(
             never = forward_proposals(&leader) => match never {},
             () = until_quorum_lost(running) => {}
             never = membership::run(handle, &leader) => match never {},
+            never = report_majority_holder(&leader) => match never {},
             never = room::run(handle, &leader) => match never {},
         }
         tracing::info!(shard = %handle.shard(), term, leadership_id = leader.leadership_id, "no longer leading");
         leader.end();
-        // Only a leadership gives a spare a replica, so the next cannot wait for that to begin.
-        running.racks.offer(running.node, &[]);
+        *running.majority_holder.lock() = None;
         event_sender.follow().await;
     }
 }
@@ -81,6 +81,14 @@ async fn until_term(running: &RunningReplica, wanted: impl Fn(Option<u64>) -> bo
     }
 }
 
+/// Lets an operator see why commands wait, and force the shard if no other rack will return.
+async fn report_majority_holder(leader: &LeaderState) -> Infallible {
+    loop {
+        *leader.running.majority_holder.lock() = leader.majority_holder();
+        sleep(HEARTBEAT).await;
+    }
+}
+
 async fn until_quorum_lost(running: &RunningReplica) {
     while let Some(left) = QUORUM_TIMEOUT.checked_sub(running.silence().unwrap_or_default()) {
         sleep(left.max(HEARTBEAT)).await;
@@ -94,8 +102,13 @@ async fn write(running: &RunningReplica, term: u64, proposal: Proposal) -> Writt
     written
 }
 
+async fn write_once_spread(leader: &LeaderState, proposal: Proposal) -> Written {
+    leader.until_spread().await;
+    write(&leader.running, leader.raft_term, proposal).await
+}
+
 async fn forward_proposals(leader: &LeaderState) -> Infallible {
-    let write = |proposal| write(&leader.running, leader.raft_term, proposal);
+    let write = |proposal| write_once_spread(leader, proposal);
     let mut batch_id = BatchId { leadership_id: leader.leadership_id, sequence: 0 };
     let mut window: VecDeque<(Proposal, Written)> = VecDeque::new();
     loop {

@@ -13,7 +13,7 @@ use openraft::{Instant as _, ReadPolicy, ServerState, async_runtime::WatchReceiv
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::sleep};
 
-use super::{fitness::HandOvers, placement::SizeRange, racks::Racks, state_machine::Raft};
+use super::{fitness::HandOvers, placement::SizeRange, state_machine::Raft};
 use crate::{
     ConsensusConfig,
     config::{HEARTBEAT, QUORUM_TIMEOUT},
@@ -48,7 +48,8 @@ pub(crate) struct RunningReplica {
     /// Whether it has found itself unfit to lead, and lets the others elect one of themselves.
     pub abstains: AtomicBool,
     pub hand_overs: Mutex<HandOvers>,
-    pub racks: Racks,
+    /// The rack or machine that has most of the voters, while this leader holds commands back for that.
+    pub majority_holder: Mutex<Option<String>>,
     /// See [`ReplicaIdentity::owed`].
     owed: Option<LogId>,
     /// See [`rule::Floor::log`]. It is cleared once it has been reached.
@@ -80,7 +81,7 @@ impl RunningReplica {
             is_alone: AtomicBool::new(false),
             abstains: AtomicBool::new(false),
             hand_overs: Mutex::default(),
-            racks: Racks::new(&peers.me, peers.rack.clone()),
+            majority_holder: Mutex::default(),
             floor: Mutex::new(floor),
         }
     }
@@ -179,6 +180,7 @@ impl RunningReplica {
         let (id, lineage) = (self.id(), self.lineage.clone());
         let (planned_count, owed) = (self.planned_count, self.owed);
         let (floor, silence) = (*self.floor.lock(), self.silence().unwrap_or(Duration::MAX));
+        let is_held = self.majority_holder.lock().is_some();
         let progress = self.raft.with_raft_state(move |state| {
             let (last, leads) =
                 (state.log_ids.last().copied(), state.server_state == ServerState::Leader);
@@ -190,7 +192,7 @@ impl RunningReplica {
                 last,
                 members: state.membership_state.effective().membership().clone(),
                 led: leads || silence < HEARTBEAT * 3 / 2,
-                has_quorum: leads && silence < QUORUM_TIMEOUT,
+                has_quorum: leads && silence < QUORUM_TIMEOUT && !is_held,
                 is_recovered: floor.is_none(),
                 has_gap: floor.is_some() && last < owed,
             }

@@ -52,9 +52,15 @@ pub struct Cluster {
     pub hub: Hub,
     pub nodes: Vec<Node>,
     pub config: ConsensusConfig,
+    /// The nodes that each new leader is told of.
+    roster: Arc<Mutex<Vec<NodeInfo>>>,
 }
 
-async fn apply(mut replica: Replica<String>, applied: &Mutex<Applied>) {
+async fn apply(
+    mut replica: Replica<String>,
+    applied: &Mutex<Applied>,
+    roster: &Mutex<Vec<NodeInfo>>,
+) {
     while let Some(event) = replica.events.recv().await {
         let mut applied = applied.lock();
         match event {
@@ -67,6 +73,7 @@ async fn apply(mut replica: Replica<String>, applied: &Mutex<Applied>) {
                 _ = reply.send(postcard::to_stdvec(&applied.list).unwrap().into());
             }
             ReplicaEvent::Lead(leadership) => {
+                leadership.describe_farm(&*roster.lock());
                 assert!(applied.leadership.replace(leadership).is_none())
             }
             ReplicaEvent::Follow => assert!(applied.leadership.take().is_some()),
@@ -78,23 +85,15 @@ async fn apply(mut replica: Replica<String>, applied: &Mutex<Applied>) {
 impl Cluster {
     /// `node_count` nodes, of which the first `replica_count` hold the shard.
     pub async fn new(node_count: usize, replica_count: usize) -> Self {
-        Self::new_with(node_count, replica_count, |_, _| ()).await
-    }
-
-    /// The same, with each node as `edit` leaves it.
-    pub async fn new_with(
-        node_count: usize,
-        replica_count: usize,
-        edit: impl Fn(usize, &mut NodeInfo),
-    ) -> Self {
         let config =
             ConsensusConfig { snapshot_after_bytes: 64 << 10, ..ConsensusConfig::default() };
-        let mut cluster = Self { hub: Hub::new(), nodes: Vec::new(), config };
+        let mut cluster =
+            Self { hub: Hub::new(), nodes: Vec::new(), config, roster: Arc::default() };
         for index in 0..node_count {
             let name = format!("n{index}");
             let endpoint = cluster.hub.endpoint(&name, Role::Node);
             let (id, address) = (NodeId::from_name(&name), endpoint.address());
-            let mut info = NodeInfo {
+            let info = NodeInfo {
                 node: NodeRef { id, incarnation: Incarnation(0), address },
                 machine: name.clone(),
                 rack: None,
@@ -105,7 +104,6 @@ impl Cluster {
                 disk_bytes: 0,
                 labels: Default::default(),
             };
-            edit(index, &mut info);
             let (disk, applied) = <(MemoryDisk, _)>::default();
             disk.set_sync_time(Duration::from_millis(1));
             let network = endpoint.network();
@@ -120,6 +118,10 @@ impl Cluster {
             });
             cluster.start(index).await;
         }
+        cluster
+            .roster
+            .lock()
+            .extend(cluster.nodes[..replica_count].iter().map(|it| it.info.clone()));
         cluster.bootstrap(replica_count).await;
         cluster
     }
@@ -150,10 +152,10 @@ impl Cluster {
         node.endpoint.serve(router);
         node.replicas = Some(replicas);
         node.applied = Arc::default();
-        let applied = node.applied.clone();
+        let (applied, roster) = (node.applied.clone(), self.roster.clone());
         tokio::spawn(async move {
             while let Some(replica) = started.recv().await {
-                apply(replica, &applied).await;
+                apply(replica, &applied, &roster).await;
             }
         });
     }
@@ -170,6 +172,12 @@ impl Cluster {
     pub async fn start_elsewhere(&mut self, index: usize) {
         self.nodes[index].endpoint = self.hub.endpoint(&self.nodes[index].info.name, Role::Node);
         self.start(index).await;
+    }
+
+    /// Tells this leader and all later ones of every node, as it is now.
+    pub async fn enrol_all(&self) {
+        *self.roster.lock() = self.nodes.iter().map(|it| it.info.clone()).collect();
+        self.leader().await.1.describe_farm(&*self.roster.lock());
     }
 
     /// Tells the leader that these nodes are in service.

@@ -7,24 +7,11 @@ use tokio::time::sleep;
 use crate::{
     cluster::{A_WHILE, Cluster},
     mid_change::{lose_power, with_a_dead_fourth},
-    racks::farm,
 };
 
 async fn assert_led(cluster: &Cluster) {
     sleep(4 * A_WHILE).await;
     assert!(cluster.leadership().is_some(), "nobody leads");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic = "it is in one rack"]
-async fn a_commit_waits_for_a_second_spare_if_the_first_dies_while_it_catches_up() {
-    let mut cluster = farm("aabbb", 3, 0).await;
-    cluster.nodes[3].disk.set_sync_time(Duration::from_millis(200));
-    cluster.kill(2).await;
-    cluster.until("it has a newcomer", |it| it.status(0).unwrap().members.len() == 4).await;
-    cluster.nodes[3].endpoint.stop();
-    cluster.commit("last").await;
-    assert!(cluster.role(4).is_some(), "it is in one rack");
 }
 
 #[tokio::test(start_paused = true)]

@@ -124,18 +124,17 @@ async fn an_old_disk_that_names_replaced_peers_does_not_block_recovery_from_powe
 
 #[tokio::test(start_paused = true)]
 async fn replicas_that_doubled_up_are_spread_again_when_a_machine_returns() {
-    let mut cluster = Cluster::new(4, 3).await;
+    let mut cluster = Cluster::new(5, 4).await;
     cluster.commit("a").await;
-    cluster.nodes[3].info.machine = cluster.nodes[0].info.machine.clone();
-    let infos = [0, 1, 3, 2].map(|node| cluster.nodes[node].info.clone());
-    cluster.leader().await.1.offer_hosts(infos[..3].into());
+    cluster.nodes[4].info.machine = cluster.nodes[0].info.machine.clone();
+    cluster.offer(&[0, 1, 3, 4]).await;
     cluster.kill(2).await;
-    cluster.settle(&[0, 1, 3], &["a"]).await;
+    cluster.settle(&[0, 1, 3, 4], &["a"]).await;
 
     cluster.start(2).await;
-    cluster.leader().await.1.offer_hosts(infos.into());
-    cluster.until("the second on one machine is erased", |it| it.role(3).is_none()).await;
-    cluster.settle(&[0, 1, 2], &["a"]).await;
+    cluster.offer(&[0, 1, 2, 3, 4]).await;
+    cluster.until("the second on one machine is erased", |it| it.role(4).is_none()).await;
+    cluster.settle(&[0, 1, 2, 3], &["a"]).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -153,18 +152,15 @@ async fn a_replica_that_is_cut_off_gives_a_reason_to_wait_and_so_does_its_leader
 }
 
 #[tokio::test(start_paused = true)]
-async fn replicas_do_not_move_to_a_second_machine_where_that_would_not_help() {
-    for replica_count in [3, 4] {
-        let cluster = Cluster::new(6, replica_count).await;
-        cluster.commit("a").await;
-        let on_two_machines = cluster.nodes.iter().enumerate().map(|(index, node)| {
-            let machine = if index < replica_count { "steady" } else { "added" }.into();
-            kiln_types::NodeInfo { machine, ..node.info.clone() }
-        });
-        cluster.leader().await.1.offer_hosts(on_two_machines.collect());
-        sleep(A_WHILE).await;
-        assert!((replica_count..6).all(|node| cluster.role(node).is_none()));
-    }
+async fn a_dead_replica_is_not_replaced_where_that_would_give_a_machine_a_majority() {
+    let mut cluster = Cluster::new(4, 3).await;
+    cluster.commit("a").await;
+    cluster.nodes[3].info.machine = cluster.nodes[0].info.machine.clone();
+    cluster.offer(&[0, 1, 3]).await;
+    cluster.kill(2).await;
+    sleep(8 * A_WHILE).await;
+    cluster.commit("b").await;
+    assert_eq!(cluster.role(3), None);
 }
 
 #[tokio::test(start_paused = true)]
@@ -368,7 +364,7 @@ async fn replicas_move_apart_once_their_racks_are_named() {
 #[tokio::test(start_paused = true)]
 async fn replicas_leave_a_rack_that_could_commit_alone_even_if_the_shard_would_still_stop_with_it()
 {
-    for (replica_count, racks, expected) in [(4, "aaaabbcc", "aabc"), (3, "aaabb", "aab")] {
+    for (replica_count, racks, expected) in [(4, "aaaabbcc", "aabc"), (3, "aaabb", "aabb")] {
         let mut cluster = Cluster::new(racks.len(), replica_count).await;
         cluster.commit("a").await;
         for (node, rack) in cluster.nodes.iter_mut().zip(racks.chars()) {

@@ -70,6 +70,9 @@ pub struct NodeConfig {
     /// `--replicas` was given. Each shard then has a fourth while four machines are in service.
     #[serde(default)]
     pub adds_fourth_replica: bool,
+    /// The names of the only nodes that are given replicas. If it is empty, any steady node may be.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub replicas_on: BTreeSet<String>,
     /// Set if its machine has other nodes too. They then hold large jobs back while it is short of
     /// processors, so that small jobs can pass: with 1,000 nodes on one machine, their p99 is 10.8 s
     /// without it. It is off by default because it can delay a build by 10 s, and a machine with
@@ -188,6 +191,7 @@ impl NodeConfig {
         SharedSettings::from([
             ("adds_fourth_replica".into(), digest(&self.adds_fourth_replica)),
             ("canonical_nans".into(), digest(&self.canonical_nans)),
+            ("replicas_on".into(), digest(&self.replicas_on)),
             ("store".into(), digest(&self.store)),
             ("users".into(), digest(&self.users)),
         ])

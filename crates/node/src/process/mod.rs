@@ -230,6 +230,7 @@ fn consensus_config(config: &NodeConfig, contacts: Vec<SocketAddr>) -> Consensus
         shard_count: config.shards,
         syncs_seals: config.alone,
         adds_fourth_replica: config.adds_fourth_replica,
+        replica_nodes: config.replicas_on.iter().map(|name| NodeId::from_name(name)).collect(),
         is_transient: config.transient,
         ..Default::default()
     }

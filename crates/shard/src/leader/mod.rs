@@ -139,6 +139,7 @@ impl Leader {
         inbox: Inbox,
         state: &ShardState,
     ) -> Self {
+        describe_farm(&leadership, state);
         let (identity, term) = (leadership.identity(), leadership.term());
         let me = kiln_protocol::LeaderRef { identity, term, address: context.address };
         tracing::info!(%shard, term = me.term, "leading");
@@ -317,8 +318,7 @@ impl Leader {
     /// Tells consensus which nodes may host replicas, and tells each node where to keep second copies.
     fn spread_roster(&mut self, state: &ShardState) {
         let members = || state.ledger.roster().members();
-        let draining = members().filter(|member| member.draining);
-        self.io.leadership.evacuate(draining.map(|member| member.info.node.id).collect());
+        describe_farm(&self.io.leadership, state);
         let mut up = Vec::from_iter(members().filter(|it| it.is_in_service()).map(|it| &it.info));
         up.retain(|info| !self.is_undialable(info.node));
         if self.io.shard == ShardId(0) {
@@ -329,4 +329,11 @@ impl Leader {
             .leadership
             .offer_hosts(up.into_iter().filter(|it| !it.is_transient).cloned().collect());
     }
+}
+
+/// Tells consensus which racks and machines it must spread the replicas over. Nothing commits until then.
+fn describe_farm(leadership: &Leadership<ShardEntry>, state: &ShardState) {
+    let members = || state.ledger.roster().members();
+    leadership.evacuate(members().filter(|it| it.draining).map(|it| it.info.node.id).collect());
+    leadership.describe_farm(members().map(|it| &it.info).filter(|it| !it.is_transient));
 }

@@ -135,6 +135,7 @@ impl Counter {
                 let hosts = nodes.iter().filter(|(id, it)| !draining.contains(id) && is_up(it.0));
                 leadership.offer_hosts(hosts.map(|(_, (_, info))| info.clone()).collect());
                 leadership.evacuate(draining.clone());
+                leadership.describe_farm(nodes.values().map(|(_, info)| info));
             }
             sleep(OFFER_HOSTS_EVERY).await;
         }

@@ -6,6 +6,7 @@
 mod disks;
 mod log;
 mod progress;
+mod racks;
 mod state;
 pub mod tests;
 
@@ -20,6 +21,7 @@ const MOST_REPLICAS: usize = 7;
 
 const NOTHING_LOST: &str = "what was committed stays committed";
 const CARRIES_ON: &str = "after a power loss, sound disks elect a leader without a spare member";
+const OUTLIVES_A_RACK: &str = "either rack alone has every command that was confirmed";
 const ALL_CHANGES_END: &str = "every change can be finished";
 const OLD_DISK_RUNS: &str = "an old disk that lacks a commit runs again";
 
@@ -57,6 +59,10 @@ enum Rule {
     LoneWait,
     /// A member that is in no odd set may be spared although another set is odd. Only progress needs this.
     SparingBySet,
+    /// A leader proposes no command while one rack has most of the voters.
+    HoldingCommands,
+    /// No change gives a rack most of the voters.
+    StayingSpread,
 }
 
 /// The shard's size at first, and how many of each thing a history may have.
@@ -73,6 +79,10 @@ struct Model {
     forcings: u8,
     /// Whether an append that ends a joint membership may arrive after its sender has stopped leading.
     has_late_append: bool,
+    /// How many voters may come in one change, and how many may go.
+    most_at_once: usize,
+    /// In a farm of two racks, the replicas that are in the second, or will be once they are made.
+    second_rack: Option<Ids>,
     without: Option<Rule>,
 }
 
@@ -89,11 +99,14 @@ enum Action {
         to: Id,
         length: u8,
     },
-    AddLearner(Id),
+    AddLearners {
+        leader: Id,
+        count: usize,
+    },
     Announce(Id),
     Begin {
         leader: Id,
-        leaver: Option<Id>,
+        leavers: Ids,
     },
     Conclude(Id),
     Undo(Id),
@@ -143,14 +156,11 @@ impl Model {
                 length,
             }));
         }
-        let leavers = me.log.members().old.without(leader).iter().map(Some).chain([None]);
-        actions.extend(leavers.map(|leaver| Action::Begin { leader, leaver }));
-        actions.extend([
-            Action::AddLearner(leader),
-            Action::Announce(leader),
-            Action::Conclude(leader),
-            Action::Undo(leader),
-        ]);
+        let leavers = me.log.members().old.without(leader).subsets();
+        let leavers = leavers.filter(|it| it.len() <= self.most_at_once);
+        actions.extend(leavers.map(|leavers| Action::Begin { leader, leavers }));
+        actions.extend((1..=self.most_at_once).map(|count| Action::AddLearners { leader, count }));
+        actions.extend([Action::Announce(leader), Action::Conclude(leader), Action::Undo(leader)]);
         actions.extend((0..state.counts.replicas.into()).map(|id| Action::Erase { leader, id }));
     }
 
@@ -184,7 +194,7 @@ impl stateright::Model for Model {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State::new(self.voters)]
+        vec![State::new(self)]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -225,10 +235,10 @@ impl stateright::Model for Model {
         match action {
             Action::Elect(candidate, voters) => next.elect(candidate, voters, self),
             Action::Append { leader, to, length } => next.append(leader, to, length),
-            Action::AddLearner(leader) => next.add_learner(leader, self),
+            Action::AddLearners { leader, count } => next.add_learners(leader, count, self),
             Action::Lend { from, to, length } => next.lend(from, to, length),
             Action::Announce(leader) => next.announce(leader, self),
-            Action::Begin { leader, leaver } => next.begin(leader, leaver, self),
+            Action::Begin { leader, leavers } => next.begin(leader, leavers, self),
             Action::Conclude(leader) => next.conclude(leader, self),
             Action::Undo(leader) => next.undo(leader, self),
             Action::Erase { leader, id } => next.erase(leader, id, self),
@@ -252,6 +262,9 @@ impl stateright::Model for Model {
             Property::always(CARRIES_ON, |model: &Self, state: &State| {
                 model.old_disks + model.wipes + model.forcings > 0
                     || state.outlives_power_loss(model)
+            }),
+            Property::always(OUTLIVES_A_RACK, |model: &Self, state: &State| {
+                state.outlives_either_rack(model)
             }),
             Property::sometimes(ALL_CHANGES_END, |model: &Self, state: &State| {
                 state.committed.changes_after(0) >= model.changes.into()

@@ -75,14 +75,17 @@ pub struct State {
     pub committed: Log,
     /// The log of a leader that has ended a joint membership, which is still on its way.
     pub late_append: Option<Log>,
+    /// See [`Model::second_rack`].
+    pub second_rack: Option<Ids>,
     pub counts: Counts,
     pub lost_commit: bool,
 }
 
 impl State {
     /// Replica 0 leads, and all have its first entry.
-    pub fn new(voter_count: usize) -> Self {
-        let mut state = Self::default();
+    pub fn new(model: &Model) -> Self {
+        let voter_count = model.voters;
+        let mut state = Self { second_rack: model.second_rack, ..Self::default() };
         state.committed.push(Entry { term: 1, members: Members::of(Ids::first(voter_count)) });
         let log = state.committed;
         state.replicas[..voter_count].fill(Replica {
@@ -181,18 +184,17 @@ impl State {
         (is_settled && me.log.members().voters().has(leader)).then_some(me.log.members())
     }
 
-    pub fn add_learner(&mut self, leader: Id, model: &Model) -> Option<()> {
+    pub fn add_learners(&mut self, leader: Id, count: usize, model: &Model) -> Option<()> {
         let members = self.settled_members(leader, model)?;
         require(members == Members::of(members.new) && self.counts.changes < model.changes)?;
         let (id, generation) =
             (usize::from(self.counts.replicas), self.replicas[leader].generation);
-        *self.replicas.get_mut(id)? =
-            Replica { disk: Disk::Running, generation, ..Replica::default() };
-        (self.counts.changes, self.counts.replicas) = (self.counts.changes + 1, id as u8 + 1);
-        self.propose(
-            leader,
-            Members { learners: Ids::default().with(id), is_provisional: true, ..members },
-        )
+        let new = Replica { disk: Disk::Running, generation, ..Replica::default() };
+        self.replicas.get_mut(id..id + count)?.fill(new);
+        self.counts.changes += 1;
+        self.counts.replicas += count as u8;
+        let learners = (id..id + count).fold(Ids::default(), Ids::with);
+        self.propose(leader, Members { learners, is_provisional: true, ..members })
     }
 
     /// Says that the learner, which this leader has added and which has caught up, is about to join.
@@ -214,14 +216,15 @@ impl State {
         Some(())
     }
 
-    /// Appends a joint membership in which the learner joins, if there is one, and `leaver` leaves.
-    pub fn begin(&mut self, leader: Id, leaver: Option<Id>, model: &Model) -> Option<()> {
+    /// Appends a joint membership in which the learners join, if there are any, and `leavers` leave.
+    pub fn begin(&mut self, leader: Id, leavers: Ids, model: &Model) -> Option<()> {
         let members @ Members { old, learners, .. } = self.settled_members(leader, model)?;
         let (me, joined) = (&self.replicas[leader], Ids(old.0 | learners.0));
-        let new = leaver.map_or(joined, |id| joined.without(id));
+        let new = Ids(joined.0 & !leavers.0);
         require(!members.is_joint() && new != old && new.len() <= model.most_voters)?;
         require(!members.is_provisional || !model.has(Rule::Announcing))?;
         require(new.len() >= old.len().min(model.least_voters))?;
+        require(self.is_spread(new) || !self.is_spread(old) || !model.has(Rule::StayingSpread))?;
         let matched = me.leading?.matched;
         // A learner that an earlier leader added is only ever removed, and so is one that has left.
         let change = me.log.through_last_change();
@@ -301,6 +304,7 @@ impl State {
         }
         sorted.committed.rename(rename);
         sorted.late_append.iter_mut().for_each(|it| it.rename(rename));
+        sorted.second_rack = self.second_rack.map(rename);
         sorted.kept = rename(self.kept);
         sorted.seed = self.seed.and_then(|seed| order.iter().position(|&old| old == seed));
         sorted

@@ -4,7 +4,7 @@ use stateright::{Checker, HasDiscoveries, Model as _};
 
 use super::{
     Action::{self, *},
-    CARRIES_ON, Model, NOTHING_LOST, Rule,
+    CARRIES_ON, Model, NOTHING_LOST, OUTLIVES_A_RACK, Rule,
     log::Ids,
     state::State,
 };
@@ -22,6 +22,8 @@ const THREE: Model = Model {
     wipes: 0,
     forcings: 0,
     has_late_append: false,
+    most_at_once: 1,
+    second_rack: None,
     without: None,
 };
 const FOUR: Model = Model { voters: 4, most_voters: 4, ..THREE };
@@ -47,7 +49,7 @@ fn check_breaks(rule: Rule, whole: Model) {
 /// Whether the history is possible, and loses a commit.
 fn loses(model: Model, history: &[Action]) -> bool {
     let step = |state, &action| model.next_state(&state, action);
-    history.iter().try_fold(State::new(model.voters), step).is_some_and(|it| it.lost_commit)
+    history.iter().try_fold(State::new(&model), step).is_some_and(|it| it.lost_commit)
 }
 
 #[test]
@@ -62,6 +64,43 @@ fn growing_and_shrinking_lose_nothing() {
     check_whole(Model { least_voters: 2, voters: 2, wipes: 1, ..THREE });
     check_whole(FOUR);
     check_whole(Model { voters: 5, least_voters: 4, elections: 0, ..FOUR });
+}
+
+/// A farm with a replica in each rack that `racks` names, of which the first `voters` vote at first.
+fn in_two_racks(racks: &str, voters: usize) -> Model {
+    let second = racks.match_indices('b').map(|it| it.0).fold(Ids::default(), Ids::with);
+    Model { voters, least_voters: 2, old_disks: 0, second_rack: Some(second), ..FOUR }
+}
+
+/// Without the first rule, a leader excuses a silent rack after a timeout, which may end at any step.
+#[test]
+fn a_rack_with_most_of_the_voters_takes_confirmed_commands_with_it() {
+    for (rule, racks, voters) in
+        [(Rule::HoldingCommands, "aab", 3), (Rule::StayingSpread, "aabba", 4)]
+    {
+        let model = Model { without: Some(rule), ..in_two_racks(racks, voters) };
+        let checker = model.checker().finish_when(HasDiscoveries::AnyOf([OUTLIVES_A_RACK].into()));
+        let history = checker.spawn_bfs().join().assert_any_discovery(OUTLIVES_A_RACK);
+        println!("without {rule:?}: {:?}", history.into_actions());
+    }
+}
+
+#[test]
+fn either_of_two_racks_has_every_confirmed_command_however_the_voters_change() {
+    check_whole(in_two_racks("aabb", 3));
+    check_whole(in_two_racks("aabba", 4));
+    check_whole(Model { most_at_once: 2, ..in_two_racks("abab", 2) });
+    check_whole(Model { most_at_once: 2, most_voters: 2, ..in_two_racks("aabb", 4) });
+    check_whole(Model { changes: 2, elections: 0, ..in_two_racks("aaabb", 3) });
+}
+
+/// Two racks keep equal numbers of voters, so those come and go in pairs.
+#[test]
+fn changing_two_voters_at_once_loses_nothing() {
+    let pairs = Model { least_voters: 2, most_at_once: 2, wipes: 1, ..FOUR };
+    check_whole(Model { voters: 2, ..pairs });
+    check_whole(Model { voters: 3, elections: 0, ..pairs });
+    check_whole(Model { most_voters: 2, elections: 0, ..pairs });
 }
 
 #[test]
@@ -92,7 +131,7 @@ fn sound_disks_carry_on_after_a_power_loss_in_the_middle_of_a_change() {
 fn a_late_append_loses_nothing_if_its_sender_wrote_it_first() {
     let (leader, leaver, heard) = (0, 1, Ids::first(4).without(1));
     let history = [
-        Begin { leader, leaver: Some(leaver) },
+        Begin { leader, leavers: Ids::default().with(leaver) },
         Append { leader, to: 1, length: 2 },
         Append { leader, to: 2, length: 2 },
         Append { leader, to: 3, length: 2 },
@@ -115,6 +154,7 @@ fn a_late_append_loses_nothing_if_its_sender_wrote_it_first() {
 /// This takes many minutes.
 pub fn check_longer_histories() {
     check_whole(LATE);
+    check_whole(Model { least_voters: 2, most_voters: 2, most_at_once: 2, wipes: 1, ..FOUR });
     check_whole(Model { voters: 3, most_voters: 4, ..LATE });
     check_whole(Model { elections: 2, wipes: 1, ..THREE });
     check_whole(Model { wipes: 1, ..FOUR });

@@ -1,0 +1,112 @@
+//! What a leader knows of the farm's nodes, and whether its voters are spread over them.
+//!
+//! No rack may have a majority of a shard's voters if the farm has several. In a farm of one rack,
+//! the same goes for machines. Every Raft majority then reaches two of them, so nothing that has been
+//! confirmed is lost with one. A node that is down still counts: only an operator takes it out.
+//!
+//! `placement` keeps to that rule. A shard can still find itself in breach, since racks may be named
+//! and machines added at any time, and earlier releases had no such rule. Its leader then proposes no
+//! command until it has moved its voters. `journal/no-majority-in-one-rack.md` has the alternatives.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kiln_types::{DomainKind, NodeId, NodeInfo, Site};
+
+use crate::{
+    ConsensusConfig,
+    raft::{Membership, RaftMember},
+    recovery::rule::majority_domain,
+};
+
+/// The steady nodes, as the shard's roster has them.
+pub(super) struct Farm {
+    /// Each node and its rack, whether it is up or not.
+    nodes: BTreeMap<NodeId, (RaftMember, Option<String>)>,
+    /// The nodes that are in service, and may be given a replica.
+    pub hosts: Vec<RaftMember>,
+    /// The nodes that are being drained.
+    pub leaving: BTreeSet<NodeId>,
+    /// Whether the leader has been told of all the nodes yet.
+    pub is_described: bool,
+    /// The kinds of domain of which the [candidates](Self::candidates) are in more than one.
+    divisions: Vec<DomainKind>,
+    config: ConsensusConfig,
+    /// Whether an operator has forced the shard, and so may have given up all racks but one.
+    was_forced: bool,
+}
+
+impl Farm {
+    pub fn new(config: ConsensusConfig, was_forced: bool) -> Self {
+        let (nodes, hosts, leaving, divisions) = Default::default();
+        Self { nodes, hosts, leaving, is_described: false, divisions, config, was_forced }
+    }
+
+    pub fn describe<'a>(&mut self, nodes: impl IntoIterator<Item = &'a NodeInfo>) {
+        self.nodes.clear();
+        self.is_described = true;
+        self.learn(nodes);
+    }
+
+    pub fn offer(&mut self, live: &[NodeInfo]) {
+        let allowed = live.iter().filter(|it| self.config.allows_replica_on(it.node.id));
+        self.hosts = allowed.map(RaftMember::from).collect();
+        self.learn(live);
+    }
+
+    pub fn evacuate(&mut self, nodes: BTreeSet<NodeId>) {
+        self.leaving = nodes;
+        self.learn([]);
+    }
+
+    fn learn<'a>(&mut self, nodes: impl IntoIterator<Item = &'a NodeInfo>) {
+        self.nodes.extend(nodes.into_iter().map(|it| (it.node.id, (it.into(), it.rack.clone()))));
+        let divides = |kind: &DomainKind| kind.divides(self.candidates().map(|it| self.site(it)));
+        self.divisions = DomainKind::ALL.into_iter().filter(divides).collect();
+    }
+
+    /// The nodes that may be given a replica whenever they are up.
+    pub fn candidates(&self) -> impl Iterator<Item = &RaftMember> {
+        let all = self.nodes.values().map(|(member, _)| member);
+        all.filter(|it| !self.leaving.contains(&it.node) && self.config.allows_replica_on(it.node))
+    }
+
+    /// Where a node is now. The log may have another machine for it, and never has its rack.
+    pub fn site<'a>(&'a self, member: &'a RaftMember) -> Site<'a> {
+        match self.nodes.get(&member.node) {
+            Some((now, rack)) => Site::new(rack.as_deref(), &now.machine),
+            None => Site::new(None, &member.machine),
+        }
+    }
+
+    /// Whether every voter has joined. Until then the shard is as it was planned, and to hold
+    /// commands back would keep the last nodes from joining.
+    pub fn knows_voters(&self, members: &Membership) -> bool {
+        voters(members).all(|it| self.nodes.contains_key(&it.node))
+    }
+
+    /// The kind of domain of which none may have most of `members`, if the farm has several.
+    ///
+    /// A forced shard must commit in the one rack that is left, if only to remove the other from the
+    /// roster. So there a second domain counts once it has a voter, or one of `hosts`.
+    pub fn division(&self, members: &Membership, hosts: &[RaftMember]) -> Option<DomainKind> {
+        DomainKind::ALL.into_iter().find(|kind| {
+            let staying = voters(members).filter(|it| !self.leaving.contains(&it.node));
+            let present = voters(members).chain(hosts);
+            (self.divisions.contains(kind) || kind.divides(staying.map(|it| self.site(it))))
+                && (!self.was_forced || kind.divides(present.map(|it| self.site(it))))
+        })
+    }
+
+    /// The rack or machine that could commit by itself under `members`, although the farm has another.
+    pub fn majority_holder<'a>(&'a self, members: &'a Membership) -> Option<&'a str> {
+        let kind = self.division(members, &[]).filter(|_| self.knows_voters(members))?;
+        members.get_joint_config().iter().find_map(|set| {
+            let set = set.iter().filter_map(|id| members.get_node(id));
+            majority_domain(&Vec::from_iter(set.map(|it| kind.of(self.site(it)))))
+        })
+    }
+}
+
+fn voters(members: &Membership) -> impl Iterator<Item = &RaftMember> {
+    members.voter_ids().filter_map(|id| members.get_node(&id))
+}

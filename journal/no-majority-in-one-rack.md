@@ -1,0 +1,65 @@
+# No rack has a majority of a shard's voters
+
+**Problem.** Small results and pins are only in a shard's log. With three voters in two racks, one rack has a majority. [The leader held back its acknowledgements](two-racks.md) until the other rack had the entry,
+and excused that rack once probes and timeouts said that it was down. Every excuse was a window in which a confirmed commit was in one rack. Two were still known after three rounds of fixes:
+
+- The smaller rack's replica dies, and then its replacement while it catches up. No spare can be given a replica during a change, so none was waited for.
+- A farm that is down to one machine confirmed commits on it alone.
+
+A timeout cannot tell a dead rack from a cut link, so no better timeout would have closed them.
+
+**Rule.** Where the farm has several racks, none has more than half of a shard's voters, and only Raft's majority commits. In a farm of one rack, the same goes for machines.
+The roster says what the farm is. A node that is down counts until an operator drains or removes it. The held acknowledgements, the spares, their probes and their three timeouts are deleted.
+
+## The model came first
+
+`tests/model/changes` gives each replica one of two racks, and checks in every state that the longest log of either rack has every confirmed command. A timeout may end at any step of a model, so the old design is plain Raft there.
+
+| Model | Result |
+|---|---|
+| Voters in racks a, a, b, and commands are never held back | The old loss: an election, and one append within a. |
+| Commands wait while one rack has a majority, but a change may give it one | **A loss,** which was not expected: see below. |
+| Both rules, from aab, aabb, ab and aaa | None. |
+| Two voters come or go in one change, with an old disk and an empty one | None, in 513,033 states from two voters, 93,517 from three and 4,188,966 from four. |
+
+**The wrong guess.** The first plan was to keep changes of one voter, and to go from aabb to ab by way of aab while commands wait. But a command may be on only one replica in b. If that one leaves, the majority in a commits its removal alone, and it erases itself.
+The command is then only in a. So no change may give a rack a majority even for a moment, and two racks gain and lose voters in pairs.
+
+## Options
+
+| Option | Trouble |
+|---|---|
+| Keep the spares, and mend the two windows | The fourth fix of one design. |
+| Only plan and place by the rule | Shards of format 12 break it already. So does any shard when racks are named, or when a farm of one machine gets a second. |
+| Hold commands only if the *voters* span two racks | A shard that is all in one rack goes on confirming there, though the farm has another. Format 12 left such shards behind whenever a second machine had been away for 45 s. |
+| Record the racks in each membership, or their kind in the log's header | Racks may be named at any time, so the record would go stale. It also changes the log's format. |
+| **Place by the rule, and hold commands while the roster shows it broken** | Chosen. Nothing new is stored. |
+
+A shard in breach first shrinks, which copies nothing: aab becomes ab in three entries, commands go on, and it then grows to aabb or abc. From aaa it goes to aab and then ab.
+It cannot go there in one step, since a change needs two voters that stay as [witnesses](membership.md#changing-voters). `may_begin_change` used to accept one.
+
+Holding commands makes three deadlocks possible, since the roster itself changes only by commands.
+
+| Deadlock | Way out |
+|---|---|
+| The roster says that the other rack's nodes are down, and they cannot join | While commands wait, the leader asks those nodes directly. |
+| At bootstrap, a voter's rack is unknown until it has joined | Nothing is held until every voter is in the roster. `plan` has kept to the rule. |
+| The other rack is gone for good, and removing it takes a commit | `force-recover` accepts a shard whose leader holds commands. In a forced shard, a second rack counts only once it has a voter. |
+
+## What it costs
+
+- **A farm of two racks or machines stops when either is lost,** until it returns or an operator forces the shards. It used to go on without the smaller. The forcing loses nothing, and needs no `--accept-loss`. `plan` and `status` say so.
+- If one side has a single node, a shard has two voters. It then stops while either of those nodes is down, and an emptied disk takes a forcing.
+- A second machine that only runs tasks makes a farm of one stop with it, unless its nodes are transient or are left out of `replicas_on`. Nodes without disk space count too: to leave them out gave a farm of two stores on one machine fewer replicas than before.
+- On three machines, a dead replica is no longer replaced beside another. The shard waits for the machine, or takes two voters on each of the others.
+
+## What is left
+
+- After a forcing has left a shard in one rack, commits are in that rack alone until a second has a voter. That also goes for a second rack or machine that is added to such a shard long afterwards. It lasts as long as one change of voters, and `status` calls the farm degraded meanwhile.
+- What was committed before racks were named, or by format 12 while it had excused a rack, is in both only once the shard has moved its voters. That includes entries that an earlier leader had appended, which a new leader commits as Raft requires.
+- If a voter in one rack dies and the whole other rack is then lost, that is two faults. The survivor cannot tell what its neighbour had acknowledged, and `force-recover` asks for `--accept-loss`.
+
+## Replicas on chosen nodes
+
+`plan --replicas-on` could have chosen only the first replicas. But a fourth replica, or any replacement, would then go to a busy worker within a minute. A flag in each node's hello would have changed the roster's format.
+So it is a shared setting, `replicas_on`, by which a leader filters its hosts. Only those nodes' racks count for the rule, so `plan` refuses a list that is all in one rack of several.
