@@ -130,6 +130,11 @@ impl RecoveryPlan {
         Ok(Self { kept, abandoned, at_risk, request })
     }
 
+    /// The number of the generation that it starts.
+    pub fn generation(&self) -> usize {
+        self.request.generation.lineage.generation()
+    }
+
     /// Starts the new generation, whatever is [at risk](Self::at_risk), and returns once that has a
     /// leader with a quorum. If it fails, a new plan can take it up from wherever it got to.
     pub async fn carry_out(&self, network: &Network) -> Result<(), OperatorError> {
@@ -180,7 +185,9 @@ fn survivors<'a>(
 ) -> Result<(&'a Lineage, Vec<Log<'a>>), OperatorError> {
     let usable = || logs.iter().copied().filter(|(reply, _)| !reply.has_failed);
     let latest = |is_wanted: &dyn Fn(&Log) -> bool| {
-        let lineages = usable().filter(is_wanted).map(|(_, it)| &it.lineage);
+        // A newcomer that has no entry yet cannot seed its generation, and must not hide an earlier one.
+        let seeds = usable().filter(|(_, it)| it.members.voter_ids().next().is_some());
+        let lineages = seeds.filter(is_wanted).map(|(_, it)| &it.lineage);
         lineages.max_by_key(|it| it.generation()).ok_or(OperatorError::NoReplica)
     };
     let named: &Lineage = latest(&|(reply, _)| vouched.contains(&reply.from.node))?;

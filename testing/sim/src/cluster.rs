@@ -86,6 +86,7 @@ impl SimCluster {
             machine,
             name: format!("n{machine}"),
             port: FIRST_PORT,
+            side: None,
             disk: MemoryDisk::default(),
             is_used: machine < shape.contacts.len(),
             is_arriving: Arc::new(true.into()),
@@ -201,10 +202,16 @@ impl SimCluster {
 
     /// The status of `shard`'s leader, if it has one that hears from a quorum.
     pub fn leader_of(&self, shard: ShardId) -> Option<ReplicaStatus> {
-        let mut replicas =
+        self.leaders_of(shard).next()
+    }
+
+    /// The same, for every generation of it.
+    pub fn leaders_of(&self, shard: ShardId) -> impl Iterator<Item = ReplicaStatus> {
+        let replicas =
             self.nodes.iter().filter(|it| it.idle_until <= now()).flat_map(SimNode::replicas);
-        replicas
-            .find(|it| it.shard == shard && it.role == ReplicaRole::Leader && it.trouble.is_none())
+        replicas.filter(move |it| {
+            it.shard == shard && it.role == ReplicaRole::Leader && it.trouble.is_none()
+        })
     }
 
     /// Whether each shard has all its replicas, caught up and agreed on who and where they are,

@@ -41,6 +41,8 @@ impl Tip {
 #[derive(Default)]
 struct Forcing {
     survivors: Vec<Machine>,
+    /// The generation that they were to begin. A newcomer may be the first to commit in it.
+    generation: Option<u64>,
     may_lose: bool,
 }
 
@@ -81,9 +83,9 @@ impl Commits {
     }
 
     /// Notes that the operator has been told that the shard is recovered, on some of `survivors`.
-    pub fn end_forcing(&mut self, survivors: Vec<Machine>) {
+    pub fn end_forcing(&mut self, survivors: Vec<Machine>, generation: Option<u64>) {
         if let Some(forcing) = &mut self.forcing {
-            forcing.survivors = survivors;
+            (forcing.survivors, forcing.generation) = (survivors, generation);
         }
     }
 
@@ -91,9 +93,12 @@ impl Commits {
         self.forcing.is_some()
     }
 
-    /// The era of what a leader on `machine` proposes, if it has applied `tip`.
-    pub fn era_for(&self, machine: Machine, tip: Tip) -> u32 {
-        let begins = self.forcing.as_ref().is_some_and(|it| it.survivors.contains(&machine));
+    /// The era of what a leader of `generation` on `machine` proposes, if it has applied `tip`.
+    pub fn era_for(&self, machine: Machine, generation: u64, tip: Tip) -> u32 {
+        let begins = self
+            .forcing
+            .as_ref()
+            .is_some_and(|it| it.survivors.contains(&machine) || it.generation == Some(generation));
         if begins { self.era } else { tip.era }
     }
 

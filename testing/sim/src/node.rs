@@ -59,11 +59,20 @@ pub(crate) struct SimConfig {
     pub roster: Roster,
 }
 
+/// One of the two parts of a divided farm.
+#[derive(Clone, Copy)]
+pub(crate) struct Side {
+    pub is_second: bool,
+    /// Whether its nodes say that they share a machine, and not a rack.
+    pub is_machine: bool,
+}
+
 pub(crate) struct SimNode {
     pub machine: Machine,
     /// A copy of another node's folder has that node's.
     pub name: String,
     pub port: u16,
+    pub side: Option<Side>,
     pub disk: MemoryDisk,
     /// Whether the farm has a node on this machine at all.
     pub is_used: bool,
@@ -94,6 +103,15 @@ impl SimNode {
     pub fn move_on(&mut self) {
         self.port += 1;
         self.is_arriving.store(true, Relaxed);
+    }
+
+    /// The machine and the rack that its configuration names.
+    pub fn site(&self) -> (String, Option<String>) {
+        let name = |side: Side| if side.is_second { "second" } else { "first" }.into();
+        match self.side {
+            Some(side) if side.is_machine => (name(side), None),
+            side => (format!("m{}", self.machine), side.map(name)),
+        }
     }
 
     pub fn id(&self) -> NodeId {
@@ -131,10 +149,11 @@ impl SimNode {
     pub fn start(&mut self, seed: u64, shape: &SimConfig, network: &SimNetwork, history: &History) {
         let name = self.name.clone();
         let (id, incarnation) = (self.id(), Incarnation(seed));
+        let (machine, rack) = self.site();
         let info = NodeInfo {
             node: NodeRef { id, incarnation, address: self.address() },
-            machine: format!("m{}", self.machine),
-            rack: None,
+            machine,
+            rack,
             is_transient: false,
             name,
             slots: shape.slots,

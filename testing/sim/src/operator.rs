@@ -61,21 +61,22 @@ struct Forcing {
 impl Forcing {
     async fn run(self) -> Result<Option<usize>, String> {
         let (network, history) = (self.client.leaders.network(), &self.client.history);
-        let (mut kept, mut failure) = (Vec::new(), String::new());
+        let (mut kept, mut generation, mut failure) = (Vec::new(), None, String::new());
         for _ in 0..FORCING_TRIES {
             let plan =
                 match plan_recovery(network, self.shard, &self.addresses, &self.vouched).await {
                     Err(OperatorError::HasLeader) => {
-                        history.lock().commits.end_forcing(kept);
+                        history.lock().commits.end_forcing(kept, generation);
                         return Ok(None);
                     }
                     plan => plan.map_err(|error| format!("cannot plan a recovery: {error}"))?,
                 };
             self.consider(&plan)?;
             kept = plan.kept.iter().map(|it| machine_at(it.address)).collect();
+            generation = Some(plan.generation() as u64);
             match plan.carry_out(network).await {
                 Ok(()) => {
-                    history.lock().commits.end_forcing(kept);
+                    history.lock().commits.end_forcing(kept, generation);
                     return Ok(Some(plan.kept.len()));
                 }
                 Err(error) => failure = format!("a forced recovery failed: {error}"),

@@ -59,13 +59,15 @@ fn no_commit_is_lost_while_members_change() {
     assert_met(&totals, 100, &["ambushes", "old disks", "away: cut off", "away: paused"]);
     assert_met(&totals, 10, &["forcings that may lose", "forcings that must not lose"]);
     assert_met(&totals, 5, &["late messages", "away: losing large packets", "leavers wiped"]);
+    assert_met(&totals, 5, &["racks: drain", "racks: death", "racks: named while one is away"]);
+    assert_met(&totals, 100, &["racks: destroyed"]);
 }
 
 #[test]
 fn no_job_is_lost_while_members_change() {
     let totals = check(Scenario::Changes, &Vec::from_iter(0..24));
     assert_met(&totals, 200, &["jobs"]);
-    assert_met(&totals, 10, &["changes: drain", "ambushes"]);
+    assert_met(&totals, 10, &["changes: drain", "ambushes", "racks: destroyed"]);
 }
 
 #[test]
@@ -120,42 +122,11 @@ fn a_node_that_is_moved_before_it_has_joined_is_not_shut_out_by_its_original() {
     check(Scenario::Changes, &[10_100_869, 10_101_745]);
 }
 
-/// Says whether every seed fails with `reason`, so that one seed cannot hide a change in another.
-fn check_each(seeds: &[u64], reason: &str) {
-    let (_, failures) = run_seeds(Scenario::Consensus, seeds, None);
-    let failures = Vec::from_iter(failures.iter().map(ToString::to_string));
-    let alike = failures.iter().filter(|it| it.contains(reason)).count();
-    assert!(alike == failures.len(), "a seed fails for another reason: {failures:?}");
-    assert!(alike == 0 || alike == seeds.len(), "only some seeds fail: {failures:?}");
-    assert!(failures.is_empty(), "every seed fails as recorded: {failures:?}");
-}
-
-/// Expected to fail: see `journal/bugs/simulation-misjudges-a-shard-forced-to-one.md`.
+/// These failed for the reasons in `journal/bugs/simulation-misjudges-a-shard-forced-to-one.md`.
 #[test]
-#[should_panic = "every seed fails as recorded"]
-fn the_scenario_spares_the_only_disk_of_a_forced_shard() {
-    check_each(&[13_100_471, 13_100_728, 13_104_419], "a forced recovery lost commits");
-}
-
-/// Expected to fail: see the same file.
-#[test]
-#[should_panic = "until every replica applies a new commit"]
-fn the_scenario_lets_no_abandoned_majority_outlive_a_forced_shard() {
-    check(Scenario::Consensus, &[13_101_248]);
-}
-
-/// Expected to fail: see the same file.
-#[test]
-#[should_panic = "until the shard commits"]
-fn the_checker_sees_a_forced_shard_commit_under_a_newcomer() {
-    check(Scenario::Consensus, &[13_105_217]);
-}
-
-/// Expected to fail: see `docs/known-issues.md`.
-#[test]
-#[should_panic = "none of those nodes has a replica of it that can run"]
-fn a_shard_can_be_forced_again_after_its_only_voter_is_lost() {
-    check(Scenario::Consensus, &[13_102_759]);
+fn a_shard_that_is_forced_down_to_one_replica_grows_and_loses_nothing() {
+    let seeds = [13_100_471, 13_100_728, 13_101_248, 13_102_759, 13_104_419, 13_105_217];
+    check(Scenario::Consensus, &seeds);
 }
 
 /// Expected to fail: see `docs/known-issues.md`.

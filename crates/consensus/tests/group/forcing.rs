@@ -515,3 +515,29 @@ async fn two_forcings_at_once_leave_one_generation_whichever_node_each_asked_fir
         cluster.settle(&[2, 3], &["a", "b"]).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_newcomer_with_no_entry_does_not_hide_the_logs_that_a_lost_survivor_left_behind() {
+    let mut cluster = Cluster::new(4, 3).await;
+    cluster.commit("a").await;
+    cluster.settle(&[0, 1, 2], &["a"]).await;
+    for node in 1..4 {
+        cluster.kill(node).await;
+    }
+    cluster.nodes[3].deaf_to = Some("consensus.appends");
+    cluster.start(3).await;
+    sleep(A_WHILE).await;
+    cluster.plan(&[0]).await.unwrap().carry_out(&cluster.operator()).await.unwrap();
+    cluster.offer(&[3]).await;
+    cluster.until("the newcomer is made", |it| it.role(3) == Some(ReplicaRole::Learner)).await;
+    cluster.kill(0).await;
+    for node in [1, 2] {
+        cluster.start(node).await;
+    }
+    sleep(A_WHILE).await;
+
+    assert_eq!(cluster.at_risk(&[1, 2, 3]).await, [0]);
+    cluster.plan(&[1, 2, 3]).await.unwrap().carry_out(&cluster.operator()).await.unwrap();
+    cluster.commit("b").await;
+    cluster.settle(&[1, 2], &["a", "b"]).await;
+}

@@ -177,7 +177,12 @@ impl Farm {
 
     fn wanted_replicas(&self, present: &[Machine]) -> usize {
         let hosts = present.iter().filter(|&&it| Some(it) != self.draining);
-        hosts.count().clamp(self.least_replicas, self.most_replicas)
+        let in_rack =
+            |is_second| hosts.clone().filter(|it| self.rack(is_second).contains(it)).count();
+        match in_rack(false).min(in_rack(true)) {
+            0 => hosts.count().clamp(self.least_replicas, self.most_replicas),
+            in_smaller => 2 * in_smaller.min(2),
+        }
     }
 
     pub fn submit_jobs(&mut self) {
@@ -195,7 +200,11 @@ impl Farm {
         }
         let (shard, limits) = (self.shard, (SETTLE_LIMIT, SETTLE_LIMIT));
         self.cluster.wait(limits, "the forced shard has grown", |cluster| {
-            let leader = cluster.leader_of(shard).filter(|it| !it.is_changing_members);
+            // The replicas that were left behind may still have a leader of their own.
+            let replicas = cluster.nodes.iter().flat_map(|it| it.replicas());
+            let latest = replicas.filter(|it| it.shard == shard).map(|it| it.generation).max();
+            let leader = cluster.leaders_of(shard).find(|it| Some(it.generation) == latest);
+            let leader = leader.filter(|it| !it.is_changing_members);
             leader.is_some_and(|it| it.members.iter().filter(|it| it.voter).count() > 1)
         })
     }
@@ -260,7 +269,7 @@ impl Farm {
     }
 
     /// Every machine returns, and then all lose power. Every job and commit must still be there.
-    pub fn audit(mut self) -> Result<Passed, String> {
+    pub fn audit(&mut self) -> Result<(), String> {
         self.adversary.lost.clear();
         self.settle(Duration::ZERO)?;
         let quiet_at = now() + Duration::from_secs(3);
@@ -269,7 +278,11 @@ impl Farm {
         self.cluster.lose_power(Duration::ZERO);
         self.cluster
             .run_client("the cluster recovers from power loss", client::SimClient::audit)?;
-        self.settle(Duration::ZERO)?;
+        self.settle(Duration::ZERO)
+    }
+
+    /// Holds all that has happened against the promises.
+    pub fn check(self) -> Result<Passed, String> {
         let mut record = self.cluster.history.lock();
         let mut totals = check::all(&record)?;
         totals.merge(record.take_totals());

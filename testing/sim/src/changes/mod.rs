@@ -2,11 +2,13 @@
 //!
 //! Each round begins one [`Change`] in a healthy farm. The adversary stirs it, and most often ends with an
 //! ambush. Then the faults end, and the shard must finish the change and commit again.
+//! After those rounds, `racks` divides the farm in two.
 
 mod absences;
 mod adversary;
 mod farm;
 mod moments;
+mod racks;
 
 use std::time::Duration;
 
@@ -72,7 +74,10 @@ pub(crate) fn run_changes(seed: u64, layers: Layers) -> Result<Passed, String> {
         farm.cluster.history.count(name);
         farm.run_round(change).map_err(|reason| format!("{name}: {reason}"))?;
     }
-    farm.audit()
+    farm.audit()?;
+    farm.run_in_two_racks()?;
+    farm.audit()?;
+    farm.check()
 }
 
 impl Farm {

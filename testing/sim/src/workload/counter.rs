@@ -18,6 +18,7 @@ use crate::{
     commits::{Command, Tip},
     history::History,
     machine::network::{Machine, SimNetwork},
+    node::SimNode,
 };
 
 /// More than a small packet holds.
@@ -37,8 +38,19 @@ struct RosterData {
 
 impl Roster {
     pub fn join(&self, machine: Machine, info: NodeInfo, is_arriving: bool) {
-        if is_arriving {
-            self.0.lock().nodes.insert(info.node.id, (machine, info));
+        let nodes = &mut self.0.lock().nodes;
+        if is_arriving
+            || nodes.get(&info.node.id).is_some_and(|it| it.1.node.address == info.node.address)
+        {
+            nodes.insert(info.node.id, (machine, info));
+        }
+    }
+
+    /// Takes the machine and the rack that `node` now names, without waiting for it to restart.
+    pub fn relocate(&self, node: &SimNode) {
+        let nodes = &mut self.0.lock().nodes;
+        for (_, info) in nodes.values_mut().filter(|it| it.0 == node.machine) {
+            (info.machine, info.rack) = node.site();
         }
     }
 
@@ -98,7 +110,8 @@ impl Counter {
         let mut rng = Rng::seed_from_u64(leadership.term() ^ base.length as u64);
         let most_gap_ms = pick(&mut rng, &[60, 200, 600]);
         loop {
-            let era = self.history.lock().commits.era_for(self.machine, base);
+            let era =
+                self.history.lock().commits.era_for(self.machine, leadership.generation(), base);
             let padding = vec![0; if rng.random_bool(0.05) { LARGE_BYTES } else { 0 }];
             leadership.propose(Command {
                 era,
