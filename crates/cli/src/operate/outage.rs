@@ -23,7 +23,7 @@ impl Outage {
     pub async fn find(context: &Context) -> Option<Self> {
         let cluster = context.connected()?;
         let survey = ReplicaSurvey::take(&cluster.client).await.with_names(&cluster.node_names);
-        let advice = lost_quorums(&survey);
+        let advice = [lost_quorums(&survey), survey.held_shards()].concat();
         (!advice.is_empty() && !survey.was_turned_away()).then_some(Self { advice, survey })
     }
 
