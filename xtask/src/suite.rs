@@ -171,7 +171,8 @@ fn lint_lanes<'a>() -> Vec<Lane<'a>> {
     };
     let python = || {
         run_aside(tools::ruff()?.args(["check", "--no-cache"]))?;
-        run_aside(&mut tools::mypy()?)
+        run_aside(&mut tools::mypy()?)?;
+        run_aside(tools::mypy()?.args(["--config-file", "sdk/python/mypy.ini"]))
     };
     vec![
         Box::new(rust),

@@ -10,7 +10,7 @@ use wit_parser::Resolve;
 use crate::{Error, WIT};
 
 /// Wraps a core module that was linked with the bindings of `kiln.wit`.
-pub(crate) fn component(core: &[u8]) -> Result<Vec<u8>, Error> {
+pub fn component(core: &[u8]) -> Result<Vec<u8>, Error> {
     ComponentEncoder::default()
         .validate(true)
         .module(core)

@@ -43,7 +43,7 @@ pub(crate) fn build(folder: &Path, messages: CompilerMessages) -> Result<BuiltMo
 }
 
 /// Writes `module.h`, `module.c`, and an object file that describes the world.
-fn write_bindings(folder: &Path) -> Result<(), Error> {
+pub fn write_bindings(folder: &Path) -> Result<(), Error> {
     let mut resolve = Resolve::new();
     let mut files = Files::default();
     let package = resolve.push_str("kiln.wit", WIT);

@@ -14,6 +14,17 @@ use std::{
     process::{Command, Stdio},
 };
 
+use setup::output;
+
+/// The steps of a C project's build, for `kiln-python`, which puts its own steps between them.
+pub mod steps {
+    pub use crate::{
+        adapter::component,
+        c::write_bindings,
+        setup::{CCompiler, once, output},
+    };
+}
+
 /// What guests are compiled for.
 pub const TARGET: &str = "wasm32-wasip1";
 
@@ -224,17 +235,4 @@ fn command(program: impl AsRef<OsStr>) -> Command {
     }
     command.envs(rust::cargo_home().map(|home| ("CARGO_HOME", home))).stdin(Stdio::null());
     command
-}
-
-/// Runs a command to its end, and gives its standard output.
-fn output(command: &mut Command) -> Result<String, Error> {
-    let output = command.output().map_err(io_error(command.get_program()))?;
-    if !output.status.success() {
-        let command = command.get_program().to_string_lossy().into();
-        return Err(Error::Failed {
-            command,
-            output: String::from_utf8_lossy(&output.stderr).into(),
-        });
-    }
-    Ok(String::from_utf8_lossy(&output.stdout).into())
 }

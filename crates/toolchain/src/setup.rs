@@ -8,7 +8,7 @@ use std::{
     sync::LazyLock,
 };
 
-use crate::{Error, TARGET, command, io_error, note, output};
+use crate::{Error, TARGET, command, io_error, note};
 
 const C_SCRIPT: &str = include_str!("../c-compiler.sh");
 const RUST_SCRIPT: &str = include_str!("../guest-toolchain.sh");
@@ -80,7 +80,7 @@ fn sysroot() -> Result<PathBuf, Error> {
 
 /// A compiler for C projects, and for the C and C++ inside Rust crates. It is the clang inside Zig,
 /// with WASI's own C library: Zig's has a `malloc` that takes up to twice what it is asked for.
-pub(crate) struct CCompiler {
+pub struct CCompiler {
     folder: PathBuf,
     zig: PathBuf,
     sysroot: PathBuf,
@@ -94,7 +94,8 @@ impl CCompiler {
         cache_folder(Self::NAME).is_ok_and(|folder| folder.join(READY).exists())
     }
 
-    pub(crate) fn set_up() -> Result<Self, Error> {
+    /// Finds the compiler, or sets it up.
+    pub fn set_up() -> Result<Self, Error> {
         let set_up = || {
             let zig = zig()?;
             let sysroot = sysroot()?;
@@ -128,12 +129,23 @@ impl CCompiler {
         cargo.args(self.libraries().map(|it| format!("-Clink-arg={}", it.display())));
     }
 
-    pub(crate) fn clang(&self) -> Command {
+    /// The paths of `clang`, `ar` and Zig, whose `wasm-ld` links, for a script that needs them.
+    pub fn programs(&self) -> [PathBuf; 3] {
+        [self.folder.join("clang"), self.folder.join("ar"), self.zig.clone()]
+    }
+
+    /// Changes whenever the compiler or its libraries do.
+    pub fn recipe() -> String {
+        [ZIG_PACKAGE, SYSROOT_PACKAGE, C_SCRIPT].join("\n")
+    }
+
+    /// A command that compiles C for [`TARGET`].
+    pub fn clang(&self) -> Command {
         command(self.folder.join("clang"))
     }
 
     /// A command that links `objects` and the C library into a module with no `main`.
-    pub(crate) fn linker(&self, objects: &[PathBuf]) -> Command {
+    pub fn linker(&self, objects: &[PathBuf]) -> Command {
         let library = |name| self.sysroot.join("lib").join(name);
         let mut linker = command(&self.zig);
         linker.args(["wasm-ld", "--entry=_initialize", "--strip-debug", "--stack-first"]);
@@ -143,6 +155,7 @@ impl CCompiler {
             [
                 "wasm32-wasip1/libc-printscan-long-double.a",
                 "wasm32-wasip1/libc.a",
+                "wasm32-wasip1/libdl.a",
                 "wasm32-unknown-wasip1/libclang_rt.builtins.a",
             ]
             .map(library),
@@ -168,7 +181,10 @@ fn cache_folder(name: &str) -> Result<PathBuf, Error> {
 }
 
 /// The cache's folder called `name`, which is filled the first time that any process asks for it.
-fn once(name: &str, fill: impl FnOnce(&Path) -> Result<String, Error>) -> Result<PathBuf, Error> {
+pub fn once<T, E: From<Error>>(
+    name: &str,
+    fill: impl FnOnce(&Path) -> Result<T, E>,
+) -> Result<PathBuf, E> {
     let folder = cache_folder(name)?;
     let ready = folder.join(READY);
     if ready.exists() {
@@ -183,4 +199,17 @@ fn once(name: &str, fill: impl FnOnce(&Path) -> Result<String, Error>) -> Result
         File::create(&ready).map_err(io_error(&ready))?;
     }
     Ok(folder)
+}
+
+/// Runs a command to its end, and gives its standard output.
+pub fn output(command: &mut Command) -> Result<String, Error> {
+    let output = command.output().map_err(io_error(command.get_program()))?;
+    if !output.status.success() {
+        let command = command.get_program().to_string_lossy().into();
+        return Err(Error::Failed {
+            command,
+            output: String::from_utf8_lossy(&output.stderr).into(),
+        });
+    }
+    Ok(String::from_utf8_lossy(&output.stdout).into())
 }

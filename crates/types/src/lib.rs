@@ -2,6 +2,7 @@
 
 mod caps;
 mod child_ids;
+mod declaration;
 mod hint;
 mod ids;
 mod keepers;
@@ -22,6 +23,7 @@ mod tree;
 
 pub use caps::{Cap, Caps};
 pub use child_ids::{ChildIds, Disowned};
+pub use declaration::Declaration;
 pub use hint::{Estimate, Hint, LastRun, Near, ProfileId};
 pub use ids::{
     AttemptId, FIRST_OPERATOR, Incarnation, JobId, JobKey, JobSecret, NodeId, ParseError, ShardId,

@@ -4,12 +4,16 @@ use std::{collections::BTreeSet, fmt, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cap, Caps, Handle, Limits, NATIVE_LABEL, Object, Options, Payload, Refusal, Spec};
+use crate::{
+    Cap, Caps, Declaration, Handle, Limits, NATIVE_LABEL, Object, Options, Payload, Refusal, Spec,
+};
 
 /// The most that an entrypoint's name may take.
 pub const MAX_ENTRYPOINT_BYTES: usize = 128;
 /// The only entrypoint of a WASI command. It answers to any name, which the program gets as its own.
-const COMMAND: &str = "*";
+pub(crate) const COMMAND: &str = "*";
+/// The only entrypoint of an interpreter. See [`Manifest::is_interpreter`].
+const INTERPRETED: &str = "*.*";
 
 /// A module's entrypoints.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,6 +84,14 @@ impl Manifest {
         matches!(&self.entrypoints[..], [only] if only.name == COMMAND)
     }
 
+    /// Whether the module is an interpreter, whose tasks are in code that comes with each call.
+    ///
+    /// It cannot list them, so a call gives a whole [`Declaration`] in place of a name. The code is
+    /// the last object of the arguments, and the task may mount that without `read`.
+    pub fn is_interpreter(&self) -> bool {
+        matches!(&self.entrypoints[..], [only] if only.name == INTERPRETED)
+    }
+
     /// Whether its code imports this function of WASI.
     pub fn imports(&self, function: &str) -> bool {
         self.wasi_imports.contains(function)
@@ -93,6 +105,12 @@ impl Manifest {
         args: Payload,
         grantable: Caps,
     ) -> Result<Spec, Refusal> {
+        if self.is_interpreter() {
+            let declared = Declaration::parse(name).and_then(Declaration::into_entrypoint);
+            return Ok(declared
+                .map_err(|reason| Refusal::BadModule { reason })?
+                .spec(module, args));
+        }
         let mut spec =
             Spec { entrypoint: name.into(), ..self.entrypoint(name)?.spec(module, args) };
         // A command cannot say whether it needs the real time, so it gets that only if it may.
@@ -119,7 +137,8 @@ impl Manifest {
 
     /// The entrypoint that answers to `name`.
     pub fn entrypoint(&self, name: &str) -> Result<&Entrypoint, Refusal> {
-        let is_any = self.is_command() && name.len() <= MAX_ENTRYPOINT_BYTES;
+        let is_any =
+            (self.is_command() || self.is_interpreter()) && name.len() <= MAX_ENTRYPOINT_BYTES;
         self.entrypoints.iter().find(|it| is_any || it.name == name).ok_or_else(|| {
             let own = self.entrypoints.iter().map(|entrypoint| entrypoint.name.clone());
             let known =

@@ -10,9 +10,10 @@ use std::{
 
 use anyhow::Result;
 use kiln_client::{Client, Error, JobRequest, json};
-use kiln_types::{BYTE_ORDER_MARK, Handle, Manifest, Object, ObjectKind, Param};
+use kiln_types::{BYTE_ORDER_MARK, Handle, Object, ObjectKind, Param};
 use serde_json::Value;
 
+use super::python::Script;
 use crate::{
     module::{CargoArgs, ModuleFile},
     objects::upload,
@@ -20,7 +21,7 @@ use crate::{
 
 #[derive(clap::Args)]
 pub struct CallArgs {
-    /// A project's folder (which is built first), a .wasm file, or the handle of a stored module.
+    /// A project's folder (which is built first), a .py or .wasm file, or the handle of a stored module.
     project: String,
     /// The function to run. One in another crate of the project is named like `textures::cook`.
     entrypoint: String,
@@ -68,6 +69,7 @@ pub struct PreparedCall {
 enum ModuleSource {
     Here(ModuleFile),
     Stored(Handle),
+    Python(Script),
 }
 
 impl CallArgs {
@@ -75,6 +77,12 @@ impl CallArgs {
         if let Ok(handle) = self.project.parse() {
             self.cargo.check_unused(handle)?;
             return Ok(PreparedCall { words: self, source: ModuleSource::Stored(handle) });
+        }
+        let path = Path::new(&self.project);
+        if path.extension() == Some("py".as_ref()) && !path.is_dir() {
+            self.cargo.check_unused(&self.project)?;
+            let source = ModuleSource::Python(Script::read(path)?);
+            return Ok(PreparedCall { words: self, source });
         }
         let module = ModuleFile::at(self.project.as_ref(), &self.cargo)?;
         let module = self.resolve_entrypoint(&module)?.unwrap_or(module);
@@ -86,17 +94,17 @@ impl CallArgs {
     fn resolve_entrypoint(&mut self, module: &ModuleFile) -> Result<Option<ModuleFile>> {
         let (inner, name) = module.inner_with(&self.entrypoint)?.unzip();
         self.entrypoint = name.unwrap_or(&self.entrypoint).into();
-        self.check(&inner.as_ref().unwrap_or(module).manifest)?;
+        let manifest = &inner.as_ref().unwrap_or(module).manifest;
+        self.check(&manifest.entrypoint(&self.entrypoint).map_err(Error::from)?.params)?;
         Ok(inner)
     }
 
     /// Checks the arguments by encoding them, with a placeholder handle for each path.
-    fn check(&self, manifest: &Manifest) -> Result<(), Error> {
-        let params = &manifest.entrypoint(&self.entrypoint)?.params;
+    fn check(&self, params: &[Param]) -> Result<(), Error> {
         let mut values = self.values(params)?;
         // If the number of arguments is wrong, they may not line up with the parameters. Skip the
         // path checks then, so that the count is what gets reported.
-        let checked = if values.len() == params.len() { &params[..] } else { &[] };
+        let checked = if values.len() == params.len() { params } else { &[] };
         for (param, value) in checked.iter().zip(&mut values) {
             for (kind, path) in paths_in(&param.shape, value) {
                 check_path(param, kind, path.as_ref())?;
@@ -130,10 +138,31 @@ impl PreparedCall {
                     None => (handle, outer.manifest),
                 }
             }
+            ModuleSource::Python(script) => {
+                let script = script.store(client).await?;
+                let mut task = script.task(client, &words.entrypoint).await?;
+                task.params.truncate(words.args.len().max(task.required_count));
+                words.check(&task.params)?;
+                words.entrypoint = task.declaration;
+                let (job, inputs) = words.job(client, script.interpreter(), &task.params).await?;
+                return Ok((script.with_code(job), inputs));
+            }
         };
         let params = &manifest.entrypoint(&words.entrypoint).map_err(Error::from)?.params;
+        words.job(client, module, params).await
+    }
+}
+
+impl CallArgs {
+    /// Stores each file or folder that is named as an argument, and gives those with the job.
+    async fn job(
+        &self,
+        client: &Client,
+        module: Handle,
+        params: &[Param],
+    ) -> Result<(JobRequest, Vec<(PathBuf, Object)>)> {
         let (mut values, mut names, mut inputs) =
-            (words.values(params)?, BTreeMap::new(), Vec::new());
+            (self.values(params)?, BTreeMap::new(), Vec::new());
         for (param, value) in params.iter().zip(&mut values) {
             for (_, path) in paths_in(&param.shape, value) {
                 let object = upload(client, path.as_ref()).await?.object;
@@ -144,7 +173,7 @@ impl PreparedCall {
             }
         }
         let args = json::encode_args(params, &values)?;
-        let job = JobRequest::with_payload(module, &words.entrypoint, args);
+        let job = JobRequest::with_payload(module, &self.entrypoint, args);
         Ok((JobRequest { names, ..job }, inputs))
     }
 }

@@ -8,6 +8,7 @@ pub mod join;
 mod modes;
 mod outputs;
 mod overlaps;
+mod python;
 pub mod rerun;
 pub mod run;
 mod stdin;

@@ -41,6 +41,7 @@ mod operating;
 mod operators_files;
 mod order;
 mod pools;
+mod python;
 mod quorum;
 mod quota_faults;
 mod quotas;

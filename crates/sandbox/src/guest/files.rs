@@ -1,7 +1,7 @@
 //! Gives a component the same file system as a WASI command. This answers its WASI calls, and the
 //! host calls that mount and store files.
 
-use kiln_types::ObjectKind;
+use kiln_types::{Cap, Manifest, ObjectKind};
 use kiln_wasi::{HostItem, MAX_PARAMS, ObjectId, Process};
 use wasmtime::{
     Result, Store, StoreContextMut,
@@ -51,7 +51,20 @@ async fn call(mut store: StoreContextMut<'_, Guest>, params: WasiParams) -> Resu
 }
 
 impl Guest {
+    /// Whether this task is an interpreter, and `object` is the code that it runs.
+    fn is_own_code(&self, object: u32) -> bool {
+        self.manifest.is_interpreter() && object as usize + 1 == self.spec.args.objects.len()
+    }
+
+    /// Whether a child could read one of `objects` as its code, though this task may not let it read.
+    pub(super) fn would_leak_as_code(&self, callee: &Manifest, objects: &[u32]) -> bool {
+        callee.is_interpreter()
+            && !self.spec.grantable().allows(Cap::Read)
+            && objects.last().is_some_and(|&code| !self.is_own_code(code))
+    }
+
     pub(super) async fn mount(&mut self, path: String, object: u32) -> CallResult<()> {
+        self.require((!self.is_own_code(object)).then_some(Cap::Read), "mount")?;
         let item = match self.handles.granted(object)?.handle.kind {
             ObjectKind::Blob => HostItem::File { blob: ObjectId(object), executable: false },
             ObjectKind::Tree => HostItem::Folder(ObjectId(object)),

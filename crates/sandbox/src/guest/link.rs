@@ -74,7 +74,8 @@ fn define(linker: &mut LinkerInstance<Guest>) -> Result<()> {
         Some(Write) => discard(writer: u32);
         Some(Write) => make_tree(entries: Vec<wit::Entry>) waits -> reply;
         Some(Publish) => publish(name: String, object: u32) -> reply;
-        Some(Read) => mount(path: String, object: u32) waits -> reply;
+        // It needs `read` too, for anything but an interpreter's own code.
+        None => mount(path: String, object: u32) waits -> reply;
         Some(Write) => store_file(path: String) waits -> reply;
         Some(Write) => store_folder(path: String) waits -> reply;
         Some(Log) => log(line: String);

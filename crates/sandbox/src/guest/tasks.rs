@@ -121,6 +121,10 @@ impl Guest {
             Ok(callee) => callee,
             Err(refusal) => return Ok(Err(refusal)),
         };
+        if self.would_leak_as_code(&manifest, &child.args.objects) {
+            let entrypoint = kiln_types::Declaration::name_in(entrypoint);
+            return Ok(Err(Refusal::MissingCapability { entrypoint, cap: Cap::Read }));
+        }
         let args = self.handles.send(child.args.clone())?;
         let mut spec = match manifest.spec(entrypoint, module, args, self.spec.grantable()) {
             Ok(spec) => spec,

@@ -11,7 +11,9 @@ use kiln_protocol::{
     session::too_large_to_log,
     watch::JobLookupError,
 };
-use kiln_types::{Cap, HoldEpoch, JobId, JobKey, Outcome, Platform, Refusal, Spec, TaskId};
+use kiln_types::{
+    Cap, Declaration, HoldEpoch, JobId, JobKey, Outcome, Platform, Refusal, Spec, TaskId,
+};
 use tokio::time::timeout;
 
 use super::{
@@ -103,7 +105,7 @@ async fn find_repeated(
     }
     let if_same = move |job: &Job, _| {
         let found = &job.tasks[0].spec;
-        let (entrypoint, args) = (submit.entrypoint.clone(), submit.args.clone());
+        let (entrypoint, args) = (Declaration::name_in(&submit.entrypoint), submit.args.clone());
         let mut asked =
             Spec { module: submit.module.into(), entrypoint, args, ..Spec::clone(found) };
         submit.overrides.clone().apply(&mut asked.options);

@@ -1,0 +1,183 @@
+//! Python tasks, run with `kiln run FILE.py`.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::{
+    harness::{Cluster, Running, text, wait_until, words},
+    trace::{events, starts, traced},
+};
+
+const PROBES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/python/probes.py");
+const NODES: &str = "--nodes 3 --slots 2";
+
+fn run(cluster: &Cluster, script: &str, call: &str) -> Running {
+    // The harness gives a command far less time than the first build takes.
+    kiln_python::interpreter().unwrap();
+    cluster.kiln(&[&["run", script, "-o", &cluster.path("out")], &words(call)[..]].concat())
+}
+
+fn result(cluster: &Cluster, call: &str) -> Value {
+    run(cluster, PROBES, call).ok()["result"].take()
+}
+
+#[track_caller]
+fn assert_says(said: &Value, parts: &[&str]) {
+    let said = said.to_string();
+    parts.iter().for_each(|part| assert!(said.contains(part), "no `{part}` in {said}"));
+}
+
+#[test]
+fn children_are_joined_and_cancelled_through_asyncio() {
+    let cluster = traced(NODES);
+    assert_eq!(result(&cluster, "joins 100"), json!([5050, 5150, 5250, 5]));
+    assert_eq!(starts(&cluster, "probes.add"), 301);
+    assert_eq!(result(&cluster, "cancels"), json!([true, true, "error", 2]));
+}
+
+#[test]
+fn a_value_arrives_as_it_was_sent_or_is_refused_with_its_place() {
+    let cluster = Cluster::start();
+    let refused = result(&cluster, "values");
+    assert_says(&refused[0], &["`probes.echo`, value['a'][0]", "cannot pass between tasks"]);
+    assert_says(&refused[1], &["tuple, and would arrive as list", "type hint"]);
+    assert_says(&refused[2], &["Counter, and would arrive as dict"]);
+    assert_says(&refused[3], &["needs a type hint"]);
+    assert_says(&refused[4], &["contains itself"]);
+
+    // Rust encodes these arguments, and decodes the results.
+    let plain = json!({"$int": [-129, 1.5, "é", null, u64::MAX, {"$blob": {"$map": 1}}]});
+    assert_eq!(result(&cluster, &format!("echo {plain}")), plain);
+    let settings =
+        result(&cluster, r#"echo_settings {"quality":"FINAL","size":[1,2],"tags":["b","a"]}"#);
+    let filled =
+        json!({"quality": "FINAL", "size": [1, 2], "tags": ["a", "b"], "by_tile": {}, "mode": "a"});
+    assert_eq!(settings, filled);
+    assert_eq!(result(&cluster, &format!("add {}", u64::MAX)), (1u128 << 64).to_string());
+    assert_says(&run(&cluster, PROBES, "add 1.5").fails("error"), &["a must be int"]);
+}
+
+#[test]
+fn folders_come_in_as_trees_and_outputs_go_back() {
+    let cluster = Cluster::start();
+    cluster.write("in/a.txt", "quiet");
+    cluster.write("in/deep/b.txt", "soft");
+    assert_eq!(result(&cluster, &format!("shout_all {}", cluster.path("in"))), 2);
+    assert_eq!(fs::read(cluster.path("out/loud/deep/b.txt")).unwrap(), b"SOFT");
+    assert_eq!(result(&cluster, "objects"), json!(["link", "many", "run"]));
+}
+
+#[test]
+fn an_edit_runs_again_only_the_tasks_that_imported_the_file() {
+    let cluster = traced(NODES);
+    let leaf =
+        |value| format!("import kiln\n@kiln.task(cache=True)\nasync def f(): return {value}\n");
+    let top = "import kiln, left, art.right\n\
+        @kiln.task(caps=['spawn'], cache=True)\n\
+        async def both(): return [await left.f(), await art.right.f()]\n";
+    let script = cluster.write("project/my-job.py", top);
+    cluster.write("project/left.py", leaf("1"));
+    cluster.write("project/art/right.py", leaf("__import__('helper').N"));
+    let mut before = [0; 3];
+    for (file, source, wanted, ran) in [
+        ("helper.py", "N = 2".into(), [1, 2], [1, 1, 1]),
+        ("art/unused.py", String::new(), [1, 2], [0, 0, 0]),
+        ("helper.py", "N = 3".into(), [1, 3], [1, 0, 1]),
+        ("left.py", format!("\u{feff}{}", leaf("4").replace('\n', "\r\n")), [4, 3], [1, 1, 0]),
+        ("my-job.py", format!("{top}@kiln.task\nasync def new(): pass"), [4, 3], [1, 0, 0]),
+    ] {
+        cluster.write(&format!("project/{file}"), source);
+        assert_eq!(run(&cluster, &script, "both").ok()["result"], json!(wanted));
+        let now = ["my-job.both", "left.f", "art.right.f"].map(|it| starts(&cluster, it));
+        assert_eq!([0, 1, 2].map(|it| now[it] - before[it]), ran, "after an edit to {file}");
+        before = now;
+    }
+}
+
+#[test]
+fn a_failure_shows_the_users_lines_and_says_what_to_do() {
+    let cluster = Cluster::start();
+    let failed = run(&cluster, PROBES, "passes_a_failure_up").fails("error");
+    assert_says(
+        &failed,
+        &["`probes.divide` failed: ZeroDivisionError", "in divide: return 1 // by"],
+    );
+    assert_says(&run(&cluster, PROBES, "nothing").fails("error"), &["its tasks are add, joins"]);
+    cluster.write("bad/queue.py", "");
+    for (source, parts) in [
+        ("\nimport numpy", ["numpy has native code", "job.py:2, in <module>: import numpy"]),
+        ("import requests", ["No module named 'requests'", "what pip has installed"]),
+        ("def f(:", ["SyntaxError", "line 1"]),
+        ("import queue", ["queue.py", "rename it"]),
+        ("import kiln\n@kiln.task\ndef f(): pass", ["`async def`", "job.py:2"]),
+        ("import kiln\nkiln.task(caps=['raed'])", ["'raed'", "read, write"]),
+    ] {
+        let script = cluster.write("bad/job.py", source);
+        assert_says(&run(&cluster, &script, "f").fails("error"), &parts);
+    }
+}
+
+#[test]
+fn without_read_a_task_can_read_its_own_code_and_nothing_else() {
+    let cluster = Cluster::start();
+    let secret = cluster.write("secrets/key", "secret");
+    assert_eq!(result(&cluster, "add 1 2 --allow none"), 3);
+    assert_says(&run(&cluster, PROBES, &format!("peek {secret}")).fails("denied"), &["`read`"]);
+    let smuggle = format!("pass_as_code {}", cluster.path("secrets"));
+    assert_says(&run(&cluster, PROBES, &smuggle).fails("error"), &["needs the `read` capability"]);
+    run(&cluster, PROBES, "joins 1 --allow none").fails("missing_capability");
+}
+
+#[test]
+fn a_key_finds_the_same_job_and_only_that_job_is_listed() {
+    let cluster = Cluster::start();
+    let job = || run(&cluster, PROBES, "add 1 --key once").ok()["job"].take();
+    assert_eq!(job(), job());
+    let listed = cluster.kiln(&["jobs"]).ok().to_string();
+    assert!(listed.contains("probes.add") && !listed.contains("declare"), "{listed}");
+}
+
+#[test]
+fn jobs_draw_their_own_numbers_and_importing_random_costs_no_sharing() {
+    let cluster = Cluster::start();
+    let [first, second] = [(); 2].map(|()| run(&cluster, PROBES, "draw").ok());
+    assert_eq!(cluster.get(&first["log"]).trim_ascii(), b"drawing");
+    let (first, second) = (&first["result"], &second["result"]);
+    assert!(first[0][0] != second[0][0] && first[0][1] != second[0][1], "{first} {second}");
+    assert_eq!(first[1], second[1], "a set's order");
+    let reused = |user| run(&cluster, PROBES, &format!("no_draw --user {user}")).ok();
+    assert_eq!(["ada", "bob"].map(|user| reused(user)["tasks_reused"].take()), [0, 1]);
+}
+
+#[test]
+fn deep_recursion_can_be_caught_and_the_manual_lists_the_missing_modules() {
+    let cluster = Cluster::start();
+    assert_eq!(result(&cluster, "deep"), 5);
+    let manual = include_str!("../../../../../docs/python.md").replace('\n', " ");
+    let missing = text(&result(&cluster, "missing_modules")).replace(' ', "`, `");
+    assert!(manual.contains(&format!("lacks `{missing}`.")), "`{missing}`");
+}
+
+#[test]
+fn the_manuals_example_runs() {
+    let cluster = Cluster::start();
+    let manual = include_str!("../../../../../docs/python.md");
+    let example = manual.split("```python\n").nth(1).unwrap().split("```").next().unwrap();
+    let script = cluster.write("pipeline.py", example);
+    cluster.write("notes/a.txt", "quiet");
+    run(&cluster, &script, &format!("shout_all {}", cluster.path("notes"))).ok();
+    assert_eq!(fs::read(cluster.path("out/result/a.txt")).unwrap(), b"QUIET");
+}
+
+#[test]
+fn a_parent_whose_node_is_killed_finds_the_children_that_it_had_started() {
+    let cluster = traced(NODES);
+    let job = run(&cluster, PROBES, "race 20");
+    let is_traced = || cluster.dir.join("trace").exists();
+    wait_until("the last child runs", || is_traced() && starts(&cluster, "probes.nap") > 0);
+    cluster.kill(&text(&events(&cluster, "start", "probes.race")[0]["node"]));
+    let report = job.ok();
+    assert_eq!((&report["result"], &report["tasks"]), (&json!(Vec::from_iter(0..20)), &json!(42)));
+    assert!(starts(&cluster, "probes.race") > 1);
+}

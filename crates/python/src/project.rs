@@ -1,0 +1,96 @@
+//! Chooses the files that go to the cluster with `kiln run FILE.py`.
+//!
+//! A script often lies in a folder with much else, such as a home folder. So a module or a package
+//! beside it goes only if its name is a word in a file that goes. That takes no parser, and covers
+//! imports inside functions and `importlib.import_module("name")`. A file too many costs no reuse,
+//! since a task depends only on the files that it imports.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context as _, Result};
+use walkdir::{DirEntry, WalkDir};
+
+/// A script, and the Python files that it may import.
+#[derive(Debug)]
+pub struct Project {
+    /// The name by which the script is imported.
+    pub module: String,
+    /// The contents of each file, by its path from the script's folder.
+    pub files: BTreeMap<PathBuf, Vec<u8>>,
+}
+
+impl Project {
+    /// Reads `script`, and the modules and packages beside it that it may import.
+    pub fn read(script: &Path) -> Result<Self> {
+        // As in Python, the folder of a symlink's target is the one that imports are found in.
+        let script = script.canonicalize().with_context(|| unreadable(script))?;
+        let name = script.file_name().and_then(|it| it.to_str()?.strip_suffix(".py"));
+        let module = name.filter(|it| !it.is_empty() && !it.contains('.')).with_context(|| {
+            format!("Python cannot import {}; give it a name like pipeline.py", script.display())
+        })?;
+        let folder = script.parent().expect("a file is in a folder");
+        let (mut files, mut words) = (BTreeMap::new(), BTreeSet::new());
+        let mut unread = vec![script.clone()];
+        while let Some(path) = unread.pop() {
+            let contents = fs::read(&path).with_context(|| unreadable(&path))?;
+            for word in String::from_utf8_lossy(&contents).split(|it| !is_in_name(it)) {
+                if is_name(word) && words.insert(word.to_owned()) {
+                    unread.extend(files_named(folder, word));
+                }
+            }
+            files.insert(path.strip_prefix(folder)?.into(), contents);
+        }
+        Ok(Self { module: module.into(), files })
+    }
+}
+
+/// The files of the module or package called `name`. What cannot be listed cannot be imported.
+fn files_named(folder: &Path, name: &str) -> impl Iterator<Item = PathBuf> {
+    let may_be_imported = |entry: &DirEntry| {
+        let is_environment = || entry.path().join("pyvenv.cfg").exists();
+        !entry.file_type().is_dir()
+            || entry.file_name().to_str().is_some_and(is_name) && !is_environment()
+    };
+    let package = WalkDir::new(folder.join(name)).follow_links(true).into_iter();
+    let package = package.filter_entry(may_be_imported).flatten().map(DirEntry::into_path);
+    let paths = package.chain([folder.join(format!("{name}.py"))]);
+    paths.filter(|path| path.extension() == Some("py".as_ref()) && path.is_file())
+}
+
+fn is_in_name(character: char) -> bool {
+    character == '_' || character.is_alphanumeric()
+}
+
+fn is_name(word: &str) -> bool {
+    word.starts_with(|it: char| !it.is_numeric()) && word.chars().all(is_in_name)
+}
+
+fn unreadable(path: &Path) -> String {
+    format!("cannot read {}", path.display())
+}
+
+#[test]
+fn only_the_python_that_a_script_may_import_is_read() {
+    let folder = tempfile::tempdir().unwrap();
+    let wanted = [
+        ("art/cook.py", "import helper"),
+        ("art/deep/more.py", ""),
+        ("helper.py", "import_module('late')"),
+        ("late.py", "import helper"),
+        ("my-job.py", "\u{feff}from art import cook  # Not in a venv.\r\n"),
+    ];
+    let others =
+        ["art/stone.png", "art/.old/cook.py", "private.py", "venv/pyvenv.cfg", "venv/a.py"];
+    for (path, text) in wanted.into_iter().chain(others.map(|path| (path, ""))) {
+        let path = folder.path().join(path);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, text).unwrap();
+    }
+    let project = Project::read(&folder.path().join("my-job.py")).unwrap();
+    assert_eq!(project.module, "my-job");
+    assert_eq!(project.files, wanted.map(|(path, text)| (path.into(), text.into())).into());
+}

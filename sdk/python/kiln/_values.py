@@ -1,0 +1,252 @@
+"""Turns Python's values into the plain ones of `_wire`, and back by their type hints.
+
+A value arrives as it was sent, or its sender raises an error that says why it would not. To check
+that, the sender reads back what it is about to send, and compares the two.
+"""
+
+from __future__ import annotations
+
+import dataclasses
+import enum
+import functools
+import types
+import typing
+from collections import abc
+from pathlib import PurePath
+from typing import Any
+
+from ._objects import Object
+from ._wire import HandleText, Map
+
+SCALARS = (type(None), bool, int, float, str, bytes)
+# What a value with each of these hints is built as.
+COLLECTIONS: dict[Any, Any] = {
+    **{it: list for it in (list, abc.Sequence, abc.MutableSequence, abc.Iterable, abc.Collection)},
+    **{it: set for it in (set, abc.Set, abc.MutableSet)},
+    frozenset: frozenset,
+}
+MAPPINGS = (dict, abc.Mapping, abc.MutableMapping)
+ALLOWED = (
+    "None, bool, int, float, str, bytes, list, tuple, set, dict, a dataclass, an Enum, a Path, "
+    "a Blob or a Tree"
+)
+
+hints_of = functools.cache(typing.get_type_hints)
+
+
+class Misfit(TypeError):
+    """A value cannot pass between tasks, or does not fit its hint."""
+
+    def __init__(self, problem: str) -> None:
+        super().__init__(problem)
+        self.place = ""
+
+    def __str__(self) -> str:
+        return f"{self.place} {self.args[0]}"
+
+
+def inside(place: str, convert: abc.Callable[..., Any], *args: Any) -> Any:
+    """Calls `convert`, and adds `place` to where a misfit is said to be."""
+    try:
+        return convert(*args)
+    except Misfit as misfit:
+        misfit.place = place + misfit.place
+        raise
+
+
+def send(place: str, value: Any, hint: Any) -> Any:
+    """The plain form of `value`, which `receive` is sure to turn into an equal value of the same type."""
+    try:
+        plain = inside(place, flatten, value)
+        inside(place, compare, value, inside(place, restore, plain, hint))
+    except RecursionError:
+        raise TypeError(f"{place} contains itself, or is nested too deeply") from None
+    except Misfit as misfit:
+        raise TypeError(str(misfit)) from None
+    return plain
+
+
+def receive(place: str, plain: Any, hint: Any) -> Any:
+    try:
+        return inside(place, restore, plain, hint)
+    except Misfit as misfit:
+        raise TypeError(str(misfit)) from None
+
+
+def flatten(value: Any) -> Any:
+    if type(value) in SCALARS or isinstance(value, Object):
+        return value
+    if isinstance(value, enum.Enum):
+        return value.name
+    if isinstance(value, PurePath):
+        return str(value)
+    if isinstance(value, dict):
+        return Map((inside(".keys()", flatten, k), inside(f"[{k!r}]", flatten, v)) for k, v in value.items())
+    if isinstance(value, list | tuple | set | frozenset):
+        return [inside(f"[{index}]", flatten, it) for index, it in enumerate(in_order(value))]
+    if dataclasses.is_dataclass(value) and not isinstance(value, type):
+        return Map((name, inside(f".{name}", flatten, it)) for name, it in fields_of(value).items())
+    advice = "await it first" if isinstance(value, abc.Awaitable) else f"use {ALLOWED}"
+    raise Misfit(f"is of type {type(value).__qualname__}, which cannot pass between tasks; {advice}")
+
+
+def in_order(items: abc.Collection[Any]) -> abc.Collection[Any]:
+    """Sorts a set, so that equal ones encode alike."""
+    return sorted(items, key=sort_key) if isinstance(items, set | frozenset) else items
+
+
+def sort_key(value: Any) -> Any:
+    """Puts any two values in order, whatever their types."""
+
+    def key(plain: Any) -> Any:
+        if isinstance(plain, list | tuple):
+            return "list", [key(it) for it in plain]
+        if isinstance(plain, int | float):
+            return "number", plain
+        return type(plain).__name__, plain if isinstance(plain, bytes) else str(plain)
+
+    return key(flatten(value))
+
+
+def fields_of(instance: Any) -> dict[str, Any]:
+    return {field.name: getattr(instance, field.name) for field in dataclasses.fields(instance)}
+
+
+def unwrap(hint: Any) -> tuple[Any, tuple[Any, ...]]:
+    """The class or the special form behind a hint, and its arguments."""
+    while isinstance(hint, typing.TypeAliasType | typing.NewType):
+        hint = hint.__value__ if isinstance(hint, typing.TypeAliasType) else hint.__supertype__
+    origin = typing.get_origin(hint) or hint
+    if origin is types.UnionType:
+        origin = typing.Union
+    elif origin is object or isinstance(origin, typing.TypeVar):
+        origin = Any
+    return type(None) if origin is None else origin, typing.get_args(hint)
+
+
+def restore(plain: Any, hint: Any) -> Any:
+    if type(plain) is hint and hint is not list:
+        return plain
+    kind, args = unwrap(hint)
+    if kind is typing.Union:
+        return restore_union(plain, hint, args)
+    if isinstance(plain, HandleText):
+        plain = str(plain.handle) if kind is str else plain.handle
+    if isinstance(plain, Map):
+        return restore_map(plain, kind, args)
+    if isinstance(plain, list):
+        return restore_list(plain, kind, args)
+    if kind is Any or type(plain) is kind:
+        return plain
+    if kind is float and type(plain) is int and abs(plain) <= 2**53:
+        return float(plain)
+    if kind is typing.Literal and any(type(plain) is type(it) and plain == it for it in args):
+        return plain
+    if isinstance(kind, type) and isinstance(plain, str):
+        if issubclass(kind, enum.Enum) and plain in kind.__members__:
+            return kind[plain]
+        if issubclass(kind, PurePath):
+            return kind(plain)
+    raise wrong_type(plain, hint)
+
+
+def restore_union(plain: Any, hint: Any, choices: tuple[Any, ...]) -> Any:
+    if type(plain) in SCALARS and type(plain) in choices:
+        return plain
+    choices = tuple(it for it in choices if it is not type(None))
+    if len(choices) == 1:
+        return restore(plain, choices[0])
+    for choice in choices:
+        try:
+            return restore(plain, choice)
+        except Misfit:
+            pass
+    raise wrong_type(plain, hint)
+
+
+def restore_list(plain: list[Any], kind: Any, args: tuple[Any, ...]) -> Any:
+    is_named = isinstance(kind, type) and issubclass(kind, tuple) and hasattr(kind, "_fields")
+    if is_named:
+        hints = [hints_of(kind).get(name, Any) for name in kind._fields]
+    elif kind is tuple and args and args[-1] is not ...:
+        hints = list(args)
+    elif kind is tuple or kind is Any or kind in COLLECTIONS:
+        hints = [args[0] if args else Any] * len(plain)
+    else:
+        raise wrong_type(plain, kind)
+    if len(hints) != len(plain):
+        raise Misfit(f"must have {len(hints)} items, and has {len(plain)}")
+    items = [inside(f"[{index}]", restore, it, hints[index]) for index, it in enumerate(plain)]
+    return kind(*items) if is_named else hashed(list if kind is Any else COLLECTIONS.get(kind, kind), items)
+
+
+def restore_map(plain: Map, kind: Any, args: tuple[Any, ...]) -> Any:
+    if isinstance(kind, type) and dataclasses.is_dataclass(kind):
+        return restore_dataclass(plain, kind)
+    if not (kind is Any or kind in MAPPINGS or typing.is_typeddict(kind)):
+        raise wrong_type(plain, kind)
+    key_hint, value_hint = args if kind in MAPPINGS and args else (Any, Any)
+    hints = hints_of(kind) if typing.is_typeddict(kind) else {}
+    pairs = []
+    for key, value in plain:
+        key = inside(".keys()", restore, key, key_hint)
+        hint = hints.get(key, Any) if hints and isinstance(key, str) else value_hint
+        pairs.append((key, inside(f"[{key!r}]", restore, value, hint)))
+    return hashed(dict, pairs)
+
+
+def restore_dataclass(plain: Map, kind: Any) -> Any:
+    fields = {field.name: field for field in dataclasses.fields(kind)}
+    values = {}
+    for name, value in plain:
+        if not isinstance(name, str) or name not in fields:
+            raise Misfit(f"must be {kind.__qualname__}, which has no field {name!r}")
+        values[name] = inside(f".{name}", restore, value, hints_of(kind)[name])
+    try:
+        instance = kind(**{name: it for name, it in values.items() if fields[name].init})
+    except TypeError as error:
+        raise Misfit(f"must be {kind.__qualname__}: {error}") from None
+    for name, value in values.items():
+        if not fields[name].init:
+            object.__setattr__(instance, name, value)
+    return instance
+
+
+def hashed(build: Any, items: list[Any]) -> Any:
+    try:
+        return build(items)
+    except TypeError:
+        raise Misfit("has a key that needs a type hint, as in `dict[tuple[int, int], str]`") from None
+
+
+def wrong_type(plain: Any, hint: Any) -> Misfit:
+    wanted = hint.__qualname__ if isinstance(hint, type) else hint
+    found = "a map" if isinstance(plain, Map) else "a list" if isinstance(plain, list) else repr(plain)[:80]
+    return Misfit(f"must be {wanted}, as its type hint says, and is {found}")
+
+
+def compare(sent: Any, arrives: Any) -> None:
+    if sent is arrives:
+        return
+    # A hint of `float` allows an int, and one of `Path` any kind of path.
+    is_widened = (type(sent), type(arrives)) == (int, float) or (
+        isinstance(sent, PurePath) and isinstance(arrives, PurePath)
+    )
+    if type(sent) is not type(arrives) and not is_widened:
+        was, becomes = type(sent).__qualname__, type(arrives).__qualname__
+        raise Misfit(
+            f"is of type {was}, and would arrive as {becomes}; "
+            f"give it a type hint that says {was}, or convert it to {becomes}"
+        )
+    if dataclasses.is_dataclass(sent):
+        for name, value in fields_of(sent).items():
+            inside(f".{name}", compare, value, getattr(arrives, name))
+    elif isinstance(sent, dict) and len(sent) == len(arrives):
+        for (key, value), (new_key, new_value) in zip(sent.items(), arrives.items(), strict=True):
+            inside(".keys()", compare, key, new_key)
+            inside(f"[{key!r}]", compare, value, new_value)
+    elif isinstance(sent, list | tuple | set | frozenset) and len(sent) == len(arrives):
+        for index, pair in enumerate(zip(in_order(sent), in_order(arrives), strict=True)):
+            inside(f"[{index}]", compare, *pair)
+    elif sent != arrives:
+        raise Misfit(f"is {sent!r:.80}, and would arrive as {arrives!r:.80}")

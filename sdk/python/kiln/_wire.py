@@ -1,0 +1,176 @@
+"""Kiln's MessagePack, which docs/sdk.md describes under "Other languages".
+
+It carries *plain* values: None, bool, int, float, str, bytes, list, Map, Blob and Tree.
+`_values` turns the rest into those.
+"""
+
+from __future__ import annotations
+
+import struct
+from typing import Any
+
+import _kiln
+
+from ._objects import Blob, Object, Tree
+
+MARKERS = ("$blob", "$tree", "$task", "$some", "$int", "$map")
+NIL, FALSE, TRUE, FLOAT64, UINT64 = 0xC0, 0xC2, 0xC3, 0xCB, 0xCF
+# For each type, the layout of the number or the length that follows each first byte, shortest first.
+UNSIGNED = {0xCC: "B", 0xCD: "H", 0xCE: "I", UINT64: "Q"}
+SIGNED = {0xD0: "b", 0xD1: "h", 0xD2: "i", 0xD3: "q"}
+FLOATS = {0xCA: "f", FLOAT64: "d"}
+TEXT = {0xD9: "B", 0xDA: "H", 0xDB: "I"}
+BYTES = {0xC4: "B", 0xC5: "H", 0xC6: "I"}
+ARRAY = {0xDC: "H", 0xDD: "I"}
+MAP = {0xDE: "H", 0xDF: "I"}
+LAYOUTS = {
+    first: struct.Struct(">" + layout)
+    for table in (UNSIGNED, SIGNED, FLOATS, TEXT, BYTES, ARRAY, MAP)
+    for first, layout in table.items()
+}
+# Small lengths are in the first byte itself, added to these.
+SHORT_MAP, SHORT_ARRAY, SHORT_TEXT = 0x80, 0x90, 0xA0
+
+
+class Map(list[tuple[Any, Any]]):
+    """A map's pairs. Its keys may be lists, which a dict's cannot."""
+
+
+class HandleText:
+    """A handle that its sender had as text, such as a word of a command line. It may be read as either."""
+
+    def __init__(self, handle: Object) -> None:
+        self.handle = handle
+
+
+def encode(plain: Any, last: int | None = None) -> _kiln.Sent:
+    """`last` is one more object for the end of the table, to which the value does not refer."""
+    writer = Writer()
+    writer.write(plain)
+    ids = [*writer.indexes] if last is None else [*writer.indexes, last]
+    return bytes(writer.out), struct.pack(f"<{len(ids)}I", *ids), b""
+
+
+def decode(received: _kiln.Received) -> Any:
+    reader = Reader(received)
+    plain = reader.read()
+    if reader.at < len(reader.data):
+        raise ValueError(f"the value failed its sender's check: {reader.read()}")
+    return plain
+
+
+class Writer:
+    def __init__(self) -> None:
+        self.out = bytearray()
+        self.indexes: dict[int, int] = {}
+
+    def write(self, plain: Any) -> None:
+        match plain:
+            case None:
+                self.out.append(NIL)
+            case bool():
+                self.out.append(TRUE if plain else FALSE)
+            case int() if -32 <= plain < 128:
+                self.out.append(plain & 0xFF)
+            case int() if -(2**63) <= plain < 2**64:
+                self.number(SIGNED if plain < 0 else UNSIGNED, plain)
+            case int():
+                self.marked("$int", str(plain))
+            case float():
+                self.out += struct.pack(">Bd", FLOAT64, plain)
+            case str():
+                data = plain.encode()
+                self.length(TEXT, len(data), SHORT_TEXT, 32)
+                self.out += data
+            case bytes():
+                self.number(BYTES, len(plain))
+                self.out += plain
+            case Object():
+                index = self.indexes.setdefault(plain._id, len(self.indexes))
+                self.marked("$blob" if isinstance(plain, Blob) else "$tree", index)
+            case Map():
+                if len(plain) == 1 and plain[0][0] in MARKERS:
+                    self.marker("$map")
+                self.length(MAP, len(plain), SHORT_MAP, 16)
+                for key, value in plain:
+                    self.write(key)
+                    self.write(value)
+            case _:
+                self.length(ARRAY, len(plain), SHORT_ARRAY, 16)
+                for item in plain:
+                    self.write(item)
+
+    def marker(self, marker: str) -> None:
+        self.out.append(SHORT_MAP + 1)
+        self.write(marker)
+
+    def marked(self, marker: str, plain: Any) -> None:
+        self.marker(marker)
+        self.write(plain)
+
+    def length(self, table: dict[int, str], length: int, short: int, short_below: int) -> None:
+        if length < short_below:
+            self.out.append(short + length)
+        else:
+            self.number(table, length)
+
+    def number(self, table: dict[int, str], number: int) -> None:
+        bits = (~number).bit_length() + 1 if number < 0 else number.bit_length()
+        first = next(it for it in table if bits <= 8 * LAYOUTS[it].size)
+        self.out.append(first)
+        self.out += LAYOUTS[first].pack(number)
+
+
+class Reader:
+    def __init__(self, received: _kiln.Received) -> None:
+        self.data, self.objects, _ = received
+        self.at = 0
+
+    def take(self, count: int) -> bytes:
+        self.at += count
+        if self.at > len(self.data):
+            raise ValueError("the value is cut short")
+        return self.data[self.at - count : self.at]
+
+    def read(self, is_escaped: bool = False) -> Any:
+        first = self.take(1)[0]
+        if first < SHORT_MAP or first >= 0xE0:
+            return first if first < SHORT_MAP else first - 0x100
+        if first in (NIL, FALSE, TRUE):
+            return None if first == NIL else first == TRUE
+        if first < NIL:
+            number = first & (0x0F if first < SHORT_TEXT else 0x1F)
+        elif first in LAYOUTS:
+            (number,) = LAYOUTS[first].unpack(self.take(LAYOUTS[first].size))
+        else:
+            raise ValueError(f"the value has a MessagePack type that Kiln does not use, {first:#x}")
+        if first < SHORT_ARRAY or first in MAP:
+            return self.map(number, is_escaped)
+        if first < SHORT_TEXT or first in ARRAY:
+            return [self.read() for _ in range(number)]
+        if first < NIL or first in TEXT:
+            return self.take(number).decode()
+        return self.take(number) if first in BYTES else number
+
+    def map(self, length: int, is_escaped: bool) -> Any:
+        pairs = Map()
+        for _ in range(length):
+            key = self.read()
+            if length == 1 and not is_escaped and key in MARKERS:
+                return self.marked(key)
+            pairs.append((key, self.read()))
+        return pairs
+
+    def marked(self, marker: str) -> Any:
+        is_text = self.data[self.at : self.at + 1] == bytes([UINT64])
+        inner = self.read(is_escaped=marker == "$map")
+        match marker:
+            case "$int":
+                return int(inner)
+            case "$blob" | "$tree":
+                id, kind = self.objects[inner]
+                handle = (Blob, Tree)[kind]._held(id)
+                return HandleText(handle) if is_text else handle
+            case "$task":
+                raise ValueError("a Python task cannot be given a Task; give it the task's result")
+        return inner
