@@ -2,28 +2,23 @@
 
 use std::{
     fs, io,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
-use ahash::{AHashMap, AHashSet};
+use ahash::AHashSet;
 use kiln_ninja::{Command, Depfile, Edge, EdgeId, Manifest, PathId};
 use rayon::prelude::*;
 
-use crate::{
-    disk::modified_ns,
-    error::{At, Error, Result},
-    paths,
-};
+use crate::error::{At, Error, Result};
 
 pub struct Project {
-    /// The build folder's place.
+    /// The build folder's absolute path, with no symlink in it.
     pub folder: String,
     pub manifest: Manifest,
     /// That of each edge, unless it is phony.
     commands: Vec<Option<Command>>,
     applied_dyndeps: AHashSet<PathId>,
-    /// The outputs of the phony edges that stand for each path.
-    phonies: AHashMap<PathId, Vec<PathId>>,
 }
 
 /// An edge that has a command.
@@ -45,16 +40,12 @@ impl Project {
 
     pub fn read(folder: &str, file: &str) -> Result<Self> {
         let folder = folder.to_owned();
-        let manifest = Manifest::read(file, &mut |path| fs::read(paths::join(&folder, path)))?;
+        let manifest = Manifest::read(file, &mut |path| fs::read(join(&folder, path)))?;
         let command =
             |id| (!manifest.edge(id).is_phony()).then(|| manifest.command(id)).transpose();
         let ids = Vec::from_iter(manifest.edge_ids());
         let commands = ids.into_par_iter().map(command).collect::<Result<_, _>>()?;
-        let mut phonies = AHashMap::<_, Vec<_>>::new();
-        for edge in manifest.edges().iter().filter(|it| it.is_phony()) {
-            timed_inputs(edge).for_each(|it| phonies.entry(it).or_default().extend(edge.outputs()));
-        }
-        Ok(Self { folder, manifest, commands, applied_dyndeps: AHashSet::new(), phonies })
+        Ok(Self { folder, manifest, commands, applied_dyndeps: AHashSet::new() })
     }
 
     pub fn step(&self, id: EdgeId) -> Option<Step<'_>> {
@@ -70,26 +61,6 @@ impl Project {
     /// The edges that make the inputs of this one.
     pub fn before(&self, id: EdgeId) -> impl Iterator<Item = EdgeId> {
         self.manifest.edge(id).inputs().iter().filter_map(|&it| self.manifest.producer(it))
-    }
-
-    /// Adds these paths to `set`, and the outputs of the phony edges that stand for them.
-    pub fn add_with_phonies(&self, set: &mut AHashSet<PathId>, mut paths: Vec<PathId>) {
-        while let Some(path) = paths.pop() {
-            if set.insert(path) {
-                paths.extend(self.phonies.get(&path).into_iter().flatten());
-            }
-        }
-    }
-
-    /// An edge's [`timed_inputs`], with those of the phony edges that make them.
-    pub fn inputs_behind_phonies(&self, edge: &Edge) -> AHashSet<PathId> {
-        let (mut found, mut unvisited) = (AHashSet::new(), vec![edge]);
-        while let Some(edge) = unvisited.pop() {
-            let inputs = timed_inputs(edge).filter(|&it| found.insert(it));
-            let makers = inputs.filter_map(|it| self.manifest.producer(it));
-            unvisited.extend(makers.map(|it| self.manifest.edge(it)).filter(|it| it.is_phony()));
-        }
-        found
     }
 
     /// Whether an edge may have more inputs and outputs, in a file that has yet to be read.
@@ -118,7 +89,7 @@ impl Project {
     }
 
     pub fn absolute(&self, path: &str) -> String {
-        paths::join(&self.folder, path)
+        join(&self.folder, path)
     }
 
     pub fn modified_ns(&self, path: &str) -> Option<i64> {
@@ -128,16 +99,6 @@ impl Project {
     /// The times of the build file and of all that it includes.
     pub fn build_files_ns(&self) -> Vec<Option<i64>> {
         self.manifest.files().iter().map(|it| self.modified_ns(it)).collect()
-    }
-
-    /// Whether a step's outputs are all empty, so that it runs only for the sake of what else it does.
-    pub fn is_stamp(&self, step: Step) -> bool {
-        step.outputs().all(|it| fs::metadata(self.absolute(it)).is_ok_and(|it| it.len() == 0))
-    }
-
-    /// Whether one of a step's outputs is not there, as that of `install` or `run` never is.
-    pub fn lacks_an_output(&self, step: Step) -> bool {
-        step.outputs().any(|it| self.modified_ns(it).is_none())
     }
 
     pub fn log_folder(&self) -> PathBuf {
@@ -197,4 +158,20 @@ impl<'a> Step<'a> {
     pub fn rule(self) -> &'a str {
         self.manifest.rule_name(self.id)
     }
+}
+
+fn join(folder: &str, path: &str) -> String {
+    if path.starts_with('/') {
+        path.into()
+    } else {
+        [folder.trim_end_matches('/'), "/", path].concat()
+    }
+}
+
+/// A file's time as Ninja reads it, or `None` if there is no such file.
+pub fn modified_ns(path: impl AsRef<Path>) -> Option<i64> {
+    let metadata = fs::metadata(path).ok()?;
+    let time_ns = metadata.mtime().saturating_mul(1_000_000_000).saturating_add(metadata.mtime_nsec());
+    // Ninja's logs keep zero for a missing file, so it moves a file of that date on by a nanosecond.
+    Some(if time_ns == 0 { 1 } else { time_ns })
 }

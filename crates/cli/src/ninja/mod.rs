@@ -200,7 +200,8 @@ impl NinjaArgs {
             local: self.local.clone(),
             local_jobs: self.jobs.filter(|&it| it > 0).unwrap_or(core_count),
             spares_stdout: context.json,
-            edits_folder: state_dir().map(|it| it.join("edits")),
+            strategy: kiln_build::Strategy::Auto,
+            remote: Vec::new(),
             private: private.into_iter().flatten().collect(),
         })
     }

@@ -1,31 +1,20 @@
 //! `kiln ninja`, beside the real Ninja. `cargo xtask test` installs that, CMake and Meson.
 
-mod chance;
 mod cleaning;
 mod differential;
 mod generators;
 mod graph;
 mod hard_links;
-mod keeping;
-mod last_steps;
-mod local_rechecks;
 mod modes;
 mod odd_files;
-mod once;
 mod open;
 mod order;
-mod rechecks;
-mod repeats;
-mod replacing;
-mod scratch;
-mod seen;
 mod shown;
 mod stalls;
 mod times;
 mod turns;
 mod unsent;
 mod user;
-mod watching;
 
 use std::{
     collections::BTreeMap,
