@@ -2,6 +2,7 @@
 
 mod build;
 mod error;
+mod farm;
 mod logs;
 mod options;
 mod project;
