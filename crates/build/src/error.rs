@@ -22,9 +22,14 @@ pub enum Error {
     /// The build cannot be done as it was asked for, as this sentence says.
     #[error("{0}")]
     Refused(String),
-    /// This many steps failed.
-    #[error("{} failed", if *.0 == 1 { "a step".into() } else { format!("{} steps", .0) })]
-    StepsFailed(usize),
+    /// Some steps failed.
+    #[error("{} failed", if *count == 1 { "a step".into() } else { format!("{count} steps") })]
+    StepsFailed {
+        /// How many.
+        count: usize,
+        /// The exit code of the last, which Ninja makes its own.
+        code: u8,
+    },
     /// The build was cancelled.
     #[error("interrupted")]
     Interrupted,

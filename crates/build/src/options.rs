@@ -17,6 +17,8 @@ pub struct Options {
     pub is_dry_run: bool,
     /// How many steps may run on this machine at once.
     pub local_jobs: usize,
+    /// The user's own limit on open files, if this process has raised that. Steps here get it back.
+    pub open_file_limit: Option<u64>,
     /// Whether console steps write only to standard error.
     pub spares_stdout: bool,
     /// When a step that may go to the farm does go.

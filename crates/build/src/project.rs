@@ -19,6 +19,8 @@ pub struct Project {
     /// That of each edge, unless it is phony.
     commands: Vec<Option<Command>>,
     applied_dyndeps: AHashSet<PathId>,
+    /// How many paths the build file names. Those of depfiles and dyndep files get later ids.
+    declared_count: usize,
 }
 
 /// An edge that has a command.
@@ -45,13 +47,24 @@ impl Project {
             |id| (!manifest.edge(id).is_phony()).then(|| manifest.command(id)).transpose();
         let ids = Vec::from_iter(manifest.edge_ids());
         let commands = ids.into_par_iter().map(command).collect::<Result<_, _>>()?;
-        Ok(Self { folder, manifest, commands, applied_dyndeps: AHashSet::new() })
+        let declared_count = manifest.path_count();
+        Ok(Self { folder, manifest, commands, declared_count, applied_dyndeps: AHashSet::new() })
     }
 
     pub fn step(&self, id: EdgeId) -> Option<Step<'_>> {
         let (manifest, command) = (&self.manifest, self.commands[id.index()].as_ref()?);
         let edge = manifest.edge(id);
         Some(Step { id, name: manifest.path(*edge.outputs().first()?), edge, command, manifest })
+    }
+
+    /// The step of an edge that is known to have a command.
+    pub fn ready_step(&self, id: EdgeId) -> Step<'_> {
+        self.step(id).expect("a phony edge is never ready to run")
+    }
+
+    /// Whether the build file itself names this path.
+    pub fn declares(&self, path: PathId) -> bool {
+        path.index() < self.declared_count
     }
 
     pub fn steps(&self) -> impl Iterator<Item = Step<'_>> {
@@ -61,11 +74,6 @@ impl Project {
     /// The edges that make the inputs of this one.
     pub fn before(&self, id: EdgeId) -> impl Iterator<Item = EdgeId> {
         self.manifest.edge(id).inputs().iter().filter_map(|&it| self.manifest.producer(it))
-    }
-
-    /// Whether an edge may have more inputs and outputs, in a file that has yet to be read.
-    pub fn awaits_dyndep(&self, id: EdgeId) -> bool {
-        self.manifest.edge(id).dyndep().is_some_and(|it| !self.applied_dyndeps.contains(&it))
     }
 
     /// An edge, and all that it follows.
@@ -92,23 +100,19 @@ impl Project {
         join(&self.folder, path)
     }
 
+    /// `None` if there is no such file.
     pub fn modified_ns(&self, path: &str) -> Option<i64> {
-        modified_ns(self.absolute(path))
-    }
-
-    /// The times of the build file and of all that it includes.
-    pub fn build_files_ns(&self) -> Vec<Option<i64>> {
-        self.manifest.files().iter().map(|it| self.modified_ns(it)).collect()
+        fs::metadata(self.absolute(path)).ok().as_ref().map(modified_ns)
     }
 
     pub fn log_folder(&self) -> PathBuf {
         self.absolute(self.manifest.builddir().unwrap_or_default()).into()
     }
 
-    /// Adds what a dyndep file says to the graph. Returns false if that was done before.
-    pub fn apply_dyndep(&mut self, file: PathId) -> Result<bool> {
+    /// Adds what a dyndep file says to the graph. It is read only once.
+    pub fn apply_dyndep(&mut self, file: PathId) -> Result<()> {
         if !self.applied_dyndeps.insert(file) {
-            return Ok(false);
+            return Ok(());
         }
         let path = self.absolute(self.manifest.path(file));
         self.manifest.apply_dyndep(file, &fs::read(&path).at(&path)?)?;
@@ -116,7 +120,7 @@ impl Project {
         for &id in users.iter().filter(|it| !self.manifest.edge(**it).is_phony()) {
             self.commands[id.index()] = Some(self.manifest.command(id)?);
         }
-        Ok(true)
+        Ok(())
     }
 
     /// `None` if the file is missing or empty.
@@ -168,10 +172,9 @@ fn join(folder: &str, path: &str) -> String {
     }
 }
 
-/// A file's time as Ninja reads it, or `None` if there is no such file.
-pub fn modified_ns(path: impl AsRef<Path>) -> Option<i64> {
-    let metadata = fs::metadata(path).ok()?;
+/// A file's time as Ninja reads it.
+pub fn modified_ns(metadata: &fs::Metadata) -> i64 {
     let time_ns = metadata.mtime().saturating_mul(1_000_000_000).saturating_add(metadata.mtime_nsec());
-    // Ninja's logs keep zero for a missing file, so it moves a file of that date on by a nanosecond.
-    Some(if time_ns == 0 { 1 } else { time_ns })
+    // Ninja's logs keep zero for a missing file, so a file from the first second of 1970 counts as 1.
+    if metadata.mtime() == 0 { 1 } else { time_ns }
 }

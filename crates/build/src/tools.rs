@@ -7,7 +7,7 @@ use serde_json::json;
 use crate::{
     Options,
     error::{At, Result},
-    logs::{Entry, Logs},
+    logs::Logs,
     project::{Project, Step},
 };
 
@@ -114,11 +114,11 @@ fn recompact(project: &Project) -> Result<String> {
     Logs::load(&project.log_folder())?.recompact(project).map(|()| String::new())
 }
 
-/// Logs the present times of these outputs, or of all. One that Kiln has found stale stays so.
+/// Logs the present times of these outputs, or of all.
 fn restat(project: &Project, outputs: &[String]) -> Result<String> {
     Logs::load(&project.log_folder())?.commands.rewrite(|output, entry| {
         let is_named = outputs.is_empty() || outputs.iter().any(|it| it == output);
-        if is_named && *entry != Entry::default() {
+        if is_named {
             entry.time_ns = project.modified_ns(output).unwrap_or(0);
         }
         true

@@ -53,7 +53,7 @@ enum CliCommand {
     Build(module::BuildArgs),
     /// Runs a WASI program on the cluster, with its streams and exit code as if it ran here.
     Exec(exec::ExecArgs),
-    /// Builds a Ninja project, such as CMake or Meson has configured, on the cluster.
+    /// Builds a Ninja project, such as CMake or Meson has configured, with the cluster's help.
     Ninja(ninja::NinjaArgs),
     #[command(flatten)]
     Client(ClientCommand),
@@ -158,15 +158,13 @@ fn run_command() -> ExitCode {
         Cli::try_parse_from(ninja::arguments()).unwrap_or_else(|error| {
             jobs::parse_with_numbers(std::env::args_os()).unwrap_or_else(|| error.exit())
         });
-    raise_open_file_limit();
+    let former_limit = raise_open_file_limit();
     let succeeded = |()| ExitCode::SUCCESS;
     let result = match command {
         CliCommand::New(args) => new::new(&context, args).map(succeeded),
         CliCommand::Build(args) => module::build(&context, args).map(succeeded),
         CliCommand::Exec(args) => run_client(&context, exec::exec(&context, args)),
-        CliCommand::Ninja(args) => {
-            run_client(&context, ninja::ninja(&context, args).map_ok(succeeded))
-        }
+        CliCommand::Ninja(args) => run_client(&context, ninja::ninja(&context, args, former_limit)),
         CliCommand::Client(command) => {
             run_client(&context, command.run(&context).map_ok(succeeded))
         }
@@ -247,8 +245,10 @@ fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     result
 }
 
-/// The usual soft limit of 1,024 is too low for a leader of 1,000 nodes.
-fn raise_open_file_limit() {
-    let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
+/// The usual soft limit of 1,024 is too low for a leader of 1,000 nodes. Returns the former limit,
+/// if it was lower.
+fn raise_open_file_limit() -> Option<u64> {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    current.filter(|_| current != maximum)
 }

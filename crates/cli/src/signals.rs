@@ -13,6 +13,7 @@ use std::{
 use anyhow::{Error, Result, anyhow};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
+use rustix::process::Signal;
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::mpsc,
@@ -61,9 +62,13 @@ impl Signals {
         reason(self.0.recv().await)
     }
 
-    /// Waits for a signal, and returns whether it is that of Ctrl-C.
-    pub async fn next_is_ctrl_c(&mut self) -> bool {
-        self.0.recv().await == Some(SignalKind::interrupt())
+    /// Waits for a signal, and returns the one to pass on to a child process.
+    pub async fn next_for_child(&mut self) -> Signal {
+        match self.0.recv().await.map(|it| it.as_raw_value()) {
+            Some(libc::SIGINT) => Signal::INT,
+            Some(libc::SIGHUP) => Signal::HUP,
+            _ => Signal::TERM,
+        }
     }
 
     /// Stops catching them. It fails if one has come that was not waited for.

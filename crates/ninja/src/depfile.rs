@@ -22,7 +22,7 @@ impl Depfile {
         let mut has_colon = false;
         while !text.is_empty() {
             let (mut is_past_colon, mut is_rule_for_input) = (false, false);
-            for mut word in line(&mut text)? {
+            for mut word in line(&mut text) {
                 let is_input = is_past_colon;
                 if word.ends_with(':') {
                     word.pop();
@@ -50,7 +50,7 @@ impl Depfile {
 }
 
 /// Takes one line, with its continuations, and returns its words without their escapes.
-fn line(text: &mut &[u8]) -> Result<Vec<String>> {
+fn line(text: &mut &[u8]) -> Vec<String> {
     let (mut words, mut word) = (Vec::new(), Vec::new());
     loop {
         let (len_bytes, ends_line) = match **text {
@@ -66,11 +66,11 @@ fn line(text: &mut &[u8]) -> Result<Vec<String>> {
         };
         *text = &text[len_bytes..];
         if !word.is_empty() {
-            let word = String::from_utf8(mem::take(&mut word));
-            words.push(word.map_err(|_| Error::new("a path in the depfile is not UTF-8"))?);
+            // A name that is not UTF-8 then looks missing, so its step always runs, which is safe.
+            words.push(String::from_utf8_lossy(&mem::take(&mut word)).into());
         }
         if ends_line {
-            return Ok(words);
+            return words;
         }
     }
 }

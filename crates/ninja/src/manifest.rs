@@ -185,7 +185,8 @@ impl Manifest {
         self.paths.get_index_of(&*canonical_or_same(path)).map(|index| PathId(index as u32))
     }
 
-    pub(crate) fn intern(&mut self, path: &str) -> PathId {
+    /// The id of `path`, which is added if it is new, as a header that only a depfile names is.
+    pub fn intern(&mut self, path: &str) -> PathId {
         // Most paths have been seen before, and are spelt as they were then.
         let index = self.paths.get_index_of(path).unwrap_or_else(|| {
             let entry = self.paths.entry(canonical_or_same(path).into());

@@ -1,18 +1,19 @@
 //! `.ninja_log`: for each output, the command that made it, and how new its inputs may be.
 
-use std::{path::PathBuf, process::Command, sync::LazyLock};
+use std::{fs::File, ops::Range, path::PathBuf, process::Command, sync::LazyLock, time::Duration};
 
 use ahash::AHashMap;
-use serde::{Deserialize, Serialize};
 
 use super::LogFile;
-use crate::error::Result;
+use crate::{error::Result, project::Step};
 
 const SIGNATURE: &str = "# ninja log v";
 /// The versions that Ninja 1.11 and earlier, 1.12, and 1.13 write.
 const VERSIONS: [u32; 3] = [5, 6, 7];
 const LONG_LINES: usize = 100;
 const LONG_LINES_PER_OUTPUT: usize = 3;
+/// What a step that has never run is taken to cost.
+const UNKNOWN_COST: Duration = Duration::from_secs(1);
 const MURMUR_SEED: u64 = 0xDECA_FBAD_DECA_FBAD;
 
 /// A Ninja throws away a log of another version, so a new log is for the Ninja that is installed.
@@ -26,7 +27,7 @@ static INSTALLED_VERSION: LazyLock<u32> = LazyLock::new(|| {
     }
 });
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry {
     /// These two count from the start of the build.
     pub start_ms: u64,
@@ -77,18 +78,61 @@ impl CommandLog {
         self.entries.keys().map(String::as_str)
     }
 
-    /// `response` is the text of the command's response file, and is empty if it has none.
-    pub fn hash(&self, command: &str, response: &str) -> u64 {
-        match response {
-            "" if self.version < VERSIONS[2] => murmur2::murmur64a(command.as_bytes(), MURMUR_SEED),
-            "" => rapidhash::v1::rapidhash_v1(command.as_bytes()),
-            _ => self.hash(&format!("{command};rspfile={response}"), ""),
+    /// How long a step took when it last ran.
+    pub fn cost(&self, step: Step) -> Duration {
+        let cost_ms = self.get(step.name).map(|it| it.end_ms.saturating_sub(it.start_ms));
+        // Ninja's own times have 32 bits, so a greater one is damage.
+        cost_ms.map_or(UNKNOWN_COST, |it| Duration::from_millis(it.min(u32::MAX.into())))
+    }
+
+    pub fn hash(&self, step: Step) -> u64 {
+        let hash = |text: &str| match self.version < VERSIONS[2] {
+            true => murmur2::murmur64a(text.as_bytes(), MURMUR_SEED),
+            false => rapidhash::v1::rapidhash_v1(text.as_bytes()),
+        };
+        match step.response() {
+            "" => hash(&step.command.line),
+            response => hash(&format!("{};rspfile={response}", step.command.line)),
         }
     }
 
-    pub fn add(&mut self, output: &str, entry: Entry) -> Result<()> {
-        self.entries.insert(output.into(), entry);
-        self.file.append(self.header().as_bytes(), line(output, &entry).as_bytes())
+    /// Logs a success. `span` counts from the start of the build.
+    pub fn add(&mut self, step: Step, span: Range<Duration>, time_ns: i64) -> Result<()> {
+        let file = self.open()?;
+        let [start_ms, end_ms] = [span.start, span.end].map(|it| it.as_millis() as u64);
+        let entry = Entry { start_ms, end_ms, time_ns, command_hash: self.hash(step) };
+        self.entries.extend(step.outputs().map(|it| (it.into(), entry)));
+        let lines = String::from_iter(step.outputs().map(|it| line(it, &entry)));
+        self.file.append(file, self.header().as_bytes(), lines.as_bytes())
+    }
+
+    /// Spoils a step's entries in the file before its outputs are written. Otherwise, if the build
+    /// were killed, an old entry could vouch for a half-written output that has a new time.
+    pub fn suspend(&mut self, step: Step) -> Result<()> {
+        self.repeat(step, |entry| Entry { command_hash: 0, ..entry })
+    }
+
+    /// Undoes [`Self::suspend`] after a failure, which leaves the entries as Ninja would.
+    pub fn resume(&mut self, step: Step) -> Result<()> {
+        self.repeat(step, |entry| entry)
+    }
+
+    fn repeat(&mut self, step: Step, change: impl Fn(Entry) -> Entry) -> Result<()> {
+        // Nothing looks at a generator's hash.
+        if step.command.generator || step.outputs().all(|it| self.get(it).is_none()) {
+            return Ok(());
+        }
+        let file = self.open()?;
+        let lines = String::from_iter(step.outputs().filter_map(|it| Some(line(it, &change(*self.get(it)?)))));
+        self.file.append(file, self.header().as_bytes(), lines.as_bytes())
+    }
+
+    fn open(&mut self) -> Result<File> {
+        let (file, has_changed) = self.file.open()?;
+        if has_changed {
+            *self = Self::load(self.file.path.clone())?;
+        }
+        Ok(file)
     }
 
     /// Writes the log afresh, with only the latest entry of each output, as `change` leaves it.

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use ahash::{AHashMap, RandomState};
 use indexmap::IndexSet;
+use kiln_ninja::{Manifest, PathId};
 
 use super::LogFile;
 use crate::error::Result;
@@ -26,6 +27,9 @@ pub struct Deps {
 pub struct DepsLog {
     file: LogFile,
     table: Table,
+    /// The build file's id for each of the table's paths that has been asked for. Thousands of steps
+    /// name the same headers.
+    path_ids: Vec<Option<PathId>>,
 }
 
 #[derive(Default)]
@@ -43,16 +47,24 @@ impl DepsLog {
             file.valid_bytes = (bytes.len() - records.len()) as u64;
             rest = table.read_record(records);
         }
-        Ok(Self { file, table })
+        Ok(Self { file, table, path_ids: Vec::new() })
     }
 
     pub fn get(&self, output: &str) -> Option<&Deps> {
         self.table.deps.get(&(self.table.paths.get_index_of(output.as_bytes())? as u32))
     }
 
-    pub fn inputs(&self, output: &str) -> Vec<String> {
-        let ids = self.get(output).into_iter().flat_map(|it| &it.inputs);
-        ids.map(|&it| String::from_utf8_lossy(&self.table.paths[it as usize]).into()).collect()
+    /// The inputs of an output that has this time. `None` if they are unknown, or are an older output's.
+    pub fn inputs(&mut self, manifest: &mut Manifest, output: PathId, time_ns: i64) -> Option<Vec<PathId>> {
+        let Table { paths, deps } = &self.table;
+        let output = paths.get_index_of(manifest.path(output).as_bytes())?;
+        let deps = deps.get(&(output as u32)).filter(|it| time_ns <= it.time_ns)?;
+        self.path_ids.resize(paths.len(), None);
+        let ids = deps.inputs.iter().map(|&it| {
+            let intern = || manifest.intern(&String::from_utf8_lossy(&paths[it as usize]));
+            *self.path_ids[it as usize].get_or_insert_with(intern)
+        });
+        Some(ids.collect())
     }
 
     pub fn paths(&self) -> Vec<String> {
@@ -60,9 +72,13 @@ impl DepsLog {
     }
 
     pub fn add(&mut self, output: &str, time_ns: i64, inputs: &[String]) -> Result<()> {
+        let (file, has_changed) = self.file.open()?;
+        if has_changed {
+            *self = Self::load(self.file.path.clone())?;
+        }
         let mut bytes = Vec::new();
         self.table.add(output.as_bytes(), time_ns, inputs.iter().map(String::as_bytes), &mut bytes);
-        if bytes.is_empty() { Ok(()) } else { self.file.append(HEADER, &bytes) }
+        self.file.append(file, HEADER, &bytes)
     }
 
     /// Writes the log afresh, with only the latest record of each live output.

@@ -5,18 +5,18 @@ mod deps;
 
 use std::{
     fs::{self, File},
-    io::{self, Write},
-    os::unix::fs::PermissionsExt,
+    io::{self, Read, Write},
+    os::unix::fs::{MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
-pub use commands::{CommandLog, Entry};
+pub use commands::CommandLog;
 pub use deps::DepsLog;
 use kiln_ninja::Deps;
 
 use crate::{
     error::{At, Result},
-    project::Project,
+    project::{Project, modified_ns},
 };
 
 /// The files that Ninja keeps for itself, which no step is shown.
@@ -61,39 +61,79 @@ impl Logs {
     }
 }
 
+/// Tells the time by the build folder's file system, whose clock may not be this machine's. Like
+/// Ninja, it writes `.ninja_lock` and reads that file's time.
+pub struct Clock {
+    path: PathBuf,
+    has_written: bool,
+}
+
+impl Clock {
+    pub fn new(project: &Project) -> Self {
+        Self { path: project.log_folder().join(NAMES[2]), has_written: false }
+    }
+
+    pub fn now_ns(&mut self) -> Result<i64> {
+        self.has_written = true;
+        // Truncating it would make some file systems flush it for each step.
+        let file = File::options().write(true).create(true).truncate(false).open(&self.path);
+        let metadata = file.and_then(|mut it| it.write_all(b".").and_then(|()| it.metadata()));
+        Ok(modified_ns(&metadata.at(&self.path)?))
+    }
+}
+
+impl Drop for Clock {
+    fn drop(&mut self) {
+        if self.has_written {
+            _ = fs::remove_file(&self.path);
+        }
+    }
+}
+
 /// A log's file, which is not touched until there is something to add.
+///
+/// A step may build in the same folder, as `meson test` does, or rewrite the logs, as CMake does.
+/// So the file is opened for each addition, and is read again if it has changed in between.
 struct LogFile {
     path: PathBuf,
-    /// How much of it was whole when it was read. The rest is cut off before anything is added.
+    /// Its inode and its length, as this process last read or left it.
+    seen: Option<(u64, u64)>,
+    /// How much of it is whole. The rest is cut off before anything is added.
     valid_bytes: u64,
-    opened: Option<File>,
 }
 
 impl LogFile {
     fn read(path: PathBuf) -> Result<(Self, Vec<u8>)> {
-        let bytes = match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            read => read.at(&path)?,
+        let mut bytes = Vec::new();
+        let read = File::open(&path).and_then(|mut it| it.read_to_end(&mut bytes).and(it.metadata()));
+        let seen = match read {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            read => Some((read.at(&path)?.ino(), bytes.len() as u64)),
         };
-        Ok((Self { path, valid_bytes: 0, opened: None }, bytes))
+        Ok((Self { path, seen, valid_bytes: 0 }, bytes))
     }
 
-    fn append(&mut self, header: &[u8], bytes: &[u8]) -> Result<()> {
-        let mut file = self.opened.take().map_or_else(|| self.open(header), Ok).at(&self.path)?;
-        file.write_all(bytes).at(&self.path)?;
-        self.valid_bytes = self.valid_bytes.max(header.len() as u64) + bytes.len() as u64;
-        self.opened = Some(file);
-        Ok(())
+    /// Opens it for one addition, and keeps other builds by Kiln from adding until that is done.
+    /// Also says whether it must be read again first.
+    fn open(&self) -> Result<(File, bool)> {
+        let file = File::options().append(true).create(true).open(&self.path).at(&self.path)?;
+        // A file system without locks leaves two builds at once as unsafe as they are under Ninja.
+        _ = file.lock();
+        let metadata = file.metadata().at(&self.path)?;
+        Ok((file, self.seen != Some((metadata.ino(), metadata.len()))))
     }
 
-    fn open(&self, header: &[u8]) -> io::Result<File> {
-        fs::create_dir_all(self.path.with_file_name(""))?;
-        let mut file = File::options().append(true).create(true).open(&self.path)?;
-        file.set_len(self.valid_bytes)?;
-        if self.valid_bytes == 0 {
-            file.write_all(header)?;
+    fn append(&mut self, mut file: File, header: &[u8], bytes: &[u8]) -> Result<()> {
+        let bytes = [if self.valid_bytes == 0 { header } else { &[] }, bytes].concat();
+        let seen = self.seen.take();
+        if seen.is_some_and(|it| it.1 > self.valid_bytes) {
+            file.set_len(self.valid_bytes).at(&self.path)?;
         }
-        Ok(file)
+        // A process that is being started shares the lock until its `exec`, unless it is given up.
+        file.write_all(&bytes).map(|()| _ = file.unlock()).at(&self.path)?;
+        self.valid_bytes += bytes.len() as u64;
+        self.seen = seen.map(|it| (it.0, self.valid_bytes));
+        Ok(())
     }
 
     /// Replaces the whole file, if there is one.

@@ -1,4 +1,4 @@
-//! `kiln ninja`: builds a Ninja project on the cluster. `kiln_build` does the work.
+//! `kiln ninja`: builds a Ninja project with the cluster's help. `kiln_build` does the work.
 
 mod progress;
 
@@ -7,33 +7,31 @@ use std::{
     fs,
     os::unix::{fs::symlink, process::CommandExt},
     path::{Path, PathBuf, absolute},
-    process::Command,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    process::{Command, ExitCode},
     time::Duration,
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
-use futures::future::join_all;
-use kiln_build::{Build, Counts, Options, PROGRAM_NAME};
+use futures::FutureExt;
+use kiln_build::{Build, Counts, Error, Options, PROGRAM_NAME};
 use kiln_client::Client;
-use kiln_types::JobId;
 use progress::Progress;
-use serde_json::json;
-use tokio::{sync::OnceCell, time::timeout};
-use tokio_util::sync::CancellationToken;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tokio::{sync::watch, time::timeout};
 
 use crate::{
     Context,
     context::state_dir,
-    errors::Fields,
-    jobs::run::CANCEL_PATIENCE,
+    errors::{self, Fields},
     output::{self, note},
     signals::{self, Signals},
 };
 
+/// Steps fall back to this machine if the cluster does not answer within this time.
+const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
+/// What Ninja exits with after Ctrl-C.
+const INTERRUPTED_CODE: u8 = 130;
 /// The release of Ninja whose build files this reads. Generators choose features by it.
 const NINJA_VERSION: &str = "1.13.0";
 
@@ -49,7 +47,7 @@ pub struct NinjaArgs {
     /// Keeps going until N steps have failed. 0 is no limit.
     #[arg(short = 'k', default_value_t = 1, value_name = "N", allow_negative_numbers = true)]
     max_failures: i32,
-    /// Lists the steps that may be stale, and runs nothing.
+    /// Lists the stale steps, and runs nothing.
     #[arg(short = 'n')]
     dry_run: bool,
     /// Shows each step's whole command.
@@ -64,25 +62,38 @@ pub struct NinjaArgs {
     /// Has no effect. It is accepted because Ninja has it.
     #[arg(short, value_name = "N")]
     load: Option<f64>,
-    /// Has no effect. It is accepted because Ninja has it.
-    #[arg(short, short_alias = 'w', value_name = "MODE", hide = true)]
+    /// `-d explain` says why each step is stale. Ninja's other modes are accepted, and have no effect.
+    #[arg(short, short_alias = 'w', value_name = "MODE")]
     debug: Vec<String>,
-    /// The root file system of the steps: a folder, or a tree's handle. Default: this machine's.
+    /// The root file system of steps on the cluster: a folder, or a tree's handle. Default: this machine's.
     #[arg(long, env = "KILN_NINJA_IMAGE")]
     image: Option<String>,
-    /// Shows the steps one more folder or file, at its own path. May be repeated.
+    /// Sends one more folder or file to the cluster. May be repeated.
     #[arg(long = "dir", value_name = "PATH")]
     dirs: Vec<PathBuf>,
-    /// Sets an environment variable. With no value, passes on this shell's value. May be repeated.
+    /// Sets a variable for steps on the cluster. With no value, passes on this shell's value. May be repeated.
     #[arg(long = "env", value_name = "NAME[=VALUE]")]
     variables: Vec<String>,
     /// Shows the steps the folder DIR at PATH, so that checkouts in different places share results.
     /// Outputs that record their sources' paths then have PATH.
     #[arg(long, env = "KILN_NINJA_MAP_PATH", value_name = "DIR::PATH")]
     map_path: Option<String>,
-    /// Runs the steps of this rule, or the one with this output, on this machine. May be repeated.
-    #[arg(long, value_name = "NAME")]
+    /// Keeps on this machine the steps whose rule, program or output matches this glob. May be repeated.
+    #[arg(long, value_name = "PATTERN")]
     local: Vec<String>,
+    /// Besides compiles, links and archives, allows on the cluster the steps whose rule, program or
+    /// output matches this glob. May be repeated. A project can list these in `.kiln-remote`.
+    #[arg(long, value_name = "PATTERN")]
+    remote: Vec<String>,
+    /// When the steps that are allowed on the cluster go there.
+    #[arg(long, env = "KILN_NINJA_STRATEGY", default_value = "auto")]
+    strategy: Strategy,
+    /// Says why each step that fell back, or was kept from the cluster, ran on this machine.
+    #[arg(long)]
+    explain: bool,
+    /// Prints the files that the targets' steps would send to the cluster, and runs nothing.
+    #[arg(long)]
+    list_files: bool,
     /// Runs every stale step, and reuses no result from the cluster.
     #[arg(long)]
     no_cache: bool,
@@ -100,6 +111,16 @@ pub struct NinjaArgs {
     targets: Vec<String>,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Strategy {
+    /// When there is more work than this machine can run at once.
+    Auto,
+    /// Always, even where this machine would be quicker.
+    Remote,
+    /// Never.
+    Local,
+}
+
 /// This process's arguments, with `ninja` put in if it was started under [`PROGRAM_NAME`].
 pub fn arguments() -> Vec<OsString> {
     let mut args = Vec::from_iter(std::env::args_os());
@@ -109,74 +130,89 @@ pub fn arguments() -> Vec<OsString> {
     args
 }
 
-pub async fn ninja(context: &Context, args: NinjaArgs) -> Result<()> {
+/// `open_file_limit` is the user's own limit, if this process has raised it.
+pub async fn ninja(context: &Context, args: NinjaArgs, open_file_limit: Option<u64>) -> Result<ExitCode> {
+    let options = || anyhow::Ok(Options { open_file_limit, ..args.options(context)? });
     if args.version {
-        return output::line(NINJA_VERSION);
+        output::line(NINJA_VERSION)?;
     } else if args.make_program {
-        return output::line(make_program()?.display());
+        output::line(make_program()?.display())?;
+    } else if let Some((tool, words)) = args.tool.split_first() {
+        run_tool(&options()?, tool, &[words, &args.targets].concat())?;
+    } else if args.list_files {
+        list_files(context, &Options { is_dry_run: true, ..options()? })?;
+    } else {
+        return build(context, &args, &options()?).await;
     }
-    let options = args.options(context)?;
-    if let Some((tool, words)) = args.tool.split_first() {
-        return run_tool(&options, tool, &[words, &args.targets].concat());
-    }
-    let (progress, interrupt) = (Progress::new(&args, context.json), CancellationToken::new());
+    Ok(ExitCode::SUCCESS)
+}
+
+async fn build(context: &Context, args: &NinjaArgs, options: &Options) -> Result<ExitCode> {
+    let (progress, (interrupter, interrupt)) = (Progress::new(args, context.json), watch::channel(None));
     let tell = |event: kiln_build::Event| progress.show(event);
-    let mut build = Build::new(&options, &tell, interrupt.clone())?;
-    tokio::spawn(heed(Signals::catch()?, interrupt, build.is_ctrl_c.clone()));
-    let client = OnceCell::new();
-    let connect = async || {
-        match context.connect().await {
-            // Only an operator decides that a cluster runs native programs, so none is started here.
-            Err(kiln_client::Error::NotConfigured) => bail!(
-                "no cluster is running; set KILN_CLUSTER, or start one with `kiln cluster up --native`"
-            ),
-            connected => Ok(connected?),
-        }
-    };
-    let outcome = build.run(async || client.get_or_try_init(&connect).await.cloned()).await;
-    let Counts { job, steps, ran, reused } = build.counts();
-    let tasks_reused = match outcome {
-        Ok(()) => tasks_reused(client.get(), &progress.jobs()).await,
-        Err(_) => None,
-    };
-    progress.finish(outcome.is_ok().then_some(build.counts()), tasks_reused);
+    let mut build = Build::new(options, &tell, interrupt)?;
+    tokio::spawn(heed(Signals::catch()?, interrupter));
+    let outcome = build.run(connect(context, options).boxed_local()).await;
+    let counts = build.counts();
     // The process is about to end, and a large build's tables take a while to free.
     std::mem::forget(build);
-    let fields = json!({
-        "job": job.map(|it| it.to_string()), "steps": steps, "ran": ran, "reused": reused,
-        "tasks_reused": tasks_reused,
-    });
-    match outcome {
-        Ok(()) if context.json => output::line(fields),
-        Ok(()) => Ok(()),
-        Err(error) => Err(unwrap_cluster_error(error).context(Fields("the build stopped", fields))),
+    progress.finish(counts, outcome.is_ok());
+    let fields = to_json(counts, outcome.is_ok());
+    let Err(error) = outcome else {
+        context.json.then(|| output::line(fields)).transpose()?;
+        return Ok(ExitCode::SUCCESS);
+    };
+    let code = match error {
+        Error::StepsFailed { code, .. } => code,
+        Error::Interrupted => INTERRUPTED_CODE,
+        _ => 1,
+    };
+    let error = anyhow::Error::from(error).context(Fields("the build stopped", fields));
+    errors::report(&error, None, context.json);
+    Ok(code.into())
+}
+
+fn to_json(counts: Counts, has_succeeded: bool) -> Value {
+    json!({
+        "job": counts.job.map(|it| it.to_string()),
+        "steps": counts.steps,
+        "ran": counts.ran_here + counts.ran_on_farm,
+        "reused": counts.up_to_date + counts.reused_on_farm,
+        "remote": counts.ran_on_farm + counts.reused_on_farm,
+        "fell_back": counts.fell_back,
+        "tasks_reused": has_succeeded.then_some(counts.reused_on_farm),
+    })
+}
+
+/// An error is the reason why steps fall back.
+async fn connect(context: &Context, options: &Options) -> Result<Client, String> {
+    // With an image of its own, a compile has nowhere else to run, and so it is worth waiting.
+    let patience = if options.image.is_some() { context.timeout } else { CONNECT_PATIENCE };
+    match timeout(patience, context.connect()).await {
+        Ok(Ok(client)) => Ok(client),
+        // Only an operator decides that a cluster runs native programs, so none is started here.
+        Ok(Err(kiln_client::Error::NotConfigured)) => Err(
+            "no cluster is running; set KILN_CLUSTER, or start one with `kiln cluster up --native`".into(),
+        ),
+        Ok(Err(error)) => Err(error.to_string()),
+        Err(_) => Err("the cluster does not answer; `kiln status` may say why".into()),
     }
 }
 
-/// The cluster's own count, which `kiln jobs` and the page show too. A build that is done does not
-/// wait for a cluster that has gone since.
-async fn tasks_reused(client: Option<&Client>, jobs: &[JobId]) -> Option<u64> {
-    const PATIENCE: Duration = Duration::from_secs(5);
-    let count = async |job: &JobId| Some(client?.join(job.root()).await.ok()?.counts.reused);
-    timeout(PATIENCE, join_all(jobs.iter().map(count))).await.ok()?.into_iter().sum()
-}
-
-/// The client's own error is what gives a report its code, and its advice about an outage.
-fn unwrap_cluster_error(error: anyhow::Error) -> anyhow::Error {
-    match error.downcast() {
-        Ok(kiln_build::Error::Cluster(error)) => error.into(),
-        Ok(error) => error.into(),
-        Err(error) => error,
-    }
-}
-
-async fn heed(mut signals: Signals, interrupt: CancellationToken, is_ctrl_c: Arc<AtomicBool>) {
-    is_ctrl_c.store(signals.next_is_ctrl_c().await, Relaxed);
+async fn heed(mut signals: Signals, interrupter: watch::Sender<Option<Signal>>) {
+    interrupter.send_replace(Some(signals.next_for_child().await));
     note("cancelling; press Ctrl-C again to leave without waiting");
-    interrupt.cancel();
-    futures::future::join(tokio::time::sleep(CANCEL_PATIENCE), signals.next()).await;
-    note("error: the job may still run; try `kiln jobs`, and then `kiln cancel`");
-    signals::exit(1);
+    signals.next().await;
+    note("error: steps may still run; for those on the cluster, try `kiln jobs` and `kiln cancel`");
+    signals::exit(INTERRUPTED_CODE.into());
+}
+
+fn list_files(context: &Context, options: &Options) -> Result<()> {
+    let files = Build::new(options, &|_| (), watch::channel(None).1)?.files_to_send()?;
+    if context.json {
+        return output::line(json!({ "files": files }));
+    }
+    files.iter().try_for_each(|it| output::line(output::for_stdout(it)))
 }
 
 impl NinjaArgs {
@@ -198,10 +234,21 @@ impl NinjaArgs {
             variables: self.variables.clone(),
             mapping: self.map_path.as_deref().map(mapping).transpose()?,
             local: self.local.clone(),
-            local_jobs: self.jobs.filter(|&it| it > 0).unwrap_or(core_count),
+            // These are Ninja's defaults.
+            local_jobs: match self.jobs {
+                Some(0) => usize::MAX,
+                Some(count) => count,
+                None if core_count <= 2 => core_count + 1,
+                None => core_count + 2,
+            },
+            open_file_limit: None,
             spares_stdout: context.json,
-            strategy: kiln_build::Strategy::Auto,
-            remote: Vec::new(),
+            strategy: match self.strategy {
+                Strategy::Auto => kiln_build::Strategy::Auto,
+                Strategy::Remote => kiln_build::Strategy::Remote,
+                Strategy::Local => kiln_build::Strategy::Local,
+            },
+            remote: self.remote.clone(),
             private: private.into_iter().flatten().collect(),
         })
     }

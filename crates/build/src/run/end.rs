@@ -1,0 +1,210 @@
+//! Takes in the end of a step. A result from the farm goes the same way as one from this machine.
+
+use std::{io, os::unix::process::ExitStatusExt, process::ExitStatus, time::Duration};
+
+use kiln_ninja::{Deps, EdgeId, PathId};
+use rustix::process::Signal;
+
+use super::{
+    Run, lists,
+    local::{Exit, SHELL},
+    queue::{Route, Ticket},
+};
+use crate::{
+    Build, Event, StepReport,
+    error::{At, Error, Result},
+    farm::{Accepted, Answer, News},
+    plan::{Origin, Start, State},
+};
+
+/// A command that one of these has killed stops the build as Ctrl-C would, whatever `-k` says.
+const STOPPING_SIGNALS: [Signal; 3] = [Signal::INT, Signal::TERM, Signal::HUP];
+
+/// A step that has ended, and whose files are on disk.
+struct End {
+    start: Start,
+    duration: Duration,
+    origin: Origin,
+    is_remote: bool,
+    messages: Vec<u8>,
+    failure: Option<Failure>,
+}
+
+struct Failure {
+    reason: String,
+    /// What the build is to exit with.
+    code: u8,
+}
+
+impl Failure {
+    fn of(status: ExitStatus) -> Option<Self> {
+        match (status.code(), status.signal()) {
+            (Some(0), _) => None,
+            (Some(code), _) => Some(Self { reason: format!("it exited with code {code}"), code: code as u8 }),
+            (None, signal) => {
+                Some(Self { reason: format!("it ended with {status}"), code: 128 + signal.unwrap_or(0) as u8 })
+            }
+        }
+    }
+}
+
+impl Run<'_, '_, '_> {
+    pub(super) fn end_here(&mut self, id: EdgeId, exit: io::Result<Exit>) -> Result<()> {
+        let State::Here(start) = self.plan.state(id) else { unreachable!("it had a process") };
+        let is_stopped = |it: ExitStatus| STOPPING_SIGNALS.iter().any(|signal| it.signal() == Some(signal.as_raw()));
+        match exit.at(SHELL)? {
+            Exit::Ended(status, messages) if !is_stopped(status) => {
+                self.build.counts.ran_here += 1;
+                let (duration, failure) = (self.began.elapsed() - start.elapsed, Failure::of(status));
+                self.end(id, End { start, duration, origin: Origin::Run, is_remote: false, messages, failure })
+            }
+            _ => self.clean_up(id).and(Err(Error::Interrupted)),
+        }
+    }
+
+    pub(super) fn hear(&mut self, news: News) -> Result<()> {
+        match news {
+            News::Sending { read_bytes } => (self.build.tell)(Event::Sending { read_bytes }),
+            News::Warning(text) => (self.build.tell)(Event::Warning(text)),
+            News::Submitted(job) => {
+                self.build.counts.job = Some(job);
+                self.build.counts.jobs += 1;
+                (self.build.tell)(Event::Submitted(job));
+            }
+            News::Answer(id, answer) => {
+                let ticket = self.queue.take_back(id);
+                match answer {
+                    Answer::Accepted(accepted) => self.accept(ticket, accepted)?,
+                    Answer::Discarded { reason, messages } => self.fall_back(ticket, &reason, &messages),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// What is known of a step before it ends.
+    pub(super) fn report(&self, id: EdgeId) -> StepReport<'_> {
+        let step = self.build.project.ready_step(id);
+        StepReport {
+            number: self.build.counts.ended(),
+            total: self.plan.expected_count(),
+            description: &step.command.description,
+            command: &step.command.line,
+            outputs: step.outputs().collect(),
+            has_console: step.edge.is_console(),
+            messages: &[],
+            is_remote: false,
+            failure: None,
+        }
+    }
+
+    fn accept(&mut self, ticket: Ticket, mut accepted: Accepted) -> Result<()> {
+        let id = ticket.id.0;
+        let State::OnFarm(start) = self.plan.state(id) else { unreachable!("it was sent") };
+        let Build { project, logs, counts, .. } = &mut *self.build;
+        logs.commands.suspend(project.ready_step(id))?;
+        let farm = &mut self.placer.as_mut().expect("it has answered").farm;
+        if let Err(reason) = farm.install(&mut accepted) {
+            self.fall_back(ticket, &reason, &[]);
+            return Ok(());
+        }
+        let (origin, count) = match accepted.is_reused {
+            true => (Origin::Reuse, &mut counts.reused_on_farm),
+            false => (Origin::Run, &mut counts.ran_on_farm),
+        };
+        *count += 1;
+        let (duration, messages) = (accepted.duration, std::mem::take(&mut accepted.messages));
+        self.end(id, End { start, duration, origin, is_remote: true, messages, failure: None })
+    }
+
+    /// Queues a step for this machine after its result on the farm has been thrown away.
+    fn fall_back(&mut self, ticket: Ticket, reason: &str, messages: &[u8]) {
+        if self.must_stop() {
+            return;
+        }
+        let id = ticket.id.0;
+        let (step, placer) = (self.build.project.ready_step(id), self.placer.as_mut());
+        if self.build.options.image.is_some() && placer.expect("it has answered").uses_toolchain(step) {
+            // An object from this machine's compiler would pass for one from the image's ever after.
+            let reason = format!(
+                "{reason}. With --image it does not fall back to this machine's tools, unless --local names it"
+            );
+            self.build.counts.ran_on_farm += 1;
+            let report = StepReport { messages, is_remote: true, failure: Some(&reason), ..self.report(id) };
+            (self.build.tell)(Event::Step(report));
+            self.queue.leave_pool(ticket.pool);
+            self.plan.set_state(id, State::Failed);
+            self.failures.push(1);
+        } else {
+            self.tell_why_here(id, reason);
+            self.plan.set_state(id, State::Ready);
+            self.queue.admit(Ticket { is_urgent: !messages.is_empty(), route: Route::Back, ..ticket });
+        }
+    }
+
+    fn end(&mut self, id: EdgeId, mut end: End) -> Result<()> {
+        let project = &self.build.project;
+        let step = project.ready_step(id);
+        let deps = lists::take_deps(project, step, &mut end.messages).unwrap_or_else(|error| {
+            end.failure.get_or_insert(Failure { reason: error.to_string(), code: 1 });
+            Vec::new()
+        });
+        let failure = end.failure.as_ref().map(|it| &*it.reason);
+        let report = StepReport { messages: &end.messages, is_remote: end.is_remote, failure, ..self.report(id) };
+        (self.build.tell)(Event::Step(report));
+        self.queue.leave_pool(step.edge.pool());
+        if let Some(failure) = end.failure {
+            self.failures.push(failure.code);
+            self.plan.set_state(id, State::Failed);
+            return self.build.logs.commands.resume(step);
+        }
+        if let Some(path) = step.response_file() {
+            lists::remove(project, path);
+        }
+        if let Some(placer) = self.placer.as_mut().filter(|_| !end.is_remote) {
+            placer.farm.ran_here(project, step, &Vec::from_iter(deps.iter().map(String::as_str)));
+        }
+        let untouched = self.log_success(id, &end, &deps)?;
+        self.plan.succeed(&mut self.build.project, &mut self.build.logs, (id, end.origin), &untouched)
+    }
+
+    /// Writes both logs. Returns the outputs that a `restat` step has left as they were.
+    fn log_success(&mut self, id: EdgeId, end: &End, deps: &[String]) -> Result<Vec<PathId>> {
+        let Build { project, logs, .. } = &mut *self.build;
+        let step = project.ready_step(id);
+        let (mut untouched, mut newest_ns) = (Vec::new(), end.start.time_ns);
+        for (&output, path) in step.edge.outputs().iter().zip(step.outputs()) {
+            let time_ns = project.modified_ns(path).unwrap_or(0);
+            newest_ns = newest_ns.max(time_ns);
+            if step.command.restat && time_ns == self.plan.scanned_ns(project, output) {
+                untouched.push(output);
+            }
+            if step.command.deps != Deps::None {
+                logs.deps.add(path, time_ns, deps)?;
+            }
+        }
+        // A step is dated by its start, so that a source that was saved as it ran is newer. Ninja
+        // allows for generators and `restat` steps that rewrite their own inputs. On the farm none does.
+        let may_rewrite_inputs = (step.command.generator || step.command.restat) && !end.is_remote;
+        let time_ns = if may_rewrite_inputs && untouched.is_empty() { newest_ns } else { end.start.time_ns };
+        // This comes last, since it is what makes the step up to date.
+        logs.commands.add(step, end.start.elapsed..end.start.elapsed + end.duration, time_ns)?;
+        Ok(untouched)
+    }
+
+    /// Like Ninja, removes the outputs that an interrupted step had begun to write. If it has a
+    /// depfile they all go, since that may already describe outputs that were never written.
+    fn clean_up(&mut self, id: EdgeId) -> Result<()> {
+        let Build { project, logs, .. } = &mut *self.build;
+        let step = project.ready_step(id);
+        let depfile = step.command.depfile.as_deref();
+        for (&output, path) in step.edge.outputs().iter().zip(step.outputs()) {
+            if depfile.is_some() || project.modified_ns(path).unwrap_or(0) != self.plan.scanned_ns(project, output) {
+                lists::remove(project, path);
+            }
+        }
+        depfile.inspect(|it| lists::remove(project, it));
+        self.plan.set_state(id, State::Failed);
+        logs.commands.resume(step)
+    }
+}

@@ -1,0 +1,251 @@
+//! The loop of a build. It starts the ready steps, here or on the farm, and waits for the next to end.
+
+mod end;
+mod lists;
+mod local;
+mod patterns;
+mod placer;
+mod queue;
+
+use std::{cmp::Reverse, io, time::Instant};
+
+use kiln_ninja::{EdgeId, PathId};
+use local::{Exit, Process};
+pub use placer::Placer;
+use queue::{Queue, Route, Ticket};
+use tokio::task::JoinSet;
+
+use crate::{
+    Build, Event, Strategy,
+    error::{At, Error, Result},
+    farm::{News, Placement},
+    logs::Clock,
+    plan::{Origin, Plan, Start, State},
+};
+
+/// The making of some targets.
+pub struct Run<'a, 'b, 'c> {
+    build: &'a mut Build<'b>,
+    plan: Plan,
+    queue: Queue,
+    /// `None` if every step runs on this machine.
+    placer: Option<Placer<'c>>,
+    processes: JoinSet<(EdgeId, io::Result<Exit>)>,
+    began: Instant,
+    clock: Clock,
+    /// The exit code of each step that has failed.
+    failures: Vec<u8>,
+    /// Why the build cannot go on, if that is not for too many failures.
+    error: Option<Error>,
+}
+
+/// What the loop has waited for.
+enum Wake {
+    Interrupted,
+    Exited(EdgeId, io::Result<Exit>),
+    Farm(News),
+}
+
+impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
+    pub fn new(build: &'a mut Build<'b>, targets: &[PathId], placer: Option<Placer<'c>>) -> Result<Self> {
+        let options = build.options;
+        let plan = Plan::new(&mut build.project, &mut build.logs, targets, options.is_dry_run)?;
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        Ok(Self {
+            queue: Queue::new(&build.project.manifest, core_count.min(options.local_jobs)),
+            clock: Clock::new(&build.project),
+            build,
+            plan,
+            placer,
+            processes: JoinSet::new(),
+            began: Instant::now(),
+            failures: Vec::new(),
+            error: None,
+        })
+    }
+
+    /// Runs steps until the targets are made or the build must stop. No process outlives this.
+    pub async fn finish(&mut self) -> Result<()> {
+        loop {
+            if let Err(error) = self.start_steps() {
+                self.error.get_or_insert(error);
+            }
+            // As under Ninja, a build that stops lets the commands on this machine end. The farm may
+            // have thousands, which are cancelled instead.
+            if self.processes.is_empty() && (self.must_stop() || !self.queue.has_any_on_farm()) {
+                break;
+            }
+            let outcome = match self.wait().await {
+                Wake::Interrupted => Err(Error::Interrupted),
+                Wake::Exited(id, exit) => self.end_here(id, exit),
+                Wake::Farm(news) => self.hear(news),
+            };
+            if let Err(error) = outcome {
+                self.error.get_or_insert(error);
+            }
+        }
+        self.close().await;
+        match (self.error.take(), self.failures.last()) {
+            _ if self.is_interrupted() => Err(Error::Interrupted),
+            (Some(error), _) => Err(error),
+            (None, Some(&code)) => Err(Error::StepsFailed { count: self.failures.len(), code }),
+            (None, None) => self.plan.check_all_done(&self.build.project),
+        }
+    }
+
+    /// Whether the steps that have run have changed this file.
+    pub fn has_changed(mut self, path: PathId) -> bool {
+        self.plan.has_changed(&self.build.project, path)
+    }
+
+    fn is_interrupted(&self) -> bool {
+        self.build.interrupt.borrow().is_some()
+    }
+
+    fn must_stop(&self) -> bool {
+        let limit = self.build.options.max_failures as usize;
+        self.error.is_some() || self.is_interrupted() || (1..=self.failures.len()).contains(&limit)
+    }
+
+    async fn wait(&mut self) -> Wake {
+        let farm = self.placer.as_mut().filter(|_| self.queue.has_any_on_farm());
+        let news = async { Some(farm?.farm.next(&self.build.project).await) };
+        tokio::select! {
+            biased;
+            // Each process hears of it by itself. This only ends a wait for the farm.
+            Ok(_) = self.build.interrupt.wait_for(Option::is_some), if self.error.is_none() => Wake::Interrupted,
+            Some(joined) = self.processes.join_next() => {
+                let (id, exit) = joined.expect("waiting for a process does not panic");
+                Wake::Exited(id, exit)
+            }
+            Some(news) = news => Wake::Farm(news),
+        }
+    }
+
+    fn start_steps(&mut self) -> Result<()> {
+        while !self.must_stop() {
+            self.queue_ready_steps()?;
+            self.send_steps()?;
+            if self.processes.len() >= self.build.options.local_jobs {
+                break;
+            }
+            match self.queue.take_for_here() {
+                Some(ticket) if self.build.options.is_dry_run => self.pretend(ticket.id.0)?,
+                Some(ticket) => self.start_here(ticket)?,
+                None => break,
+            }
+        }
+        Ok(())
+    }
+
+    fn queue_ready_steps(&mut self) -> Result<()> {
+        while let Some((id, stale)) = self.plan.next_ready(&mut self.build.project, &mut self.build.logs)? {
+            let route = self.route(id);
+            let Build { project, logs, tell, .. } = &*self.build;
+            let step = project.ready_step(id);
+            tell(Event::Stale { step: step.name, reason: &stale.explain(&project.manifest) });
+            self.queue.push(Ticket {
+                is_urgent: false,
+                steps_after: self.plan.distance(id).steps,
+                id: Reverse(id),
+                pool: step.edge.pool(),
+                route,
+                cost: logs.commands.cost(step),
+            });
+        }
+        self.queue.fill_pools();
+        Ok(())
+    }
+
+    fn route(&mut self, id: EdgeId) -> Route {
+        let Build { project, options, .. } = &*self.build;
+        let Some(placer) = self.placer.as_mut().filter(|_| !options.is_dry_run) else {
+            return Route::Here;
+        };
+        match placer.placement(project.ready_step(id)) {
+            Placement::Here => Route::Here,
+            Placement::Kept(reason) => {
+                self.tell_why_here(id, &reason);
+                Route::Here
+            }
+            // An image has other compilers than this machine, so speed has no say.
+            Placement::Anywhere if options.image.is_some() => Route::Farm,
+            Placement::Anywhere if options.strategy == Strategy::Remote => Route::Farm,
+            Placement::Anywhere if self.plan.follows_only_reuse(project, id) => Route::Farm,
+            Placement::Anywhere => Route::Either,
+        }
+    }
+
+    fn tell_why_here(&self, id: EdgeId, reason: &str) {
+        let step = self.build.project.ready_step(id).name;
+        (self.build.tell)(match self.build.options.image {
+            Some(_) => Event::Warning(format!("{step} runs on this machine, not in the image: {reason}")),
+            None => Event::RunsHere { step, reason },
+        });
+    }
+
+    fn send_steps(&mut self) -> Result<()> {
+        let tickets = self.queue.take_for_farm();
+        if tickets.is_empty() {
+            return Ok(());
+        }
+        // The farm reads the inputs after this moment, so a save that it misses has a later time.
+        let start = self.now()?;
+        let (project, placer) = (&self.build.project, self.placer.as_mut());
+        let farm = &mut placer.expect("only a placer routes steps to the farm").farm;
+        for Ticket { id: Reverse(id), cost, .. } in tickets {
+            let step = project.ready_step(id);
+            lists::prepare(project, step)?;
+            farm.send(project, placer::ready(project, &self.plan, step, cost));
+            self.plan.set_state(id, State::OnFarm(start));
+        }
+        Ok(())
+    }
+
+    fn start_here(&mut self, Ticket { id: Reverse(id), route, .. }: Ticket) -> Result<()> {
+        let start = self.now()?;
+        let Build { project, logs, options, interrupt, counts, .. } = &mut *self.build;
+        let step = project.ready_step(id);
+        lists::prepare(project, step)?;
+        logs.commands.suspend(step)?;
+        counts.fell_back += usize::from(route == Route::Back);
+        let (is_console, interrupt, options) = (step.edge.is_console(), interrupt.clone(), *options);
+        if is_console {
+            (self.build.tell)(Event::ConsoleTaken(self.report(id)));
+        }
+        let project = &self.build.project;
+        let line = &project.ready_step(id).command.line;
+        let process = Process::start(line, &project.folder, is_console, options).at(local::SHELL)?;
+        self.processes.spawn(async move { (id, process.wait(interrupt).await) });
+        self.plan.set_state(id, State::Here(start));
+        Ok(())
+    }
+
+    fn pretend(&mut self, id: EdgeId) -> Result<()> {
+        self.plan.set_state(id, State::Here(Start { elapsed: self.began.elapsed(), time_ns: 0 }));
+        self.build.counts.ran_here += 1;
+        (self.build.tell)(Event::Step(self.report(id)));
+        self.queue.leave_pool(self.build.project.manifest.edge(id).pool());
+        self.plan.succeed(&mut self.build.project, &mut self.build.logs, (id, Origin::Run), &[])
+    }
+
+    fn now(&mut self) -> Result<Start> {
+        Ok(Start { elapsed: self.began.elapsed(), time_ns: self.clock.now_ns()? })
+    }
+
+    async fn close(&mut self) {
+        if let Some(placer) = self.placer.take() {
+            placer.farm.close().await;
+        }
+        let Build { project, counts, .. } = &mut *self.build;
+        for (step, state) in self.plan.steps(project) {
+            counts.steps += 1;
+            match (state, step.response_file()) {
+                (State::Done(Origin::Disk), _) => counts.up_to_date += 1,
+                // It never ran, as far as this machine can tell.
+                (State::OnFarm(_), Some(path)) => lists::remove(project, path),
+                _ => {}
+            }
+        }
+    }
+}

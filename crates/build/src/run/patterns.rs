@@ -1,0 +1,96 @@
+//! The globs of `--local`, `--remote` and `.kiln-remote`, and the steps that they name.
+
+use std::{fs, path::Path};
+
+use globset::{Glob, GlobSet, GlobSetBuilder};
+
+use crate::{
+    error::{At, Error, Result},
+    project::{Project, Step},
+};
+
+/// A project commits this, with a pattern for `--remote` on each line.
+const PROJECT_FILE: &str = ".kiln-remote";
+/// A generator reads one of these at the top of the project.
+const TOP_FILES: [&str; 2] = ["CMakeLists.txt", "meson.build"];
+/// Each of these runs the program that follows it.
+const LAUNCHERS: [&str; 6] = ["env", "exec", "ccache", "sccache", "distcc", "icecc"];
+
+pub struct Patterns(GlobSet);
+
+impl Patterns {
+    pub fn new<'a>(patterns: impl IntoIterator<Item = &'a String>) -> Result<Self> {
+        let refuse = |error| Error::Refused(format!("a pattern for steps is wrong: {error}"));
+        let mut set = GlobSetBuilder::new();
+        for pattern in patterns {
+            // An output such as `a[1].o` is also named by its own spelling.
+            for text in [pattern, &globset::escape(pattern)] {
+                set.add(Glob::new(text).map_err(refuse)?);
+            }
+        }
+        set.build().map(Self).map_err(refuse)
+    }
+
+    /// Whether a pattern matches a step's rule, one of its outputs, or a program's path or name.
+    pub fn name(&self, step: Step) -> bool {
+        let is_program = |path: String| {
+            self.0.is_match(&path) || Path::new(&path).file_name().is_some_and(|it| self.0.is_match(it))
+        };
+        !self.0.is_empty()
+            && (self.0.is_match(step.rule())
+                || step.outputs().any(|it| self.0.is_match(it))
+                || programs(&step.command.line).into_iter().any(is_program))
+    }
+}
+
+/// The programs that a command line starts.
+fn programs(line: &str) -> Vec<String> {
+    let commands = kiln_command::commands_in(line).unwrap_or_else(|| {
+        // A line with `$(...)` or the like cannot be split exactly. A wrong program only moves a step.
+        let parts = line.split([';', '&', '|', '(', ')', '`', '\n']);
+        parts.map(|it| it.split_whitespace().map(String::from).collect()).collect()
+    });
+    let mut programs = Vec::new();
+    for words in commands {
+        // Meson captures a program's output with `meson --internal exe ... -- PROGRAM`.
+        if words.iter().any(|it| it == "--internal") {
+            programs.extend(words.iter().skip_while(|it| *it != "--").nth(1).cloned());
+        }
+        let is_assignment = |word: &String| word.split_once('=').is_some_and(|it| !it.0.contains('/'));
+        for word in words.into_iter().filter(|it| !is_assignment(it)) {
+            let is_launcher = LAUNCHERS.iter().any(|it| Path::new(&word).ends_with(it));
+            programs.push(word);
+            if !is_launcher {
+                break;
+            }
+        }
+    }
+    programs
+}
+
+/// The patterns in the project's file. That is at the top of a CMake or Meson project, or else in
+/// the build folder or the nearest folder above it.
+pub fn committed(project: &Project, build_file: &str) -> Result<Vec<String>> {
+    let manifest = &project.manifest;
+    let generator = manifest.find(build_file).and_then(|it| manifest.producer(it));
+    let inputs = generator.iter().flat_map(|&it| manifest.edge(it).inputs());
+    let tops = inputs.map(|&it| manifest.path(it)).filter(|it| TOP_FILES.iter().any(|name| Path::new(it).ends_with(name)));
+    let top = tops.map(|it| kiln_ninja::canonical(&project.absolute(it))).min_by_key(String::len);
+    let folders = top.iter().filter_map(|it| Path::new(it).parent()).chain(Path::new(&project.folder).ancestors());
+    let Some(path) = folders.map(|it| it.join(PROJECT_FILE)).find(|it| it.is_file()) else {
+        return Ok(Vec::new());
+    };
+    let text = fs::read_to_string(&path).at(&path)?;
+    let lines = text.trim_start_matches('\u{feff}').split(['\r', '\n']).map(str::trim);
+    let patterns = Vec::from_iter(lines.filter(|it| !it.is_empty() && !it.starts_with('#')).map(String::from));
+    Patterns::new(&patterns).map_err(|error| Error::Refused(format!("{}: {error}", path.display())))?;
+    Ok(patterns)
+}
+
+#[test]
+fn a_line_names_each_program_that_it_starts() {
+    assert_eq!(programs("cd /b && A=1 /b/bin/x-tblgen -o a"), ["cd", "/b/bin/x-tblgen"]);
+    assert_eq!(programs("/usr/bin/ccache cc -c a.c"), ["/usr/bin/ccache", "cc"]);
+    assert_eq!(programs("meson --internal exe --capture a -- gen b"), ["gen", "meson"]);
+    assert_eq!(programs("gen $(git describe)"), ["gen", "git"]);
+}

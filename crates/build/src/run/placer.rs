@@ -1,0 +1,51 @@
+//! Says which steps may leave this machine, from the user's patterns and the farm's own judgement.
+
+use std::time::Duration;
+
+use super::patterns::{self, Patterns};
+use crate::{
+    Options,
+    error::Result,
+    farm::{Farm, Placement, Ready},
+    plan::Plan,
+    project::{Project, Step},
+};
+
+pub struct Placer<'a> {
+    pub farm: Farm<'a>,
+    local: Patterns,
+    remote: Patterns,
+}
+
+impl<'a> Placer<'a> {
+    pub fn new(options: &Options, project: &Project, farm: Farm<'a>) -> Result<Self> {
+        let committed = patterns::committed(project, &options.file)?;
+        let remote = Patterns::new(options.remote.iter().chain(&committed))?;
+        Ok(Self { farm, local: Patterns::new(&options.local)?, remote })
+    }
+
+    pub fn placement(&mut self, step: Step) -> Placement {
+        if step.edge.is_console() || step.command.generator || self.local.name(step) {
+            return Placement::Here;
+        }
+        self.farm.placement(step, self.remote.name(step))
+    }
+
+    /// Whether a step is a compile, a link or an archive, and so needs no pattern to be sent.
+    pub fn uses_toolchain(&mut self, step: Step) -> bool {
+        self.farm.placement(step, false) != Placement::Here
+    }
+
+    pub fn would_send(&mut self, project: &Project, plan: &Plan) -> Vec<String> {
+        let steps = plan.steps(project).map(|it| it.0);
+        let steps = steps.filter(|&it| self.placement(it) == Placement::Anywhere);
+        let steps = Vec::from_iter(steps.map(|it| ready(project, plan, it, Duration::ZERO)));
+        self.farm.would_send(project, &steps)
+    }
+}
+
+/// Describes a step to the farm.
+pub fn ready<'a>(project: &'a Project, plan: &Plan, step: Step<'a>, cost: Duration) -> Ready<'a> {
+    let deps = plan.deps(step.id).iter().map(|&it| project.manifest.path(it)).collect();
+    Ready { step, deps, cost, cost_after: plan.distance(step.id).time }
+}

@@ -1,0 +1,143 @@
+//! The ready steps: which goes next, and whether the farm would help with them.
+
+use std::{cmp::Reverse, collections::BinaryHeap, time::Duration};
+
+use ahash::AHashMap;
+use kiln_ninja::{EdgeId, Manifest};
+
+/// About what it costs to connect, send files and fetch results, however many steps there are.
+const FARM_OVERHEAD: Duration = Duration::from_millis(500);
+
+/// Where a ready step is to run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Route {
+    Here,
+    /// On the farm if that would help, and otherwise here.
+    Either,
+    Farm,
+    /// Here, after a try on the farm.
+    Back,
+}
+
+/// A ready step. The greatest goes first, in the order that Ninja 1.13 uses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket {
+    /// A step that failed on the farm goes before all others, so that its error is soon shown.
+    pub is_urgent: bool,
+    pub steps_after: u32,
+    pub id: Reverse<EdgeId>,
+    pub pool: Option<usize>,
+    pub route: Route,
+    /// About how long it takes.
+    pub cost: Duration,
+}
+
+struct Pool {
+    free_count: usize,
+    delayed: BinaryHeap<Ticket>,
+}
+
+pub struct Queue {
+    /// A step holds its place in a pool from when it leaves `delayed` until it ends, wherever it runs.
+    pools: Vec<Pool>,
+    here: BinaryHeap<Ticket>,
+    either: BinaryHeap<Ticket>,
+    for_farm: Vec<Ticket>,
+    on_farm: AHashMap<EdgeId, Ticket>,
+    /// The cost of all the steps in `either`, `for_farm` and `on_farm`.
+    backlog: Duration,
+    /// The greatest cost that has been in `either` since it was last empty.
+    longest: Duration,
+    /// How many steps this machine can really run at once.
+    core_count: u32,
+}
+
+impl Queue {
+    pub fn new(manifest: &Manifest, core_count: usize) -> Self {
+        let pools = manifest.pools().iter().map(|it| Pool {
+            free_count: if it.depth == 0 { usize::MAX } else { it.depth as usize },
+            delayed: BinaryHeap::new(),
+        });
+        Self {
+            pools: pools.collect(),
+            here: BinaryHeap::new(),
+            either: BinaryHeap::new(),
+            for_farm: Vec::new(),
+            on_farm: AHashMap::new(),
+            backlog: Duration::ZERO,
+            longest: Duration::ZERO,
+            core_count: core_count.max(1) as u32,
+        }
+    }
+
+    pub fn push(&mut self, ticket: Ticket) {
+        match ticket.pool {
+            Some(pool) => self.pools[pool].delayed.push(ticket),
+            None => self.admit(ticket),
+        }
+    }
+
+    /// Gives the free places in pools to the best of the steps that wait for them.
+    pub fn fill_pools(&mut self) {
+        for pool in 0..self.pools.len() {
+            while self.pools[pool].free_count > 0
+                && let Some(ticket) = self.pools[pool].delayed.pop()
+            {
+                self.pools[pool].free_count -= 1;
+                self.admit(ticket);
+            }
+        }
+    }
+
+    /// Frees the place of a step that has ended.
+    pub fn leave_pool(&mut self, pool: Option<usize>) {
+        if let Some(pool) = pool {
+            self.pools[pool].free_count += 1;
+        }
+    }
+
+    /// Takes the steps that are to be sent now.
+    pub fn take_for_farm(&mut self) -> Vec<Ticket> {
+        // No farm is quicker than the longest step. So unless the work is more than this machine
+        // gets through in that time, as it is not after one edit, there is nothing to gain.
+        if self.backlog / self.core_count > self.longest + FARM_OVERHEAD {
+            self.for_farm.extend(self.either.drain());
+        }
+        self.for_farm.sort_unstable_by_key(|&it| Reverse(it));
+        self.on_farm.extend(self.for_farm.iter().map(|&it| (it.id.0, it)));
+        std::mem::take(&mut self.for_farm)
+    }
+
+    /// Takes the best step to start on this machine.
+    pub fn take_for_here(&mut self) -> Option<Ticket> {
+        if self.here.peek() > self.either.peek() {
+            return self.here.pop();
+        }
+        self.either.pop().inspect(|it| self.backlog -= it.cost)
+    }
+
+    pub fn has_any_on_farm(&self) -> bool {
+        !self.on_farm.is_empty()
+    }
+
+    /// Notes that the farm has answered for a step.
+    pub fn take_back(&mut self, id: EdgeId) -> Ticket {
+        let ticket = self.on_farm.remove(&id).expect("the farm answers once for each step");
+        self.backlog -= ticket.cost;
+        ticket
+    }
+
+    /// Queues a step that has its place in a pool, if it needs one.
+    pub fn admit(&mut self, ticket: Ticket) {
+        match ticket.route {
+            Route::Here | Route::Back => return self.here.push(ticket),
+            Route::Farm => self.for_farm.push(ticket),
+            Route::Either => {
+                let others = if self.either.is_empty() { Duration::ZERO } else { self.longest };
+                self.longest = others.max(ticket.cost);
+                self.either.push(ticket);
+            }
+        }
+        self.backlog += ticket.cost;
+    }
+}
