@@ -44,7 +44,11 @@ enum BuildFile {
 
 impl<'a> Build<'a> {
     /// Reads the build file and Ninja's logs.
-    pub fn new(options: &'a Options, tell: &'a dyn Fn(Event), interrupt: Interrupt) -> Result<Self> {
+    pub fn new(
+        options: &'a Options,
+        tell: &'a dyn Fn(Event),
+        interrupt: Interrupt,
+    ) -> Result<Self> {
         let project = Project::read(&Project::place_of(&options.folder)?, &options.file)?;
         let logs = Logs::open(&project, options.is_dry_run)?;
         Ok(Self { options, tell, interrupt, project, logs, counts: Counts::default() })

@@ -174,7 +174,8 @@ fn join(folder: &str, path: &str) -> String {
 
 /// A file's time as Ninja reads it.
 pub fn modified_ns(metadata: &fs::Metadata) -> i64 {
-    let time_ns = metadata.mtime().saturating_mul(1_000_000_000).saturating_add(metadata.mtime_nsec());
+    let time_ns =
+        metadata.mtime().saturating_mul(1_000_000_000).saturating_add(metadata.mtime_nsec());
     // Ninja's logs keep zero for a missing file, so a file from the first second of 1970 counts as 1.
     if metadata.mtime() == 0 { 1 } else { time_ns }
 }

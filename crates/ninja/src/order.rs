@@ -62,8 +62,12 @@ impl Manifest {
             match marks[edge.index()] {
                 Mark::Ordered => {}
                 Mark::Open(depth) => {
- return Err(self.cycle(edge, path, stack[depth + 1..].iter().map(|it| it.output)));
-}
+                    return Err(self.cycle(
+                        edge,
+                        path,
+                        stack[depth + 1..].iter().map(|it| it.output),
+                    ));
+                }
                 Mark::Unseen => {
                     marks[edge.index()] = Mark::Open(stack.len());
                     stack.push(Visit { edge, output: path, next_input: 0 });
@@ -73,7 +77,12 @@ impl Manifest {
     }
 
     /// The error for a cycle that leads from `start`, which `edge` makes, through `between` and back.
-    pub fn cycle(&self, edge: EdgeId, start: PathId, between: impl Iterator<Item = PathId>) -> Error {
+    pub fn cycle(
+        &self,
+        edge: EdgeId,
+        start: PathId,
+        between: impl Iterator<Item = PathId>,
+    ) -> Error {
         let paths = [start].into_iter().chain(between).chain([start]);
         let mut paths = Vec::from_iter(paths.map(|path| self.path(path)));
         if paths.len() > SHOWN_PATHS {

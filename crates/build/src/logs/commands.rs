@@ -123,7 +123,9 @@ impl CommandLog {
             return Ok(());
         }
         let file = self.open()?;
-        let lines = String::from_iter(step.outputs().filter_map(|it| Some(line(it, &change(*self.get(it)?)))));
+        let lines = String::from_iter(
+            step.outputs().filter_map(|it| Some(line(it, &change(*self.get(it)?)))),
+        );
         self.file.append(file, self.header().as_bytes(), lines.as_bytes())
     }
 

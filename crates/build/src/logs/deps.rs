@@ -54,8 +54,18 @@ impl DepsLog {
         self.table.deps.get(&(self.table.paths.get_index_of(output.as_bytes())? as u32))
     }
 
+    pub fn inputs(&self, output: &str) -> Vec<String> {
+        let ids = self.get(output).into_iter().flat_map(|it| &it.inputs);
+        ids.map(|&it| String::from_utf8_lossy(&self.table.paths[it as usize]).into()).collect()
+    }
+
     /// The inputs of an output that has this time. `None` if they are unknown, or are an older output's.
-    pub fn inputs(&mut self, manifest: &mut Manifest, output: PathId, time_ns: i64) -> Option<Vec<PathId>> {
+    pub fn input_ids(
+        &mut self,
+        manifest: &mut Manifest,
+        output: PathId,
+        time_ns: i64,
+    ) -> Option<Vec<PathId>> {
         let Table { paths, deps } = &self.table;
         let output = paths.get_index_of(manifest.path(output).as_bytes())?;
         let deps = deps.get(&(output as u32)).filter(|it| time_ns <= it.time_ns)?;

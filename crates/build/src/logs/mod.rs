@@ -105,7 +105,8 @@ struct LogFile {
 impl LogFile {
     fn read(path: PathBuf) -> Result<(Self, Vec<u8>)> {
         let mut bytes = Vec::new();
-        let read = File::open(&path).and_then(|mut it| it.read_to_end(&mut bytes).and(it.metadata()));
+        let read =
+            File::open(&path).and_then(|mut it| it.read_to_end(&mut bytes).and(it.metadata()));
         let seen = match read {
             Err(error) if error.kind() == io::ErrorKind::NotFound => None,
             read => Some((read.at(&path)?.ino(), bytes.len() as u64)),

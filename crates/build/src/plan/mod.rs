@@ -110,8 +110,13 @@ impl Plan {
         is_dry_run: bool,
     ) -> Result<Self> {
         let nodes = project.manifest.edge_ids().map(|_| Node::default()).collect();
-        let mut plan =
-            Self { nodes, files: Files::default(), woken: Vec::new(), expected_count: 0, is_dry_run };
+        let mut plan = Self {
+            nodes,
+            files: Files::default(),
+            woken: Vec::new(),
+            expected_count: 0,
+            is_dry_run,
+        };
         for &target in targets {
             plan.require_source(project, target, None)?;
         }
@@ -169,8 +174,9 @@ impl Plan {
                 unreachable!("an edge waits in one place at a time");
             };
             // A dyndep file may have given a maker to an input that the edge had already passed.
-            let unmade =
-                self.first_unmade(project, id, next_input).or_else(|| self.first_unmade(project, id, 0));
+            let unmade = self
+                .first_unmade(project, id, next_input)
+                .or_else(|| self.first_unmade(project, id, 0));
             if let Some((next_input, path, maker)) = unmade {
                 self.nodes[id.index()].state = State::Waiting { next_input, is_expected };
                 self.nodes[maker.index()].waiters.push(id);
@@ -198,7 +204,10 @@ impl Plan {
         use State::{Failed, Here, OnFarm, Ready};
         let from = std::mem::replace(&mut self.nodes[id.index()].state, to);
         assert!(
-            matches!((from, to), (Ready, Here(_) | OnFarm(_)) | (OnFarm(_), Ready | Failed) | (Here(_), Failed)),
+            matches!(
+                (from, to),
+                (Ready, Here(_) | OnFarm(_)) | (OnFarm(_), Ready | Failed) | (Here(_), Failed)
+            ),
             "a step cannot go from {from:?} to {to:?}"
         );
     }
@@ -222,14 +231,21 @@ impl Plan {
     /// dyndep file has closed a cycle.
     pub fn check_all_done(&self, project: &Project) -> Result<()> {
         let manifest = &project.manifest;
-        let waiting = manifest.edge_ids().filter(|&it| matches!(self.state(it), State::Waiting { .. }));
+        let waiting =
+            manifest.edge_ids().filter(|&it| matches!(self.state(it), State::Waiting { .. }));
         let outputs = Vec::from_iter(waiting.map(|it| manifest.edge(it).outputs()[0]));
         let Some(&first) = outputs.first() else { return Ok(()) };
         manifest.order(&outputs)?;
         Err(Error::Refused(format!("'{}' waits for a dependency cycle", manifest.path(first))))
     }
 
-    fn finish(&mut self, project: &mut Project, logs: &mut Logs, id: EdgeId, origin: Origin) -> Result<()> {
+    fn finish(
+        &mut self,
+        project: &mut Project,
+        logs: &mut Logs,
+        id: EdgeId,
+        origin: Origin,
+    ) -> Result<()> {
         let node = &mut self.nodes[id.index()];
         node.state = State::Done(origin);
         self.woken.append(&mut node.waiters);
@@ -254,7 +270,12 @@ impl Plan {
     }
 
     /// An edge's inputs of every kind, from the one at this index on.
-    fn inputs<'a>(&'a self, project: &'a Project, id: EdgeId, from: usize) -> impl Iterator<Item = PathId> + 'a {
+    fn inputs<'a>(
+        &'a self,
+        project: &'a Project,
+        id: EdgeId,
+        from: usize,
+    ) -> impl Iterator<Item = PathId> + 'a {
         // Unlike `skip`, slicing takes no longer for a link with thousands of inputs.
         let declared = project.manifest.edge(id).inputs();
         let deps = self.deps(id).get(from.saturating_sub(declared.len())..);
@@ -262,7 +283,12 @@ impl Plan {
     }
 
     /// The index of the first input whose maker is not done, that input, and its maker.
-    fn first_unmade(&self, project: &Project, id: EdgeId, from: usize) -> Option<(usize, PathId, EdgeId)> {
+    fn first_unmade(
+        &self,
+        project: &Project,
+        id: EdgeId,
+        from: usize,
+    ) -> Option<(usize, PathId, EdgeId)> {
         (from..).zip(self.inputs(project, id, from)).find_map(|(index, path)| {
             let maker = project.manifest.producer(path)?;
             (!matches!(self.state(maker), State::Done(_))).then_some((index, path, maker))

@@ -19,7 +19,12 @@ struct Visit {
 }
 
 impl Plan {
-    pub(super) fn scan(&mut self, project: &mut Project, logs: &mut Logs, mut roots: Vec<PathId>) -> Result<()> {
+    pub(super) fn scan(
+        &mut self,
+        project: &mut Project,
+        logs: &mut Logs,
+        mut roots: Vec<PathId>,
+    ) -> Result<()> {
         let (mut stack, mut waiting) = (Vec::new(), Vec::new());
         roots.reverse();
         while let Some(root) = roots.pop() {
@@ -38,7 +43,9 @@ impl Plan {
                     }
                     continue;
                 };
-                let next = (from..).zip(self.inputs(project, id, from)).find(|it| self.is_unvisited(project, it.1));
+                let next = (from..)
+                    .zip(self.inputs(project, id, from))
+                    .find(|it| self.is_unvisited(project, it.1));
                 if let Some((index, input)) = next {
                     visit.next_input = Some(index + 1);
                     self.enter(project, input, &mut stack)?;
@@ -58,13 +65,19 @@ impl Plan {
 
     /// Fails if the build file names a source that is not there. A header that only a depfile names
     /// may well have been deleted, and merely makes its step stale.
-    pub(super) fn require_source(&mut self, project: &Project, path: PathId, reader: Option<EdgeId>) -> Result<()> {
+    pub(super) fn require_source(
+        &mut self,
+        project: &Project,
+        path: PathId,
+        reader: Option<EdgeId>,
+    ) -> Result<()> {
         let manifest = &project.manifest;
         let is_source = manifest.producer(path).is_none() && project.declares(path);
         if !is_source || self.files.get(project, path).exists {
             return Ok(());
         }
-        let reader = reader.map(|it| format!(", needed by '{}',", manifest.path(manifest.edge(it).outputs()[0])));
+        let reader = reader
+            .map(|it| format!(", needed by '{}',", manifest.path(manifest.edge(it).outputs()[0])));
         let (path, reader) = (manifest.path(path), reader.unwrap_or_default());
         Err(Error::Refused(format!("'{path}'{reader} missing and no known rule to make it")))
     }
@@ -113,7 +126,10 @@ impl Plan {
     /// Reads an edge's dyndep file if that is up to date, and what its compiler last named.
     fn read_lists(&mut self, project: &mut Project, logs: &mut Logs, id: EdgeId) -> Result<()> {
         if let Some(file) = project.manifest.edge(id).dyndep()
-            && project.manifest.producer(file).is_none_or(|it| matches!(self.state(it), State::Done(_)))
+            && project
+                .manifest
+                .producer(file)
+                .is_none_or(|it| matches!(self.state(it), State::Done(_)))
         {
             self.load_dyndep(project, file)?;
         }
@@ -124,7 +140,7 @@ impl Plan {
             Some((Deps::None, true)) => read_kept_depfile(project, id)?,
             Some(_) => {
                 let time_ns = self.files.get(project, output).time_ns;
-                logs.deps.inputs(&mut project.manifest, output, time_ns)
+                logs.deps.input_ids(&mut project.manifest, output, time_ns)
             }
         };
         Ok(())
@@ -157,7 +173,8 @@ fn read_kept_depfile(project: &mut Project, id: EdgeId) -> Result<Option<Vec<Pat
     if canonical(first) != step.name {
         return Ok(None);
     }
-    if let Some(other) = depfile.outputs[1..].iter().find(|&it| step.outputs().all(|own| own != it)) {
+    if let Some(other) = depfile.outputs[1..].iter().find(|&it| step.outputs().all(|own| own != it))
+    {
         return Err(Error::Refused(format!(
             "{path}: depfile mentions '{other}' as an output, but no such output was declared"
         )));

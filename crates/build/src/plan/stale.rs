@@ -78,7 +78,13 @@ impl Plan {
         Ok(())
     }
 
-    fn check_outputs(&mut self, project: &Project, logs: &Logs, step: Step, newest: Newest) -> Result<(), Stale> {
+    fn check_outputs(
+        &mut self,
+        project: &Project,
+        logs: &Logs,
+        step: Step,
+        newest: Newest,
+    ) -> Result<(), Stale> {
         let not_before_inputs = |time_ns| match newest {
             Some((input_ns, input)) if time_ns < input_ns => Err(Stale::NewerInput(input)),
             _ => Ok(()),
@@ -96,7 +102,9 @@ impl Plan {
             }
             // A build file is first made by hand, and making it changes its own command.
             match entry {
-                Some(it) if it.command_hash != hash && !is_generator => return Err(Stale::OtherCommand),
+                Some(it) if it.command_hash != hash && !is_generator => {
+                    return Err(Stale::OtherCommand);
+                }
                 Some(it) => not_before_inputs(it.time_ns)?,
                 None if is_generator => {}
                 None => return Err(Stale::NotLogged),

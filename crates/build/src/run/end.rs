@@ -40,10 +40,13 @@ impl Failure {
     fn of(status: ExitStatus) -> Option<Self> {
         match (status.code(), status.signal()) {
             (Some(0), _) => None,
-            (Some(code), _) => Some(Self { reason: format!("it exited with code {code}"), code: code as u8 }),
-            (None, signal) => {
-                Some(Self { reason: format!("it ended with {status}"), code: 128 + signal.unwrap_or(0) as u8 })
+            (Some(code), _) => {
+                Some(Self { reason: format!("it exited with code {code}"), code: code as u8 })
             }
+            (None, signal) => Some(Self {
+                reason: format!("it ended with {status}"),
+                code: 128 + signal.unwrap_or(0) as u8,
+            }),
         }
     }
 }
@@ -51,12 +54,25 @@ impl Failure {
 impl Run<'_, '_, '_> {
     pub(super) fn end_here(&mut self, id: EdgeId, exit: io::Result<Exit>) -> Result<()> {
         let State::Here(start) = self.plan.state(id) else { unreachable!("it had a process") };
-        let is_stopped = |it: ExitStatus| STOPPING_SIGNALS.iter().any(|signal| it.signal() == Some(signal.as_raw()));
+        let is_stopped = |it: ExitStatus| {
+            STOPPING_SIGNALS.iter().any(|signal| it.signal() == Some(signal.as_raw()))
+        };
         match exit.at(SHELL)? {
             Exit::Ended(status, messages) if !is_stopped(status) => {
                 self.build.counts.ran_here += 1;
-                let (duration, failure) = (self.began.elapsed() - start.elapsed, Failure::of(status));
-                self.end(id, End { start, duration, origin: Origin::Run, is_remote: false, messages, failure })
+                let (duration, failure) =
+                    (self.began.elapsed() - start.elapsed, Failure::of(status));
+                self.end(
+                    id,
+                    End {
+                        start,
+                        duration,
+                        origin: Origin::Run,
+                        is_remote: false,
+                        messages,
+                        failure,
+                    },
+                )
             }
             _ => self.clean_up(id).and(Err(Error::Interrupted)),
         }
@@ -75,7 +91,9 @@ impl Run<'_, '_, '_> {
                 let ticket = self.queue.take_back(id);
                 match answer {
                     Answer::Accepted(accepted) => self.accept(ticket, accepted)?,
-                    Answer::Discarded { reason, messages } => self.fall_back(ticket, &reason, &messages),
+                    Answer::Discarded { reason, messages } => {
+                        self.fall_back(ticket, &reason, &messages)
+                    }
                 }
             }
         }
@@ -124,13 +142,16 @@ impl Run<'_, '_, '_> {
         }
         let id = ticket.id.0;
         let (step, placer) = (self.build.project.ready_step(id), self.placer.as_mut());
-        if self.build.options.image.is_some() && placer.expect("it has answered").uses_toolchain(step) {
+        if self.build.options.image.is_some()
+            && placer.expect("it has answered").uses_toolchain(step)
+        {
             // An object from this machine's compiler would pass for one from the image's ever after.
             let reason = format!(
                 "{reason}. With --image it does not fall back to this machine's tools, unless --local names it"
             );
             self.build.counts.ran_on_farm += 1;
-            let report = StepReport { messages, is_remote: true, failure: Some(&reason), ..self.report(id) };
+            let report =
+                StepReport { messages, is_remote: true, failure: Some(&reason), ..self.report(id) };
             (self.build.tell)(Event::Step(report));
             self.queue.leave_pool(ticket.pool);
             self.plan.set_state(id, State::Failed);
@@ -138,7 +159,11 @@ impl Run<'_, '_, '_> {
         } else {
             self.tell_why_here(id, reason);
             self.plan.set_state(id, State::Ready);
-            self.queue.admit(Ticket { is_urgent: !messages.is_empty(), route: Route::Back, ..ticket });
+            self.queue.admit(Ticket {
+                is_urgent: !messages.is_empty(),
+                route: Route::Back,
+                ..ticket
+            });
         }
     }
 
@@ -150,7 +175,12 @@ impl Run<'_, '_, '_> {
             Vec::new()
         });
         let failure = end.failure.as_ref().map(|it| &*it.reason);
-        let report = StepReport { messages: &end.messages, is_remote: end.is_remote, failure, ..self.report(id) };
+        let report = StepReport {
+            messages: &end.messages,
+            is_remote: end.is_remote,
+            failure,
+            ..self.report(id)
+        };
         (self.build.tell)(Event::Step(report));
         self.queue.leave_pool(step.edge.pool());
         if let Some(failure) = end.failure {
@@ -165,7 +195,12 @@ impl Run<'_, '_, '_> {
             placer.farm.ran_here(project, step, &Vec::from_iter(deps.iter().map(String::as_str)));
         }
         let untouched = self.log_success(id, &end, &deps)?;
-        self.plan.succeed(&mut self.build.project, &mut self.build.logs, (id, end.origin), &untouched)
+        self.plan.succeed(
+            &mut self.build.project,
+            &mut self.build.logs,
+            (id, end.origin),
+            &untouched,
+        )
     }
 
     /// Writes both logs. Returns the outputs that a `restat` step has left as they were.
@@ -186,7 +221,8 @@ impl Run<'_, '_, '_> {
         // A step is dated by its start, so that a source that was saved as it ran is newer. Ninja
         // allows for generators and `restat` steps that rewrite their own inputs. On the farm none does.
         let may_rewrite_inputs = (step.command.generator || step.command.restat) && !end.is_remote;
-        let time_ns = if may_rewrite_inputs && untouched.is_empty() { newest_ns } else { end.start.time_ns };
+        let time_ns =
+            if may_rewrite_inputs && untouched.is_empty() { newest_ns } else { end.start.time_ns };
         // This comes last, since it is what makes the step up to date.
         logs.commands.add(step, end.start.elapsed..end.start.elapsed + end.duration, time_ns)?;
         Ok(untouched)
@@ -199,7 +235,9 @@ impl Run<'_, '_, '_> {
         let step = project.ready_step(id);
         let depfile = step.command.depfile.as_deref();
         for (&output, path) in step.edge.outputs().iter().zip(step.outputs()) {
-            if depfile.is_some() || project.modified_ns(path).unwrap_or(0) != self.plan.scanned_ns(project, output) {
+            if depfile.is_some()
+                || project.modified_ns(path).unwrap_or(0) != self.plan.scanned_ns(project, output)
+            {
                 lists::remove(project, path);
             }
         }

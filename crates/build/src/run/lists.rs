@@ -41,7 +41,9 @@ pub fn take_deps(project: &Project, step: Step, messages: &mut Vec<u8>) -> Resul
         (Deps::None, None) => None,
         // A fault in this one is for the next build to report.
         (Deps::None, Some(path)) => project.read_depfile(path).unwrap_or_default(),
-        (Deps::Gcc, None) => return Err(Error::Refused("it has deps = gcc, but no depfile".into())),
+        (Deps::Gcc, None) => {
+            return Err(Error::Refused("it has deps = gcc, but no depfile".into()));
+        }
         (Deps::Gcc, Some(path)) => project.read_depfile(path)?.inspect(|_| remove(project, path)),
     };
     Ok(depfile.iter().flat_map(|it| &it.inputs).map(|it| canonical(it)).collect())
@@ -54,7 +56,8 @@ fn take_includes(prefix: &str, messages: &mut Vec<u8>) -> Vec<String> {
         let text = String::from_utf8_lossy(line);
         let text = text.trim_end_matches(['\r', '\n']);
         // The compiler begins by echoing the name of its source.
-        let is_echo = includes.is_empty() && MSVC_SOURCES.iter().any(|it| text.to_lowercase().ends_with(it));
+        let is_echo =
+            includes.is_empty() && MSVC_SOURCES.iter().any(|it| text.to_lowercase().ends_with(it));
         match text.strip_prefix(prefix).map(|it| it.trim_start_matches(' ')) {
             Some(path) if !path.is_empty() => _ = includes.insert(canonical(path)),
             _ if is_echo => {}

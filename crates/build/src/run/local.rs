@@ -31,7 +31,12 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn start(line: &str, folder: &str, is_console: bool, options: &Options) -> io::Result<Self> {
+    pub fn start(
+        line: &str,
+        folder: &str,
+        is_console: bool,
+        options: &Options,
+    ) -> io::Result<Self> {
         let mut command = Command::new(SHELL);
         command.current_dir(folder).arg("-c");
         if let Some(limit) = options.open_file_limit {
@@ -64,7 +69,9 @@ impl Process {
             return self.shell.wait().await.map(|_| Exit::Interrupted);
         };
         // The shell has not been reaped, so its id still names its group and no other.
-        if let Some((group, signal)) = self.shell.id().and_then(|it| Pid::from_raw(it as i32)).zip(signal) {
+        if let Some((group, signal)) =
+            self.shell.id().and_then(|it| Pid::from_raw(it as i32)).zip(signal)
+        {
             _ = kill_process_group(group, signal);
         }
         let discard = async {

@@ -47,7 +47,11 @@ enum Wake {
 }
 
 impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
-    pub fn new(build: &'a mut Build<'b>, targets: &[PathId], placer: Option<Placer<'c>>) -> Result<Self> {
+    pub fn new(
+        build: &'a mut Build<'b>,
+        targets: &[PathId],
+        placer: Option<Placer<'c>>,
+    ) -> Result<Self> {
         let options = build.options;
         let plan = Plan::new(&mut build.project, &mut build.logs, targets, options.is_dry_run)?;
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
@@ -139,7 +143,9 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
     }
 
     fn queue_ready_steps(&mut self) -> Result<()> {
-        while let Some((id, stale)) = self.plan.next_ready(&mut self.build.project, &mut self.build.logs)? {
+        while let Some((id, stale)) =
+            self.plan.next_ready(&mut self.build.project, &mut self.build.logs)?
+        {
             let route = self.route(id);
             let Build { project, logs, tell, .. } = &*self.build;
             let step = project.ready_step(id);
@@ -179,7 +185,9 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
     fn tell_why_here(&self, id: EdgeId, reason: &str) {
         let step = self.build.project.ready_step(id).name;
         (self.build.tell)(match self.build.options.image {
-            Some(_) => Event::Warning(format!("{step} runs on this machine, not in the image: {reason}")),
+            Some(_) => {
+                Event::Warning(format!("{step} runs on this machine, not in the image: {reason}"))
+            }
             None => Event::RunsHere { step, reason },
         });
     }
@@ -209,13 +217,15 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
         lists::prepare(project, step)?;
         logs.commands.suspend(step)?;
         counts.fell_back += usize::from(route == Route::Back);
-        let (is_console, interrupt, options) = (step.edge.is_console(), interrupt.clone(), *options);
+        let (is_console, interrupt, options) =
+            (step.edge.is_console(), interrupt.clone(), *options);
         if is_console {
             (self.build.tell)(Event::ConsoleTaken(self.report(id)));
         }
         let project = &self.build.project;
         let line = &project.ready_step(id).command.line;
-        let process = Process::start(line, &project.folder, is_console, options).at(local::SHELL)?;
+        let process =
+            Process::start(line, &project.folder, is_console, options).at(local::SHELL)?;
         self.processes.spawn(async move { (id, process.wait(interrupt).await) });
         self.plan.set_state(id, State::Here(start));
         Ok(())

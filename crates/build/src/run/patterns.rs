@@ -34,7 +34,8 @@ impl Patterns {
     /// Whether a pattern matches a step's rule, one of its outputs, or a program's path or name.
     pub fn name(&self, step: Step) -> bool {
         let is_program = |path: String| {
-            self.0.is_match(&path) || Path::new(&path).file_name().is_some_and(|it| self.0.is_match(it))
+            self.0.is_match(&path)
+                || Path::new(&path).file_name().is_some_and(|it| self.0.is_match(it))
         };
         !self.0.is_empty()
             && (self.0.is_match(step.rule())
@@ -56,7 +57,8 @@ fn programs(line: &str) -> Vec<String> {
         if words.iter().any(|it| it == "--internal") {
             programs.extend(words.iter().skip_while(|it| *it != "--").nth(1).cloned());
         }
-        let is_assignment = |word: &String| word.split_once('=').is_some_and(|it| !it.0.contains('/'));
+        let is_assignment =
+            |word: &String| word.split_once('=').is_some_and(|it| !it.0.contains('/'));
         for word in words.into_iter().filter(|it| !is_assignment(it)) {
             let is_launcher = LAUNCHERS.iter().any(|it| Path::new(&word).ends_with(it));
             programs.push(word);
@@ -74,16 +76,23 @@ pub fn committed(project: &Project, build_file: &str) -> Result<Vec<String>> {
     let manifest = &project.manifest;
     let generator = manifest.find(build_file).and_then(|it| manifest.producer(it));
     let inputs = generator.iter().flat_map(|&it| manifest.edge(it).inputs());
-    let tops = inputs.map(|&it| manifest.path(it)).filter(|it| TOP_FILES.iter().any(|name| Path::new(it).ends_with(name)));
+    let tops = inputs
+        .map(|&it| manifest.path(it))
+        .filter(|it| TOP_FILES.iter().any(|name| Path::new(it).ends_with(name)));
     let top = tops.map(|it| kiln_ninja::canonical(&project.absolute(it))).min_by_key(String::len);
-    let folders = top.iter().filter_map(|it| Path::new(it).parent()).chain(Path::new(&project.folder).ancestors());
+    let folders = top
+        .iter()
+        .filter_map(|it| Path::new(it).parent())
+        .chain(Path::new(&project.folder).ancestors());
     let Some(path) = folders.map(|it| it.join(PROJECT_FILE)).find(|it| it.is_file()) else {
         return Ok(Vec::new());
     };
     let text = fs::read_to_string(&path).at(&path)?;
     let lines = text.trim_start_matches('\u{feff}').split(['\r', '\n']).map(str::trim);
-    let patterns = Vec::from_iter(lines.filter(|it| !it.is_empty() && !it.starts_with('#')).map(String::from));
-    Patterns::new(&patterns).map_err(|error| Error::Refused(format!("{}: {error}", path.display())))?;
+    let patterns =
+        Vec::from_iter(lines.filter(|it| !it.is_empty() && !it.starts_with('#')).map(String::from));
+    Patterns::new(&patterns)
+        .map_err(|error| Error::Refused(format!("{}: {error}", path.display())))?;
     Ok(patterns)
 }
 

@@ -131,7 +131,11 @@ pub fn arguments() -> Vec<OsString> {
 }
 
 /// `open_file_limit` is the user's own limit, if this process has raised it.
-pub async fn ninja(context: &Context, args: NinjaArgs, open_file_limit: Option<u64>) -> Result<ExitCode> {
+pub async fn ninja(
+    context: &Context,
+    args: NinjaArgs,
+    open_file_limit: Option<u64>,
+) -> Result<ExitCode> {
     let options = || anyhow::Ok(Options { open_file_limit, ..args.options(context)? });
     if args.version {
         output::line(NINJA_VERSION)?;
@@ -148,7 +152,8 @@ pub async fn ninja(context: &Context, args: NinjaArgs, open_file_limit: Option<u
 }
 
 async fn build(context: &Context, args: &NinjaArgs, options: &Options) -> Result<ExitCode> {
-    let (progress, (interrupter, interrupt)) = (Progress::new(args, context.json), watch::channel(None));
+    let (progress, (interrupter, interrupt)) =
+        (Progress::new(args, context.json), watch::channel(None));
     let tell = |event: kiln_build::Event| progress.show(event);
     let mut build = Build::new(options, &tell, interrupt)?;
     tokio::spawn(heed(Signals::catch()?, interrupter));
@@ -192,7 +197,8 @@ async fn connect(context: &Context, options: &Options) -> Result<Client, String>
         Ok(Ok(client)) => Ok(client),
         // Only an operator decides that a cluster runs native programs, so none is started here.
         Ok(Err(kiln_client::Error::NotConfigured)) => Err(
-            "no cluster is running; set KILN_CLUSTER, or start one with `kiln cluster up --native`".into(),
+            "no cluster is running; set KILN_CLUSTER, or start one with `kiln cluster up --native`"
+                .into(),
         ),
         Ok(Err(error)) => Err(error.to_string()),
         Err(_) => Err("the cluster does not answer; `kiln status` may say why".into()),

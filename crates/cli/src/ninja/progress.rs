@@ -61,7 +61,9 @@ impl<'a> Progress<'a> {
                 self.held.replace(Some(Vec::new()));
             }
             Event::Step(step) => self.show_step(&step),
-            Event::Stale { step, reason } if explains_all => self.note(&format!("{step} is stale: {reason}")),
+            Event::Stale { step, reason } if explains_all => {
+                self.note(&format!("{step} is stale: {reason}"))
+            }
             Event::RunsHere { step, reason } if explains_all || self.args.explain => {
                 self.note(&format!("{step} runs here: {reason}"));
             }
@@ -179,7 +181,9 @@ fn without_escapes(bytes: &[u8]) -> Cow<'_, [u8]> {
     let mut plain = Cow::from(parts.next().unwrap_or_default());
     for part in parts {
         let code_bytes = match part {
-            [b'[', ..] => part.iter().position(u8::is_ascii_alphabetic).map_or(part.len(), |it| it + 1),
+            [b'[', ..] => {
+                part.iter().position(u8::is_ascii_alphabetic).map_or(part.len(), |it| it + 1)
+            }
             _ => 0,
         };
         plain.to_mut().extend(&part[code_bytes..]);
