@@ -14,6 +14,9 @@ const COMPILERS: &str = "as c++ cc clang clang++ clang-cl clang-scan-deps cpp f9
 const SHORT_TARGETS: &str = "avr gcc llvm musl";
 /// Each runs the rest of its arguments.
 const LAUNCHERS: &str = "ccache env exec";
+/// These make a compiler or a linker load a plugin or run another program, which may do anything.
+const FOREIGN_CODE: &str = "--load --load-pass-plugin --plugin -fpass-plugin -fplugin -load \
+    -load-pass-plugin -plugin -wrapper";
 const SHELLS: &str = "bash dash sh";
 /// What generators put around a compiler. These read no file's bytes.
 const CHORES: &str = ": cd exit mkdir rm set true";
@@ -92,6 +95,23 @@ impl Known {
         !self.is_unsteady && (self.is_compile() || !self.has_variable)
     }
 
+    /// Whether these words start a compiler, a linker or an archiver, whatever they ask of it.
+    pub fn starts_compiler(words: &[String]) -> bool {
+        let names = words.iter().filter(|it| !it.contains('=')).filter_map(|it| it.rsplit('/').next());
+        let mut names = names.skip_while(|it| has(LAUNCHERS, it));
+        match names.next() {
+            Some(name) if has(SHELLS, name) => Self::command(words).is_some_and(|it| it.has_compiler),
+            name => name.is_some_and(|it| is_tool(it, COMPILERS) || is_tool(it, "ar")),
+        }
+    }
+
+    /// Whether this argument of a compiler or a linker names a plugin or a wrapper.
+    pub fn loads_foreign_code(arg: &str) -> bool {
+        // `-Wl,` and the like pass a list of flags on.
+        let mut flags = arg.split(',').filter_map(|it| it.split('=').next());
+        !arg.starts_with("-D") && flags.any(|it| has(FOREIGN_CODE, it))
+    }
+
     /// Whether a path through a symlink to `target` may end at a random device, or at the clock.
     pub fn may_lead_to_chance(target: &str) -> bool {
         target == "/" || is_unsteady(target)
@@ -143,8 +163,7 @@ impl Known {
             let line = after("-c").filter(|it| !(self.is_in_shell && it.contains('$')))?;
             return self.add_line(line);
         } else if is_tool(name, COMPILERS) || is_tool(name, "ar") && only_archives(args) {
-            // This would run any other program.
-            args.iter().all(|it| it != "-wrapper").then_some(())?;
+            (!args.iter().any(|it| Self::loads_foreign_code(it))).then_some(())?;
             self.has_compiler = true;
             // A procedural macro is a program too.
             self.is_unsteady |=
@@ -213,6 +232,7 @@ fn a_line_is_known_only_if_each_of_its_programs_is() {
         ": && /opt/cmake -E rm -f a.a && ar qc a.a a.o && ranlib a.a && :",
         "rm -f a.a && gcc-ar csrDT a.a a.o",
         "sh -c 'cd a && cc b.c'",
+        "clang a.o -loadable -Wl,-plugin-opt=O2",
     ];
     let plain = ["cat a b >c; touch d", "cp -r a b", "cc a.c && head /dev/urandom", ":"];
     let unknown = [
@@ -228,6 +248,9 @@ fn a_line_is_known_only_if_each_of_its_programs_is() {
         "ar -r -u a.a a.o",
         "cc `ls -t`",
         "gcc -wrapper ./script a.c",
+        "gcc -fplugin=./draw.so -c a.c",
+        "clang -Xclang -load -Xclang draw.so -c a.c",
+        "cc a.o -Wl,-plugin,draw.so",
         "cd a && ./cc b.c",
         "cmake --build sub",
         "gen -MD -MF a.d",

@@ -58,8 +58,7 @@ pub struct CommandResult<B, T = B> {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub times: Option<B>,
     /// Likewise the paths of the inputs that it may have written into, as opposed to replacing them.
-    /// A native command's list also has the new paths of those that it moved or linked, and after a `/`
-    /// the old path of each input that it may have renamed.
+    /// A native command's list also has the new paths of those that it moved or linked.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub edited: Option<B>,
 }

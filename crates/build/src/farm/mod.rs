@@ -1,18 +1,74 @@
 //! Runs on a farm the steps that it is handed, and says whether each result may be used.
-#![allow(unused, reason = "the signatures come first")]
+//!
+//! It never decides what is stale, and never writes Ninja's logs. A step that it cannot vouch for is
+//! handed back untouched, to run on this machine.
+//!
+//! | Module | Its job |
+//! |---|---|
+//! | `command` | Whether a step may go, and what its words name. |
+//! | `list`, `private` | Which files are sent, and which never are. |
+//! | `variables`, `image`, `mirror` | What steps see: variables, the system's files and the project's. |
+//! | `trip` | What each try of a step asks for. |
+//! | `session` | Uploads a batch, runs it as a job, and follows that. |
+//! | `accept` | The one rule by which a result is used. |
+//! | `outputs` | Downloads a result, and puts it in place. |
+//! | `retry`, `memory` | Whether a step that was not accepted gets another try. |
 
-use std::time::Duration;
+mod accept;
+mod command;
+mod image;
+mod list;
+mod memory;
+mod mirror;
+mod outputs;
+mod paths;
+mod private;
+mod retry;
+mod session;
+mod trip;
+mod variables;
 
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use ahash::{AHashMap, AHashSet};
 use futures::future::LocalBoxFuture;
 use kiln_client::Client;
+use kiln_command::Known;
+use kiln_driver::{MAX_COMMANDS, Plan};
 use kiln_ninja::EdgeId;
 use kiln_types::JobId;
+use tokio::{
+    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    task::JoinSet,
+    time::{Instant, sleep_until, timeout},
+};
+use tokio_util::sync::CancellationToken;
 
+use self::{
+    accept::{Searched, View},
+    command::{Command, Kind, begins_with},
+    image::Territory,
+    list::List,
+    memory::MemorySearch,
+    mirror::Node,
+    paths::Resolver,
+    session::{Batch, Download, Event, Session},
+    trip::{Phase, Setting, Trip},
+    variables::Variables,
+};
 use crate::{
     Options,
-    error::Result,
+    error::{Error, Result},
     project::{Project, Step},
 };
+
+/// While other steps are out, a batch waits this long after the last one, so that jobs stay few.
+const BATCH_PAUSE: Duration = Duration::from_millis(100);
+/// How long the end of a build waits for its jobs to end, or to be cancelled.
+const CLOSING_TIME: Duration = Duration::from_secs(3);
+/// A job's label has room for this much of the build folder's path, and of the whole name.
+const FOLDER_CHARS: usize = 44;
+const NAME_CHARS: usize = 70;
 
 /// Connects to the farm, or says why it cannot. It is first polled once a step has been sent.
 pub type Connect<'a> = LocalBoxFuture<'a, Result<Client, String>>;
@@ -55,7 +111,7 @@ pub enum News {
 pub enum Answer {
     /// It succeeded, and did what it would have done here.
     Accepted(Accepted),
-    /// Nothing here has changed, and the step is to run here. Under `--image` it is to fail instead.
+    /// Nothing here has changed, and the step is to run here. 
     Discarded {
         /// A clause, such as "it exited with 1".
         reason: String,
@@ -72,49 +128,371 @@ pub struct Accepted {
     pub is_reused: bool,
     /// How long it ran.
     pub duration: Duration,
+    download: Download,
+}
+
+/// How far the way to the farm is open.
+enum Link<'a> {
+    Closed(Connect<'a>),
+    /// The image is being stored.
+    Opening,
+    Open(Session),
+    /// Every step is handed back at once, for this reason.
+    Down(String),
 }
 
 /// The farm, as one build uses it. A regenerated build file needs a new one.
 pub struct Farm<'a> {
-    connect: Connect<'a>,
+    options: Options,
+    build_folder: String,
+    territory: Territory,
+    variables: Arc<Variables>,
+    /// Whether each program that a command names is a script.
+    scripts: AHashMap<String, bool>,
+    /// This is made when the first step is sent, so a build that stays here pays nothing for it.
+    list: Option<List>,
+    link: Link<'a>,
+
+    /// The steps that have been sent, and not yet answered.
+    trips: AHashMap<EdgeId, Trip>,
+    /// Those of them that are queued, and those that are held, in order.
+    queued: Vec<EdgeId>,
+    held: Vec<EdgeId>,
+    /// When the last batch became a job. `None` while one is being uploaded.
+    submitted: Option<Instant>,
+    news: VecDeque<News>,
+
+    /// What earlier tries have taught.
+    usual_memory_bytes: u64,
+    needs_own_path: bool,
+    has_recaptured: bool,
+    /// For each file that compiles have missed, the first of them, until that has run here.
+    scouts: AHashMap<String, Option<EdgeId>>,
+    /// The outputs that a warning of a missing edge has named.
+    warned_of: AHashSet<String>,
+    searched: Searched,
+
+    tasks: JoinSet<()>,
+    events: (UnboundedSender<Event>, UnboundedReceiver<Event>),
+    closing: CancellationToken,
 }
 
 impl<'a> Farm<'a> {
     /// Checks the options. It neither connects nor reads a source.
     pub fn new(options: &Options, project: &Project, connect: Connect<'a>) -> Result<Self> {
-        Ok(Self { connect })
+        let is_image_given = options.image.is_some();
+        if let Some((here, there)) = &options.mapping
+            && (paths::is_within(here, there) || paths::is_within(there, here))
+            && here != there
+        {
+            return Err(Error::Refused(format!("--map-path needs a path apart from {here}, such as /src")));
+        }
+        let mut options = options.clone();
+        options.mapping.take_if(|it| it.0 == it.1);
+        Ok(Self {
+            build_folder: project.folder.clone(),
+            territory: Territory::new(is_image_given, &project.folder, &options.dirs),
+            variables: Variables::new(&options.variables, is_image_given, &project.folder)?.into(),
+            options,
+            scripts: AHashMap::new(),
+            list: None,
+            link: Link::Closed(connect),
+            trips: AHashMap::new(),
+            queued: Vec::new(),
+            held: Vec::new(),
+            submitted: Some(Instant::now()),
+            news: VecDeque::new(),
+            usual_memory_bytes: memory::FIRST_BYTES,
+            needs_own_path: false,
+            has_recaptured: false,
+            scouts: AHashMap::new(),
+            warned_of: AHashSet::new(),
+            searched: Searched::default(),
+            tasks: JoinSet::new(),
+            events: unbounded_channel(),
+            closing: CancellationToken::new(),
+        })
     }
 
     /// Judges a step by its command. `is_named` says that `--remote` matches it.
     pub fn placement(&mut self, step: Step, is_named: bool) -> Placement {
-        Placement::Here
+        let command = Command::of(step, &self.build_folder);
+        if !is_named && !command.has_compiler() {
+            return Placement::Here;
+        }
+        let obstacle = match command.native_flag() {
+            Some(flag) => Some(format!("it uses {flag}")),
+            None if is_named => None,
+            None => self.obstacle(step, &command),
+        };
+        obstacle.map_or(Placement::Anywhere, Placement::Kept)
+    }
+
+    /// What keeps a step from being a [`Kind::Compile`].
+    fn obstacle(&mut self, step: Step, command: &Command) -> Option<String> {
+        if !command.is_compile() {
+            return Some("it does more than compile, link or archive".into());
+        } else if let Some(name) = self.variables.expanded_in(&command.line) {
+            return Some(format!("it uses ${name}"));
+        }
+        let exists = |path| std::fs::symlink_metadata(paths::join(&self.build_folder, path)).is_ok();
+        if command.updates_archive() && !self.territory.is_given && step.outputs().any(exists) {
+            return Some("it adds to an old archive".into());
+        }
+        let script = command.program_paths().into_iter().find(|it| self.is_script(it));
+        script.map(|it| format!("{it} is a script; `--remote` sends it all the same"))
+    }
+
+    fn is_script(&mut self, program: &str) -> bool {
+        if let Some(&is_script) = self.scripts.get(program) {
+            return is_script;
+        }
+        let is_searched = !program.contains('/');
+        if self.territory.is_given && (is_searched || self.territory.is_images(program)) {
+            return false;
+        }
+        let path = variables::find_program(program, &variables::search_path());
+        // A program that the build has yet to make is looked at again.
+        let Some(is_program) = path.and_then(|it| begins_with(&it, Known::PROGRAM_START)) else {
+            return false;
+        };
+        self.scripts.insert(program.into(), !is_program);
+        !is_program
     }
 
     /// Takes a step whose placement is [`Placement::Anywhere`], and returns at once. Steps that are
     /// sent close together become one job.
-    pub fn send(&mut self, project: &Project, ready: Ready) {}
+    pub fn send(&mut self, project: &Project, ready: Ready) {
+        let Ready { step, cost, cost_after, .. } = ready;
+        if let Link::Down(reason) = &self.link {
+            return self.discard(step.id, reason.clone(), Vec::new());
+        }
+        let (command, kind) = match self.add_to_list(project, &ready) {
+            Ok(added) => added,
+            Err(reason) => return self.discard(step.id, reason, Vec::new()),
+        };
+        // This spares most of the steps that would learn it from a try.
+        self.needs_own_path |= self.trips.is_empty()
+            && command.program_paths().iter().any(|it| !it.contains('/') && !variables::is_found_as_usual(it));
+        let trip = Trip {
+            phase: Phase::Queued,
+            kind,
+            command,
+            cost,
+            cost_after,
+            memory: MemorySearch::new(self.usual_memory_bytes),
+            failed_tries: 0,
+            may_map: true,
+            reads_clock: false,
+        };
+        assert!(self.trips.insert(step.id, trip).is_none(), "a step is out only once");
+        self.queued.push(step.id);
+    }
+
+    fn add_to_list(&mut self, project: &Project, ready: &Ready) -> Result<(Command, Kind), String> {
+        let command = Command::of(ready.step, &self.build_folder);
+        let kind = if self.obstacle(ready.step, &command).is_none() { Kind::Compile } else { Kind::Named };
+        let list = self
+            .list
+            .get_or_insert_with(|| List::new(project, &self.options, &self.territory, &self.variables));
+        match list.add_step(project, ready.step, (&command, kind), &ready.deps) {
+            Ok(()) => Ok((command, kind)),
+            Err(why) => Err(format!("it needs what stays on this machine: {why}")),
+        }
+    }
 
     /// Waits for news, for ever if no step is out. It is safe to cancel, and must be polled while
     /// steps are out. A farm that is down or stalls gives [`Answer::Discarded`].
     pub async fn next(&mut self, project: &Project) -> News {
-        std::future::pending().await
+        loop {
+            if let Some(news) = self.news.pop_front() {
+                return news;
+            }
+            if let Link::Closed(connect) = &mut self.link {
+                match connect.await {
+                    Ok(client) => self.open(client),
+                    Err(reason) => self.fail(reason),
+                }
+                continue;
+            }
+            while self.tasks.try_join_next().transpose().expect("a batch does not panic").is_some() {}
+            let (batch_time, hold_time) = (self.batch_time(), self.hold_time());
+            tokio::select! {
+                // What has ended comes first, since the steps that follow it may join the batch.
+                biased;
+                Some(event) = self.events.1.recv() => self.handle(project, event),
+                () = sleep_until(batch_time.unwrap_or_else(Instant::now)), if batch_time.is_some() => {
+                    self.start_batch(project);
+                }
+                () = sleep_until(hold_time.unwrap_or_else(Instant::now)), if hold_time.is_some() => {
+                    self.release(None);
+                }
+            }
+        }
+    }
+
+    /// When the queued steps are to go. One batch is uploaded at a time, since each builds on the last.
+    fn batch_time(&self) -> Option<Instant> {
+        let is_ready = matches!(self.link, Link::Open(_)) && !self.queued.is_empty();
+        let are_others_out = self.trips.len() > self.queued.len() + self.held.len();
+        let pause = if are_others_out { BATCH_PAUSE } else { Duration::ZERO };
+        self.submitted.filter(|_| is_ready).map(|it| it + pause)
+    }
+
+    fn hold_time(&self) -> Option<Instant> {
+        match self.trips.get(self.held.first()?)?.phase {
+            Phase::Held { until, .. } => Some(until),
+            Phase::Queued | Phase::Sent => unreachable!("only held steps are in that list"),
+        }
+    }
+
+    fn handle(&mut self, project: &Project, event: Event) {
+        match event {
+            Event::Sending { read_bytes } => self.news.push_back(News::Sending { read_bytes }),
+            Event::Opened(Ok(_)) if matches!(self.link, Link::Down(_)) => {}
+            Event::Opened(Ok(session)) => self.link = Link::Open(*session),
+            Event::Opened(Err(reason)) | Event::Failed(reason) => self.fail(reason),
+            Event::Submitted(job) => {
+                self.submitted = Some(Instant::now());
+                self.news.push_back(News::Submitted(job));
+            }
+            Event::Ended(id, outcome) => self.end_try(project, id, outcome),
+        }
+    }
+
+    fn open(&mut self, client: Client) {
+        let (image, may_recall) = (self.options.image.clone(), !self.has_recaptured);
+        let events = self.events.0.clone();
+        let open = async move {
+            let opened = Session::open(client, image, may_recall, &events).await;
+            _ = events.send(Event::Opened(opened.map(Box::new)));
+        };
+        let closing = self.closing.clone();
+        self.tasks.spawn(async move { _ = closing.run_until_cancelled(open).await });
+        self.link = Link::Opening;
+    }
+
+    /// Gives up on the farm for the rest of the build. To try again would cost each step a long wait.
+    fn fail(&mut self, reason: String) {
+        if matches!(self.link, Link::Down(_)) {
+            return;
+        }
+        self.news.push_back(News::Warning(format!("the cluster cannot be used: {reason}")));
+        let reason = format!("the cluster cannot be used: {reason}");
+        self.closing.cancel();
+        self.queued.clear();
+        self.held.clear();
+        let mut out = Vec::from_iter(self.trips.keys().copied());
+        out.sort_unstable();
+        out.into_iter().for_each(|id| self.discard(id, reason.clone(), Vec::new()));
+        self.link = Link::Down(reason);
+    }
+
+    fn start_batch(&mut self, project: &Project) {
+        let (Link::Open(session), Some(list)) = (&self.link, &mut self.list) else {
+            unreachable!("steps are queued, and the link is open")
+        };
+        list.absorb(project);
+        let setting = Setting {
+            build_folder: &self.build_folder,
+            mirror: &list.mirror,
+            variables: &self.variables,
+            mapping: self.options.mapping.as_ref(),
+            needs_own_path: self.needs_own_path,
+            may_reuse: !self.options.never_reuses,
+        };
+        let (mut plan, mut steps) = (Plan::default(), Vec::new());
+        let mut resolver = Resolver::new(&self.build_folder);
+        for id in self.queued.drain(..self.queued.len().min(MAX_COMMANDS)) {
+            let trip = self.trips.get_mut(&id).expect("a queued step is out");
+            let step = project.step(id).expect("only steps are sent");
+            let (command, terms) = trip.order(step, &setting, &mut resolver);
+            trip.phase = Phase::Sent;
+            plan.commands.push(command);
+            steps.push((id, Arc::new(terms)));
+        }
+        let view = Arc::new(View {
+            mirror: list.mirror.clone(),
+            image: session.image.clone(),
+            territory: self.territory.clone(),
+            variables: self.variables.clone(),
+            checked: Default::default(),
+            searched: self.searched.clone(),
+        });
+        let batch = Batch { name: job_name(&self.build_folder, &self.options.targets), view, plan, steps };
+        self.tasks.spawn(session.clone().run(batch, self.events.0.clone(), self.closing.clone()));
+        self.submitted = None;
+    }
+
+    fn trip(&mut self, id: EdgeId) -> &mut Trip {
+        self.trips.get_mut(&id).expect("the step is out")
+    }
+
+    fn queue(&mut self, id: EdgeId) {
+        self.trip(id).phase = Phase::Queued;
+        self.queued.push(id);
+    }
+
+    fn discard(&mut self, id: EdgeId, reason: String, messages: Vec<u8>) {
+        self.trips.remove(&id);
+        self.news.push_back(News::Answer(id, Answer::Discarded { reason, messages }));
     }
 
     /// Renames a step's outputs, depfile and side files into place. The caller then goes on as after
     /// a step that ran here. After an error, which is a reason as for `Discarded`, it is to run here.
     pub fn install(&mut self, accepted: &mut Accepted) -> Result<(), String> {
+        let list = self.list.as_mut().expect("a step has been sent");
+        for file in accepted.download.files.drain(..) {
+            let place = file.place.clone();
+            let stored = file.install().map_err(|error| format!("{place}: {error}"))?;
+            list.written(&place, stored);
+        }
         Ok(())
     }
 
     /// Notes that a step of any kind has succeeded here, and what its depfile named.
-    pub fn ran_here(&mut self, project: &Project, step: Step, deps: &[&str]) {}
+    pub fn ran_here(&mut self, project: &Project, step: Step, deps: &[&str]) {
+        // A list that is made later reads all this from the disk.
+        let Some(list) = &mut self.list else { return };
+        list.privacy.ran(project, step, deps);
+        step.outputs().for_each(|it| list.written(it, None));
+        if self.scouts.values().any(|it| *it == Some(step.id)) {
+            list.learn(project, deps);
+            self.release(Some(step.id));
+        }
+    }
+
+    /// Notes that a step has failed here.
+    pub fn failed_here(&mut self, step: Step) {
+        self.release(Some(step.id));
+    }
 
     /// Cancels the steps that are still out, and waits a moment for the jobs to end. Call it however
     /// the build ends.
-    pub async fn close(self) {}
+    pub async fn close(mut self) {
+        self.closing.cancel();
+        _ = timeout(CLOSING_TIME, async { while self.tasks.join_next().await.is_some() {} }).await;
+    }
 
     /// The absolute paths of the files that would be sent for these steps, in order. It does not connect.
     pub fn would_send(&mut self, project: &Project, steps: &[Ready]) -> Vec<String> {
-        Vec::new()
+        for ready in steps {
+            _ = self.add_to_list(project, ready);
+        }
+        let mut places = Vec::new();
+        if let Some(list) = &self.list {
+            list.mirror.walk(|place, node| {
+                places.extend((!matches!(node, Node::Folder(_))).then(|| place.to_owned()));
+            });
+        }
+        places
     }
+}
+
+/// What a build's jobs are called in `kiln jobs`: the end of the build folder's path, and the targets.
+fn job_name(folder: &str, targets: &[String]) -> String {
+    let skipped = folder.chars().count().saturating_sub(FOLDER_CHARS);
+    let cut = (skipped > 0).then_some('…');
+    let targets = targets.iter().flat_map(|it| " ".chars().chain(it.chars()));
+    cut.into_iter().chain(folder.chars().skip(skipped)).chain(targets).take(NAME_CHARS).collect()
 }

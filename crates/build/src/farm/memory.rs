@@ -1,39 +1,33 @@
 //! Searches for an amount of memory that is enough for a step, and that some node has.
 
-/// What a step gets at first, unless it is known to need more.
-const FIRST_BYTES: u64 = 2 << 30;
+/// What a step gets at first, unless no node has that much.
+pub const FIRST_BYTES: u64 = 2 << 30;
 /// The search ends when it has come within this much of what the largest node has.
 const PRECISION_BYTES: u64 = 256 << 20;
 
 #[derive(Clone, Copy)]
-pub(crate) struct MemorySearch {
+pub struct MemorySearch {
     /// The amount to try next.
-    pub(crate) bytes: u64,
+    pub bytes: u64,
     /// The most that the step has run out of.
-    pub(crate) exceeded_bytes: u64,
+    pub exceeded_bytes: u64,
     /// The least that no node has.
     refused_bytes: Option<u64>,
 }
 
 impl MemorySearch {
-    pub(crate) fn new(known_bytes: Option<u64>) -> Self {
-        let bytes = known_bytes.unwrap_or(0).max(FIRST_BYTES);
+    pub fn new(bytes: u64) -> Self {
         Self { bytes, exceeded_bytes: 0, refused_bytes: None }
     }
 
-    /// The present amount, if a later build should begin with it.
-    pub(crate) fn worth_remembering(&self) -> Option<u64> {
-        Some(self.bytes).filter(|&bytes| bytes > FIRST_BYTES)
-    }
-
     /// Notes that the step ran out of memory. Returns whether there is another amount to try.
-    pub(crate) fn exceeded(&mut self) -> bool {
+    pub fn exceeded(&mut self) -> bool {
         self.exceeded_bytes = self.bytes;
         self.advance()
     }
 
     /// Notes that no node would take the step. Returns whether there is another amount to try.
-    pub(crate) fn refused(&mut self) -> bool {
+    pub fn refused(&mut self) -> bool {
         self.refused_bytes = Some(self.bytes);
         self.advance()
     }

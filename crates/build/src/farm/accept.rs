@@ -1,0 +1,386 @@
+//! The one rule by which a result from the farm is used. Its step must have:
+//!
+//! 1. succeeded,
+//! 2. seen what it would see here, now: each path that it read, looked up or listed is the same, and it
+//!    met nothing that only the sandbox has, and
+//! 3. changed only its outputs, its depfile and their usual side files.
+//!
+//! Any other result is thrown away. The step has then had no effect, so it is always safe to run it here.
+
+use std::{
+    collections::BTreeSet,
+    fs::{self, File},
+    io::{self, Read},
+    sync::Arc,
+};
+
+use ahash::AHashMap;
+use kiln_command::{Known, NETWORK_MARKER};
+use kiln_format::times::{LIST_TIMES, LeftTime};
+use kiln_image::capture;
+use parking_lot::Mutex;
+use rustix::fs::FileType;
+
+use super::{
+    command::{Kind, begins_with},
+    image::{Image, Moment, Territory},
+    list::PYTHON_CACHE,
+    mirror::{Mirror, Node, Stamp},
+    outputs::{Change, Effects},
+    paths::{self, has, is_within},
+    variables::{CLOCK_MARKER, SEARCH_MARKER, Variables, is_found_as_usual},
+};
+
+/// These describe a machine. Programs read them as they start, and make the same files without them.
+const MACHINE: &str = "/dev /etc/OpenCL /etc/ccache.conf /etc/crypto-policies /etc/gcrypt /etc/gnutls \
+    /etc/lsb-release /etc/pki /etc/selinux /etc/ssl /etc/terminfo /proc /run /sys /var/run";
+/// What compilers and linkers write beside an output, under a name that differs only in its ending.
+const SIDE_ENDINGS: &str = "ci d ddi dwo dwp gcno json map su yaml";
+/// These print the sandbox's user, machine or environment, and open no file to do so.
+const ASK_THE_MACHINE: &str = "arch hostid hostname id nproc printenv uname";
+/// What the sandbox calls its user and its machine.
+const MADE_UP_NAME: &[u8] = b"kiln";
+const SEARCH_BYTES: u64 = 4 << 20;
+/// No name that is searched for is longer.
+const OVERLAP_BYTES: usize = 256;
+
+/// What is asked of the farm for one step, and what its result is held to.
+pub struct Terms {
+    pub kind: Kind,
+    /// Its command, as this machine spells it.
+    pub line: String,
+    /// The places of its outputs and its depfile.
+    pub outputs: Vec<String>,
+    /// The place of its depfile.
+    pub depfile: Option<String>,
+    /// A folder of this machine, and the path at which the step sees it.
+    pub mapping: Option<(String, String)>,
+    /// The places that it searches for headers, unless it may search them for programs too.
+    pub header_folders: Vec<String>,
+    /// Whether it may add to an old output, which it must then have seen.
+    pub updates_outputs: bool,
+    /// Whether its sources may read any variable.
+    pub sources_read_variables: bool,
+}
+
+/// Why a result is not used.
+pub enum Objection {
+    /// Another try would do no better.
+    Final(String),
+    /// These places are not as the step saw them.
+    Differs(Vec<Difference>),
+    /// This machine has changed there since the image was captured.
+    OldImage { place: String, captured: Moment },
+    /// The user's `PATH` finds another program than the usual one does.
+    OtherProgram,
+    /// It used the real path of the folder that it was shown at another.
+    RealPath,
+    /// It is a compile that asked for the date, or for a file's.
+    Clock,
+}
+
+pub struct Difference {
+    pub place: String,
+    /// Whether the step only listed its folder, and did not ask for it by name.
+    pub is_only_listed: bool,
+}
+
+/// What the steps of one batch were shown.
+pub struct View {
+    pub mirror: Mirror,
+    pub image: Image,
+    pub territory: Territory,
+    pub variables: Arc<Variables>,
+    /// Whether the image is right about each row that has been checked. Most are common to all steps.
+    pub checked: Mutex<AHashMap<Vec<u8>, Sight>>,
+    pub searched: Searched,
+}
+
+/// The withheld variable that each file names, if any, by its place and the time of its last change.
+pub type Searched = Arc<Mutex<AHashMap<(String, i64), Option<String>>>>;
+
+/// How what a step found at one path compares with this machine.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Sight {
+    Same,
+    Differs,
+    OldImage(Moment),
+}
+
+/// The letters with which the sandbox says what a step found.
+const FILE: u8 = b'f';
+const FOLDER: u8 = b'd';
+const LISTED: u8 = b'l';
+const MISSING: u8 = b'm';
+
+impl Terms {
+    /// The place on this machine of what the step calls `path`.
+    pub fn inward(&self, path: String) -> String {
+        match &self.mapping {
+            Some((here, there)) if is_within(&path, there) => [here, &path[there.len()..]].concat(),
+            _ => path,
+        }
+    }
+
+    fn may_write(&self, place: &str) -> bool {
+        let is_beside = |output: &String| {
+            let ending = paths::ending(output);
+            let stem = output.strip_suffix(ending).and_then(|it| it.strip_suffix('.')).unwrap_or(output);
+            place.strip_prefix(stem).is_some_and(|it| it.starts_with('.') && !it.contains('/'))
+        };
+        self.outputs.iter().any(|it| it == place)
+            || has(SIDE_ENDINGS, paths::ending(place)) && self.outputs.iter().any(is_beside)
+    }
+}
+
+impl View {
+    /// Applies the rule. Returns the files of the project that the step read.
+    pub fn judge(&self, terms: &Terms, effects: &Effects) -> Result<Vec<String>, Objection> {
+        // A step that has failed may only have lacked a file, so what it saw comes first.
+        let read = self.check_sights(terms, effects)?;
+        if effects.code != 0 {
+            return Err(Objection::Final(format!("it exited with {}", effects.code)));
+        }
+        check_changes(terms, effects).map_err(Objection::Final)?;
+        self.check_unobserved(terms, &read).map_err(Objection::Final)?;
+        Ok(read.into_iter().filter(|it| !self.territory.is_images(it)).collect())
+    }
+
+    /// Returns all the files that the step read.
+    fn check_sights(&self, terms: &Terms, effects: &Effects) -> Result<Vec<String>, Objection> {
+        let (mut read, mut differences, mut objection) = (Vec::new(), Vec::new(), None);
+        let is_clang = memchr::memmem::find(&effects.observed, b"/clang").is_some();
+        for row in effects.observed.split(|&it| it == 0) {
+            let Some((&letter, path)) = row.split_first().filter(|it| *it.0 != LeftTime::LETTER) else {
+                continue;
+            };
+            let path = format!("/{}", String::from_utf8_lossy(path));
+            if path == NETWORK_MARKER {
+                return Err(Objection::Final("it uses the network".into()));
+            } else if path.contains(char::REPLACEMENT_CHARACTER) {
+                return Err(Objection::Final(format!("it looked for {path}, which is not UTF-8")));
+            } else if path == CLOCK_MARKER {
+                objection = Some(Objection::Clock);
+                continue;
+            } else if let Some(name) = path.strip_prefix(SEARCH_MARKER) {
+                if name.strip_prefix('/').is_some_and(|it| !is_found_as_usual(it)) {
+                    return Err(Objection::OtherProgram);
+                }
+                continue;
+            } else if let Some((here, there)) = &terms.mapping {
+                if is_within(&path, here) && !is_within(&path, there) {
+                    return Err(Objection::RealPath);
+                } else if is_within(there, &path) && path != *there {
+                    continue;
+                }
+            }
+            let place = terms.inward(path);
+            let is_harmless = match letter {
+                // Clang looks there for the libraries of graphics cards, whatever it is to compile.
+                LISTED => is_clang && place == "/opt" && !terms.line.contains("hip"),
+                MISSING => is_missed_in_vain(terms, effects, &place),
+                _ => false,
+            };
+            if is_harmless {
+                continue;
+            }
+            match self.compare(letter, row, &place, &mut differences) {
+                Sight::Same => {}
+                Sight::Differs => differences.push(Difference { place: place.clone(), is_only_listed: false }),
+                Sight::OldImage(captured) => objection = Some(Objection::OldImage { place: place.clone(), captured }),
+            }
+            read.extend((letter == FILE).then_some(place));
+        }
+        match objection {
+            Some(objection) => Err(objection),
+            None if differences.is_empty() => Ok(read),
+            None => Err(Objection::Differs(differences)),
+        }
+    }
+
+    /// A folder that was listed adds its differing entries to `differences`.
+    fn compare(&self, letter: u8, row: &[u8], place: &str, differences: &mut Vec<Difference>) -> Sight {
+        let same_if = |is_same| if is_same { Sight::Same } else { Sight::Differs };
+        match self.mirror.get(place) {
+            Some(Node::File { stamp, .. } | Node::Symlink { stamp, .. }) => {
+                same_if(letter != MISSING && Stamp::at(place) == Some(*stamp))
+            }
+            Some(Node::Folder(sent)) if !self.territory.is_images(place) => {
+                let Some(names) = (letter == LISTED).then(|| names_in(place)) else {
+                    return same_if(fs::symlink_metadata(place).is_ok_and(|it| it.is_dir()));
+                };
+                let Ok(names) = names else { return Sight::Differs };
+                let sent = BTreeSet::from_iter(sent.entries.keys().cloned());
+                let odd = names.symmetric_difference(&sent).filter(|it| *it != PYTHON_CACHE);
+                differences.extend(odd.map(|it| Difference { place: paths::join(place, it), is_only_listed: true }));
+                Sight::Same
+            }
+            None if letter == MISSING && !self.territory.is_images(place) => same_if(is_missing(place)),
+            _ => {
+                if let Some(&sight) = self.checked.lock().get(row) {
+                    return sight;
+                }
+                let sight = self.compare_image(letter, place);
+                self.checked.lock().insert(row.into(), sight);
+                sight
+            }
+        }
+    }
+
+    fn compare_image(&self, letter: u8, place: &str) -> Sight {
+        let Some(captured) = self.image.captured else { return Sight::Same };
+        let is_made_up = capture::MADE_UP_FILES.iter().any(|it| it.0 == &place[1..]);
+        let is_outdated = match letter {
+            _ if MACHINE.split(' ').any(|it| is_within(place, it)) => false,
+            MISSING if is_missing(place) => false,
+            MISSING => {
+                let is_capturable = Stamp::at(place)
+                    .is_some_and(|it| capture::includes_by_mode(place[1..].as_ref(), it.mode));
+                if !is_capturable || !captured.is_outdated_at(place) {
+                    return Sight::Differs;
+                }
+                true
+            }
+            // A capture has only a part of `/etc`, and users and hosts of its own.
+            _ if is_made_up || letter == LISTED && place == "/etc" => return Sight::Differs,
+            FOLDER => captured.may_be_swapped(place),
+            _ => captured.is_outdated_at(place),
+        };
+        if is_outdated { Sight::OldImage(captured) } else { Sight::Same }
+    }
+
+    /// Checks for what the sandbox lacks, and cannot see a step ask for: variables and attributes.
+    fn check_unobserved(&self, terms: &Terms, read: &[String]) -> Result<(), String> {
+        let lacks = |name: &str| format!("it may read ${name}, which is not sent; `--env {name}` sends it");
+        let is_named = terms.kind == Kind::Named;
+        if is_named && let Some(name) = self.variables.withheld_in(terms.line.as_bytes()) {
+            return Err(lacks(name));
+        }
+        for place in read.iter().filter(|_| is_named || terms.sources_read_variables) {
+            let (folder, name) = paths::split(place);
+            if is_named && folder.ends_with("/bin") && has(ASK_THE_MACHINE, name) {
+                return Err(format!("it runs {name}, which describes the machine that it is on"));
+            }
+            let is_images = self.territory.is_images(place);
+            if is_images && (self.territory.is_given || !is_named) {
+                continue;
+            }
+            let Ok(mut file) = File::open(place) else { continue };
+            if !is_images && !kiln_files::tags_of(&file).is_empty() {
+                return Err(format!("{place} has extended attributes, which are not sent"));
+            }
+            let key = (place.clone(), Stamp::at(place).unwrap_or_default().changed_ns);
+            let known = self.searched.lock().get(&key).cloned();
+            let found = match known {
+                Some(found) => found,
+                None => search(&mut file, |it| self.variables.withheld_in(it).map(String::from))
+                    .map_err(|error| format!("{place}: {error}"))?,
+            };
+            self.searched.lock().insert(key, found.clone());
+            found.map_or(Ok(()), |name| Err(lacks(&name)))?;
+        }
+        Ok(())
+    }
+}
+
+    /// Whether it makes no difference to a step that it did not find `place`.
+    fn is_missed_in_vain(terms: &Terms, effects: &Effects, place: &str) -> bool {
+        if terms.kind == Kind::Named {
+            return paths::split(place).1 == PYTHON_CACHE;
+        }
+        let is_replaced = effects.changes.iter().any(|it| it.0 == place) || effects.code != 0;
+        // `-I.` and `<app/app.h>` make a compiler look for a folder where the build makes a program.
+        let is_program = || {
+            terms.header_folders.iter().any(|it| it == paths::parent(place))
+                && !paths::split(place).1.contains('.')
+                && begins_with(place, Known::PROGRAM_START) == Some(true)
+                && effects.code == 0
+        };
+        is_replaced && !terms.updates_outputs && terms.may_write(place) || is_program()
+    }
+
+fn check_changes(terms: &Terms, effects: &Effects) -> Result<(), String> {
+    if let Some(oddity) = &effects.oddity {
+        return Err(oddity.clone());
+    }
+    let is_replaced = |place: &&String| effects.changes.iter().any(|it| it.0 == **place);
+    if let Some(place) = effects.removed.iter().find(|it| !is_replaced(it)) {
+        return Err(format!("it removed {place}"));
+    }
+    for (place, change) in &effects.changes {
+        let old = rustix::fs::lstat(place).ok();
+        let old_kind = old.map(|it| FileType::from_raw_mode(it.st_mode));
+        match change {
+            // A folder is in a result if a temporary file has come and gone in it.
+            Change::Folder if old_kind == Some(FileType::Directory) && !effects.removed.contains(place) => {}
+            Change::Folder => return Err(format!("it made the folder {place}")),
+            _ if !terms.may_write(place) => {
+                return Err(format!("it wrote {place}, which is not one of its outputs"));
+            }
+            Change::Symlink(_) => {}
+            // There is no telling whether it would have written into the old file, or replaced it.
+            Change::File { .. } => {
+                let is_plain = |it: rustix::fs::Stat| {
+                    it.st_nlink == 1
+                        && FileType::from_raw_mode(it.st_mode).is_file()
+                        && File::open(place).is_ok_and(|it| kiln_files::tags_of(&it).is_empty())
+                };
+                if !old.is_none_or(is_plain) {
+                    return Err(format!("the old {place} is a link, or has extended attributes"));
+                }
+            }
+        }
+    }
+    for (place, mode) in &effects.modes {
+        let is_written = effects.changes.iter().any(|it| it.0 == *place && !matches!(it.1, Change::Folder));
+        if !is_written && Stamp::at(place).is_none_or(|it| it.mode & 0o7777 != mode.bits) {
+            return Err(format!("it changed the permissions of {place}"));
+        }
+    }
+    for (path, time) in effects.observed.split(|&it| it == 0).filter_map(LeftTime::in_row) {
+        let place = format!("/{path}");
+        if matches!(time, LeftTime::Set { .. }) && terms.may_write(&place) {
+            return Err(format!("it set the time of {place}"));
+        }
+    }
+    Ok(())
+}
+
+/// Checks that a named step has not written what only the sandbox would tell it: the name of its user
+/// or machine, or all of its variables.
+pub fn check_bytes(place: &str, file: &mut File) -> Result<(), String> {
+    let is_in_word = |it: &u8| it.is_ascii_alphanumeric() || b"-./_".contains(it);
+    let has_trace = |bytes: &[u8]| {
+        let is_word = |at: usize| {
+            !bytes[..at].last().is_some_and(is_in_word)
+                && !bytes.get(at + MADE_UP_NAME.len()).is_some_and(is_in_word)
+        };
+        let has_name = memchr::memmem::find_iter(bytes, MADE_UP_NAME).any(is_word);
+        (has_name || memchr::memmem::find(bytes, LIST_TIMES.as_bytes()).is_some()).then_some(())
+    };
+    match search(file, has_trace).map_err(|error| format!("{place}: {error}"))? {
+        Some(()) => Err(format!("{place} may have the sandbox's user, host name or environment")),
+        None => Ok(()),
+    }
+}
+
+/// The first thing that `find` finds in a file, which it is given in pieces that overlap.
+fn search<T>(file: &mut File, find: impl Fn(&[u8]) -> Option<T>) -> io::Result<Option<T>> {
+    let mut piece = Vec::new();
+    while file.by_ref().take(SEARCH_BYTES).read_to_end(&mut piece)? > 0 {
+        if let Some(found) = find(&piece) {
+            return Ok(Some(found));
+        }
+        piece.drain(..piece.len().saturating_sub(OVERLAP_BYTES));
+    }
+    Ok(None)
+}
+
+/// A step here could not open what this user may not look for.
+fn is_missing(place: &str) -> bool {
+    rustix::fs::lstat(place).is_err()
+}
+
+fn names_in(folder: &str) -> io::Result<BTreeSet<String>> {
+    fs::read_dir(folder)?.map(|it| Ok(it?.file_name().to_string_lossy().into())).collect()
+}

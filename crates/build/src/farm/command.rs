@@ -1,0 +1,317 @@
+//! What a step's command says: whether the step may go to the farm, and which files and folders it names.
+
+use std::{fs, io::Read};
+
+use kiln_command::{Known, commands_in};
+
+use super::paths::{self, has};
+use crate::project::Step;
+
+/// Each would only pass a compile on to a cache or a server. The farm does that job.
+const LAUNCHERS: &str = "ccache distcc icecc sccache";
+/// CMake begins a link with this.
+const NOTHING: &str = ": && ";
+/// A compiler searches the folder that follows one of these for headers.
+const SEARCH_FLAGS: [&str; 6] =
+    ["-I", "-isystem", "-iquote", "-idirafter", "--include-dir", "--sysroot"];
+/// A linker searches these for libraries.
+const LIBRARY_FLAGS: [&str; 3] = ["-L", "-rpath-link", "-rpath"];
+/// A compiler or a linker reads the file that follows one of these. Build files seldom declare it.
+const FILE_FLAGS: [&str; 11] = [
+    "--dynamic-list",
+    "--retain-symbols-file",
+    "--script",
+    "--version-script",
+    "-T",
+    "-fprofile-instr-use",
+    "-fsanitize-ignorelist",
+    "-imacros",
+    "-include-pch",
+    "-include",
+    "-specs",
+];
+/// With a flag that begins so, an output holds paths that must lead somewhere on this machine.
+const KEEPS_PATHS: [&str; 6] =
+    ["--coverage", "-emit-pch", "-fmodule", "-fprofile", "-ftest-coverage", "-rpath"];
+/// A path after one of these is only searched, read or written.
+const ONLY_OPENS: &str = "-I -MF -MQ -MT -idirafter -imacros -include -iquote -isystem -o";
+/// The sources of these can read any variable.
+const READ_VARIABLES: &str = "nasm rustc yasm";
+
+/// How far a step is trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// It only compiles, links or archives. It goes by no file's time or mode, and by no variable but
+    /// the known ones. It replaces its old outputs unseen. So checkouts and users share its results.
+    Compile,
+    /// `--remote` names it, and it may do anything.
+    Named,
+}
+
+/// A step's command, as far as its words tell.
+pub struct Command {
+    /// What the farm runs.
+    pub line: String,
+    /// What is known of it, if it runs only known programs.
+    pub known: Option<Known>,
+    /// Its simple commands, with the words of their response files. Each has its working folder.
+    commands: Vec<(String, Vec<String>)>,
+}
+
+/// The paths that a command names. They are absolute, but may lead through symlinks.
+#[derive(Default)]
+pub struct Named {
+    /// Folders of headers.
+    pub searched: Vec<String>,
+    /// Folders of libraries.
+    pub library_folders: Vec<String>,
+    /// What follows each `-l`.
+    pub libraries: Vec<String>,
+    /// Files that a flag names, and libraries that are named by their paths.
+    pub files: Vec<String>,
+    /// Working folders.
+    pub folders: Vec<String>,
+}
+
+impl Command {
+    pub fn of(step: Step, build_folder: &str) -> Self {
+        let line = without_launcher(&step.command.line);
+        let (mut commands, mut folder) = (Vec::new(), build_folder.to_owned());
+        for words in commands_in(&line).unwrap_or_else(|| vec![rough_words(&line)]) {
+            if let [cd, to] = &words[..]
+                && cd == "cd"
+            {
+                folder = paths::join(&folder, to);
+            }
+            let mut all = words.clone();
+            for path in words.iter().filter_map(|it| it.strip_prefix('@')) {
+                let text = match step.response_file() == Some(path) {
+                    true => step.response().into(),
+                    false => read_if_file(&paths::join(&folder, path)),
+                };
+                all.extend(commands_in(&text).map_or_else(|| rough_words(&text), |it| it.concat()));
+            }
+            commands.push((folder.clone(), all));
+        }
+        Self { known: Known::line(&line), line, commands }
+    }
+
+    fn words(&self) -> impl Iterator<Item = &str> + Clone {
+        self.commands.iter().flat_map(|it| &it.1).map(String::as_str)
+    }
+
+    /// Each word, with the flags that `-Wl,` and the like pass on apart.
+    fn flags(words: &[String]) -> impl Iterator<Item = &str> {
+        let words = words.iter().filter(|it| !has("-Xclang -Xlinker", it));
+        words.flat_map(|word| {
+            let is_list = ["-Wl,", "-Wa,", "-Wp,"].iter().any(|it| word.starts_with(it));
+            word.split(move |it| is_list && it == ',').skip(usize::from(is_list))
+        })
+    }
+
+    pub fn is_compile(&self) -> bool {
+        self.known.as_ref().is_some_and(|it| it.is_compile() && it.is_repeatable())
+            && !self.words().any(Known::loads_foreign_code)
+    }
+
+    /// Whether it starts a compiler, a linker or an archiver by name, whatever else it does.
+    pub fn has_compiler(&self) -> bool {
+        self.commands.iter().any(|(_, words)| Known::starts_compiler(words))
+    }
+
+    /// Whether it runs only plain tools, such as `cp` and `cat`, whose files follow from what they read.
+    pub fn is_plain(&self) -> bool {
+        let is_program = |it: &String| {
+            super::variables::find_program(it, &super::variables::search_path())
+                .is_some_and(|it| begins_with(&it, Known::PROGRAM_START) == Some(true))
+        };
+        self.known.is_some() && !self.has_compiler() && self.program_paths().iter().all(is_program)
+    }
+
+    /// The folders that it searches for headers, if it only compiles and looks for no program in them.
+    pub fn header_folders(&self) -> Vec<String> {
+        let is_plain = self.words().any(|it| it == "-c") && !self.words().any(|it| it.starts_with("-B"));
+        if is_plain { self.named().searched } else { Vec::new() }
+    }
+
+    /// The flag with which it builds for the processor that it runs on.
+    pub fn native_flag(&self) -> Option<&str> {
+        let is_native = |it: &&str| it.ends_with("=native") && !it.starts_with("-D") || *it == "-xHost";
+        self.words().find(is_native)
+    }
+
+    /// Whether it runs `ar` on an archive that it has not removed.
+    pub fn updates_archive(&self) -> bool {
+        let mut removed = Vec::<&String>::new();
+        self.commands.iter().any(|(_, words)| {
+            let name = words.first().map_or("", |it| paths::split(it).1);
+            if name == "rm" || name == "cmake" && words.iter().any(|it| has("remove rm", it)) {
+                removed.extend(words);
+            }
+            let is_ar = name.split('-').any(|it| it == "ar");
+            let archive = words.iter().skip(2).find(|it| !it.starts_with('-'));
+            is_ar && archive.is_none_or(|it| !removed.contains(&it))
+        })
+    }
+
+    /// Whether it makes or uses a precompiled header of clang's, which records its sources' times.
+    pub fn has_dated_header(&self) -> bool {
+        let is_clang = self.programs().any(|it| it.contains("clang"));
+        self.words().any(|it| it.ends_with(".pch") || is_clang && it.ends_with(".gch"))
+    }
+
+    pub fn sources_read_variables(&self) -> bool {
+        self.programs().any(|it| has(READ_VARIABLES, paths::split(it).1))
+    }
+
+    /// The programs that it starts: each as a name, or as an absolute path.
+    pub fn program_paths(&self) -> Vec<String> {
+        let locate = |folder: &str, it: &str| match it.contains('/') {
+            true => paths::join(folder, it),
+            false => it.to_owned(),
+        };
+        match (&self.known, self.commands.first()) {
+            (Some(known), Some((folder, _))) => {
+                known.programs.iter().map(|it| locate(folder, it)).collect()
+            }
+            _ => {
+                let commands = self.commands.iter();
+                commands.filter_map(|(folder, words)| Some(locate(folder, words.first()?))).collect()
+            }
+        }
+    }
+
+    fn programs(&self) -> impl Iterator<Item = &str> {
+        self.known.iter().flat_map(|it| &it.programs).map(String::as_str)
+    }
+
+    /// Every word that could be a path, made absolute.
+    pub fn possible_paths(&self) -> impl Iterator<Item = String> {
+        self.commands.iter().flat_map(|(folder, words)| {
+            let words = words.iter().flat_map(|it| it.split(|it| " =,:;<>|&()`\"'@".contains(it)));
+            let words = words.filter(|it| !it.is_empty() && !it.starts_with('-'));
+            words.map(|it| paths::join(folder, it))
+        })
+    }
+
+    pub fn named(&self) -> Named {
+        let mut named = Named::default();
+        for (folder, words) in &self.commands {
+            named.folders.push(folder.clone());
+            let mut flags = Self::flags(words);
+            while let Some(flag) = flags.next() {
+                let mut value_of = |names: &[&str]| {
+                    let value = names.iter().find_map(|it| flag.strip_prefix(it))?;
+                    if value.is_empty() { flags.next() } else { Some(value.trim_start_matches('=')) }
+                };
+                if let Some(path) = value_of(&SEARCH_FLAGS) {
+                    named.searched.push(paths::join(folder, path));
+                } else if let Some(list) = value_of(&LIBRARY_FLAGS) {
+                    let list = list.split(':').filter(|it| !it.is_empty() && !it.contains('$'));
+                    named.library_folders.extend(list.map(|it| paths::join(folder, it)));
+                } else if let Some(path) = value_of(&FILE_FLAGS).or(flag.strip_prefix('@')) {
+                    named.files.push(paths::join(folder, path));
+                } else if let Some(name) = flag.strip_prefix("-l") {
+                    named.libraries.push(name.into());
+                } else if !flag.starts_with('-') && is_library(flag) {
+                    named.files.push(paths::join(folder, flag));
+                }
+            }
+        }
+        named
+    }
+
+    /// Whether it makes the same program if `folder` has another path, but for the names of sources in
+    /// `__FILE__` and in debug information.
+    pub fn may_move(&self, folder: &str, response: &str) -> bool {
+        let mentions = |text: &str| text.contains(folder);
+        let is_object = self.words().any(|it| it == "-c");
+        let keeps_paths = self.commands.iter().flat_map(|it| Self::flags(&it.1)).any(|flag| {
+            // A run path that is relative to the program is the same in every checkout.
+            KEEPS_PATHS.iter().any(|it| flag.starts_with(it) && (*it != "-rpath" || is_object))
+                || flag.ends_with(".gch")
+        });
+        let only_opens = |word: &str| {
+            let before = word.split(folder).next().unwrap_or_default();
+            let is_prefix_map = before.starts_with("-f") && before.ends_with("-prefix-map=");
+            is_object && (before.is_empty() || has(ONLY_OPENS, before) || is_prefix_map)
+        };
+        !keeps_paths && !mentions(response) && self.words().filter(|it| mentions(it)).all(only_opens)
+    }
+}
+
+/// Whether it is named as an object or a library is, perhaps with a version.
+pub fn is_library(path: &str) -> bool {
+    has("a o so", paths::ending(path.trim_end_matches(|it: char| it.is_ascii_digit() || it == '.')))
+}
+
+/// For text that is more than simple commands.
+fn rough_words(text: &str) -> Vec<String> {
+    text.split_whitespace().map(|it| it.trim_matches(['"', '\'']).into()).collect()
+}
+
+/// To open a FIFO would hang.
+fn read_if_file(path: &str) -> String {
+    let is_file = fs::metadata(path).is_ok_and(|it| it.is_file());
+    is_file.then(|| fs::read_to_string(path).ok()).flatten().unwrap_or_default()
+}
+
+/// Whether the file at `path` begins with these bytes. `None` if there is no such file.
+pub fn begins_with(path: &str, bytes: &[u8]) -> Option<bool> {
+    fs::metadata(path).ok().filter(fs::Metadata::is_file)?;
+    let mut start = Vec::new();
+    fs::File::open(path).ok()?.take(bytes.len() as u64).read_to_end(&mut start).ok()?;
+    Some(start == bytes)
+}
+
+fn without_launcher(line: &str) -> String {
+    let (start, command) = line.split_at(if line.starts_with(NOTHING) { NOTHING.len() } else { 0 });
+    match command.trim_start().split_once(' ') {
+        Some((program, rest)) if is_launcher(program) && Known::line(rest).is_some() => {
+            [start, rest].concat()
+        }
+        _ => line.into(),
+    }
+}
+
+/// A script of such a name may do anything.
+fn is_launcher(program: &str) -> bool {
+    has(LAUNCHERS, paths::split(program).1)
+        && super::variables::find_program(program, &super::variables::search_path())
+            .is_some_and(|it| begins_with(&it, Known::PROGRAM_START) == Some(true))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn command(line: &str) -> Command {
+        let commands = commands_in(line).unwrap().into_iter().map(|it| ("/p/b".into(), it));
+        Command { line: line.into(), known: Known::line(line), commands: commands.collect() }
+    }
+
+    #[test]
+    fn an_archive_is_updated_unless_it_is_removed_first() {
+        let fresh = ["rm -f a.a && gcc-ar csrDT a.a a.o", "cmake -E rm -f a.a && ar qc a.a a.o", "cc a.c"];
+        assert!(!fresh.iter().any(|it| command(it).updates_archive()));
+        let old = ["ar rcs a.a a.o", "rm -f b.a && llvm-ar-18 -r -c a.a a.o"];
+        assert!(old.iter().all(|it| command(it).updates_archive()));
+    }
+
+    #[test]
+    fn a_folder_may_move_only_if_no_output_would_lead_to_it() {
+        let may_move = |line| command(line).may_move("/p", "");
+        assert!(may_move("cc -I/p/inc -isystem /p/x -c /p/a.c -o a.o") && may_move("cc a.o -o a"));
+        let fixed = ["cc -DDATA=/p/data -c a.c", "cc a.o -Wl,-rpath,/p/b", "cc --coverage -c a.c"];
+        assert!(!fixed.into_iter().any(may_move));
+    }
+
+    #[test]
+    fn flags_name_folders_and_files_but_a_macro_does_not() {
+        let line = "cc -I a -I/i -DKEY=k.a -Wl,--version-script,v.map -L. -lz x/liby.so.1.2 @more";
+        let named = command(line).named();
+        assert_eq!(named.searched, ["/p/b/a", "/i"]);
+        assert_eq!(named.files, ["/p/b/v.map", "/p/b/x/liby.so.1.2", "/p/b/more"]);
+        assert_eq!((named.library_folders, named.libraries), (vec!["/p/b/.".into()], vec!["z".into()]));
+    }
+}

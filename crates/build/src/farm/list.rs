@@ -1,0 +1,430 @@
+//! The allow-list: which of this machine's files are sent. It only grows, as steps become ready.
+//!
+//! - The declared inputs and the programs of the steps that are sent.
+//! - What depfiles have named.
+//! - The libraries, linker scripts and response files that a compile's flags name.
+//! - Sources and headers, by their endings, below the folders of those steps' sources and `-I` flags.
+//! - What `--dir` names.
+//!
+//! Nothing that is private is sent. Folders and symlinks on the way to those files are, and the names of
+//! the other folders that were searched. A list that lacks a file is never wrong: the step that missed
+//! the file is not accepted.
+
+use std::{fs, sync::LazyLock};
+
+use ahash::{AHashMap, AHashSet};
+use kiln_ninja::{EdgeId, PathId};
+use kiln_types::Object;
+use rustix::fs::{Access, FileType};
+
+use super::{
+    command::{Command, Kind, begins_with, is_library},
+    image::Territory,
+    mirror::{Mirror, Node, Stamp},
+    paths::{self, Resolver, has, is_within},
+    private::{Privacy, Rules, Why},
+    variables::{self, HEADER_PATHS, OTHER_PATHS, SEARCH_MARKER, Variables},
+};
+use crate::{
+    Options,
+    project::{Project, Step, timed_inputs},
+};
+
+const SOURCE_ENDINGS: &str = "C F F90 H S asm c c++ cc ccm cpp cppm cu cuh cxx def f f03 f08 f77 f90 \
+    f95 h h++ hh hpp hxx i ii inc incl inl ipp ixx m mm rs s sx tcc td tpp txx";
+/// These hold more than one project, so the folders in them are not searched.
+const BROAD: &str = "/ /dev/shm /home /media /mnt /opt /root /srv /tmp /usr/local/src /usr/src /var \
+    /var/tmp";
+const THIN_ARCHIVE: &[u8] = b"!<thin>\n";
+/// Python does without its caches, and they are rewritten all the time.
+pub const PYTHON_CACHE: &str = "__pycache__";
+
+static HOME: LazyLock<Option<String>> =
+    LazyLock::new(|| Some(std::env::home_dir()?.canonicalize().ok()?.to_str()?.into()));
+
+/// Why a path is not sent.
+pub enum Withheld {
+    Private(Why),
+    /// It is not on the list, or is something that no tree can hold.
+    Unlisted,
+}
+
+/// Which files a search of a folder takes.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Search {
+    Sources,
+    Everything,
+}
+
+pub struct List {
+    pub mirror: Mirror,
+    pub privacy: Privacy,
+    territory: Territory,
+    resolver: Resolver,
+    build_folder: String,
+    /// The folders that have been searched.
+    searched: AHashMap<String, Search>,
+    /// The paths that have been added once and for all, as they were spelt.
+    added: AHashSet<String>,
+    /// The places that depfiles have named.
+    learnt: AHashSet<String>,
+    /// The phony edges whose inputs, and the links whose libraries, have been added.
+    expanded: AHashSet<EdgeId>,
+    /// The places that the build has written since the last batch.
+    written: Vec<String>,
+    /// The outputs that came from the farm, which need not go back.
+    downloaded: AHashMap<String, (Stamp, Object)>,
+}
+
+impl List {
+    pub fn new(
+        project: &Project,
+        options: &Options,
+        territory: &Territory,
+        variables: &Variables,
+    ) -> Self {
+        let mut resolver = Resolver::new(&project.folder);
+        let requested = Vec::from_iter(options.dirs.iter().map(|it| resolver.route(it).end));
+        let rules = Rules::new(options, &project.folder, requested.clone());
+        let mut list = Self {
+            mirror: Mirror::default(),
+            privacy: Privacy::new(project, rules, territory.clone()),
+            territory: territory.clone(),
+            resolver,
+            build_folder: project.folder.clone(),
+            searched: AHashMap::new(),
+            added: AHashSet::new(),
+            learnt: AHashSet::new(),
+            expanded: AHashSet::new(),
+            written: Vec::new(),
+            downloaded: AHashMap::new(),
+        };
+        for place in [SEARCH_MARKER, "/tmp", &project.folder] {
+            list.mirror.set(place, Some(Node::folder()));
+        }
+        for (path, place) in options.dirs.iter().zip(requested) {
+            _ = list.add(project, path);
+            list.search(project, place, Search::Everything);
+        }
+        variables.folders(HEADER_PATHS).for_each(|it| list.add_sources(project, it));
+        // A step looks in these, and must find that they exist. Clang looks in `/opt`.
+        let path = variables::search_path();
+        let others = variables.folders(OTHER_PATHS).chain(variables.folders("HOME PWD TMPDIR"));
+        others.chain(path.split(':')).chain(["/opt"]).for_each(|it| list.add_folder(project, it));
+        list
+    }
+
+    /// Adds all that a step is expected to read. It fails if the step is sure to need something private.
+    pub fn add_step(
+        &mut self,
+        project: &Project,
+        step: Step,
+        (command, kind): (&Command, Kind),
+        deps: &[&str],
+    ) -> Result<(), Why> {
+        let inputs = match kind {
+            Kind::Compile => Vec::from_iter(timed_inputs(step.edge)),
+            Kind::Named => step.edge.inputs().into(),
+        };
+        self.add_inputs(project, step, inputs)?;
+        self.learn(project, deps);
+        let named = command.named();
+        named.folders.iter().for_each(|it| self.add_folder(project, it));
+        for path in step.files() {
+            self.add_folder(project, paths::parent(&project.absolute(path)));
+            // Only a compile is sure to replace its old outputs without a look at them.
+            if kind == Kind::Named || command.updates_archive() || Some(path) == step.response_file() {
+                _ = self.add(project, path);
+            }
+        }
+        for program in command.program_paths() {
+            self.add_program(project, &program);
+        }
+        named.searched.iter().for_each(|it| self.add_sources(project, it));
+        if kind == Kind::Compile {
+            self.add_libraries(project, step, command);
+        }
+        Ok(())
+    }
+
+    fn add_inputs(&mut self, project: &Project, step: Step, mut inputs: Vec<PathId>) -> Result<(), Why> {
+        let declared = AHashSet::<_>::from_iter(step.edge.explicit_inputs());
+        while let Some(input) = inputs.pop() {
+            let path = project.manifest.path(input);
+            if let Some(id) = project.manifest.producer(input)
+                && project.step(id).is_none()
+                && self.expanded.insert(id)
+            {
+                inputs.extend(timed_inputs(project.manifest.edge(id)));
+            }
+            match self.add(project, path) {
+                Err(Withheld::Private(why)) if declared.contains(&input) => return Err(why),
+                Ok(()) if is_source(path) => {
+                    self.add_sources(project, paths::parent(&project.absolute(path)));
+                }
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn add_program(&mut self, project: &Project, program: &str) {
+        if !self.added.insert(program.into()) {
+            return;
+        }
+        // An image has its own `PATH`.
+        let is_searched = !program.contains('/');
+        let found = match is_searched {
+            true if self.territory.is_given => None,
+            true => variables::find_program(program, &variables::search_path()),
+            false => Some(program.into()),
+        };
+        let Some(path) = found else { return };
+        _ = self.add(project, &path);
+        // CMake looks for its modules as it starts, even to remove a file.
+        let place = self.resolver.route(&path).end;
+        if paths::split(&place).1 == "cmake" {
+            let shared = paths::join(paths::parent(paths::parent(&place)), "share");
+            for name in names_in(&shared).filter(|it| it.starts_with("cmake")) {
+                _ = self.add(project, &format!("{shared}/{name}/Modules/CMake.cmake"));
+            }
+        }
+    }
+
+    /// Adds the files that a compile's flags name, and what a linker reads because of those.
+    fn add_libraries(&mut self, project: &Project, step: Step, command: &Command) {
+        let mut unread = self.libraries_of(project, step, command);
+        unread.extend(timed_inputs(step.edge).map(|it| project.absolute(project.manifest.path(it))));
+        while let Some(path) = unread.pop() {
+            let place = self.resolver.route(&path).end;
+            if self.add(project, &path).is_err() || !is_library(&place) || place.ends_with(".o") {
+                continue;
+            }
+            // A library is found by its shorter names too.
+            let mut name = &*place;
+            while let Some((shorter, _)) = name.rsplit_once('.').filter(|it| is_library(it.0)) {
+                _ = self.add(project, shorter);
+                name = shorter;
+            }
+            // A thin archive only names its objects, and a shared library names those that it needs.
+            let maker = self.privacy.producer(&place).and_then(|it| project.step(it));
+            let Some(maker) = maker.filter(|it| self.expanded.insert(it.id)) else { continue };
+            if !place.ends_with(".a") {
+                let needed = self.libraries_of(project, maker, &Command::of(maker, &project.folder));
+                unread.extend(needed.into_iter().filter(|it| it.contains(".so")));
+            } else if begins_with(&place, THIN_ARCHIVE) == Some(true) {
+                let members = maker.edge.explicit_inputs().iter();
+                unread.extend(members.map(|&it| project.absolute(project.manifest.path(it))));
+            }
+        }
+    }
+
+    fn libraries_of(&mut self, project: &Project, step: Step, command: &Command) -> Vec<String> {
+        let mut named = command.named();
+        for folder in &named.library_folders {
+            self.add_folder(project, folder);
+            let names = named.libraries.iter().flat_map(|name| match name.strip_prefix(':') {
+                Some(file) => vec![file.to_owned()],
+                None => vec![format!("lib{name}.so"), format!("lib{name}.a")],
+            });
+            named.files.extend(names.map(|it| paths::join(folder, &it)));
+        }
+        let own = AHashSet::<_>::from_iter(step.outputs().map(|it| self.resolver.place(it)));
+        named.files.retain(|it| !own.contains(&self.resolver.place(it)));
+        named.files
+    }
+
+    /// Adds what a depfile names.
+    pub fn learn(&mut self, project: &Project, deps: &[&str]) {
+        for &path in deps {
+            if !self.added.contains(path) {
+                self.added.insert(path.into());
+                self.learnt.insert(self.resolver.route(path).end);
+                self.learnt.extend(self.resolver.route(path).links);
+                _ = self.add(project, path);
+            }
+        }
+    }
+
+    /// Notes that the build has written `path`. `object` has its bytes, if they came from the farm.
+    pub fn written(&mut self, path: &str, object: Option<(Stamp, Object)>) {
+        let place = self.resolver.place(path);
+        self.downloaded.extend(object.map(|it| (place.clone(), it)));
+        self.written.push(place);
+    }
+
+    /// Brings the mirror up to date with what the build has written, as far as that is on the list.
+    pub fn absorb(&mut self, project: &Project) {
+        for place in std::mem::take(&mut self.written) {
+            if self.is_listed(&place) && !self.territory.is_images(&place) {
+                _ = self.update(project, &place);
+            }
+        }
+    }
+
+    /// Brings `place` up to date, which a step has missed or found changed. `is_followed` says whether
+    /// the step follows another, whose outputs then count as its inputs.
+    pub fn mend(
+        &mut self,
+        project: &Project,
+        place: &str,
+        is_followed: impl FnOnce(EdgeId) -> bool,
+    ) -> Result<(), Withheld> {
+        let Some(stamp) = Stamp::at(place) else { return self.update(project, place) };
+        let is_folder = FileType::from_raw_mode(stamp.mode).is_dir();
+        self.privacy.check(project, place, stamp.mode).map_err(Withheld::Private)?;
+        // The step has the folder's name already.
+        let is_allowed =
+            is_folder || self.is_listed(place) || self.privacy.producer(place).is_some_and(is_followed);
+        if !is_allowed || self.territory.is_images(place) {
+            return Err(Withheld::Unlisted);
+        }
+        let is_new = self.mirror.get(place).is_none();
+        self.update(project, place)?;
+        self.add(project, place)?;
+        // A step that makes one file that it does not declare usually makes several.
+        let folder = if is_folder { place } else { paths::parent(place) };
+        if is_new && let Some(search) = self.search_of(folder) {
+            self.searched.remove(folder);
+            self.search(project, folder.into(), search);
+        }
+        Ok(())
+    }
+
+    /// How `folder` is searched, by itself or as part of one above it.
+    fn search_of(&self, folder: &str) -> Option<Search> {
+        let mut above = paths::ancestors(folder);
+        let top = above.find(|it| self.searched.contains_key(*it))?;
+        let search = self.searched[top];
+        let mut between = paths::ancestors(folder).take_while(|it| *it != top);
+        between.all(|it| self.is_entered(it, search)).then_some(search)
+    }
+
+    fn is_listed(&self, place: &str) -> bool {
+        self.mirror.get(place).is_some()
+            || self.learnt.contains(place)
+            || match self.search_of(paths::parent(place)) {
+                Some(search) => search == Search::Everything || is_source(place),
+                None => false,
+            }
+    }
+
+    /// Adds what `path` leads to, and the symlinks on the way.
+    fn add(&mut self, project: &Project, path: &str) -> Result<(), Withheld> {
+        let route = self.resolver.route(path);
+        for place in route.left.iter().chain(&route.links).chain([&route.end]) {
+            match self.territory.is_images(place) {
+                // Another image's symlinks lead elsewhere than this machine's.
+                true if self.territory.is_given => break,
+                true => {}
+                false => self.update(project, place)?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds a folder, but nothing that is in it.
+    fn add_folder(&mut self, project: &Project, path: &str) {
+        if !self.added.contains(path) && fs::metadata(project.absolute(path)).is_ok_and(|it| it.is_dir()) {
+            self.added.insert(path.into());
+            _ = self.add(project, path);
+        }
+    }
+
+    fn add_sources(&mut self, project: &Project, folder: &str) {
+        self.add_folder(project, folder);
+        let place = self.resolver.route(folder).end;
+        self.search(project, place, Search::Sources);
+    }
+
+    /// Makes the mirror have what is at `place` now, unless that is private.
+    fn update(&mut self, project: &Project, place: &str) -> Result<(), Withheld> {
+        let Some(stamp) = Stamp::at(place) else {
+            self.mirror.set(place, None);
+            return Ok(());
+        };
+        let kind = FileType::from_raw_mode(stamp.mode);
+        match self.mirror.get(place) {
+            Some(Node::Folder(_)) if kind.is_dir() => return Ok(()),
+            Some(Node::File { stamp: sent, .. } | Node::Symlink { stamp: sent, .. }) if *sent == stamp => {
+                return Ok(());
+            }
+            _ => {}
+        }
+        let allowed = self.privacy.check(project, place, stamp.mode).map_err(Withheld::Private);
+        let node = allowed.and_then(|()| match kind {
+            FileType::Directory => Ok(Node::folder()),
+            FileType::RegularFile if rustix::fs::access(place, Access::READ_OK).is_ok() => {
+                let downloaded = self.downloaded.remove(place).filter(|it| it.0 == stamp);
+                Ok(Node::file(stamp, downloaded.map(|it| it.1)))
+            }
+            FileType::Symlink => {
+                let target = fs::read_link(place).ok().and_then(|it| it.to_str().map(String::from));
+                Ok(Node::Symlink { stamp, target: target.ok_or(Withheld::Unlisted)? })
+            }
+            _ => Err(Withheld::Unlisted),
+        });
+        self.mirror.set(place, node.as_ref().ok().cloned());
+        node.map(drop)
+    }
+
+    /// Whether a search of its parent goes on into `folder`.
+    fn is_entered(&self, folder: &str, search: Search) -> bool {
+        let (above, name) = paths::split(folder);
+        let is_broad = has(BROAD, above)
+            || paths::parent(above) == "/home"
+            || HOME.as_ref().is_some_and(|home| is_within(home, above));
+        let is_another_build =
+            || folder != self.build_folder && fs::exists(paths::join(folder, "build.ninja")).unwrap_or(true);
+        name != PYTHON_CACHE
+            && (search == Search::Everything || !is_broad && !name.starts_with('.') && !is_another_build())
+    }
+
+    fn search(&mut self, project: &Project, top: String, search: Search) {
+        let mut unlisted = vec![top];
+        while let Some(folder) = unlisted.pop() {
+            if self.searched.get(&folder) >= Some(&search)
+                || self.territory.is_images(&folder)
+                || self.update(project, &folder).is_err()
+            {
+                continue;
+            }
+            // A folder that a step has yet to make is searched once that is missed.
+            let Ok(entries) = fs::read_dir(&folder) else { continue };
+            self.searched.insert(folder.clone(), search);
+            for entry in entries.flatten() {
+                let (Ok(name), Ok(kind)) = (entry.file_name().into_string(), entry.file_type()) else {
+                    continue;
+                };
+                let place = paths::join(&folder, &name);
+                if kind.is_dir() {
+                    unlisted.extend(self.is_entered(&place, search).then_some(place));
+                } else if search == Search::Everything || is_source(&name) {
+                    _ = if kind.is_symlink() { self.add(project, &place) } else { self.update(project, &place) };
+                } else if kind.is_symlink() && self.is_entered(&place, search) {
+                    // Projects link their folders of headers into one. A link may also lead far away.
+                    let target = self.resolver.route(&place).end;
+                    let project_folder = paths::parent(&self.build_folder);
+                    if is_within(&target, project_folder)
+                        && fs::metadata(&target).is_ok_and(|it| it.is_dir())
+                        && paths::ancestors(&target)
+                            .take_while(|it| *it != project_folder)
+                            .all(|it| self.is_entered(it, search))
+                        && self.add(project, &place).is_ok()
+                    {
+                        unlisted.push(target);
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn is_source(path: &str) -> bool {
+    has(SOURCE_ENDINGS, paths::ending(path))
+}
+
+fn names_in(folder: &str) -> impl Iterator<Item = String> + use<> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    entries.filter_map(|it| it.file_name().into_string().ok())
+}

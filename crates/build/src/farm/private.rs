@@ -1,0 +1,337 @@
+//! Which files never leave this machine, even if they are on the list.
+//!
+//! A file is private by its name, its mode or a `.kilnignore`, or because a step made it from one that is.
+//! No file's bytes are looked at.
+
+use std::{
+    fs,
+    io::{self, Write},
+    os::unix::fs::MetadataExt,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use ahash::{AHashMap, AHashSet};
+use kiln_files::{IGNORE_FILE, IgnoreFile, ignored_by, is_below_strangers_file};
+use kiln_image::capture::is_named_like_a_secret;
+use kiln_ninja::{EdgeId, PathId};
+
+use super::{
+    command::Command,
+    image::Territory,
+    paths::{self, Resolver, is_within},
+};
+use crate::{
+    Options,
+    logs::DepsLog,
+    project::{Project, Step, timed_inputs},
+};
+
+const OTHERS_MAY_READ: u32 = 0o044;
+const STICKY: u32 = 0o1000;
+
+/// Why something is private, as a clause that begins with its path.
+pub type Why = Arc<str>;
+
+/// Judges files by what they are.
+pub struct Rules {
+    build_folder: String,
+    /// What `--dir` names. The user has said that these may go.
+    requested: Vec<String>,
+    /// What may not, whatever the user says.
+    forbidden: Vec<String>,
+    folders: AHashMap<String, Result<Arc<FolderRules>, Why>>,
+}
+
+/// What holds in a folder that is not private.
+struct FolderRules {
+    /// The ignore files in it and above it, outermost first.
+    ignore_files: Vec<Arc<IgnoreFile>>,
+    /// Whether it is usual there that others may read. Under a umask of 077 it is not, so a closed
+    /// file says nothing.
+    is_open: bool,
+    /// Whether it is like `/tmp` or `/home`, where each user has a closed folder.
+    is_shared: bool,
+}
+
+impl Rules {
+    pub fn new(options: &Options, build_folder: &str, requested: Vec<String>) -> Self {
+        let forbidden = options.private.iter().filter_map(|it| it.canonicalize().ok());
+        let forbidden = forbidden.map(|it| it.to_string_lossy().into()).collect();
+        Self { build_folder: build_folder.into(), requested, forbidden, folders: AHashMap::new() }
+    }
+
+    /// Whether what is at `place`, with this `st_mode`, may be sent.
+    pub fn check(&mut self, place: &str, mode: u32) -> Result<(), Why> {
+        let is_folder = rustix::fs::FileType::from_raw_mode(mode).is_dir();
+        let why = |clause: &str| Err(format!("{place} {clause}").into());
+        if self.forbidden.iter().any(|it| is_within(place, it)) {
+            return why("is part of Kiln's own state");
+        }
+        // The rules of a source folder may name the build folder, but are not meant to stop a build.
+        if self.requested.iter().chain([&self.build_folder]).any(|it| is_within(it, place)) {
+            return Ok(());
+        }
+        let (folder, name) = paths::split(place);
+        let rules = self.folder(folder)?;
+        let ignore_files = Vec::from_iter(rules.ignore_files.iter().map(|it| &**it));
+        if let Some(file) = ignored_by(&ignore_files, place.as_ref(), is_folder) {
+            why(&format!("is named in {}", file.folder.join(IGNORE_FILE).display()))
+        } else if is_named_like_a_secret(name, is_folder) {
+            why("is named like a key or a credential")
+        } else if mode & OTHERS_MAY_READ == 0 && rules.is_open && !(is_folder && rules.is_shared) {
+            why("may be read only by its owner")
+        } else {
+            Ok(())
+        }
+    }
+
+    fn folder(&mut self, place: &str) -> Result<Arc<FolderRules>, Why> {
+        if let Some(rules) = self.folders.get(place) {
+            return rules.clone();
+        }
+        // What does not exist yet is judged again once it does.
+        let metadata = fs::metadata(place).map_err(|error| format!("{place}: {error}"))?;
+        let rules = self.read_folder(place, metadata.mode()).map(Arc::new);
+        self.folders.insert(place.into(), rules.clone());
+        rules
+    }
+
+    fn read_folder(&mut self, place: &str, mode: u32) -> Result<FolderRules, Why> {
+        self.check(place, mode)?;
+        let mut ignore_files = match place {
+            "/" => Vec::new(),
+            _ => self.folder(paths::parent(place))?.ignore_files.clone(),
+        };
+        let path = paths::join(place, IGNORE_FILE);
+        let is_a_strangers = || {
+            let mut below = paths::ancestors(&self.build_folder);
+            let below = below.find(|it| paths::parent(it) == place).unwrap_or(&self.build_folder);
+            is_within(below, place) && is_below_strangers_file(below.as_ref())
+        };
+        if Path::new(&path).symlink_metadata().is_ok() && !is_a_strangers() {
+            // The files that it names would be sent, so all of them stay.
+            let file = read_ignore_file(place, &path).map_err(|error| format!("{path}: {error}"))?;
+            ignore_files.push(Arc::new(file));
+        }
+        let is_open = mode & OTHERS_MAY_READ != 0 || has_mostly_open_files(place);
+        Ok(FolderRules { ignore_files, is_open, is_shared: mode & STICKY != 0 || place == "/home" })
+    }
+}
+
+fn read_ignore_file(folder: &str, path: &str) -> io::Result<IgnoreFile> {
+    if !fs::metadata(path)?.is_file() {
+        return Err(io::Error::other("not a file"));
+    }
+    IgnoreFile::parse(folder.as_ref(), &fs::read(path)?)
+}
+
+fn has_mostly_open_files(folder: &str) -> bool {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    let files = entries.filter_map(|it| it.metadata().ok()).filter(fs::Metadata::is_file);
+    files.map(|it| if it.mode() & OTHERS_MAY_READ != 0 { 1 } else { -1 }).sum::<i64>() > 0
+}
+
+/// Judges files by what they are, and by what they were made from.
+pub struct Privacy {
+    rules: Rules,
+    territory: Territory,
+    resolver: Resolver,
+    /// The step that makes each place.
+    producers: AHashMap<String, EdgeId>,
+    /// What depfiles named in earlier builds.
+    logged: Option<DepsLog>,
+    /// Whether each step has read anything private, for those that have been asked about.
+    steps: AHashMap<EdgeId, Result<(), Why>>,
+    /// The same for the paths that steps name or have read. Most are common to many steps.
+    paths: AHashMap<String, Result<(), Why>>,
+    /// The first outputs of the steps that looked on the farm for something private, which nothing else
+    /// may say. They are kept in a file for later builds.
+    seekers: AHashSet<String>,
+    seekers_file: Option<PathBuf>,
+}
+
+impl Privacy {
+    pub fn new(project: &Project, rules: Rules, territory: Territory) -> Self {
+        let name = blake3::hash(project.folder.as_bytes());
+        let seekers_file = kiln_client::state_dir().map(|it| it.join(format!("private-steps/{name}")));
+        let seekers = seekers_file.as_ref().and_then(|it| fs::read_to_string(it).ok());
+        let mut privacy = Self {
+            rules,
+            territory,
+            resolver: Resolver::new(&project.folder),
+            producers: AHashMap::new(),
+            logged: DepsLog::load(project.log_folder().join(".ninja_deps")).ok(),
+            steps: AHashMap::new(),
+            paths: AHashMap::new(),
+            seekers: seekers.iter().flat_map(|it| it.lines()).map(String::from).collect(),
+            seekers_file,
+        };
+        project.steps().for_each(|it| privacy.note_outputs(it));
+        privacy
+    }
+
+    fn note_outputs(&mut self, step: Step) {
+        self.producers.extend(step.outputs().map(|it| (self.resolver.place(it), step.id)));
+    }
+
+    pub fn producer(&self, place: &str) -> Option<EdgeId> {
+        self.producers.get(place).copied()
+    }
+
+    /// Whether what is at `place`, with this `st_mode`, may be sent.
+    pub fn check(&mut self, project: &Project, place: &str, mode: u32) -> Result<(), Why> {
+        self.rules.check(place, mode)?;
+        match self.producer(place) {
+            Some(id) if !self.rules.requested.iter().any(|it| it == place) => {
+                self.check_step(project, id).map_err(|why| made_from(place, why))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Notes what a step's depfile has just named. A dyndep file may have given it more outputs, too.
+    pub fn ran(&mut self, project: &Project, step: Step, deps: &[&str]) {
+        self.note_outputs(step);
+        let verdict = self.check_reads(project, step, deps.iter().copied());
+        self.settle(step, verdict);
+    }
+
+    /// Notes that a step has looked for something private, which it will find here.
+    pub fn sought(&mut self, step: Step, why: Why) {
+        if self.seekers.insert(step.name.into()) {
+            self.save_seekers();
+        }
+        self.settle(step, Err(why));
+    }
+
+    /// Notes that the farm has made a step's outputs, and so from nothing private.
+    pub fn ran_there(&mut self, step: Step) {
+        self.note_outputs(step);
+        if self.seekers.remove(step.name) {
+            self.save_seekers();
+        }
+        self.settle(step, Ok(()));
+    }
+
+    fn settle(&mut self, step: Step, verdict: Result<(), Why>) {
+        // What follows the step may have been judged by its last run.
+        if self.steps.get(&step.id).is_some_and(|it| it.is_ok() != verdict.is_ok()) {
+            self.paths.clear();
+        }
+        self.steps.insert(step.id, verdict);
+    }
+
+    /// If this fails, a later build goes by the build file and the depfiles alone.
+    fn save_seekers(&self) {
+        let save = |path: &Path| {
+            fs::create_dir_all(path.parent()?).ok()?;
+            let mut file = tempfile::NamedTempFile::new_in(path.parent()?).ok()?;
+            self.seekers.iter().try_for_each(|it| writeln!(file, "{it}")).ok()?;
+            file.persist(path).ok()
+        };
+        self.seekers_file.as_deref().and_then(save);
+    }
+
+    fn check_step(&mut self, project: &Project, id: EdgeId) -> Result<(), Why> {
+        // Chains of steps may be longer than the stack is deep, so the earliest are judged first.
+        let mut unjudged = vec![(id, false)];
+        while let Some((id, is_ready)) = unjudged.pop() {
+            if is_ready {
+                let verdict = self.judge(project, id);
+                self.steps.insert(id, verdict);
+            } else if !self.steps.contains_key(&id) {
+                // This also ends a cycle through depfiles.
+                self.steps.insert(id, Ok(()));
+                unjudged.push((id, true));
+                let inputs = timed_inputs(project.manifest.edge(id));
+                let before = inputs.filter_map(|it| project.manifest.producer(it));
+                unjudged.extend(before.map(|it| (it, false)));
+            }
+        }
+        self.steps[&id].clone()
+    }
+
+    fn judge(&mut self, project: &Project, id: EdgeId) -> Result<(), Why> {
+        let Some(step) = project.step(id) else {
+            return self.check_inputs(project, timed_inputs(project.manifest.edge(id)));
+        };
+        let mut deps = self.logged.as_ref().map(|it| it.inputs(step.name)).unwrap_or_default();
+        let depfile = step.command.depfile.as_deref().and_then(|it| project.read_depfile(it).ok()?);
+        deps.extend(depfile.into_iter().flat_map(|it| it.inputs));
+        self.check_reads(project, step, deps.iter().map(String::as_str))
+    }
+
+    fn check_reads<'a>(
+        &mut self,
+        project: &Project,
+        step: Step,
+        mut deps: impl Iterator<Item = &'a str>,
+    ) -> Result<(), Why> {
+        if self.seekers.contains(step.name) {
+            return Err(format!("{} was made by a step that looked for a private file", step.name).into());
+        }
+        self.check_inputs(project, timed_inputs(step.edge))?;
+        deps.try_for_each(|it| self.check_path(project, it))?;
+        let command = Command::of(step, &project.folder);
+        // A compile's depfile says what it has read. Of a script, only its words are known.
+        let named = match command.is_compile() {
+            true => command.named().files,
+            false => command.possible_paths().chain(redirected(&command.line)).collect(),
+        };
+        let own = AHashSet::<_>::from_iter(step.files().map(|it| self.resolver.place(it)));
+        for path in named {
+            if !own.contains(&self.resolver.place(&path)) {
+                self.check_path(project, &path)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check_inputs(
+        &mut self,
+        project: &Project,
+        mut inputs: impl Iterator<Item = PathId>,
+    ) -> Result<(), Why> {
+        inputs.try_for_each(|input| {
+            if let Some(id) = project.manifest.producer(input).filter(|&it| project.step(it).is_none()) {
+                self.check_step(project, id)?;
+            }
+            self.check_path(project, project.manifest.path(input))
+        })
+    }
+
+    /// Whether a step may have read something private by this path.
+    fn check_path(&mut self, project: &Project, path: &str) -> Result<(), Why> {
+        if let Some(verdict) = self.paths.get(path) {
+            return verdict.clone();
+        }
+        let place = self.resolver.route(path).end;
+        let Ok(stat) = rustix::fs::lstat(&place) else {
+            // A file may be gone by the time that what was made from it is asked about.
+            return self.producer(&place).map_or(Ok(()), |id| self.check_step(project, id));
+        };
+        let is_public = self.territory.is_images(&place) && stat.st_mode & 0o004 != 0;
+        let verdict = if is_public || !spreads(&place) { Ok(()) } else { self.check(project, &place, stat.st_mode) };
+        self.paths.insert(path.into(), verdict.clone());
+        verdict
+    }
+}
+
+/// Whether what is made from `place` is private too, if that is. A version that is read from a repository
+/// is no secret, and most programs look into the folder of settings.
+pub fn spreads(place: &str) -> bool {
+    !place.split('/').any(|it| it == ".git") && paths::split(place).1 != ".config"
+}
+
+/// The words that follow `<`, which a command's own words lack.
+fn redirected(line: &str) -> impl Iterator<Item = String> {
+    let words = line.split('<').skip(1).filter_map(|it| it.split_whitespace().next());
+    words.map(|it| it.trim_matches(['"', '\'', ')', ';']).into())
+}
+
+/// Names only the first and the last file of a chain.
+fn made_from(place: &str, why: Why) -> Why {
+    const LINK: &str = " is made from a private file: ";
+    format!("{place}{LINK}{}", why.rsplit(LINK).next().unwrap_or(&why)).into()
+}

@@ -1,0 +1,180 @@
+//! Decides what becomes of a step after each try. None of this bears on whether a result is right: it
+//! only saves steps from running here when another try on the farm is likely to be accepted.
+
+use std::{cell::LazyCell, collections::hash_map::Entry, time::Duration};
+
+use kiln_ninja::EdgeId;
+use rustix::fs::FileType;
+use tokio::time::Instant;
+
+use super::{
+    Accepted, Answer, Farm, Link, News,
+    accept::{Difference, Objection},
+    command::Kind,
+    list::Withheld,
+    mirror::Stamp,
+    private,
+    session::{Download, Outcome},
+    trip::Phase,
+};
+use crate::project::{Project, Step};
+
+/// Each try may show only one of the folders or files that a step lacks.
+const MAX_FAILED_TRIES: u32 = 5;
+/// How long a step waits for another's depfile.
+const MAX_HOLD: Duration = Duration::from_secs(60);
+
+/// What is to become of a step whose result was not used.
+enum Next {
+    Retry,
+    Hold { place: String, scout: EdgeId, reason: String },
+    Discard(String),
+}
+
+impl Farm<'_> {
+    pub(super) fn end_try(&mut self, project: &Project, id: EdgeId, outcome: Outcome) {
+        // It has been answered already if the farm has failed meanwhile.
+        let (Some(trip), Some(step)) = (self.trips.get_mut(&id), project.step(id)) else { return };
+        let (next, messages) = match outcome {
+            Outcome::Accepted(download) => return self.accept(project, step, download),
+            Outcome::OutOfMemory if trip.memory.exceeded() => (Next::Retry, Vec::new()),
+            Outcome::Refused if trip.memory.refused() => {
+                if trip.memory.exceeded_bytes == 0 {
+                    self.usual_memory_bytes = self.usual_memory_bytes.min(trip.memory.bytes);
+                }
+                (Next::Retry, Vec::new())
+            }
+            Outcome::OutOfMemory | Outcome::Refused => {
+                (Next::Discard("it needs more memory than any node has".into()), Vec::new())
+            }
+            Outcome::Rejected { objection, messages } => {
+                trip.failed_tries += 1;
+                let may_retry = trip.failed_tries < MAX_FAILED_TRIES;
+                match self.answer(project, step, objection) {
+                    Next::Retry if !may_retry => {
+                        (Next::Discard("the files that it reads keep changing".into()), messages)
+                    }
+                    next => (next, messages),
+                }
+            }
+        };
+        match next {
+            Next::Retry => self.queue(id),
+            Next::Hold { place, scout, reason } => {
+                let until = Instant::now() + MAX_HOLD;
+                self.trip(id).phase = Phase::Held { place, scout, until, reason };
+                self.held.push(id);
+            }
+            Next::Discard(reason) => self.discard(id, reason, messages),
+        }
+    }
+
+    fn accept(&mut self, project: &Project, step: Step, mut download: Download) {
+        self.trips.remove(&step.id);
+        let list = self.list.as_mut().expect("a step has been sent");
+        list.privacy.ran_there(step);
+        let followed = LazyCell::new(|| project.with_ancestors(step.id));
+        let own_inputs = ahash::AHashSet::<_>::from_iter(project.before(step.id));
+        for place in &download.read {
+            if let Some(maker) = list.privacy.producer(place)
+                && !own_inputs.contains(&maker)
+                && !followed.contains(&maker)
+                && self.warned_of.insert(place.clone())
+            {
+                self.news.push_back(News::Warning(format!(
+                    "{} reads {place}, but the build file does not make it wait for the step that writes that",
+                    step.name
+                )));
+            }
+        }
+        let accepted = Accepted {
+            messages: std::mem::take(&mut download.messages),
+            is_reused: download.duration.is_none(),
+            duration: download.duration.unwrap_or_default(),
+            download,
+        };
+        self.news.push_back(News::Answer(step.id, Answer::Accepted(accepted)));
+    }
+
+    /// Removes the cause of an objection, if that can be done.
+    fn answer(&mut self, project: &Project, step: Step, objection: Objection) -> Next {
+        match objection {
+            Objection::Final(reason) => return Next::Discard(reason),
+            Objection::Differs(differences) => return self.mend(project, step, differences),
+            Objection::OtherProgram => self.needs_own_path = true,
+            Objection::RealPath => self.trip(step.id).may_map = false,
+            // Only the image's compiler will do, and so the image's time zone must.
+            Objection::Clock if self.territory.is_given => self.trip(step.id).reads_clock = true,
+            Objection::Clock => return Next::Discard("it uses the date, or a file's".into()),
+            Objection::OldImage { place, captured } => match &self.link {
+                Link::Open(session) if session.image.captured == Some(captured) => {
+                    if std::mem::replace(&mut self.has_recaptured, true) {
+                        return Next::Discard(format!("{place} has changed since it was sent"));
+                    }
+                    self.open(session.client.clone());
+                }
+                // A newer capture is on its way, or has come.
+                _ => {}
+            },
+        }
+        Next::Retry
+    }
+
+    fn mend(&mut self, project: &Project, step: Step, differences: Vec<Difference>) -> Next {
+        let list = self.list.as_mut().expect("a step has been sent");
+        list.absorb(project);
+        let followed = LazyCell::new(|| project.with_ancestors(step.id));
+        let (mut private, mut unlisted) = (None, None);
+        for Difference { place, is_only_listed } in differences {
+            let is_followed = |maker| maker != step.id && followed.contains(&maker);
+            match list.mend(project, &place, is_followed) {
+                Ok(()) => {}
+                Err(Withheld::Private(why)) => {
+                    if !is_only_listed && private::spreads(&place) {
+                        list.privacy.sought(step, why.clone());
+                    }
+                    private = Some(why);
+                }
+                Err(Withheld::Unlisted) => unlisted = Some(place),
+            }
+        }
+        if let Some(why) = private {
+            return Next::Discard(format!("it needs what stays on this machine: {why}"));
+        }
+        let Some(place) = unlisted else { return Next::Retry };
+        let reason = format!("it looked for {place}, which is not sent; `--dir {place}` sends it");
+        let is_file = Stamp::at(&place).is_some_and(|it| FileType::from_raw_mode(it.mode).is_file());
+        let may_be_learnt = is_file
+            && step.command.depfile.is_some()
+            && !self.territory.is_given
+            && self.trips[&step.id].kind == Kind::Compile;
+        match self.scouts.entry(place.clone()) {
+            Entry::Vacant(entry) if may_be_learnt => _ = entry.insert(Some(step.id)),
+            Entry::Occupied(entry) if may_be_learnt => {
+                if let Some(scout) = *entry.get() {
+                    return Next::Hold { place, scout, reason };
+                }
+            }
+            _ => {}
+        }
+        Next::Discard(reason)
+    }
+
+    /// Lets go of the steps that wait for `ended`, and of those that have waited too long.
+    pub(super) fn release(&mut self, ended: Option<EdgeId>) {
+        self.scouts.values_mut().filter(|it| **it == ended).for_each(|it| *it = None);
+        for id in std::mem::take(&mut self.held) {
+            let Some(Phase::Held { place, scout, until, reason }) = self.trips.get(&id).map(|it| &it.phase)
+            else {
+                continue;
+            };
+            if self.list.as_ref().is_some_and(|it| it.mirror.get(place).is_some()) {
+                self.queue(id);
+            } else if Some(*scout) == ended || *until <= Instant::now() {
+                self.discard(id, reason.clone(), Vec::new());
+            } else {
+                self.held.push(id);
+            }
+        }
+    }
+}

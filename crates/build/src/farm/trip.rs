@@ -1,0 +1,130 @@
+//! One step's time on the farm, which may take several tries, and what each try asks for.
+
+use std::time::Duration;
+
+use kiln_ninja::EdgeId;
+use tokio::time::Instant;
+
+use super::{
+    accept::Terms,
+    command::{Command, Kind},
+    memory::MemorySearch,
+    mirror::{Mirror, Node},
+    paths::{self, Resolver, is_within},
+    variables::Variables,
+};
+use crate::project::Step;
+
+/// The longest name that a task may have.
+const MAX_NAME_BYTES: usize = 128;
+/// The sandbox keeps what is in these only if they are mounted.
+const SCRATCH: [&str; 2] = ["/tmp", "/dev/shm"];
+
+pub enum Phase {
+    /// It goes in the next batch.
+    Queued,
+    Sent,
+    /// It missed `place`, as did `scout`, which now runs here. If that step's depfile names the place,
+    /// this one goes again. Otherwise it runs here too, for `reason`.
+    Held { place: String, scout: EdgeId, until: Instant, reason: String },
+}
+
+pub struct Trip {
+    pub phase: Phase,
+    pub kind: Kind,
+    pub command: Command,
+    pub cost: Duration,
+    pub cost_after: Duration,
+    pub memory: MemorySearch,
+    /// How many tries have been thrown away for what they saw.
+    pub failed_tries: u32,
+    /// Whether `--map-path` may apply to it.
+    pub may_map: bool,
+    /// Whether it is a compile that is known to ask for the date, or for a file's.
+    pub reads_clock: bool,
+}
+
+/// What holds for all the steps of a build.
+pub struct Setting<'a> {
+    pub build_folder: &'a str,
+    pub mirror: &'a Mirror,
+    pub variables: &'a Variables,
+    pub mapping: Option<&'a (String, String)>,
+    pub needs_own_path: bool,
+    pub may_reuse: bool,
+}
+
+impl Trip {
+    /// What to ask of the farm, and what to hold the result to.
+    pub fn order(
+        &self,
+        step: Step,
+        setting: &Setting,
+        resolver: &mut Resolver,
+    ) -> (kiln_driver::Command, Terms) {
+        let Self { kind, command, reads_clock, .. } = self;
+        let sees_metadata = *kind == Kind::Named || *reads_clock || command.has_dated_header();
+        let env = setting.variables.of(*kind, setting.needs_own_path, *reads_clock);
+        let mapping = setting.mapping.filter(|(here, _)| {
+            let named = command.named();
+            // What is outside the folder keeps its path, so `..` would not lead there.
+            let relative = named.searched.iter().chain(&named.library_folders).chain(&named.files);
+            let mut relative = relative.filter(|it| is_within(it, here));
+            self.may_map
+                && !sees_metadata
+                && is_within(setting.build_folder, here)
+                && command.may_move(here, step.response())
+                && relative.all(|it| is_within(&resolver.place(it), here))
+                && !env.iter().any(|it| it.0 == "PWD")
+        });
+        let outward = |text: &str| match mapping {
+            Some((here, there)) => paths::replace(text, here, there),
+            None => text.to_owned(),
+        };
+
+        // Only mounts have the real times and modes. A compile has as few as it can, since a result is
+        // reused only by a command that has the same.
+        let tops = setting.mirror.tops().filter(|it| sees_metadata && !paths::has("/dev /tmp", it));
+        let is_sent = |it: &&str| matches!(setting.mirror.get(it), Some(Node::Folder(_)));
+        let mounts = tops.chain(SCRATCH.into_iter().filter(is_sent).map(String::from));
+        let mapped = mapping.map(|(here, there)| (there.clone(), here.clone()));
+        let is_repeatable = command.known.as_ref().is_some_and(|it| it.is_repeatable())
+            && (*kind == Kind::Compile || command.is_plain());
+        let order = kiln_driver::Command {
+            name: task_name(&outward(step.name)),
+            line: outward(&command.line),
+            cwd: outward(setting.build_folder),
+            env,
+            mounts: mounts.map(|it| (it.clone(), it)).chain(mapped).collect(),
+            sees_metadata,
+            may_reuse: setting.may_reuse && is_repeatable && !reads_clock,
+            memory_bytes: self.memory.bytes,
+            cost_ms: self.cost.as_millis() as u64,
+            cost_after_ms: self.cost_after.as_millis() as u64,
+        };
+
+        let depfile = step.command.depfile.as_deref().map(|it| resolver.place(it));
+        let outputs = Vec::from_iter(step.outputs().map(|it| resolver.place(it)).chain(depfile.clone()));
+        let terms = Terms {
+            kind: *kind,
+            line: command.line.clone(),
+            outputs,
+            depfile,
+            mapping: mapping.cloned(),
+            header_folders: command.header_folders().iter().map(|it| resolver.route(it).end).collect(),
+            updates_outputs: command.updates_archive(),
+            sources_read_variables: command.sources_read_variables(),
+        };
+        (order, terms)
+    }
+}
+
+/// The end of a long path says most, and a hash keeps it apart from the others.
+fn task_name(output: &str) -> String {
+    if output.len() <= MAX_NAME_BYTES {
+        return output.into();
+    }
+    let hash = &blake3::hash(output.as_bytes()).to_hex()[..16];
+    let start = output.ceil_char_boundary(output.len() + hash.len() - MAX_NAME_BYTES);
+    [hash, &output[start..]].concat()
+}

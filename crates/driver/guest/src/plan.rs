@@ -1,0 +1,35 @@
+//! What a client asks the job's root to run. The client compiles this file too.
+
+use serde::{Deserialize, Serialize};
+
+/// Commands that do not depend on each other.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Plan {
+    /// The commands, in the order in which to start them.
+    pub commands: Vec<Command>,
+}
+
+/// One line for a shell.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Command {
+    /// The name of its task, of at most 128 bytes. No other command in its plan has the same.
+    pub name: String,
+    /// What `/bin/sh -c` is given.
+    pub line: String,
+    /// Its working folder.
+    pub cwd: String,
+    /// Its variables, on top of the image's.
+    pub env: Vec<(String, String)>,
+    /// Each is a path, and the folder of the job's root file system to mount there.
+    pub mounts: Vec<(String, String)>,
+    /// Whether its mounts have the times and modes of the job's tables.
+    pub sees_metadata: bool,
+    /// Whether an earlier result will do.
+    pub may_reuse: bool,
+    /// Its limit on memory.
+    pub memory_bytes: u64,
+    /// About how long it takes.
+    pub cost_ms: u64,
+    /// About how long the work that waits for it takes.
+    pub cost_after_ms: u64,
+}
