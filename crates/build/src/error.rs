@@ -45,8 +45,3 @@ impl<T, E: Into<io::Error>> At<T> for Result<T, E> {
         self.map_err(|error| Error::File(path.as_ref().into(), error.into()))
     }
 }
-
-/// For the store's errors.
-pub fn from_cluster(error: impl Into<kiln_client::Error>) -> Error {
-    Error::Cluster(error.into())
-}

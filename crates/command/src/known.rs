@@ -97,10 +97,13 @@ impl Known {
 
     /// Whether these words start a compiler, a linker or an archiver, whatever they ask of it.
     pub fn starts_compiler(words: &[String]) -> bool {
-        let names = words.iter().filter(|it| !it.contains('=')).filter_map(|it| it.rsplit('/').next());
+        let names =
+            words.iter().filter(|it| !it.contains('=')).filter_map(|it| it.rsplit('/').next());
         let mut names = names.skip_while(|it| has(LAUNCHERS, it));
         match names.next() {
-            Some(name) if has(SHELLS, name) => Self::command(words).is_some_and(|it| it.has_compiler),
+            Some(name) if has(SHELLS, name) => {
+                Self::command(words).is_some_and(|it| it.has_compiler)
+            }
             name => name.is_some_and(|it| is_tool(it, COMPILERS) || is_tool(it, "ar")),
         }
     }

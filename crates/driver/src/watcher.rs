@@ -29,7 +29,8 @@ pub async fn follow(
     names: Vec<String>,
     mut tell: impl FnMut(usize, Ending),
 ) -> Result<(), Error> {
-    let mut watcher = Watcher { client, job, version: 0, live: names.into_iter().zip(0..).collect() };
+    let mut watcher =
+        Watcher { client, job, version: 0, live: names.into_iter().zip(0..).collect() };
     let (joiner, began) = (client.clone(), Instant::now());
     // A call that is not polled could keep the client's turn to search for a new leader.
     let mut end = JoinSet::new();
@@ -91,7 +92,7 @@ async fn join(client: &Client, index: usize, task: TaskView) -> Result<(usize, E
     let ending = match client.join(task.id).await?.value() {
         Ok(output) => Ending::Exited { output, duration },
         Err(Error::Failed(it))
-            if matches!(it.kind, FailureKind::Refused(Refusal::NoEligibleNode { .. })) =>
+            if matches!(it.kind, FailureKind::Refused(Refusal::NoNodeWithMemory { .. })) =>
         {
             Ending::Refused
         }

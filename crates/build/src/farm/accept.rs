@@ -125,7 +125,8 @@ impl Terms {
     fn may_write(&self, place: &str) -> bool {
         let is_beside = |output: &String| {
             let ending = paths::ending(output);
-            let stem = output.strip_suffix(ending).and_then(|it| it.strip_suffix('.')).unwrap_or(output);
+            let stem =
+                output.strip_suffix(ending).and_then(|it| it.strip_suffix('.')).unwrap_or(output);
             place.strip_prefix(stem).is_some_and(|it| it.starts_with('.') && !it.contains('/'))
         };
         self.outputs.iter().any(|it| it == place)
@@ -151,7 +152,8 @@ impl View {
         let (mut read, mut differences, mut objection) = (Vec::new(), Vec::new(), None);
         let is_clang = memchr::memmem::find(&effects.observed, b"/clang").is_some();
         for row in effects.observed.split(|&it| it == 0) {
-            let Some((&letter, path)) = row.split_first().filter(|it| *it.0 != LeftTime::LETTER) else {
+            let Some((&letter, path)) = row.split_first().filter(|it| *it.0 != LeftTime::LETTER)
+            else {
                 continue;
             };
             let path = format!("/{}", String::from_utf8_lossy(path));
@@ -186,8 +188,12 @@ impl View {
             }
             match self.compare(letter, row, &place, &mut differences) {
                 Sight::Same => {}
-                Sight::Differs => differences.push(Difference { place: place.clone(), is_only_listed: false }),
-                Sight::OldImage(captured) => objection = Some(Objection::OldImage { place: place.clone(), captured }),
+                Sight::Differs => {
+                    differences.push(Difference { place: place.clone(), is_only_listed: false })
+                }
+                Sight::OldImage(captured) => {
+                    objection = Some(Objection::OldImage { place: place.clone(), captured })
+                }
             }
             read.extend((letter == FILE).then_some(place));
         }
@@ -199,7 +205,13 @@ impl View {
     }
 
     /// A folder that was listed adds its differing entries to `differences`.
-    fn compare(&self, letter: u8, row: &[u8], place: &str, differences: &mut Vec<Difference>) -> Sight {
+    fn compare(
+        &self,
+        letter: u8,
+        row: &[u8],
+        place: &str,
+        differences: &mut Vec<Difference>,
+    ) -> Sight {
         let same_if = |is_same| if is_same { Sight::Same } else { Sight::Differs };
         match self.mirror.get(place) {
             Some(Node::File { stamp, .. } | Node::Symlink { stamp, .. }) => {
@@ -212,10 +224,17 @@ impl View {
                 let Ok(names) = names else { return Sight::Differs };
                 let sent = BTreeSet::from_iter(sent.entries.keys().cloned());
                 let odd = names.symmetric_difference(&sent).filter(|it| *it != PYTHON_CACHE);
-                differences.extend(odd.map(|it| Difference { place: paths::join(place, it), is_only_listed: true }));
+                differences.extend(
+                    odd.map(|it| Difference {
+                        place: paths::join(place, it),
+                        is_only_listed: true,
+                    }),
+                );
                 Sight::Same
             }
-            None if letter == MISSING && !self.territory.is_images(place) => same_if(is_missing(place)),
+            None if letter == MISSING && !self.territory.is_images(place) => {
+                same_if(is_missing(place))
+            }
             _ => {
                 if let Some(&sight) = self.checked.lock().get(row) {
                     return sight;
@@ -251,7 +270,8 @@ impl View {
 
     /// Checks for what the sandbox lacks, and cannot see a step ask for: variables and attributes.
     fn check_unobserved(&self, terms: &Terms, read: &[String]) -> Result<(), String> {
-        let lacks = |name: &str| format!("it may read ${name}, which is not sent; `--env {name}` sends it");
+        let lacks =
+            |name: &str| format!("it may read ${name}, which is not sent; `--env {name}` sends it");
         let is_named = terms.kind == Kind::Named;
         if is_named && let Some(name) = self.variables.withheld_in(terms.line.as_bytes()) {
             return Err(lacks(name));
@@ -283,21 +303,21 @@ impl View {
     }
 }
 
-    /// Whether it makes no difference to a step that it did not find `place`.
-    fn is_missed_in_vain(terms: &Terms, effects: &Effects, place: &str) -> bool {
-        if terms.kind == Kind::Named {
-            return paths::split(place).1 == PYTHON_CACHE;
-        }
-        let is_replaced = effects.changes.iter().any(|it| it.0 == place) || effects.code != 0;
-        // `-I.` and `<app/app.h>` make a compiler look for a folder where the build makes a program.
-        let is_program = || {
-            terms.header_folders.iter().any(|it| it == paths::parent(place))
-                && !paths::split(place).1.contains('.')
-                && begins_with(place, Known::PROGRAM_START) == Some(true)
-                && effects.code == 0
-        };
-        is_replaced && !terms.updates_outputs && terms.may_write(place) || is_program()
+/// Whether it makes no difference to a step that it did not find `place`.
+fn is_missed_in_vain(terms: &Terms, effects: &Effects, place: &str) -> bool {
+    if terms.kind == Kind::Named {
+        return paths::split(place).1 == PYTHON_CACHE;
     }
+    let is_replaced = effects.changes.iter().any(|it| it.0 == place) || effects.code != 0;
+    // `-I.` and `<app/app.h>` make a compiler look for a folder where the build makes a program.
+    let is_program = || {
+        terms.header_folders.iter().any(|it| it == paths::parent(place))
+            && !paths::split(place).1.contains('.')
+            && begins_with(place, Known::PROGRAM_START) == Some(true)
+            && effects.code == 0
+    };
+    is_replaced && !terms.updates_outputs && terms.may_write(place) || is_program()
+}
 
 fn check_changes(terms: &Terms, effects: &Effects) -> Result<(), String> {
     if let Some(oddity) = &effects.oddity {
@@ -312,7 +332,8 @@ fn check_changes(terms: &Terms, effects: &Effects) -> Result<(), String> {
         let old_kind = old.map(|it| FileType::from_raw_mode(it.st_mode));
         match change {
             // A folder is in a result if a temporary file has come and gone in it.
-            Change::Folder if old_kind == Some(FileType::Directory) && !effects.removed.contains(place) => {}
+            Change::Folder
+                if old_kind == Some(FileType::Directory) && !effects.removed.contains(place) => {}
             Change::Folder => return Err(format!("it made the folder {place}")),
             _ if !terms.may_write(place) => {
                 return Err(format!("it wrote {place}, which is not one of its outputs"));
@@ -332,7 +353,8 @@ fn check_changes(terms: &Terms, effects: &Effects) -> Result<(), String> {
         }
     }
     for (place, mode) in &effects.modes {
-        let is_written = effects.changes.iter().any(|it| it.0 == *place && !matches!(it.1, Change::Folder));
+        let is_written =
+            effects.changes.iter().any(|it| it.0 == *place && !matches!(it.1, Change::Folder));
         if !is_written && Stamp::at(place).is_none_or(|it| it.mode & 0o7777 != mode.bits) {
             return Err(format!("it changed the permissions of {place}"));
         }

@@ -130,13 +130,15 @@ impl Command {
 
     /// The folders that it searches for headers, if it only compiles and looks for no program in them.
     pub fn header_folders(&self) -> Vec<String> {
-        let is_plain = self.words().any(|it| it == "-c") && !self.words().any(|it| it.starts_with("-B"));
+        let is_plain =
+            self.words().any(|it| it == "-c") && !self.words().any(|it| it.starts_with("-B"));
         if is_plain { self.named().searched } else { Vec::new() }
     }
 
     /// The flag with which it builds for the processor that it runs on.
     pub fn native_flag(&self) -> Option<&str> {
-        let is_native = |it: &&str| it.ends_with("=native") && !it.starts_with("-D") || *it == "-xHost";
+        let is_native =
+            |it: &&str| it.ends_with("=native") && !it.starts_with("-D") || *it == "-xHost";
         self.words().find(is_native)
     }
 
@@ -176,7 +178,9 @@ impl Command {
             }
             _ => {
                 let commands = self.commands.iter();
-                commands.filter_map(|(folder, words)| Some(locate(folder, words.first()?))).collect()
+                commands
+                    .filter_map(|(folder, words)| Some(locate(folder, words.first()?)))
+                    .collect()
             }
         }
     }
@@ -202,7 +206,11 @@ impl Command {
             while let Some(flag) = flags.next() {
                 let mut value_of = |names: &[&str]| {
                     let value = names.iter().find_map(|it| flag.strip_prefix(it))?;
-                    if value.is_empty() { flags.next() } else { Some(value.trim_start_matches('=')) }
+                    if value.is_empty() {
+                        flags.next()
+                    } else {
+                        Some(value.trim_start_matches('='))
+                    }
                 };
                 if let Some(path) = value_of(&SEARCH_FLAGS) {
                     named.searched.push(paths::join(folder, path));
@@ -236,7 +244,9 @@ impl Command {
             let is_prefix_map = before.starts_with("-f") && before.ends_with("-prefix-map=");
             is_object && (before.is_empty() || has(ONLY_OPENS, before) || is_prefix_map)
         };
-        !keeps_paths && !mentions(response) && self.words().filter(|it| mentions(it)).all(only_opens)
+        !keeps_paths
+            && !mentions(response)
+            && self.words().filter(|it| mentions(it)).all(only_opens)
     }
 }
 
@@ -292,7 +302,8 @@ mod tests {
 
     #[test]
     fn an_archive_is_updated_unless_it_is_removed_first() {
-        let fresh = ["rm -f a.a && gcc-ar csrDT a.a a.o", "cmake -E rm -f a.a && ar qc a.a a.o", "cc a.c"];
+        let fresh =
+            ["rm -f a.a && gcc-ar csrDT a.a a.o", "cmake -E rm -f a.a && ar qc a.a a.o", "cc a.c"];
         assert!(!fresh.iter().any(|it| command(it).updates_archive()));
         let old = ["ar rcs a.a a.o", "rm -f b.a && llvm-ar-18 -r -c a.a a.o"];
         assert!(old.iter().all(|it| command(it).updates_archive()));
@@ -312,6 +323,9 @@ mod tests {
         let named = command(line).named();
         assert_eq!(named.searched, ["/p/b/a", "/i"]);
         assert_eq!(named.files, ["/p/b/v.map", "/p/b/x/liby.so.1.2", "/p/b/more"]);
-        assert_eq!((named.library_folders, named.libraries), (vec!["/p/b/.".into()], vec!["z".into()]));
+        assert_eq!(
+            (named.library_folders, named.libraries),
+            (vec!["/p/b/.".into()], vec!["z".into()])
+        );
     }
 }

@@ -87,7 +87,8 @@ impl Image {
             };
             Ok::<_, Error>(Self { tree, captured: None })
         };
-        let image = stored.await.map_err(|error| format!("the image could not be stored: {error}"))?;
+        let image =
+            stored.await.map_err(|error| format!("the image could not be stored: {error}"))?;
         let is_folder = image.tree.handle.kind == ObjectKind::Tree;
         is_folder.then_some(image).ok_or("an image must be a folder or a tree".into())
     }

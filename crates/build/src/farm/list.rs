@@ -133,7 +133,10 @@ impl List {
         for path in step.files() {
             self.add_folder(project, paths::parent(&project.absolute(path)));
             // Only a compile is sure to replace its old outputs without a look at them.
-            if kind == Kind::Named || command.updates_archive() || Some(path) == step.response_file() {
+            if kind == Kind::Named
+                || command.updates_archive()
+                || Some(path) == step.response_file()
+            {
                 _ = self.add(project, path);
             }
         }
@@ -147,7 +150,12 @@ impl List {
         Ok(())
     }
 
-    fn add_inputs(&mut self, project: &Project, step: Step, mut inputs: Vec<PathId>) -> Result<(), Why> {
+    fn add_inputs(
+        &mut self,
+        project: &Project,
+        step: Step,
+        mut inputs: Vec<PathId>,
+    ) -> Result<(), Why> {
         let declared = AHashSet::<_>::from_iter(step.edge.explicit_inputs());
         while let Some(input) = inputs.pop() {
             let path = project.manifest.path(input);
@@ -194,7 +202,8 @@ impl List {
     /// Adds the files that a compile's flags name, and what a linker reads because of those.
     fn add_libraries(&mut self, project: &Project, step: Step, command: &Command) {
         let mut unread = self.libraries_of(project, step, command);
-        unread.extend(timed_inputs(step.edge).map(|it| project.absolute(project.manifest.path(it))));
+        unread
+            .extend(timed_inputs(step.edge).map(|it| project.absolute(project.manifest.path(it))));
         while let Some(path) = unread.pop() {
             let place = self.resolver.route(&path).end;
             if self.add(project, &path).is_err() || !is_library(&place) || place.ends_with(".o") {
@@ -210,7 +219,8 @@ impl List {
             let maker = self.privacy.producer(&place).and_then(|it| project.step(it));
             let Some(maker) = maker.filter(|it| self.expanded.insert(it.id)) else { continue };
             if !place.ends_with(".a") {
-                let needed = self.libraries_of(project, maker, &Command::of(maker, &project.folder));
+                let needed =
+                    self.libraries_of(project, maker, &Command::of(maker, &project.folder));
                 unread.extend(needed.into_iter().filter(|it| it.contains(".so")));
             } else if begins_with(&place, THIN_ARCHIVE) == Some(true) {
                 let members = maker.edge.explicit_inputs().iter();
@@ -274,8 +284,9 @@ impl List {
         let is_folder = FileType::from_raw_mode(stamp.mode).is_dir();
         self.privacy.check(project, place, stamp.mode).map_err(Withheld::Private)?;
         // The step has the folder's name already.
-        let is_allowed =
-            is_folder || self.is_listed(place) || self.privacy.producer(place).is_some_and(is_followed);
+        let is_allowed = is_folder
+            || self.is_listed(place)
+            || self.privacy.producer(place).is_some_and(is_followed);
         if !is_allowed || self.territory.is_images(place) {
             return Err(Withheld::Unlisted);
         }
@@ -325,7 +336,9 @@ impl List {
 
     /// Adds a folder, but nothing that is in it.
     fn add_folder(&mut self, project: &Project, path: &str) {
-        if !self.added.contains(path) && fs::metadata(project.absolute(path)).is_ok_and(|it| it.is_dir()) {
+        if !self.added.contains(path)
+            && fs::metadata(project.absolute(path)).is_ok_and(|it| it.is_dir())
+        {
             self.added.insert(path.into());
             _ = self.add(project, path);
         }
@@ -346,7 +359,9 @@ impl List {
         let kind = FileType::from_raw_mode(stamp.mode);
         match self.mirror.get(place) {
             Some(Node::Folder(_)) if kind.is_dir() => return Ok(()),
-            Some(Node::File { stamp: sent, .. } | Node::Symlink { stamp: sent, .. }) if *sent == stamp => {
+            Some(Node::File { stamp: sent, .. } | Node::Symlink { stamp: sent, .. })
+                if *sent == stamp =>
+            {
                 return Ok(());
             }
             _ => {}
@@ -374,10 +389,13 @@ impl List {
         let is_broad = has(BROAD, above)
             || paths::parent(above) == "/home"
             || HOME.as_ref().is_some_and(|home| is_within(home, above));
-        let is_another_build =
-            || folder != self.build_folder && fs::exists(paths::join(folder, "build.ninja")).unwrap_or(true);
+        let is_another_build = || {
+            folder != self.build_folder
+                && fs::exists(paths::join(folder, "build.ninja")).unwrap_or(true)
+        };
         name != PYTHON_CACHE
-            && (search == Search::Everything || !is_broad && !name.starts_with('.') && !is_another_build())
+            && (search == Search::Everything
+                || !is_broad && !name.starts_with('.') && !is_another_build())
     }
 
     fn search(&mut self, project: &Project, top: String, search: Search) {
@@ -393,14 +411,19 @@ impl List {
             let Ok(entries) = fs::read_dir(&folder) else { continue };
             self.searched.insert(folder.clone(), search);
             for entry in entries.flatten() {
-                let (Ok(name), Ok(kind)) = (entry.file_name().into_string(), entry.file_type()) else {
+                let (Ok(name), Ok(kind)) = (entry.file_name().into_string(), entry.file_type())
+                else {
                     continue;
                 };
                 let place = paths::join(&folder, &name);
                 if kind.is_dir() {
                     unlisted.extend(self.is_entered(&place, search).then_some(place));
                 } else if search == Search::Everything || is_source(&name) {
-                    _ = if kind.is_symlink() { self.add(project, &place) } else { self.update(project, &place) };
+                    _ = if kind.is_symlink() {
+                        self.add(project, &place)
+                    } else {
+                        self.update(project, &place)
+                    };
                 } else if kind.is_symlink() && self.is_entered(&place, search) {
                     // Projects link their folders of headers into one. A link may also lead far away.
                     let target = self.resolver.route(&place).end;

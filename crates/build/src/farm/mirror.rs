@@ -248,7 +248,8 @@ impl Upload {
                 }
                 Node::Folder(folder) => {
                     // What is merged with the image is not remembered, since the image may change.
-                    let cell = if below.is_some() { Stored::default() } else { folder.stored.clone() };
+                    let cell =
+                        if below.is_some() { Stored::default() } else { folder.stored.clone() };
                     let stored = cell.lock().clone();
                     if let Some(object) = stored {
                         self.add_item(name, Item::Folder(object));
@@ -310,7 +311,9 @@ impl Read for Source {
             stamp.settle();
             let flags = OFlags::CLOEXEC | OFlags::NOFOLLOW | OFlags::NONBLOCK;
             *self = match rustix::fs::open(&**place, flags, Mode::empty()) {
-                Ok(file) if Stamp::of(&rustix::fs::fstat(&file)?) == *stamp => Self::Open(file.into()),
+                Ok(file) if Stamp::of(&rustix::fs::fstat(&file)?) == *stamp => {
+                    Self::Open(file.into())
+                }
                 Err(error) if Stamp::at(place) == Some(*stamp) => {
                     return Err(io::Error::other(format!("{place}: {error}")));
                 }

@@ -111,7 +111,7 @@ pub enum News {
 pub enum Answer {
     /// It succeeded, and did what it would have done here.
     Accepted(Accepted),
-    /// Nothing here has changed, and the step is to run here. 
+    /// Nothing here has changed, and the step is to run here.
     Discarded {
         /// A clause, such as "it exited with 1".
         reason: String,
@@ -185,7 +185,9 @@ impl<'a> Farm<'a> {
             && (paths::is_within(here, there) || paths::is_within(there, here))
             && here != there
         {
-            return Err(Error::Refused(format!("--map-path needs a path apart from {here}, such as /src")));
+            return Err(Error::Refused(format!(
+                "--map-path needs a path apart from {here}, such as /src"
+            )));
         }
         let mut options = options.clone();
         options.mapping.take_if(|it| it.0 == it.1);
@@ -235,7 +237,8 @@ impl<'a> Farm<'a> {
         } else if let Some(name) = self.variables.expanded_in(&command.line) {
             return Some(format!("it uses ${name}"));
         }
-        let exists = |path| std::fs::symlink_metadata(paths::join(&self.build_folder, path)).is_ok();
+        let exists =
+            |path| std::fs::symlink_metadata(paths::join(&self.build_folder, path)).is_ok();
         if command.updates_archive() && !self.territory.is_given && step.outputs().any(exists) {
             return Some("it adds to an old archive".into());
         }
@@ -273,7 +276,10 @@ impl<'a> Farm<'a> {
         };
         // This spares most of the steps that would learn it from a try.
         self.needs_own_path |= self.trips.is_empty()
-            && command.program_paths().iter().any(|it| !it.contains('/') && !variables::is_found_as_usual(it));
+            && command
+                .program_paths()
+                .iter()
+                .any(|it| !it.contains('/') && !variables::is_found_as_usual(it));
         let trip = Trip {
             phase: Phase::Queued,
             kind,
@@ -291,10 +297,11 @@ impl<'a> Farm<'a> {
 
     fn add_to_list(&mut self, project: &Project, ready: &Ready) -> Result<(Command, Kind), String> {
         let command = Command::of(ready.step, &self.build_folder);
-        let kind = if self.obstacle(ready.step, &command).is_none() { Kind::Compile } else { Kind::Named };
-        let list = self
-            .list
-            .get_or_insert_with(|| List::new(project, &self.options, &self.territory, &self.variables));
+        let kind =
+            if self.obstacle(ready.step, &command).is_none() { Kind::Compile } else { Kind::Named };
+        let list = self.list.get_or_insert_with(|| {
+            List::new(project, &self.options, &self.territory, &self.variables)
+        });
         match list.add_step(project, ready.step, (&command, kind), &ready.deps) {
             Ok(()) => Ok((command, kind)),
             Err(why) => Err(format!("it needs what stays on this machine: {why}")),
@@ -315,7 +322,9 @@ impl<'a> Farm<'a> {
                 }
                 continue;
             }
-            while self.tasks.try_join_next().transpose().expect("a batch does not panic").is_some() {}
+            while self.tasks.try_join_next().transpose().expect("a batch does not panic").is_some()
+            {
+            }
             let (batch_time, hold_time) = (self.batch_time(), self.hold_time());
             tokio::select! {
                 // What has ended comes first, since the steps that follow it may join the batch.
@@ -419,7 +428,8 @@ impl<'a> Farm<'a> {
             checked: Default::default(),
             searched: self.searched.clone(),
         });
-        let batch = Batch { name: job_name(&self.build_folder, &self.options.targets), view, plan, steps };
+        let batch =
+            Batch { name: job_name(&self.build_folder, &self.options.targets), view, plan, steps };
         self.tasks.spawn(session.clone().run(batch, self.events.0.clone(), self.closing.clone()));
         self.submitted = None;
     }

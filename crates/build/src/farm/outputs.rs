@@ -42,7 +42,10 @@ pub const MAX_FILES: usize = 128;
 const MAX_PATH_BYTES: usize = 4095;
 
 pub enum Change {
-    File { object: Object, executable: bool },
+    File {
+        object: Object,
+        executable: bool,
+    },
     Symlink(String),
     /// An empty one.
     Folder,
@@ -113,14 +116,17 @@ async fn flatten(
             let path = paths::join(&folder, &name);
             match item {
                 Item::Folder(tree) => unlisted.push((path, tree)),
-                Item::Symlink(target) => changes.push((terms.inward(path), Change::Symlink(target))),
+                Item::Symlink(target) => {
+                    changes.push((terms.inward(path), Change::Symlink(target)))
+                }
                 Item::File { object, executable } => {
                     changes.push((terms.inward(path), Change::File { object, executable }));
                 }
             }
         }
     }
-    let oddity = (changes.len() > MAX_FILES).then(|| format!("it wrote more than {MAX_FILES} files"));
+    let oddity =
+        (changes.len() > MAX_FILES).then(|| format!("it wrote more than {MAX_FILES} files"));
     Ok((changes, oddity))
 }
 
@@ -128,9 +134,9 @@ async fn flatten(
 fn with_real_paths(bytes: Vec<u8>, terms: &Terms, spell: impl Fn(&str) -> String) -> Vec<u8> {
     let Some((here, there)) = &terms.mapping else { return bytes };
     let (here, there) = (spell(here), spell(there));
-    let pieces = bytes.utf8_chunks().map(|it| {
-        [paths::replace(it.valid(), &there, &here).as_bytes(), it.invalid()].concat()
-    });
+    let pieces = bytes
+        .utf8_chunks()
+        .map(|it| [paths::replace(it.valid(), &there, &here).as_bytes(), it.invalid()].concat());
     pieces.flatten().collect()
 }
 
@@ -184,10 +190,12 @@ pub async fn download(
                 let mode = effects.modes.iter().find(|it| it.0 == *place).map(|it| it.1);
                 // The files keep the order in which they were written.
                 let time = judged - Duration::from_nanos(u64::from(last_rank - rank(place)) + 1);
-                let staging = download_file(client, terms, place, (object, *executable), mode, time);
+                let staging =
+                    download_file(client, terms, place, (object, *executable), mode, time);
                 let content = staging.await.map_err(|error| format!("{place}: {error}"))?;
                 if let (Kind::Named, Content::File { file, .. }) = (terms.kind, &content) {
-                    let (place, mut file) = (place.clone(), file.try_clone().map_err(|it| it.to_string())?);
+                    let (place, mut file) =
+                        (place.clone(), file.try_clone().map_err(|it| it.to_string())?);
                     let check = spawn_blocking(move || accept::check_bytes(&place, &mut file));
                     check.await.map_err(|it| it.to_string())??;
                 }
@@ -237,7 +245,8 @@ fn create(folder: &str, mode: u32) -> io::Result<(File, Option<TempPath>)> {
         Ok(file) => Ok((file.into(), None)),
         // NFS has no files without names.
         Err(Errno::OPNOTSUPP) => {
-            let named = temporary().permissions(Permissions::from_mode(mode)).tempfile_in(folder)?;
+            let named =
+                temporary().permissions(Permissions::from_mode(mode)).tempfile_in(folder)?;
             let (file, name) = named.into_parts();
             Ok((file, Some(name)))
         }
@@ -271,7 +280,9 @@ impl Staged {
                 let from = by_descriptor(file);
                 match name {
                     Some(name) => fs::rename(name, &self.place)?,
-                    None => put(&|to| Ok(rustix::fs::linkat(CWD, &from, CWD, to, AtFlags::SYMLINK_FOLLOW)?))?,
+                    None => put(&|to| {
+                        Ok(rustix::fs::linkat(CWD, &from, CWD, to, AtFlags::SYMLINK_FOLLOW)?)
+                    })?,
                 }
                 let stamp = Stamp::of(&rustix::fs::fstat(file)?);
                 Ok(object.clone().map(|it| (stamp, it)))

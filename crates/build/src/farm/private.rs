@@ -111,7 +111,8 @@ impl Rules {
         };
         if Path::new(&path).symlink_metadata().is_ok() && !is_a_strangers() {
             // The files that it names would be sent, so all of them stay.
-            let file = read_ignore_file(place, &path).map_err(|error| format!("{path}: {error}"))?;
+            let file =
+                read_ignore_file(place, &path).map_err(|error| format!("{path}: {error}"))?;
             ignore_files.push(Arc::new(file));
         }
         let is_open = mode & OTHERS_MAY_READ != 0 || has_mostly_open_files(place);
@@ -154,7 +155,8 @@ pub struct Privacy {
 impl Privacy {
     pub fn new(project: &Project, rules: Rules, territory: Territory) -> Self {
         let name = blake3::hash(project.folder.as_bytes());
-        let seekers_file = kiln_client::state_dir().map(|it| it.join(format!("private-steps/{name}")));
+        let seekers_file =
+            kiln_client::state_dir().map(|it| it.join(format!("private-steps/{name}")));
         let seekers = seekers_file.as_ref().and_then(|it| fs::read_to_string(it).ok());
         let mut privacy = Self {
             rules,
@@ -257,7 +259,8 @@ impl Privacy {
             return self.check_inputs(project, timed_inputs(project.manifest.edge(id)));
         };
         let mut deps = self.logged.as_ref().map(|it| it.inputs(step.name)).unwrap_or_default();
-        let depfile = step.command.depfile.as_deref().and_then(|it| project.read_depfile(it).ok()?);
+        let depfile =
+            step.command.depfile.as_deref().and_then(|it| project.read_depfile(it).ok()?);
         deps.extend(depfile.into_iter().flat_map(|it| it.inputs));
         self.check_reads(project, step, deps.iter().map(String::as_str))
     }
@@ -269,7 +272,9 @@ impl Privacy {
         mut deps: impl Iterator<Item = &'a str>,
     ) -> Result<(), Why> {
         if self.seekers.contains(step.name) {
-            return Err(format!("{} was made by a step that looked for a private file", step.name).into());
+            return Err(
+                format!("{} was made by a step that looked for a private file", step.name).into()
+            );
         }
         self.check_inputs(project, timed_inputs(step.edge))?;
         deps.try_for_each(|it| self.check_path(project, it))?;
@@ -294,7 +299,9 @@ impl Privacy {
         mut inputs: impl Iterator<Item = PathId>,
     ) -> Result<(), Why> {
         inputs.try_for_each(|input| {
-            if let Some(id) = project.manifest.producer(input).filter(|&it| project.step(it).is_none()) {
+            if let Some(id) =
+                project.manifest.producer(input).filter(|&it| project.step(it).is_none())
+            {
                 self.check_step(project, id)?;
             }
             self.check_path(project, project.manifest.path(input))
@@ -312,7 +319,11 @@ impl Privacy {
             return self.producer(&place).map_or(Ok(()), |id| self.check_step(project, id));
         };
         let is_public = self.territory.is_images(&place) && stat.st_mode & 0o004 != 0;
-        let verdict = if is_public || !spreads(&place) { Ok(()) } else { self.check(project, &place, stat.st_mode) };
+        let verdict = if is_public || !spreads(&place) {
+            Ok(())
+        } else {
+            self.check(project, &place, stat.st_mode)
+        };
         self.paths.insert(path.into(), verdict.clone());
         verdict
     }

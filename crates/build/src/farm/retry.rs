@@ -143,7 +143,8 @@ impl Farm<'_> {
         }
         let Some(place) = unlisted else { return Next::Retry };
         let reason = format!("it looked for {place}, which is not sent; `--dir {place}` sends it");
-        let is_file = Stamp::at(&place).is_some_and(|it| FileType::from_raw_mode(it.mode).is_file());
+        let is_file =
+            Stamp::at(&place).is_some_and(|it| FileType::from_raw_mode(it.mode).is_file());
         let may_be_learnt = is_file
             && step.command.depfile.is_some()
             && !self.territory.is_given
@@ -164,7 +165,8 @@ impl Farm<'_> {
     pub(super) fn release(&mut self, ended: Option<EdgeId>) {
         self.scouts.values_mut().filter(|it| **it == ended).for_each(|it| *it = None);
         for id in std::mem::take(&mut self.held) {
-            let Some(Phase::Held { place, scout, until, reason }) = self.trips.get(&id).map(|it| &it.phase)
+            let Some(Phase::Held { place, scout, until, reason }) =
+                self.trips.get(&id).map(|it| &it.phase)
             else {
                 continue;
             };

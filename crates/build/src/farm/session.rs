@@ -31,7 +31,9 @@ const NOT_NATIVE: &str = "no node of the cluster that is up runs native programs
 
 /// What the background tells the build's loop.
 pub enum Event {
-    Sending { read_bytes: u64 },
+    Sending {
+        read_bytes: u64,
+    },
     /// The farm is ready for batches, or cannot be used for this reason.
     Opened(Result<Box<Session>, String>),
     /// A batch has been uploaded, and has become this job.
@@ -44,7 +46,10 @@ pub enum Event {
 /// How one try of a step ended.
 pub enum Outcome {
     Accepted(Download),
-    Rejected { objection: Objection, messages: Vec<u8> },
+    Rejected {
+        objection: Objection,
+        messages: Vec<u8>,
+    },
     OutOfMemory,
     /// No node has the memory that it asked for.
     Refused,
@@ -100,19 +105,29 @@ impl Session {
         let checked = timeout(FIRST_ANSWER, check_nodes(&client)).await;
         checked.unwrap_or(Err("the cluster does not answer".into()))?;
         let progress = |read_bytes| _ = events.send(Event::Sending { read_bytes });
-        let module = async { kiln_driver::store_module(&client).await.map_err(|it| it.to_string()) };
-        let (image, module) =
-            tokio::try_join!(Image::store(&client, image.as_deref(), may_recall, progress), module)?;
-        let [results, open_files] = [RESULTS_AT_ONCE, 2 * MAX_FILES].map(Semaphore::new).map(Arc::new);
+        let module =
+            async { kiln_driver::store_module(&client).await.map_err(|it| it.to_string()) };
+        let (image, module) = tokio::try_join!(
+            Image::store(&client, image.as_deref(), may_recall, progress),
+            module
+        )?;
+        let [results, open_files] =
+            [RESULTS_AT_ONCE, 2 * MAX_FILES].map(Semaphore::new).map(Arc::new);
         Ok(Self { client, image, module, results, open_files })
     }
 
     /// Runs a batch until its job has ended, or `closing` says that the build has.
-    pub async fn run(self, batch: Batch, events: UnboundedSender<Event>, closing: CancellationToken) {
+    pub async fn run(
+        self,
+        batch: Batch,
+        events: UnboundedSender<Event>,
+        closing: CancellationToken,
+    ) {
         let Batch { name, view, plan, steps } = batch;
         let mut steps = Vec::from_iter(steps.into_iter().map(Some));
         let run = async {
-            let Some(request) = closing.run_until_cancelled(self.upload(name, &view, &plan)).await else {
+            let Some(request) = closing.run_until_cancelled(self.upload(name, &view, &plan)).await
+            else {
                 return Ok(());
             };
             // This is not cancelled, or a job could be left that nobody knows of.
@@ -121,7 +136,8 @@ impl Session {
             let names = plan.commands.into_iter().map(|it| it.name).collect();
             let follow = kiln_driver::follow(&self.client, job, names, |index, ending| {
                 let (id, terms) = steps[index].take().expect("each command ends once");
-                let (outcome, events) = (self.clone().outcome(view.clone(), terms, ending), events.clone());
+                let (outcome, events) =
+                    (self.clone().outcome(view.clone(), terms, ending), events.clone());
                 let tell = async move { _ = events.send(Event::Ended(id, outcome.await)) };
                 tokio::spawn(closing.clone().run_until_cancelled_owned(tell));
             });
@@ -183,7 +199,9 @@ impl Session {
             Ending::Exited { output, duration } => {
                 self.check(view, terms, &output, duration).await.unwrap_or_else(Outcome::lost)
             }
-            Ending::Failed(failure) if failure.kind == FailureKind::MemoryLimit => Outcome::OutOfMemory,
+            Ending::Failed(failure) if failure.kind == FailureKind::MemoryLimit => {
+                Outcome::OutOfMemory
+            }
             Ending::Failed(failure) => Outcome::lost(kiln_command::without_quote(failure).message),
             Ending::Refused => Outcome::Refused,
             Ending::Cancelled => Outcome::lost("it was cancelled on the cluster"),
@@ -206,7 +224,8 @@ impl Session {
             let now = outputs::time_in(folder).map_err(|error| format!("{folder}: {error}"));
             (now, view.judge(&judging, &effects), effects)
         };
-        let (judged, verdict, effects) = spawn_blocking(judge).await.map_err(|it| it.to_string())?;
+        let (judged, verdict, effects) =
+            spawn_blocking(judge).await.map_err(|it| it.to_string())?;
         let read = match verdict {
             Ok(read) => read,
             Err(objection) => {

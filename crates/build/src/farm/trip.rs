@@ -26,7 +26,12 @@ pub enum Phase {
     Sent,
     /// It missed `place`, as did `scout`, which now runs here. If that step's depfile names the place,
     /// this one goes again. Otherwise it runs here too, for `reason`.
-    Held { place: String, scout: EdgeId, until: Instant, reason: String },
+    Held {
+        place: String,
+        scout: EdgeId,
+        until: Instant,
+        reason: String,
+    },
 }
 
 pub struct Trip {
@@ -104,14 +109,19 @@ impl Trip {
         };
 
         let depfile = step.command.depfile.as_deref().map(|it| resolver.place(it));
-        let outputs = Vec::from_iter(step.outputs().map(|it| resolver.place(it)).chain(depfile.clone()));
+        let outputs =
+            Vec::from_iter(step.outputs().map(|it| resolver.place(it)).chain(depfile.clone()));
         let terms = Terms {
             kind: *kind,
             line: command.line.clone(),
             outputs,
             depfile,
             mapping: mapping.cloned(),
-            header_folders: command.header_folders().iter().map(|it| resolver.route(it).end).collect(),
+            header_folders: command
+                .header_folders()
+                .iter()
+                .map(|it| resolver.route(it).end)
+                .collect(),
             updates_outputs: command.updates_archive(),
             sources_read_variables: command.sources_read_variables(),
         };

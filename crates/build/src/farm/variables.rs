@@ -64,17 +64,21 @@ pub struct Variables {
 impl Variables {
     /// Each of `requested` is `NAME` or `NAME=VALUE`.
     pub fn new(requested: &[String], is_image_given: bool, build_folder: &str) -> Result<Self> {
-        let (mut common, mut for_named, mut withheld) = <(BTreeMap<_, _>, BTreeMap<_, _>, Vec<_>)>::default();
+        let (mut common, mut for_named, mut withheld) =
+            <(BTreeMap<_, _>, BTreeMap<_, _>, Vec<_>)>::default();
         for (name, value) in env::vars_os() {
             let Ok(name) = name.into_string() else { continue };
-            let is_common = [HEADER_PATHS, OTHER_PATHS, FOR_COMPILERS].iter().any(|it| has(it, &name))
-                || requested.contains(&name);
+            let is_common =
+                [HEADER_PATHS, OTHER_PATHS, FOR_COMPILERS].iter().any(|it| has(it, &name))
+                    || requested.contains(&name);
             // A compiler records the working folder as the shell spells it.
             let is_alias = name == "PWD"
                 && value != build_folder
                 && fs::canonicalize(&value).is_ok_and(|it| it.as_os_str() == build_folder);
             match value.into_string() {
-                _ if is_image_given && has(NOT_FOR_AN_IMAGE, &name) && !requested.contains(&name) => {}
+                _ if is_image_given
+                    && has(NOT_FOR_AN_IMAGE, &name)
+                    && !requested.contains(&name) => {}
                 Ok(value) if is_common || is_alias => _ = common.insert(name, value),
                 Ok(value) if has(FOR_NAMED, &name) || name.starts_with("LC_") => {
                     for_named.insert(name, value);
@@ -93,7 +97,8 @@ impl Variables {
 
     /// The folders in those of the variables in `names` that steps get.
     pub fn folders<'a>(&'a self, names: &'a str) -> impl Iterator<Item = &'a str> {
-        let values = names.split(' ').filter_map(|it| self.common.get(it).or(self.for_named.get(it)));
+        let values =
+            names.split(' ').filter_map(|it| self.common.get(it).or(self.for_named.get(it)));
         values.flat_map(|it| it.split(':'))
     }
 
@@ -104,7 +109,9 @@ impl Variables {
         let mut set = |name: &str, value: &str| _ = all.insert(name.into(), value.into());
         match kind {
             _ if self.is_image_given => {}
-            Kind::Compile if !needs_own_path => set("PATH", &format!("{SEARCH_MARKER}:{USUAL_PATH}")),
+            Kind::Compile if !needs_own_path => {
+                set("PATH", &format!("{SEARCH_MARKER}:{USUAL_PATH}"))
+            }
             _ => set("PATH", &search_path()),
         }
         // A cache that a step filled would be of no use afterwards.
@@ -119,7 +126,9 @@ impl Variables {
             }
             Kind::Named => {
                 // The first use of the network spoils the result, so the step need not wait for it.
-                ["PYTHONDONTWRITEBYTECODE", LIST_TIMES, MAX_SOCKETS].into_iter().for_each(|it| set(it, "1"));
+                ["PYTHONDONTWRITEBYTECODE", LIST_TIMES, MAX_SOCKETS]
+                    .into_iter()
+                    .for_each(|it| set(it, "1"));
                 // A captured image sets a locale, which the user may not have.
                 if !self.is_image_given {
                     set("LANG", "");
@@ -150,7 +159,8 @@ impl Variables {
     /// The name of a withheld variable that a shell would expand in `line`.
     pub fn expanded_in(&self, line: &str) -> Option<&str> {
         let names = line.split('$').skip(1).map(|it| it.trim_start_matches('{'));
-        let mut names = names.filter_map(|it| it.split(|it: char| !it.is_alphanumeric() && it != '_').next());
+        let mut names =
+            names.filter_map(|it| it.split(|it: char| !it.is_alphanumeric() && it != '_').next());
         names.find_map(|name| {
             let lacked = self.withheld.iter().chain(self.for_named.keys()).map(String::as_str);
             // A compile has stand-ins for these, whether the user has them or not.

@@ -185,6 +185,7 @@ impl Run<'_, '_, '_> {
         self.queue.leave_pool(step.edge.pool());
         if let Some(failure) = end.failure {
             self.failures.push(failure.code);
+            self.placer.iter_mut().for_each(|it| it.farm.failed_here(step));
             self.plan.set_state(id, State::Failed);
             return self.build.logs.commands.resume(step);
         }
