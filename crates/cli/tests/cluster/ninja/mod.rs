@@ -1,43 +1,42 @@
 //! `kiln ninja`, beside the real Ninja. `cargo xtask test` installs that, CMake and Meson.
 
+mod cases;
 mod cleaning;
 mod differential;
+mod engine;
 mod generators;
-mod graph;
-mod hard_links;
-mod modes;
-mod odd_files;
-mod open;
-mod order;
-mod shown;
-mod stalls;
-mod times;
-mod turns;
-mod unsent;
-mod user;
+mod logs;
+mod watching;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     os::unix::fs::MetadataExt,
-    path::{Path, PathBuf},
+    path::Path,
     process::Command,
+    time::SystemTime,
 };
 
 use serde_json::Value;
 
-use crate::harness::{Cluster, Running};
+use crate::{
+    harness::{Cluster, Running, wait_until},
+    native::files_in,
+};
 
 const PROGRAMS: [&str; 13] =
     ["sh", "cat", "chmod", "cmp", "cp", "dd", "ln", "ls", "mkdir", "mv", "rm", "sleep", "touch"];
 /// Each edge of a test's build file gives its own command.
 const RULE: &str = "rule do\n  command = $line\n";
+const EVERYTHING_REMOTE: &[&str] = &["--strategy", "remote", "--remote", "*"];
 
 /// A cluster, and a project with the folders `src` and `build`.
 struct Site {
     cluster: Cluster,
     image: String,
     project: String,
+    /// Kiln's own options for every build.
+    flags: &'static [&'static str],
 }
 
 impl Site {
@@ -51,7 +50,12 @@ impl Site {
         let image = cluster.path("image");
         kiln_test_modules::write_image(image.as_ref(), &PROGRAMS).unwrap();
         add(image.as_ref());
-        Self { image: cluster.put(&image), project: cluster.path("home/project"), cluster }
+        Self {
+            image: cluster.put(&image),
+            project: cluster.path("home/project"),
+            cluster,
+            flags: &[],
+        }
     }
 
     fn path(&self, name: &str) -> String {
@@ -66,13 +70,22 @@ impl Site {
         fs::read_to_string(self.path(name)).unwrap()
     }
 
+    /// Waits until a new file would be later than all that there are. Ninja cannot see an edit before that.
+    fn let_the_clock_tick(&self) {
+        let now = SystemTime::now();
+        wait_until("the clock ticks", || {
+            let probe = tempfile::tempfile_in(self.cluster.path("")).unwrap();
+            probe.metadata().unwrap().modified().unwrap() > now
+        });
+    }
+
     fn describe(&self, edges: &str) {
         self.write("build/build.ninja", &format!("{RULE}{edges}\n"));
     }
 
     fn start_kiln(&self, args: &[&str]) -> Running {
         let common = ["ninja", "--json", "-C", &self.path("build"), "--image", &self.image];
-        let mut command = self.cluster.command(&[&common, args].concat());
+        let mut command = self.cluster.command(&[&common, self.flags, args].concat());
         Running::start(self.surround(&mut command))
     }
 
@@ -120,7 +133,11 @@ impl Site {
     fn assert_settled(&self) {
         let said = self.ninja(&["-n", "-d", "explain"]).1;
         assert!(said.contains("no work to do"), "{said}");
-        let times = || self.files(|_, it| (it.ctime(), it.ctime_nsec()));
+        let changed = |name: String| fs::symlink_metadata(self.path(&name)).unwrap();
+        let times = || {
+            let files = files_in(&self.project).into_keys().map(changed);
+            Vec::from_iter(files.map(|it| (it.ctime(), it.ctime_nsec())))
+        };
         let before = times();
         let mut running = self.start_kiln(&[]);
         assert!(running.finish().1.contains(r#""job":null"#), "{}", running.stderr());
@@ -141,6 +158,7 @@ impl Site {
         let (project, copy) = (&self.project, self.cluster.path("copy"));
         assert!(self.run("cp", &["-a", project, &copy]).0);
         let ((succeeded, said), expected) = (self.ninja(args), self.contents());
+        let next = self.work_left();
         fs::remove_dir_all(project).unwrap();
         assert!(Command::new("mv").args([&copy, project]).status().unwrap().success());
         let mut running = self.start_kiln(args);
@@ -149,27 +167,19 @@ impl Site {
         let paths = found.keys().chain(expected.keys());
         let differ = Vec::from_iter(paths.filter(|it| found.get(*it) != expected.get(*it)));
         assert!(differ.is_empty(), "{differ:?} differ: {}", running.stderr());
+        assert_eq!(self.work_left(), next, "Ninja has other work after Kiln");
         (succeeded, running.stderr())
     }
 
-    fn contents(&self) -> BTreeMap<PathBuf, (u32, Vec<u8>)> {
-        let mut files = self.files(|path, metadata| {
-            let target = fs::read_link(path).map(|it| it.into_os_string().into_encoded_bytes());
-            (metadata.mode(), target.or_else(|_| fs::read(path)).unwrap_or_default())
-        });
-        files.retain(|path, _| !path.to_string_lossy().contains("/.ninja_"));
-        files
+    /// The steps that Ninja would run now.
+    fn work_left(&self) -> BTreeSet<String> {
+        self.ninja(&["-n"]).1.lines().filter_map(|it| Some(it.split_once("] ")?.1.into())).collect()
     }
 
-    fn files<T>(&self, describe: impl Fn(&Path, &fs::Metadata) -> T) -> BTreeMap<PathBuf, T> {
-        let (mut files, mut unvisited) = (BTreeMap::new(), vec![PathBuf::from(self.path(""))]);
-        while let Some(path) = unvisited.pop() {
-            let metadata = path.symlink_metadata().unwrap();
-            if metadata.is_dir() {
-                unvisited.extend(path.read_dir().unwrap().map(|it| it.unwrap().path()));
-            }
-            files.insert(path.clone(), describe(&path, &metadata));
-        }
+    /// The mode and the bytes of all in the project but the tools' own files.
+    fn contents(&self) -> BTreeMap<String, (u32, Vec<u8>)> {
+        let mut files = files_in(&self.project);
+        files.retain(|path, _| !path.contains("/.ninja_") && !path.contains("/.kiln_"));
         files
     }
 }

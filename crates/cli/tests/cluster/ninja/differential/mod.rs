@@ -1,87 +1,129 @@
-//! Random projects go through edits, failures and interruptions. After each, Kiln's folder is compared
-//! with one that Ninja has built all along, and with a clean build.
+//! Kiln runs the commands that Ninja would, and leaves the same files.
 //!
-//! `KILN_SEEDS=100..200` runs other seeds.
+//! A random project goes through the same edits, failures and interruptions in two folders. Each build
+//! is made by Kiln in one and by the real Ninja in the other, and now and then they change places.
+//!
+//! `KILN_SEEDS=100..200` runs other seeds. The moment of an interruption is not fixed by its seed.
 
+mod folder;
 mod project;
 
-use std::{collections::BTreeMap, fs, ops::Range, thread::sleep, time::Duration};
+use std::{collections::BTreeMap, fs, ops::Range, thread};
 
+use folder::{Files, Folder};
 use project::{Kind, Project, SOURCE_COUNT, Step};
 use rand::{
     Rng, SeedableRng,
     rngs::StdRng,
     seq::{IndexedRandom, IteratorRandom},
 };
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process_group};
+use serde_json::Value;
 
-use super::Site;
-use crate::harness::{Running, wait_until};
+use super::{EVERYTHING_REMOTE, Site};
+use crate::harness::wait_until;
 
-const SEEDS: Range<u64> = 0..8;
-const ROUNDS: usize = 8;
-/// Files that are written within this long may have equal times, which hides an edit from Ninja.
-const TICK: Duration = Duration::from_millis(11);
-const BY_KILN: &str = "kiln";
-const BY_NINJA: &str = "ninja";
-const CLEAN: &str = "clean";
-
-/// The mode and the text at each path.
-type Files = BTreeMap<String, (u32, String)>;
+const ROUNDS: usize = 14;
+const SEEDS_AT_ONCE: usize = 4;
 
 #[test]
-fn random_projects_are_built_as_ninja_and_a_clean_build_do() {
-    let seeds = std::env::var("KILN_SEEDS").map_or(SEEDS, |it| {
+fn by_default_kiln_does_what_ninja_does() {
+    play(0..12, &[]);
+}
+
+#[test]
+fn with_every_step_tried_on_the_farm_kiln_does_what_ninja_does() {
+    let share = play(1000..1008, EVERYTHING_REMOTE);
+    assert!(share > 0.25, "only {share} of the steps came from the farm");
+}
+
+#[test]
+fn with_steps_here_and_on_the_farm_kiln_does_what_ninja_does() {
+    let share = play(2000..2008, &["--strategy", "remote", "--remote", "do", "--local", "o*[13]"]);
+    assert!(share > 0.1, "only {share} of the steps came from the farm");
+}
+
+/// Gives the share of the steps whose results came from the farm. A Kiln that ran them all here
+/// would pass every comparison.
+fn play(seeds: Range<u64>, flags: &[&str]) -> f64 {
+    let seeds = std::env::var("KILN_SEEDS").map_or(seeds, |it| {
         let (first, end) = it.split_once("..").unwrap();
         first.parse().unwrap()..end.parse().unwrap()
     });
-    let mut site = Site::start();
-    for seed in seeds {
-        let mut random = StdRng::seed_from_u64(seed);
-        let project = Project::new(&mut random);
-        let (sources, log) = (BTreeMap::new(), format!("seed {seed}\n{}", project.manifest(true)));
-        History { site: &mut site, seed, random, project, sources, is_built: false, log }.play();
-    }
+    let site = &Site::start();
+    let image = if flags.is_empty() { &[][..] } else { &["--image", &*site.image] };
+    let kiln = &[&[env!("CARGO_BIN_EXE_kiln"), "ninja", "--json"], image, flags].concat();
+    let counts = thread::scope(|scope| {
+        let threads = Vec::from_iter((0..SEEDS_AT_ONCE).map(|first| {
+            let own = seeds.clone().skip(first).step_by(SEEDS_AT_ONCE);
+            scope.spawn(move || Vec::from_iter(own.map(|it| History::new(site, kiln, it).play())))
+        }));
+        Vec::from_iter(threads.into_iter().flat_map(|it| it.join().unwrap()))
+    });
+    let [remote, all] = [0, 1].map(|index| counts.iter().map(|it| it[index]).sum::<usize>());
+    println!("{remote} of {all} steps came from the farm");
+    remote as f64 / all as f64
 }
 
 struct History<'a> {
-    site: &'a mut Site,
-    seed: u64,
     random: StdRng,
     project: Project,
+    /// The words that start Kiln.
+    kiln: &'a [&'a str],
+    /// Kiln builds the first, and Ninja the second.
+    folders: [Folder<'a>; 2],
+    clean: Folder<'a>,
     /// The user's files.
     sources: BTreeMap<String, String>,
-    /// Whether the last build made everything.
-    is_built: bool,
+    /// How many steps came from the farm, and how many there were, in the builds that succeeded.
+    counts: [usize; 2],
+    /// All that has happened, for a failure's message.
     log: String,
 }
 
-impl History<'_> {
-    fn play(&mut self) {
-        self.project.sources().iter().for_each(|(path, text)| self.save(path, text));
-        self.save("build/build.ninja", &self.project.manifest(true));
-        self.describe(true);
+impl<'a> History<'a> {
+    fn new(site: &'a Site, kiln: &'a [&'a str], seed: u64) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        let project = Project::new(&mut random);
+        let [one, two, clean] =
+            ["one", "two", "clean"].map(|it| Folder::new(site, &format!("{seed}/{it}")));
+        let (sources, log) = (BTreeMap::new(), format!("seed {seed}\n{}", project.manifest()));
+        Self { random, project, kiln, folders: [one, two], clean, sources, counts: [0; 2], log }
+    }
+
+    fn play(mut self) -> [usize; 2] {
+        for (path, text) in self.project.sources() {
+            self.save(&path, &text);
+        }
+        if self.project.regenerates() {
+            // Otherwise the build file and its source might have one time in only one of the folders.
+            self.folders[1].copy(&self.folders[0]);
+        }
         self.build_some();
         for round in 0..ROUNDS {
-            sleep(TICK);
-            self.describe(true);
-            match self.random.random_range(0..10) {
+            match self.random.random_range(0..14) {
                 0 => self.change_a_command(),
                 1 => self.spoil_an_output(),
                 2 => self.fail_a_step(round),
-                3 => self.interrupt_kiln(round),
-                4 => self.interrupt_a_local_step(),
-                5 => self.let_ninja_take_a_turn(round),
-                6 => self.clean(),
-                _ => {
-                    self.describe(!self.is_built);
+                3 => self.interrupt(round, Signal::INT),
+                4 => self.interrupt(round, Signal::KILL),
+                5 => self.interrupt_a_step(),
+                6 => self.lose_a_source(),
+                7 => self.forget(),
+                8 | 9 => {
+                    self.log += "the tools change places\n";
+                    self.folders.swap(0, 1);
                     self.edit(round);
                 }
+                10 => {}
+                _ => self.edit(round),
             }
             self.build_some();
         }
+        self.counts
     }
 
+    /// One kind of edit only touches the file, and one leaves the line that a `restat` step reads.
     fn edit(&mut self, round: usize) {
         let path = format!("src/s{}", self.random.random_range(0..SOURCE_COUNT));
         let old = &self.sources[&path];
@@ -91,22 +133,23 @@ impl History<'_> {
     }
 
     fn change_a_command(&mut self) {
-        let Some(index) = self.pick(|it| it.kind != Kind::Generator) else { return };
+        // Ninja does not run a generator again for that, so it would differ from a clean build.
+        let is_sloppy = self.project.is_sloppy;
+        let Some(index) = self.pick(|it| is_sloppy || it.kind != Kind::Generator) else { return };
         self.log += &format!("change the command of o{index}\n");
         self.project.steps[index].version += 1;
-        self.describe(true);
+        self.save(self.project.manifest_path(), &self.project.manifest());
     }
 
+    /// An edited output is fresh to Ninja, so Kiln must not replace it.
     fn spoil_an_output(&mut self) {
         let Some(index) = self.pick(|it| it.kind != Kind::Phony) else { return };
-        let (kind, path) = (self.project.steps[index].kind, format!("build/o{index}"));
-        let may_tamper =
-            self.project.is_sloppy && !matches!(kind, Kind::Generator | Kind::Stamp { .. });
+        let path = format!("build/o{index}");
         self.log += &format!("spoil {path}\n");
-        for folder in [BY_KILN, BY_NINJA] {
-            match self.at(folder) {
-                site if may_tamper => site.write(&path, "tampered\n"),
-                site => _ = fs::remove_file(site.path(&path)),
+        for folder in &self.folders {
+            match self.project.is_sloppy {
+                true => folder.write(&path, "edited\n"),
+                false => folder.remove(&path),
             }
         }
     }
@@ -114,124 +157,156 @@ impl History<'_> {
     fn fail_a_step(&mut self, round: usize) {
         let Some(index) = self.pick(|it| it.has_gate) else { return };
         self.edit(round);
-        self.save(
-            &format!("src/gate{index}"),
-            &format!("rm -f o{index}; echo half >o{index}; exit 1"),
-        );
+        let gate = format!("src/gate{index}");
+        self.save(&gate, &format!("echo half >o{index}; exit 1"));
         self.build_some();
-        sleep(TICK);
-        self.save(&format!("src/gate{index}"), "");
-        self.remove(&format!("build/o{index}"));
+        self.save(&gate, "");
     }
 
-    /// The step stops the build itself, when it has written half of its output.
-    fn interrupt_a_local_step(&mut self) {
-        let Some(index) = self.pick(|it| it.has_gate && it.is_local) else { return };
-        let stop = format!("echo half >o{index}; kill -INT $PPID; exec sleep 60");
-        self.save(&format!("src/gate{index}"), &format!("if rm ../stop 2>&-; then {stop}; fi"));
-        self.remove("build/.ninja_log");
-        self.at(BY_KILN).write("stop", "");
-        let running = self.start_kiln(&[]);
-        assert!(!self.finish(running), "{}", self.log);
-        self.catch_up();
+    fn lose_a_source(&mut self) {
+        let path = format!("src/s{}", self.random.random_range(0..SOURCE_COUNT));
+        self.log += &format!("remove {path}\n");
+        self.folders.iter().for_each(|it| it.remove(&path));
+        self.build(&[]);
+        self.save(&path, &self.sources[&path].clone());
     }
 
-    fn interrupt_kiln(&mut self, round: usize) {
-        self.edit(round);
-        // A local step would outlive a kill, and race with the next build.
-        let signal = if self.project.has_local_steps() { Signal::INT } else { Signal::KILL };
-        let (line_count, mut running) = (self.random.random_range(1..4), self.start_kiln(&[]));
+    /// Cleans, or loses one of the logs.
+    fn forget(&mut self) {
+        let Some(log) =
+            [None, Some(".ninja_log"), Some(".ninja_deps")].choose(&mut self.random).unwrap()
+        else {
+            self.build(&["-t", "clean"]);
+            return;
+        };
+        self.log += &format!("remove {log}\n");
+        self.folders.iter().for_each(|it| it.remove(&format!("build/{log}")));
+    }
+
+    /// Presses Ctrl-C under each tool, when a step here has written half of its output.
+    fn interrupt_a_step(&mut self) {
+        let Some(index) = self.pick(|it| it.has_gate) else { return };
+        self.regenerate();
+        let (gate, output) = (format!("src/gate{index}"), format!("build/o{index}"));
+        let wait = format!("echo half >o{index}; rm ../stop; exec sleep 600");
+        self.save(&gate, &format!("if [ -e ../stop ]; then {wait}; fi"));
+        let words = self.words(&["--local", &format!("o{index}")], &[]);
+        let left = Vec::from_iter(self.folders.iter().zip(words).map(|(folder, words)| {
+            folder.write("stop", "");
+            let mut tool = folder.start(&words);
+            wait_until("it has written half", || {
+                assert!(tool.try_wait().unwrap().is_none(), "{}{}", self.log, folder.said());
+                !fs::exists(folder.path("stop")).unwrap()
+            });
+            kill_process_group(Pid::from_child(&tool), Signal::INT).unwrap();
+            (folder.finish(tool) == Some(0), folder.files().remove(&output))
+        }));
+        self.log += &format!("Ctrl-C during o{index}\n{}", self.folders[0].said());
+        assert_eq!(left[0], left[1], "{}Ctrl-C left another o{index}", self.log);
+        self.carry_on();
+    }
+
+    /// Signals Kiln's process group once it has named a few steps. Its steps are in other groups, but
+    /// for a console step, which is why a kill goes to Kiln alone.
+    fn interrupt(&mut self, round: usize, signal: Signal) {
+        self.regenerate();
+        (0..3).for_each(|_| self.edit(round));
+        let (step_count, [words, _]) = (self.random.random_range(0..5), self.words(&[], &[]));
+        let folder = &self.folders[0];
+        let mut tool = folder.start(&words);
+        let mut has_ended = false;
         wait_until("some steps have ended", || {
-            running.stderr().lines().count() >= line_count || running.has_ended()
+            has_ended = tool.try_wait().unwrap().is_some();
+            has_ended || folder.steps("ran").len() >= step_count
         });
-        if !running.has_ended() {
-            running.signal(signal);
+        match signal {
+            _ if has_ended => {}
+            Signal::KILL => tool.kill().unwrap(),
+            _ => kill_process_group(Pid::from_child(&tool), signal).unwrap(),
         }
-        self.finish(running);
-        self.catch_up();
+        folder.finish(tool);
+        self.log += &format!("{signal:?} after {step_count} steps\n{}", folder.said());
+        self.carry_on();
     }
 
-    /// Finishes an interrupted build with either tool. Some steps have then run twice.
-    fn catch_up(&mut self) {
-        sleep(TICK);
-        let is_ninjas_turn = !self.project.is_sloppy && self.random.random_bool(0.5);
-        let succeeded = if is_ninjas_turn { self.ninja(BY_KILN, &[]) } else { self.kiln(&[]) };
-        assert!(succeeded && self.ninja(BY_NINJA, &[]), "{}", self.log);
-        self.compare_with_clean_build(&[], true);
-        assert!(self.kiln(&[]), "{}", self.log);
-        for index in 0..self.project.steps.len() {
-            let path = format!("src/runs{index}");
-            if let Ok(text) = fs::read_to_string(self.at(BY_KILN).path(&path)) {
-                self.at(BY_NINJA).write(&path, &text);
-            }
+    /// Either tool deletes a build file whose generator it interrupts, so that must be over by then.
+    fn regenerate(&mut self) {
+        if self.project.regenerates() {
+            self.build(&["build.ninja"]);
         }
     }
 
-    fn let_ninja_take_a_turn(&mut self, round: usize) {
-        self.edit(round);
-        assert!(self.ninja(BY_KILN, &[]) && self.ninja(BY_NINJA, &[]), "{}", self.log);
-        if self.random.random_bool(0.5) {
-            self.log += "clear the cache\n";
-            _ = fs::remove_dir_all(self.site.cluster.path("cache"));
-        }
-        sleep(TICK);
-        self.edit(round);
-    }
-
-    fn clean(&mut self) {
-        assert!(
-            self.ninja(BY_NINJA, &["-t", "clean"]) && self.kiln(&["-t", "clean"]),
-            "{}",
-            self.log
-        );
-        self.compare_with_ninja();
+    /// Both tools go on from what an interrupted Kiln has left.
+    fn carry_on(&mut self) {
+        self.folders[1].copy(&self.folders[0]);
     }
 
     fn build_some(&mut self) {
         let target = self.pick(|_| true).filter(|_| self.random.random_bool(0.3));
         let target = target.map(|it| format!("o{it}"));
         let targets = Vec::from_iter(target.as_deref());
-        let (succeeded, expected) = (self.kiln(&targets), self.ninja(BY_NINJA, &targets));
-        assert_eq!(succeeded, expected, "{}", self.log);
-        self.is_built = succeeded && targets.is_empty();
-        self.compare_with_ninja();
-        self.compare_with_clean_build(&targets, succeeded);
-        if succeeded {
-            let explain = [&["-n", "-d", "explain"], &targets[..]].concat();
-            let said = self.at(BY_KILN).ninja(&explain).1;
-            assert!(said.contains("no work to do"), "{}Ninja has work: {said}", self.log);
-            let mut running = self.start_kiln(&targets);
-            running.finish();
-            let said = running.stderr();
-            assert!(said.contains("no work to do"), "{}Kiln has work: {said}", self.log);
+        if self.build(&targets) && !self.project.is_sloppy {
+            self.compare_with_clean_build(&targets);
         }
     }
 
-    fn compare_with_ninja(&mut self) {
-        let (found, expected) = (self.files(BY_KILN), self.files(BY_NINJA));
-        for path in found.keys().chain(expected.keys()).filter(|_| !self.project.is_sloppy) {
-            assert_eq!(found.get(path), expected.get(path), "{}Ninja's {path} differs", self.log);
+    /// Runs both tools, compares all that they do, and says whether they succeeded.
+    fn build(&mut self, args: &[&str]) -> bool {
+        let words = self.words(&[], args);
+        let [found, expected] = [0, 1].map(|it| self.folders[it].build(&words[it]));
+        let [said, ninja_said] = self.folders.each_ref().map(Folder::said);
+        self.log += &format!("kiln {args:?}\n{said}ninja {args:?}\n{ninja_said}");
+        assert!(found == expected, "{}Kiln: {found:?}\nNinja: {expected:?}", self.log);
+        let [files, ninjas] = self.folders.each_ref().map(Folder::files);
+        self.compare(files.keys().chain(ninjas.keys()), &ninjas, "Ninja's");
+        if found.code == Some(0) && args.first() != Some(&"-t") {
+            let report: Value =
+                serde_json::from_str(said.lines().rfind(|it| it.starts_with('{')).unwrap())
+                    .unwrap();
+            self.counts[0] += report["remote"].as_u64().unwrap() as usize;
+            self.counts[1] += found.steps.len();
+        }
+        // This reads the logs and the times that each has left.
+        let dry_run = ["ninja", "-n", "-j1", "-d", "explain"].map(String::from);
+        let [found_next, expected_next] = self.folders.each_ref().map(|it| {
+            it.finish(it.start(&dry_run));
+            it.steps("due")
+        });
+        let [said, ninja_said] = self.folders.each_ref().map(Folder::said);
+        assert!(
+            found_next == expected_next,
+            "{}Ninja has other work after Kiln:\n{said}than after itself:\n{ninja_said}",
+            self.log
+        );
+        found.code == Some(0)
+    }
+
+    /// An interruption is hidden from the comparison with Ninja, since both go on from what it left.
+    fn compare_with_clean_build(&mut self, targets: &[&str]) {
+        self.clean.empty();
+        self.sources.iter().for_each(|(path, text)| self.clean.write(path, text));
+        self.clean.write("build/build.ninja", &self.project.manifest());
+        let [_, ninja] = self.words(&[], targets);
+        assert_eq!(self.clean.build(&ninja).code, Some(0), "{}{}", self.log, self.clean.said());
+        let files = self.clean.files();
+        // The stamp of GN's generator is made only if the build file is older than its source.
+        let outputs = files.keys().filter(|it| it.starts_with("build/") && *it != "build/made");
+        self.compare(outputs, &files, "a clean build's");
+    }
+
+    fn compare<'b>(&self, paths: impl Iterator<Item = &'b String>, expected: &Files, whose: &str) {
+        let found = self.folders[0].files();
+        for path in paths {
+            assert_eq!(found.get(path), expected.get(path), "{}{path} is not {whose}", self.log);
         }
     }
 
-    fn compare_with_clean_build(&mut self, targets: &[&str], has_succeeded: bool) {
-        _ = fs::remove_dir_all(self.at(CLEAN).path(""));
-        self.sources.iter().for_each(|(path, text)| self.site.write(path, text));
-        for path in [self.project.manifest_path(), "build/build.ninja"] {
-            self.site.write(path, &self.project.manifest(true));
-        }
-        assert_eq!(self.ninja(CLEAN, targets), has_succeeded, "{}", self.log);
-        let found = self.files(BY_KILN);
-        for (path, expected) in self.files(CLEAN) {
-            if path.starts_with("build/") && path != "build/build.ninja" {
-                assert_eq!(found.get(&path), Some(&expected), "{}a clean {path} differs", self.log);
-            }
-        }
-    }
-
-    fn at(&mut self, folder: &str) -> &Site {
-        self.site.project = self.site.cluster.path(&format!("home/{}/{folder}", self.seed));
-        self.site
+    /// What starts Kiln and what starts Ninja. Without `-k 0`, chance would decide what runs after a failure.
+    fn words(&mut self, kiln_flags: &[&str], args: &[&str]) -> [Vec<String>; 2] {
+        let jobs = format!("-j{}", self.random.random_range(1..=4));
+        [&[self.kiln, kiln_flags].concat()[..], &["ninja"]].map(|tool| {
+            [tool, &["-k0", &jobs], args].concat().into_iter().map(String::from).collect()
+        })
     }
 
     fn pick(&mut self, fits: impl Fn(&Step) -> bool) -> Option<usize> {
@@ -239,52 +314,9 @@ impl History<'_> {
         (0..steps.len()).filter(|&it| fits(&steps[it])).choose(&mut self.random)
     }
 
-    fn describe(&mut self, orders_headers: bool) {
-        let (path, text) = (self.project.manifest_path(), self.project.manifest(orders_headers));
-        if self.sources.get(path) != Some(&text) {
-            self.save(path, &text);
-        }
-    }
-
     fn save(&mut self, path: &str, text: &str) {
         self.log += &format!("save {path}: {:?}\n", &text[..text.len().min(40)]);
         self.sources.insert(path.into(), text.into());
-        [BY_KILN, BY_NINJA].into_iter().for_each(|it| self.at(it).write(path, text));
-    }
-
-    fn remove(&mut self, path: &str) {
-        self.log += &format!("remove {path}\n");
-        [BY_KILN, BY_NINJA].into_iter().for_each(|it| _ = fs::remove_file(self.at(it).path(path)));
-    }
-
-    fn start_kiln(&mut self, args: &[&str]) -> Running {
-        self.log += &format!("kiln {args:?}\n");
-        self.at(BY_KILN).start_kiln(&[&["-k", "0", "--local", "here"], args].concat())
-    }
-
-    fn finish(&mut self, mut running: Running) -> bool {
-        let succeeded = running.finish().0;
-        self.log += &running.stderr();
-        succeeded
-    }
-
-    fn kiln(&mut self, args: &[&str]) -> bool {
-        let running = self.start_kiln(args);
-        self.finish(running)
-    }
-
-    fn ninja(&mut self, folder: &str, args: &[&str]) -> bool {
-        let (succeeded, said) = self.at(folder).ninja(&[&["-k", "0"], args].concat());
-        self.log.extend((folder != CLEAN).then(|| format!("ninja {args:?} in {folder}\n{said}")));
-        succeeded
-    }
-
-    fn files(&mut self, folder: &str) -> Files {
-        let site = self.at(folder);
-        let files = site.contents().into_iter().map(|(path, (mode, bytes))| {
-            let path = path.strip_prefix(&site.project).unwrap().display().to_string();
-            (path, (mode, String::from_utf8(bytes).unwrap()))
-        });
-        files.collect()
+        self.folders.iter().for_each(|it| it.write(path, text));
     }
 }

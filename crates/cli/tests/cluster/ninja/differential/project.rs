@@ -1,11 +1,30 @@
 //! A random project, as the files that describe it.
+//!
+//! No two steps race for a file, so Ninja's result does not depend on their order.
 
 use std::collections::BTreeMap;
 
 use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
 
-pub const SOURCE_COUNT: usize = 3;
-const STEP_COUNT: usize = 7;
+pub const SOURCE_COUNT: usize = 4;
+const STEP_COUNT: usize = 12;
+
+/// Each step says that it runs, since Ninja leaves some unnamed while a console step has the terminal.
+const RULES: &str = "\
+pool one\n  depth = 1\npool two\n  depth = 2
+rule do\n  command = echo \"<ran $out>\"; $line\n  description = <due $out>
+rule here\n  command = echo \"<ran $out>\"; $line\n  description = <due $out>
+rule listed\n  command = echo \"<ran $out>\"; $line\n  description = <due $out>\n  rspfile = $out.rsp\n  rspfile_content = $in
+build always: phony
+";
+
+/// The ways to make the build file: by hand, as CMake does, and as GN does.
+const REGENERATIONS: [&str; 3] = [
+    "",
+    "build build.ninja: here ../src/manifest\n  line = cp ../src/manifest build.ninja\n  generator = 1\n",
+    "build build.ninja: phony made\n\
+     build made: here ../src/manifest\n  line = cp ../src/manifest build.ninja; touch made\n  generator = 1\n",
+];
 
 /// What a step makes: the path that its users declare, and the file that they read.
 #[derive(Clone)]
@@ -16,14 +35,18 @@ struct Product {
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Kind {
+    /// It sets its output's mode.
     Plain,
     Phony,
     /// It leaves its output alone if that would be the same.
     Restat,
-    /// Its output is empty, and it has an undeclared one.
-    Stamp {
-        restats: bool,
-    },
+    /// Its output is empty, and its users read an undeclared file beside that.
+    Stamp,
+    /// Its users read an implicit output, in a folder that only the build tool makes.
+    TwoOutputs,
+    /// It reads its input's name from a response file.
+    Listed,
+    /// Only its depfile says that it reads another file. With `is_logged` that goes into `.ninja_deps`.
     Depfile {
         is_logged: bool,
     },
@@ -32,24 +55,18 @@ pub enum Kind {
     Generator,
 }
 
-const KINDS: [Kind; 9] = [
+const KINDS: [Kind; 11] = [
     Kind::Plain,
     Kind::Phony,
     Kind::Restat,
-    Kind::Stamp { restats: false },
-    Kind::Stamp { restats: true },
+    Kind::Restat,
+    Kind::Stamp,
+    Kind::TwoOutputs,
+    Kind::Listed,
     Kind::Depfile { is_logged: false },
     Kind::Depfile { is_logged: true },
     Kind::Dyndep,
     Kind::Generator,
-];
-
-/// The ways to make the build file: by hand, as CMake does, and as GN does.
-const REGENERATIONS: [&str; 3] = [
-    "",
-    "build build.ninja: do ../src/manifest\n  line = cp ../src/manifest build.ninja\n  generator = 1\n",
-    "build build.ninja: phony made\n\
-     build made: do ../src/manifest\n  line = cp ../src/manifest build.ninja; touch made\n  generator = 1\n",
 ];
 
 pub struct Step {
@@ -57,12 +74,15 @@ pub struct Step {
     input: Product,
     /// Only a depfile or a dyndep file names this.
     discovered: Product,
+    /// A source that it reads, though nothing says so.
     undeclared: Option<Product>,
-    pub is_local: bool,
-    /// Whether it begins with a script of its own, by which it can be made to fail.
+    /// Its implicit and order-only inputs and its validations, as the build file has them.
+    other_edges: [String; 3],
+    pool: &'static str,
+    /// Whether it adds a line to a file of the user's whenever it runs, which no step may do on the farm.
+    pub counts_runs: bool,
+    /// Whether it begins with a script of its own, by which it can be made to fail or to wait.
     pub has_gate: bool,
-    /// Whether it adds a line to a file whenever it runs.
-    counts_runs: bool,
     /// A part of its command and of its result.
     pub version: u32,
 }
@@ -70,7 +90,7 @@ pub struct Step {
 pub struct Project {
     pub steps: Vec<Step>,
     regeneration: &'static str,
-    /// Whether some inputs are not declared, so that Ninja may be stale.
+    /// Whether some inputs are not declared, so that Ninja's result may differ from a clean build's.
     pub is_sloppy: bool,
 }
 
@@ -80,26 +100,42 @@ impl Project {
         let mut products =
             Vec::from_iter((0..SOURCE_COUNT).map(|it| same(format!("../src/s{it}"))));
         let (is_sloppy, mut steps) = (random.random_bool(0.3), Vec::new());
-        let local_share = *[0.0, 0.3, 0.5].choose(random).unwrap();
+        // Ninja 1.13.2 can run a step twice, and then crash, if a project has both pools and dyndep files.
+        let (pools, fits) = match random.random_bool(0.5) {
+            true => (
+                &["one", "one", "two", "console", "", "", ""][..],
+                Vec::from_iter(KINDS.into_iter().filter(|&it| it != Kind::Dyndep)),
+            ),
+            false => (&[""][..], KINDS.to_vec()),
+        };
         for index in 0..STEP_COUNT {
-            let kind = *KINDS.choose(random).unwrap();
-            let is_local = kind == Kind::Generator || random.random_bool(local_share);
+            let kind = *fits.choose(random).unwrap();
             let input =
-                products[products.len().saturating_sub(4)..].choose(random).unwrap().clone();
+                products[products.len().saturating_sub(6)..].choose(random).unwrap().clone();
             let source = products[..SOURCE_COUNT].choose(random).cloned();
+            let [discovered, ordered] = [(); 2].map(|()| products.choose(random).unwrap().clone());
             let read = match kind {
                 Kind::Phony => input.read.clone(),
-                Kind::Stamp { .. } => format!("side{index}"),
+                Kind::Stamp => format!("o{index}.map"),
+                Kind::TwoOutputs => format!("deep/{index}/second"),
                 _ => format!("o{index}"),
             };
+            let validation = format!(" o{}", random.random_range(0..STEP_COUNT));
+            let others = [
+                (0.05, " always".into()),
+                (0.3, format!(" {}", ordered.declared)),
+                (0.1, validation),
+            ];
             steps.push(Step {
                 kind,
                 input,
-                discovered: products.choose(random).unwrap().clone(),
-                undeclared: source.filter(|_| is_sloppy && !is_local && random.random_bool(0.5)),
-                is_local,
-                has_gate: kind != Kind::Phony && random.random_bool(0.3),
-                counts_runs: !is_sloppy && random.random_bool(0.5),
+                discovered,
+                undeclared: source.filter(|_| is_sloppy && random.random_bool(0.4)),
+                other_edges: others
+                    .map(|(share, it)| if random.random_bool(share) { it } else { String::new() }),
+                pool: pools.choose(random).unwrap(),
+                counts_runs: random.random_bool(0.2),
+                has_gate: kind != Kind::Phony && random.random_bool(0.4),
                 version: 0,
             });
             products.push(Product { declared: format!("o{index}"), read });
@@ -107,16 +143,16 @@ impl Project {
         Self { steps, regeneration: REGENERATIONS.choose(random).unwrap(), is_sloppy }
     }
 
-    pub fn has_local_steps(&self) -> bool {
-        !self.regeneration.is_empty() || self.steps.iter().any(|it| it.is_local)
+    pub fn regenerates(&self) -> bool {
+        !self.regeneration.is_empty()
     }
 
     /// The file in which the user describes the build.
     pub fn manifest_path(&self) -> &'static str {
-        if self.regeneration.is_empty() { "build/build.ninja" } else { "src/manifest" }
+        if self.regenerates() { "src/manifest" } else { "build/build.ninja" }
     }
 
-    /// The files of a new checkout, apart from the build file.
+    /// The files of a new checkout, with the build file.
     pub fn sources(&self) -> BTreeMap<String, String> {
         let sources = (0..SOURCE_COUNT).map(|it| (format!("src/s{it}"), format!("s{it}\n")));
         let mut files = BTreeMap::from_iter(sources);
@@ -128,66 +164,85 @@ impl Project {
             files.extend((step.kind == Kind::Dyndep).then_some((format!("src/dd{i}"), dyndep)));
             files.extend(step.has_gate.then_some((format!("src/gate{i}"), String::new())));
         }
+        files.extend(
+            [self.manifest_path(), "build/build.ninja"].map(|it| (it.into(), self.manifest())),
+        );
         files
     }
 
-    /// Without `orders_headers`, only the last build's depfiles put steps after their headers.
-    pub fn manifest(&self, orders_headers: bool) -> String {
-        let edges = self.steps.iter().enumerate().map(|(i, it)| it.edges(i, orders_headers));
+    pub fn manifest(&self) -> String {
+        let edges = String::from_iter(self.steps.iter().enumerate().map(|(i, it)| it.edges(i)));
         let defaults = String::from_iter((0..STEP_COUNT).map(|it| format!(" o{it}")));
-        let (regeneration, edges) = (self.regeneration, String::from_iter(edges));
-        format!(
-            "rule do\n  command = $line\nrule here\n  command = $line\n{regeneration}{edges}default{defaults}\n"
-        )
+        format!("{RULES}{}{edges}default{defaults}\n", self.regeneration)
     }
 }
 
 impl Step {
-    fn edges(&self, i: usize, orders_headers: bool) -> String {
-        let Self { input: Product { declared, read }, discovered, version, .. } = self;
+    fn edges(&self, i: usize) -> String {
+        let Self { input: Product { declared, read }, discovered, version, pool, .. } = self;
         let (more, unsaid) = (&discovered.read, self.undeclared.as_ref().map_or("", |it| &it.read));
         let join = |others: &str, to: &str| {
-            format!("cat {read} {unsaid} {others} >{to}{i}; echo v{version} >>{to}{i}")
+            format!("cat {read} {unsaid} {others} >{to}; echo v{version} >>{to}")
         };
-        let (mut inputs, mut rest) = (declared.clone(), String::new());
-        inputs.extend(self.has_gate.then(|| format!(" ../src/gate{i}")));
+        let [mut implicit, mut ordered, validations] = self.other_edges.clone();
+        implicit.extend(self.has_gate.then(|| format!(" ../src/gate{i}")));
+        let mut rule = if self.counts_runs { "here" } else { "do" };
+        let (out, mut outputs, mut rest) = (format!("o{i}"), String::new(), String::new());
         let mut line = match self.kind {
-            Kind::Phony => return format!("build o{i}: phony {declared}\n"),
+            Kind::Phony => return format!("build {out}: phony {declared}\n"),
             Kind::Plain => {
-                join("", "o") + &format!("; chmod {} o{i}", [755, 644][*version as usize % 2])
+                join("", &out) + &format!("; chmod {} {out}", [755, 644][*version as usize % 2])
             }
             Kind::Restat => {
                 rest += "  restat = 1\n";
-                format!("read x <{read}; echo $$x >t{i}; cmp -s t{i} o{i} || cp t{i} o{i}; rm t{i}")
+                format!(
+                    "read x <{read}; echo $$x >t{i}; cmp -s t{i} {out} || cp t{i} {out}; rm t{i}; : {version}"
+                )
             }
-            Kind::Stamp { restats } => {
-                rest.extend(restats.then_some("  restat = 1\n"));
-                join("", "side") + &format!("; touch o{i}")
+            Kind::Stamp => join("", &format!("{out}.map")) + &format!("; : >{out}; touch {out}"),
+            Kind::TwoOutputs => {
+                outputs = format!(" | deep/{i}/second");
+                join("", &format!("deep/{i}/second")) + &format!("; echo first >{out}")
+            }
+            Kind::Listed => {
+                rule = "listed";
+                join(&format!("{out}.rsp"), &out)
             }
             Kind::Depfile { is_logged } => {
-                inputs.extend(orders_headers.then(|| format!(" || {}", discovered.declared)));
-                rest += &format!("  depfile = o{i}.d\n");
+                ordered += &format!(" {}", discovered.declared);
+                rest += &format!("  depfile = {out}.d\n");
                 rest.extend(is_logged.then_some("  deps = gcc\n"));
-                join(more, "o") + &format!("; echo o{i}: {} {more} >o{i}.d", discovered.declared)
+                join(more, &out) + &format!("; echo {out}: {} {more} >{out}.d", discovered.declared)
             }
             Kind::Dyndep => {
-                inputs += &format!(" || dd{i}");
+                ordered += &format!(" dd{i}");
                 rest += &format!(
                     "  dyndep = dd{i}\nbuild dd{i}: do ../src/dd{i} {declared}\n  line = cp ../src/dd{i} dd{i}\n\
                      build m{i}: do {declared} || dd{i}\n  line = cat {read} >mod{i}; touch m{i}\n  dyndep = dd{i}\n"
                 );
-                join(&format!("mod{i} {more}"), "o")
+                join(&format!("mod{i} {more}"), &out)
             }
             Kind::Generator => {
                 rest += "  generator = 1\n";
-                join("", "o")
+                join("", &out)
             }
         };
         if self.has_gate {
             line = format!(". ../src/gate{i}; {line}");
         }
-        line.extend(self.counts_runs.then(|| format!("; echo ran >>../src/runs{i}")));
-        let rule = if self.is_local { "here" } else { "do" };
-        format!("build o{i}: {rule} {inputs}\n  line = {line}\n{rest}")
+        if self.counts_runs {
+            line += &format!("; echo ran >>../src/runs{i}");
+        }
+        if *pool == "one" && self.counts_runs {
+            // It fails if another step of its pool runs beside it.
+            line = format!("exec 8<../src; flock -n 8 || exit 1; sleep 0.05; {line}");
+        }
+        let [implicit, ordered, validations] =
+            [("|", implicit), ("||", ordered), ("|@", validations)].map(|(sign, paths)| {
+                if paths.is_empty() { paths } else { format!(" {sign}{paths}") }
+            });
+        format!(
+            "build {out}{outputs}: {rule} {declared}{implicit}{ordered}{validations}\n  line = {line}\n  pool = {pool}\n{rest}"
+        )
     }
 }
