@@ -141,10 +141,10 @@ impl Run<'_, '_, '_> {
             return;
         }
         let id = ticket.id.0;
-        let (step, placer) = (self.build.project.ready_step(id), self.placer.as_mut());
-        if self.build.options.image.is_some()
-            && placer.expect("it has answered").uses_toolchain(step)
-        {
+        let step = self.build.project.ready_step(id);
+        let placer = self.placer.as_mut().expect("it has answered");
+        if self.build.options.image.is_some() && placer.uses_toolchain(step) {
+            placer.farm.failed_here(step);
             // An object from this machine's compiler would pass for one from the image's ever after.
             let reason = format!(
                 "{reason}. With --image it does not fall back to this machine's tools, unless --local names it"

@@ -114,8 +114,8 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
     async fn wait(&mut self) -> Wake {
         let farm = self.placer.as_mut().filter(|_| self.queue.has_any_on_farm());
         let news = async { Some(farm?.farm.next(&self.build.project).await) };
+        // The choice among those that are ready is random, so quick steps here cannot starve the farm.
         tokio::select! {
-            biased;
             // Each process hears of it by itself. This only ends a wait for the farm.
             Ok(_) = self.build.interrupt.wait_for(Option::is_some), if self.error.is_none() => Wake::Interrupted,
             Some(joined) = self.processes.join_next() => {
