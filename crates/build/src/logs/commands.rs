@@ -132,7 +132,9 @@ impl CommandLog {
     fn open(&mut self) -> Result<File> {
         let (file, has_changed) = self.file.open()?;
         if has_changed {
-            *self = Self::load(self.file.path.clone())?;
+            // As under Ninja, the build goes on by the entries and the version that it began with.
+            // If another Ninja has replaced the log by its own version, new entries merely look stale.
+            self.file = Self::load(self.file.path.clone())?.file;
         }
         Ok(file)
     }

@@ -20,6 +20,9 @@ use crate::{
 /// A command that one of these has killed stops the build as Ctrl-C would, whatever `-k` says.
 const STOPPING_SIGNALS: [Signal; 3] = [Signal::INT, Signal::TERM, Signal::HUP];
 
+/// A shell exits with this after Ctrl-C, so it stops the build too.
+const STOPPING_CODE: i32 = 130;
+
 /// A step that has ended, and whose files are on disk.
 struct End {
     start: Start,
@@ -55,7 +58,8 @@ impl Run<'_, '_, '_> {
     pub(super) fn end_here(&mut self, id: EdgeId, exit: io::Result<Exit>) -> Result<()> {
         let State::Here(start) = self.plan.state(id) else { unreachable!("it had a process") };
         let is_stopped = |it: ExitStatus| {
-            STOPPING_SIGNALS.iter().any(|signal| it.signal() == Some(signal.as_raw()))
+            it.code() == Some(STOPPING_CODE)
+                || STOPPING_SIGNALS.iter().any(|signal| it.signal() == Some(signal.as_raw()))
         };
         match exit.at(SHELL)? {
             Exit::Ended(status, messages) if !is_stopped(status) => {
@@ -131,7 +135,9 @@ impl Run<'_, '_, '_> {
             false => (Origin::Run, &mut counts.ran_on_farm),
         };
         *count += 1;
-        let (duration, messages) = (accepted.duration, std::mem::take(&mut accepted.messages));
+        // The log is to say what the step costs. If reuse made it look free, it would next stay here.
+        let duration = if accepted.is_reused { ticket.cost } else { accepted.duration };
+        let messages = std::mem::take(&mut accepted.messages);
         self.end(id, End { start, duration, origin, is_remote: true, messages, failure: None })
     }
 
