@@ -14,7 +14,7 @@ use std::{
     sync::Arc,
 };
 
-use ahash::AHashMap;
+use ahash::{AHashMap, AHashSet};
 use kiln_command::{Known, NETWORK_MARKER};
 use kiln_format::times::{LIST_TIMES, LeftTime};
 use kiln_image::capture;
@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use rustix::fs::FileType;
 
 use super::{
-    command::{Kind, begins_with},
+    command::{Kind, begins_with, is_library},
     image::{Image, Moment, Territory},
     list::PYTHON_CACHE,
     mirror::{Mirror, Node, Stamp},
@@ -36,8 +36,8 @@ const MACHINE: &str = "/dev /etc/OpenCL /etc/ccache.conf /etc/crypto-policies /e
     /etc/lsb-release /etc/pki /etc/selinux /etc/ssl /etc/terminfo /proc /run /sys /var/run";
 /// What compilers and linkers write beside an output, under a name that differs only in its ending.
 const SIDE_ENDINGS: &str = "ci d ddi dwo dwp gcno json map su yaml";
-/// These print the sandbox's user, machine or environment, and open no file to do so.
-const ASK_THE_MACHINE: &str = "arch hostid hostname id nproc printenv uname";
+/// These print the sandbox's user, machine, disk or environment, and open no file to do so.
+const ASK_THE_MACHINE: &str = "arch df du hostid hostname id nproc printenv stat uname";
 /// What the sandbox calls its user and its machine.
 const MADE_UP_NAME: &[u8] = b"kiln";
 const SEARCH_BYTES: u64 = 4 << 20;
@@ -57,6 +57,8 @@ pub struct Terms {
     pub mapping: Option<(String, String)>,
     /// The places that it searches for headers, unless it may search them for programs too.
     pub header_folders: Vec<String>,
+    /// Whether it sees files' real times and modes.
+    pub sees_metadata: bool,
     /// Whether it may add to an old output, which it must then have seen.
     pub updates_outputs: bool,
     /// Whether its sources may read any variable.
@@ -75,6 +77,8 @@ pub enum Objection {
     OtherProgram,
     /// It used the real path of the folder that it was shown at another.
     RealPath,
+    /// It is a compile that would have gone by files' real times.
+    Times,
     /// It is a compile that asked for the date, or for a file's.
     Clock,
 }
@@ -139,12 +143,31 @@ impl View {
     pub fn judge(&self, terms: &Terms, effects: &Effects) -> Result<Vec<String>, Objection> {
         // A step that has failed may only have lacked a file, so what it saw comes first.
         let read = self.check_sights(terms, effects)?;
-        if effects.code != 0 {
+        if !terms.sees_metadata && self.has_twins(&read) {
+            return Err(Objection::Times);
+        } else if effects.code != 0 {
             return Err(Objection::Final(format!("it exited with {}", effects.code)));
         }
         check_changes(terms, effects).map_err(Objection::Final)?;
         self.check_unobserved(terms, &read).map_err(Objection::Final)?;
         Ok(read.into_iter().filter(|it| !self.territory.is_images(it)).collect())
+    }
+
+    /// Whether two of these files have the same bytes and the same time, to the second. GCC then takes
+    /// them for one under `#pragma once`, which it does not with times that derive from their paths.
+    fn has_twins(&self, read: &[String]) -> bool {
+        let mut alike = AHashMap::<_, Vec<&String>>::new();
+        read.iter().any(|place| {
+            let Some(Node::File { stamp, .. }) = self.mirror.get(place) else { return false };
+            if stamp.len_bytes == 0 || is_library(place) {
+                return false;
+            }
+            let others =
+                alike.entry((stamp.len_bytes, stamp.modified_ns / 1_000_000_000)).or_default();
+            let has_twin = others.iter().any(|other| fs::read(other).ok() == fs::read(place).ok());
+            others.push(place);
+            has_twin
+        })
     }
 
     /// Returns all the files that the step read.
@@ -268,7 +291,8 @@ impl View {
         if is_outdated { Sight::OldImage(captured) } else { Sight::Same }
     }
 
-    /// Checks for what the sandbox lacks, and cannot see a step ask for: variables and attributes.
+    /// Checks for what the sandbox lacks, and cannot see a step ask for: variables, attributes
+    /// and hard links.
     fn check_unobserved(&self, terms: &Terms, read: &[String]) -> Result<(), String> {
         let lacks =
             |name: &str| format!("it may read ${name}, which is not sent; `--env {name}` sends it");
@@ -276,6 +300,7 @@ impl View {
         if is_named && let Some(name) = self.variables.withheld_in(terms.line.as_bytes()) {
             return Err(lacks(name));
         }
+        let mut inodes = AHashSet::new();
         for place in read.iter().filter(|_| is_named || terms.sources_read_variables) {
             let (folder, name) = paths::split(place);
             if is_named && folder.ends_with("/bin") && has(ASK_THE_MACHINE, name) {
@@ -289,7 +314,11 @@ impl View {
             if !is_images && !kiln_files::tags_of(&file).is_empty() {
                 return Err(format!("{place} has extended attributes, which are not sent"));
             }
-            let key = (place.clone(), Stamp::at(place).unwrap_or_default().changed_ns);
+            let stamp = Stamp::at(place).unwrap_or_default();
+            if !is_images && !inodes.insert(stamp.inode) {
+                return Err(format!("it read two names of {place}, which are sent as two files"));
+            }
+            let key = (place.clone(), stamp.changed_ns);
             let known = self.searched.lock().get(&key).cloned();
             let found = match known {
                 Some(found) => found,
@@ -305,7 +334,10 @@ impl View {
 
 /// Whether it makes no difference to a step that it did not find `place`.
 fn is_missed_in_vain(terms: &Terms, effects: &Effects, place: &str) -> bool {
-    if terms.kind == Kind::Named {
+    // CMake looks for its manual as it starts, and a capture has no manuals.
+    if place == "/usr/share/doc" && terms.line.contains("cmake") {
+        return true;
+    } else if terms.kind == Kind::Named {
         return paths::split(place).1 == PYTHON_CACHE;
     }
     let is_replaced = effects.changes.iter().any(|it| it.0 == place) || effects.code != 0;
@@ -316,7 +348,11 @@ fn is_missed_in_vain(terms: &Terms, effects: &Effects, place: &str) -> bool {
             && begins_with(place, Known::PROGRAM_START) == Some(true)
             && effects.code == 0
     };
-    is_replaced && !terms.updates_outputs && terms.may_write(place) || is_program()
+    // A linker looks for its list of folders in two places, and a capture leaves one of those out.
+    let is_without_list = || place == "/usr/etc" && is_missing("/usr/etc/ld.so.conf");
+    is_replaced && !terms.updates_outputs && terms.may_write(place)
+        || is_program()
+        || is_without_list()
 }
 
 fn check_changes(terms: &Terms, effects: &Effects) -> Result<(), String> {

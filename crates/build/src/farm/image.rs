@@ -28,6 +28,9 @@ const ALSO_GIVEN: &str = "opt var";
 /// People keep projects in these, although they are among the system's folders.
 const NOT_SYSTEM: [&str; 4] = ["/dev/shm", "/run/media", "/usr/local/src", "/usr/src"];
 
+/// No capture has this, and most interpreters read it as they start.
+pub const TIME_ZONE: &str = "/etc/localtime";
+
 /// Says which paths are the image's. Nothing is sent from those.
 #[derive(Clone)]
 pub struct Territory {
@@ -43,6 +46,7 @@ impl Territory {
         let above = paths::parent(build_folder);
         let project = if paths::parent(above) == "/" { build_folder } else { above };
         let own = NOT_SYSTEM.into_iter().chain([project]).chain(dirs.iter().map(String::as_str));
+        let own = own.chain((!is_given).then_some(TIME_ZONE));
         Self { is_given, own: own.filter(|it| *it != "/").map(String::from).collect() }
     }
 

@@ -10,7 +10,7 @@
 //! the other folders that were searched. A list that lacks a file is never wrong: the step that missed
 //! the file is not accepted.
 
-use std::{fs, sync::LazyLock};
+use std::fs;
 
 use ahash::{AHashMap, AHashSet};
 use kiln_ninja::{EdgeId, PathId};
@@ -19,9 +19,9 @@ use rustix::fs::{Access, FileType};
 
 use super::{
     command::{Command, Kind, begins_with, is_library},
-    image::Territory,
+    image::{TIME_ZONE, Territory},
     mirror::{Mirror, Node, Stamp},
-    paths::{self, Resolver, has, is_within},
+    paths::{self, HOME, Resolver, has, is_within},
     private::{Privacy, Rules, Why},
     variables::{self, HEADER_PATHS, OTHER_PATHS, SEARCH_MARKER, Variables},
 };
@@ -38,9 +38,6 @@ const BROAD: &str = "/ /dev/shm /home /media /mnt /opt /root /srv /tmp /usr/loca
 const THIN_ARCHIVE: &[u8] = b"!<thin>\n";
 /// Python does without its caches, and they are rewritten all the time.
 pub const PYTHON_CACHE: &str = "__pycache__";
-
-static HOME: LazyLock<Option<String>> =
-    LazyLock::new(|| Some(std::env::home_dir()?.canonicalize().ok()?.to_str()?.into()));
 
 /// Why a path is not sent.
 pub enum Withheld {
@@ -140,6 +137,9 @@ impl List {
                 _ = self.add(project, path);
             }
         }
+        if kind == Kind::Named {
+            _ = self.add(project, TIME_ZONE);
+        }
         for program in command.program_paths() {
             self.add_program(project, &program);
         }
@@ -189,12 +189,16 @@ impl List {
         };
         let Some(path) = found else { return };
         _ = self.add(project, &path);
-        // CMake looks for its modules as it starts, even to remove a file.
+        // CMake looks for its modules and its manual as it starts, even to remove a file.
         let place = self.resolver.route(&path).end;
         if paths::split(&place).1 == "cmake" {
-            let shared = paths::join(paths::parent(paths::parent(&place)), "share");
+            let prefix = paths::parent(paths::parent(&place));
+            let shared = paths::join(prefix, "share");
             for name in names_in(&shared).filter(|it| it.starts_with("cmake")) {
                 _ = self.add(project, &format!("{shared}/{name}/Modules/CMake.cmake"));
+                for above in [prefix, &shared] {
+                    self.add_folder(project, &format!("{above}/doc/{name}"));
+                }
             }
         }
     }
@@ -278,7 +282,7 @@ impl List {
         &mut self,
         project: &Project,
         place: &str,
-        is_followed: impl FnOnce(EdgeId) -> bool,
+        is_followed: impl Fn(EdgeId) -> bool,
     ) -> Result<(), Withheld> {
         let Some(stamp) = Stamp::at(place) else { return self.update(project, place) };
         let is_folder = FileType::from_raw_mode(stamp.mode).is_dir();
@@ -286,13 +290,23 @@ impl List {
         // The step has the folder's name already.
         let is_allowed = is_folder
             || self.is_listed(place)
-            || self.privacy.producer(place).is_some_and(is_followed);
+            || self.privacy.producer(place).is_some_and(&is_followed);
         if !is_allowed || self.territory.is_images(place) {
             return Err(Withheld::Unlisted);
         }
         let is_new = self.mirror.get(place).is_none();
         self.update(project, place)?;
         self.add(project, place)?;
+        // A compile stops at the first header that it lacks, and generated ones come in dozens.
+        if is_new && !is_folder {
+            let folder = paths::parent(place);
+            for name in names_in(folder).filter(|it| paths::ending(it) == paths::ending(place)) {
+                let other = paths::join(folder, &name);
+                if self.privacy.producer(&other).is_some_and(&is_followed) {
+                    _ = self.add(project, &other);
+                }
+            }
+        }
         // A step that makes one file that it does not declare usually makes several.
         let folder = if is_folder { place } else { paths::parent(place) };
         if is_new && let Some(search) = self.search_of(folder) {

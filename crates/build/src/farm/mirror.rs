@@ -39,8 +39,8 @@ pub fn nanoseconds(seconds: i64, nanoseconds: i64) -> i64 {
 /// Names one state of a file. A program can set `modified_ns` back, but not `changed_ns`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stamp {
-    inode: (u64, u64),
-    len_bytes: i64,
+    pub inode: (u64, u64),
+    pub len_bytes: i64,
     pub mode: u32,
     pub modified_ns: i64,
     pub changed_ns: i64,

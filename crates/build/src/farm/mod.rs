@@ -289,6 +289,7 @@ impl<'a> Farm<'a> {
             memory: MemorySearch::new(self.usual_memory_bytes),
             failed_tries: 0,
             may_map: true,
+            needs_times: false,
             reads_clock: false,
         };
         assert!(self.trips.insert(step.id, trip).is_none(), "a step is out only once");

@@ -1,11 +1,15 @@
 //! Paths as text. A *place* is an absolute path with no `.`, `..` or symlink before its last name.
 
-use std::{fs, iter};
+use std::{fs, iter, sync::LazyLock};
 
 use ahash::AHashMap;
 
 /// Linux follows this many symlinks in one path.
 const MAX_LINKS: usize = 40;
+
+/// The place of the user's home folder.
+pub static HOME: LazyLock<Option<String>> =
+    LazyLock::new(|| Some(std::env::home_dir()?.canonicalize().ok()?.to_str()?.into()));
 
 pub fn join(folder: &str, path: &str) -> String {
     if path.starts_with('/') {

@@ -19,7 +19,7 @@ use kiln_ninja::{EdgeId, PathId};
 use super::{
     command::Command,
     image::Territory,
-    paths::{self, Resolver, is_within},
+    paths::{self, HOME, Resolver, is_within},
 };
 use crate::{
     Options,
@@ -79,7 +79,10 @@ impl Rules {
             why(&format!("is named in {}", file.folder.join(IGNORE_FILE).display()))
         } else if is_named_like_a_secret(name, is_folder) {
             why("is named like a key or a credential")
-        } else if mode & OTHERS_MAY_READ == 0 && rules.is_open && !(is_folder && rules.is_shared) {
+        } else if mode & OTHERS_MAY_READ == 0
+            && rules.is_open
+            && !(is_folder && (rules.is_shared || is_usually_closed(place)))
+        {
             why("may be read only by its owner")
         } else {
             Ok(())
@@ -118,6 +121,12 @@ impl Rules {
         let is_open = mode & OTHERS_MAY_READ != 0 || has_mostly_open_files(place);
         Ok(FolderRules { ignore_files, is_open, is_shared: mode & STICKY != 0 || place == "/home" })
     }
+}
+
+/// Whether it is a folder that is closed on most machines, and in which tools are installed.
+fn is_usually_closed(folder: &str) -> bool {
+    let below_home = HOME.as_deref().and_then(|home| folder.strip_prefix(home));
+    below_home.is_some_and(|it| ["", "/.cache", "/.local", "/.local/share"].contains(&it))
 }
 
 fn read_ignore_file(folder: &str, path: &str) -> io::Result<IgnoreFile> {

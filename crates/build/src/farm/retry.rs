@@ -51,9 +51,12 @@ impl Farm<'_> {
                 trip.failed_tries += 1;
                 let may_retry = trip.failed_tries < MAX_FAILED_TRIES;
                 match self.answer(project, step, objection) {
-                    Next::Retry if !may_retry => {
-                        (Next::Discard("the files that it reads keep changing".into()), messages)
-                    }
+                    Next::Retry if !may_retry => (
+                        Next::Discard(format!(
+                            "{MAX_FAILED_TRIES} tries each lacked a file, or saw an old one"
+                        )),
+                        messages,
+                    ),
                     next => (next, messages),
                 }
             }
@@ -103,6 +106,7 @@ impl Farm<'_> {
             Objection::Differs(differences) => return self.mend(project, step, differences),
             Objection::OtherProgram => self.needs_own_path = true,
             Objection::RealPath => self.trip(step.id).may_map = false,
+            Objection::Times => self.trip(step.id).needs_times = true,
             // Only the image's compiler will do, and so the image's time zone must.
             Objection::Clock if self.territory.is_given => self.trip(step.id).reads_clock = true,
             Objection::Clock => return Next::Discard("it uses the date, or a file's".into()),

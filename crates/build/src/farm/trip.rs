@@ -45,6 +45,8 @@ pub struct Trip {
     pub failed_tries: u32,
     /// Whether `--map-path` may apply to it.
     pub may_map: bool,
+    /// Whether it is a compile that is known to go by files' times.
+    pub needs_times: bool,
     /// Whether it is a compile that is known to ask for the date, or for a file's.
     pub reads_clock: bool,
 }
@@ -68,7 +70,8 @@ impl Trip {
         resolver: &mut Resolver,
     ) -> (kiln_driver::Command, Terms) {
         let Self { kind, command, reads_clock, .. } = self;
-        let sees_metadata = *kind == Kind::Named || *reads_clock || command.has_dated_header();
+        let sees_metadata =
+            *kind == Kind::Named || *reads_clock || self.needs_times || command.has_dated_header();
         let env = setting.variables.of(*kind, setting.needs_own_path, *reads_clock);
         let mapping = setting.mapping.filter(|(here, _)| {
             let named = command.named();
@@ -116,6 +119,7 @@ impl Trip {
             line: command.line.clone(),
             outputs,
             depfile,
+            sees_metadata,
             mapping: mapping.cloned(),
             header_folders: command
                 .header_folders()
