@@ -215,9 +215,11 @@ impl Step {
                 join(more, &out) + &format!("; echo {out}: {} {more} >{out}.d", discovered.declared)
             }
             Kind::Dyndep => {
+                // Ninja 1.13.2 can crash if a dyndep file that is up to date follows a stale step.
+                let source = i % SOURCE_COUNT;
                 ordered += &format!(" dd{i}");
                 rest += &format!(
-                    "  dyndep = dd{i}\nbuild dd{i}: do ../src/dd{i} {declared}\n  line = cp ../src/dd{i} dd{i}\n\
+                    "  dyndep = dd{i}\nbuild dd{i}: do ../src/dd{i} ../src/s{source}\n  line = cp ../src/dd{i} dd{i}\n\
                      build m{i}: do {declared} || dd{i}\n  line = cat {read} >mod{i}; touch m{i}\n  dyndep = dd{i}\n"
                 );
                 join(&format!("mod{i} {more}"), &out)
