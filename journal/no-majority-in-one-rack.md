@@ -33,7 +33,7 @@ The command is then only in a. So no change may give a rack a majority even for 
 | Only plan and place by the rule | Shards of format 12 break it already. So does any shard when racks are named, or when a farm of one machine gets a second. |
 | Hold commands only if the *voters* span two racks | A shard that is all in one rack goes on confirming there, though the farm has another. Format 12 left such shards behind whenever a second machine had been away for 45 s. |
 | Record the racks in each membership, or their kind in the log's header | Racks may be named at any time, so the record would go stale. It also changes the log's format. |
-| **Place by the rule, and hold commands while the roster shows it broken** | Chosen. Nothing new is stored. |
+| **Place by the rule, and hold commands while the roster shows it broken** | Chosen. The log's format is unchanged. |
 
 A shard in breach first shrinks, which copies nothing: aab becomes ab in three entries, commands go on, and it then grows to aabb or abc. From aaa it goes to aab and then ab.
 It cannot go there in one step, since a change needs two voters that stay as [witnesses](membership.md#changing-voters). `may_begin_change` used to accept one.
@@ -44,7 +44,10 @@ Holding commands makes three deadlocks possible, since the roster itself changes
 |---|---|
 | The roster says that the other rack's nodes are down, and they cannot join | While commands wait, the leader asks those nodes directly. |
 | At bootstrap, a voter's rack is unknown until it has joined | Nothing is held until every voter is in the roster. `plan` has kept to the rule. |
-| The other rack is gone for good, and removing it takes a commit | `force-recover` accepts a shard whose leader holds commands. In a forced shard, a second rack counts only once it has a voter. |
+| The other rack is gone for good, and removing it takes a commit | `force-recover` accepts a shard whose leader holds commands. After a forcing, a node counts only once it has joined again. |
+
+The last of those was first done without any new state: in a forced shard, a second rack counted only once it had a voter (93dfea38). But a shard stays forced for ever.
+Five of the first 200 simulated seeds had a shard that was forced long before, was all in one rack, and committed while the other was away. So the shard's state now has the nodes that have not joined since the last forcing, and consensus has no special case.
 
 ## What it costs
 
@@ -55,7 +58,7 @@ Holding commands makes three deadlocks possible, since the roster itself changes
 
 ## What is left
 
-- After a forcing has left a shard in one rack, commits are in that rack alone until a second has a voter. That also goes for a second rack or machine that is added to such a shard long afterwards. It lasts as long as one change of voters, and `status` calls the farm degraded meanwhile.
+- After a forcing has left a shard in one rack, commits are in that rack alone until a node of another has joined. The operator asked for that, and `status` calls the farm degraded.
 - What was committed before racks were named, or by format 12 while it had excused a rack, is in both only once the shard has moved its voters. That includes entries that an earlier leader had appended, which a new leader commits as Raft requires.
 - If a voter in one rack dies and the whole other rack is then lost, that is two faults. The survivor cannot tell what its neighbour had acknowledged, and `force-recover` asks for `--accept-loss`.
 

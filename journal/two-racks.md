@@ -1,5 +1,7 @@
 # Commits in a farm of two racks
 
+This design has been replaced: [no rack has a majority](no-majority-in-one-rack.md) now.
+
 **Problem.** Everything stored is promised to be in two racks. A small result or a pin is only in its shard's log, and with two racks one of them has a majority of the replicas.
 On real processes a pin was confirmed in 0.17 s while the smaller rack's replica was stalled, and [was gone](bugs/pin-is-lost-with-the-larger-of-two-racks.md) after the larger rack was lost.
 

@@ -10,7 +10,11 @@ That happened to `n2` several times in the run, and a later fault cleared it eac
 
 **What it still shows.** Through 349 faults of 24 kinds and 22,769 jobs, at a load of about 100, the checkers of one attempt, true bytes and bounded cancel reported nothing. Nor did they report a finished task that ran again, where f1f9ceeb had 245.
 
-## Still open
+## Fix
 
-The run stands as failed, and was not repeated. The refusal is meant, and names its remedy, so the harness should leave a wiped node's caches alone. That changes a fault test, and needs an independent check.
-No test is expected to fail: only a run with `--rebuilds` or `--caches` that wipes such a node in its last faults shows it.
+The first plan was for the harness to leave a wiped node's caches alone. But the harness was right: nothing in a cache is promised, so no state of one may keep a node from starting. An interrupted `rm -r` can leave the same folder.
+
+A node now tells its own caches by their names: a reuse store has only tables named by 16 hex digits and its tally, and the cache of chunks only numbered files with an index among them. Anything else there is still refused, as a user's.
+A mark inside each cache was the other option. Both caches delete whatever they do not know, and caches of earlier releases have none. The harness is unchanged.
+
+Test: `a_nodes_own_caches_are_no_reason_to_refuse_a_folder`. The 30-minute run has not been repeated.

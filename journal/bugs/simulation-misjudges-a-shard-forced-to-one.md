@@ -1,6 +1,6 @@
 # Six simulated seeds failed after a shard was forced down to one replica
 
-**Found** by 6,000 seeds of the simulation's `consensus` on 87d3b3ad, from 13100000. It is open: the scenario has not been changed, so all six still fail.
+**Found** by 6,000 seeds of the simulation's `consensus` on 87d3b3ad, from 13100000.
 
 ## Five seeds: the scenario destroys a shard's only disk
 
@@ -35,11 +35,16 @@ Seed 10101285 [once failed after the same steps](../final-check.md#four-simulate
 
 That commit makes a leader write a membership before it sends it. It changes neither the plan of a forcing nor these two parts of the simulation. It does change timing, and so may decide which seeds meet them. The seeds were not run without it.
 
-## What would fix them
+## Fixed
 
-- `until_grown` should ask only a leader of the latest generation.
-- `era_for` should go by the leadership's generation, and not by its machine.
-- If the suspicion holds, `survivors` should pass over a generation whose replicas have no entries, and name its voters as at risk.
+- **The suspicion held.** `a_newcomer_with_no_entry_does_not_hide_the_logs` got the same refusal from the product. `survivors` now passes over a log that names no voters, and the plan names the lost generation's voters as at risk.
+- `until_grown` asks only a leader of the latest generation. That is the wait that the scenario always meant, and it changes no check.
+- `era_for` also begins an era on any leader of the forced generation, so more commits are held to the promise. To go by the generation *alone* was wrong: if a forcing is refused because a leader has just been elected, that generation never begins, and 3 of 200 seeds waited for ever.
 
-**Tests,** all expected to fail: `the_scenario_spares_the_only_disk`, `the_scenario_lets_no_abandoned_majority`, `the_checker_sees_a_forced_shard_commit` and `a_shard_can_be_forced_again`.
-Mending `until_grown` makes the last one pass too, so that refusal first needs a test of its own.
+The six seeds pass. That proves little by itself, since replicas now send other bytes, and four of the six passed for that reason before anything was fixed. The evidence is the new test, and the traces above.
+
+## Restoring into a generation of full size
+
+One rule would close this family: a forcing takes the best log, and bootstraps all the named nodes from it, as etcd's restore does. No shard of one would ever grow.
+It was not built. A farm of two machines now [stops when either is lost](../no-majority-in-one-rack.md), so a forcing onto a single node must keep working, and such a shard must grow again by itself.
+So a shard that was forced down to one must still be forced again if it restarts before it has grown. [The model](../membership.md#forcing) loses a commit without that wait.

@@ -92,7 +92,7 @@ async fn node(name: String, listener: Listener, authority: &Authority, dir: &Pat
             break leadership;
         }
     };
-    leadership.describe_farm([]);
+    leadership.describe_farm([], Default::default());
     let mut commit = async || {
         leadership.propose(COMMAND);
         next(events).await.ok().unwrap();

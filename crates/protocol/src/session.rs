@@ -138,8 +138,31 @@ pub struct Hello {
     pub settings: SharedSettings,
     /// Whether its folder is new, or an operator has just moved it. No other node may change its address.
     pub is_arriving: bool,
+    /// Which folder it runs on.
+    pub folder: FolderStamp,
     /// The newest wire version that it speaks. A node of version 9 leaves this zero.
     pub wire_version: u16,
+}
+
+/// Tells a node's folder from the one that it left behind when it was moved. Both may be arriving.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FolderStamp {
+    /// Drawn when the folder is first used, and the same in every copy of it.
+    pub id: u64,
+    /// How many times it has been given a new address.
+    pub move_count: u32,
+}
+
+impl FolderStamp {
+    /// The same folder, after one more move.
+    pub fn moved(self) -> Self {
+        Self { move_count: self.move_count.saturating_add(1), ..self }
+    }
+
+    /// Whether this folder was left behind by a move that `other` has made.
+    pub fn is_left_behind_by(self, other: Self) -> bool {
+        self.id == other.id && self.move_count < other.move_count
+    }
 }
 
 /// A digest of each setting that must be the same on every node, by its name.

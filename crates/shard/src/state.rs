@@ -1,12 +1,12 @@
 //! What a shard's replicas agree on, and the changes that its log makes to that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kiln_catalog::Catalog;
 use kiln_ledger::{Effect, Ledger, LedgerCommand};
 use kiln_protocol::{
     audit::AuditEvent,
-    session::{MAX_LOGGED_BYTES, Retention},
+    session::{FolderStamp, MAX_LOGGED_BYTES, Retention},
 };
 use kiln_types::{NodeId, Rules};
 use serde::{Deserialize, Serialize};
@@ -24,8 +24,16 @@ pub(crate) enum StateChange {
     Ledger(Vec<LedgerCommand>),
     Catalog(kiln_catalog::Command),
     Registry(registry::RegistryCommand),
-    Audit { event: AuditEvent, unix_us: u64 },
+    Audit {
+        event: AuditEvent,
+        unix_us: u64,
+    },
     Retention(NodeId, Retention),
+    Moved(NodeId, FolderStamp),
+    /// A forced recovery has begun this generation of the shard.
+    Forced {
+        generation: u64,
+    },
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -36,6 +44,15 @@ pub(crate) struct ShardState {
     pub(crate) audit: AuditLog,
     /// What each node asked for when it last joined.
     retentions: BTreeMap<NodeId, Retention>,
+    /// The folder of each node that has been moved, as of its latest move.
+    #[serde(default)]
+    pub(crate) moved_folders: BTreeMap<NodeId, FolderStamp>,
+    /// The latest generation that has been noted.
+    #[serde(default)]
+    pub(crate) generation: u64,
+    /// The nodes that have not joined since it began.
+    #[serde(default)]
+    given_up: BTreeSet<NodeId>,
     /// The format whose rules applied the last entry, or zero before the first.
     #[serde(default)]
     pub(crate) format: u32,
@@ -65,6 +82,7 @@ impl ShardState {
             StateChange::Ledger(commands) => {
                 if let [LedgerCommand::Join(node), ..] = &commands[..] {
                     self.registry.on_join(&node.name);
+                    self.given_up.remove(&node.node.id);
                 }
                 let forgets = commands.iter().any(|it| {
                     matches!(it, LedgerCommand::Forget(_) | LedgerCommand::ForgetTransient(_))
@@ -74,6 +92,9 @@ impl ShardState {
                 let changes_roster = forgets || commands.iter().any(joins);
                 commands.into_iter().for_each(|command| self.ledger.apply(command, effects));
                 if forgets {
+                    self.moved_folders
+                        .retain(|&node, _| self.ledger.roster().member(node).is_some());
+                    self.given_up.retain(|&node| self.ledger.roster().member(node).is_some());
                     self.retentions.retain(|&node, _| self.ledger.roster().member(node).is_some());
                 }
                 if changes_roster {
@@ -90,12 +111,34 @@ impl ShardState {
                 self.audit.append(event, unix_us, self.format);
                 None
             }
+            StateChange::Forced { generation } => {
+                (self.given_up, self.generation) = (self.given_up_by(generation), generation);
+                None
+            }
+            StateChange::Moved(node, folder) => {
+                self.moved_folders.insert(node, folder);
+                None
+            }
             StateChange::Retention(node, retention) => {
                 self.retentions.insert(node, retention);
                 None
             }
             StateChange::Catalog(command) => Some(self.catalog.apply(command)),
         }
+    }
+
+    /// The nodes that have not joined since the forced recovery that began `generation`. The operator
+    /// may have given them up, so the replicas need not be spread over their racks.
+    pub(crate) fn given_up_by(&self, generation: u64) -> BTreeSet<NodeId> {
+        match generation > self.generation {
+            true => self.ledger.roster().members().map(|it| it.info.node.id).collect(),
+            false => self.given_up.clone(),
+        }
+    }
+
+    /// Whether `node` is one of [those](Self::given_up_by).
+    pub(crate) fn is_given_up(&self, node: NodeId, generation: u64) -> bool {
+        generation > self.generation || self.given_up.contains(&node)
     }
 
     pub(crate) fn retention_of(&self, node: NodeId) -> Retention {

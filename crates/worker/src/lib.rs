@@ -126,6 +126,7 @@ struct WorkerShared {
     replaced: watch::Sender<Option<Option<std::net::SocketAddr>>>,
     /// See [`Hello::is_arriving`](kiln_protocol::session::Hello::is_arriving).
     is_arriving: std::sync::atomic::AtomicBool,
+    folder: std::sync::OnceLock<kiln_protocol::session::FolderStamp>,
     revoked: watch::Sender<HeardRevocations>,
     stops: broadcast::Sender<StopFenced>,
 }
@@ -140,6 +141,7 @@ impl Worker {
             signals: Signals::default(),
             busy: Notify::new(),
             is_arriving: true.into(),
+            folder: Default::default(),
             idle_limiter: IdleLimiter::default(),
             partners: watch::Sender::default(),
             proxy: watch::Sender::default(),
@@ -270,6 +272,11 @@ impl Worker {
     pub fn has_every_lease(&self) -> bool {
         let now = self.0.config.clock.now();
         self.0.leases.iter().all(|lease| lease.lets_run(now))
+    }
+
+    /// Has each shard refuse this node if its folder has since been moved. Call this before it starts.
+    pub fn run_on(&self, folder: kiln_protocol::session::FolderStamp) {
+        _ = self.0.folder.set(folder);
     }
 
     /// Has each shard refuse this node if it knows it at another address. Call this before it starts.

@@ -87,6 +87,7 @@ impl SimCluster {
             name: format!("n{machine}"),
             port: FIRST_PORT,
             side: None,
+            folder: Default::default(),
             disk: MemoryDisk::default(),
             is_used: machine < shape.contacts.len(),
             is_arriving: Arc::new(true.into()),

@@ -13,7 +13,7 @@ use kiln_consensus::{
     ConsensusConfig, LogCommand, MemberStatus, MemoryDisk, Replica, ReplicaStatus, Replicas,
 };
 use kiln_net::{Network, Peer, Role, Router};
-use kiln_protocol::Leaders;
+use kiln_protocol::{Leaders, session::FolderStamp};
 use kiln_shard::{LocalShards, MemoryBlobs, MemoryResults, ShardEntry};
 use kiln_types::{Incarnation, NodeId, NodeInfo, NodeRef};
 use kiln_worker::{LeaseClock, Worker};
@@ -78,6 +78,8 @@ pub(crate) struct SimNode {
     pub is_used: bool,
     /// Whether the shards may take it at a new address. That ends once it has joined them all.
     pub is_arriving: Arc<AtomicBool>,
+    /// A folder keeps this even when it is emptied, which can only make a shard stricter with it.
+    pub folder: FolderStamp,
     /// It is not run before this: it is dead if it has no process, and otherwise paused.
     pub idle_until: Duration,
     pub process: Option<(SimProcess, StatusSource)>,
@@ -102,6 +104,7 @@ impl SimNode {
     /// What `kiln node --moved` does, at a new port. Call this while it is not running.
     pub fn move_on(&mut self) {
         self.port += 1;
+        self.folder = self.folder.moved();
         self.is_arriving.store(true, Relaxed);
     }
 
@@ -168,6 +171,7 @@ impl SimNode {
             info,
             disk: self.disk.clone(),
             is_arriving: self.is_arriving.clone(),
+            folder: self.folder,
             shape: shape.clone(),
             network: network.clone(),
             history: history.clone(),
@@ -182,6 +186,7 @@ struct Boot {
     info: NodeInfo,
     disk: MemoryDisk,
     is_arriving: Arc<AtomicBool>,
+    folder: FolderStamp,
     shape: SimConfig,
     network: SimNetwork,
     history: History,
@@ -256,6 +261,7 @@ impl Boot {
             settings: Default::default(),
         };
         let worker = Worker::new(worker, leaders.clone());
+        worker.run_on(self.folder);
         self.arrive(&worker);
         let shards = LocalShards::new(node.address, leaders.clone(), Default::default());
 

@@ -115,9 +115,7 @@ fn a_shard_goes_on_after_a_move_or_a_forcing_that_meets_another_fault() {
     check(Scenario::Consensus, &[10_101_285]);
 }
 
-/// Expected to fail: see `docs/known-issues.md`.
 #[test]
-#[should_panic = "gave up at"]
 fn a_node_that_is_moved_before_it_has_joined_is_not_shut_out_by_its_original() {
     check(Scenario::Changes, &[10_100_869, 10_101_745]);
 }
@@ -129,9 +127,7 @@ fn a_shard_that_is_forced_down_to_one_replica_grows_and_loses_nothing() {
     check(Scenario::Consensus, &seeds);
 }
 
-/// Expected to fail: see `docs/known-issues.md`.
 #[test]
-#[should_panic = "until every shard is at full strength"]
 fn a_node_that_is_moved_before_it_has_joined_keeps_its_new_replica() {
     check(Scenario::Changes, &[13_100_495]);
 }

@@ -2,7 +2,8 @@
 //!
 //! No rack may have a majority of a shard's voters if the farm has several. In a farm of one rack,
 //! the same goes for machines. Every Raft majority then reaches two of them, so nothing that has been
-//! confirmed is lost with one. A node that is down still counts: only an operator takes it out.
+//! confirmed is lost with one. A node that is down still counts: only an operator takes it out,
+//! by draining it, removing it, or forcing the shard without it.
 //!
 //! `placement` keeps to that rule. A shard can still find itself in breach, since racks may be named
 //! and machines added at any time, and earlier releases had no such rule. Its leader then proposes no
@@ -26,24 +27,28 @@ pub(super) struct Farm {
     pub hosts: Vec<RaftMember>,
     /// The nodes that are being drained.
     pub leaving: BTreeSet<NodeId>,
+    /// The nodes that a forced recovery may have left behind for good.
+    given_up: BTreeSet<NodeId>,
     /// Whether the leader has been told of all the nodes yet.
     pub is_described: bool,
     /// The kinds of domain of which the [candidates](Self::candidates) are in more than one.
     divisions: Vec<DomainKind>,
     config: ConsensusConfig,
-    /// Whether an operator has forced the shard, and so may have given up all racks but one.
-    was_forced: bool,
 }
 
 impl Farm {
-    pub fn new(config: ConsensusConfig, was_forced: bool) -> Self {
-        let (nodes, hosts, leaving, divisions) = Default::default();
-        Self { nodes, hosts, leaving, is_described: false, divisions, config, was_forced }
+    pub fn new(config: ConsensusConfig) -> Self {
+        let (nodes, hosts, leaving, given_up, divisions) = Default::default();
+        Self { nodes, hosts, leaving, given_up, is_described: false, divisions, config }
     }
 
-    pub fn describe<'a>(&mut self, nodes: impl IntoIterator<Item = &'a NodeInfo>) {
+    pub fn describe<'a>(
+        &mut self,
+        nodes: impl IntoIterator<Item = &'a NodeInfo>,
+        given_up: BTreeSet<NodeId>,
+    ) {
         self.nodes.clear();
-        self.is_described = true;
+        (self.is_described, self.given_up) = (true, given_up);
         self.learn(nodes);
     }
 
@@ -67,7 +72,8 @@ impl Farm {
     /// The nodes that may be given a replica whenever they are up.
     pub fn candidates(&self) -> impl Iterator<Item = &RaftMember> {
         let all = self.nodes.values().map(|(member, _)| member);
-        all.filter(|it| !self.leaving.contains(&it.node) && self.config.allows_replica_on(it.node))
+        let stays = |node| !self.leaving.contains(&node) && !self.given_up.contains(&node);
+        all.filter(move |it| stays(it.node) && self.config.allows_replica_on(it.node))
     }
 
     /// Where a node is now. The log may have another machine for it, and never has its rack.
@@ -85,21 +91,16 @@ impl Farm {
     }
 
     /// The kind of domain of which none may have most of `members`, if the farm has several.
-    ///
-    /// A forced shard must commit in the one rack that is left, if only to remove the other from the
-    /// roster. So there a second domain counts once it has a voter, or one of `hosts`.
-    pub fn division(&self, members: &Membership, hosts: &[RaftMember]) -> Option<DomainKind> {
+    pub fn division(&self, members: &Membership) -> Option<DomainKind> {
         DomainKind::ALL.into_iter().find(|kind| {
             let staying = voters(members).filter(|it| !self.leaving.contains(&it.node));
-            let present = voters(members).chain(hosts);
-            (self.divisions.contains(kind) || kind.divides(staying.map(|it| self.site(it))))
-                && (!self.was_forced || kind.divides(present.map(|it| self.site(it))))
+            self.divisions.contains(kind) || kind.divides(staying.map(|it| self.site(it)))
         })
     }
 
     /// The rack or machine that could commit by itself under `members`, although the farm has another.
     pub fn majority_holder<'a>(&'a self, members: &'a Membership) -> Option<&'a str> {
-        let kind = self.division(members, &[]).filter(|_| self.knows_voters(members))?;
+        let kind = self.division(members).filter(|_| self.knows_voters(members))?;
         members.get_joint_config().iter().find_map(|set| {
             let set = set.iter().filter_map(|id| members.get_node(id));
             majority_domain(&Vec::from_iter(set.map(|it| kind.of(self.site(it)))))

@@ -117,8 +117,15 @@ impl<C> Leadership<C> {
 
     /// Names all the farm's steady nodes, even those that are down. Each call replaces the last.
     /// Nothing commits before the first, or while one of several racks has most of the voters.
-    pub fn describe_farm<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeInfo>) {
-        self.leader.farm.send_modify(|farm| farm.describe(nodes));
+    ///
+    /// `given_up` has those that have not joined since a forced recovery. Their racks do not count,
+    /// or a shard that was forced into one rack could never commit the removal of the other.
+    pub fn describe_farm<'a>(
+        &self,
+        nodes: impl IntoIterator<Item = &'a NodeInfo>,
+        given_up: BTreeSet<NodeId>,
+    ) {
+        self.leader.farm.send_modify(|farm| farm.describe(nodes, given_up));
     }
 
     /// Names the nodes that are up, from which to replace a replica whose node stays silent. Each
@@ -172,7 +179,7 @@ impl LeaderState {
         raft_term: u64,
         leadership_id: u64,
     ) -> Arc<Self> {
-        let farm = watch::Sender::new(Farm::new(config.clone(), running.lineage.generation() > 0));
+        let farm = watch::Sender::new(Farm::new(config.clone()));
         Arc::new(Self {
             leadership_id,
             raft_term,

@@ -136,7 +136,7 @@ impl MembershipKeeper<'_> {
     fn place(&self, members: &Membership, voters: Vec<Voter>, hosts: Vec<RaftMember>) -> Placement {
         let (farm, size) =
             (self.leader.farm.borrow(), self.running.size_range(&self.handle.config));
-        let division = farm.division(members, &farm.hosts);
+        let division = farm.division(members);
         let domain = |it: &RaftMember| {
             (it.node, division.unwrap_or(DomainKind::Machine).of(farm.site(it)).to_owned())
         };
@@ -159,7 +159,7 @@ impl MembershipKeeper<'_> {
     async fn answering_outside(&self, members: &Membership, domain: &str) -> Vec<RaftMember> {
         let mut outside = {
             let farm = self.leader.farm.borrow();
-            let kind = farm.division(members, &farm.hosts).unwrap_or(DomainKind::Machine);
+            let kind = farm.division(members).unwrap_or(DomainKind::Machine);
             Vec::from_iter(farm.candidates().filter(|it| kind.of(farm.site(it)) != domain).cloned())
         };
         let start = (self.step_count * MOST_PROBED).checked_rem(outside.len()).unwrap_or(0);

@@ -73,7 +73,9 @@ async fn apply(
                 _ = reply.send(postcard::to_stdvec(&applied.list).unwrap().into());
             }
             ReplicaEvent::Lead(leadership) => {
-                leadership.describe_farm(&*roster.lock());
+                let roster = roster.lock();
+                let given_up = roster.iter().filter(|_| leadership.generation() > 0);
+                leadership.describe_farm(&*roster, given_up.map(|it| it.node.id).collect());
                 assert!(applied.leadership.replace(leadership).is_none())
             }
             ReplicaEvent::Follow => assert!(applied.leadership.take().is_some()),
@@ -174,10 +176,10 @@ impl Cluster {
         self.start(index).await;
     }
 
-    /// Tells this leader and all later ones of every node, as it is now.
+    /// Tells this leader and all later ones of every node, as if each had just joined.
     pub async fn enrol_all(&self) {
         *self.roster.lock() = self.nodes.iter().map(|it| it.info.clone()).collect();
-        self.leader().await.1.describe_farm(&*self.roster.lock());
+        self.leader().await.1.describe_farm(&*self.roster.lock(), Default::default());
     }
 
     /// Tells the leader that these nodes are in service.

@@ -196,7 +196,7 @@ async fn a_side_that_has_a_majority_waits_for_the_other_or_for_an_operator() {
         }
         farm.cluster.start(other).await;
         if is_forced {
-            farm.offer_all_up().await;
+            farm.cluster.enrol_all().await;
         }
         farm.until_voters_are("ab").await;
         assert!(farm.is_confirmed("first"));

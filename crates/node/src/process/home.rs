@@ -3,13 +3,17 @@
 //! A folder records the address that it runs at, and starts at no other until an operator has moved it.
 //! The shards record the address too, and let a node change it only while it is *arriving*: from when its
 //! folder is new or has been moved until it has joined them. So the machine that it left cannot come back.
+//! If that was still arriving itself, the shards tell the two apart by the folder's count of moves.
 
 use std::{collections::BTreeSet, fs, io, net::SocketAddr, path::PathBuf, time::Duration};
 
 use anyhow::{Context as _, Result, bail, ensure};
 use kiln_consensus::{FolderDisk, addresses_of_replicas};
 use kiln_net::{Listener, Network, Runtimes, Tls};
-use kiln_protocol::{Identify, session::PROBE_TIMEOUT};
+use kiln_protocol::{
+    Identify,
+    session::{FolderStamp, PROBE_TIMEOUT},
+};
 use kiln_types::{NodeId, NodeRef};
 use kiln_worker::Worker;
 use tokio::time::{sleep, timeout};
@@ -22,6 +26,7 @@ use super::{
 use crate::NodeConfig;
 
 const ADDRESS_PREFIX: &str = "address-";
+const STAMP_PREFIX: &str = "folder-";
 const ARRIVING: &str = "arriving";
 const CHECK_JOINED_EVERY: Duration = Duration::from_millis(20);
 const CHECK_ADDRESS_EVERY: Duration = Duration::from_secs(5);
@@ -35,6 +40,8 @@ pub(super) struct Home {
     marked: Vec<(SocketAddr, String)>,
     /// Whether it has an `advertise`, which may lead to another machine.
     is_advertised: bool,
+    /// The stamps that are marked. There are two if a move was interrupted, and the later one counts.
+    stamps: Vec<FolderStamp>,
     is_arriving: bool,
     has_joined: bool,
 }
@@ -45,15 +52,28 @@ impl Home {
             let (address, written) = mark.strip_prefix(ADDRESS_PREFIX)?.split_once('@')?;
             Some((address.parse().ok()?, written.into()))
         };
+        let parse_stamp = |mark: &String| {
+            let (id, move_count) = mark.strip_prefix(STAMP_PREFIX)?.split_once('-')?;
+            Some(FolderStamp { id: id.parse().ok()?, move_count: move_count.parse().ok()? })
+        };
         let marks = read_marks(&config.dir)?;
         Ok(Self {
             dir: config.dir.clone(),
             written: config.advertise.clone().unwrap_or_else(|| config.listen.to_string()),
             marked: marks.iter().filter_map(parse).collect(),
+            stamps: marks.iter().filter_map(parse_stamp).collect(),
             is_advertised: config.advertise.is_some(),
             is_arriving: !has_joined || marks.iter().any(|it| it == ARRIVING),
             has_joined,
         })
+    }
+
+    /// Its stamp. A folder that has never run takes `new_id`. One of an earlier release has no stamp,
+    /// and must get the same as its copies.
+    fn stamp(&self, new_id: u64) -> FolderStamp {
+        let id = if self.marked.is_empty() && !self.has_joined { new_id } else { 0 };
+        let marked = self.stamps.iter().copied().max_by_key(|it| it.move_count);
+        marked.unwrap_or(FolderStamp { id, move_count: 0 })
     }
 
     /// Whether the folder is known to belong at `address`. To point its name elsewhere is to move it.
@@ -90,9 +110,13 @@ impl Home {
         if self.is_advertised {
             tokio::spawn(exit_if_copy(network.clone(), me));
         }
-        self.is_arriving |= self.marked.iter().any(|&(old, _)| old != address);
+        let has_moved = self.marked.iter().any(|&(old, _)| old != address);
+        let stamp = self.stamp(me.incarnation.0);
+        let stamp = if has_moved { stamp.moved() } else { stamp };
+        self.is_arriving |= has_moved;
+        worker.run_on(stamp);
         // A node with a full or failing disk can still compute.
-        if let Err(error) = self.mark(address) {
+        if let Err(error) = self.mark(address, stamp) {
             tracing::warn!(%error, "cannot note the node's address in its folder");
         }
         if !self.is_arriving {
@@ -107,18 +131,24 @@ impl Home {
         }
     }
 
-    fn mark(&self, address: SocketAddr) -> io::Result<()> {
+    fn mark(&self, address: SocketAddr, stamp: FolderStamp) -> io::Result<()> {
         let name = |(address, written): &(SocketAddr, String)| {
             format!("{ADDRESS_PREFIX}{address}@{written}")
         };
+        let stamp_name = |it: &FolderStamp| format!("{STAMP_PREFIX}{}-{}", it.id, it.move_count);
         let new = (address, self.written.clone());
-        if !self.is_arriving && self.marked == [new.clone()] {
+        if !self.is_arriving && self.marked == [new.clone()] && self.stamps == [stamp] {
             return Ok(());
         }
-        let marks = self.is_arriving.then(|| ARRIVING.into()).into_iter().chain([name(&new)]);
+        let marks = self
+            .is_arriving
+            .then(|| ARRIVING.into())
+            .into_iter()
+            .chain([stamp_name(&stamp), name(&new)]);
         write_marks(&self.dir, &Vec::from_iter(marks))?;
-        let mut old = self.marked.iter().filter(|&it| *it != new);
-        old.try_for_each(|it| fs::remove_file(self.dir.join(name(it))))
+        let old = self.marked.iter().filter(|&it| *it != new).map(name);
+        let mut old = old.chain(self.stamps.iter().filter(|&&it| it != stamp).map(stamp_name));
+        old.try_for_each(|it| fs::remove_file(self.dir.join(it)))
     }
 }
 
@@ -145,7 +175,7 @@ pub async fn record_move(config: &NodeConfig) -> Result<SocketAddr> {
     }
     let address = resolved.address();
     let home = Home { is_arriving: true, ..resolved.home };
-    home.mark(address)
+    home.mark(address, home.stamp(0).moved())
         .with_context(|| format!("`dir`: cannot write to {}", config.dir.display()))?;
     Ok(address)
 }

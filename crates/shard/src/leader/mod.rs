@@ -75,7 +75,10 @@ pub(crate) use self::{
     invitations::Claimable,
     message::{FromNode, LeaderCall, Message, SubmitReply},
 };
-use crate::{ShardEntry, ShardServices, SharedContext, state::ShardState};
+use crate::{
+    ShardEntry, ShardServices, SharedContext,
+    state::{ShardState, StateChange},
+};
 
 pub(crate) struct Leader {
     /// Runs whatever has to wait for the network or the store.
@@ -177,6 +180,12 @@ impl Leader {
             sessions,
             io,
         };
+        let generation = leader.io.leadership.generation();
+        if generation > state.generation {
+            leader
+                .proposals
+                .propose_change(StateChange::Forced { generation }, AfterCommit::Nothing);
+        }
         leader.tell_scheduler(state, SchedulerEvent::Adopt);
         leader.results.record_latest_results(&leader.io, ledger);
         leader.cancels.continue_sweeps(ledger, &mut leader.proposals);
@@ -325,9 +334,9 @@ impl Leader {
             let staying = members().filter(|it| !it.draining).map(|it| &it.info);
             self.sessions.send_partners(&up, &Vec::from_iter(staying));
         }
-        self.io
-            .leadership
-            .offer_hosts(up.into_iter().filter(|it| !it.is_transient).cloned().collect());
+        let generation = self.io.leadership.generation();
+        up.retain(|it| !it.is_transient && !state.is_given_up(it.node.id, generation));
+        self.io.leadership.offer_hosts(up.into_iter().cloned().collect());
     }
 }
 
@@ -335,5 +344,6 @@ impl Leader {
 fn describe_farm(leadership: &Leadership<ShardEntry>, state: &ShardState) {
     let members = || state.ledger.roster().members();
     leadership.evacuate(members().filter(|it| it.draining).map(|it| it.info.node.id).collect());
-    leadership.describe_farm(members().map(|it| &it.info).filter(|it| !it.is_transient));
+    let steady = members().map(|it| &it.info).filter(|it| !it.is_transient);
+    leadership.describe_farm(steady, state.given_up_by(leadership.generation()));
 }

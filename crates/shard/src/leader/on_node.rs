@@ -57,8 +57,10 @@ impl Leader {
         reply: ReplySender<SessionId>,
     ) {
         let (node, roster) = (hello.info.node, state.ledger.roster());
+        let moved = state.moved_folders.get(&node.id).copied().unwrap_or_default();
         if let Some(member) = roster.member(node.id)
             && (roster.is_replaced(node)
+                || hello.folder.is_left_behind_by(moved)
                 || !hello.is_arriving && member.info.node.address != node.address)
         {
             let by = (member.liveness == Liveness::Up).then_some(member.info.node.address);
@@ -71,6 +73,14 @@ impl Leader {
         // Yet another incarnation has joined meanwhile. The sender may be dead, and must begin again.
         if is_new && latest != outlived {
             return;
+        }
+        // The join that is on its way may be of this folder after a move, which `moved` does not show yet.
+        if is_new && hello.is_arriving && self.proposals.joining(node.id).is_some() {
+            return;
+        }
+        if hello.folder.move_count > 0 && hello.folder != moved {
+            let change = StateChange::Moved(node.id, hello.folder);
+            self.proposals.propose_change(change, AfterCommit::Nothing);
         }
         self.detector.heard_from(&mut self.sessions, node.id);
         let mut commands = vec![LedgerCommand::Join(hello.info.clone())];

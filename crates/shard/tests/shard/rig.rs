@@ -381,6 +381,7 @@ impl Worker {
             retention: Default::default(),
             settings: Default::default(),
             is_arriving: true,
+            folder: Default::default(),
             wire_version: kiln_net::WIRE_VERSION,
         };
         let control = from.network().open::<ControlStream>(leader).await.unwrap();

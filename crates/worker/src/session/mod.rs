@@ -189,6 +189,7 @@ impl<'a> OpenSession<'a> {
             retention,
             settings,
             is_arriving,
+            folder: shared.folder.get().copied().unwrap_or_default(),
             wire_version: kiln_net::WIRE_VERSION,
         };
         self.requests.send(&vec![NodeRequest::Hello(Box::new(hello))])?;

@@ -109,7 +109,9 @@ impl Farm {
     fn start_copy(&mut self, original: Machine, to: Machine, is_arriving: bool) {
         let (name, image) =
             (self.cluster.nodes[original].name.clone(), self.cluster.nodes[original].disk.image());
+        let folder = self.cluster.nodes[original].folder;
         let copy = &mut self.cluster.nodes[to];
+        copy.folder = if is_arriving { folder.moved() } else { folder };
         (copy.name, copy.is_used, copy.is_arriving) = (name, true, Arc::new(is_arriving.into()));
         copy.disk.restore(&image);
         self.adversary.absences.impose(&mut self.cluster);

@@ -67,11 +67,6 @@ impl Farm {
         self.send_rack_away(away);
         self.cluster.run_for(IN_FLIGHT);
         self.cluster.nodes.iter().for_each(|it| self.cluster.shape.roster.relocate(it));
-        // A forced shard that is all in one rack cannot tell that the other was not given up.
-        let mut replicas = self.cluster.nodes.iter().flat_map(|it| it.replicas());
-        if replicas.any(|it| it.generation > 0) {
-            return Ok(());
-        }
         self.cluster.history.count("racks: named while one is away");
         self.watch_for_commits()
     }

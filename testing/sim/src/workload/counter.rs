@@ -34,6 +34,8 @@ struct RosterData {
     /// Where each node last arrived.
     nodes: BTreeMap<NodeId, (Machine, NodeInfo)>,
     draining: BTreeSet<NodeId>,
+    /// The latest generation whose leader has found each node up.
+    joined_in: BTreeMap<NodeId, u64>,
 }
 
 impl Roster {
@@ -144,11 +146,19 @@ impl Counter {
                     && !self.history.lock().is_faulty(machine)
             };
             {
-                let RosterData { nodes, draining } = &*self.roster.0.lock();
+                let RosterData { nodes, draining, joined_in } = &mut *self.roster.0.lock();
+                let generation = leadership.generation();
+                for (&id, it) in nodes.iter() {
+                    let joined = joined_in.entry(id).or_default();
+                    if is_up(it.0) {
+                        *joined = generation.max(*joined);
+                    }
+                }
+                let given_up = joined_in.iter().filter(|it| *it.1 < generation).map(|it| *it.0);
                 let hosts = nodes.iter().filter(|(id, it)| !draining.contains(id) && is_up(it.0));
                 leadership.offer_hosts(hosts.map(|(_, (_, info))| info.clone()).collect());
                 leadership.evacuate(draining.clone());
-                leadership.describe_farm(nodes.values().map(|(_, info)| info));
+                leadership.describe_farm(nodes.values().map(|(_, info)| info), given_up.collect());
             }
             sleep(OFFER_HOSTS_EVERY).await;
         }

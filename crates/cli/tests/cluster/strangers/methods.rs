@@ -173,6 +173,7 @@ async fn a_node_gets_no_session_under_anothers_name_or_id_or_with_the_wrong_numb
             retention,
             settings,
             is_arriving: false,
+            folder: Default::default(),
             wire_version: kiln_net::WIRE_VERSION,
         };
         requests.send(&vec![NodeRequest::Hello(Box::new(hello))]).unwrap();
