@@ -43,9 +43,12 @@ pub(crate) fn check_format(dir: &Path) -> Result<()> {
         );
     }
     if formats.is_empty() && marks(dir, UNJOINED_PREFIX)?.is_empty() {
-        for emptied in [dir.join(REUSE_DIR), dir.join("store/cache")] {
+        let caches: [(_, fn(&[String]) -> bool); 2] =
+            [(REUSE_DIR, is_reuse_store), ("store/cache", is_chunk_cache)];
+        for (emptied, is_a_nodes) in caches.map(|(name, test)| (dir.join(name), test)) {
+            let names = marks(&emptied, "")?;
             ensure!(
-                marks(&emptied, "")?.is_empty(),
+                names.is_empty() || is_a_nodes(&names),
                 "`dir`: {shown} is not marked as a node's, and a node would empty {}; use an empty folder",
                 emptied.display()
             );
@@ -59,6 +62,20 @@ pub(crate) fn check_format(dir: &Path) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// Whether a folder of these names has only what a reuse store writes: tables, and its tally of openings.
+/// A cache that has outlived the rest of a node's folder must not keep the node from starting.
+fn is_reuse_store(names: &[String]) -> bool {
+    let is_table = |name: &str| name.len() == 16 && name.bytes().all(|it| it.is_ascii_hexdigit());
+    names.iter().all(|name| is_table(name) || name == "unfinished-openings")
+}
+
+/// The same for the cache of chunks, which has numbered files and their indexes.
+fn is_chunk_cache(names: &[String]) -> bool {
+    const INDEX: &str = ".index-v1";
+    let is_numbered = |name: &String| name.trim_end_matches(INDEX).parse::<u32>().is_ok();
+    names.iter().all(is_numbered) && names.iter().any(|name| name.ends_with(INDEX))
 }
 
 /// Whether the folder has a replica or a pack. All else in it may be lost.
@@ -249,9 +266,18 @@ mod tests {
 
     #[test]
     fn a_users_folder_is_refused_if_a_node_would_empty_part_of_it() {
-        for file in ["reuse/notes", "store/cache/prices"] {
+        for file in ["reuse/notes", "store/cache/prices", "store/cache/2024"] {
             assert!(check(&[file]).unwrap_err().contains("would empty"), "{file}");
             assert!(check(&[file, "unjoined-v10"]).is_ok());
+        }
+    }
+
+    #[test]
+    fn a_nodes_own_caches_are_no_reason_to_refuse_a_folder() {
+        let own = ["reuse/00c0ffee00c0ffee/database/1", "store/cache/7", "store/cache/7.index-v1"];
+        assert!(check(&own).is_ok());
+        for users in ["reuse/notes", "store/cache/prices"] {
+            assert!(check(&[&own[..], &[users]].concat()).unwrap_err().contains("would empty"));
         }
     }
 
