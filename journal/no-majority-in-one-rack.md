@@ -54,6 +54,8 @@ Five of the first 200 simulated seeds had a shard that was forced long before, w
 - **A farm of two racks or machines stops when either is lost,** until it returns or an operator forces the shards. It used to go on without the smaller. The forcing loses nothing, and needs no `--accept-loss`. `plan` and `status` say so.
 - If one side has a single node, a shard has two voters. It then stops while either of those nodes is down, and an emptied disk takes a forcing.
 - A second machine that only runs tasks makes a farm of one stop with it, unless its nodes are transient or are left out of `replicas_on`. Nodes without disk space count too: to leave them out gave a farm of two stores on one machine fewer replicas than before.
+- A node that is the first of a second rack or machine stops the shards if it joins and cannot take a replica, as behind a firewall. The operator must mend it, or stop it and force the shards.
+  That also catches a node that is invited with no `rack` into a farm whose nodes all name the same one.
 - On three machines, a dead replica is no longer replaced beside another. The shard waits for the machine, or takes two voters on each of the others.
 
 ## What is left
@@ -66,3 +68,23 @@ Five of the first 200 simulated seeds had a shard that was forced long before, w
 
 `plan --replicas-on` could have chosen only the first replicas. But a fourth replica, or any replacement, would then go to a busy worker within a minute. A flag in each node's hello would have changed the roster's format.
 So it is a shared setting, `replicas_on`, by which a leader filters its hosts. Only those nodes' racks count for the rule, so `plan` refuses a list that is all in one rack of several.
+
+## Tests and scripts that changed
+
+| Was | Is, and why |
+|---|---|
+| Nine tests of held acknowledgements and spares in `group/racks.rs` and `group/open.rs` | Three had a shard go on without the smaller rack, which is withdrawn. The others are now one check over nine layouts, three kinds of side and either loss, which also requires that the forcing warns of nothing, and tests of dead replicas and of each known loss. |
+| `replicas_do_not_move_to_a_second_machine_where_that_would_not_help` | They must move now. A new test has a dead replica stay where its only host would give a machine a majority. |
+| `replicas_that_doubled_up_are_spread_again`, with three replicas | It has four, since two of three may no longer share a machine. |
+| Two tests that expected aab | They expect aabb, and one replica of two. |
+| The script `drained-nodes-result-is-lost-with-one-rack` | It proves nothing as it is: its set-up runs `cluster wait`, which rightly refuses, since one machine is a whole rack of two. Without that line it holds. |
+| The script `one-failed-disk-stops-every-write` | The same. Its failed disk is also the only node of one of two racks, so the shards now stop with it. It holds without `wait`, and with a second node in that rack that has no disk space. That still leaves the rack no working store. |
+
+Of the 32 scripts of earlier bugs about replicas, racks, drains and forcing, 29 held and none showed its bug. The third that proved nothing, `half-caught-up-witness-loses-jobs`, could not set up its fault before either.
+
+Each run of the simulation's `consensus` and `changes` now goes on after its last audit: its farm is divided in two, its members change under the adversary, and one side is destroyed. The history before that draws the same numbers as it did.
+
+| Sabotage | Seeds that fail |
+|---|---|
+| Commands are never held back | 21 of 100 of `consensus`, each because one rack committed while the other was away |
+| Placement ignores the rule too | 91 of 100 of `consensus`: 27 for that reason, and the rest for their number of voters. 32 of 40 of `changes`, all for their number of voters. |

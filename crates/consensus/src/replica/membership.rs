@@ -130,7 +130,7 @@ impl MembershipKeeper<'_> {
         let placement = self.place(members, voters, hosts);
         let Some(domain) = placement.majority_without(&[]) else { return placement };
         let hosts = self.answering_outside(members, domain).await;
-        Placement { is_divided: true, ..self.place(members, placement.voters, hosts) }
+        self.place(members, placement.voters, hosts)
     }
 
     fn place(&self, members: &Membership, voters: Vec<Voter>, hosts: Vec<RaftMember>) -> Placement {
