@@ -73,7 +73,7 @@ So it is a shared setting, `replicas_on`, by which a leader filters its hosts. O
 
 | Was | Is, and why |
 |---|---|
-| Nine tests of held acknowledgements and spares in `group/racks.rs` and `group/open.rs` | Three had a shard go on without the smaller rack, which is withdrawn. The others are now one check over nine layouts, three kinds of side and either loss, which also requires that the forcing warns of nothing, and tests of dead replicas and of each known loss. |
+| Ten tests of held acknowledgements and spares in `group/racks.rs` and `group/open.rs` | Three had a shard go on without the smaller rack, which is withdrawn. The others are now one check over nine layouts, three kinds of side and either loss, which also requires that the forcing warns of nothing, and tests of dead replicas and of each known loss. |
 | `replicas_do_not_move_to_a_second_machine_where_that_would_not_help` | They must move now. A new test has a dead replica stay where its only host would give a machine a majority. |
 | `replicas_that_doubled_up_are_spread_again`, with three replicas | It has four, since two of three may no longer share a machine. |
 | Two tests that expected aab | They expect aabb, and one replica of two. |
