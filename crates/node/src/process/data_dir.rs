@@ -43,12 +43,11 @@ pub(crate) fn check_format(dir: &Path) -> Result<()> {
         );
     }
     if formats.is_empty() && marks(dir, UNJOINED_PREFIX)?.is_empty() {
-        let caches: [(_, fn(&[String]) -> bool); 2] =
-            [(REUSE_DIR, is_reuse_store), ("store/cache", is_chunk_cache)];
-        for (emptied, is_a_nodes) in caches.map(|(name, test)| (dir.join(name), test)) {
-            let names = marks(&emptied, "")?;
+        let (reuse, cache) = (dir.join(REUSE_DIR), dir.join("store/cache"));
+        let are_own = [is_reuse_store(&marks(&reuse, "")?), is_chunk_cache(&marks(&cache, "")?)];
+        for (emptied, is_own) in [reuse, cache].into_iter().zip(are_own) {
             ensure!(
-                names.is_empty() || is_a_nodes(&names),
+                is_own,
                 "`dir`: {shown} is not marked as a node's, and a node would empty {}; use an empty folder",
                 emptied.display()
             );
@@ -75,7 +74,8 @@ fn is_reuse_store(names: &[String]) -> bool {
 fn is_chunk_cache(names: &[String]) -> bool {
     const INDEX: &str = ".index-v1";
     let is_numbered = |name: &String| name.trim_end_matches(INDEX).parse::<u32>().is_ok();
-    names.iter().all(is_numbered) && names.iter().any(|name| name.ends_with(INDEX))
+    let has_index = names.iter().any(|name| name.ends_with(INDEX));
+    names.is_empty() || has_index && names.iter().all(is_numbered)
 }
 
 /// Whether the folder has a replica or a pack. All else in it may be lost.
