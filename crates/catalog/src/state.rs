@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use imbl::{OrdMap, OrdSet};
-use kiln_types::{Handle, HoldEpoch, Incarnation, NodeId, PackId, Rules};
+use kiln_types::{Handle, HoldEpoch, Incarnation, NodeId, PackId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -41,8 +41,6 @@ pub struct Catalog {
     pub(crate) period_ms: u64,
     pub(crate) latest_epoch: HoldEpoch,
     pub(crate) oldest_open_epoch: HoldEpoch,
-    #[serde(default = "Rules::unstated")]
-    pub(crate) rules: Rules,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,11 +103,6 @@ impl PackEntry {
 }
 
 impl Catalog {
-    /// Applies later commands by `rules`.
-    pub fn enter_rules(&mut self, rules: Rules) {
-        self.rules = rules;
-    }
-
     /// Whether every hold on the pack has lapsed. Until then, its writer may still present receipts
     /// that name any of its holders.
     pub(crate) fn holds_have_lapsed(&self, entry: &PackEntry) -> bool {

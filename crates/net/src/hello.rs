@@ -7,7 +7,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use crate::{Dialect, NetError, Pipe};
 
 /// Raised whenever any message of any crate changes its encoding.
-pub const WIRE_VERSION: u16 = 12;
+pub const WIRE_VERSION: u16 = 13;
 
 const MAGIC: [u8; 4] = *b"KILN";
 

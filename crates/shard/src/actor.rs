@@ -13,7 +13,7 @@ use tokio::{
 
 use crate::{
     LocalShards, ShardEntry, ShardServices, archive,
-    entry::{EntryBody, Logged},
+    entry::{EarlierEntry, EntryBody, Logged},
     leader::{Envelope, Inbox, Leader},
     replicated::Replicated,
     state::StateChange,
@@ -179,9 +179,17 @@ impl Actor {
 
     async fn on_committed(&mut self, entry: ShardEntry) -> Result<(), ReadError> {
         match entry.0 {
-            Logged::Format7(entry) => self.replicated.apply_format7(*entry)?,
-            Logged::Since8 { format, body } => {
-                self.enter_format(format).await?;
+            Logged::Earlier(entry) => {
+                self.enter_format(entry.format()).await?;
+                let revokes =
+                    matches!(&*entry, EarlierEntry::Through12 { entry, .. } if entry.revokes());
+                self.replicated.apply_earlier(*entry);
+                if revokes {
+                    self.services.revoke(&self.replicated.revoked());
+                }
+            }
+            Logged::Current(body) => {
+                self.enter_format(FORMAT_VERSION).await?;
                 if self.apply(body) > MANY_EFFECTS {
                     tokio::task::yield_now().await;
                 }
@@ -211,7 +219,7 @@ impl Actor {
         let (old, (reply, replaced)) = (mem::take(&mut self.replicated), oneshot::channel());
         self.services.run_in_background(Box::new(move || _ = reply.send(replace(old))));
         self.replicated = replaced.await.or(Err(postcard::Error::SerdeDeCustom))??;
-        self.services.revoke(self.replicated.state.registry.revoked());
+        self.services.revoke(&self.replicated.revoked());
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use kiln_ledger::LedgerCommand;
-use kiln_upgrade::{FORMAT_VERSION, Stored};
+use kiln_upgrade::{FORMAT_VERSION, ReadError, Stored};
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{self, SeqAccess, Visitor},
@@ -17,6 +17,7 @@ use serde::{
 use crate::state::StateChange;
 
 pub(crate) const ENTRY: Stored<EntryBody> = Stored::new("entry");
+pub(crate) const ENTRY_12: Stored<kiln_format12::Entry> = Stored::frozen("entry", 12);
 
 /// One entry of a shard's log.
 #[derive(Clone, Debug)]
@@ -24,12 +25,28 @@ pub struct ShardEntry(pub(crate) Logged);
 
 #[derive(Clone, Debug)]
 pub(crate) enum Logged {
-    Format7(Box<kiln_format7::Entry>),
-    /// It has been read into today's types, and must be applied by the rules of `format`.
-    Since8 {
+    Current(EntryBody),
+    Earlier(Box<EarlierEntry>),
+}
+
+/// An entry that only a frozen state machine may apply.
+#[derive(Clone, Debug)]
+pub(crate) enum EarlierEntry {
+    Format7(kiln_format7::Entry),
+    /// It has been read into the types of format 12, and must be applied by the rules of `format`.
+    Through12 {
         format: u32,
-        body: EntryBody,
+        entry: kiln_format12::Entry,
     },
+}
+
+impl EarlierEntry {
+    pub(crate) fn format(&self) -> u32 {
+        match self {
+            Self::Format7(_) => 7,
+            Self::Through12 { format, .. } => *format,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,13 +61,13 @@ pub(crate) struct EntryBody {
 impl ShardEntry {
     pub(crate) fn new(term: u64, stamp_unix_us: u64, change: StateChange) -> Self {
         let body = EntryBody { term, stamp_unix_us, change };
-        Self(Logged::Since8 { format: FORMAT_VERSION, body })
+        Self(Logged::Current(body))
     }
 
     /// What it asks of the ledger.
     pub fn commands(&self) -> &[LedgerCommand] {
         match &self.0 {
-            Logged::Since8 { body: EntryBody { change: StateChange::Ledger(all), .. }, .. } => all,
+            Logged::Current(EntryBody { change: StateChange::Ledger(all), .. }) => all,
             _ => &[],
         }
     }
@@ -58,7 +75,7 @@ impl ShardEntry {
 
 impl Serialize for ShardEntry {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
-        let Logged::Since8 { format: FORMAT_VERSION, body } = &self.0 else {
+        let Logged::Current(body) = &self.0 else {
             return Err(ser::Error::custom("an entry of an earlier format is never written again"));
         };
         let body = Bytes::from(postcard::to_stdvec(body).map_err(ser::Error::custom)?);
@@ -82,14 +99,20 @@ impl<'de> Visitor<'de> for EntryVisitor {
     }
 
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<Logged, A::Error> {
+        let earlier = |entry| Logged::Earlier(Box::new(entry));
         if next::<u64, A>(&mut parts)? != 0 {
-            return next(&mut parts).map(Logged::Format7);
+            return next(&mut parts).map(EarlierEntry::Format7).map(earlier);
         }
-        let format = next(&mut parts)?;
-        let body = ENTRY.read_in(format, next(&mut parts)?);
+        let (format, bytes) = (next(&mut parts)?, next(&mut parts)?);
+        let entry = match format {
+            8..=12 => (ENTRY_12.read_in(format, bytes))
+                .map(|entry| earlier(EarlierEntry::Through12 { format, entry })),
+            FORMAT_VERSION => ENTRY.read_in(format, bytes).map(Logged::Current),
+            _ => Err(ReadError::Format(format)),
+        };
         // Postcard drops the text of an error.
-        let body = body.inspect_err(|error| tracing::error!(%error, "cannot read an entry"));
-        Ok(Logged::Since8 { format, body: body.map_err(de::Error::custom)? })
+        let entry = entry.inspect_err(|error| tracing::error!(%error, "cannot read an entry"));
+        entry.map_err(de::Error::custom)
     }
 }
 

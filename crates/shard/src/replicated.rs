@@ -1,44 +1,68 @@
 //! A shard's state, in whichever format its log has reached.
 //!
-//! No entry is applied under other rules than it was written under. So a state of format 7 stays in that
-//! format's frozen state machine until a later format's first entry is due, or this replica leads. Those
+//! No entry is applied under other rules than it was written under. So a state of an earlier format stays
+//! in a frozen state machine until a later format's first entry is due, or this replica leads. Those
 //! are the same place in the log, since all that earlier leaders committed comes before a leadership.
 
 use std::io::{self, BufWriter, Write};
 
 use kiln_consensus::LazyBytes;
-use kiln_upgrade::{ReadError, Stored};
+use kiln_net::{Principal, Revoked};
+use kiln_upgrade::{FORMAT_VERSION, ReadError, Stored};
 
-use crate::state::ShardState;
+use crate::{entry::EarlierEntry, state::ShardState};
 
 pub(crate) const STATE: Stored<ShardState> = Stored::new("state");
+pub(crate) const STATE_12: Stored<kiln_format12::State> = Stored::frozen("state", 12);
 const SNAPSHOT_BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Default)]
 pub(crate) struct Replicated {
-    /// It is empty while there is a `format7`.
+    /// It is empty unless the stage is [`Stage::Current`].
     pub(crate) state: ShardState,
-    format7: Option<Box<kiln_format7::State>>,
+    stage: Stage,
+}
+
+/// Which state machine holds the state. A replica only ever moves down this list.
+#[derive(Clone, Default)]
+enum Stage {
+    /// Nothing has been applied, so the first entry may be of any format.
+    #[default]
+    Empty,
+    Format7(Box<kiln_format7::State>),
+    Through12(Box<kiln_format12::State>),
+    Current,
 }
 
 impl Replicated {
     pub(crate) fn restore(snapshot: &[u8]) -> Result<Self, ReadError> {
         Ok(match kiln_upgrade::split(snapshot)? {
-            (7, bytes) => Self { format7: Some(postcard::from_bytes(bytes)?), ..Self::default() },
-            (format, bytes) => Self { state: STATE.read_in(format, bytes)?, format7: None },
+            (7, bytes) => Self::at(Stage::Format7(postcard::from_bytes(bytes)?)),
+            (format @ 8..=12, bytes) => match STATE_12.read_in(format, bytes)? {
+                empty if empty.format() == 0 => Self::default(),
+                state => Self::at(Stage::Through12(state.into())),
+            },
+            (format, bytes) => Self { state: STATE.read_in(format, bytes)?, stage: Stage::Current },
         })
+    }
+
+    fn at(stage: Stage) -> Self {
+        Self { state: ShardState::default(), stage }
     }
 
     /// This costs only a copy, which shares nearly all its memory with the state.
     pub(crate) fn snapshot(&self) -> LazyBytes {
-        let Self { state, format7 } = self.clone();
+        let Self { state, stage } = self.clone();
         LazyBytes::new(move |out| {
             let mut buffered = BufWriter::with_capacity(SNAPSHOT_BUFFER_BYTES, out);
-            let encoded = match &format7 {
-                Some(old) => {
+            let encoded = match &stage {
+                // Entries of any format may still follow, and only this type can say so.
+                Stage::Empty => STATE_12.write(&Default::default(), &mut buffered),
+                Stage::Format7(old) => {
                     postcard::to_io(old, &mut buffered).map(drop).map_err(io::Error::other)
                 }
-                None => STATE.write(&state, &mut buffered),
+                Stage::Through12(old) => STATE_12.write(old, &mut buffered),
+                Stage::Current => STATE.write(&state, &mut buffered),
             };
             // Postcard hides why a write failed, and the flush does not.
             buffered.flush().and(encoded)
@@ -47,34 +71,70 @@ impl Replicated {
 
     /// The format whose rules applied the last entry, or zero before the first.
     pub(crate) fn format(&self) -> u32 {
-        if self.format7.is_some() { 7 } else { self.state.format }
-    }
-
-    pub(crate) fn apply_format7(&mut self, entry: kiln_format7::Entry) -> Result<(), ReadError> {
-        self.check_order(7)?;
-        self.format7.get_or_insert_default().apply(entry);
-        Ok(())
-    }
-
-    /// Makes `state` ready for entries of `format`. This takes several times as long as restoring a snapshot.
-    pub(crate) fn into_format(mut self, format: u32) -> Result<Self, ReadError> {
-        self.check_order(format)?;
-        if let Some(old) = self.format7.take() {
-            let bytes = postcard::to_stdvec(&old)?;
-            drop(old);
-            self.state = STATE.read_in(7, &bytes)?;
-            self.state.format = 7;
+        match &self.stage {
+            Stage::Empty => 0,
+            Stage::Format7(_) => 7,
+            Stage::Through12(old) => old.format(),
+            Stage::Current => FORMAT_VERSION,
         }
-        self.state.enter_format(format);
-        Ok(self)
     }
 
-    fn check_order(&self, next: u32) -> Result<(), ReadError> {
-        let now = self.format();
-        let error =
-            || ReadError::Conversion(format!("format {next} follows format {now} in the log"));
-        (now <= next).then_some(()).ok_or_else(error)
+    /// The credentials that must be refused, even before the state has been converted.
+    pub(crate) fn revoked(&self) -> Revoked {
+        let Stage::Through12(old) = &self.stage else {
+            return self.state.registry.revoked().clone();
+        };
+        let convert = |subject| match subject {
+            kiln_format12::Principal::Node(name) => Principal::Node(name),
+            kiln_format12::Principal::Person(name) => Principal::Person(name),
+        };
+        old.revoked().iter().map(|(it, &generation)| (convert(it.clone()), generation)).collect()
     }
+
+    /// The state must have [entered](Self::into_format) the entry's format.
+    pub(crate) fn apply_earlier(&mut self, entry: EarlierEntry) {
+        assert_eq!(self.format(), entry.format());
+        match (&mut self.stage, entry) {
+            (Stage::Format7(old), EarlierEntry::Format7(entry)) => old.apply(entry),
+            (Stage::Through12(old), EarlierEntry::Through12 { entry, .. }) => old.apply(entry),
+            _ => unreachable!("each format has one state machine"),
+        }
+    }
+
+    /// Makes the state ready for entries of `format`. This takes several times as long as restoring a snapshot.
+    pub(crate) fn into_format(self, format: u32) -> Result<Self, ReadError> {
+        let now = self.format();
+        if now == format {
+            return Ok(self);
+        }
+        let mut old = match (self.stage, format) {
+            (Stage::Empty, 7) => return Ok(Self::at(Stage::Format7(Box::default()))),
+            (Stage::Empty, FORMAT_VERSION) => return Ok(Self::at(Stage::Current)),
+            (Stage::Empty, _) => Box::default(),
+            (Stage::Format7(old), _) if now < format => {
+                STATE_12.read_in(7, &into_bytes(old)?)?.of_format_7().into()
+            }
+            (Stage::Through12(old), _) if now < format => old,
+            _ => {
+                let disorder = format!("format {format} follows format {now} in the log");
+                return Err(ReadError::Conversion(disorder));
+            }
+        };
+        if old.format() < 12 {
+            old.enter_format(format.min(12));
+        }
+        if format <= 12 {
+            return Ok(Self::at(Stage::Through12(old)));
+        }
+        let mut state = STATE.read_in(12, &into_bytes(old)?)?;
+        state.finish_upgrade();
+        Ok(Self { state, stage: Stage::Current })
+    }
+}
+
+/// Frees the old state before the new one is built, so that the two are never in memory together.
+fn into_bytes(old: impl serde::Serialize) -> postcard::Result<Vec<u8>> {
+    postcard::to_stdvec(&old)
 }
 
 #[test]
@@ -82,9 +142,10 @@ fn fuzz_snapshots() {
     use rand::{SeedableRng, rngs::StdRng};
 
     let bytes_of = |it: &Replicated| it.snapshot().to_vec().unwrap();
-    let wild = (0..200).map(|seed| match &mut StdRng::seed_from_u64(seed) {
-        rng if seed % 2 == 0 => Replicated { state: kiln_fuzz::wild(rng), format7: None },
-        rng => Replicated { format7: Some(kiln_fuzz::wild(rng)), ..Replicated::default() },
+    let wild = (0..300).map(|seed| match &mut StdRng::seed_from_u64(seed) {
+        rng if seed % 3 == 0 => Replicated { state: kiln_fuzz::wild(rng), stage: Stage::Current },
+        rng if seed % 3 == 1 => Replicated::at(Stage::Through12(kiln_fuzz::wild(rng))),
+        rng => Replicated::at(Stage::Format7(kiln_fuzz::wild(rng))),
     });
     let sound = Vec::from_iter(wild.chain([Replicated::default()]).map(|it| bytes_of(&it)));
     let damaged = (0..4_000).zip(sound.iter().cycle()).map(|(at, it)| kiln_fuzz::damaged(it, at));

@@ -53,24 +53,13 @@ pub(crate) struct ShardState {
     /// The nodes that have not joined since it began.
     #[serde(default)]
     given_up: BTreeSet<NodeId>,
-    /// The format whose rules applied the last entry, or zero before the first.
-    #[serde(default)]
-    pub(crate) format: u32,
 }
 
 impl ShardState {
-    /// Moves on to the rules of a later `format`. Every replica does this once, between the same two
-    /// entries. It is the place for a conversion that needs the whole state, and for turning a gate on.
-    pub(crate) fn enter_format(&mut self, format: u32) {
-        if self.format == 7 {
-            self.ledger.convert_from_format_7();
-        }
-        if self.format <= 10 && format > 10 {
-            self.ledger.convert_from_format_10(Rules::of_format(format));
-        }
-        self.ledger.enter_rules(Rules::of_format(format));
-        self.catalog.enter_rules(Rules::of_format(format));
-        self.format = format;
+    /// Finishes the conversion of a state from format 12, with what needs more than one value of it.
+    /// Every replica does this once, between the same two entries.
+    pub(crate) fn finish_upgrade(&mut self) {
+        self.ledger.enter_rules(Rules::default());
     }
 
     pub(crate) fn apply(
@@ -108,7 +97,7 @@ impl ShardState {
                 None
             }
             StateChange::Audit { event, unix_us } => {
-                self.audit.append(event, unix_us, self.format);
+                self.audit.append(event, unix_us);
                 None
             }
             StateChange::Forced { generation } => {

@@ -30,7 +30,7 @@ pub use crate::{
 
 /// The format that this release writes: how a node's folder and a shard's data are encoded, and the
 /// rules by which a shard applies its log. CONTRIBUTING.md says when and how to raise it.
-pub const FORMAT_VERSION: u32 = 12;
+pub const FORMAT_VERSION: u32 = 13;
 
 /// The oldest format that this release reads. Its values have no mark.
 pub const OLDEST_FORMAT: u32 = 7;
@@ -65,19 +65,26 @@ impl ReadError {
 /// A type that is stored by itself, and not only inside another.
 pub struct Stored<T> {
     name: &'static str,
+    /// The format whose type `T` is.
+    format: u32,
     kind: PhantomData<fn() -> T>,
 }
 
 impl<T: Serialize + DeserializeOwned> Stored<T> {
     /// `name` is what the schemas call it, in lower case. It stays the same if the type is renamed.
     pub const fn new(name: &'static str) -> Self {
-        Self { name, kind: PhantomData }
+        Self::frozen(name, FORMAT_VERSION)
     }
 
-    /// Writes `value`, marked with this release's format.
+    /// The same for a frozen copy of the type that an earlier `format` had. It reads no later format.
+    pub const fn frozen(name: &'static str, format: u32) -> Self {
+        Self { name, format, kind: PhantomData }
+    }
+
+    /// Writes `value`, marked with its format.
     pub fn write(&self, value: &T, mut out: impl io::Write) -> io::Result<()> {
         out.write_all(&MARK)?;
-        postcard::to_io(&(FORMAT_VERSION, value), out).map(drop).map_err(io::Error::other)
+        postcard::to_io(&(self.format, value), out).map(drop).map_err(io::Error::other)
     }
 
     /// Reads what this release or an earlier one wrote.
@@ -88,20 +95,21 @@ impl<T: Serialize + DeserializeOwned> Stored<T> {
 
     /// Reads a value that has no mark, and is known to be in `format`.
     pub fn read_in(&self, format: u32, bytes: &[u8]) -> Result<T, ReadError> {
-        if format == FORMAT_VERSION {
+        if format == self.format {
             return Ok(postcard::from_bytes(bytes)?);
         }
-        let schema = Schema::of(format).ok_or(ReadError::Format(format))?;
-        self.convert(schema, &conversions::since(format), bytes)
+        let schema = Schema::of(format).filter(|_| format < self.format);
+        let schema = schema.ok_or(ReadError::Format(format))?;
+        self.convert(schema, &conversions::between(format, self.format), bytes)
     }
 
     /// Converts made-up values of each earlier format, which between them have every field and variant.
     /// It fails if any of those is not in the result, and no conversion has removed it.
     pub fn check_conversions(&self) -> Result<(), ReadError> {
-        (OLDEST_FORMAT..FORMAT_VERSION).try_for_each(|format| {
+        (OLDEST_FORMAT..self.format).try_for_each(|format| {
             self.check(
                 Schema::of(format).ok_or(ReadError::Format(format))?,
-                &conversions::since(format),
+                &conversions::between(format, self.format),
             )
         })
     }

@@ -13,6 +13,7 @@ const EARLIER: [&str; (FORMAT_VERSION - OLDEST_FORMAT) as usize] = [
     include_str!("../schemas/9.json"),
     include_str!("../schemas/10.json"),
     include_str!("../schemas/11.json"),
+    include_str!("../schemas/12.json"),
 ];
 
 /// The shapes of one format's stored types.

@@ -83,7 +83,7 @@ fn a_later_format_is_refused() {
 
 #[test]
 fn each_conversion_is_of_something_that_an_earlier_format_had() {
-    for Conversion { format, of, .. } in conversions::since(0) {
+    for Conversion { format, of, .. } in conversions::between(0, FORMAT_VERSION) {
         let schema = Schema::of(format - 1).unwrap();
         let (name, part) = of.split_once('.').unwrap_or((of, ""));
         let is_there = match schema.types.get(name) {

@@ -13,8 +13,6 @@ const PAGE_RECORDS: usize = if cfg!(test) { 7 } else { 1_000 };
 const RETRY_WINDOW_US: u64 = 60_000_000;
 /// A web page reads a job every second, so one record stands for all accesses in this time.
 const ACCESS_WINDOW_US: u64 = 3_600_000_000;
-/// Before this format, a pool's joins count as administration.
-const JOINS_APART_SINCE_FORMAT: u32 = 11;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct AuditLog {
@@ -27,13 +25,13 @@ pub(crate) struct AuditLog {
 }
 
 impl AuditLog {
-    pub(crate) fn append(&mut self, event: AuditEvent, unix_us: u64, format: u32) {
+    pub(crate) fn append(&mut self, event: AuditEvent, unix_us: u64) {
         if self.has_recent_record(&event, unix_us) {
             return;
         }
         let is_join =
             event.action == AuditAction::RedeemInvitation && pool_of(&event.actor).is_some();
-        let records = match is_join && format >= JOINS_APART_SINCE_FORMAT {
+        let records = match is_join {
             true => &mut self.joins,
             false => &mut self.records[event.action.category() as usize],
         };
@@ -80,8 +78,6 @@ impl AuditLog {
 
 #[cfg(test)]
 mod tests {
-    use kiln_upgrade::FORMAT_VERSION;
-
     use super::*;
 
     fn details(log: &AuditLog) -> Vec<String> {
@@ -97,11 +93,7 @@ mod tests {
     fn a_retry_is_recorded_once_but_a_change_back_is_recorded() {
         let mut log = AuditLog::default();
         for (quota, unix_us) in [(1, 0), (1, 1), (2, 2), (1, 3), (1, 3 + RETRY_WINDOW_US)] {
-            log.append(
-                AuditEvent::new("boss", AuditAction::SetQuota, "ada", quota),
-                unix_us,
-                FORMAT_VERSION,
-            );
+            log.append(AuditEvent::new("boss", AuditAction::SetQuota, "ada", quota), unix_us);
         }
         assert_eq!(details(&log), ["1", "1", "2", "1"]);
     }
@@ -117,11 +109,7 @@ mod tests {
             ("boss", "ada", ACCESS_WINDOW_US),
         ];
         for (job, (actor, owner, unix_us)) in reads.into_iter().enumerate() {
-            log.append(
-                AuditEvent::new(actor, AuditAction::ReadJobs, owner, job),
-                unix_us,
-                FORMAT_VERSION,
-            );
+            log.append(AuditEvent::new(actor, AuditAction::ReadJobs, owner, job), unix_us);
         }
         assert_eq!(details(&log), ["4", "3", "1", "0"]);
     }
@@ -132,13 +120,9 @@ mod tests {
             [("boss", AuditAction::CancelJob), ("spot+", AuditAction::RedeemInvitation)]
         {
             let mut log = AuditLog::default();
-            log.append(
-                AuditEvent::new("boss", AuditAction::Revoke, "eve", "kept"),
-                0,
-                FORMAT_VERSION,
-            );
+            log.append(AuditEvent::new("boss", AuditAction::Revoke, "eve", "kept"), 0);
             for job in 0..3 * MAX_RECORDS {
-                log.append(AuditEvent::new(actor, action, "ada", job), 0, FORMAT_VERSION);
+                log.append(AuditEvent::new(actor, action, "ada", job), 0);
             }
             let newest = (2 * MAX_RECORDS..3 * MAX_RECORDS).rev().map(|job| job.to_string());
             assert_eq!(details(&log), Vec::from_iter(newest.chain(["kept".into()])));

@@ -79,11 +79,12 @@ fn bytes_of(state: &Replicated) -> Vec<u8> {
 
 fn apply(to: &mut Replicated, entry: ShardEntry) {
     match entry.0 {
-        Logged::Format7(entry) => to.apply_format7(*entry).unwrap(),
-        Logged::Since8 { format, body } => {
-            if to.format() != format {
-                *to = std::mem::take(to).into_format(format).unwrap();
-            }
+        Logged::Earlier(entry) => {
+            *to = std::mem::take(to).into_format(entry.format()).unwrap();
+            to.apply_earlier(*entry);
+        }
+        Logged::Current(body) => {
+            *to = std::mem::take(to).into_format(FORMAT_VERSION).unwrap();
             to.state.ledger.stamp(body.stamp_unix_us);
             to.state.apply(body.change, &mut Vec::new());
             to.state.ledger.take_released_jobs();

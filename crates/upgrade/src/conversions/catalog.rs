@@ -21,6 +21,7 @@ pub(super) const CONVERSIONS: &[Conversion] = &[
     removed("StorageAccount.last_quota_bytes"),
     removed("StorageAccount.last_share_bytes"),
     Conversion { format: 8, of: "StorageAccount", change: Change::Edit(loosen_recent_bytes) },
+    Conversion { format: 13, of: "Catalog.rules", change: Change::Remove },
 ];
 
 /// They included lost attempts' garbage, which must get no request refused before the next recount.

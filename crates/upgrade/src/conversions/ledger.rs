@@ -8,4 +8,5 @@ pub(super) const CONVERSIONS: &[Conversion] = &[
     Conversion { format: 8, of: "Task.company", change: Change::Remove },
     Conversion { format: 8, of: "Shortage.idle_waits", change: Change::Remove },
     Conversion { format: 8, of: "TaskRestarts.own_evictions", change: Change::Remove },
+    Conversion { format: 13, of: "ShardState.format", change: Change::Remove },
 ];

@@ -1,7 +1,7 @@
 //! Each change that a format has made to a stored type, and what it does to older values.
 //!
 //! A new field needs only `#[serde(default)]`, and a new variant or a wider number needs nothing. What
-//! must look at a whole state, such as a recount, goes in `ShardState::enter_format` in `shard/state.rs`.
+//! must look at a whole state, such as a recount, goes in `ShardState::finish_upgrade` in `shard/state.rs`.
 
 mod catalog;
 mod ledger;
@@ -30,10 +30,10 @@ pub(crate) enum Change {
     Edit(fn(&mut Value)),
 }
 
-/// The conversions that a value of `format` needs, in the order in which to make them.
-pub(crate) fn since(format: u32) -> Vec<&'static Conversion> {
+/// The conversions that take a value of the format `from` to the format `to`, in the order in which to make them.
+pub(crate) fn between(from: u32, to: u32) -> Vec<&'static Conversion> {
     let all = [types::CONVERSIONS, ledger::CONVERSIONS, catalog::CONVERSIONS].into_iter().flatten();
-    let mut needed = Vec::from_iter(all.filter(|it| it.format > format));
+    let mut needed = Vec::from_iter(all.filter(|it| from < it.format && it.format <= to));
     needed.sort_by_key(|it| it.format);
     needed
 }
