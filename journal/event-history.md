@@ -1,0 +1,40 @@
+# A restart replays the log's events, and anything else is a new try
+
+**Problem.** One task id covered both a replay, which must be identical, and a retry, which may differ. [Transcripts](transcripts.md), [renewals](renewals.md),
+[lookalikes](lookalikes.md), [equal calls](equal-calls.md) and orphans each guessed which had happened. At a5f5ea1a they left six known wrong answers, failed about one job
+in forty when parents restarted often and clients cancelled steps, and let a skewed time of day fire a ten-minute timeout after 12 s.
+
+## The rule
+
+A *try* is one run of a task's logic, and lasts through any number of attempts. Within a try, a parent is a function of its spec and its *event history*.
+
+| Part of the history | Who decides it | Where it is kept |
+|---|---|---|
+| The order of ends | The ledger numbers each end of a task or a timer in a job. | `Task::end_number`, `Job::timers` |
+| When a timer fires | The ledger, before the first entry whose clock is past the deadline | `Job::timers`, `Ledger::deadlines` |
+| *Markers*: how far down that order each wait reached, and what each clock read | The node, which logs them before any command that follows them | `Job::histories` |
+| *Commands*: spawns, cancels, and starts and stops of timers | The guest | Only their count and running hash, in `Job::histories` |
+
+- Every command and every result carries the count and the hash so far. If they contradict the history, the replay has *diverged*.
+- A retry, a fresh start and a divergence all call `Ledger::begin_try`. It drops the history, cancels the children, and raises `Task::try_number`, which goes into the new children's ids.
+- A client's cancel sets `Task::has_cancelled_step` on each ancestor. Those get no new try, and fail with the reason.
+- A recomputation replays the history of the task that it repeats. If there is none, or it diverges, it has children of its own.
+- Markers and timers count as the job's bytes, so the job's limits bound them, and no other limit does.
+
+**The clock.** Each log entry carries the *shard's clock*. A leader runs it on its own monotonic clock. A follower keeps a lower bound from the entries that it applies, and goes
+on from that if it is elected. Each grant tells a node that clock, between two of the node's own instants. A parent's `monotonic` takes the upper bound when it is recorded and the
+lower when it is resumed, so it may lose a round trip at a restart and can never gain.
+
+## Options
+
+These were weighed by reasoning, and only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Virtual time: `monotonic` is the stamp of the last end heard, and nothing is recorded | A parent that computes for 10 s, or is down, and then sets a 5 s timeout sees it fire at once. A loop that spins on the clock never ends. |
+| Each poll and reading is a commit | Modules of a5f5ea1a read the clock several times for each join while they have a timer. |
+| A timer is a child task | It would show in every view and count, and take 384 bytes after it was dropped. |
+| No marker for a wait that blocks, since the numbers give the order | A replay could report an end only once all its spawns had been answered, which is a commit for each join of a pipeline. Read-ahead also needs to see a whole batch. |
+| Leave `processor()` unrecorded, as before | A loop that reads it and another clock would diverge at each restart, and so fail in the end though it only lost nodes. |
+| A new leader resumes the clock from the last entry | It loses each election and each stall, which was a known wrong answer. |
+| **Numbered ends, timers in the log, and markers for the rest** | Built. |
