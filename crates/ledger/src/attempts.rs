@@ -4,16 +4,16 @@ use std::sync::Arc;
 
 use kiln_protocol::{
     Liveness,
-    events::{Action, AttemptEvent, AttemptReport, Spawn},
+    events::{Action, AttemptEvent, AttemptReport},
     session::Suspicion,
 };
 use kiln_types::{
     AttemptId, Failure, FailureKind, Incarnation, NamesDigest, NodeInfo, NodeRef, Object, Outcome,
-    Rules, TaskId,
+    TaskId,
 };
 
 use crate::{
-    Effect, Ledger, LiveAttempt, RosterMember, Task, TaskState, history::MAX_RECORDS,
+    Effect, Ledger, LiveAttempt, RosterMember, Task, TaskState, event_history::Novelty, history::MAX_RECORDS, timers::Timer, tries::{Setback, explain_final_failure},
     restarts::TaskRestarts, room::ATTEMPT_BYTES,
 };
 
@@ -105,8 +105,9 @@ impl Ledger {
         let mut most_crashes = None;
         for attempt in member.attempts.clone() {
             let Some(task) = self.task_mut(attempt.task) else { continue };
-            // A parent that waits for its children is unlikely to be what killed the node.
-            let was_running = task.open_children == 0 && !task.is_standing_by(attempt.number);
+            // A parent that waits for its children or a timer is unlikely to be what killed the node.
+            let was_waiting = task.open_children > 0 || task.running_timers > 0;
+            let was_running = !was_waiting && !task.is_standing_by(attempt.number);
             let counts = is_suspicious && was_running;
             task.crashes += u32::from(counts);
             let (crashes, was_alone) = (task.crashes, !task.has_company);
@@ -137,11 +138,10 @@ impl Ledger {
 
     pub(crate) fn speculate(&mut self, of: AttemptId, node: NodeRef) {
         // Only one attempt of a suspect can be on trial.
-        let may_have_twin = |task: &&Task| !task.has_children() && !task.is_suspect();
-        let job = self.job(of.task.job).filter(|it| !it.transcripts.contains_key(&of.task));
-        let Some(task) = job.and_then(|it| it.tasks.get(&of.task)).filter(may_have_twin) else {
+        let Some(task) = self.task(of.task).filter(|it| !it.is_suspect()) else { return };
+        if task.has_children() || self.jobs[&of.task.job].has_history(of.task) {
             return;
-        };
+        }
         if matches!(task.live(), [only] if only.number == of.number && only.node.id != node.id) {
             self.begin_attempt(of.task, node);
         }
@@ -153,8 +153,6 @@ impl Ledger {
         {
             return;
         }
-        self.cancel_orphans_if_short(id);
-        self.supersede_attempts(id);
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
         let Some(task) = job.tasks.get_mut(&id) else { return };
         debug_assert!(task.outcome().is_none(), "{id} has ended, and cannot have another attempt");
@@ -187,45 +185,61 @@ impl Ledger {
             // task simply runs again. If the node is alive, the leader is having it introduced.
             return self.displace(attempt, AttemptExit::Fenced);
         }
-        if matches!(&action, Action::Spawn(spawn) if self.must_renew_before(attempt.task, spawn)) {
-            return self.displace(attempt, AttemptExit::Fenced);
+        match self.jobs[&attempt.task.job].novelty_of(attempt.task, &action) {
+            Novelty::New => {}
+            Novelty::Repeated => return self.repeat(attempt, &action),
+            Novelty::Divergent => return self.try_again(attempt.task, Setback::Divergence),
         }
-        if matches!(&action, Action::Spawn(spawn) if self.stop_if_mixed_up(attempt, spawn).is_some())
+        if self.would_show_unconfirmed_names(attempt, &action)
+            || Self::growth_bytes(&action).is_some_and(|it| !self.finds_room(attempt.task.job, it))
         {
-            return;
-        }
-        // It must not succeed without a step that only Kiln has kept from running.
-        if let Action::Finish(AttemptReport { outcome: Outcome::Succeeded(_), .. }) = &action
-            && self.settle_lookalikes(attempt, true).is_some()
-        {
-            return;
-        }
-        if self.would_show_unconfirmed_names(attempt, &action) {
             return self.requeue(attempt, AttemptExit::Fenced);
         }
-        if let Some(size_bytes) = self.growth_bytes(&action) {
-            // It departs from the attempt before it, whose orphans may have room to give back.
-            self.orphan_unclaimed_children(attempt);
-            if !self.finds_room(attempt.task.job, size_bytes) {
-                return self.requeue(attempt, AttemptExit::Fenced);
-            }
-        }
         self.act(attempt, action);
+    }
+
+    /// A command that is in the history changes nothing, but the attempt must hear what came of it.
+    fn repeat(&mut self, attempt: AttemptId, action: &Action) {
+        match action {
+            Action::Spawn(spawn) => self.reattach(attempt, spawn.child),
+            Action::StartTimer { commands, .. } => {
+                let of = self.jobs[&attempt.task.job].replayed_try(attempt.task);
+                let child = of.timer(commands.count);
+                if self.end_of(child).is_some() {
+                    self.effects.push(Effect::NotifyParent { child, node: self.node_of(attempt) });
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Where a live attempt runs.
+    pub(crate) fn node_of(&self, attempt: AttemptId) -> NodeRef {
+        let live = self.task(attempt.task).map_or(&[][..], Task::live);
+        live.iter().find(|it| it.number == attempt.number).expect("the attempt is live").node
     }
 
     fn act(&mut self, attempt: AttemptId, action: Action) {
         match action {
             Action::Spawn(spawn) => self.spawn(attempt, spawn),
-            Action::Cancel(child) => self.cancel_child(attempt, child),
+            Action::Cancel { child, commands } => {
+                self.record_command(attempt, commands);
+                self.cancel_child(attempt, child);
+            }
+            Action::StartTimer { duration, commands } => {
+                self.record_command(attempt, commands);
+                self.start_timer(attempt, duration);
+            }
+            Action::StopTimer { timer, commands } => {
+                self.record_command(attempt, commands);
+                self.stop_timer(attempt.task, timer);
+            }
+            Action::Record(markers) => self.record_markers(attempt, markers),
+            Action::Diverge => unreachable!("a divergence is never new"),
             Action::Finish(report) => match self.returned_parent(attempt.task) {
                 Some(root) => self.cancel_child(root, attempt.task),
                 None => self.finish(attempt, report),
             },
-            Action::Transcribe(part) => _ = self.transcribe(attempt, part),
-            Action::Depart => {
-                self.release_from_transcript(attempt.task);
-                self.displace(attempt, AttemptExit::Retired);
-            }
             Action::Return => {
                 if let Some(job) = self.jobs.get_mut(&attempt.task.job)
                     && attempt.task.is_root()
@@ -233,16 +247,13 @@ impl Ledger {
                     Arc::make_mut(job).returned = Some(attempt.number);
                 }
             }
-            Action::Park { open_children, others, is_crowded_out } => {
-                if self.survives_eviction(attempt, 0, is_crowded_out) {
-                    self.note_restart(attempt, TaskRestarts::note_parked);
-                    self.park(attempt, open_children, others);
-                }
+            Action::Park { open_children, others } => {
+                self.note_restart(attempt, TaskRestarts::note_parked);
+                self.park(attempt, open_children, others);
             }
-            Action::Evict { memory_bytes, is_crowded_out } => {
-                if self.survives_eviction(attempt, memory_bytes, is_crowded_out) {
-                    self.put_out(attempt);
-                }
+            Action::Evict { memory_bytes } => {
+                self.note_restart(attempt, |it| it.note_evicted(memory_bytes));
+                self.put_out(attempt);
             }
             Action::OutlastedTurn => self.note_restart(attempt, TaskRestarts::note_outlasted_turn),
             Action::Release => self.put_out(attempt),
@@ -272,17 +283,6 @@ impl Ledger {
         }
     }
 
-    /// Promise 2, for cancels: whether this spawn could show its attempt a cancel that it does not make itself.
-    /// A node of the last release does not repeat those that have been left standing.
-    fn must_renew_before(&mut self, parent: TaskId, spawn: &Spawn) -> bool {
-        let is_given_up = self.has_given_up_on(parent, spawn.child);
-        if spawn.is_transcribed && !is_given_up {
-            return false;
-        }
-        let standing_count = self.release_from_transcript(parent);
-        is_given_up || standing_count > 0
-    }
-
     /// Promise 1, for names: a root is not accepted with names whose copies nobody has counted since
     /// they were staged. [`Action::Return`] keeps that from happening, in all but the largest jobs.
     fn would_show_unconfirmed_names(&self, attempt: AttemptId, action: &Action) -> bool {
@@ -296,7 +296,7 @@ impl Ledger {
 
     /// Retries a task that has failed and has retries left. Otherwise it accepts the outcome, which leads
     /// through [`Self::accept`] and [`Self::end`] to [`Self::record_outcome`].
-    fn finish(&mut self, attempt: AttemptId, report: AttemptReport) {
+    fn finish(&mut self, attempt: AttemptId, mut report: AttemptReport) {
         let Some(task) = self.task(attempt.task) else { return };
         let succeeded = matches!(report.outcome, Outcome::Succeeded(_));
         // A small log is kept in the ledger itself, and so are those of a few failed attempts.
@@ -306,7 +306,8 @@ impl Ledger {
             return;
         }
         let Some(job) = self.jobs.get_mut(&attempt.task.job).map(Arc::make_mut) else { return };
-        let Some(task) = job.tasks.get_mut(&attempt.task) else { return };
+        let could_undo_a_cancel = job.could_undo_a_cancel(attempt.task);
+        let task = &mut job.tasks[&attempt.task];
         // Twins write everything twice, so one alone may yet fit in the quota.
         let is_over_quota =
             matches!(&report.outcome, Outcome::Failed(it) if it.kind == FailureKind::OverQuota);
@@ -314,40 +315,49 @@ impl Ledger {
             return self.requeue(attempt, AttemptExit::Retired);
         }
         if !succeeded && task.failures < task.spec.options.retries {
-            task.failures += 1;
-            // Its node has survived it, and its user could otherwise have one cleared for each retry.
-            task.crashes = task.crashes.min(Suspicion::FATAL_CRASH - 1);
-            self.release_from_transcript(attempt.task);
-            // A twin began before this failure, so it is no retry.
-            if self.rules >= Rules::Format12 {
+            if !could_undo_a_cancel {
+                task.failures += 1;
+                // Its node has survived it, and its user could otherwise have one cleared for each retry.
+                task.crashes = task.crashes.min(Suspicion::FATAL_CRASH - 1);
+                // A twin began before this failure, so it is no retry.
                 self.fence_twin_of(attempt);
+                self.displace(attempt, AttemptExit::Retired);
+                return self.begin_try(attempt.task);
             }
-            return self.displace(attempt, AttemptExit::Retired);
+            if let Outcome::Failed(failure) = &mut report.outcome {
+                Arc::make_mut(failure).message = explain_final_failure(&failure.message);
+            }
+            // Another run would have had its retries.
+            report.is_tainted = true;
         }
         debug_assert!(task.accepted.is_none(), "promise 2: {attempt} is the second to be accepted");
         task.accepted = Some(attempt.number);
         task.is_tainted = report.is_tainted;
         task.is_private |= report.is_private;
         task.log = report.log.map(Box::new);
-        job.note_watched(attempt.task, &report.watched, self.rules);
-        if let Some(writer) = report.writer.filter(|_| succeeded) {
-            job.note_writer(writer, attempt.task, report.cuts);
+        match report.writer.filter(|_| succeeded) {
+            Some(writer) => job.note_writer(writer, attempt.task, report.cuts),
+            // It has written nothing that a recomputation could put back.
+            None => self.drop_history(attempt.task),
         }
         self.drop_attempt(attempt, AttemptExit::Retired);
         let published = if succeeded { report.published } else { Vec::new() };
         self.accept(attempt.task, report.outcome, published);
     }
 
-    /// Ends a parent's attempt without queueing its task, until one of the tasks that it waits for
+    /// Ends a parent's attempt without queueing its task, until a task or a timer that it waits for
     /// ends. If one has ended already and the attempt had not heard, the task is queued at once.
     fn park(&mut self, attempt: AttemptId, open_children: u32, others: Vec<TaskId>) {
         let Some(task) = self.task(attempt.task) else { return };
         let is_open = |id: &TaskId| self.task(*id).filter(|task| task.outcome().is_none());
         let children = task.children.iter().filter_map(is_open);
         let open = children.filter(|child| child.spawned_by == attempt.number).count();
+        let timers = &self.jobs[&attempt.task.job].timers;
+        let (own_timers, others): (Vec<_>, Vec<_>) =
+            others.into_iter().partition(|it| matches!(timers.get(it), Some(Timer::Running { .. })));
         let has_missed_an_end =
             open != open_children as usize || others.iter().any(|other| is_open(other).is_none());
-        if has_missed_an_end || open + others.len() == 0 || task.live().len() > 1 {
+        if has_missed_an_end || open + own_timers.len() + others.len() == 0 || task.live().len() > 1 {
             return self.requeue(attempt, AttemptExit::Retired);
         }
         self.drop_attempt(attempt, AttemptExit::Retired);

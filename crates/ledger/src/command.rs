@@ -67,8 +67,6 @@ pub enum LedgerCommand {
     ForgetTransient(NodeRef),
     /// Declares a pool or removes it, unless the roster's `pools_version` is no longer `version`.
     SetPool { name: String, shape: Option<PoolShape>, version: u64 },
-    /// Stops waiting for `parent` to spawn a step that a client has cancelled, as `lookalikes/` explains.
-    SettleLookalikes { parent: AttemptId, is_stuck: bool },
 }
 
 /// A new job.
@@ -104,8 +102,6 @@ pub struct Submission {
 pub enum Effect {
     /// The task waits for a node, so the scheduler queues it.
     Ready(TaskId),
-    /// The task still waits, but [`Task::is_wanted`](crate::Task::is_wanted) may have changed.
-    Reranked(TaskId),
     /// The attempt is live, and its node must be told to run it. The scheduler makes that order.
     Assigned { attempt: AttemptId, node: NodeRef },
     /// The attempt has become a parent, and will mostly wait from now on.
@@ -116,7 +112,7 @@ pub enum Effect {
     Fenced { attempt: AttemptId, node: NodeRef },
     /// The task has its outcome.
     Ended(TaskId),
-    /// The child has ended, and its parent's attempt on `node` must be told, with `Order::Ended`.
+    /// The child or timer has ended, and its parent's attempt on `node` must be told, with `Order::Ended`.
     /// A recomputation's child may still be open, and the node must then be told once it ends.
     NotifyParent { child: TaskId, node: NodeRef },
 }

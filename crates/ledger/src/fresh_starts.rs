@@ -1,16 +1,15 @@
 //! Gets a job past lost data that no recomputation can put back.
 //!
 //! Its task may give other bytes each time, as a native tool may, and others may have used the old ones. So
-//! the nearest task that is above both its maker and whoever needs it makes a *fresh start*: it runs again,
-//! and all its children get new ids. The old ones keep their outcomes (promise 1), and their names never
-//! show (promise 2). Cached ones are reused as usual, which checks that their results are still stored.
+//! the nearest task that is above both its maker and whoever needs it makes a *fresh start*: it begins a new try
+//! (`tries.rs`). Cached children are reused as usual, which checks that their results are still stored.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use kiln_types::{AttemptId, TaskId, WriterId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Effect, Job, Ledger, TaskState, attempts::AttemptExit};
+use crate::{Job, Ledger, tries::Setback};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct FreshStarts {
@@ -50,7 +49,7 @@ impl Job {
         let of_reused = (self.counts.reused > 0).then(|| needer.job.root());
         let maker = giver.or_else(|| Some(self.recomputations(writer)?.original)).or(of_reused)?;
         let is_over =
-            |id: TaskId| self.tasks[&id].is_replaced || self.tasks[&id].decided().is_some();
+            |id: TaskId| !self.tasks[&id].is_wanted() || self.tasks[&id].decided().is_some();
         if self.lineage(needer).any(is_over) {
             return None;
         }
@@ -64,26 +63,12 @@ impl Job {
 impl Ledger {
     /// One fault often loses many writers' packs. The first fresh start ends every attempt below it, so
     /// what those have asked for comes to nothing.
-    pub(crate) fn start_afresh(&mut self, needer: AttemptId, writer: WriterId) -> Option<()> {
-        let job = self.job(needer.task.job).filter(|_| self.is_live(needer))?;
-        let id = job.fresh_start_for(needer.task, writer)?;
-        for live in job.tasks[&id].live().to_vec() {
-            self.displace(AttemptId { task: id, number: live.number }, AttemptExit::Fenced);
-        }
-        self.discard_transcripts(&[id]);
-        let job = self.job_mut(id.job)?;
+    pub(crate) fn start_afresh(&mut self, needer: AttemptId, writer: WriterId) {
+        let job = self.job(needer.task.job).filter(|_| self.is_live(needer));
+        let Some(id) = job.and_then(|it| it.fresh_start_for(needer.task, writer)) else { return };
+        let job = self.live_job_mut(id.job);
         job.fresh_starts.made.insert((writer, id));
-        for child in job.tasks[&id].children.clone() {
-            job.tasks[&child].is_replaced = true;
-        }
-        let task = &mut job.tasks[&id];
-        task.cancelled.clear();
-        task.disowned.renew_all();
-        task.note_progress();
-        if task.state == TaskState::Parked {
-            task.state = TaskState::Waiting;
-            self.effects.push(Effect::Ready(id));
-        }
-        self.cancel_children(id)
+        job.tasks[&id].note_progress();
+        self.try_again(id, Setback::LostData);
     }
 }

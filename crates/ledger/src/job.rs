@@ -5,9 +5,9 @@ use std::{
     sync::Arc,
 };
 
-use kiln_protocol::{Counts, events::SpawnCause, session::RecomputeTarget, watch::TaskHistory};
+use kiln_protocol::{Counts, events::Commands, session::RecomputeTarget, watch::TaskHistory};
 use kiln_types::{
-    Disowned, Equivalent, Hint, JobKey, JobSecret, Near, NodeRef, Object, Outcome, Payload,
+    Equivalent, Hint, JobKey, JobSecret, Near, NodeRef, Object, Outcome, Payload,
     Publication, Rules, Spec, TaskId, WriterId,
 };
 use serde::{Deserialize, Serialize};
@@ -15,13 +15,11 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Activity, TaskTable,
     compiler_deaths::CompilerDeaths,
-    equal_calls::Guesses,
+    event_history::Recorded,
     fresh_starts::FreshStarts,
-    lookalikes::Lookalikes,
     recompute::Writer,
-    renewals::Renewals,
     restarts::{TaskRestarts, Weight},
-    transcripts::Transcript,
+    timers::Timer,
 };
 
 /// A tree of tasks.
@@ -58,29 +56,21 @@ pub struct Job {
     /// Maps each writer of packs to the task that would have to run again if those packs were lost.
     /// It is emptied when the job ends.
     pub(crate) writers: BTreeMap<WriterId, Writer>,
-    /// Maps an unfinished child of a recomputation to the other recomputations that have spawned it.
-    pub(crate) sharers: BTreeMap<TaskId, BTreeSet<TaskId>>,
-    /// Which of its tasks take the place of others.
-    #[serde(default)]
-    pub(crate) renewals: Renewals,
     #[serde(default)]
     pub(crate) fresh_starts: FreshStarts,
+    /// The markers of each task's present try, if it has recorded any.
     #[serde(default)]
-    pub(crate) transcripts: BTreeMap<TaskId, Arc<Transcript>>,
+    pub(crate) markers: BTreeMap<TaskId, Arc<Recorded>>,
+    /// The timers that are running, and those that have fired and that a replay would hear of.
+    #[serde(default, deserialize_with = "kiln_types::decode_map")]
+    pub(crate) timers: imbl::OrdMap<TaskId, Timer>,
+    /// How many of its tasks and timers have ended.
     #[serde(default)]
-    pub(crate) lookalikes: Lookalikes,
-    #[serde(default)]
-    pub(crate) guesses: BTreeMap<TaskId, Guesses>,
-    /// The total size of the job's specs, results, logs and staged names.
+    pub(crate) end_count: u64,
+    /// The total size of the job's specs, results, logs, staged names, markers and timers.
     pub(crate) size_bytes: u64,
-    /// What counts against the job's limits: all its tasks but orphans and their descendants.
+    /// What counts against the job's limits: all its tasks but those of abandoned tries.
     pub(crate) wanted: Weight,
-    /// How many of its tasks have been forgotten, as `orphans.rs` explains.
-    #[serde(default)]
-    pub(crate) forgotten_count: u32,
-    /// The room that its orphans still took after that.
-    #[serde(default)]
-    pub(crate) kept_orphan_bytes: u64,
 }
 
 /// All that the ledger records of one task.
@@ -123,36 +113,30 @@ pub struct Task {
     pub(crate) waves: u32,
     /// The latest attempt of its parent that spawned it.
     pub(crate) spawned_by: u32,
-    /// The first that did, or zero if that was before format 11.
-    #[serde(default)]
-    pub(crate) first_spawned_by: u32,
-    /// What had woken its parent then.
-    #[serde(default)]
-    pub(crate) cause: SpawnCause,
-    /// How many other children the latest had spawned before it.
-    pub(crate) birth_order: u32,
-    /// How many children its latest attempt has spawned, or reattached to.
-    pub(crate) spawn_count: u32,
     /// What it adds to its job.
     pub(crate) weight: Weight,
     /// The attempt whose result was accepted.
     pub(crate) accepted: Option<u32>,
-    /// The children that the attempts before its latest have cancelled, and those that may know of that.
-    pub(crate) disowned: Disowned,
-    /// The children that its latest attempt has cancelled, is bound to cancel, or has left for its end to cancel.
-    pub(crate) cancelled: Vec<TaskId>,
-    /// Before format 11, whether `seen_cancels` would have had any task.
+    /// How many of its tries have been abandoned.
     #[serde(default)]
-    pub(crate) has_seen_cancel: bool,
-    /// The given tasks through which its outcome, or a name from below it, may depend on a cancel.
+    pub(crate) try_number: u32,
+    /// How many of those were abandoned for another reason than a failure.
     #[serde(default)]
-    pub(crate) seen_cancels: BTreeSet<TaskId>,
-    /// Whether it has been renewed, so that no attempt will spawn this id again.
+    pub(crate) unplanned_tries: u8,
+    /// How many of its first `children` belong to those tries.
     #[serde(default)]
-    pub(crate) is_replaced: bool,
-    /// How many of the tasks that were spawned before it have been forgotten.
+    pub(crate) abandoned_children: u32,
+    /// The commands that its present try has made.
     #[serde(default)]
-    pub(crate) forgotten_before: u32,
+    pub(crate) commands: Commands,
+    #[serde(default)]
+    pub(crate) running_timers: u32,
+    /// Whether a client has cancelled a task below it.
+    #[serde(default)]
+    pub(crate) has_cancelled_step: bool,
+    /// Its place among the ends of its job's tasks and timers, once it has ended.
+    #[serde(default)]
+    pub(crate) end_number: u64,
     pub(crate) restarts: TaskRestarts,
     /// Attempts that failed and were retried.
     pub(crate) failures: u32,
@@ -215,17 +199,14 @@ impl Task {
             open_children: 0,
             waves: 0,
             spawned_by: 0,
-            first_spawned_by: 0,
-            cause: SpawnCause::UNKNOWN,
-            birth_order: 0,
-            spawn_count: 0,
             accepted: None,
-            disowned: Disowned::default(),
-            cancelled: Vec::new(),
-            has_seen_cancel: false,
-            seen_cancels: BTreeSet::new(),
-            is_replaced: false,
-            forgotten_before: 0,
+            try_number: 0,
+            unplanned_tries: 0,
+            abandoned_children: 0,
+            commands: Commands::default(),
+            running_timers: 0,
+            has_cancelled_step: false,
+            end_number: 0,
             restarts: TaskRestarts::default(),
             failures: 0,
             crashes: 0,
@@ -264,11 +245,6 @@ impl Task {
         }
     }
 
-    /// Whether a cancel that came now would decide its outcome.
-    pub(crate) fn is_cancellable(&self, rules: Rules) -> bool {
-        if rules >= Rules::Format11 { self.decided() } else { self.outcome() }.is_none()
-    }
-
     /// Its result, if tasks with an equal spec may take it.
     pub fn reusable_result(&self) -> Option<&Arc<Payload>> {
         let Some(Outcome::Succeeded(result)) = self.outcome() else { return None };
@@ -288,7 +264,7 @@ impl Task {
         !self.children.is_empty()
     }
 
-    /// The children of all its attempts, in the order of their first spawns.
+    /// The children of all its tries, in the order in which they were spawned.
     pub fn children(&self) -> &[TaskId] {
         &self.children
     }
@@ -296,11 +272,6 @@ impl Task {
     /// Whether any of its children is unfinished.
     pub fn has_open_children(&self) -> bool {
         self.open_children > 0
-    }
-
-    /// The children that its latest attempt must start afresh, since earlier ones cancelled them.
-    pub fn disowned(&self) -> &Disowned {
-        &self.disowned
     }
 
     /// The objects that its spec, result and logs refer to.
@@ -324,10 +295,7 @@ impl Job {
 
     /// Copies a finished job with only its root task, which is all that a join of the job needs.
     pub fn without_inner_tasks(&self) -> Self {
-        let root = |(&id, root): (&TaskId, &Task)| {
-            let (children, disowned, cancelled) = Default::default();
-            (id, Task { children, disowned, cancelled, ..root.clone() })
-        };
+        let root = |(&id, root): (&TaskId, &Task)| (id, Task { children: Vec::new(), ..root.clone() });
         Self {
             user: self.user.clone(),
             tasks: self.tasks.first().map(root).into_iter().collect(),
@@ -336,12 +304,9 @@ impl Job {
             staged: Vec::new(),
             parked_on: BTreeMap::new(),
             writers: BTreeMap::new(),
-            sharers: BTreeMap::new(),
-            renewals: Renewals::default(),
             fresh_starts: FreshStarts::default(),
-            transcripts: BTreeMap::new(),
-            lookalikes: Lookalikes::default(),
-            guesses: BTreeMap::new(),
+            markers: BTreeMap::new(),
+            timers: imbl::OrdMap::new(),
             ..*self
         }
     }
@@ -366,8 +331,8 @@ impl Job {
     /// The names that the job would show if `root_attempt` were its root's accepted attempt.
     ///
     /// Of equal names, a task's own wins over its descendants', and those under a later child win
-    /// over those under an earlier one. The order in which tasks ended cannot decide, since a restart
-    /// may repeat an early step after a later one has ended. But a name from below a task that failed never
+    /// over those under an earlier one. The order in which tasks ended does not decide, since it
+    /// differs from run to run. But a name from below a task that failed never
     /// replaces one that has no failure above it.
     pub fn names_staged_under(&self, root_attempt: Option<u32>) -> BTreeMap<String, Object> {
         let mut by_task = BTreeMap::<_, Vec<_>>::new();
@@ -390,9 +355,7 @@ impl Job {
             let accepted = if id.is_root() { root_attempt } else { task.accepted };
             let children = task.children.iter().filter(|id| lead_to_names.contains(id));
             let children = children.filter_map(|id| self.tasks.get_key_value(id));
-            let first = unvisited.len();
             unvisited.extend(children.filter(|(_, child)| accepted == Some(child.spawned_by)));
-            unvisited[first..].sort_by_key(|(_, child)| child.birth_order);
         }
         names
     }

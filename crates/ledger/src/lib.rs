@@ -8,16 +8,12 @@ mod attempts;
 mod command;
 mod compiler_deaths;
 mod eligibility;
-mod equal_calls;
-mod format7;
+mod event_history;
 mod fresh_starts;
 mod history;
 mod job;
-mod lookalikes;
-mod orphans;
 mod quota;
 mod recompute;
-mod renewals;
 mod rerun;
 mod restarts;
 mod retention;
@@ -25,18 +21,20 @@ mod room;
 mod roster;
 mod sweep;
 mod task_table;
-mod transcripts;
+mod timers;
 mod tree;
+mod tries;
 
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kiln_types::{AttemptId, JobId, JobKey, Outcome, Rules, TaskId};
 use serde::{Deserialize, Serialize};
 
 pub use command::{Effect, LedgerCommand, Submission};
+pub use event_history::End;
 pub use history::Activity;
 pub use job::{Job, LiveAttempt, Task, TaskState};
 pub use recompute::Recomputations;
@@ -76,6 +74,12 @@ pub struct Ledger {
     upgraded_unix_us: u64,
     #[serde(default = "Rules::unstated")]
     rules: Rules,
+    /// The shard's clock at the latest entry. It counts only time that leaders have measured.
+    #[serde(default)]
+    clock: Duration,
+    /// The timers that are running, by when they fire on that clock.
+    #[serde(default)]
+    deadlines: BTreeSet<(Duration, TaskId)>,
     /// The effects of the command that is being applied. It is empty between commands.
     #[serde(skip)]
     effects: Vec<Effect>,
@@ -98,11 +102,8 @@ impl Ledger {
                 self.reuse(task, result, is_private)
             }
             LedgerCommand::Recompute { task, writer } => _ = self.recompute(task, writer),
-            LedgerCommand::StartAfresh { needer, writer } => _ = self.start_afresh(needer, writer),
-            LedgerCommand::Cancel { task } => _ = self.cancel(task),
-            LedgerCommand::SettleLookalikes { parent, is_stuck } => {
-                _ = self.settle_lookalikes(parent, is_stuck)
-            }
+            LedgerCommand::StartAfresh { needer, writer } => self.start_afresh(needer, writer),
+            LedgerCommand::Cancel { task } => self.cancel(task),
             LedgerCommand::Sweep(job) => self.sweep(job),
             LedgerCommand::Archive(archival) => self.archive_jobs(*archival),
             LedgerCommand::NoteRepeat { job, key, user } => self.note_repeat(job, key, user),
@@ -175,11 +176,7 @@ impl Ledger {
 
     /// Returns a task's outcome, if the task has ended and its job is live or recent.
     pub fn outcome(&self, id: TaskId) -> Option<&Outcome> {
-        let job = self.job(id.job)?;
-        match job.tasks.get(&id) {
-            Some(task) => task.outcome(),
-            None => job.has_forgotten(id).then_some(&Outcome::Cancelled),
-        }
+        self.task(id)?.outcome()
     }
 
     /// Whether the attempt has been assigned and has not ended or been fenced. The ledger accepts
@@ -196,6 +193,11 @@ impl Ledger {
 
     fn job_mut(&mut self, id: JobId) -> Option<&mut Job> {
         self.jobs.get_mut(&id).map(Arc::make_mut)
+    }
+
+    /// For a job that the caller has found already.
+    fn live_job_mut(&mut self, id: JobId) -> &mut Job {
+        self.job_mut(id).expect("the job is in the ledger")
     }
 
     fn task_mut(&mut self, id: TaskId) -> Option<&mut Task> {

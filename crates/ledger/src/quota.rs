@@ -18,7 +18,7 @@ const MAX_HELD_BYTES: u64 = MAX_LIVE_BYTES + (512 << 20);
 pub(crate) struct Quotas(BTreeMap<Arc<str>, LiveUsage>);
 
 /// The totals of one user's live jobs. A task counts until its job ends, because the whole tree
-/// stays in memory until then. Orphans do not, since a fault may have made them: `room.rs` bounds those.
+/// stays in memory until then. Those of abandoned tries do not, since a fault may have made them: `room.rs` bounds those.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct LiveUsage {
     jobs: u64,
@@ -84,6 +84,15 @@ impl Ledger {
         true
     }
 
+    /// Gives back some of what [`Self::charge`] took, while the job is live.
+    pub(crate) fn refund(&mut self, id: TaskId, size_bytes: u64) {
+        let job = self.jobs.get_mut(&id.job).map(Arc::make_mut).expect("the job was charged");
+        self.room.shrink(&job.user, id.job, size_bytes);
+        let before = job.wanted;
+        job.subtract_weight(id, Weight { size_bytes, ..Weight::default() });
+        self.quotas.update(job, before);
+    }
+
     /// How many jobs have not ended.
     pub fn live_job_count(&self) -> u64 {
         self.live_jobs.len() as u64
@@ -94,7 +103,7 @@ impl Ledger {
         self.quotas.0.get(user).map_or(0, |used| used.jobs)
     }
 
-    /// How many tasks all live jobs have, besides orphans. It takes time in proportion to the number of users.
+    /// How many tasks all live jobs have, besides those of abandoned tries. It takes time in proportion to the number of users.
     pub fn live_task_count(&self) -> u64 {
         self.quotas.0.values().map(|used| used.tasks).sum()
     }

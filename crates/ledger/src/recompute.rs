@@ -1,17 +1,17 @@
 //! Runs a task again because its result has been lost.
 //!
 //! A task that has ended never changes, so the second run is a task of its own: a *recomputation*.
-//! It has the same spec, and finds the same children as they ended, but for those that the task itself
-//! cancelled or left unfinished. No attempt spawned it and nothing joins it. All that it leaves behind
-//! is the lost packs, which its node puts back.
+//! It has the same spec, and replays the task's event history, so it finds the same children as they ended.
+//! No attempt spawned it and nothing joins it. All that it leaves behind is the lost packs, which its node
+//! puts back.
 
 use std::sync::Arc;
 
 use kiln_protocol::{events::Spawn, session::RecomputeTarget};
-use kiln_types::{AttemptId, Disowned, JobId, Outcome, Rules, Spec, SpecHash, TaskId, WriterId};
+use kiln_types::{AttemptId, JobId, Outcome, Spec, SpecHash, TaskId, WriterId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Job, Ledger, Task, attempts::AttemptExit, tree::MAX_CANCELLED_CHILDREN};
+use crate::{Job, Ledger, Task};
 
 /// How often a task may be run again, whether because its result is lost once more or because the
 /// last recomputation was cancelled or failed.
@@ -60,21 +60,6 @@ impl Job {
         Some(Recomputations { original, spec: &self.tasks.get(&original)?.spec, last, next })
     }
 
-    /// The task that `id` runs again if it is a recomputation, and otherwise `id`.
-    pub(crate) fn original_of(&self, id: TaskId) -> TaskId {
-        self.tasks.get(&id).and_then(|it| it.recomputes.as_ref()).map_or(id, |it| it.task)
-    }
-
-    /// The children that a run which follows `ended` must start afresh. `ended` saw each of them
-    /// under way, so a run that found it cancelled could take another path.
-    fn disowned_after(&self, ended: &Task, run: TaskId, rules: Rules) -> Disowned {
-        let unswept = ended.children.iter().filter(|&id| self.tasks[id].is_cancellable(rules));
-        let cancelled = Vec::from_iter(ended.cancelled.iter().chain(unswept).copied());
-        let mut disowned = ended.disowned.for_run(run);
-        disowned.extend(&cancelled, MAX_CANCELLED_CHILDREN);
-        disowned
-    }
-
     /// Notes that `task` wrote `writer`'s packs.
     pub(crate) fn note_writer(&mut self, writer: WriterId, task: TaskId, cuts: Vec<u64>) {
         self.writers.insert(writer, Writer { task, cuts: cuts.into(), ran_in_format_7: false });
@@ -95,43 +80,18 @@ impl Ledger {
     /// one can hold the result, so a cancel stops the recomputation just when it stops them.
     pub(crate) fn recompute(&mut self, id: TaskId, writer: WriterId) -> Option<()> {
         let job = self.job(id.job).filter(|_| !self.is_ending(id.job))?;
-        let last = job.recomputations(writer).filter(|it| it.next == Some(id))?.last;
+        job.recomputations(writer).filter(|it| it.next == Some(id))?;
         let Writer { task: original, cuts, ran_in_format_7 } = job.writers.get(&writer)?.clone();
         let task = job.tasks.get(&original)?;
         let mut ancestors = std::iter::successors(task.parent, |it| job.tasks.get(it)?.parent);
         let parent = ancestors.find(|it| job.tasks[it].decided().is_none())?;
-        let (spec, disowned) =
-            (task.spec.clone(), job.disowned_after(last.map_or(task, |it| it.1), id, self.rules));
+        let spec = task.spec.clone();
         let objects = task.decided()?.objects().to_vec();
         let target = RecomputeTarget { task: original, writer, objects, cuts, ran_in_format_7 };
         // No attempt has the number 0, so nothing that is published below here is ever revealed.
         self.add_child(AttemptId { task: parent, number: 0 }, Spawn::of(id, spec));
         let added = self.task_mut(id)?;
-        added.disowned = disowned;
         added.recomputes = Some(Arc::new(target));
-        Some(())
-    }
-
-    /// Call this when the recomputation `sharer` has spawned another task's child. A reused result may have
-    /// several writers, each with a recomputation of its own, and those share children. If one cancels such
-    /// a child, the others start again without it, since no run by itself would see that cancel.
-    pub(crate) fn share_child(&mut self, sharer: TaskId, id: TaskId) -> Option<()> {
-        let child = self.task(id)?;
-        let owner = self.task(child.parent?).filter(|it| it.recomputes.is_some())?;
-        let Some(outcome) = child.outcome() else {
-            let job = self.jobs.get_mut(&id.job).map(Arc::make_mut)?;
-            job.sharers.entry(id).or_default().insert(sharer);
-            return Some(());
-        };
-        if *outcome != Outcome::Cancelled {
-            return None;
-        }
-        let cancelled = owner.cancelled.clone();
-        let task = self.task_mut(sharer).filter(|it| it.decided().is_none())?;
-        task.cancelled.extend(cancelled.into_iter().chain([id]));
-        for live in task.live().to_vec() {
-            self.requeue(AttemptId { task: sharer, number: live.number }, AttemptExit::Fenced);
-        }
         Some(())
     }
 

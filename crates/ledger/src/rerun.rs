@@ -100,7 +100,8 @@ impl Job {
         self.counts.ended += 1;
         let weight = Weight { size_bytes: outcome.size_bytes() as u64, ..Weight::default() };
         let (parent, state) = (Some(id.job.root()), TaskState::Ended(outcome));
-        self.add_task(id, Task { parent, depth: 1, state, is_tainted: true, ..Task::new(spec) });
+        let (end_number, task) = (self.number_end(), Task::new(spec));
+        self.add_task(id, Task { parent, depth: 1, state, is_tainted: true, end_number, ..task });
         self.add_weight(id, weight);
         Effect::Ended(id)
     }

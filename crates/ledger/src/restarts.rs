@@ -1,66 +1,36 @@
-//! What a task's earlier attempts teach about the next: the memory that it needs, whether evicting
-//! it wastes work, and which of its children it still wants.
-//!
-//! A parent that starts again usually spawns the same children, and reattaches to them. One that has
-//! cancelled a child, or whose spawns depend on timing, makes new ones instead. Those that it leaves
-//! unclaimed are *orphans*. They cannot be cancelled, since it may yet come to spawn them. But the job
-//! would not have them if nothing had restarted, so they count against neither its limits nor its user's.
-//!
-//! A child that is spawned beside orphans may become one itself. So it is *doubtful*, and is no sign
-//! of progress until a later attempt has reattached to it.
+//! What a task's earlier attempts teach about the next, such as the memory that it needs, and what each
+//! task counts for against its job's limits.
 
-use std::{iter, mem, sync::Arc};
-
-use kiln_types::{AttemptId, Failure, FailureKind, TaskId};
+use kiln_types::TaskId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Effect, Job, Ledger, Task, TaskState};
-
-/// A task fails once this many evictions in a row have undone all that its attempts had spawned.
-const MAX_WASTED_RESTARTS: u8 = 10;
-/// A tree may be of any depth, and a leader cannot walk all of that for each task.
-const SEARCHED_ANCESTORS: usize = 32;
+use crate::{Job, Task};
 
 /// What a task's earlier attempts have shown. It is all zero for a task that has run only once.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct TaskRestarts {
     /// The most memory that an attempt had when it was evicted.
     memory_bytes: u64,
-    /// How many of its children are orphans, or were when they were forgotten.
-    orphans: u32,
-    /// How many evictions it has had with doubtful children, since one last proved to be wanted or
-    /// a wanted child or a task that it was given ended.
-    wasted: u8,
-    /// How many of the tasks that it was given had ended by its last eviction.
-    given_ended: u32,
     times_put_out: u8,
     turns_outlasted: u8,
     /// Above zero if it has lost an attempt that had a place on a node, and has yet to take memory back.
     pub(crate) displacement: u8,
-    /// The number of its latest attempt that has departed from what the one before it spawned.
-    diverged_in: u32,
-    is_doubtful: bool,
-    is_orphan: bool,
-    /// Whether it is an orphan, or below one.
-    is_unwanted: bool,
+    /// Whether it, or a task above it, was spawned by a try that has been abandoned.
+    pub(crate) is_unwanted: bool,
 }
 
 impl TaskRestarts {
     pub(crate) fn of_child(&self) -> Self {
-        Self { is_doubtful: self.orphans > 0, is_unwanted: self.is_unwanted, ..Self::default() }
+        Self { is_unwanted: self.is_unwanted, ..Self::default() }
     }
 
-    /// Whether this task's spawn and end count as its parent's progress.
-    pub(crate) fn is_progress(&self) -> bool {
-        !self.is_doubtful
+    /// A child or a timer has ended, so the next attempt will get further than the last.
+    pub(crate) fn note_end(&mut self) {
+        self.times_put_out = 0;
     }
 
-    /// A later attempt will find this child's outcome, so the evictions so far have not undone everything.
-    pub(crate) fn note_end_of(&mut self, child: Self) {
-        if child.is_progress() && !child.is_orphan {
-            self.wasted = 0;
-            self.times_put_out = 0;
-        }
+    pub(crate) fn note_evicted(&mut self, memory_bytes: u64) {
+        self.memory_bytes = self.memory_bytes.max(memory_bytes);
     }
 
     pub(crate) fn note_put_out(&mut self) {
@@ -86,7 +56,7 @@ impl TaskRestarts {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Weight {
     pub(crate) tasks: u64,
-    /// Their specs, results, logs and staged names.
+    /// Their specs, results, logs, staged names, markers and timers.
     pub(crate) size_bytes: u64,
     /// Their staged names alone.
     pub(crate) staged_bytes: u64,
@@ -99,7 +69,7 @@ impl Weight {
         self.staged_bytes += other.staged_bytes;
     }
 
-    fn subtract(&mut self, other: Self) {
+    pub(crate) fn subtract(&mut self, other: Self) {
         self.tasks -= other.tasks;
         self.size_bytes -= other.size_bytes;
         self.staged_bytes -= other.staged_bytes;
@@ -107,25 +77,13 @@ impl Weight {
 }
 
 impl Job {
-    /// Whether the job has `task` only because something restarted, as far as can be told yet. That is
-    /// known before it is an orphan, since a parent must store a new child's arguments before it spawns that.
-    pub fn is_leftover(&self, task: &Task) -> bool {
-        let line = iter::successors(Some(task), |it| self.tasks.get(&it.parent?));
-        let is_unclaimed = |(child, parent): (&Task, &Task)| {
-            let live = parent.live().first().map(|it| it.number);
-            child.is_unclaimed_by(parent.accepted.or(live).unwrap_or(parent.attempts))
-        };
-        !task.is_wanted()
-            || line.clone().zip(line.skip(1)).take(SEARCHED_ANCESTORS).any(is_unclaimed)
-    }
-
     pub(crate) fn add_task(&mut self, id: TaskId, task: Task) {
         self.counts.tasks += 1;
         self.size_bytes += task.weight.size_bytes;
         if task.is_wanted() {
             self.wanted.add(task.weight);
         }
-        self.tasks.insert(id, Task { forgotten_before: self.forgotten_count, ..task });
+        self.tasks.insert(id, task);
     }
 
     pub(crate) fn add_weight(&mut self, id: TaskId, weight: Weight) {
@@ -134,6 +92,15 @@ impl Job {
         self.size_bytes += weight.size_bytes;
         if task.is_wanted() {
             self.wanted.add(weight);
+        }
+    }
+
+    pub(crate) fn subtract_weight(&mut self, id: TaskId, weight: Weight) {
+        let task = &mut self.tasks[&id];
+        task.weight.subtract(weight);
+        self.size_bytes -= weight.size_bytes;
+        if task.is_wanted() {
+            self.wanted.subtract(weight);
         }
     }
 }
@@ -164,130 +131,8 @@ impl Task {
         self.restarts.displacement
     }
 
-    /// Whether starting it again is known to repeat its children's work.
-    pub fn is_costly_to_restart(&self) -> bool {
-        self.restarts.wasted > 0 || !self.disowned.is_empty()
-    }
-
-    /// Returns false for an orphan and its descendants, which run only when their job has no other
-    /// waiting task.
+    /// Returns false if it belongs to a try that has been abandoned, so that nothing needs its outcome.
     pub fn is_wanted(&self) -> bool {
         !self.restarts.is_unwanted
-    }
-
-    pub(crate) fn has_orphans(&self) -> bool {
-        self.restarts.orphans > 0
-    }
-
-    pub(crate) fn is_open_orphan(&self) -> bool {
-        self.restarts.is_orphan && self.decided().is_none()
-    }
-
-    /// The place of the child that its live attempt is spawning, among that attempt's children.
-    pub(crate) fn next_birth_order(&mut self) -> u32 {
-        self.spawn_count += 1;
-        self.spawn_count - 1
-    }
-
-    /// Whether an earlier attempt of its parent spawned it, and attempt `number` has not spawned it
-    /// again.
-    pub(crate) fn is_unclaimed_by(&self, number: u32) -> bool {
-        (1..number).contains(&self.spawned_by)
-    }
-}
-
-impl Ledger {
-    /// Records that a node has evicted a live attempt to free memory. If evictions keep undoing the
-    /// task's progress, this fails the task and returns false. Those that other users caused never count.
-    pub(crate) fn survives_eviction(
-        &mut self,
-        attempt: AttemptId,
-        memory_bytes: u64,
-        is_crowded_out: bool,
-    ) -> bool {
-        let children = self.task(attempt.task).map_or(&[][..], |task| &task.children);
-        let has_doubtful = (children.iter().filter_map(|&child| self.task(child)))
-            .any(|child| child.restarts.is_doubtful && child.spawned_by == attempt.number);
-        // The first wasted restart always counts, since that is what makes nodes spare the task.
-        let is_excused =
-            is_crowded_out && self.task(attempt.task).is_some_and(Task::is_costly_to_restart);
-        let given = self.task(attempt.task).map_or(&[][..], |task| &task.spec.args.tasks);
-        let given_ended = given.iter().filter(|&&it| self.outcome(it).is_some()).count() as u32;
-        let Some(Task { restarts, .. }) = self.task_mut(attempt.task) else { return false };
-        // Each of those ends once, and wakes it if it is parked.
-        if mem::replace(&mut restarts.given_ended, given_ended) < given_ended {
-            restarts.wasted = 0;
-        }
-        restarts.memory_bytes = restarts.memory_bytes.max(memory_bytes);
-        restarts.wasted += u8::from(has_doubtful && restarts.orphans > 0 && !is_excused);
-        if restarts.wasted < MAX_WASTED_RESTARTS {
-            return true;
-        }
-        let message = format!(
-            "its node had no room for both the task and its children, and the task spawned different \
-             ones each of the {MAX_WASTED_RESTARTS} times that it started again; use less memory \
-             while waiting, or spawn the same children each time"
-        );
-        self.end(attempt.task, Failure::new(FailureKind::MemoryLimit, message).into());
-        false
-    }
-
-    /// Gives a live attempt a child that an earlier one spawned.
-    pub(crate) fn reattach(&mut self, attempt: AttemptId, id: TaskId) -> Option<()> {
-        if self.task(id).filter(|child| child.is_unclaimed_by(attempt.number))?.restarts.is_orphan {
-            self.orphan_unclaimed_children(attempt);
-        }
-        let birth_order = self.task_mut(attempt.task)?.next_birth_order();
-        let child = self.task_mut(id)?;
-        (child.spawned_by, child.birth_order) = (attempt.number, birth_order);
-        if mem::take(&mut child.restarts.is_doubtful) {
-            let parent = self.task_mut(attempt.task)?;
-            parent.restarts.wasted = 0;
-            parent.note_progress();
-        }
-        self.set_orphan(id, false)
-    }
-
-    /// Call this when an attempt departs from the one before it: it spawns a new child or an
-    /// orphan, or it finishes. Any child of an earlier attempt that it has not spawned again
-    /// becomes an orphan.
-    pub(crate) fn orphan_unclaimed_children(&mut self, AttemptId { task, number }: AttemptId) {
-        let Some(parent) = self.task_mut(task).filter(|_| number > 1) else { return };
-        if mem::replace(&mut parent.restarts.diverged_in, number) == number {
-            return;
-        }
-        for child in parent.children.clone() {
-            if self.task(child).is_some_and(|child| child.is_unclaimed_by(number)) {
-                self.set_orphan(child, true);
-            }
-        }
-        self.forget_orphans(task.job);
-    }
-
-    fn set_orphan(&mut self, id: TaskId, is_orphan: bool) -> Option<()> {
-        let job = self.jobs.get_mut(&id.job).map(Arc::make_mut)?;
-        let task = job.tasks.get_mut(&id).filter(|it| it.restarts.is_orphan != is_orphan)?;
-        task.restarts.is_orphan = is_orphan;
-        let (parent, before) = (task.parent?, job.wanted);
-        let parent = &mut job.tasks[&parent].restarts;
-        parent.orphans = parent.orphans.saturating_add_signed(if is_orphan { 1 } else { -1 });
-        let mut subtree = Vec::from_iter((!parent.is_unwanted).then_some(id));
-        while let Some(below) = subtree.pop() {
-            let task = &mut job.tasks[&below];
-            if below != id && task.restarts.is_orphan {
-                continue;
-            }
-            task.restarts.is_unwanted = is_orphan;
-            match is_orphan {
-                true => job.wanted.subtract(task.weight),
-                false => job.wanted.add(task.weight),
-            }
-            subtree.extend(&task.children);
-            if task.state == TaskState::Waiting {
-                self.effects.push(Effect::Reranked(below));
-            }
-        }
-        self.quotas.update(job, before);
-        Some(())
     }
 }

@@ -21,7 +21,7 @@ use kiln_protocol::{Liveness, events::Action};
 use kiln_types::{Failure, JobId, Object, Refusal, Rules, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Effect, Ledger, Task, TaskState, history::MAX_RECORDS};
+use crate::{Effect, Ledger, TaskState, timers::TIMER_BYTES};
 
 /// About what a task takes in a snapshot with one attempt, besides its spec and outcome.
 pub(crate) const TASK_BYTES: u64 = 384;
@@ -31,7 +31,7 @@ pub(crate) const ATTEMPT_BYTES: u64 = 64;
 const LEAST_ROOM_BYTES: u64 = 64 << 20;
 /// Every replica also has all of it in memory.
 const MAX_ROOM_BYTES: u64 = 16 << 30;
-/// More than `quota.rs` lets a user have, which leaves something for their orphans.
+/// More than `quota.rs` lets a user have, which leaves something for their abandoned tries.
 const MAX_LIMIT_BYTES: u64 = 5 << 30;
 /// A job is accepted only if it could grow by this much at once.
 const HEADROOM_BYTES: u64 = 256 << 10;
@@ -129,7 +129,7 @@ impl Room {
         }
     }
 
-    /// A live job has forgotten some tasks or transcripts.
+    /// A live job has dropped some markers or timers.
     pub(crate) fn shrink(&mut self, user: &str, job: JobId, size_bytes: u64) {
         if let (Some(own), Some(job)) = (self.by_user.get_mut(user), self.by_job.get_mut(&job)) {
             own.size_bytes -= size_bytes;
@@ -137,14 +137,6 @@ impl Room {
             self.total_bytes -= size_bytes;
             (self.largest_bytes, self.is_review_due) = (self.measure_largest(), true);
         }
-    }
-
-    pub(crate) fn has_room(&self, user: &str, job: JobId, size_bytes: u64) -> bool {
-        self.judge(user, job, size_bytes, 0) == Verdict::Fits
-    }
-
-    pub(crate) fn is_half_taken_by(&self, user: &str, job: JobId) -> bool {
-        self.of(user).live_bytes() > self.limit_of(job) / 2
     }
 
     /// The job has ended, and keeps its room until it is archived.
@@ -274,14 +266,6 @@ fn refusal(limit_bytes: u64) -> Refusal {
     Refusal::TooMuchLiveWork { limit }
 }
 
-impl Task {
-    /// All that it has taken of the room.
-    pub(crate) fn room_bytes(&self) -> u64 {
-        let further_attempts = u64::from(self.attempts).clamp(1, MAX_RECORDS as u64) - 1;
-        TASK_BYTES + self.weight.size_bytes + further_attempts * ATTEMPT_BYTES
-    }
-}
-
 impl Ledger {
     /// Whether the job waits for room, or is just going on after such a wait.
     pub fn is_short_of_room(&self, job: JobId) -> bool {
@@ -298,12 +282,12 @@ impl Ledger {
         self.room.shortages.get(&id.job).is_some_and(|it| it.held.contains(&id))
     }
 
-    /// About what the action would add to the ledger, if anything.
-    pub(crate) fn growth_bytes(&self, action: &Action) -> Option<u64> {
+    /// About what an action that is no repeat would add to the ledger, if anything.
+    pub(crate) fn growth_bytes(action: &Action) -> Option<u64> {
         match action {
-            Action::Spawn(spawn) if self.task(spawn.child).is_none() => {
-                Some(TASK_BYTES + spawn.spec.size_bytes() as u64)
-            }
+            Action::Spawn(spawn) => Some(TASK_BYTES + spawn.spec.size_bytes() as u64),
+            Action::StartTimer { .. } => Some(TIMER_BYTES),
+            Action::Record(markers) => Some(markers.bytes.len() as u64),
             Action::Finish(report) => Some(
                 (report.size_bytes() + report.log.as_ref().map_or(0, Object::size_bytes)) as u64,
             ),

@@ -58,10 +58,10 @@ impl Ledger {
     }
 
     /// Cancels the children that a task has now. It goes on, and may spawn others meanwhile.
-    pub(crate) fn cancel_children(&mut self, parent: TaskId) -> Option<()> {
-        let unvisited = self.task(parent)?.children.len();
-        self.begin_sweep(parent.job, Some(SweepCursor { parent, unvisited }));
-        Some(())
+    pub(crate) fn cancel_children(&mut self, parent: TaskId) {
+        let task = self.task(parent).filter(|it| it.has_open_children());
+        let cursor = task.map(|it| SweepCursor { parent, unvisited: it.children.len() });
+        self.begin_sweep(parent.job, cursor);
     }
 
     fn begin_sweep(&mut self, job: JobId, cursor: Option<SweepCursor>) {
@@ -96,7 +96,6 @@ impl Ledger {
         let Some(cursor) = walk.last_mut() else { return };
         let id = cursor.parent;
         if let Some(child) = self.next_child(cursor) {
-            self.note_dropped(id, child);
             return walk.extend(self.end_one_task(child, Outcome::Cancelled));
         }
         walk.pop();
@@ -113,17 +112,6 @@ impl Ledger {
         let parent = self.task(cursor.parent).filter(|parent| parent.has_open_children())?;
         cursor.unvisited = cursor.unvisited.checked_sub(1)?;
         parent.children.get(cursor.unvisited).copied()
-    }
-
-    /// Counts an unfinished child among its parent's cancels, if a recomputation may follow that parent.
-    fn note_dropped(&mut self, parent: TaskId, child: TaskId) {
-        if self.task(child).is_some_and(|it| it.is_cancellable(self.rules))
-            && let Some(parent) = self.task_mut(parent)
-            && (matches!(parent.state, TaskState::Ending(Outcome::Succeeded(_)))
-                || parent.recomputes.is_some())
-        {
-            parent.cancelled.push(child);
-        }
     }
 
     /// Fences a task and decides its outcome. Returns a cursor if it has children to cancel.

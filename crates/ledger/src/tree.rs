@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use kiln_protocol::{
     Counts,
-    events::{Spawn, SpawnCause},
+    events::Spawn,
 };
 use kiln_types::{
     AttemptId, Cap, Failure, Home, JobId, Outcome, Payload, Publication, Refusal, Rules, TaskId,
@@ -22,9 +22,6 @@ const BYTES_PER_FURTHER_TASK: u64 = 350;
 const FORMAT_9_JOB_TASKS: u64 = if cfg!(test) { 500 } else { 1_000_000 };
 /// A join returns all of a job's published names in one message, so their total size is limited.
 pub(crate) const MAX_STAGED_BYTES: u64 = 8 << 20;
-/// The ids of a task's cancelled children are sent with each of its later attempts in one message,
-/// so their number is limited.
-pub(crate) const MAX_CANCELLED_CHILDREN: usize = if cfg!(test) { 250 } else { 250_000 };
 
 pub(crate) fn max_job_tasks(rules: Rules) -> u64 {
     if rules >= Rules::Format10 { MAX_JOB_TASKS } else { FORMAT_9_JOB_TASKS }
@@ -59,15 +56,11 @@ impl Ledger {
             returned: None,
             parked_on: BTreeMap::new(),
             writers: BTreeMap::new(),
-            sharers: BTreeMap::new(),
-            renewals: Default::default(),
             fresh_starts: Default::default(),
-            transcripts: BTreeMap::new(),
-            lookalikes: Default::default(),
-            guesses: BTreeMap::new(),
+            markers: BTreeMap::new(),
+            timers: Default::default(),
+            end_count: 0,
             wanted: Default::default(),
-            forgotten_count: 0,
-            kept_orphan_bytes: 0,
         };
         job.add_task(id.root(), Task::new(spec));
         self.effects.extend(stand_ins.into_iter().map(|stand_in| job.add_stand_in(stand_in)));
@@ -78,50 +71,42 @@ impl Ledger {
         self.effects.push(Effect::Ready(id.root()));
     }
 
-    /// Adds a child to the attempt's task, or reattaches to the child if an earlier attempt spawned
-    /// it.
+    /// Adds a child to the attempt's task.
     pub(crate) fn spawn(&mut self, attempt: AttemptId, spawn: Spawn) {
-        let Some(parent) = self.task(attempt.task) else { return };
-        let Some(&this) = parent.live().iter().find(|live| live.number == attempt.number) else {
-            return;
-        };
-        let is_recomputation = parent.recomputes.is_some();
-        self.fence_twin_of(attempt);
-        self.effects.push(Effect::BecameParent { attempt, node: this.node });
-        self.trace_spawn(attempt, &spawn);
-
-        match self.task_mut(spawn.child) {
-            // A recomputation has spawned a child of the task that it repeats. It gets that child's
-            // outcome, and the child keeps its parent.
-            Some(child) if is_recomputation && child.parent != Some(attempt.task) => {
-                self.effects.push(Effect::NotifyParent { child: spawn.child, node: this.node });
-                self.share_child(attempt.task, spawn.child);
-                self.screen_spawn(attempt, spawn.child, false);
-            }
-            Some(child) if child.parent == Some(attempt.task) => {
-                if child.outcome().is_some() {
-                    self.effects.push(Effect::NotifyParent { child: spawn.child, node: this.node });
-                }
-                self.reattach(attempt, spawn.child);
-                self.screen_spawn(attempt, spawn.child, false);
-                self.fails_for_its_names(attempt.task.job);
-            }
-            None if spawn.child.job == attempt.task.job => self.add_child(attempt, spawn),
-            _ => {}
+        if spawn.child.job == attempt.task.job {
+            self.record_command(attempt, spawn.commands);
+            self.effects.push(Effect::BecameParent { attempt, node: self.node_of(attempt) });
+            self.add_child(attempt, spawn);
         }
     }
 
-    /// Only one live attempt ever has children, so no two can disagree about cancelling one.
-    pub(crate) fn fence_twin_of(&mut self, attempt: AttemptId) -> Option<()> {
-        let twin = self.task(attempt.task)?.live().iter().find(|it| it.number != attempt.number)?;
-        self.drop_attempt(AttemptId { number: twin.number, ..attempt }, AttemptExit::Fenced);
-        Some(())
+    /// Gives a live attempt a child that is in the history which it replays.
+    pub(crate) fn reattach(&mut self, attempt: AttemptId, id: TaskId) {
+        let node = self.node_of(attempt);
+        self.effects.push(Effect::BecameParent { attempt, node });
+        let child = &mut self.live_job_mut(id.job).tasks[&id];
+        // A recomputation gets the outcomes of its original's children, which keep their parent.
+        let is_own = child.parent == Some(attempt.task);
+        if is_own {
+            child.spawned_by = attempt.number;
+        }
+        if child.outcome().is_some() || !is_own {
+            self.effects.push(Effect::NotifyParent { child: id, node });
+        }
+    }
+
+    /// Fences the speculative attempt beside a live one, or the one that it was started beside.
+    pub(crate) fn fence_twin_of(&mut self, attempt: AttemptId) {
+        let live = self.task(attempt.task).map_or(&[][..], Task::live);
+        if let Some(twin) = live.iter().find(|it| it.number != attempt.number) {
+            self.drop_attempt(AttemptId { number: twin.number, ..attempt }, AttemptExit::Fenced);
+        }
     }
 
     pub(crate) fn add_child(
         &mut self,
         attempt: AttemptId,
-        Spawn { child: id, spec, near, hint, equivalent, writers, cause, .. }: Spawn,
+        Spawn { child: id, spec, near, hint, equivalent, writers, .. }: Spawn,
     ) {
         let eligible = self.roster.check_eligible(&spec.options);
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
@@ -144,9 +129,7 @@ impl Ledger {
         parent.children.push(id);
         parent.open_children += 1;
         let restarts = parent.restarts.of_child();
-        if restarts.is_progress() {
-            parent.note_progress();
-        }
+        parent.note_progress();
         let child = Task {
             near,
             hint,
@@ -155,9 +138,6 @@ impl Ledger {
             depth: parent.depth + 1,
             stage: parent.stage.saturating_add(parent.waves),
             spawned_by: attempt.number,
-            first_spawned_by: if self.rules >= Rules::Format11 { attempt.number } else { 0 },
-            cause: if self.rules >= Rules::Format11 { cause } else { SpawnCause::UNKNOWN },
-            birth_order: parent.next_birth_order(),
             restarts,
             ..Task::new(spec)
         };
@@ -165,13 +145,7 @@ impl Ledger {
         job.add_task(id, child);
         job.fresh_starts.note_givers(writers, attempt.task);
         self.quotas.update(job, before);
-        if attempt.number > 0 {
-            self.screen_spawn(attempt, id, true);
-        }
-        let is_cancelled = self.job(id.job).is_some_and(|job| job.is_cancelled_by_client(id));
         match eligible {
-            _ if is_cancelled => self.end(id, Outcome::Cancelled),
-            // The scheduler passes over one that is held as a lookalike.
             Ok(()) => self.effects.push(Effect::Ready(id)),
             Err(refusal) => self.accept(id, Failure::from(refusal).into(), Vec::new()),
         }
@@ -184,27 +158,26 @@ impl Ledger {
             (AttemptId { task: root, number: job.returned? }, job.tasks.get(&id)?);
         // The root may be waiting for a recomputation, which has no names.
         let may_publish = child.recomputes.is_none() && child.spec.grantable().allows(Cap::Publish);
-        let can_cancel = job.tasks[&root].cancelled.len() < MAX_CANCELLED_CHILDREN;
-        (child.parent == Some(root) && may_publish && can_cancel && self.is_live(attempt))
+        (child.parent == Some(root) && may_publish && self.is_live(attempt))
             .then_some(attempt)
     }
 
     pub(crate) fn cancel_child(&mut self, attempt: AttemptId, id: TaskId) {
-        let is_open_child =
-            |task: &Task| task.parent == Some(attempt.task) && task.is_cancellable(self.rules);
-        if !self.task(id).is_some_and(is_open_child) {
-            return;
+        if self.task(id).is_some_and(|task| task.parent == Some(attempt.task)) {
+            self.end(id, Outcome::Cancelled);
         }
-        let Some(parent) = self.task_mut(attempt.task) else { return };
-        if parent.cancelled.len() >= MAX_CANCELLED_CHILDREN {
-            let limit = format!("{MAX_CANCELLED_CHILDREN} children cancelled by one task");
-            return self.end(attempt.task, Failure::from(Refusal::JobTooLarge { limit }).into());
+    }
+
+    /// Charges a task for markers or a timer. If there is no room, this fails the job and returns false.
+    pub(crate) fn charge_history(&mut self, id: TaskId, size_bytes: u64) -> bool {
+        let job = self.job(id.job).expect("the task has a live attempt");
+        let max_bytes = max_job_bytes(job, self.rules);
+        if job.wanted.size_bytes + size_bytes <= max_bytes {
+            return self.charge(id, size_bytes, 0);
         }
-        parent.cancelled.push(id);
-        self.end(id, Outcome::Cancelled);
-        if self.rules < Rules::Format12 {
-            self.cancel_orphans_like(attempt, id);
-        }
+        let limit = format!("{max_bytes} bytes of arguments, results, timers and readings of clocks");
+        self.end(id.job.root(), Failure::from(Refusal::JobTooLarge { limit }).into());
+        false
     }
 
     pub(crate) fn reuse(&mut self, id: TaskId, result: Arc<Payload>, is_private: bool) {
@@ -267,10 +240,9 @@ impl Ledger {
     /// Marks one task as ended, and wakes the tasks that wait for it. If it is a root, its job
     /// becomes recent.
     pub(crate) fn record_outcome(&mut self, id: TaskId, outcome: Outcome) {
-        self.close_transcript(id);
+        self.close_history(id, &outcome);
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
-        job.lookalikes.note_end(id);
-        job.guesses.remove(&id);
+        let end_number = job.number_end();
         let task = &mut job.tasks[&id];
         debug_assert!(task.outcome().is_none(), "promise 1: the outcome of {id} must never change");
         debug_assert!(task.live().is_empty(), "promise 4: {id} ends with an attempt still live");
@@ -278,7 +250,7 @@ impl Ledger {
         // about the task's spec.
         let is_imposed = task.accepted.is_none() && !matches!(outcome, Outcome::Succeeded(_));
         task.is_tainted |= is_imposed || outcome.is_circumstantial();
-        task.state = TaskState::Ended(outcome);
+        (task.state, task.end_number) = (TaskState::Ended(outcome), end_number);
         task.near = Vec::new();
         if task.accepted.is_some() {
             task.equivalent = None;
@@ -287,15 +259,14 @@ impl Ledger {
         job.counts.parents -= u64::from(task.has_children());
         self.effects.push(Effect::Ended(id));
 
-        let sharers = job.sharers.remove(&id).unwrap_or_default();
         let mut to_wake = Vec::from_iter(job.parked_on.remove(&id).unwrap_or_default());
         if let (Some(parent_id), spawned_by) = (task.parent, task.spawned_by) {
-            let (restarts, is_private) = (task.restarts, task.is_private);
+            let (is_wanted, is_private) = (task.is_wanted(), task.is_private);
             let parent = &mut job.tasks[&parent_id];
             parent.open_children -= 1;
             parent.is_private |= is_private;
-            parent.restarts.note_end_of(restarts);
-            if restarts.is_progress() {
+            if is_wanted {
+                parent.restarts.note_end();
                 parent.note_progress();
             }
             let spawner = parent.live().iter().find(|live| live.number == spawned_by);
@@ -309,19 +280,19 @@ impl Ledger {
             job.reveal_publications();
             job.writers.clear();
             job.secret = Default::default();
-            job.renewals.close();
-            job.lookalikes = Default::default();
             job.fresh_starts.close();
             self.quotas.close(job);
             self.room.close(&job.user, id.job);
             self.retention.recent.add(id.job, job);
         }
-        for parked in to_wake {
-            if job.tasks[&parked].state == TaskState::Parked {
-                job.tasks[&parked].state = TaskState::Waiting;
-                self.effects.push(Effect::Ready(parked));
-            }
+        to_wake.into_iter().for_each(|parked| self.unpark(parked));
+    }
+
+    /// Queues the task, if it is parked.
+    pub(crate) fn unpark(&mut self, id: TaskId) {
+        if self.task(id).is_some_and(|task| task.state == TaskState::Parked) {
+            self.live_job_mut(id.job).tasks[&id].state = TaskState::Waiting;
+            self.effects.push(Effect::Ready(id));
         }
-        sharers.into_iter().for_each(|sharer| _ = self.share_child(sharer, id));
     }
 }

@@ -14,9 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::watch::PhaseMarks;
 
-/// A transcript is sent whole with each later attempt of its task, so its size is limited.
-pub const MAX_TRANSCRIPT_BYTES: usize = 6 << 20;
-
 /// One action of one attempt.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AttemptEvent {
@@ -32,24 +29,25 @@ pub enum Action {
     /// Makes a child, or reattaches to it if an earlier attempt made it.
     Spawn(Spawn),
     /// Cancels one of its children.
-    Cancel(TaskId),
+    Cancel {
+        /// The child.
+        child: TaskId,
+        /// The attempt's commands, up to this one.
+        commands: Commands,
+    },
     /// Ends the task.
     Finish(AttemptReport),
     /// Gives up the attempt, to free its memory, until something that it waits for ends.
     Park {
         /// How many of its children the attempt has not seen end.
         open_children: u32,
-        /// The other tasks that it waits for.
+        /// The other tasks that it waits for, and its timers.
         others: Vec<TaskId>,
-        /// Whether it could have stayed, but for other users' attempts.
-        is_crowded_out: bool,
     },
     /// Gives up the attempt to free its memory. The next will wait until it can have as much.
     Evict {
         /// How much memory its guest was using.
         memory_bytes: u64,
-        /// Whether it could have stayed, but for other users' attempts.
-        is_crowded_out: bool,
     },
     /// Says that the attempt's turn at its node's memory was too short, so the task's next must be longer.
     OutlastedTurn,
@@ -76,38 +74,67 @@ pub enum Action {
     /// A root's guest has returned, and its node is about to confirm the copies of the job's names.
     /// From now on, a child that would add to those is cancelled instead, as the root's end would do.
     Return,
-    /// Adds to the task's transcript. A part that ends with a spawn comes before that, and one that ends with a
-    /// cancel after it.
-    Transcribe(TranscriptPart),
-    /// Gives up the attempt, which has departed from its transcript before repeating a cancel in it.
-    Depart,
+    /// Starts a timer, which the ledger ends once `duration` has passed on the shard's clock.
+    StartTimer {
+        /// How long it runs.
+        duration: Duration,
+        /// The attempt's commands, up to this one. Their count names the timer.
+        commands: Commands,
+    },
+    /// Forgets a timer whose end the guest has not heard of, and no longer wants to.
+    StopTimer {
+        /// The timer.
+        timer: TaskId,
+        /// The attempt's commands, up to this one.
+        commands: Commands,
+    },
+    /// Adds markers to the task's event history. They come before any command that follows from them.
+    Record(Markers),
+    /// Gives up the attempt, which has asked for something other than what its event history has next.
+    Diverge,
 }
 
-/// Some of what a parent has observed and done, which its later attempts are to repeat.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct TranscriptPart {
-    /// How many of the transcript's bytes come before it.
-    pub offset: u32,
-    /// As `worker/transcript/step.rs` encodes them.
-    pub steps: Bytes,
-    /// Whether later attempts are held to all its cancels so far. Only a node of format 11 says no.
-    pub is_complete: bool,
-    /// What the guest's monotonic clock says.
-    pub clock: Duration,
-}
-
-/// A hash of what last woke a parent. It tells which of the parent's branches has made a call.
+/// Stands for the spawns, cancels, and starts and stops of timers that a try has made so far.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SpawnCause(pub u32);
+pub struct Commands {
+    /// How many there have been.
+    pub count: u64,
+    /// A running hash of them.
+    pub hash: u64,
+}
 
-impl SpawnCause {
-    /// The attempt does not keep track, as in format 10.
-    pub const UNKNOWN: Self = Self(0);
-    /// Nothing that the parent has observed so far could have been otherwise.
-    pub const INEVITABLE: Self = Self(1);
+/// What some of a parent's waits and clocks told it, which its later attempts are told again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Markers {
+    /// How many bytes of markers come before these.
+    pub offset: u64,
+    /// As `worker/history/marker.rs` encodes them.
+    pub bytes: Bytes,
+    /// Where its monotonic clock stands.
+    pub clock: ClockAnchor,
+}
+
+/// Ties a parent's monotonic clock to its shard's, so that an attempt on another node can resume it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockAnchor {
+    /// The parent's clock has got at least this far.
+    pub reached: Duration,
+    /// The shard's clock is ahead of the parent's by no more than this.
+    pub most_lead: Duration,
 }
 
 impl Action {
+    /// If it is a command, the attempt's commands up to this one.
+    pub fn commands(&self) -> Option<Commands> {
+        match self {
+            Self::Spawn(Spawn { commands, .. })
+            | Self::Cancel { commands, .. }
+            | Self::StartTimer { commands, .. }
+            | Self::StopTimer { commands, .. } => Some(*commands),
+            _ => None,
+        }
+    }
+
     /// The proof that its objects are durable.
     pub fn receipts(&self) -> &[Receipt] {
         match self {
@@ -153,12 +180,9 @@ pub struct Spawn {
     /// The writers of this attempt's packs, which the spec's objects may need.
     #[serde(default)]
     pub writers: Vec<WriterId>,
-    /// Whether the attempt follows its task's transcript.
+    /// The attempt's commands, up to this one.
     #[serde(default)]
-    pub is_transcribed: bool,
-    /// Why the parent makes this call now. `ledger/equal_calls.rs` compares that between attempts.
-    #[serde(default)]
-    pub cause: SpawnCause,
+    pub commands: Commands,
 }
 
 impl Spawn {
@@ -175,8 +199,7 @@ impl Spawn {
             awake: None,
             phases: None,
             writers: Vec::new(),
-            is_transcribed: false,
-            cause: SpawnCause::INEVITABLE,
+            commands: Commands::default(),
         }
     }
 }
@@ -191,8 +214,9 @@ pub struct AttemptReport {
     /// Whether its result may hold random bytes, so that only its own user may reuse it.
     #[serde(default)]
     pub is_private: bool,
-    /// Those of the tasks in its arguments that it has waited for.
-    pub watched: Vec<TaskId>,
+    /// All the commands that it has made.
+    #[serde(default)]
+    pub commands: Commands,
     /// Whether its node waits for [`Order::Accepted`](crate::session::Order::Accepted).
     pub awaits_acceptance: bool,
     /// The names that it staged.
@@ -237,7 +261,7 @@ impl From<Outcome> for AttemptReport {
             outcome,
             is_tainted: false,
             is_private: false,
-            watched: Vec::new(),
+            commands: Commands::default(),
             awaits_acceptance: false,
             writer: None,
             cuts: Vec::new(),

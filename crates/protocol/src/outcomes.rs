@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kiln_net::{Access, Call, Lane};
-use kiln_types::{AttemptId, JobId, Object, Outcome, PackId, ShardId, TaskId};
+use kiln_types::{AttemptId, JobId, Object, Outcome, PackId, ShardId, TaskId, TryId};
 use serde::{Deserialize, Serialize};
 
 use crate::{NotLeader, ShardCall, watch::JobLookupError};
@@ -35,6 +35,30 @@ impl ShardCall for GetOutcomes {
 
     fn shard(&self, shard_count: u16) -> ShardId {
         self.job.shard(shard_count)
+    }
+}
+
+/// Asks for the next page of a try's markers. The answer is empty if the try is over.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetMarkers {
+    /// The try.
+    pub of: TryId,
+    /// How many bytes the node has.
+    pub from: u64,
+}
+
+impl Call for GetMarkers {
+    const METHOD: &'static str = "shard.markers";
+    const LANE: Lane = Lane::Bulk;
+    const ACCESS: Access = Access::Node;
+    type Reply = Result<bytes::Bytes, NotLeader>;
+}
+
+impl ShardCall for GetMarkers {
+    type Answer = bytes::Bytes;
+
+    fn shard(&self, shard_count: u16) -> ShardId {
+        self.of.task.job.shard(shard_count)
     }
 }
 

@@ -12,11 +12,11 @@ use std::{
 
 use kiln_net::{Access, Revoked, Stream};
 use kiln_types::{
-    AttemptId, Disowned, Hint, NodeInfo, NodeRef, Object, Outcome, ShardId, Spec, TaskId, WriterId,
+    AttemptId, Hint, NodeInfo, NodeRef, Object, Outcome, ShardId, Spec, TaskId, TryId, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::events::AttemptEvent;
+use crate::events::{AttemptEvent, ClockAnchor, Commands};
 pub use crate::load::{FairShareRank, NodeLoad};
 
 /// How often a node asks for a grant. It asks half as often if the shard has no work for it, or has
@@ -221,10 +221,10 @@ pub enum Order {
     /// Acknowledges a watch. It follows an [`Order::Ended`] for each watched task that had ended
     /// already.
     Watched(u64),
-    /// A task that the node waits for has ended. If its outcome is left out, the node fetches that
+    /// A task or a timer that the node waits for has ended, as the `number`th of its job. If its outcome is left out, the node fetches that
     /// with [`GetOutcomes`](crate::outcomes::GetOutcomes) once a guest is ready to take it.
     /// `Leader::on_effect` in `shard/leader/tasks.rs` has it sent.
-    Ended { task: TaskId, outcome: Option<Outcome>, is_tainted: bool },
+    Ended { task: TaskId, number: u64, outcome: Option<Outcome>, is_tainted: bool },
     /// The ledger has accepted this attempt's result. It is sent only if the report asked, and
     /// before the [`Order::Applied`] that covers the report.
     Accepted(AttemptId),
@@ -270,19 +270,13 @@ pub struct Start {
     pub job_secret: kiln_types::JobSecret,
     /// How its writes count against its owner's quota.
     pub quota: QuotaTerms,
-    /// Children that earlier attempts cancelled, which this one must start afresh.
-    pub disowned: Disowned,
-    /// What it is to repeat. It is `None` if the task cannot spawn, or the leader keeps no transcripts.
-    pub replay: Option<Replay>,
-    /// The id from which its random bytes derive, if that is not its task's.
-    pub first_id: Option<TaskId>,
+    /// The event history that it is to replay.
+    pub replay: Replay,
     /// How many earlier attempts could not find some data, since the task last made progress.
     pub misses: u32,
     /// The memory that the node must reserve before it starts the attempt. It is zero unless an
     /// earlier attempt was evicted.
     pub reserved_memory_bytes: u64,
-    /// Whether evicting it would make its children's work be done again.
-    pub is_costly_to_restart: bool,
     /// Set if its task is suspected of killing nodes. The attempt then stands by until its node says otherwise.
     pub suspicion: Option<Suspicion>,
     /// Whether earlier attempts left children that have not ended.
@@ -309,16 +303,28 @@ pub struct Start {
     pub hint: Hint,
 }
 
-/// What a task's earlier attempts observed and did, up to their last spawn or cancel.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// What a try's earlier attempts were told and did. The ends that they heard of are sent as the attempt
+/// spawns or watches those tasks again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Replay {
-    /// The task's transcript.
-    pub steps: bytes::Bytes,
-    /// Whether the times in it hold, and its cancels stand. They do not for a retry, which would
-    /// otherwise repeat the timeout that it failed of.
-    pub is_binding: bool,
-    /// What the task's monotonic clock would say by now, if it had never started again.
-    pub clock: std::time::Duration,
+    /// The try. For a recomputation it may be that of the task which it repeats.
+    pub of: TryId,
+    /// The commands that the attempt must repeat before it makes a new one.
+    pub commands: Commands,
+    /// The first page of the try's markers. [`GetMarkers`](crate::outcomes::GetMarkers) gives the others.
+    pub markers: bytes::Bytes,
+    /// The length of all its markers.
+    pub markers_len_bytes: u64,
+    /// Where its monotonic clock stands, if it has recorded anything.
+    pub clock: Option<ClockAnchor>,
+}
+
+impl Replay {
+    /// For a task's first attempt.
+    pub fn empty(task: TaskId) -> Self {
+        let (of, markers) = (TryId { task, number: 0 }, bytes::Bytes::new());
+        Self { of, commands: Commands::default(), markers, markers_len_bytes: 0, clock: None }
+    }
 }
 
 /// The lost result that a recomputation must produce again.

@@ -108,10 +108,17 @@ pub trait Host: Send + Sync + 'static {
     /// Adds a task from the arguments to those that `wait` reports. Called once for each.
     fn watch(&self, task: TaskId);
 
-    /// Returns the spawned and watched tasks that have ended and not yet been reported, or only the
-    /// first few if they are large. It waits for at least one, unless the timeout passes. A zero
+    /// Returns the spawned and watched tasks that have ended and not yet been reported, in the log's order,
+    /// or only the first few if they are large. It waits for at least one, unless the timeout passes. A zero
     /// timeout only polls, and should keep the slot.
     async fn wait(&self, timeout: Option<Duration>) -> Result<Vec<(TaskId, Outcome)>, Stopped>;
+
+    /// Starts a timer that the log orders among the ends of tasks. `wait` reports it under the id that this
+    /// returns. It is called only for a task that may join others.
+    async fn start_timer(&self, duration: Duration) -> Result<TaskId, Stopped>;
+
+    /// Stops a timer that `wait` has not reported. It then never does.
+    fn stop_timer(&self, timer: TaskId) -> Result<(), Stopped>;
 
     /// Fetches again an outcome that `wait` has returned. If that has since been computed
     /// again and is not the same, the attempt is stopped, and its task restarts.

@@ -33,7 +33,7 @@ pub(crate) struct Adoption {
 impl Adoption {
     pub(crate) fn new(ledger: &Ledger, shard: ShardId, shard_count: u16) -> Self {
         let whole =
-            |job: &Job| Some((job.tasks.first()?.0.job, 0..job.index_at(job.tasks.len() - 1) + 1));
+            |job: &Job| Some((job.tasks.first()?.0.job, 0..job.tasks.len()));
         let mut left = Vec::from_iter(ledger.unfinished_jobs().filter_map(whole));
         // The smallest jobs go first, so that no huge one holds them up.
         left.sort_by_key(|(job, indexes)| Reverse((indexes.len(), *job)));
@@ -72,8 +72,7 @@ impl Scheduler {
     pub(crate) fn adopt_some(&mut self, ledger: &Ledger, now: Instant, out: &mut Vec<Decision>) {
         for (job, indexes) in self.adoption.next_step() {
             let Some(job) = ledger.job(job) else { continue };
-            let positions = job.position_from(indexes.start)..job.position_from(indexes.end);
-            for (&id, task) in job.tasks.range(positions) {
+            for (&id, task) in job.tasks.range(indexes) {
                 self.restore_claim(id, job, task, now, out);
                 self.enqueue_if_waiting(ledger, id, now);
                 for live in task.live().iter().filter(|_| !task.has_children()) {

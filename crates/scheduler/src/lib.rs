@@ -24,7 +24,6 @@ mod fairness;
 mod farm;
 mod gossip;
 mod length;
-mod orphans;
 mod overdue;
 mod parents;
 mod pending_reason;
@@ -58,7 +57,6 @@ use crate::{
     farm::{Farm, Restriction},
     gossip::GossipExchange,
     length::PathEstimate,
-    orphans::Orphans,
     overdue::Overdue,
     parents::Parents,
     placement::Placement,
@@ -87,7 +85,6 @@ pub struct Scheduler {
     /// The tasks whose assignment has been decided, and has not yet committed.
     assigning: HashSet<TaskId>,
     bids: Bids,
-    orphans: Orphans,
     overdue: Overdue,
     parents: Parents,
     stragglers: Stragglers,
@@ -116,7 +113,6 @@ impl Scheduler {
             placement,
             assigning: HashSet::new(),
             bids: Bids::default(),
-            orphans: Orphans::default(),
             overdue: Overdue::default(),
             parents: Parents::default(),
             stragglers: Stragglers::default(),
@@ -144,7 +140,6 @@ impl Scheduler {
             }
             SchedulerEvent::Tick { node_count } => {
                 self.quarantine.review_all(ledger, farm, now, out);
-                self.orphans.review(ledger, shares, now, out);
                 self.reuse.tick(now);
                 self.place_overdue(ledger, now, out);
                 self.speculate(ledger, now, out);

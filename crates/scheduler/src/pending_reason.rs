@@ -68,9 +68,7 @@ impl Scheduler {
             // It is behind nothing yet, and cannot be recalled until it is.
             TaskState::Waiting if self.reuse.is_pending(id) => queued(0, Needs::default()),
             TaskState::Waiting if !self.assigning.contains(&id) => {
-                // An orphan is behind all that its job will ever spawn.
-                let job_tasks = if task.is_wanted() { open_tasks(ledger, id) } else { u64::MAX };
-                queued(job_tasks, Needs::of(&task.spec))
+                queued(open_tasks(ledger, id), Needs::of(&task.spec))
             }
             _ => TaskProgress::Running { may_wait: may_wait_for_others(task), is_foreign },
         }

@@ -9,7 +9,7 @@ use std::{
 
 use kiln_ledger::{Effect, Job, Ledger, Task, TaskState};
 use kiln_protocol::session::Start;
-use kiln_types::{AttemptId, Cap, Equivalent, NodeRef, Phase, Spec, TaskId};
+use kiln_types::{AttemptId, Equivalent, NodeRef, Phase, Spec, TaskId};
 
 use crate::{Decision, Scheduler, WaitingTask, waiting::tier};
 
@@ -32,7 +32,6 @@ impl Scheduler {
     ) {
         match *effect {
             Effect::Ready(task) => self.enqueue_if_waiting(ledger, task, now),
-            Effect::Reranked(id) => self.rerank(ledger, id),
             // It was assigned early, and starts only once its lookup has missed.
             Effect::Assigned { attempt, .. } if self.reuse.is_pending(attempt.task) => {}
             Effect::Assigned { attempt, node } => self.start(ledger, attempt, node, now, out),
@@ -147,16 +146,9 @@ impl Scheduler {
                 default_bytes: job.default_quota_bytes,
                 is_speculative: task.live().iter().any(|it| it.number < attempt.number),
             },
-            disowned: task.disowned().clone(),
-            replay: task
-                .spec
-                .caps
-                .allows(Cap::Spawn)
-                .then(|| job.replay_for(attempt.task, ledger.latest_stamp())),
-            first_id: Some(job.seed_id(attempt.task)).filter(|&it| it != attempt.task),
+            replay: job.replay_for(attempt.task),
             misses: task.misses,
             reserved_memory_bytes: task.reserved_memory_bytes(),
-            is_costly_to_restart: task.is_costly_to_restart(),
             suspicion: task.suspicion(),
             has_open_children: task.has_open_children(),
             is_overdue: self.overdue.placed.contains(&attempt.task),

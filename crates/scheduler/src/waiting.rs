@@ -15,9 +15,7 @@ pub(crate) const MANY_PARENTS: u64 = 2_000;
 const RESTART_TIER: i64 = i64::MIN;
 /// A task that keeps being put out while it waits for others goes behind them. Otherwise such tasks could
 /// take every slot only to put each other out again. It still becomes overdue, in case it has a timer to act on.
-const PUT_OUT_TIER: i64 = ORPHAN_TIER - 1;
-/// A task that its restarted parent has not spawned again goes last, because nothing may need it.
-pub(crate) const ORPHAN_TIER: i64 = i64::MAX;
+const PUT_OUT_TIER: i64 = i64::MAX;
 
 /// Placement compares each node that it considers with all that a task avoids.
 const MAX_AVOIDED: usize = 64;
@@ -121,7 +119,6 @@ fn largest_tree(spec: &Spec) -> Option<u64> {
 pub(crate) fn tier(job: &Job, task: &Task) -> i64 {
     match task.attempts {
         _ if task.recomputes.is_some() => RESTART_TIER,
-        _ if !task.is_wanted() => ORPHAN_TIER,
         0 if job.counts.parents <= MANY_PARENTS => 0,
         0 => -i64::from(task.depth),
         _ if task.times_put_out() > 1 && may_wait_for_others(task) => PUT_OUT_TIER,

@@ -13,6 +13,7 @@ use tokio::{
 
 use crate::{
     LocalShards, ShardEntry, ShardServices, archive,
+    clock::FollowedClock,
     entry::{EarlierEntry, EntryBody, Logged},
     leader::{Envelope, Inbox, Leader},
     replicated::Replicated,
@@ -36,6 +37,7 @@ struct Actor {
     services: Arc<dyn ShardServices>,
     inbox: Inbox,
     replicated: Replicated,
+    clock: FollowedClock,
     leader: Option<Leader>,
     effects: Vec<Effect>,
 }
@@ -54,6 +56,7 @@ pub(crate) fn spawn(
         services,
         inbox: inbox.clone(),
         replicated: Replicated::default(),
+        clock: FollowedClock::at(Duration::ZERO),
         leader: None,
         effects: Vec::new(),
     };
@@ -155,6 +158,7 @@ impl Actor {
                     Replicated::restore(&snapshot)
                 };
                 self.replace_state(restore).await?;
+                self.clock = FollowedClock::at(self.replicated.state.ledger.clock());
             }
             ReplicaEvent::Lead(leadership) => {
                 self.enter_format(FORMAT_VERSION).await?;
@@ -168,6 +172,7 @@ impl Actor {
                     context,
                     services,
                     inbox,
+                    self.clock.lead(),
                     &self.replicated.state,
                 );
                 self.set_leader(Some(leader));
@@ -225,11 +230,13 @@ impl Actor {
 
     /// Applies a committed entry, which for a task's commands is [`kiln_ledger::Ledger::apply`], and gives
     /// the effects to [`Leader::on_commit`] if this replica leads. Returns how many there were.
-    fn apply(&mut self, EntryBody { term, stamp_unix_us, change }: EntryBody) -> usize {
+    fn apply(&mut self, EntryBody { term, stamp_unix_us, clock, change }: EntryBody) -> usize {
         if self.leader.as_ref().is_some_and(|leader| leader.term() != term) {
             self.set_leader(None);
         }
         self.replicated.state.ledger.stamp(stamp_unix_us);
+        self.clock.on_entry(term, clock);
+        self.replicated.state.ledger.advance_clock(clock, &mut self.effects);
         let revoked = match &change {
             StateChange::Registry(command) => command.revokes(),
             _ => None,

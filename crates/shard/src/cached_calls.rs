@@ -53,7 +53,7 @@ impl CachedCalls {
             let parent = || job.tasks.get_index_of(&task.parent?)?.checked_sub(first);
             let is_in = first == 0 || position == first || parent().is_some_and(|at| is_below[at]);
             is_below.push(is_in);
-            let index = job.index_at(position) as u32;
+            let index = position as u32;
             calls.extend(is_in.then(|| CachedCall::of(index, task)).flatten());
         }
         Some(Self {
@@ -62,7 +62,7 @@ impl CachedCalls {
             kind: job.tasks.first()?.1.spec.entrypoint.clone(),
             submitted_unix_us: job.activity.submitted_unix_us,
             reuses: job.reuse,
-            top: job.index_at(first) as u32,
+            top: first as u32,
             calls,
         })
     }

@@ -3,7 +3,7 @@
 //! It is a zero, the format, and the bytes of an [`EntryBody`]. An entry of format 7 starts with its term
 //! instead, which is never zero.
 
-use std::fmt;
+use std::{fmt, time::Duration};
 
 use bytes::Bytes;
 use kiln_ledger::LedgerCommand;
@@ -55,12 +55,15 @@ pub(crate) struct EntryBody {
     pub(crate) term: u64,
     /// When it was proposed, by the leader's wall clock. It is used only for tasks' histories.
     pub(crate) stamp_unix_us: u64,
+    /// What the shard's clock said then.
+    #[serde(default)]
+    pub(crate) clock: Duration,
     pub(crate) change: StateChange,
 }
 
 impl ShardEntry {
-    pub(crate) fn new(term: u64, stamp_unix_us: u64, change: StateChange) -> Self {
-        let body = EntryBody { term, stamp_unix_us, change };
+    pub(crate) fn new(term: u64, stamp_unix_us: u64, clock: Duration, change: StateChange) -> Self {
+        let body = EntryBody { term, stamp_unix_us, clock, change };
         Self(Logged::Current(body))
     }
 

@@ -11,6 +11,7 @@ mod archive;
 mod audit;
 mod cached_calls;
 mod call_limiter;
+mod clock;
 mod entry;
 #[cfg(test)]
 mod formats;

@@ -99,17 +99,6 @@ impl TaskId {
         Self { job: self.job, key }
     }
 
-    /// The id of a task that takes this one's place. Generation zero is this task itself.
-    pub(crate) fn in_generation(self, generation: u32) -> Self {
-        match generation {
-            0 => self,
-            _ => {
-                let key = derive("kiln replacement", &[&self.key, &generation.to_le_bytes()]);
-                Self { job: self.job, key }
-            }
-        }
-    }
-
     /// What tells it from the other tasks of its job.
     pub fn key(self) -> [u8; 16] {
         self.key
@@ -126,7 +115,39 @@ impl TaskId {
     }
 }
 
-/// One try at running a task, on one node.
+/// One run of a task's logic, which has its own children and timers. A restart replays the try that it
+/// is in, so a try may take many attempts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TryId {
+    /// The task.
+    pub task: TaskId,
+    /// How many tries came before it.
+    pub number: u32,
+}
+
+impl TryId {
+    /// The ids of a try's timers end with their number, in this many bytes.
+    const TIMER_NUMBER_BYTES: usize = 5;
+
+    /// The id from which its children's ids derive.
+    pub(crate) fn namesake(self) -> TaskId {
+        match self.number {
+            0 => self.task,
+            _ => self.task.with_key(derive("kiln try", &[&self.task.key, &self.number.to_le_bytes()])),
+        }
+    }
+
+    /// The id of the timer that its command `number` starts. A timer is awaited as a child is, so the
+    /// two have one kind of id. The ids of one try's timers sort together.
+    pub fn timer(self, number: u64) -> TaskId {
+        let mut key: [u8; 16] = derive("kiln timer", &[&self.namesake().key]);
+        key[16 - Self::TIMER_NUMBER_BYTES..]
+            .copy_from_slice(&number.to_be_bytes()[8 - Self::TIMER_NUMBER_BYTES..]);
+        self.task.with_key(key)
+    }
+}
+
+/// One run of a task's guest, on one node.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttemptId {
     /// The task being tried.

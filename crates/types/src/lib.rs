@@ -22,10 +22,10 @@ mod timing;
 mod tree;
 
 pub use caps::{Cap, Caps};
-pub use child_ids::{ChildIds, Disowned};
+pub use child_ids::ChildIds;
 pub use declaration::Declaration;
 pub use hint::{Estimate, Hint, LastRun, Near, ProfileId};
-pub use ids::{
+pub use ids::{TryId, 
     AttemptId, FIRST_OPERATOR, Incarnation, JobId, JobKey, JobSecret, NodeId, ParseError, ShardId,
     ShardIdentity, SpecHash, TaskId,
 };

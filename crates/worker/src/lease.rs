@@ -1,11 +1,13 @@
 //! A node's right to start and to run one shard's guests, timed on its own clock.
 
 use std::{
+    ops::RangeInclusive,
     sync::atomic::{AtomicU64, Ordering::SeqCst},
     time::Duration,
 };
 
 use kiln_protocol::session::{RUN_LEASE, START_PERMIT};
+use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::Notify;
 
@@ -31,9 +33,30 @@ pub(crate) struct Lease {
     /// Counting from then makes the lease end no later than the leader assumes.
     asked_at_ns: AtomicU64,
     pub(crate) renewed: Notify,
+    latest_reading: Mutex<ShardClockReading>,
+}
+
+/// What the shard's clock said at some moment between two readings of the node's [`LeaseClock`].
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ShardClockReading {
+    pub(crate) clock: Duration,
+    pub(crate) asked_at: Duration,
+    pub(crate) answered_at: Duration,
 }
 
 impl Lease {
+    /// Call this before [`Self::renew`], so that a guest which may start has a recent reading.
+    pub(crate) fn note_shard_clock(&self, reading: ShardClockReading) {
+        *self.latest_reading.lock() = reading;
+    }
+
+    /// The least and the most that the shard's clock can say now.
+    pub(crate) fn shard_clock(&self, own: &dyn LeaseClock) -> RangeInclusive<Duration> {
+        let ShardClockReading { clock, asked_at, answered_at } = *self.latest_reading.lock();
+        let now = own.now();
+        clock + now.saturating_sub(answered_at)..=clock + now.saturating_sub(asked_at)
+    }
+
     pub(crate) fn renew(&self, asked_at: Duration) {
         self.asked_at_ns.fetch_max(asked_at.as_nanos() as u64 + 1, SeqCst);
         self.renewed.notify_waiters();

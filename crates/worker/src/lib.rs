@@ -8,9 +8,10 @@
 //!   the ledger has applied them.
 //! - `slots` decides which attempts may compute.
 //! - `attempt` is the interface that a runner uses. It reads its `signal` without taking the lock.
-//! - `transcript` makes a parent that has started again do as its earlier attempts did.
+//! - `history` makes a parent that has started again do as its earlier attempts did.
 
 mod attempt;
+mod history;
 mod idle_limiter;
 mod lease;
 mod link_check;
@@ -19,7 +20,6 @@ mod session;
 mod signal;
 mod slots;
 mod state;
-mod transcript;
 
 use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
 

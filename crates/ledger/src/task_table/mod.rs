@@ -155,10 +155,6 @@ impl TaskTable {
         wanted.flat_map(|(number, _)| self.scan_page(number))
     }
 
-    pub(crate) fn scan_backwards(&self) -> impl Iterator<Item = ScannedTask> {
-        (0..self.pages.len()).flat_map(|number| self.scan_page(number)).rev()
-    }
-
     fn scan_page(&self, number: usize) -> impl DoubleEndedIterator<Item = ScannedTask> {
         let (page, ids) = (self.pages[number].peek(), self.pages[number].ids().iter());
         ids.zip(number * PAGE_TASKS..self.len).map(move |(&id, position)| ScannedTask {
@@ -188,10 +184,6 @@ impl TaskTable {
         for number in std::iter::from_fn(|| self.unpacked.pop_excess()).take(max_count) {
             self.pages[number].pack();
         }
-    }
-
-    pub(crate) fn keys(&self) -> impl Iterator<Item = &TaskId> + Clone {
-        self.pages.iter().flat_map(Page::ids)
     }
 
     pub(crate) fn get_key_value(&self, id: &TaskId) -> Option<(&TaskId, &Task)> {

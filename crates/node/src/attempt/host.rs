@@ -39,6 +39,9 @@ use crate::modules::ModuleError;
 /// A tree is written this many entries at a time, which takes a few milliseconds at most.
 const ENTRIES_PER_STEP: usize = 256;
 
+/// A guest waits before it starts a timer, if this many of its events are behind a child that is being stored.
+const MAX_UNSENT_EVENTS: usize = 16_384;
+
 /// The sandbox's host for one attempt. It also holds what the attempt has written, spawned and
 /// logged.
 pub(crate) struct AttemptHost {
@@ -237,7 +240,7 @@ impl kiln_sandbox::Host for AttemptHost {
     }
 
     fn task(&self) -> TaskId {
-        self.attempt.first_id()
+        self.attempt.original_task()
     }
 
     fn read_clock(&self, clock: ClockKind, now: Duration) -> Duration {
@@ -317,14 +320,18 @@ impl kiln_sandbox::Host for AttemptHost {
     }
 
     async fn wait(&self, limit: Option<Duration>) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
-        // A recomputation's children may be sent only once it waits for them.
-        if self.attempt.recomputes().is_none()
-            && let Some(ended) = self.attempt.repeat_wait(limit).await?
-        {
-            return Ok(ended);
+        self.attempt.wait_once_sent(limit, || self.spawns.await_sent()).await
+    }
+
+    async fn start_timer(&self, duration: Duration) -> Result<TaskId, Stopped> {
+        if self.attempt.unsent_count() > MAX_UNSENT_EVENTS {
+            self.spawns.await_sent().await?;
         }
-        self.spawns.await_sent().await?;
-        self.attempt.wait(limit).await
+        self.attempt.start_timer(duration).await
+    }
+
+    fn stop_timer(&self, timer: TaskId) -> Result<(), Stopped> {
+        self.attempt.stop_timer(timer)
     }
 
     async fn recall(

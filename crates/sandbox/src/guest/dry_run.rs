@@ -139,6 +139,14 @@ impl Host for DryHost {
         Err(Stopped)
     }
 
+    async fn start_timer(&self, _: Duration) -> Result<TaskId, Stopped> {
+        Err(Stopped)
+    }
+
+    fn stop_timer(&self, _: TaskId) -> Result<(), Stopped> {
+        Err(Stopped)
+    }
+
     async fn cancel(&self, _: TaskId) -> Result<(), Stopped> {
         Err(Stopped)
     }

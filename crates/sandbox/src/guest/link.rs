@@ -60,7 +60,8 @@ fn define(linker: &mut LinkerInstance<Guest>) -> Result<()> {
         Some(Join) => watch(task: u32);
         None => wait(timeout_ns: Option<u64>) waits -> reply;
         None => recall(task: u32) waits -> reply;
-        Some(Spawn) => cancel(task: u32) waits;
+        None => cancel(task: u32) waits;
+        Some(Clock) => start_timer(duration_ns: u64) waits -> reply;
         None => describe(object: u32) -> reply;
         None => length(object: u32, at_most: u64) -> reply;
         Some(Read) => read(blob: u32, start: u64, end: u64) waits -> reply;

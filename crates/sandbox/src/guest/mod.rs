@@ -25,6 +25,7 @@ mod run;
 mod stack;
 mod store;
 mod tasks;
+mod timers;
 mod trees;
 mod wasi;
 
@@ -76,6 +77,7 @@ struct Guest {
     /// Outcomes that the host has reported and the guest has yet to collect.
     ended: VecDeque<(u32, Outcome)>,
     ended_bytes: usize,
+    timers: timers::Timers,
     writers: [Option<Box<dyn BlobSink>>; MAX_WRITERS],
     published: HashSet<String>,
     /// How many of the names that it has looked up did not exist.

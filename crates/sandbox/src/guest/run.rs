@@ -137,6 +137,7 @@ impl GuestRun {
             handles: Handles::new(objects, memory),
             ended: Default::default(),
             ended_bytes: 0,
+            timers: Default::default(),
             writers: Default::default(),
             published: Default::default(),
             missed_count: 0,

@@ -12,6 +12,7 @@ use super::{
     Guest,
     failure::misuse,
     handles::{OutcomeDigest, to_wit_object},
+    timers::is_timer,
     wit,
 };
 use crate::{
@@ -200,39 +201,68 @@ impl Guest {
     }
 
     pub(super) async fn cancel(&mut self, task: u32) -> Result<()> {
+        if is_timer(task) {
+            return self.remove_timer(task);
+        }
+        self.require(Some(Cap::Spawn), "cancel")?;
         Ok(self.host.cancel(self.handles.child(task)?).await?)
     }
 
-    /// Returns the outcomes of some tasks that have ended. They come from `AttemptHost::wait` in
-    /// `node/attempt/host.rs`, and go to `wait` in `sdk/executor.rs`.
+    /// Returns the next ends, in the log's order. They come from `AttemptHost::wait` in `node/attempt/host.rs`,
+    /// and go to `wait` in `sdk/executor.rs`.
+    ///
+    /// A guest can tell the order only of ends that come in separate reports. So a wait with no timeout gives
+    /// one end, and a timer's always comes alone.
     pub(super) async fn wait(&mut self, timeout_ns: Option<u64>) -> Result<Vec<wit::Ended>> {
         self.require(timeout_ns.is_some_and(|ns| ns > 0).then_some(Cap::Clock), "wait")?;
-        if self.ended.is_empty() {
-            if timeout_ns.is_none() && !self.handles.awaits_any() {
-                return Err(misuse("the task is waiting, but not for any task or timer").into());
-            }
-            self.collect(timeout_ns.map(Duration::from_nanos)).await?;
-            if self.ended.is_empty() && timeout_ns.is_some_and(|ns| ns > 0) {
-                self.host.taint();
-            }
-        }
-        let mut batch = Vec::new();
-        let mut batch_bytes = 0;
-        while batch_bytes < BATCH_BYTES
-            && let Some((task, outcome)) = self.ended.pop_front()
+        self.await_end(timeout_ns.map(Duration::from_nanos)).await?;
+        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        while let Some((task, outcome)) =
+            self.ended.pop_front_if(|(task, _)| batch.is_empty() || !is_timer(*task))
         {
-            batch_bytes += weight_bytes(&outcome);
-            self.handles.memory.release_outcomes(self.ended_bytes - batch_bytes);
-            self.handles.allow_recall(task, digest_of(&outcome));
+            let size_bytes = weight_bytes(&outcome);
+            (batch_bytes, self.ended_bytes) = (batch_bytes + size_bytes, self.ended_bytes - size_bytes);
+            self.handles.memory.release_outcomes(self.ended_bytes);
+            if is_timer(task) {
+                // It may have been a timeout.
+                self.host.taint();
+                self.remove_timer(task)?;
+            } else {
+                self.handles.allow_recall(task, digest_of(&outcome));
+            }
             let outcome = match outcome {
                 Outcome::Succeeded(result) => Ok(self.receive_result(&result).await?),
                 Outcome::Failed(failure) => Err(to_wit_failure(&failure)),
                 Outcome::Cancelled => Err(cancelled()),
             };
             batch.push(wit::Ended { task, outcome });
+            if timeout_ns.is_none() || is_timer(task) || batch_bytes >= BATCH_BYTES {
+                break;
+            }
         }
-        self.ended_bytes -= batch_bytes;
         Ok(batch)
+    }
+
+    /// Returns once the first of `ended` is one for the guest, or the timeout has passed.
+    async fn await_end(&mut self, timeout: Option<Duration>) -> Result<()> {
+        while let Some((_, outcome)) = self.ended.pop_front_if(|it| self.timers.is_stopped(it.0)) {
+            self.ended_bytes -= weight_bytes(&outcome);
+        }
+        while self.ended.is_empty() {
+            if timeout.is_none() && !self.handles.awaits_any() && self.timers.is_empty() {
+                return Err(misuse("the task is waiting, but not for any task or timer").into());
+            }
+            let limit = timeout.into_iter().chain(self.time_to_local_timer()).min();
+            self.collect(limit).await?;
+            self.fire_local_timers();
+            if let Some(timeout) = timeout {
+                if self.ended.is_empty() && !timeout.is_zero() {
+                    self.host.taint();
+                }
+                break;
+            }
+        }
+        Ok(())
     }
 
     pub(super) async fn recall(&mut self, task: u32) -> Result<Result<Vec<u8>, wit::Failure>> {
@@ -260,11 +290,17 @@ impl Guest {
                     self.host.joined(id, &result.objects);
                     self.handles.objects.child_succeeded(task, result);
                 }
-                self.ended_bytes += weight_bytes(&outcome);
-                self.ended.push_back((id, outcome));
+                self.queue_end(id, outcome);
+            } else if let Some(id) = self.timers.end_logged(task) {
+                self.queue_end(id, outcome);
             }
         }
         Ok(())
+    }
+
+    pub(super) fn queue_end(&mut self, id: u32, outcome: Outcome) {
+        self.ended_bytes += weight_bytes(&outcome);
+        self.ended.push_back((id, outcome));
     }
 }
 

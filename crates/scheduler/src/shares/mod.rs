@@ -240,13 +240,6 @@ impl Shares {
         self.places.contains_key(&task)
     }
 
-    /// The tasks that are first in the job's queues, but for orphans and those below one.
-    pub(crate) fn wanted_heads(&self, user: &str, job: JobId, now: Instant) -> Vec<TaskId> {
-        let job = self.users.get(user).and_then(|user| user.jobs.get(&job));
-        let heads = job.into_iter().flat_map(|job| job.heads(now));
-        heads.filter(|it| it.tier < crate::waiting::ORPHAN_TIER).map(|it| it.task).collect()
-    }
-
     /// Whether this task counts towards a share for a slot on this node.
     pub(crate) fn is_charged(&self, task: TaskId, node: NodeId) -> bool {
         self.charged.contains_key(&(task, node))

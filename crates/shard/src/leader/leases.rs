@@ -97,6 +97,7 @@ impl Leases {
     pub(super) fn finish_round(
         &mut self,
         is_confirmed: bool,
+        clock: Duration,
         sessions: &mut Sessions,
         ledger: &Ledger,
         scheduler: &Scheduler,
@@ -107,6 +108,7 @@ impl Leases {
                 let roster_size = sessions.node_count() as u32;
                 let grant = ControlOrder::Grant {
                     sent,
+                    clock,
                     roster_size,
                     window_halvings: self.window_halvings,
                 };

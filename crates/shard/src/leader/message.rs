@@ -159,8 +159,8 @@ pub(crate) enum Finished {
     Recording { user: Arc<str>, tasks: Vec<TaskId> },
     /// These replicas' threads wake much sooner than the leader's, in a measurement that `began` then.
     WakeDelays { began: Instant, better_off: Vec<NodeRef> },
-    /// A parent that seems stuck has been looked at on its node.
-    ParentPeek { parent: kiln_types::AttemptId, is_blocked: bool },
+    /// A parent's timer is due.
+    Alarm,
     /// Other work has had a turn, so more of the previous leader's tasks can be adopted.
     AdoptionPause,
 }

@@ -33,6 +33,7 @@ mod search;
 mod sessions;
 mod status;
 mod tasks;
+mod timers;
 mod transfer;
 mod waiters;
 
@@ -41,6 +42,7 @@ use std::{
     mem,
     net::SocketAddr,
     sync::Arc,
+    time::Duration,
 };
 
 use kiln_consensus::Leadership;
@@ -77,6 +79,7 @@ pub(crate) use self::{
 };
 use crate::{
     ShardEntry, ShardServices, SharedContext,
+    clock::LeaderClock,
     state::{ShardState, StateChange},
 };
 
@@ -115,6 +118,8 @@ pub(crate) struct Leader {
     admission: Admission,
     /// Acknowledges a cancel once no node can start what it stopped, and those in reach have stopped it.
     cancels: Cancels,
+    /// The latest deadline of a timer for which it has arranged to be woken.
+    alarm: Option<Duration>,
     /// Who waits for each task to end.
     waiters: TaskWaiters,
     /// Sends results to the reuse store.
@@ -140,6 +145,7 @@ impl Leader {
         context: &SharedContext,
         services: Arc<dyn ShardServices>,
         inbox: Inbox,
+        clock: LeaderClock,
         state: &ShardState,
     ) -> Self {
         describe_farm(&leadership, state);
@@ -150,7 +156,7 @@ impl Leader {
         let predecessor = leaders.watch(shard).borrow().map(|it| it.address);
         leaders.learn(shard, me);
         let (shard_count, policy) = (leaders.shard_count(), context.policy.clone());
-        let proposals = Proposals::new(leadership.clone(), services.wall_clock());
+        let proposals = Proposals::new(leadership.clone(), services.wall_clock(), clock);
         let lost_results = LostResults::start(inbox.clone(), services.clone());
         let io = LeaderIo::new(shard, me, leadership, leaders, services, inbox);
         let mut sessions = Sessions::new(me.term, ledger.roster(), now);
@@ -169,6 +175,7 @@ impl Leader {
             undialable: context.undialable.subscribe(),
             admission: Admission::new(shard_count),
             cancels: Cancels::new(sessions.contacts().map(|it| (it.node, it.last_grant)), now),
+            alarm: None,
             waiters: TaskWaiters::new(now),
             results: ResultWriter::default(),
             lost_results,
@@ -232,7 +239,7 @@ impl Leader {
             Finished::LeaseRound { is_confirmed } => {
                 let (sessions, ledger) = (&mut self.sessions, &state.ledger);
                 let nodes =
-                    self.leases.finish_round(is_confirmed, sessions, ledger, &self.scheduler);
+                    self.leases.finish_round(is_confirmed, self.proposals.clock(), sessions, ledger, &self.scheduler);
                 self.tell_scheduler(state, SchedulerEvent::Granted(nodes));
             }
             Finished::Search { user, mut found, held, room } => {
@@ -246,11 +253,8 @@ impl Leader {
             Finished::WakeDelays { began, better_off } => {
                 self.transfer.on_measured(began, better_off)
             }
-            Finished::ParentPeek { parent, is_blocked } => {
-                if is_blocked {
-                    Cancels::on_blocked(&state.ledger, &mut self.proposals, parent);
-                }
-            }
+            // The round that this begins ends by attending to the timers.
+            Finished::Alarm => {}
             Finished::AdoptionPause => self.tell_scheduler(state, SchedulerEvent::Adopt),
         }
     }
@@ -270,7 +274,6 @@ impl Leader {
         self.detector.watch(&self.io, &self.cancels.overdue_nodes(now), stops, now);
         self.cancels.review_fences(now, |node| self.detector.is_out_of_reach(&self.sessions, node));
         self.forget_departed(state, now);
-        self.cancels.settle_lookalikes(&self.io, ledger, &mut self.proposals, now);
         self.has_roster_changed |= self.undialable.borrow_and_update().has_changed();
         if mem::take(&mut self.has_roster_changed) {
             self.spread_roster(state);
@@ -292,6 +295,7 @@ impl Leader {
     pub(crate) fn flush(&mut self, state: &ShardState) {
         self.tell_scheduler(state, SchedulerEvent::Schedule);
         self.results.send_due(&self.io);
+        self.attend_to_timers(&state.ledger);
         if self.proposals.held_for().is_some_and(|task| !self.scheduler.is_awaiting_reuse(task)) {
             self.proposals.release_held();
         }

@@ -227,12 +227,12 @@ impl Leader {
     }
 
     /// Tells the node when the task ends. A task that the ledger does not know is a child whose spawn
-    /// is still on its way, and a parent is told of its children without asking.
+    /// is still on its way, or a running timer, and a parent is told of those without asking.
     fn watch(&mut self, state: &ShardState, node: NodeId, id: TaskId) {
-        match state.ledger.task(id).map(|task| task.outcome()) {
-            Some(Some(_)) => self.sessions.tell_ended(&state.ledger, node, id),
-            Some(None) => self.waiters.add_node(id, node),
-            None => {}
+        if state.ledger.end_of(id).is_some() {
+            self.sessions.tell_ended(&state.ledger, node, id);
+        } else if state.ledger.task(id).is_some() {
+            self.waiters.add_node(id, node);
         }
     }
 

@@ -17,7 +17,7 @@ use kiln_types::{AttemptId, HoldEpoch, Incarnation, JobId, NodeId, NodeRef, Task
 use tokio::time::Instant;
 
 use super::{SubmitReply, message::ReplySender, sessions::Orders};
-use crate::{ShardEntry, audit::AuditLog, log_budget::Reservation, state::StateChange};
+use crate::{ShardEntry, audit::AuditLog, clock::LeaderClock, log_budget::Reservation, state::StateChange};
 
 /// What to do once a proposal has committed, and its effects have been acted on.
 pub(super) enum AfterCommit {
@@ -79,6 +79,9 @@ pub(super) struct Proposals {
     /// When this leadership began, by the monotonic clock and by the wall clock.
     began: Instant,
     began_unix: Duration,
+    clock: LeaderClock,
+    /// What that said in the latest proposal.
+    latest_reading: Duration,
     /// One for each proposal that has not committed, in order, with any room that it takes up in the log.
     pending: VecDeque<(AfterCommit, Option<Reservation>)>,
     /// The only pending proposal, if it is being held back until this task has been looked up.
@@ -88,9 +91,20 @@ pub(super) struct Proposals {
 }
 
 impl Proposals {
-    pub(super) fn new(leadership: Leadership<ShardEntry>, began_unix: Duration) -> Self {
+    pub(super) fn new(leadership: Leadership<ShardEntry>, began_unix: Duration, clock: LeaderClock) -> Self {
         let (began, pending, oldest_open_epoch) = (Instant::now(), VecDeque::new(), HoldEpoch(0));
-        Self { leadership, began, began_unix, pending, held: None, oldest_open_epoch }
+        let (latest_reading, held) = (Duration::ZERO, None);
+        Self { leadership, began, began_unix, clock, latest_reading, pending, held, oldest_open_epoch }
+    }
+
+    /// What the shard's clock says.
+    pub(super) fn clock(&self) -> Duration {
+        self.clock.now()
+    }
+
+    /// Whether an entry that has yet to commit will take the ledger's clock to `time`.
+    pub(super) fn will_reach(&self, time: Duration) -> bool {
+        !self.pending.is_empty() && self.latest_reading >= time
     }
 
     /// Whether a reference that is proposed now will commit before `epoch` is closed, and so before
@@ -205,6 +219,7 @@ impl Proposals {
 
     fn enter(&mut self, change: StateChange, then: AfterCommit) -> ShardEntry {
         self.pending.push_back((then, None));
-        ShardEntry::new(self.leadership.term(), self.unix_us(), change)
+        self.latest_reading = self.clock();
+        ShardEntry::new(self.leadership.term(), self.unix_us(), self.latest_reading, change)
     }
 }

@@ -40,15 +40,14 @@ impl Leader {
             self.ask_after_holders(state, event.action.receipts(), Some(node));
             match &event.action {
                 Action::Spawn(spawn) => children.push(spawn.child),
-                Action::Cancel(child) => cancels.push((event.attempt, *child)),
+                Action::Cancel { child, .. } => cancels.push((event.attempt, *child)),
                 Action::Finish(report) if report.awaits_acceptance => offers.push(event.attempt),
                 _ => {}
             }
         }
         // The node holds back its next large report until it hears that this one has been applied.
         // It also waits to begin a suspect's trial, or another task beside that.
-        let is_awaited = !children.is_empty()
-            || events.iter().any(|event| matches!(event.action, Action::Return))
+        let is_awaited = events.iter().any(|it| it.action.commands().is_some() || matches!(it.action, Action::Return))
             || events.iter().any(|it| {
                 is_large_report(it) || matches!(it.action, Action::StandBy(_) | Action::HasCompany)
             });
@@ -86,7 +85,7 @@ impl Leader {
         self.tell_scheduler(state, SchedulerEvent::Effect(&effect));
         match effect {
             // These concern only the scheduler.
-            Effect::Ready(_) | Effect::Reranked(_) => {}
+            Effect::Ready(_) => {}
             Effect::BecameParent { .. } | Effect::Retired { .. } => {}
             Effect::Assigned { .. } => self.counters.attempts_started += 1,
             Effect::Fenced { attempt, node } => {
@@ -94,7 +93,7 @@ impl Leader {
                 self.stop(attempt, node);
             }
             // A recomputation may have spawned a child that another task has under way.
-            Effect::NotifyParent { child, node } if ledger.outcome(child).is_none() => {
+            Effect::NotifyParent { child, node } if ledger.end_of(child).is_none() => {
                 self.waiters.add_node(child, node.id);
             }
             Effect::NotifyParent { child, node } => {
@@ -209,7 +208,7 @@ impl Leader {
                 );
                 first_child.get_or_insert(spawn.child);
             } else {
-                has_only_spawns &= matches!(action, Action::Transcribe(_));
+                has_only_spawns &= matches!(action, Action::Record(_));
             }
         }
         first_child.filter(|&child| has_only_spawns && self.scheduler.is_awaiting_reuse(child))

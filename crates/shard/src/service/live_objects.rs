@@ -178,10 +178,10 @@ impl PageBuilder {
     fn with_ledger(mut self, ledger: &Ledger, first: JobId, tasks_done: usize) -> Self {
         let mut steps = 0;
         for (id, job) in ledger.jobs_from(first) {
-            let start = if id == first { job.position_from(tasks_done) } else { 0 };
+            let start = if id == first { tasks_done } else { 0 };
             for task in job.tasks.scan(start) {
                 if steps >= PAGE_STEPS {
-                    let tasks_done = job.index_at(task.position) as u64;
+                    let tasks_done = task.position as u64;
                     self.next = Some(LiveObjectsCursor::Job { job: id, tasks_done });
                     return self;
                 }
@@ -201,7 +201,7 @@ impl PageBuilder {
         let owner = ObjectOwner { user: job.user.clone(), is_live: job.outcome().is_none() };
         if let Some(leftovers) = &mut self.leftovers
             && owner.is_live
-            && job.is_leftover(task)
+            && !task.is_wanted()
         {
             let group = leftovers.entry(owner.user).or_default();
             return objects_of(job, task).map(|(it, _)| insert(group, it.clone())).count().max(1);

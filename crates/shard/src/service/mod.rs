@@ -23,7 +23,7 @@ use kiln_protocol::{
     control::ControlStream,
     meters::GetMeters,
     outcomes::{
-        ArgumentPacks, GetArgumentPacks, GetOutcomes, GetStagedNames, IsLive, OUTCOMES_BYTES,
+        ArgumentPacks, GetArgumentPacks, GetMarkers, GetOutcomes, GetStagedNames, IsLive, OUTCOMES_BYTES,
     },
     session::SessionStream,
 };
@@ -66,6 +66,12 @@ impl LocalShards {
         self.route(router, drain::take_step);
         self.route(router, |inbox, _, call: GetOutcomes| async move {
             inbox.ask(move |_, state| first_outcomes(state, &call.tasks)).await
+        });
+        self.route(router, |inbox, _, GetMarkers { of, from }| async move {
+            let page = move |_: &Leader, state: &ShardState| {
+                state.ledger.job(of.task.job).map(|job| job.markers_from(of, from))
+            };
+            Ok(inbox.ask(page).await?.unwrap_or_default())
         });
         self.route(router, |inbox, _, GetStagedNames { root }| async move {
             let names = move |_: &Leader, state: &ShardState| {

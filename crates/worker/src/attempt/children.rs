@@ -1,4 +1,4 @@
-//! An attempt as a parent: it spawns other tasks, waits for them and cancels them.
+//! An attempt as a parent: it spawns other tasks and cancels them, and starts and stops timers.
 
 use std::{collections::BTreeMap, pin::Pin, sync::atomic::Ordering::Relaxed, time::Duration};
 
@@ -9,15 +9,11 @@ use kiln_protocol::{
     watch::PhaseMarks,
 };
 use kiln_types::{Object, Outcome, PackId, Spec, Stopped, TaskId};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::Attempt;
-use crate::{slots::AwayReason, state::WorkerState};
+use crate::{history::Command, slots::AwayReason, state::Unsent};
 
-/// A parent that polls for its children and never waits could hold the only slot for ever. So after
-/// each `POLLING_SLICE` of slot time, one of its polls becomes a wait of `POLLING_PAUSE`.
-const POLLING_SLICE: Duration = Duration::from_millis(250);
-const POLLING_PAUSE: Duration = Duration::from_millis(25);
 /// A spawn that waits longer than this for the ledger gives up its slot.
 const SPAWN_HOLDS_SLOT_FOR: Duration = Duration::from_millis(250);
 
@@ -25,13 +21,11 @@ const SPAWN_HOLDS_SLOT_FOR: Duration = Duration::from_millis(250);
 const RECALL_GRACE: Duration = Duration::from_millis(100);
 
 impl Attempt {
-    /// Names its next child, which it must then give to [`Self::spawn`].
+    /// Names its next child. It must then give that to [`Self::spawn`], before any that it names later.
     pub fn name_child(&self, spec: &Spec) -> TaskId {
-        let mut ids = self.child_ids.lock();
-        let child = ids.next_for(spec);
-        self.causes.lock().note_spawn(child);
-        self.with_transcript(|it| it.note_spawn(child, ids.first_id(child)));
-        self.send_transcript();
+        let child = self.child_ids.lock().next(spec.hash());
+        // If it has diverged, it is stopped, and the spawn will say so.
+        _ = self.command(Command::Spawn(child), Unsent::Spawn);
         child
     }
 
@@ -60,80 +54,40 @@ impl Attempt {
     /// `OpenSession::send` in `worker/session/mod.rs` takes it from the outbox.
     pub fn spawn(&self, spawn: Spawn) -> Result<(), Stopped> {
         let (child, mut spawn) = (spawn.child, Spawn { awake: self.awake(), ..spawn });
-        spawn.is_transcribed = self.transcript.is_some();
-        spawn.cause = self.causes.lock().take(child);
         let mut state = self.shared.state.lock();
         let at_wake = self.phases_at_wake().unwrap_or_default();
         spawn.phases = state.slots.phases(self.id).map(|total| PhaseMarks { at_wake, total });
         state.await_task(self.id, child, true);
-        state.send_event(self.id, Action::Spawn(spawn));
+        state.send_spawn(self.id, spawn);
         self.check_live()
     }
 
     /// Adds a task from the arguments to those that [`Self::wait`] reports.
     pub fn watch(&self, task: TaskId) {
-        self.watched.lock().push(task);
-        self.causes.lock().note_awaited();
-        self.with_transcript(|it| it.note_awaited(task));
         self.shared.state.lock().watch(self.id, task);
     }
 
-    /// Waits until a spawned or watched task has ended, or `limit` has passed. Returns the outcomes
-    /// that have not been returned before, up to about a megabyte of them.
-    pub async fn wait(&self, limit: Option<Duration>) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
-        if let Some(ended) = self.repeat_wait(limit).await? {
-            return Ok(ended);
-        }
-        let left = self.prepare_wait(limit).await?;
-        let ended = match self.with_transcript(|it| it.next_in_order()).flatten() {
-            Some(tasks) => self.collect_exactly(&tasks).await?,
-            None => self.wait_for_any(left).await?,
-        };
-        let tasks = Vec::from_iter(ended.iter().map(|it| it.0));
-        self.causes.lock().note_wait(limit, &tasks);
-        self.with_transcript(|it| it.note_wait(limit, &tasks));
-        Ok(ended)
+    /// Starts a timer in the ledger. [`Self::wait`] reports its end under the id that this returns.
+    pub async fn start_timer(&self, duration: Duration) -> Result<TaskId, Stopped> {
+        self.await_room_to_spawn().await?;
+        let event = |commands| Unsent::Event(Action::StartTimer { duration, commands });
+        // Its end cannot be missed, since it is awaited before the ledger hears of it.
+        let timer = self.history.lock().next_timer();
+        self.shared.state.lock().await_task(self.id, timer, false);
+        self.command(Command::StartTimer(duration), event)?;
+        self.check_live().map(|()| timer)
     }
 
-    async fn wait_for_any(
-        &self,
-        limit: Option<Duration>,
-    ) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
-        self.shared.state.lock().attempts.get_mut(&self.id).ok_or(Stopped)?.ended.select_all();
-        let limit = if limit == Some(Duration::ZERO) { Some(self.polling_pause()) } else { limit };
-        let has_outcome = |state: &WorkerState| {
-            state.attempts.get(&self.id).is_none_or(|it| !it.ended.is_empty())
-        };
-        if limit != Some(Duration::ZERO) && !has_outcome(&self.shared.state.lock()) {
-            let awaits_none = |state: &WorkerState| {
-                state
-                    .attempts
-                    .get(&self.id)
-                    .is_some_and(|it| it.open.is_empty() && it.ended.is_empty())
-            };
-            if let Some(limit) = limit.filter(|_| awaits_none(&self.shared.state.lock())) {
-                return self.idle(limit).await.map(|()| Vec::new());
-            }
-            self.release_slot(AwayReason::Waiting);
-            let until_outcome = self.signal.until(|| {
-                let mut state = self.shared.state.lock();
-                if !has_outcome(&state) {
-                    state.begin_waiting(self.id, limit.is_some());
-                }
-                has_outcome(&state).then(|| state.slots.phases(self.id).unwrap_or_default())
-            });
-            let until_outcome = async {
-                let phases = until_outcome.await;
-                *self.last_wake.lock() = Some((Instant::now(), phases));
-            };
-            match limit {
-                Some(limit) => _ = timeout(limit, until_outcome).await,
-                None => until_outcome.await,
-            }
-            self.shared.state.lock().stop_waiting(self.id);
-            self.checkpoint().await?;
-        }
-        self.collect().await
+    /// Stops a timer whose end [`Self::wait`] has not reported. It then never will.
+    pub fn stop_timer(&self, timer: TaskId) -> Result<(), Stopped> {
+        self.shared.state.lock().stop_awaiting(self.id, timer);
+        let event = |commands| Unsent::Event(Action::StopTimer { timer, commands });
+        self.command(Command::StopTimer(timer), event).map(drop)
+    }
+
+    /// How many of its events wait behind a child that has yet to be given to [`Self::spawn`].
+    pub fn unsent_count(&self) -> usize {
+        self.shared.state.lock().attempts.get(&self.id).map_or(0, |it| it.unsent.len())
     }
 
     /// Asks the leader again for the outcome of a task that has ended.
@@ -150,27 +104,13 @@ impl Attempt {
         Ok(outcomes.unwrap_or_default().pop())
     }
 
-    /// Takes outcomes from the mailbox, and fetches from the leader those that were too large to
-    /// keep.
-    pub(super) async fn collect(&self) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
-        let missing =
-            self.shared.state.lock().attempts.get(&self.id).ok_or(Stopped)?.ended.to_fetch();
-        let mut fetched = Vec::new();
-        if let Some(tasks) = missing {
-            let call = GetOutcomes { job: self.id.task.job, tasks };
-            fetched = self.without_slot(self.shared.leaders.call(&call)).await?.unwrap_or_default();
-            if fetched.is_empty() {
-                self.give_up();
-            }
-        }
-        self.shared.state.lock().resize(self.id, |it| it.ended.collect(fetched)).ok_or(Stopped)
-    }
-
     /// For a job's root whose guest has returned, asks its leader which names its descendants have
     /// published. Children that have not ended yet will add none.
     pub async fn staged_names(&self) -> Result<BTreeMap<String, Object>, NoLeader> {
+        // Its children may now be cancelled, and a replay must reach this point without hearing of that.
+        self.send_last_markers();
         let has_open_children = self.with_state(|state| {
-            let has_any = state.attempts.get(&self.id).is_some_and(|it| !it.open.is_empty());
+            let has_any = state.attempts.get(&self.id).is_some_and(|it| it.open.values().any(|&is_child| is_child));
             if has_any {
                 state.send_event(self.id, Action::Return);
             }
@@ -210,54 +150,17 @@ impl Attempt {
         }
     }
 
-    /// Cancels a child, and returns once that is acknowledged.
+    /// Cancels a child, and returns once that is acknowledged. Each child that it has named must have been
+    /// given to [`Self::spawn`].
     pub async fn cancel(&self, child: TaskId) -> Result<(), Stopped> {
-        let (parent, first_id) = ((self.id, self.user), self.child_ids.lock().first_id(child));
-        self.with_transcript(|it| it.note_cancel(first_id));
-        self.with_state(|state| {
-            if state.attempts.contains_key(&self.id) {
-                state.outbox(self.shard).cancelling.insert(child, parent);
-                state.send_event(self.id, Action::Cancel(child));
-            }
-        });
-        self.send_transcript();
+        let event = |commands| Unsent::Event(Action::Cancel { child, commands });
+        self.command(Command::Cancel(child), event)?;
         self.release_slot(AwayReason::Waiting);
-        let is_pending =
-            || self.shared.state.lock().outbox(self.shard).cancelling.get(&child) == Some(&parent);
+        let is_pending = || {
+            let mut state = self.shared.state.lock();
+            state.outbox(self.shard).cancelling.contains_key(&(self.id, child))
+        };
         self.signal.until(|| (!is_pending()).then_some(())).await;
         self.checkpoint().await
-    }
-
-    /// Waits for a timer when there is no task to wait for. Such a guest cannot be parked, so it
-    /// gives up its slot only once it has an idle permit. Until then it keeps the slot, which stops
-    /// the node from being sent more work, and it can be preempted as usual.
-    pub(super) async fn idle(&self, limit: Duration) -> Result<(), Stopped> {
-        let slot_time = self.slot_time();
-        let release_when_permitted = async {
-            let _permit = tokio::select! {
-                biased;
-                room = self.shared.idle_limiter.acquire(self.user) => room,
-                _ = self.sleep(Duration::MAX) => return,
-            };
-            self.release_slot(AwayReason::Waiting);
-            self.stopped().await;
-        };
-        _ = timeout(limit, release_when_permitted).await;
-        self.checkpoint().await?;
-        *self.held_time.lock() = self.shared.state.lock().slots.held_time(self.id);
-        let held = self.slot_time().saturating_sub(slot_time);
-        *self.idle_slot_time.lock() += held;
-        Ok(())
-    }
-
-    /// How long a poll must wait: zero, except once in each [`POLLING_SLICE`].
-    fn polling_pause(&self) -> Duration {
-        let (slot_time, mut last_polling_pause) =
-            (self.slot_time(), self.last_polling_pause.lock());
-        if slot_time < *last_polling_pause + POLLING_SLICE {
-            return Duration::ZERO;
-        }
-        *last_polling_pause = slot_time;
-        POLLING_PAUSE
     }
 }

@@ -1,10 +1,10 @@
 //! The interface through which a runner takes a slot, checks that it may run, and reports a result.
 
-mod cause;
 mod children;
 mod memory;
 mod replay;
 mod trial;
+mod waiting;
 
 use std::{
     sync::{
@@ -38,7 +38,7 @@ use crate::{
     signal::{AttemptSignal, SlotHold},
     slots::{AwayReason, Slots},
     state::{ShardOutbox, WorkerState},
-    transcript::Transcript,
+    history::EventHistory,
 };
 
 /// A task is told that data is lost only once this many of its attempts have found it so.
@@ -58,11 +58,10 @@ pub struct Attempt {
     hint: Hint,
     recomputes: Option<Arc<RecomputeTarget>>,
     signal: Arc<AttemptSignal>,
-    first_id: TaskId,
     child_ids: Mutex<ChildIds>,
-    transcript: Option<Box<Mutex<Transcript>>>,
-    causes: Mutex<cause::SpawnCauses>,
-    is_put_out_often: bool,
+    history: Mutex<EventHistory>,
+    /// Whether it repeats commands, and has yet to make sure that the ledger has answered them all.
+    has_unanswered_replay: AtomicBool,
     earlier_misses: u32,
     first_miss: std::sync::OnceLock<Instant>,
     quota: QuotaTerms,
@@ -84,8 +83,6 @@ pub struct Attempt {
     idle_slot_time: Mutex<Duration>,
     /// When the end of another task last woke it, and where its time had gone by then.
     last_wake: Mutex<Option<(Instant, Phases)>>,
-    /// The tasks in its arguments that it has waited for.
-    watched: Mutex<Vec<TaskId>>,
     has_reported: AtomicBool,
 }
 
@@ -97,7 +94,6 @@ impl Attempt {
         signal: Arc<AttemptSignal>,
         is_in_a_turn: bool,
     ) -> Self {
-        let original = start.recomputes.as_ref().map_or(start.attempt.task, |it| it.task);
         let has_clocks = start.spec.caps.allows(Cap::Clock);
         Self {
             claim: MemoryClaim::new(&start, is_in_a_turn),
@@ -109,17 +105,14 @@ impl Attempt {
             hint: start.hint,
             recomputes: start.recomputes,
             signal,
-            first_id: start.first_id.unwrap_or(original),
-            child_ids: Mutex::new(ChildIds::new(original, &start.disowned)),
-            transcript: start.replay.map(|it| Mutex::new(Transcript::new(it, has_clocks)).into()),
+            child_ids: Mutex::new(ChildIds::new(start.replay.of)),
+            has_unanswered_replay: AtomicBool::new(start.replay.commands.count > 0),
+            history: Mutex::new(EventHistory::new(start.replay, has_clocks)),
             job_attempts: start.share_rank.job_load,
             user: start.share_rank.user,
             job_reuses: start.job_reuses,
             job_rules: start.job_rules,
             job_secret: start.job_secret,
-            causes: Mutex::default(),
-            is_put_out_often: start.times_put_out >= replay::PUT_OUT_TOO_OFTEN
-                || start.times_put_out > 0 && start.is_overdue,
             earlier_misses: start.misses,
             first_miss: std::sync::OnceLock::new(),
             quota: start.quota,
@@ -129,7 +122,6 @@ impl Attempt {
             last_polling_pause: Mutex::default(),
             idle_slot_time: Mutex::default(),
             last_wake: Mutex::default(),
-            watched: Mutex::default(),
             has_reported: AtomicBool::new(false),
         }
     }
@@ -144,12 +136,7 @@ impl Attempt {
         self.recomputes.as_deref()
     }
 
-    /// Its task's identity, which no restart changes. Its random numbers derive from that.
-    pub fn first_id(&self) -> TaskId {
-        self.first_id
-    }
-
-    /// Its task's id, or in a recomputation the original's. Its children's ids derive from that.
+    /// Its task's id, or in a recomputation the original's. Its random bytes derive from that.
     pub fn original_task(&self) -> TaskId {
         self.recomputes().map_or(self.id.task, |original| original.task)
     }
@@ -251,6 +238,7 @@ impl Attempt {
     pub async fn start(&self) -> Result<Duration, Stopped> {
         let lease = self.shared.lease(self.shard);
         self.reserve_memory().await?;
+        self.fetch_markers().await?;
         loop {
             if !self.is_in_grace() {
                 self.take_slot().await?;
@@ -262,7 +250,7 @@ impl Attempt {
             let now = self.shared.config.clock.now();
             if lease.lets_start(now) {
                 self.check_live()?;
-                self.with_transcript(Transcript::start_clock);
+                self.history.lock().start_clock(&lease.shard_clock(&*self.shared.config.clock));
                 let mut state = self.shared.state.lock();
                 state.attempts.get_mut(&self.id).ok_or(Stopped)?.started = true;
                 state.set_has_guest(self.id, true);
@@ -284,7 +272,7 @@ impl Attempt {
     /// Like [`Self::checkpoint`], but a guest that has only just got its slot keeps it. Many are done
     /// sooner than they could be suspended and resumed.
     pub async fn checkpoint_after_grace(&self) -> Result<(), Stopped> {
-        self.send_readings_due_within(Duration::ZERO);
+        self.send_markers_if_due(Duration::ZERO);
         if self.is_in_grace() { self.check_lease() } else { self.checkpoint().await }
     }
 
@@ -444,7 +432,9 @@ impl Attempt {
     /// Offers the attempt's result to the ledger, which takes it only if the attempt is still live.
     /// `OpenSession::send` in `worker/session/mod.rs` takes it from the outbox.
     pub fn finish(&self, mut report: AttemptReport) {
-        self.with_transcript(Transcript::depart);
+        if report.writer.is_some() {
+            self.send_last_markers();
+        }
         if let Some(size_bytes) = too_large_to_log(&report) {
             let message = format!(
                 "the result and the published names take {size_bytes} bytes and the limit is \
@@ -454,10 +444,10 @@ impl Attempt {
             self.taint();
         }
         report.is_tainted = self.is_tainted();
-        report.watched = std::mem::take(&mut self.watched.lock());
         (report.awake, report.phases_at_wake) = (self.awake(), self.phases_at_wake());
         self.has_reported.store(true, Relaxed);
         self.with_state(|state| {
+            report.commands = state.attempts.get(&self.id).map(|it| it.commands).unwrap_or_default();
             report.phases = state.slots.phases(self.id).unwrap_or_default();
             if let Some(sender) =
                 state.attempts.get_mut(&self.id).and_then(|it| it.on_accepted.take())

@@ -6,7 +6,7 @@ use kiln_net::{NetError, Receiver, Sender};
 use kiln_protocol::control::{ControlOrder, ControlRequest};
 use kiln_types::{AttemptId, ShardId};
 
-use crate::{WorkerShared, state::WorkerState};
+use crate::{WorkerShared, lease::ShardClockReading, state::WorkerState};
 
 pub(super) struct ControlChannel {
     requests: Sender<Vec<ControlRequest>>,
@@ -45,7 +45,10 @@ impl ControlChannel {
     ) {
         for order in orders {
             match order {
-                ControlOrder::Grant { sent, roster_size, .. } => {
+                ControlOrder::Grant { sent, clock, roster_size, .. } => {
+                    let answered_at = shared.config.clock.now();
+                    let reading = ShardClockReading { clock, asked_at: sent, answered_at };
+                    shared.lease(shard).note_shard_clock(reading);
                     shared.lease(shard).renew(sent);
                     self.roster_size = roster_size;
                     shared.leaders.set_roster_size(roster_size);

@@ -5,9 +5,8 @@
 //! A cap that made new guests wait instead could deadlock, since they may be the very children that
 //! the waiting parents need.
 //!
-//! Two kinds of parent lose more than memory by restarting: those whose timers would restart too,
-//! and those whose children's work would be repeated. Of these the youngest is evicted first, so
-//! that the oldest can finish. Each kind has its own limit, since one may be waiting for another.
+//! A parent that waits with a timeout of its node's cannot be parked, since the ledger would not know when to
+//! wake it. Such parents have a limit of their own, and the youngest is evicted first, so that the oldest can finish.
 //!
 //! These limits add up to more guests than the sandbox can hold, and suspended or idle guests need
 //! instances too. So when the sandbox is nearly full, the user who has most guests loses some, of
@@ -22,8 +21,6 @@ use super::{AttemptState, WorkerState};
 
 /// How many parents in a queue are examined to find one that can be evicted now.
 const CANDIDATES: usize = 64;
-/// This many parents that are costly to restart may stay, however low the node's limit is.
-const LEAST_COSTLY: usize = 64;
 /// How many guests the sandbox can hold besides `max_waiting_guests`.
 const SPARE_GUESTS: usize = 1_000;
 /// When the sandbox has room for only this many more guests, this many are evicted. An attempt that
@@ -41,8 +38,6 @@ pub(crate) struct WaitingParents {
     cheap: ParentQueues,
     /// Parents that wait with a timeout, in order of [`AttemptState::seniority`].
     timed: ParentQueues,
-    /// Parents whose children's work a restart would repeat, in the order in which they arrived.
-    costly: ParentQueues,
     arrivals: u64,
     max_count: usize,
 }
@@ -59,7 +54,6 @@ impl WaitingParents {
         Self {
             cheap: ParentQueues::default(),
             timed: ParentQueues::default(),
-            costly: ParentQueues::default(),
             arrivals: 0,
             max_count,
         }
@@ -84,16 +78,10 @@ impl WorkerState {
         if record.waiting.is_none() && !record.open.is_empty() {
             self.waiting_parents.arrivals += 1;
             record.waiting = Some(WaitState { position: self.waiting_parents.arrivals, has_timer });
-            match (has_timer, record.is_costly_to_restart) {
-                (true, _) => self.waiting_parents.timed.insert(record.user, record.seniority(), id),
-                (false, true) => {
-                    self.waiting_parents.costly.insert(record.user, record.arrival, id)
-                }
-                (false, false) => self.waiting_parents.cheap.insert(
-                    record.user,
-                    self.waiting_parents.arrivals,
-                    id,
-                ),
+            let WaitingParents { timed, cheap, arrivals, .. } = &mut self.waiting_parents;
+            match has_timer {
+                true => timed.insert(record.user, record.seniority(), id),
+                false => cheap.insert(record.user, *arrivals, id),
             }
             self.evict();
         }
@@ -104,7 +92,6 @@ impl WorkerState {
         if let Some(WaitState { position, .. }) = record.waiting.take() {
             self.waiting_parents.cheap.remove(record.user, position);
             self.waiting_parents.timed.remove(record.user, record.seniority());
-            self.waiting_parents.costly.remove(record.user, record.arrival);
         }
     }
 
@@ -130,39 +117,22 @@ impl WorkerState {
         self.end_attempt(id, self.park_action(id).unwrap_or(Action::Release));
     }
 
-    /// The event that parks the attempt, if it can be parked. The ledger has no clock to wake a
-    /// task by, so an attempt that waits with a timeout cannot be.
+    /// The event that parks the attempt, if it can be parked. The ledger wakes a task
+    /// for its timers, but knows nothing of a wait's timeout.
     pub(crate) fn park_action(&self, id: AttemptId) -> Option<Action> {
         let open = &self.attempts.get(&id).filter(|record| record.waits_without_timer())?.open;
         let others: Vec<_> = open.iter().filter(|(_, child)| !**child).map(|it| *it.0).collect();
         let open_children = (open.len() - others.len()) as u32;
-        Some(Action::Park { open_children, others, is_crowded_out: self.is_crowded_out(id) })
-    }
-
-    /// Whether an attempt that is being evicted would have been spared if its user had had the node
-    /// to themselves. The ledger then does not hold the eviction against it.
-    pub(super) fn is_crowded_out(&self, id: AttemptId) -> bool {
-        self.attempts.get(&id).is_some_and(|evicted| {
-            let own = || self.attempts.values().filter(|it| it.user == evicted.user);
-            let own_waiting = || own().filter(|it| it.waiting.is_some()).count();
-            let limit_bytes = match evicted.is_costly_to_restart {
-                true => self.memory.hard_limit_bytes(),
-                false => self.memory.capacity_bytes,
-            };
-            own().count() < self.attempts.len()
-                && own().map(AttemptState::memory_bytes).sum::<u64>() <= limit_bytes
-                && own_waiting() <= self.waiting_parents.max_count.max(1)
-        })
+        Some(Action::Park { open_children, others })
     }
 
     /// The next parent to evict, if there are too many. A parent whose spawns or watches are
     /// unanswered is skipped: it may be about to hear of finished tasks, and evicting it now could
     /// keep it from ever making progress.
     fn surplus_waiter(&self) -> Option<AttemptId> {
-        let WaitingParents { cheap, timed, costly, max_count, .. } = &self.waiting_parents;
+        let WaitingParents { cheap, timed, max_count, .. } = &self.waiting_parents;
         let mut candidates = (cheap.surplus(*max_count).take(CANDIDATES))
-            .chain(timed.youngest_surplus(1.max(*max_count)))
-            .chain(costly.youngest_surplus(LEAST_COSTLY.max(*max_count)));
+            .chain(timed.youngest_surplus(1.max(*max_count)));
         candidates.find(|&id| self.is_caught_up(id))
     }
 
@@ -178,7 +148,7 @@ impl WorkerState {
         guests.retain(|&(id, _)| self.slots.held_time(id).1.is_none());
         guests.sort_by_cached_key(|&(id, record)| {
             let is_parent = record.waiting.is_some() && self.is_caught_up(id);
-            let is_cheap = record.waits_without_timer() && !record.is_costly_to_restart;
+            let is_cheap = record.waits_without_timer();
             Reverse((is_parent, is_cheap, record.seniority()))
         });
         guests.into_iter().take(EVICTION_BATCH).map(|(id, _)| id).collect()

@@ -3,24 +3,30 @@
 //! A guest may await any number of large results and never look at them. So beyond a small amount
 //! the node remembers only which tasks have ended, and fetches their outcomes when the guest asks.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use kiln_protocol::session::SMALL_OUTCOME_BYTES;
 use kiln_types::{Outcome, TaskId};
 
 const MAX_KEPT_BYTES: usize = 1 << 20;
 /// What remembering one task costs, besides its outcome.
-const ENTRY_BYTES: usize = 128;
+const ENTRY_BYTES: usize = 160;
 /// How far ahead to look for outcomes to fetch together.
 const FETCH_ENTRIES: usize = 1024;
 
+/// The end of a task or a timer, with its place in the log's order.
+pub(crate) struct HeardEnd {
+    pub(crate) number: u64,
+    pub(crate) task: TaskId,
+    pub(crate) outcome: Outcome,
+}
+
 #[derive(Default)]
 pub(crate) struct Mailbox {
-    /// In the order in which they will be collected.
-    entries: VecDeque<(TaskId, Option<Outcome>)>,
-    /// While the attempt is choosing which ends to hear of, the others, with their order of arrival.
-    held: Option<BTreeMap<TaskId, (u64, Option<Outcome>)>>,
-    arrival_count: u64,
+    /// By the numbers of their ends.
+    entries: BTreeMap<u64, (TaskId, Option<Outcome>)>,
+    /// The number of each entry.
+    numbers: BTreeMap<TaskId, u64>,
     kept_bytes: usize,
 }
 
@@ -29,60 +35,57 @@ impl Mailbox {
         self.entries.is_empty()
     }
 
-    pub(crate) fn size_bytes(&self) -> u64 {
-        let count = self.entries.len() + self.held.as_ref().map_or(0, BTreeMap::len);
-        (self.kept_bytes + ENTRY_BYTES * count) as u64
+    pub(crate) fn earliest(&self) -> Option<u64> {
+        self.entries.keys().next().copied()
     }
 
-    pub(crate) fn push(&mut self, task: TaskId, outcome: Option<&Outcome>) {
+    pub(crate) fn latest(&self) -> Option<u64> {
+        self.entries.keys().next_back().copied()
+    }
+
+    pub(crate) fn size_bytes(&self) -> u64 {
+        (self.kept_bytes + ENTRY_BYTES * self.entries.len()) as u64
+    }
+
+    pub(crate) fn push(&mut self, number: u64, task: TaskId, outcome: Option<&Outcome>) {
         let has_room = self.kept_bytes < MAX_KEPT_BYTES;
         let outcome = outcome.filter(|it| has_room || it.size_bytes() <= SMALL_OUTCOME_BYTES);
         self.kept_bytes += outcome.map_or(0, Outcome::size_bytes);
-        self.arrival_count += 1;
-        match &mut self.held {
-            Some(held) => _ = held.insert(task, (self.arrival_count, outcome.cloned())),
-            None => self.entries.push_back((task, outcome.cloned())),
-        }
+        self.numbers.insert(task, number);
+        let other = self.entries.insert(number, (task, outcome.cloned()));
+        debug_assert!(other.is_none(), "two ends of one job have the number {number}");
     }
 
-    /// Holds back every end but those of `tasks`, until [`Self::select_all`]. Returns false if some of those
-    /// have yet to come, and then holds back the others too.
-    pub(crate) fn select(&mut self, tasks: &[TaskId]) -> bool {
-        let held = self.held.get_or_insert_default();
-        held.extend(self.entries.drain(..).zip(0..).map(|((task, it), at)| (task, (at, it))));
-        if !tasks.iter().rev().all(|it| held.contains_key(it)) {
-            return false;
-        }
-        self.entries.extend(tasks.iter().filter_map(|it| Some((*it, held.remove(it)?.1))));
-        true
-    }
-
-    /// Lets all ends be collected, in the order in which they came.
-    pub(crate) fn select_all(&mut self) {
-        let mut held = Vec::from_iter(self.held.take().unwrap_or_default());
-        held.sort_unstable_by_key(|&(_, (arrival, _))| arrival);
-        self.entries.extend(held.into_iter().map(|(task, (_, outcome))| (task, outcome)));
+    /// Drops the end of a timer that has been stopped, if it has come.
+    pub(crate) fn remove(&mut self, task: TaskId) {
+        let entry = self.numbers.remove(&task).and_then(|number| self.entries.remove(&number));
+        self.kept_bytes -= entry.and_then(|it| it.1).map_or(0, |it| it.size_bytes());
     }
 
     /// The tasks whose outcomes to fetch, if nothing can be collected without that.
-    pub(crate) fn to_fetch(&self) -> Option<Vec<TaskId>> {
-        self.entries.front().filter(|(_, outcome)| outcome.is_none())?;
-        let ahead = self.entries.iter().take(FETCH_ENTRIES);
-        Some(ahead.filter(|(_, outcome)| outcome.is_none()).map(|&(task, _)| task).collect())
+    pub(crate) fn to_fetch(&self, through: u64) -> Vec<TaskId> {
+        let mut ahead = self.entries.range(..=through).map(|it| it.1).take(FETCH_ENTRIES).peekable();
+        if ahead.peek().is_some_and(|(_, outcome)| outcome.is_some()) {
+            return Vec::new();
+        }
+        ahead.filter(|(_, outcome)| outcome.is_none()).map(|&(task, _)| task).collect()
     }
 
-    /// Removes entries from the front until it reaches one whose outcome is neither kept here nor
-    /// next in `fetched`.
-    pub(crate) fn collect(&mut self, fetched: Vec<Outcome>) -> Vec<(TaskId, Outcome)> {
-        let (mut fetched, mut collected) = (fetched.into_iter(), Vec::new());
-        while let Some((task, kept)) = self.entries.front_mut() {
+    /// Removes the earliest entries, until it passes `through` or reaches one whose outcome is neither kept
+    /// here nor in `fetched`.
+    pub(crate) fn collect(
+        &mut self,
+        through: u64,
+        mut fetched: BTreeMap<TaskId, Outcome>,
+    ) -> Vec<HeardEnd> {
+        let mut collected = Vec::new();
+        while let Some(mut entry) = self.entries.first_entry().filter(|it| *it.key() <= through) {
+            let (number, (task, kept)) = (*entry.key(), entry.get_mut());
             self.kept_bytes -= kept.as_ref().map_or(0, Outcome::size_bytes);
-            let Some(outcome) = kept.take().or_else(|| fetched.next()) else { break };
-            collected.push((*task, outcome));
-            self.entries.pop_front();
-        }
-        if self.entries.is_empty() {
-            self.entries.shrink_to(FETCH_ENTRIES);
+            let Some(outcome) = kept.take().or_else(|| fetched.remove(task)) else { break };
+            self.numbers.remove(task);
+            collected.push(HeardEnd { number, task: *task, outcome });
+            entry.remove();
         }
         collected
     }

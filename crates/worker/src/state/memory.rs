@@ -5,8 +5,8 @@
 //! An attempt that has started never waits for memory, so memory cannot cause a deadlock.
 //!
 //! Only users who have more than an equal share lose attempts. Some attempts would never finish if
-//! they could always be evicted: a user's last one that does not wait for others, the oldest at each
-//! depth of the parents that cannot be parked, and parents that are costly to restart. For their sake the node goes
+//! they could always be evicted: a user's last one that does not wait for others and the oldest at each
+//! depth of the parents that cannot be parked. For their sake the node goes
 //! over its memory by up to a quarter. Beyond that, the user who has most loses even those.
 //! A task that keeps losing gets a turn (`memory_turn.rs`), and one that a fault has displaced is reinstated.
 
@@ -27,23 +27,23 @@ pub(crate) struct Footprint {
     /// What it has written that is not on a disk yet.
     pub(crate) buffered_bytes: u64,
     pub(crate) spec_bytes: u64,
-    pub(crate) transcript_bytes: u64,
+    pub(crate) marker_bytes: u64,
 }
 
 impl AttemptState {
     pub(crate) fn memory_bytes(&self) -> u64 {
-        let Footprint { guest_bytes, reserved_bytes, buffered_bytes, spec_bytes, transcript_bytes } =
+        let Footprint { guest_bytes, reserved_bytes, buffered_bytes, spec_bytes, marker_bytes } =
             self.footprint;
         guest_bytes.max(reserved_bytes)
             + buffered_bytes
             + spec_bytes
-            + transcript_bytes
+            + marker_bytes
             + self.ended.size_bytes()
     }
 
     pub(super) fn has_only_spec(&self) -> bool {
         !self.started
-            && self.memory_bytes() == self.footprint.spec_bytes + self.footprint.transcript_bytes
+            && self.memory_bytes() == self.footprint.spec_bytes + self.footprint.marker_bytes
     }
 
     /// Whether it waits for other tasks, or will once it has caught up with an earlier attempt.
@@ -149,8 +149,7 @@ impl WorkerState {
         }
         let memory_bytes = guest_bytes.max(1);
         tracing::info!(attempt = %id, memory_bytes, "evicting an attempt to free memory");
-        let evict = || Action::Evict { memory_bytes, is_crowded_out: self.is_crowded_out(id) };
-        let action = self.park_action(id).unwrap_or_else(evict);
+        let action = self.park_action(id).unwrap_or(Action::Evict { memory_bytes });
         if let Some(by) = self.displacer_of(id) {
             self.send_event(id, Action::Displaced(by.saturating_add(1)));
         }
@@ -218,9 +217,8 @@ impl WorkerState {
         if leaves.len() > 1 && total_bytes(&parents) < self.memory.excess_bytes() {
             return Some(leaves[0].0);
         }
-        let cheap = parents.into_iter().filter(|(_, record)| !record.is_costly_to_restart);
         let (waiting, mut active): (Attempts, Attempts) =
-            cheap.partition(|(_, record)| record.waits_without_timer());
+            parents.into_iter().partition(|(_, record)| record.waits_without_timer());
         let parkable = waiting.iter().filter(|&&(id, _)| self.is_caught_up(id));
         let largest = parkable.max_by_key(|(_, record)| record.memory_bytes());
         // A parent at any depth may be the one whose timer must fire before the rest can end.

@@ -7,19 +7,20 @@ mod mailbox;
 mod memory;
 mod memory_turn;
 mod offers;
+mod ordering;
 mod outbox;
 #[cfg(test)]
 mod tests;
 mod turn_gate;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
 
 use kiln_protocol::{
-    events::Action,
+    events::{Action, Commands},
     session::{NodeLoad, RUN_LEASE, Start},
 };
 use kiln_types::{AttemptId, Outcome, ShardId, TaskId};
@@ -36,7 +37,9 @@ use self::{
 };
 pub(crate) use self::{
     lock::{RETRY_LOCK_AFTER, StateGuard, StateLock},
+    mailbox::HeardEnd,
     memory::Footprint,
+    ordering::Unsent,
     outbox::ShardOutbox,
 };
 use crate::{
@@ -94,15 +97,19 @@ pub(crate) struct AttemptState {
     pub(crate) is_tainted: bool,
     /// Whom to tell if its outcome is accepted.
     pub(crate) on_accepted: Option<oneshot::Sender<()>>,
-    /// The tasks that it waits for, each with whether it is a child.
+    /// The tasks and timers that it waits for, each with whether it is a child.
     pub(crate) open: BTreeMap<TaskId, bool>,
     /// Outcomes that it has not collected.
     pub(crate) ended: Mailbox,
-    /// The outbox's sequence numbers for its latest event and its latest watch.
+    /// Its events that wait behind a child which has yet to be sent.
+    pub(crate) unsent: VecDeque<Unsent>,
+    /// The commands that have reached the outbox.
+    pub(crate) commands: Commands,
+    /// The outbox's sequence numbers for its latest event, command and watch.
     last_event: u64,
+    last_command: u64,
     last_watch: u64,
     pub(crate) footprint: Footprint,
-    pub(crate) is_costly_to_restart: bool,
     /// Set while it is one of the [`WaitingParents`].
     pub(crate) waiting: Option<WaitState>,
 }
@@ -203,14 +210,16 @@ impl WorkerState {
             on_accepted: None,
             open: BTreeMap::new(),
             ended: Mailbox::default(),
+            unsent: VecDeque::new(),
+            commands: Commands::default(),
             last_event: 0,
+            last_command: 0,
             last_watch: 0,
             footprint: Footprint {
                 spec_bytes: start.spec.size_bytes() as u64,
-                transcript_bytes: start.replay.as_ref().map_or(0, |it| it.steps.len() as u64),
+                marker_bytes: start.replay.markers_len_bytes,
                 ..Footprint::default()
             },
-            is_costly_to_restart: start.is_costly_to_restart,
             waiting: None,
         };
         self.memory.used_bytes += record.memory_bytes();
@@ -234,17 +243,11 @@ impl WorkerState {
         self.attempts.entry(id).and_modify(|record| record.last_watch = number);
     }
 
-    /// The number of the attempt's last watch, if the leader has yet to answer that.
-    pub(crate) fn unanswered_watch(&mut self, id: AttemptId) -> Option<u64> {
-        let number = self.attempts.get(&id)?.last_watch;
-        (number > self.outbox_of(id).watched).then_some(number)
-    }
-
-    /// Whether the leader has answered all of the attempt's spawns and watches. If so, the attempt
+    /// Whether the leader has answered all of the attempt's events and watches. If so, the attempt
     /// has been told of every such task that had already ended.
     pub(crate) fn is_caught_up(&self, id: AttemptId) -> bool {
-        let ShardOutbox { applied, watched, .. } = self.outboxes[usize::from(self.shard_of(id).0)];
-        self.attempts.get(&id).is_none_or(|it| it.last_event <= applied && it.last_watch <= watched)
+        let applied = self.outboxes[usize::from(self.shard_of(id).0)].applied;
+        self.has_all_answers(id) && self.attempts.get(&id).is_none_or(|it| it.last_event <= applied)
     }
 
     /// Queues the attempt's last event, and stops it.
@@ -266,14 +269,8 @@ impl WorkerState {
         record.signal.stop();
         self.slots.withdraw(id);
         let outbox = self.outbox_of(id);
-        outbox.cancelling.retain(|_, (parent, _)| *parent != id);
-        for task in record.open.keys() {
-            let Some(waiting) = outbox.awaited.get_mut(task) else { continue };
-            waiting.remove(&id);
-            if waiting.is_empty() {
-                outbox.awaited.remove(task);
-            }
-        }
+        outbox.cancelling.retain(|(parent, _), _| *parent != id);
+        record.open.keys().for_each(|&task| outbox.forget_waiter(task, id));
         self.load_changed();
     }
 
@@ -289,12 +286,26 @@ impl WorkerState {
         }
     }
 
+    /// Undoes [`Self::await_task`], even if the end is in the attempt's mailbox already.
+    pub(crate) fn stop_awaiting(&mut self, id: AttemptId, task: TaskId) {
+        self.outbox_of(id).forget_waiter(task, id);
+        let is_idle = self.resize(id, |record| {
+            record.open.remove(&task);
+            record.ended.remove(task);
+            record.open.is_empty()
+        });
+        if is_idle == Some(true) {
+            self.slots.set_is_parent(id, false);
+        }
+    }
+
     /// Delivers the outcome of `task` to every attempt that waits for it, which wakes
     /// [`Attempt::wait`](crate::Attempt::wait).
     pub(crate) fn on_ended(
         &mut self,
         shard: ShardId,
         task: TaskId,
+        number: u64,
         outcome: Option<&Outcome>,
         is_tainted: bool,
     ) {
@@ -307,16 +318,14 @@ impl WorkerState {
             }
             record.is_tainted |= is_tainted;
             record.signal.wake();
-            self.resize(id, |record| record.ended.push(task, outcome));
+            self.resize(id, |record| record.ended.push(number, task, outcome));
         }
     }
 
     /// An acknowledgement counts only for the attempt that asked. If that one had been fenced, its
     /// cancel did nothing, and its replacement must wait for its own.
     pub(crate) fn on_cancelled(&mut self, parent: AttemptId, child: TaskId) {
-        let cancelling = &mut self.outbox_of(parent).cancelling;
-        if cancelling.get(&child).is_some_and(|&(asker, _)| asker == parent) {
-            cancelling.remove(&child);
+        if self.outbox_of(parent).cancelling.remove(&(parent, child)).is_some() {
             self.attempts.get(&parent).inspect(|record| record.signal.wake());
         }
     }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use kiln_protocol::{
-    events::{Action, AttemptEvent},
+    events::{Action, AttemptEvent, Commands},
     session::{NodeRequest, SMALL_REPORT_BYTES, fit_in_frame},
 };
 use kiln_types::{AttemptId, JobId, TaskId};
@@ -65,8 +65,10 @@ pub(crate) struct ShardOutbox {
     /// The number of the latest watch, and of the latest that a leader has answered.
     watches: u64,
     pub(crate) watched: u64,
-    /// The children being cancelled, each with its parent and that one's user.
-    pub(crate) cancelling: BTreeMap<TaskId, (AttemptId, u64)>,
+    /// The number of the watch with which this session asked again for all that is awaited.
+    pub(super) rewatch: u64,
+    /// The cancels that have yet to be acknowledged, by parent and child, with the parent's user.
+    pub(crate) cancelling: BTreeMap<(AttemptId, TaskId), (u64, Commands)>,
     /// Whom to tell of each reported outcome that is accepted. The rest are dropped once applied.
     pub(crate) offered: BTreeMap<AttemptId, oneshot::Sender<()>>,
 }
@@ -79,6 +81,9 @@ struct QueuedEvent {
 impl ShardOutbox {
     /// Returns the event's number.
     pub(crate) fn push(&mut self, attempt: AttemptId, user: u64, action: Action) -> u64 {
+        if let Action::Cancel { child, commands } = action {
+            self.cancelling.insert((attempt, child), (user, commands));
+        }
         *self.bytes_by_user.entry(user).or_default() += weight_bytes(&action);
         *self.bytes_by_job.entry(attempt.task.job).or_default() += weight_bytes(&action);
         *self.bulk_bytes_by_user.entry(user).or_default() += bulk_bytes(&action);
@@ -95,6 +100,14 @@ impl ShardOutbox {
         self.needs_wake = true;
         self.watches += 1;
         self.watches
+    }
+
+    pub(super) fn forget_waiter(&mut self, task: TaskId, attempt: AttemptId) {
+        let Some(waiting) = self.awaited.get_mut(&task) else { return };
+        waiting.remove(&attempt);
+        if waiting.is_empty() {
+            self.awaited.remove(&task);
+        }
     }
 
     pub(crate) fn on_watched(&mut self, through: u64) {
@@ -151,11 +164,13 @@ impl ShardOutbox {
         self.sent = 0;
         self.bulk_window = BulkWindow::default();
         self.unsent_watches = self.awaited.keys().copied().collect();
+        self.watches += 1;
+        self.rewatch = self.watches;
         if self.unsent_watches.is_empty() {
             self.on_watched(self.watches);
         }
-        for (child, (parent, user)) in self.cancelling.clone() {
-            self.push(parent, user, Action::Cancel(child));
+        for ((parent, child), (user, commands)) in self.cancelling.clone() {
+            self.push(parent, user, Action::Cancel { child, commands });
         }
     }
 
@@ -194,7 +209,7 @@ fn weight_bytes(action: &Action) -> usize {
     match action {
         Action::Spawn(spawn) => EVENT_BYTES + spawn.spec.size_bytes(),
         Action::Finish(report) => EVENT_BYTES + report.size_bytes(),
-        Action::Transcribe(part) => EVENT_BYTES + part.steps.len(),
+        Action::Record(markers) => EVENT_BYTES + markers.bytes.len(),
         _ => EVENT_BYTES,
     }
 }

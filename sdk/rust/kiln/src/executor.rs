@@ -3,7 +3,7 @@
 
 use std::{
     cell::{Cell, RefCell},
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     fmt,
     pin::Pin,
     sync::{
@@ -13,7 +13,7 @@ use std::{
     task::{Context, Poll, Wake, Waker},
 };
 
-use crate::{overlap, sys};
+use crate::{overlap, races::{self, End, Kind}, sys};
 
 /// The host is polled for ended children after this many polls, so that a future that keeps waking
 /// itself cannot starve them.
@@ -28,27 +28,26 @@ const RECALL_OVER_BYTES: usize = 256;
 
 pub(crate) type Outcome = Result<sys::Received, sys::Failure>;
 
-/// A timer's deadline in nanoseconds, then a number that makes it unique.
-pub(crate) type TimerKey = (u64, u64);
-
 #[derive(Default)]
 pub(crate) struct WaitState {
     /// Tasks whose end the host has yet to report.
     pending: BTreeMap<sys::TaskId, Weak<JoinState>>,
     /// Tasks from the arguments. Each is watched when it is first awaited.
     given: BTreeMap<sys::TaskId, Arc<JoinState>>,
-    /// Tasks that have ended since the executor was last idle, and that no future has found ready.
-    unseen: BTreeSet<sys::TaskId>,
-    /// How many have left `unseen` because a future found them ready.
-    seen_count: u64,
-    /// The host has reported every end from before this time.
-    heard_until_ns: u64,
-    timers: BTreeMap<TimerKey, Waker>,
-    timer_count: u64,
+    /// The timers that have not been dropped.
+    timers: BTreeMap<sys::TaskId, TimerState>,
+    /// How often the host has been asked for ends.
+    asked_count: u64,
     /// Whether some future may be waiting for one of `pending`.
     is_joining: bool,
     /// Counts the polls of the task's own future, from 1.
     turn: u32,
+}
+
+enum TimerState {
+    /// The host has yet to report its end, of which this waker is to be told.
+    Running(Option<Waker>),
+    Fired(End),
 }
 
 thread_local! {
@@ -101,6 +100,7 @@ pub(crate) struct JoinState {
     watched: AtomicBool,
     /// The turn in which it was last found pending.
     polled_in: AtomicU32,
+    end: OnceLock<End>,
     outcome: OnceLock<Outcome>,
     early: Mutex<Option<Early>>,
     wakers: Mutex<Vec<Waker>>,
@@ -114,6 +114,7 @@ impl JoinState {
             entrypoint,
             watched,
             polled_in: AtomicU32::new(0),
+            end: OnceLock::new(),
             outcome: OnceLock::new(),
             early: Mutex::default(),
             wakers: Mutex::default(),
@@ -134,6 +135,7 @@ impl JoinState {
     }
 
     fn end(&self, outcome: Outcome) {
+        self.end.get_or_init(|| End::heard(Kind::Task));
         let size_bytes = match &outcome {
             Ok(result) => result.value.len(),
             Err(it) => it.message.len() + it.backtrace.iter().map(String::len).sum::<usize>(),
@@ -150,10 +152,10 @@ impl JoinState {
         wakers.into_iter().for_each(Waker::wake);
     }
 
-    fn take_look(&self) -> Option<&Outcome> {
-        let outcome = self.outcome.get()?;
-        WAITS.with_borrow_mut(|it| it.seen_count += u64::from(it.unseen.remove(&self.id)));
-        Some(outcome)
+    /// It is `None` if the task has not ended.
+    fn take_look(&self, waker: &Waker) -> Option<Poll<&Outcome>> {
+        let (end, outcome) = (self.end.get()?, self.outcome.get()?);
+        Some(if end.may_be_seen(waker) { Poll::Ready(outcome) } else { Poll::Pending })
     }
 
     pub(crate) fn poll(
@@ -164,12 +166,11 @@ impl JoinState {
         if let Some(early) = self.early().take() {
             _ = self.outcome.set(early.into_outcome(self.id));
         }
-        if let Some(outcome) = self.take_look() {
-            return Poll::Ready(outcome);
+        if let Some(polled) = self.take_look(waker) {
+            return polled;
         }
         if !self.watched.load(Relaxed) {
             sys::watch(self.id);
-            WAITS.with_borrow_mut(|waits| waits.heard_until_ns = 0);
             self.expect_outcome();
         }
         let turn = WAITS.with_borrow_mut(|waits| {
@@ -179,8 +180,8 @@ impl JoinState {
         // A loop of `now_or_never` never returns to the executor, which would have asked the host.
         if self.polled_in.swap(turn, Relaxed) == turn {
             wait(Some(0));
-            if let Some(outcome) = self.take_look() {
-                return Poll::Ready(outcome);
+            if let Some(polled) = self.take_look(waker) {
+                return polled;
             }
         }
         let mut wakers = self.wakers();
@@ -216,20 +217,34 @@ pub(crate) fn given(id: sys::TaskId) -> Arc<JoinState> {
     })
 }
 
-pub(crate) fn timer_key(deadline_ns: u64) -> TimerKey {
-    WAITS.with_borrow_mut(|waits| {
-        waits.timer_count += 1;
-        (deadline_ns, waits.timer_count)
-    })
+pub(crate) fn start_timer(duration_ns: u64) -> sys::TaskId {
+    let id = sys::start_timer(duration_ns);
+    WAITS.with_borrow_mut(|waits| waits.timers.insert(id, TimerState::Running(None)));
+    id
 }
 
-/// Sets the timer, or with no waker clears it.
-pub(crate) fn set_timer(key: TimerKey, waker: Option<Waker>) {
+/// Gives the timer's end, and forgets the timer, if the host has reported that. Otherwise `waker` will be told.
+pub(crate) fn take_timers_end(id: sys::TaskId, waker: &Waker) -> Option<End> {
+    let running = TimerState::Running(Some(waker.clone()));
     // The old waker is dropped outside the borrow, since that can run any code.
-    let _old = WAITS.with_borrow_mut(|waits| match waker {
-        Some(waker) => waits.timers.insert(key, waker),
-        None => waits.timers.remove(&key),
-    });
+    match WAITS.with_borrow_mut(|waits| waits.timers.insert(id, running)) {
+        Some(TimerState::Fired(end)) => {
+            let _running = WAITS.with_borrow_mut(|waits| waits.timers.remove(&id));
+            Some(end)
+        }
+        _ => None,
+    }
+}
+
+pub(crate) fn stop_timer(id: sys::TaskId) {
+    let state = WAITS.try_with(|waits| waits.borrow_mut().timers.remove(&id));
+    if let Ok(Some(TimerState::Running(_))) = state {
+        sys::cancel(id);
+    }
+}
+
+pub(crate) fn asked_count() -> u64 {
+    WAITS.with_borrow(|waits| waits.asked_count)
 }
 
 struct Woken(AtomicBool);
@@ -257,9 +272,11 @@ pub(crate) fn block_on<T>(mut future: Pin<&mut dyn Future<Output = T>>) -> T {
                 wait(Some(0));
             }
         }
+        races::end_turn();
         while !woken.0.swap(false, Relaxed) {
-            pass_over_ends();
-            wait(next_deadline_ns().map(|at_ns| at_ns.saturating_sub(sys::monotonic_ns())));
+            if !races::end_turn() {
+                wait(None);
+            }
         }
     }
 }
@@ -267,57 +284,35 @@ pub(crate) fn block_on<T>(mut future: Pin<&mut dyn Future<Output = T>>) -> T {
 /// Lets ends and timers through between reads and after a sleep, which may be long. Asking the host about
 /// ends can cost the slot, so a task that only reads and spawns does not.
 pub(crate) fn catch_up() {
-    if WAITS.with_borrow(|waits| waits.is_joining) { wait(Some(0)) } else { fire_timers() }
-}
-
-/// Hears of all the ends from before `deadline_ns`, which may take several reports, and says whether futures have
-/// yet to see any end. `now_ns` must have been read before this call.
-pub(crate) fn has_unseen_ends(deadline_ns: u64, now_ns: u64) -> bool {
-    if WAITS.with_borrow(|waits| waits.heard_until_ns < deadline_ns) {
-        while WAITS.with_borrow(|waits| !waits.pending.is_empty()) && hear_of_ends(Some(0)) {}
-        WAITS.with_borrow_mut(|waits| waits.heard_until_ns = now_ns);
+    if WAITS.with_borrow(|waits| waits.is_joining || !waits.timers.is_empty()) {
+        wait(Some(0));
     }
-    WAITS.with_borrow(|waits| !waits.unseen.is_empty())
 }
 
-pub(crate) fn seen_count() -> u64 {
-    WAITS.with_borrow(|waits| waits.seen_count)
+/// Hears of all the ends that have come, which may take several reports.
+pub(crate) fn hear_all() {
+    let awaits_any = || WAITS.with_borrow(|it| !it.pending.is_empty() || !it.timers.is_empty());
+    while awaits_any() && wait(Some(0)) {}
 }
 
-/// Lets timers go before the ends that have been heard of so far.
-pub(crate) fn pass_over_ends() {
-    WAITS.with_borrow_mut(|waits| waits.unseen.clear());
-}
-
-fn next_deadline_ns() -> Option<u64> {
-    WAITS.with_borrow(|waits| waits.timers.first_key_value().map(|(key, _)| key.0))
-}
-
-/// Waits in the host, and then wakes the futures whose tasks have ended or whose timers have fired.
-fn wait(timeout_ns: Option<u64>) {
-    hear_of_ends(timeout_ns);
-    fire_timers();
-}
-
-/// Returns whether there were any.
-fn hear_of_ends(timeout_ns: Option<u64>) -> bool {
+/// Waits in the host, and wakes the futures whose tasks or timers have ended. Returns whether any had.
+pub(crate) fn wait(timeout_ns: Option<u64>) -> bool {
     let ends = sys::wait(timeout_ns);
     let has_any = !ends.is_empty();
     for sys::Ended { task, outcome } in ends {
-        let join = WAITS.with_borrow_mut(|waits| waits.pending.remove(&task));
-        if let Some(join) = join.and_then(|join| join.upgrade()) {
-            WAITS.with_borrow_mut(|waits| waits.unseen.insert(task));
-            join.end(outcome);
+        if let Some(join) = WAITS.with_borrow_mut(|waits| waits.pending.remove(&task)) {
+            join.upgrade().inspect(|join| join.end(outcome));
+            continue;
         }
-    }
-    WAITS.with_borrow_mut(|waits| waits.is_joining &= !waits.pending.is_empty());
-    has_any
-}
-
-fn fire_timers() {
-    while next_deadline_ns().is_some_and(|at_ns| at_ns <= sys::monotonic_ns()) {
-        if let Some((_, waker)) = WAITS.with_borrow_mut(|waits| waits.timers.pop_first()) {
+        let fired = TimerState::Fired(End::heard(Kind::Timer));
+        let state = WAITS.with_borrow_mut(|waits| waits.timers.insert(task, fired));
+        if let Some(TimerState::Running(Some(waker))) = state {
             waker.wake();
         }
     }
+    WAITS.with_borrow_mut(|waits| {
+        waits.is_joining &= !waits.pending.is_empty();
+        waits.asked_count += 1;
+    });
+    has_any
 }

@@ -28,6 +28,7 @@ pub mod fs;
 mod overlap;
 mod payload;
 pub mod process;
+mod races;
 mod shape;
 mod sys;
 mod task;

@@ -51,7 +51,7 @@ pub(crate) use crate::testing::calls::mount_folder;
 pub use crate::testing::calls::{
     cancel, create, describe, discard, entries, finish, forbid_reuse, length, log, lookup,
     make_tree, monotonic_ns, mount, prefetch, prefetch_path, processor_ns, publish, read, recall,
-    sleep, spawn, store_file, store_folder, wait, watch, write,
+    sleep, spawn, start_timer, store_file, store_folder, wait, watch, write,
 };
 
 /// Where `fs::mount` puts things.

@@ -6,17 +6,18 @@ use std::{
     time::Duration,
 };
 
-use crate::{executor, sys};
+use crate::{
+    executor,
+    races::{self, End, Kind},
+    sys,
+};
 
-/// A timer may hear of an end after its rival has been polled, and be polled before that rival next time.
-const MOST_TIMES_GIVEN_WAY: u8 = 2;
-
-/// Time since this attempt started. A parent that was restarted counts from its first start.
+/// Time since this task started. A parent that was restarted counts from the start of its present try.
 pub fn monotonic() -> Duration {
     Duration::from_nanos(sys::monotonic_ns())
 }
 
-/// The processor time that this attempt has had.
+/// The processor time that this task has had. A parent that was restarted counts what it repeats only once.
 pub fn processor() -> Duration {
     Duration::from_nanos(sys::processor_ns())
 }
@@ -29,10 +30,16 @@ pub fn sleep(duration: Duration) {
 }
 
 /// A future that is ready after `duration`. A task that awaits it gives its slot up.
+/// It beats each task that ends after it is due, and loses to each that ended before.
 /// Once it has fired, the task's result is not reused: it may have been a timeout.
 pub fn timer(duration: Duration) -> Timer {
-    let key = executor::timer_key(sys::monotonic_ns().saturating_add(nanoseconds(duration)));
-    Timer { key, times_given_way: 0, seen_before: None }
+    if duration.is_zero() {
+        // The host refuses this if the task lacks the capability.
+        sys::sleep(0);
+        executor::hear_all();
+        return Timer(State::Fired(End::heard(Kind::ZeroTimer)));
+    }
+    Timer(State::Running { id: executor::start_timer(nanoseconds(duration)), polled_after: None })
 }
 
 fn nanoseconds(duration: Duration) -> u64 {
@@ -41,43 +48,45 @@ fn nanoseconds(duration: Duration) -> u64 {
 
 /// See [`timer`].
 #[must_use = "a timer does nothing unless it is awaited"]
-pub struct Timer {
-    key: executor::TimerKey,
-    times_given_way: u8,
-    /// How many ends had been seen when it first gave way.
-    seen_before: Option<u64>,
+pub struct Timer(State);
+
+enum State {
+    /// `polled_after` is how often the host had been asked for ends, when the timer was last polled.
+    Running { id: sys::TaskId, polled_after: Option<u64> },
+    Fired(End),
 }
 
 impl Future for Timer {
     type Output = ();
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<()> {
-        let ((deadline_ns, _), now_ns) = (self.key, sys::monotonic_ns());
-        if now_ns >= deadline_ns {
-            // The time may have passed while the task computed, or was paused or restarted. The host does not say
-            // when a task ended, so any that has may have been in time, and goes first.
-            if self.times_given_way < MOST_TIMES_GIVEN_WAY
-                && executor::has_unseen_ends(deadline_ns, now_ns)
-            {
-                self.times_given_way += 1;
-                self.seen_before.get_or_insert_with(executor::seen_count);
-                context.waker().wake_by_ref();
-                return Poll::Pending;
+        if let State::Running { id, polled_after } = &mut self.0 {
+            let mut end = executor::take_timers_end(*id, context.waker());
+            // A task that keeps computing never waits in the executor, which would have asked the host. But
+            // one that makes a timer for each result must not hear of results faster than it takes them.
+            let must_ask = polled_after
+                .map_or_else(|| !races::has_unseen_tasks(), |it| it == executor::asked_count());
+            if end.is_none() && must_ask {
+                executor::wait(Some(0));
+                end = executor::take_timers_end(*id, context.waker());
             }
+            *polled_after = Some(executor::asked_count());
+            if let Some(end) = end {
+                self.0 = State::Fired(end);
+            }
+        }
+        if matches!(&self.0, State::Fired(end) if end.may_be_seen(context.waker())) {
             sys::forbid_reuse();
             return Poll::Ready(());
         }
-        executor::set_timer(self.key, Some(context.waker().clone()));
         Poll::Pending
     }
 }
 
 impl Drop for Timer {
     fn drop(&mut self) {
-        executor::set_timer(self.key, None);
-        // It gave way for nothing. A loop that makes a timer for each round would do so for ever.
-        if self.seen_before == Some(executor::seen_count()) {
-            executor::pass_over_ends();
+        if let State::Running { id, .. } = self.0 {
+            executor::stop_timer(id);
         }
     }
 }

@@ -19,7 +19,7 @@ const MISSED: Duration = Duration::from_millis(1);
 const MET: Duration = Duration::from_millis(200);
 
 /// Whether each test's child may end, and whether it has. In the test host, tasks share their statics.
-static GATES: [[AtomicBool; 2]; 11] = [const { [const { AtomicBool::new(false) }; 2] }; 11];
+static GATES: [[AtomicBool; 2]; 14] = [const { [const { AtomicBool::new(false) }; 2] }; 14];
 
 fn block_until(flag: &AtomicBool) {
     while !flag.load(SeqCst) {
@@ -180,13 +180,53 @@ async fn an_end_is_not_lost_with_the_timer_that_found_it() {
     child.await.unwrap();
 }
 
-/// Expected to fail: see `docs/known-issues.md`.
-#[test]
-#[should_panic = "the late child won"]
-fn a_timer_beats_a_child_that_was_late_though_their_parent_saw_neither() {
-    let has_child_won = kiln::testing::run(async {
-        let (child, timer) = unseen_race(7, MISSED).await;
-        does_first_win(child, timer).await
-    });
-    assert!(!has_child_won, "the late child won");
+#[kiln::test]
+async fn a_timer_beats_a_child_that_was_late_though_their_parent_saw_neither() {
+    let (child, timer) = unseen_race(7, MISSED).await;
+    assert!(!does_first_win(child, timer).await);
+}
+
+#[kiln::test]
+async fn a_timer_beats_a_child_that_was_late_though_their_parent_has_heard_of_both() {
+    let (child, timer) = unseen_race(11, MISSED).await;
+    time::timer(MISSED).await;
+    assert!(!does_first_win(child, timer).await);
+}
+
+#[kiln::test]
+async fn a_child_that_was_in_time_beats_a_timer_though_their_parent_has_waited_for_another() {
+    let (child, timer) = unseen_race(12, MET).await;
+    time::timer(MISSED).await;
+    assert!(!does_first_win(timer, child).await);
+}
+
+#[kiln::test]
+async fn children_that_were_in_time_beat_one_timer_in_turn() {
+    let steps = Vec::from_iter((0..4).map(|_| kiln::spawn(large_step(13))));
+    drop(kiln::spawn(report_ends(13, steps.clone())));
+    let mut timer = time::timer(MET);
+    GATES[13][0].store(true, SeqCst);
+    block_until(&GATES[13][1]);
+    time::timer(MET).await;
+    for step in steps.into_iter().rev() {
+        assert!(!does_first_win(&mut timer, step).await);
+    }
+    timer.await;
+}
+
+#[kiln::test]
+async fn a_new_timer_in_each_round_fires_though_each_round_leaves_a_child_unjoined() {
+    let mut unjoined = Vec::new();
+    for _ in 0..3 {
+        unjoined.push(kiln::spawn(nothing()));
+        // It has ended once a later child that joins it has.
+        outlast(unjoined[unjoined.len() - 1].clone()).await.unwrap();
+        let timers = [(); 2].map(|()| time::timer(Duration::ZERO).now_or_never());
+        assert!(timers[1].is_some());
+    }
+}
+
+#[kiln::task(caps(join))]
+async fn outlast(task: Task<()>) {
+    _ = task.await;
 }

@@ -5,7 +5,6 @@
 //! until no node can start any of them, and the nodes in reach have stopped them.
 
 mod fences;
-mod lookalikes;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,8 +37,6 @@ pub(super) struct Cancels {
     last_swept: Option<JobId>,
     /// The cancels whose tasks have yet to end.
     waiting_for_sweep: BTreeMap<JobId, BTreeMap<TaskId, Vec<Requester>>>,
-    /// When it last looked for lookalikes that have been held for long enough.
-    settled_at: Option<Instant>,
 }
 
 impl Cancels {
@@ -98,16 +95,12 @@ impl Cancels {
 
     /// A cancel of `task` has committed.
     pub(super) fn on_committed(&mut self, ledger: &Ledger, task: TaskId, requester: Requester) {
-        let open = match requester {
-            Requester::Client(_) => ledger.unfinished_id_of(task),
-            Requester::Node { .. } => ledger.outcome(task).is_none().then_some(task),
-        };
-        match open.filter(|_| ledger.is_being_swept(task.job)) {
-            Some(open) => {
-                let waiting = self.waiting_for_sweep.entry(task.job).or_default();
-                waiting.entry(open).or_default().push(requester);
-            }
-            None => self.fences.wait(task.job, requester),
+        let is_open = ledger.task(task).is_some_and(|it| it.outcome().is_none());
+        if is_open && ledger.is_being_swept(task.job) {
+            let waiting = self.waiting_for_sweep.entry(task.job).or_default();
+            waiting.entry(task).or_default().push(requester);
+        } else {
+            self.fences.wait(task.job, requester);
         }
     }
 

@@ -2,12 +2,13 @@
 
 use std::collections::VecDeque;
 
+use kiln_ledger::End;
 use kiln_net::Sender;
 use kiln_protocol::{
     control::{ControlOrder, Frames},
     session::{LoadReport, Order, SMALL_OUTCOME_BYTES, next_frame},
 };
-use kiln_types::{AttemptId, Outcome, TaskId};
+use kiln_types::{AttemptId, TaskId};
 
 use super::flow::{Flow, FlowMeter};
 
@@ -67,7 +68,7 @@ impl Channels {
         self.unsent.push_back(order);
     }
 
-    pub(super) fn push_ended(&mut self, task: TaskId, outcome: &Outcome, is_tainted: bool) {
+    pub(super) fn push_ended(&mut self, task: TaskId, End { number, outcome, is_tainted }: End) {
         if self.unsent.is_empty() {
             self.pushed_bytes = self.data.backlog_bytes();
         }
@@ -75,7 +76,7 @@ impl Channels {
         let fits =
             size_bytes <= SMALL_OUTCOME_BYTES || self.pushed_bytes + size_bytes <= MAX_PUSHED_BYTES;
         self.pushed_bytes += if fits { size_bytes } else { 0 };
-        self.push(Order::Ended { task, outcome: fits.then(|| outcome.clone()), is_tainted });
+        self.push(Order::Ended { task, number, outcome: fits.then(|| outcome.clone()), is_tainted });
     }
 
     pub(super) fn push_control(&mut self, order: ControlOrder) {

@@ -260,11 +260,10 @@ impl Sessions {
 
     /// Tells the node that a task has ended, if it has.
     pub(super) fn tell_ended(&mut self, ledger: &Ledger, node: NodeId, id: TaskId) {
-        if let Some(task) = ledger.task(id)
-            && let Some(outcome) = task.outcome()
+        if let Some(end) = ledger.end_of(id)
             && let Some(session) = self.session_to_flush(node)
         {
-            session.channels.push_ended(id, outcome, task.is_tainted);
+            session.channels.push_ended(id, end);
         }
     }
 

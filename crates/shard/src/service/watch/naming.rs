@@ -39,12 +39,11 @@ pub(super) async fn objects(
 
 fn list(job: &Job, (first, listed): (u32, u32)) -> JobObjectsPage {
     let (mut page, mut steps) = (JobObjectsPage::default(), 0);
-    for position in job.position_from(first as usize)..job.tasks.len() {
-        let index = job.index_at(position);
+    for index in first as usize..job.tasks.len() {
         let outputs = (index == 0).then(|| job.published.values()).into_iter().flatten();
         let skipped = if index == first as usize { listed as usize } else { 0 };
         for (place, object) in
-            job.tasks[position].objects().chain(outputs).enumerate().skip(skipped)
+            job.tasks[index].objects().chain(outputs).enumerate().skip(skipped)
         {
             if steps == LISTED_STEPS {
                 return JobObjectsPage { next: Some((index as u32, place as u32)), ..page };
@@ -83,9 +82,9 @@ pub(super) async fn name(inbox: Inbox, peer: Arc<Peer>, call: NameInJob) -> Look
 
 fn search(job: &Job, handle: Handle, from: usize) -> Result<Object, Naming> {
     let mut steps = 0;
-    for index in job.position_from(from)..job.tasks.len() {
+    for index in from..job.tasks.len() {
         if steps >= OBJECT_STEPS {
-            return Err(Naming::Next(job.index_at(index) as u32));
+            return Err(Naming::Next(index as u32));
         }
         let mut objects = job.tasks[index].objects().inspect(|_| steps += 1);
         if let Some(object) = objects.find(|object| object.handle == handle) {

@@ -52,9 +52,9 @@ fn scan(
     &GetTasks { select, since, from, .. }: &GetTasks,
 ) -> (Vec<TaskView>, Option<u32>) {
     let (mut views, mut handles) = (Vec::new(), 0);
-    for (step, position) in (job.position_from(from as usize)..job.tasks.len()).enumerate() {
+    for (step, position) in (from as usize..job.tasks.len()).enumerate() {
         if step == TASK_STEPS || views.len() == PAGE_TASKS || handles > PAGE_HANDLES {
-            return (views, Some(job.index_at(position) as u32));
+            return (views, Some(position as u32));
         }
         let task = &job.tasks[position];
         let has_failed = matches!(task.outcome(), Some(Outcome::Failed(_)));
@@ -87,7 +87,7 @@ pub(super) fn job_view(id: JobId, job: &Job, unix_us: u64) -> JobView {
 
 fn task_view(job: &Job, position: usize, with_logs: bool) -> Option<TaskView> {
     let (&id, task) = job.tasks.get_index(position)?;
-    let place = |id| job.tasks.get_index_of(id).map(|position| job.index_at(position) as u32);
+    let place = |id| job.tasks.get_index_of(id).map(|position| position as u32);
     let mut history = task.history.clone();
     for attempt in &mut history.attempts {
         match (with_logs, attempt.fate) {
@@ -103,7 +103,7 @@ fn task_view(job: &Job, position: usize, with_logs: bool) -> Option<TaskView> {
     let exit = failing_code(task).map(|code| format!("it exited with code {code}"));
     Some(TaskView {
         id,
-        index: job.index_at(position) as u32,
+        index: position as u32,
         parent: task.parent.as_ref().and_then(place),
         given: task.spec.args.tasks.iter().filter_map(place).collect(),
         call: call_view(&task.spec),

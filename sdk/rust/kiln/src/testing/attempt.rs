@@ -70,9 +70,14 @@ fn note_panics() {
     });
 }
 
+/// The attempt that this thread runs, if any.
+pub(super) fn try_current() -> Option<Rc<TestAttempt>> {
+    CURRENT.with_borrow(Clone::clone)
+}
+
 /// The attempt that this thread runs.
 pub(super) fn current() -> Rc<TestAttempt> {
-    CURRENT.with_borrow(Clone::clone).expect(
+    try_current().expect(
         "Kiln's calls work only inside a task; mark the test `#[kiln::test]` and make it `async`",
     )
 }

@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     io,
     sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use super::{
@@ -61,7 +61,9 @@ pub(super) struct TaskState {
     pub children: BTreeSet<TaskId>,
     pub live_children: u32,
     pub awaited: BTreeSet<TaskId>,
-    pub ended: Vec<sys::Ended>,
+    pub ended: VecDeque<sys::Ended>,
+    /// Its running timers, by when they are due. One that is too long for an `Instant` has `None`.
+    pub timers: BTreeMap<TaskId, Option<Instant>>,
 }
 
 impl TestCluster {
@@ -123,6 +125,20 @@ impl TestCluster {
 }
 
 impl TaskState {
+    /// When its next timer is due, and which that is.
+    pub fn next_timer(&self) -> Option<(Instant, TaskId)> {
+        self.timers.iter().filter_map(|(&id, &deadline)| Some((deadline?, id))).min()
+    }
+
+    /// Call this before adding to `ended` or taking from it, which keeps that in order of time.
+    pub fn fire_timers(&mut self) {
+        while let Some((_, task)) = self.next_timer().filter(|it| it.0 <= Instant::now()) {
+            self.timers.remove(&task);
+            let nothing = sys::Received { value: Vec::new(), objects: Vec::new(), tasks: Vec::new() };
+            self.ended.push_back(sys::Ended { task, outcome: Ok(nothing) });
+        }
+    }
+
     fn reuse_key(&self) -> Option<ReuseKey> {
         let sys::Sent { value, objects, tasks } = self.declared.cache.then(|| self.args.clone())?;
         Some(([self.declared.crate_name, self.declared.name], value, objects, tasks))
@@ -145,7 +161,8 @@ impl JobState {
             children: BTreeSet::new(),
             live_children: 0,
             awaited: BTreeSet::new(),
-            ended: Vec::new(),
+            ended: VecDeque::new(),
+            timers: BTreeMap::new(),
         });
         self.tasks.len() as TaskId - 1
     }
@@ -196,7 +213,8 @@ impl JobState {
             if watcher.awaited.remove(&id) {
                 watcher.is_tainted |= is_tainted;
                 watcher.live_children -= u32::from(watcher.children.contains(&id));
-                watcher.ended.push(sys::Ended { task: id, outcome: outcome.clone() });
+                watcher.fire_timers();
+                watcher.ended.push_back(sys::Ended { task: id, outcome: outcome.clone() });
             }
         }
     }
@@ -255,6 +273,7 @@ impl JobState {
         task.live_children = 0;
         task.awaited.clear();
         task.ended.clear();
+        task.timers.clear();
         for child in std::mem::take(&mut task.children) {
             self.end(child, Err(cancelled()));
         }

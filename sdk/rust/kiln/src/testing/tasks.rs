@@ -1,10 +1,13 @@
 //! The calls that spawn, join, cancel, log and tell the time.
 #![allow(missing_docs, reason = "`kiln.wit` documents them")]
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
 
 use super::{
-    attempt::{allowed, current, fail},
+    attempt::{allowed, current, fail, try_current},
     failures::{cancelled, failure},
 };
 use crate::{
@@ -16,6 +19,9 @@ use crate::{
 const LINE_BYTES: u64 = 16;
 /// One wait reports about this much of results, as on a cluster.
 const BATCH_BYTES: usize = 256 << 10;
+
+/// A timer's id has this bit set.
+const TIMER_BIT: TaskId = 1 << 31;
 
 pub fn forbid_reuse() {
     let attempt = current();
@@ -50,26 +56,44 @@ pub fn watch(task: TaskId) {
 
 pub fn wait(timeout_ns: Option<u64>) -> Vec<Ended> {
     let attempt = if timeout_ns > Some(0) { allowed("clock", "wait") } else { current() };
-    let is_idle = {
+    let (is_idle, next_timer) = {
         let mut state = attempt.cluster.lock();
         let task = state.task(attempt.id);
-        task.awaited.is_empty() && task.ended.is_empty()
+        (task.awaited.is_empty() && task.ended.is_empty() && task.timers.is_empty(), task.next_timer())
     };
     if is_idle && timeout_ns.is_none() {
         fail(ErrorKind::Misuse, "the task is waiting, but not for any task or timer");
     }
-    let timeout = timeout_ns.map_or(Duration::MAX, Duration::from_nanos);
+    let to_timer = next_timer.map_or(Duration::MAX, |it| it.0.saturating_duration_since(Instant::now()));
+    let timeout = timeout_ns.map_or(Duration::MAX, Duration::from_nanos).min(to_timer);
     attempt.cluster.wait_until(attempt.id, timeout, |task| !task.ended.is_empty());
     attempt.stop_if_cancelled();
     let mut state = attempt.cluster.lock();
-    let (ended, mut batch_bytes) = (&mut state.task(attempt.id).ended, 0);
-    let fits = |it: &&Ended| {
-        let has_room = batch_bytes < BATCH_BYTES;
-        batch_bytes += it.outcome.as_ref().map_or(0, |result| result.value.len());
-        has_room
-    };
-    let count = ended.iter().take_while(fits).count();
-    ended.drain(..count).collect()
+    let (task, mut batch, mut batch_bytes) = (state.task(attempt.id), Vec::new(), 0);
+    task.fire_timers();
+    while let Some(end) = task.ended.pop_front() {
+        let is_timer = end.task & TIMER_BIT != 0;
+        if is_timer && !batch.is_empty() {
+            task.ended.push_front(end);
+            break;
+        }
+        task.is_tainted |= is_timer;
+        batch_bytes += end.outcome.as_ref().map_or(0, |result| result.value.len());
+        batch.push(end);
+        if is_timer || timeout_ns.is_none() || batch_bytes >= BATCH_BYTES {
+            break;
+        }
+    }
+    batch
+}
+
+pub fn start_timer(duration_ns: u64) -> TaskId {
+    static STARTED_COUNT: AtomicU32 = AtomicU32::new(0);
+    let attempt = allowed("clock", "start_timer");
+    let id = STARTED_COUNT.fetch_add(1, Relaxed) | TIMER_BIT;
+    let deadline = Instant::now().checked_add(Duration::from_nanos(duration_ns));
+    attempt.cluster.lock().task(attempt.id).timers.insert(id, deadline);
+    id
 }
 
 pub fn recall(task: TaskId) -> Result<Vec<u8>, Failure> {
@@ -78,6 +102,13 @@ pub fn recall(task: TaskId) -> Result<Vec<u8>, Failure> {
 }
 
 pub fn cancel(task: TaskId) {
+    if task & TIMER_BIT != 0 {
+        // A test may drop a timer after its task is over.
+        let Some(attempt) = try_current() else { return };
+        let mut state = attempt.cluster.lock();
+        state.task(attempt.id).timers.remove(&task);
+        return state.task(attempt.id).ended.retain(|it| it.task != task);
+    }
     let parent = allowed("spawn", "cancel");
     let is_child = parent.cluster.lock().task(parent.id).children.contains(&task);
     if is_child {

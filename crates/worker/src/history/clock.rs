@@ -1,0 +1,78 @@
+//! A parent's monotonic clock, which runs on through its restarts.
+//!
+//! Within an attempt it is the node's own monotonic clock. Between attempts the shard's clock carries it, and
+//! a node knows that only to within a round trip. So an attempt records the *most* by which the shard's clock
+//! can be ahead of its own, and the next subtracts that from the *least* that the shard's clock can say. A
+//! restart may thus lose a round trip or two, and can never gain. No time of day comes into it.
+
+use std::{ops::RangeInclusive, time::Duration};
+
+use kiln_protocol::events::ClockAnchor;
+use tokio::time::Instant;
+
+pub(super) struct TaskClock {
+    /// What it said at some instant.
+    base: (Duration, Instant),
+    most_lead: Duration,
+}
+
+impl TaskClock {
+    /// Starts it, or resumes it from `anchor`, while the shard's clock is within `shard_clock`.
+    pub(super) fn start(anchor: Option<ClockAnchor>, shard_clock: &RangeInclusive<Duration>) -> Self {
+        let resume = |it: ClockAnchor| it.reached.max(shard_clock.start().saturating_sub(it.most_lead));
+        let reading = anchor.map_or(Duration::ZERO, resume);
+        Self { base: (reading, Instant::now()), most_lead: shard_clock.end().saturating_sub(reading) }
+    }
+
+    pub(super) fn now(&self) -> Duration {
+        self.base.0 + self.base.1.elapsed()
+    }
+
+    /// Makes up for time that a restart has lost, if the guest knows that it is at least `time` by now.
+    pub(super) fn catch_up_to(&mut self, time: Duration) {
+        let lost = time.saturating_sub(self.now());
+        self.base.0 += lost;
+        self.most_lead = self.most_lead.saturating_sub(lost);
+    }
+
+    pub(super) fn anchor(&self) -> ClockAnchor {
+        ClockAnchor { reached: self.now(), most_lead: self.most_lead }
+    }
+}
+
+/// Keeps a guest that spins on a clock from filling its history. Once it has used up its exact readings,
+/// each clock stands still until it has a whole tick to show, and each tick is longer than the last. An
+/// hour of spinning then takes about 100,000 markers.
+pub(super) struct Ticks {
+    exact_left: u32,
+    tick: Duration,
+}
+
+impl Ticks {
+    const EXACT_AT_FIRST: u32 = 4_096;
+    const EXACT_AFTER_PROGRESS: u32 = 16;
+    const GROWTH: Duration = Duration::from_micros(1);
+    const LONGEST: Duration = Duration::from_millis(50);
+
+    pub(super) fn new() -> Self {
+        Self { exact_left: Self::EXACT_AT_FIRST, tick: Self::GROWTH }
+    }
+
+    /// The guest has done something other than spin.
+    pub(super) fn note_progress(&mut self) {
+        self.exact_left = self.exact_left.max(Self::EXACT_AFTER_PROGRESS);
+    }
+
+    /// Whether the guest is to see that a clock has moved by `change` since it last read that.
+    pub(super) fn shows(&mut self, change: Duration) -> bool {
+        if let Some(left) = self.exact_left.checked_sub(1) {
+            self.exact_left = left;
+            return true;
+        }
+        let shows = change >= self.tick;
+        if shows {
+            self.tick = Self::LONGEST.min(self.tick + Self::GROWTH);
+        }
+        shows
+    }
+}
