@@ -13,8 +13,13 @@ use kiln_types::{
 };
 
 use crate::{
-    Effect, Ledger, LiveAttempt, RosterMember, Task, TaskState, event_history::Novelty, history::MAX_RECORDS, timers::Timer, tries::{Setback, explain_final_failure},
-    restarts::TaskRestarts, room::ATTEMPT_BYTES,
+    Effect, Ledger, LiveAttempt, RosterMember, Task, TaskState,
+    event_history::Novelty,
+    history::MAX_RECORDS,
+    restarts::TaskRestarts,
+    room::ATTEMPT_BYTES,
+    timers::Timer,
+    tries::{Setback, explain_final_failure},
 };
 
 /// After this many, a crash counts only while it is on trial, as `worker/attempt/trial.rs` explains.
@@ -180,7 +185,7 @@ impl Ledger {
             return;
         }
         let receipts = action.receipts();
-        if !self.roster.accepts_receipts(self.rules, receipts) {
+        if !self.roster.accepts_receipts(receipts) {
             // A node that stored the attempt's objects has gone down since. That is rare, so the
             // task simply runs again. If the node is alive, the leader is having it introduced.
             return self.displace(attempt, AttemptExit::Fenced);
@@ -353,11 +358,13 @@ impl Ledger {
         let children = task.children.iter().filter_map(is_open);
         let open = children.filter(|child| child.spawned_by == attempt.number).count();
         let timers = &self.jobs[&attempt.task.job].timers;
-        let (own_timers, others): (Vec<_>, Vec<_>) =
-            others.into_iter().partition(|it| matches!(timers.get(it), Some(Timer::Running { .. })));
+        let (own_timers, others): (Vec<_>, Vec<_>) = others
+            .into_iter()
+            .partition(|it| matches!(timers.get(it), Some(Timer::Running { .. })));
         let has_missed_an_end =
             open != open_children as usize || others.iter().any(|other| is_open(other).is_none());
-        if has_missed_an_end || open + own_timers.len() + others.len() == 0 || task.live().len() > 1 {
+        if has_missed_an_end || open + own_timers.len() + others.len() == 0 || task.live().len() > 1
+        {
             return self.requeue(attempt, AttemptExit::Retired);
         }
         self.drop_attempt(attempt, AttemptExit::Retired);

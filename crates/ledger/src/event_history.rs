@@ -159,7 +159,9 @@ impl Ledger {
                 Some(End { number, outcome: task.outcome()?, is_tainted })
             }
             None => match *job.timers.get(&id)? {
-                Timer::Fired { number, .. } => Some(End { number, outcome: &FIRED, is_tainted: false }),
+                Timer::Fired { number, .. } => {
+                    Some(End { number, outcome: &FIRED, is_tainted: false })
+                }
                 Timer::Running { .. } => None,
             },
         }
@@ -200,7 +202,9 @@ impl Ledger {
         if id.is_root() {
             let job = self.live_job_mut(id.job);
             let owners = job.markers.keys().copied().chain(job.timers.values().map(Timer::owner));
-            std::collections::BTreeSet::from_iter(owners).into_iter().for_each(|it| self.drop_history(it));
+            std::collections::BTreeSet::from_iter(owners)
+                .into_iter()
+                .for_each(|it| self.drop_history(it));
         } else if matches!(outcome, Outcome::Succeeded(_)) {
             self.drop_timers(id, |it| matches!(it, Timer::Running { .. }));
         } else {

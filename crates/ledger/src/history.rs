@@ -11,7 +11,7 @@ use kiln_protocol::{
     events::{Action, AttemptEvent},
     watch::{AttemptRecord, Fate, PhaseMarks, TaskHistory, TaskStatus},
 };
-use kiln_types::{AttemptId, JobId, NodeId, Object, Outcome, Phases, Span, TaskId};
+use kiln_types::{AttemptId, JobId, NodeId, Object, Outcome, Phases, Rules, Span, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Effect, Job, Ledger, LedgerCommand, Task, TaskState};
@@ -81,7 +81,7 @@ impl Ledger {
         let since_unix = Duration::from_micros(self.stamp_unix_us).saturating_sub(span);
         let jobs = self.jobs.values();
         jobs.filter(|job| {
-            job.rules == self.rules && job.activity.submitted_unix_us >= self.upgraded_unix_us
+            job.rules == Rules::default() && job.activity.submitted_unix_us >= self.upgraded_unix_us
         })
         .flat_map(move |job| {
             let submitted_unix = Duration::from_micros(job.activity.submitted_unix_us);

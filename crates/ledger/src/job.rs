@@ -7,8 +7,8 @@ use std::{
 
 use kiln_protocol::{Counts, events::Commands, session::RecomputeTarget, watch::TaskHistory};
 use kiln_types::{
-    Equivalent, Hint, JobKey, JobSecret, Near, NodeRef, Object, Outcome, Payload,
-    Publication, Rules, Spec, TaskId, WriterId,
+    Equivalent, Hint, JobKey, JobSecret, Near, NodeRef, Object, Outcome, Payload, Publication,
+    Rules, Spec, TaskId, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -295,7 +295,8 @@ impl Job {
 
     /// Copies a finished job with only its root task, which is all that a join of the job needs.
     pub fn without_inner_tasks(&self) -> Self {
-        let root = |(&id, root): (&TaskId, &Task)| (id, Task { children: Vec::new(), ..root.clone() });
+        let root =
+            |(&id, root): (&TaskId, &Task)| (id, Task { children: Vec::new(), ..root.clone() });
         Self {
             user: self.user.clone(),
             tasks: self.tasks.first().map(root).into_iter().collect(),

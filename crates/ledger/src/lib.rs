@@ -30,7 +30,7 @@ mod tests;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use kiln_types::{AttemptId, JobId, JobKey, Outcome, Rules, TaskId};
+use kiln_types::{AttemptId, JobId, JobKey, Outcome, TaskId};
 use serde::{Deserialize, Serialize};
 
 pub use command::{Effect, LedgerCommand, Submission};
@@ -72,8 +72,6 @@ pub struct Ledger {
     /// randomness. It is used only to keep a new leader from recording its results as today's.
     #[serde(default)]
     upgraded_unix_us: u64,
-    #[serde(default = "Rules::unstated")]
-    rules: Rules,
     /// The shard's clock at the latest entry. It counts only time that leaders have measured.
     #[serde(default)]
     clock: Duration,
@@ -125,11 +123,6 @@ impl Ledger {
         self.review_room();
         self.update_history(details);
         effects.append(&mut self.effects);
-    }
-
-    /// Applies later commands by `rules`.
-    pub fn enter_rules(&mut self, rules: Rules) {
-        self.rules = rules;
     }
 
     /// The cluster's nodes.

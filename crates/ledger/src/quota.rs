@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use kiln_types::{Failure, Refusal, Rules, TaskId};
+use kiln_types::{Failure, Refusal, TaskId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Job, Ledger, Submission, restarts::Weight, tree::max_job_tasks};
+use crate::{Job, Ledger, Submission, restarts::Weight, tree::MAX_JOB_TASKS};
 
 const MAX_LIVE_JOBS: u64 = if cfg!(test) { 50 } else { 20_000 };
 const MAX_LIVE_BYTES: u64 = 2 << 30;
@@ -50,8 +50,8 @@ impl Quotas {
     }
 
     /// Checks that the user has room for one more task and for `more_jobs` more jobs.
-    pub(crate) fn check(&self, user: &str, more_jobs: u64, rules: Rules) -> Result<(), Refusal> {
-        let max_tasks = 2 * max_job_tasks(rules);
+    pub(crate) fn check(&self, user: &str, more_jobs: u64) -> Result<(), Refusal> {
+        let max_tasks = 2 * MAX_JOB_TASKS;
         let used = self.0.get(user).copied().unwrap_or_default();
         let limit = if used.jobs + more_jobs > MAX_LIVE_JOBS {
             format!("{MAX_LIVE_JOBS} live jobs")
@@ -113,7 +113,7 @@ impl Ledger {
         self.roster.check_eligible(&job.spec.options)?;
         self.retention.check(&job.user)?;
         self.room.check_job(&job.user, job.size_bytes())?;
-        self.quotas.check(&job.user, 1, self.rules)
+        self.quotas.check(&job.user, 1)
     }
 
     /// Whether a submit would make a new job now.

@@ -18,7 +18,7 @@ use std::{
 };
 
 use kiln_protocol::{Liveness, events::Action};
-use kiln_types::{Failure, JobId, Object, Refusal, Rules, TaskId};
+use kiln_types::{Failure, JobId, Object, Refusal, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Effect, Ledger, TaskState, timers::TIMER_BYTES};
@@ -39,8 +39,6 @@ const HEADROOM_BYTES: u64 = 256 << 10;
 const RELEASE_STEP: usize = if cfg!(test) { 64 } else { 4_096 };
 /// How long a job that [`Verdict::WaitsForOwnRecords`] does so, as a write to a full store does.
 const MAX_IDLE_WAIT: Duration = Duration::from_secs(600);
-/// The same for one that [`Verdict::WaitsForOthers`], in format 9 alone.
-const MAX_STANDSTILL: Duration = Duration::from_secs(20 * 3600);
 /// A user's limit is not held below this for the pool's sake, if the pool still has [`LEAST_POOL_BYTES`].
 const FULL_LIMIT_BYTES: u64 = 2 << 30;
 const LEAST_POOL_BYTES: u64 = 256 << 20;
@@ -89,9 +87,6 @@ struct Shortage {
     /// The retention clock when the largest user was first seen to have this much.
     #[serde(default)]
     idle_since: Option<(Duration, u64)>,
-    /// The same, while it is other users that it waits for.
-    #[serde(default)]
-    waiting_since: Option<(Duration, u64)>,
 }
 
 /// Whether a job may grow.
@@ -331,7 +326,6 @@ impl Ledger {
             // A job that is past its limit fails when it tries again.
             if matches!(verdict, Verdict::Fits | Verdict::PastLimit) {
                 (shortage.needed_bytes, shortage.idle_since) = (None, None);
-                shortage.waiting_since = None;
                 let count = RELEASE_STEP - released.len();
                 released.extend(std::iter::from_fn(|| shortage.held.pop_first()).take(count));
                 match shortage.held.is_empty() {
@@ -357,41 +351,16 @@ impl Ledger {
     }
 
     /// Call this whenever the retention clock moves. A job fails if its own results have filled the disks, or
-    /// its user's finished jobs cannot be stored although the stores are up. Earlier formats ended every wait so.
+    /// its user's finished jobs cannot be stored although the stores are up.
     pub(crate) fn end_idle_wait(&mut self) {
         self.room.is_review_due = true;
-        let Some((waiter, verdict)) = self.largest_overdue_job() else { return };
-        let are_records_in_the_way = self.room.ended_bytes > self.room.largest_bytes;
-        let (id, limit) = match self.largest_users_largest_job() {
-            _ if self.rules >= Rules::Format10 && verdict == Verdict::WaitsForDisks => (
-                waiter,
-                "live work: the job's own results have filled the disks of the shard's replicas",
-            ),
-            _ if self.rules >= Rules::Format10 => (
-                waiter,
-                "live work for now: for ten minutes, your finished jobs have found no room in your \
-                 storage quota or on the disks; free some with `kiln delete`",
-            ),
-            _ if verdict != Verdict::WaitsForOthers => (
-                waiter,
-                "live work for now: for ten minutes, your finished jobs or other data have had \
-                 the rest of the room on the disks of the shard's replicas",
-            ),
-            Some(largest) if !are_records_in_the_way => (
-                largest,
-                "live work that stands still: for 20 hours, yours has had the most room on the \
-                 disks of the shard's replicas, while a job has waited for that",
-            ),
-            _ => (
-                waiter,
-                "live work for now: for 20 hours, finished jobs that could not be stored have had \
-                 the rest of the room on the disks of the shard's replicas",
-            ),
+        let Some((id, verdict)) = self.largest_overdue_job() else { return };
+        let limit = if verdict == Verdict::WaitsForDisks {
+            "live work: the job's own results have filled the disks of the shard's replicas"
+        } else {
+            "live work for now: for ten minutes, your finished jobs have found no room in your \
+             storage quota or on the disks; free some with `kiln delete`"
         };
-        if verdict == Verdict::WaitsForOthers {
-            // That job's room is free only once it has been stored, and no other must fail meanwhile.
-            self.room.shortages.values_mut().for_each(|it| it.waiting_since = None);
-        }
         self.end(id.root(), Failure::from(Refusal::TooMuchLiveWork { limit: limit.into() }).into());
     }
 
@@ -402,22 +371,18 @@ impl Ledger {
             since.take_if(|&mut (_, seen_bytes)| !is_waiting || seen_bytes != largest_bytes);
             is_waiting.then(|| now - since.get_or_insert((now, largest_bytes)).0)
         };
-        let blames_faults = self.rules < Rules::Format10;
-        let (mut overdue, can_store) = (Vec::new(), blames_faults || self.are_stores_up());
+        let (mut overdue, can_store) = (Vec::new(), self.are_stores_up());
         for (id, verdict) in self.judge_shortages() {
             let Some(shortage) = self.room.shortages.get_mut(&id) else { continue };
-            let is_waiting = verdict == Verdict::WaitsForOthers && self.rules == Rules::Format9;
             let is_stuck = verdict == Verdict::WaitsForDisks
                 || verdict == Verdict::WaitsForOwnRecords && can_store;
             let stuck_for = time(&mut shortage.idle_since, is_stuck);
-            let waiting_for = time(&mut shortage.waiting_since, is_waiting);
-            if stuck_for >= Some(MAX_IDLE_WAIT) || waiting_for >= Some(MAX_STANDSTILL) {
+            if stuck_for >= Some(MAX_IDLE_WAIT) {
                 overdue.push((id, verdict));
             }
         }
         overdue.retain(|&(id, verdict)| {
-            let fails =
-                blames_faults || verdict != Verdict::WaitsForDisks || self.has_filled_disks(id);
+            let fails = verdict != Verdict::WaitsForDisks || self.has_filled_disks(id);
             if !fails && let Some(shortage) = self.room.shortages.get_mut(&id) {
                 shortage.idle_since = None;
             }
@@ -444,30 +409,8 @@ impl Ledger {
         down_count * 8 <= stores().count()
     }
 
-    fn largest_users_largest_job(&self) -> Option<JobId> {
-        let sizes = self.room.by_job.iter().filter_map(|(&id, own)| {
-            let job = self.job(id).filter(|job| job.outcome().is_none())?;
-            Some((self.room.of(&job.user).live_bytes(), own.size_bytes, id))
-        });
-        sizes.max().map(|(.., id)| id)
-    }
-
     pub(crate) fn resize_room(&mut self, size_bytes: u64) {
         (self.room.measured_bytes, self.room.is_review_due) = (Some(size_bytes), true);
-        if self.rules < Rules::Format10 {
-            self.save_shard();
-        }
-    }
-
-    /// Before format 10, a job failed once the disks had lost over half of the room that live jobs had taken.
-    fn save_shard(&mut self) {
-        let room = &self.room;
-        if room.total_bytes - room.ended_bytes <= 2 * room.size_bytes() {
-            return;
-        }
-        if let Some(id) = self.largest_users_largest_job() {
-            self.fail_for_room(id, room.limit_bytes());
-        }
     }
 
     fn fail_for_room(&mut self, id: JobId, limit_bytes: u64) {

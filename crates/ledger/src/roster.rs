@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use kiln_protocol::Liveness;
 use kiln_types::{
-    AttemptId, Incarnation, NodeId, NodeInfo, NodeRef, PoolShape, Receipt, Rules, Spread, TaskId,
+    AttemptId, Incarnation, NodeId, NodeInfo, NodeRef, PoolShape, Receipt, Spread, TaskId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -125,7 +125,7 @@ impl Roster {
 
     /// Promise 1: each receipt must name two steady nodes that have not restarted or crashed since
     /// they gave it, on two machines where two keep copies. Only a cluster of one node gets by with one.
-    pub(crate) fn accepts_receipts(&self, rules: Rules, receipts: &[Receipt]) -> bool {
+    pub(crate) fn accepts_receipts(&self, receipts: &[Receipt]) -> bool {
         receipts.iter().all(|receipt| {
             let mut holders = (receipt.holders.iter())
                 .filter_map(|&holder| self.current(holder))
@@ -135,7 +135,7 @@ impl Roster {
             let mut others = holders.filter(|other| other.node.id != first.node.id).peekable();
             let has_two = others.peek().is_some() || self.members.len() == 1;
             others.any(|other| other.machine != first.machine)
-                || has_two && !self.has_machine_besides(&first.machine, rules)
+                || has_two && !self.has_machine_besides(&first.machine)
         })
     }
 
@@ -150,13 +150,10 @@ impl Roster {
         })
     }
 
-    fn has_machine_besides(&self, machine: &str, rules: Rules) -> bool {
-        let mut keepers = self.members().filter(|member| match rules >= Rules::Format11 {
-            true => member.info.keeps_copies(),
-            false => !member.info.is_transient,
-        });
+    fn has_machine_besides(&self, machine: &str) -> bool {
+        let mut keepers = self.members().filter(|member| member.info.keeps_copies());
         keepers.any(|member| member.is_in_service() && member.info.machine != machine)
-            || rules >= Rules::Format11 && self.awaits_second_machine()
+            || self.awaits_second_machine()
     }
 
     /// Writers wait even if only one machine is up. Released formats' entries did not check that.

@@ -2,10 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use kiln_protocol::{
-    Counts,
-    events::Spawn,
-};
+use kiln_protocol::{Counts, events::Spawn};
 use kiln_types::{
     AttemptId, Cap, Failure, Home, JobId, Outcome, Payload, Publication, Refusal, Rules, TaskId,
 };
@@ -17,19 +14,14 @@ use crate::{
 /// With [`MAX_JOB_BYTES`], keeps a job that spawns without end from filling its shard.
 pub(crate) const MAX_JOB_TASKS: u64 = if cfg!(test) { 1_000 } else { 4_000_000 };
 const MAX_JOB_BYTES: u64 = 1 << 30;
-/// Each task past the limit of format 9 may add this much, which is about what an empty one weighs.
+/// Each task past [`ORDINARY_JOB_TASKS`] may add this much, which is about what an empty one weighs.
 const BYTES_PER_FURTHER_TASK: u64 = 350;
-const FORMAT_9_JOB_TASKS: u64 = if cfg!(test) { 500 } else { 1_000_000 };
+const ORDINARY_JOB_TASKS: u64 = if cfg!(test) { 500 } else { 1_000_000 };
 /// A join returns all of a job's published names in one message, so their total size is limited.
 pub(crate) const MAX_STAGED_BYTES: u64 = 8 << 20;
 
-pub(crate) fn max_job_tasks(rules: Rules) -> u64 {
-    if rules >= Rules::Format10 { MAX_JOB_TASKS } else { FORMAT_9_JOB_TASKS }
-}
-
-fn max_job_bytes(job: &Job, rules: Rules) -> u64 {
-    let further_tasks =
-        job.wanted.tasks.min(max_job_tasks(rules)).saturating_sub(FORMAT_9_JOB_TASKS);
+fn max_job_bytes(job: &Job) -> u64 {
+    let further_tasks = job.wanted.tasks.min(MAX_JOB_TASKS).saturating_sub(ORDINARY_JOB_TASKS);
     MAX_JOB_BYTES + further_tasks * BYTES_PER_FURTHER_TASK
 }
 
@@ -43,7 +35,7 @@ impl Ledger {
         let mut job = Job {
             user,
             reuse,
-            rules: self.rules,
+            rules: Rules::default(),
             secret,
             default_quota_bytes,
             size_bytes: 0,
@@ -110,15 +102,15 @@ impl Ledger {
     ) {
         let eligible = self.roster.check_eligible(&spec.options);
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
-        let (max_tasks, max_bytes) = (max_job_tasks(self.rules), max_job_bytes(job, self.rules));
+        let (max_tasks, max_bytes) = (MAX_JOB_TASKS, max_job_bytes(job));
         // No attempt asked for a recomputation, so none fails for it. Each lost result has only a few.
-        let is_limited = attempt.number > 0 || self.rules < Rules::Format11;
+        let is_limited = attempt.number > 0;
         if is_limited && (job.wanted.tasks >= max_tasks || job.wanted.size_bytes >= max_bytes) {
             // The parent fails, not the child: a record of each refusal would itself have no bound.
             let limit = format!("{max_tasks} tasks or {max_bytes} bytes of arguments");
             return self.end(attempt.task, Failure::from(Refusal::JobTooLarge { limit }).into());
         }
-        if is_limited && let Err(refusal) = self.quotas.check(&job.user, 0, self.rules) {
+        if is_limited && let Err(refusal) = self.quotas.check(&job.user, 0) {
             return self.end(attempt.task, Failure::from(refusal).into());
         }
         self.room.take(&job.user, id.job, TASK_BYTES + spec.size_bytes() as u64);
@@ -158,8 +150,7 @@ impl Ledger {
             (AttemptId { task: root, number: job.returned? }, job.tasks.get(&id)?);
         // The root may be waiting for a recomputation, which has no names.
         let may_publish = child.recomputes.is_none() && child.spec.grantable().allows(Cap::Publish);
-        (child.parent == Some(root) && may_publish && self.is_live(attempt))
-            .then_some(attempt)
+        (child.parent == Some(root) && may_publish && self.is_live(attempt)).then_some(attempt)
     }
 
     pub(crate) fn cancel_child(&mut self, attempt: AttemptId, id: TaskId) {
@@ -171,11 +162,12 @@ impl Ledger {
     /// Charges a task for markers or a timer. If there is no room, this fails the job and returns false.
     pub(crate) fn charge_history(&mut self, id: TaskId, size_bytes: u64) -> bool {
         let job = self.job(id.job).expect("the task has a live attempt");
-        let max_bytes = max_job_bytes(job, self.rules);
+        let max_bytes = max_job_bytes(job);
         if job.wanted.size_bytes + size_bytes <= max_bytes {
             return self.charge(id, size_bytes, 0);
         }
-        let limit = format!("{max_bytes} bytes of arguments, results, timers and readings of clocks");
+        let limit =
+            format!("{max_bytes} bytes of arguments, results, timers and readings of clocks");
         self.end(id.job.root(), Failure::from(Refusal::JobTooLarge { limit }).into());
         false
     }
@@ -219,7 +211,7 @@ impl Ledger {
         }
         let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
         job.staged.extend(published.into_iter().map(|staged| (id, staged)));
-        let max_bytes = max_job_bytes(job, self.rules);
+        let max_bytes = max_job_bytes(job);
         if job.wanted.size_bytes <= max_bytes || id.is_root() {
             return self.end(id, outcome);
         }

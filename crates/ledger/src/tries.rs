@@ -25,7 +25,9 @@ pub(crate) enum Setback {
 impl Setback {
     fn describe(self) -> &'static str {
         match self {
-            Self::Divergence => "the task was restarted, and did not repeat what it had done before",
+            Self::Divergence => {
+                "the task was restarted, and did not repeat what it had done before"
+            }
             Self::LostData => "data that the task's children had made was lost",
             Self::Upgrade => "the cluster was upgraded while the task ran",
         }

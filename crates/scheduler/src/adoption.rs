@@ -32,8 +32,7 @@ pub(crate) struct Adoption {
 
 impl Adoption {
     pub(crate) fn new(ledger: &Ledger, shard: ShardId, shard_count: u16) -> Self {
-        let whole =
-            |job: &Job| Some((job.tasks.first()?.0.job, 0..job.tasks.len()));
+        let whole = |job: &Job| Some((job.tasks.first()?.0.job, 0..job.tasks.len()));
         let mut left = Vec::from_iter(ledger.unfinished_jobs().filter_map(whole));
         // The smallest jobs go first, so that no huge one holds them up.
         left.sort_by_key(|(job, indexes)| Reverse((indexes.len(), *job)));

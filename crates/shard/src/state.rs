@@ -8,7 +8,7 @@ use kiln_protocol::{
     audit::AuditEvent,
     session::{FolderStamp, MAX_LOGGED_BYTES, Retention},
 };
-use kiln_types::{NodeId, Rules};
+use kiln_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -59,7 +59,7 @@ impl ShardState {
     /// Finishes the conversion of a state from format 12, with what needs more than one value of it.
     /// Every replica does this once, between the same two entries.
     pub(crate) fn finish_upgrade(&mut self) {
-        self.ledger.enter_rules(Rules::default());
+        self.ledger.begin_tries_after_upgrade(|_| false);
     }
 
     pub(crate) fn apply(

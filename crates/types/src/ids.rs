@@ -133,7 +133,9 @@ impl TryId {
     pub(crate) fn namesake(self) -> TaskId {
         match self.number {
             0 => self.task,
-            _ => self.task.with_key(derive("kiln try", &[&self.task.key, &self.number.to_le_bytes()])),
+            _ => self
+                .task
+                .with_key(derive("kiln try", &[&self.task.key, &self.number.to_le_bytes()])),
         }
     }
 

@@ -25,9 +25,9 @@ pub use caps::{Cap, Caps};
 pub use child_ids::ChildIds;
 pub use declaration::Declaration;
 pub use hint::{Estimate, Hint, LastRun, Near, ProfileId};
-pub use ids::{TryId, 
+pub use ids::{
     AttemptId, FIRST_OPERATOR, Incarnation, JobId, JobKey, JobSecret, NodeId, ParseError, ShardId,
-    ShardIdentity, SpecHash, TaskId,
+    ShardIdentity, SpecHash, TaskId, TryId,
 };
 pub use keepers::PartnerRing;
 pub use manifest::{EmbeddedModule, Entrypoint, MAX_ENTRYPOINT_BYTES, Manifest, Param};

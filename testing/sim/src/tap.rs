@@ -55,7 +55,7 @@ fn request_in(command: &LedgerCommand) -> Option<(TaskId, Request)> {
         LedgerCommand::Attempt(AttemptEvent { attempt: by, ref action }) => {
             let request = match action {
                 Action::Spawn(it) => Request::Spawn { by, child: it.child, spec: it.spec.clone() },
-                Action::Cancel(task) => Request::Cancel { task: *task, by: Some(by) },
+                Action::Cancel { child: task, .. } => Request::Cancel { task: *task, by: Some(by) },
                 Action::Finish(it) => {
                     Request::Finish { by, is_success: matches!(it.outcome, Outcome::Succeeded(_)) }
                 }
@@ -65,9 +65,6 @@ fn request_in(command: &LedgerCommand) -> Option<(TaskId, Request)> {
         }
         LedgerCommand::Reuse { task, .. } => (task, Request::Reuse(task)),
         LedgerCommand::Cancel { task } => (task, Request::Cancel { task, by: None }),
-        LedgerCommand::SettleLookalikes { parent, is_stuck: true } => {
-            (parent.task, Request::GiveUpOn(parent))
-        }
         _ => return None,
     })
 }

@@ -136,9 +136,7 @@ impl Ledger {
     /// Promise 1, for archived jobs: a job leaves the ledger only for a segment that is on two live nodes.
     pub(crate) fn archive_jobs(&mut self, archival: Archival) {
         let Archival { jobs, owner, file, receipts, now } = archival;
-        if !self.roster.accepts_receipts(self.rules, &receipts)
-            || self.archive().is_out_of_numbers()
-        {
+        if !self.roster.accepts_receipts(&receipts) || self.archive().is_out_of_numbers() {
             return;
         }
         self.retention.clock = self.retention.clock.max(now);

@@ -49,7 +49,7 @@ fn a_user_at_the_limit_of_live_jobs_is_refused_until_one_ends() {
     let mut rig = Rig::new();
     let accepted = (2..100).filter(|&byte| !rig.submit(JobId([byte; 16]), spec("a")).is_empty());
     assert_eq!(accepted.count(), 49);
-    assert!(rig.ledger.quotas.check("bob", 1, Rules::Format10).is_ok());
+    assert!(rig.ledger.quotas.check("bob", 1).is_ok());
     rig.apply(LedgerCommand::Cancel { task: JOB.root() });
     assert!(!rig.submit(JobId([200; 16]), spec("a")).is_empty());
 }
@@ -110,10 +110,7 @@ fn a_task_that_parks_again_and_again_is_listed_once() {
     let [parked, slow] = ["sleeper", "slow"].map(|name| rig.spawn(root, name));
     for round in 0..10 {
         let (quick, attempt) = (rig.spawn(root, &round.to_string()), rig.assign(parked, 1));
-        rig.send_event(
-            attempt,
-            Action::Park { open_children: 0, others: vec![slow, quick], is_crowded_out: false },
-        );
+        rig.send_event(attempt, Action::Park { open_children: 0, others: vec![slow, quick] });
         rig.apply(LedgerCommand::Cancel { task: quick });
     }
     assert_eq!(rig.ledger.job(JOB).unwrap().parked_on[&slow].len(), 1);
@@ -143,15 +140,4 @@ fn a_large_job_stays_packed_through_a_snapshot_a_scan_and_a_restore() {
     let names = tasks.scan(1).map(|it| (it.id, it.spec.entrypoint.clone()));
     assert!(names.eq(children.into_iter().zip((0..).map(|it: u32| it.to_string()))));
     assert!(tasks.unpacked_page_count() <= 4, "more than the latest, the last and the root's");
-}
-
-#[test]
-fn a_job_may_have_more_tasks_than_in_format_9() {
-    for (rules, fits) in [(Rules::Format9, false), (Rules::Format10, true)] {
-        let mut rig = Rig::new();
-        rig.ledger.enter_rules(rules);
-        let root = rig.assign(JOB.root(), 0);
-        (0..500).for_each(|number| _ = rig.spawn(root, &number.to_string()));
-        assert_eq!(rig.ledger.is_live(root), fits);
-    }
 }

@@ -42,21 +42,19 @@ fn the_nearest_live_ancestor_starts_afresh_and_only_its_new_children_have_names(
 }
 
 #[test]
-fn a_clients_cancel_binds_the_fresh_tasks_whether_it_comes_before_or_after() {
+fn a_task_below_which_a_client_has_cancelled_a_step_fails_instead_of_starting_afresh() {
     let mut rig = Rig::new();
-    let start = |rig: &mut Rig| {
-        let mut root = Parent::start(rig, JOB.root());
-        let [maker, helper] = ["maker", "helper"].map(|it| root.spawn(rig, it));
-        let mut helper = Parent::start(rig, helper);
-        (root.attempt, maker, [(); 3].map(|()| helper.spawn(rig, "step")))
-    };
-    let (root, maker, steps) = start(&mut rig);
+    let mut root = Parent::start(&mut rig, JOB.root());
+    let [maker, helper] = ["maker", "helper"].map(|it| root.spawn(&mut rig, it));
+    let step = Parent::start(&mut rig, helper).spawn(&mut rig, "step");
     make(&mut rig, maker, WRITER, "old");
-    rig.apply(LedgerCommand::Cancel { task: steps[0] });
-    lose(&mut rig, root, WRITER);
-    let (.., fresh) = start(&mut rig);
-    rig.apply(LedgerCommand::Cancel { task: steps[2] });
-    assert_eq!(fresh.map(|it| rig.ledger.outcome(it).is_some()), [true, false, true]);
+    rig.apply(LedgerCommand::Cancel { task: step });
+    lose(&mut rig, root.attempt, WRITER);
+    let message = tries::failure_of(&rig, JOB.root());
+    assert!(
+        message.contains("was lost") && message.contains("a client has cancelled"),
+        "{message}"
+    );
 }
 
 #[test]
@@ -77,7 +75,7 @@ fn one_fault_costs_one_fresh_start_and_a_slow_sweep_spares_the_new_children() {
     }
     assert!(rig.ledger.is_live(reader));
     let (again, fresh) =
-        (AttemptId { number: 2, ..root.attempt }, rig.child_ids(JOB.root()).next_for(&spec("0")));
+        (AttemptId { number: 2, ..root.attempt }, rig.child_ids(JOB.root()).next(spec("0").hash()));
     rig.send_event(again, Action::Spawn(Spawn::of(fresh, spec("0").into())));
 
     assert!(old[2..].iter().all(|&it| rig.ledger.outcome(it) == Some(&Outcome::Cancelled)));
@@ -94,7 +92,7 @@ fn a_parent_whose_earlier_attempt_wrote_a_lost_argument_starts_afresh_even_if_it
     rig.send_event(first, Action::Spawn(spawn));
     let mut second = Parent::start(&mut rig, JOB.root());
     second.spawn(&mut rig, "child");
-    let park = Action::Park { open_children: 1, others: Vec::new(), is_crowded_out: false };
+    let park = Action::Park { open_children: 1, others: Vec::new() };
     rig.send_event(second.attempt, park);
     let needer = rig.assign(child, 1);
 

@@ -1,29 +1,31 @@
 //! Every test drives a [`Rig`], which checks the ledger's invariants after each command.
 
 mod bounds;
-mod equal_calls;
-mod format7;
+mod event_history;
 mod fresh_starts;
 mod history;
-mod lookalikes;
-mod orphans;
 mod pools;
 mod promises;
 mod random;
 mod recompute;
-mod renewals;
 mod restarts;
 mod retention;
 mod room;
 mod same_result;
 mod sweep;
-mod transcripts;
+mod timers;
+mod tries;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::{DefaultHasher, Hash, Hasher},
+    sync::Arc,
+    time::Duration,
+};
 
 use kiln_protocol::{
     JobGone, Liveness,
-    events::{Action, AttemptEvent, AttemptReport, Spawn, SpawnCause},
+    events::{Action, AttemptEvent, AttemptReport, Commands, Spawn},
     watch::{Fate, TaskStatus},
 };
 use kiln_types::*;
@@ -85,14 +87,51 @@ fn submission(job: JobId, spec: Spec) -> Submission {
     }
 }
 
+fn cancel(child: TaskId) -> Action {
+    Action::Cancel { child, commands: Commands::default() }
+}
+
+fn hash(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+/// The commands that one attempt has made, which its node would keep track of.
+#[derive(Default)]
+struct Made {
+    latest: Commands,
+    by_hash: BTreeMap<u64, Commands>,
+}
+
+impl Made {
+    /// A command that comes twice is taken to have been sent again.
+    fn stamp(&mut self, action: &mut Action) {
+        let (what, commands) = match action {
+            Action::Spawn(spawn) => (hash((0, spawn.child)), &mut spawn.commands),
+            Action::Cancel { child, commands } => (hash((1, child)), commands),
+            Action::StartTimer { duration, commands } => (hash((2, duration)), commands),
+            Action::StopTimer { timer, commands } => (hash((3, timer)), commands),
+            Action::Finish(report) => return report.commands = self.latest,
+            _ => return,
+        };
+        *commands = *self.by_hash.entry(what).or_insert_with(|| {
+            let Commands { count, hash: so_far } = self.latest;
+            self.latest = Commands { count: count + 1, hash: hash((so_far, what)) };
+            self.latest
+        });
+    }
+}
+
 struct Rig {
     ledger: Ledger,
+    made: BTreeMap<AttemptId, Made>,
 }
 
 impl Rig {
     /// Three nodes, and a job whose root waits.
     fn new() -> Self {
-        let mut rig = Self { ledger: Ledger::default() };
+        let mut rig = Self { ledger: Ledger::default(), made: BTreeMap::new() };
         (0..3).for_each(|number| drop(rig.apply(LedgerCommand::Join(node(number)))));
         rig.submit(JOB, spec("root"));
         rig
@@ -115,32 +154,31 @@ impl Rig {
 
     fn assign(&mut self, task: TaskId, number: u8) -> AttemptId {
         let node = self.ledger.roster().member(node(number).node.id).unwrap().info.node;
-        let mut effects = self.apply(LedgerCommand::Assign { task, node });
-        // Some of its orphans or renewed children may be given up too, and nothing else.
-        effects.retain(|it| !self.ends_an_orphan(it));
+        let effects = self.apply(LedgerCommand::Assign { task, node });
         match effects[..] {
             [Effect::Assigned { attempt, .. }] => attempt,
             ref other => panic!("{task} was not assigned: {other:?}"),
         }
     }
 
-    fn ends_an_orphan(&self, effect: &Effect) -> bool {
-        let (Effect::Ended(task)
-        | Effect::Ready(task)
-        | Effect::Fenced { attempt: AttemptId { task, .. }, .. }) = *effect
-        else {
-            return false;
-        };
-        let job = self.ledger.job(task.job).unwrap();
-        !job.tasks[&task].is_wanted() || job.lineage(task).any(|it| job.tasks[&it].is_replaced)
+    /// Lets an attempt carry on as if it had replayed its history.
+    fn skip_replay(&mut self, attempt: AttemptId) {
+        let latest = self.ledger.task(attempt.task).unwrap().commands;
+        self.made.entry(attempt).or_insert(Made { latest, ..Made::default() });
+    }
+
+    fn event(&mut self, attempt: AttemptId, mut action: Action) -> LedgerCommand {
+        self.made.entry(attempt).or_default().stamp(&mut action);
+        LedgerCommand::Attempt(AttemptEvent { attempt, action })
     }
 
     fn send_event(&mut self, attempt: AttemptId, action: Action) -> Vec<Effect> {
-        self.apply(LedgerCommand::Attempt(AttemptEvent { attempt, action }))
+        let event = self.event(attempt, action);
+        self.apply(event)
     }
 
     fn spawn_spec(&mut self, attempt: AttemptId, spec: Spec) -> (TaskId, Vec<Effect>) {
-        let child = attempt.task.child(spec.hash(), 0);
+        let child = self.child_ids(attempt.task).next(spec.hash());
         let spawn = Spawn::of(child, Arc::new(spec));
         (child, self.send_event(attempt, Action::Spawn(spawn)))
     }
@@ -151,8 +189,7 @@ impl Rig {
 
     /// What a node would make of the order to start the task's latest attempt.
     fn child_ids(&self, id: TaskId) -> ChildIds {
-        let task = self.ledger.task(id).unwrap();
-        ChildIds::new(task.recomputes.as_ref().map_or(id, |it| it.task), task.disowned())
+        ChildIds::new(self.ledger.jobs[&id.job].replayed_try(id))
     }
 
     fn finish(&mut self, attempt: AttemptId, outcome: Outcome) -> Vec<Effect> {
@@ -177,24 +214,19 @@ impl Rig {
             for (&id, task) in job.tasks.iter() {
                 let open_children = task.children.iter().filter(is_open).count();
                 assert_eq!(task.open_children as usize, open_children);
-                assert!(task.outcome().is_none() || open_children == 0, "{id} has orphans");
+                assert!(task.outcome().is_none() || open_children == 0, "{id} has open children");
                 assert_ne!(task.state, TaskState::Running(Vec::new()));
                 assert!(task.live().len() <= if task.has_children() { 1 } else { 2 });
                 let awaits_other = job.parked_on.values().flatten().any(|&parked| parked == id);
-                let is_wanted = task.parent.map(|it| &job.tasks[&it]).is_none_or(|parent| {
-                    parent.attempts == task.spawned_by && parent.decided().is_none()
-                });
-                let is_held =
-                    task.is_held_as_lookalike() && (job.lookalikes.holds(id) || !is_wanted);
-                assert!(
-                    task.state != TaskState::Parked || open_children > 0 || awaits_other || is_held
-                );
+                let may_wake = open_children > 0 || awaits_other || task.running_timers > 0;
+                assert!(task.state != TaskState::Parked || may_wake);
                 live.extend(task.live().iter().map(|it| (it.node, id, it.number)));
             }
+            timers::check_histories(&self.ledger, job);
             let mut wanted = crate::restarts::Weight::default();
             job.tasks.values().filter(|it| it.is_wanted()).for_each(|it| wanted.add(it.weight));
             assert_eq!(wanted, job.wanted);
-            let open = job.tasks.keys().filter(is_open);
+            let open = Vec::from_iter(job.tasks.iter().map(|it| it.0).filter(is_open)).into_iter();
             assert_eq!(open.clone().count() as u64, job.counts.tasks - job.counts.ended);
             let parents = open.filter(|&id| job.tasks[id].has_children());
             assert_eq!(parents.count() as u64, job.counts.parents);

@@ -32,24 +32,24 @@ fn a_transient_nodes_copy_does_not_count_and_nor_does_its_machine() {
     }
     let accepts = |holders: [u8; 2]| {
         let holders = holders.map(|number| node(number).node).into();
-        rig.ledger.roster().accepts_receipts(Rules::default(), &[Receipt { holders }])
+        rig.ledger.roster().accepts_receipts(&[Receipt { holders }])
     };
     assert!(accepts([0, 1]) && !accepts([0, 2]));
 }
 
 #[test]
 fn a_second_machine_must_have_a_copy_only_if_it_has_a_disk() {
-    let accepts = |rules, disk_bytes| {
+    let accepts = |disk_bytes| {
         let mut rig = Rig { ledger: Ledger::default() };
         let beside = NodeInfo { machine: node(0).machine, ..node(1) };
         for info in [node(0), beside, NodeInfo { disk_bytes, ..node(2) }] {
             rig.apply(LedgerCommand::Join(info));
         }
         let holders = vec![node(0).node, node(1).node];
-        rig.ledger.roster().accepts_receipts(rules, &[Receipt { holders }])
+        rig.ledger.roster().accepts_receipts(&[Receipt { holders }])
     };
-    assert!(accepts(Rules::Format11, 0));
-    assert!(!accepts(Rules::Format11, 1) && !accepts(Rules::Format10, 0));
+    assert!(accepts(0));
+    assert!(!accepts(1));
 }
 
 #[test]
@@ -60,9 +60,9 @@ fn a_second_machine_that_is_down_must_have_a_copy_unless_only_one_machine_is_up(
     }
     rig.apply(LedgerCommand::Lose { node: node(2).node, liveness: Liveness::Silent });
     let receipts = [Receipt { holders: vec![node(0).node, node(1).node] }];
-    assert!(rig.ledger.roster().accepts_receipts(Rules::Format11, &receipts));
+    assert!(rig.ledger.roster().accepts_receipts(&receipts));
     rig.apply(LedgerCommand::Join(NodeInfo { disk_bytes: 0, ..node(3) }));
-    assert!(!rig.ledger.roster().accepts_receipts(Rules::Format11, &receipts));
+    assert!(!rig.ledger.roster().accepts_receipts(&receipts));
 }
 
 #[test]

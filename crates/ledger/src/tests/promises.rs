@@ -29,7 +29,7 @@ fn a_superseded_attempt_can_do_nothing() {
     rig.lose(0);
     let new = rig.assign(JOB.root(), 1);
     assert_eq!(rig.spawn_spec(old, spec("other")).1, []);
-    assert_eq!(rig.send_event(old, Action::Cancel(child)), []);
+    assert_eq!(rig.send_event(old, cancel(child)), []);
     assert_eq!(rig.finish(old, value(1)), []);
     rig.finish(new, value(2));
     assert_eq!(rig.ledger.outcome(JOB.root()), Some(&value(2)));
@@ -55,36 +55,23 @@ fn only_names_under_accepted_attempts_become_visible_and_only_on_success() {
         [(value(0), vec!["wanted"]), (Failure::new(FailureKind::Error, "no").into(), vec![])]
     {
         let mut rig = Rig::new();
-        let old = rig.assign(JOB.root(), 0);
-        for name in ["wanted", "unwanted"] {
-            let middle = rig.spawn(old, name);
+        let mut root = rig.assign(JOB.root(), 0);
+        for name in ["unwanted", "wanted"] {
+            let middle = rig.spawn(root, name);
             let middle = rig.assign(middle, 2);
             let leaf = rig.spawn(middle, "leaf");
             let leaf = rig.assign(leaf, 2);
             rig.send_event(leaf, publishing(name));
             rig.finish(middle, value(0));
+            if name == "unwanted" {
+                rig.send_event(root, Action::Diverge);
+                root = rig.assign(JOB.root(), 1);
+            }
         }
-        rig.lose(0);
-        let new = rig.assign(JOB.root(), 1);
-        rig.spawn(new, "wanted");
         assert!(rig.ledger.job(JOB).unwrap().published.is_empty());
-        rig.finish(new, root_outcome);
+        rig.finish(root, root_outcome);
         assert_eq!(Vec::from_iter(rig.ledger.job(JOB).unwrap().published.keys()), expected);
     }
-}
-
-#[test]
-fn a_guests_cancel_is_disowned_by_later_attempts_and_a_clients_is_not() {
-    let mut rig = Rig::new();
-    let old = rig.assign(JOB.root(), 0);
-    let (by_guest, by_client) = (rig.spawn(old, "a"), rig.spawn(old, "b"));
-    rig.send_event(old, Action::Cancel(by_guest));
-    rig.apply(LedgerCommand::Cancel { task: by_client });
-    rig.lose(0);
-    rig.assign(JOB.root(), 1);
-    let mut ids = rig.child_ids(JOB.root());
-    assert_eq!(rig.ledger.task(ids.next(spec("a").hash())).map(|it| &it.state), None);
-    assert_eq!(ids.next(spec("b").hash()), by_client);
 }
 
 #[test]
@@ -167,7 +154,7 @@ fn a_parked_parent_wakes_when_a_child_ends_even_if_that_was_just_before_it_parke
         let root = rig.assign(JOB.root(), 0);
         let (child, _) = (rig.spawn(root, "a"), rig.spawn(root, "b"));
         let child = rig.assign(child, 1);
-        let park = Action::Park { open_children: 2, others: Vec::new(), is_crowded_out: false };
+        let park = Action::Park { open_children: 2, others: Vec::new() };
         let mut steps = [(root, park), (child, Action::Finish(value(1).into()))];
         steps.rotate_left(missed.into());
         let [first, second] = steps.map(|(attempt, action)| rig.send_event(attempt, action));

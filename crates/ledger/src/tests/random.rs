@@ -1,7 +1,5 @@
 //! Random commands, stale and repeated ones among them, never break an invariant.
 
-use std::collections::BTreeMap;
-
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use super::*;
@@ -17,29 +15,30 @@ pub(super) fn random_command(
     let other = *tasks.choose(rng).unwrap().0;
     let info = restarted(node(rng.random_range(0..3)), rng.random_range(0..40) / 39);
     let event = |action| LedgerCommand::Attempt(AttemptEvent { attempt, action });
-    match rng.random_range(0..40) {
+    // Most commands follow on from the history, and a few contradict it.
+    let commands = Commands { count: record.commands.count + 1, hash: rng.random() };
+    let timer = record.present_try(task).timer(rng.random_range(0..commands.count));
+    match rng.random_range(0..43) {
+        40 => event(Action::StartTimer { duration: Duration::from_secs(1), commands }),
+        41 => event(Action::StopTimer { timer, commands }),
+        42 if rng.random_ratio(1, 8) && !task.is_root() => event(Action::Diverge),
         0 => LedgerCommand::Lose { node: info.node, liveness: Liveness::Silent },
         1..4 => LedgerCommand::Join(info),
         4 if !task.is_root() => LedgerCommand::Cancel { task },
         5 => LedgerCommand::Speculate { of: attempt, node: info.node },
         6 => event(Action::Release),
-        7 => event(Action::Cancel(other)),
-        8 => event(Action::Park {
-            open_children: record.open_children,
-            others: Vec::new(),
-            is_crowded_out: false,
-        }),
-        9 => event(Action::Park {
-            open_children: record.open_children,
-            others: vec![other],
-            is_crowded_out: false,
-        }),
-        10..13 if !task.is_root() => event(Action::Finish(value(rng.random()).into())),
+        7 => event(Action::Cancel { child: other, commands }),
+        8 => event(Action::Park { open_children: record.open_children, others: Vec::new() }),
+        9 => event(Action::Park { open_children: record.open_children, others: vec![other] }),
+        10..13 if !task.is_root() => {
+            let commands = record.commands;
+            event(Action::Finish(AttemptReport { commands, ..value(rng.random()).into() }))
+        }
         13..16 if !past.is_empty() => past.choose(rng).unwrap().clone(),
         16..28 => {
             let spec = Arc::new(spec("child"));
-            let child = task.child(spec.hash(), rng.random_range(0..6));
-            event(Action::Spawn(Spawn::of(child, spec)))
+            let child = task.child(spec.hash(), rng.random());
+            event(Action::Spawn(Spawn { commands, ..Spawn::of(child, spec) }))
         }
         _ => LedgerCommand::Assign { task, node: info.node },
     }
@@ -56,6 +55,10 @@ fn outcomes_never_change_and_a_snapshot_carries_on_alike() {
                 copy.ledger =
                     postcard::from_bytes(&postcard::to_stdvec(&rig.ledger).unwrap()).unwrap();
             }
+            let clock = Duration::from_millis(100) * step;
+            [&mut rig, &mut copy]
+                .into_iter()
+                .for_each(|it| it.ledger.advance_clock(clock, &mut Vec::new()));
             let command = random_command(&mut rng, &rig.ledger, &past);
             assert_eq!(rig.apply(command.clone()), copy.apply(command.clone()), "seed {seed}");
             past.push(command);

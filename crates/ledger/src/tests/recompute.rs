@@ -1,6 +1,6 @@
 //! Running a task again for its lost result.
 
-use super::{restarts::Parent, *};
+use super::*;
 
 const WRITER: WriterId = WriterId([7; 12]);
 
@@ -128,39 +128,6 @@ fn a_task_is_not_rerun_while_one_that_it_was_given_has_not_ended() {
     let attempt = rig.assign(given, 1);
     rig.finish(attempt, value(7));
     assert!(can_rerun(&rig));
-}
-
-/// A parent leaves the last two of three equal children unfinished, and a client has cancelled a step of
-/// the middle one. Returns whether those two's steps are cancelled in the parent's recomputation.
-fn steps_cancelled_in_recomputation(rules: Rules) -> [bool; 2] {
-    let mut rig = Rig::new();
-    rig.ledger.enter_rules(rules);
-    let step_of = |rig: &mut Rig, helper| Parent::start(rig, helper).spawn(rig, "step");
-    let root = rig.assign(JOB.root(), 0);
-    let maker = rig.spawn(root, "maker");
-    let mut first = Parent::start(&mut rig, maker);
-    let [finished, middle, last] = [(); 3].map(|()| first.spawn(&mut rig, "helper"));
-    Parent::start(&mut rig, finished).succeed(&mut rig, Vec::new());
-    let [step, _] = [middle, last].map(|it| step_of(&mut rig, it));
-    rig.apply(LedgerCommand::Cancel { task: step });
-    finish_publishing(&mut rig, first.attempt, "first");
-
-    let again = recompute(&mut rig);
-    let mut again = Parent::start(&mut rig, again);
-    assert_eq!(again.spawn(&mut rig, "helper"), finished);
-    // A node may send an event twice.
-    rig.send_event(again.attempt, Action::Spawn(Spawn::of(finished, spec("helper").into())));
-    [(); 2].map(|()| {
-        let helper = again.spawn(&mut rig, "helper");
-        let step = step_of(&mut rig, helper);
-        rig.ledger.outcome(step) == Some(&Outcome::Cancelled)
-    })
-}
-
-#[test]
-fn a_clients_cancel_binds_a_recomputation_that_starts_the_tasks_parent_afresh() {
-    assert_eq!(steps_cancelled_in_recomputation(Rules::Format9), [true, false]);
-    assert_eq!(steps_cancelled_in_recomputation(Rules::Format8), [false, false]);
 }
 
 #[test]

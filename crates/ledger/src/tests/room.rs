@@ -1,7 +1,5 @@
 //! Jobs stay within the room on the replicas' disks, and none fails for another user's.
 
-use std::time::Duration;
-
 use super::{bounds::heavy, *};
 
 const MIB: usize = 1 << 20;
@@ -80,6 +78,7 @@ impl Build {
     /// Takes one step, unless the job is over or must wait.
     fn step(&self, rig: &mut Rig) -> Option<()> {
         let root = Self::attempt(rig, self.job.root())?;
+        rig.skip_replay(root);
         let payload = Payload { value: vec![0; MIB].into(), ..Payload::default() };
         let tasks = &rig.ledger.job(self.job)?.tasks;
         let open = tasks.iter().skip(1).find(|it| it.1.outcome().is_none()).map(|it| *it.0);
@@ -268,58 +267,6 @@ fn a_shard_has_a_bound_on_all_users_work_however_large_its_disks_are() {
     assert!((16..=32).contains(&accepted.count()));
 }
 
-/// Starts the root again. It spawns a child with a third of the user's room as its arguments.
-fn restart_with_heavy_child(rig: &mut Rig, name: &str) -> (AttemptId, TaskId) {
-    let number = rig.ledger.task(JOB.root()).unwrap().attempts;
-    rig.send_event(AttemptId { task: JOB.root(), number }, Action::Release);
-    let root = rig.assign(JOB.root(), 0);
-    let args = Payload { value: vec![0; 20 * MIB].into(), ..Payload::default() };
-    let spec = Arc::new(Spec { args, ..spec(name) });
-    let child = rig.child_ids(JOB.root()).next_for(&spec);
-    rig.send_event(root, Action::Spawn(Spawn::of(child, spec)));
-    (root, child)
-}
-
-#[test]
-fn orphans_give_their_room_back() {
-    for cancels in [false, true] {
-        let (mut rig, mut children) = (with_room(64), BTreeSet::new());
-        // Some waves come again after they have been forgotten.
-        for wave in (0..8).chain(0..4) {
-            let (root, child) = restart_with_heavy_child(&mut rig, &wave.to_string());
-            assert_eq!(rig.ledger.outcome(JOB.root()), None);
-            assert_eq!(rig.state(child), &TaskState::Waiting);
-            assert!(children.insert(child), "a forgotten task's id is used again");
-            rig.assign(child, 1);
-            if cancels {
-                rig.send_event(root, Action::Cancel(child));
-            }
-        }
-        assert!(rig.ledger.job(JOB).unwrap().tasks.len() <= 3);
-    }
-}
-
-#[test]
-fn a_task_that_may_have_been_joined_or_is_named_by_one_is_not_forgotten_and_keeps_its_index() {
-    let mut rig = with_room(200);
-    let (root, forgotten) = restart_with_heavy_child(&mut rig, "heavy");
-    let named = rig.spawn(root, "named");
-    let args = Payload { tasks: vec![named], ..Payload::default() };
-    let (finished, _) = rig.spawn_spec(root, Spec { args, ..spec("finished") });
-    let attempt = rig.assign(finished, 1);
-    rig.finish(attempt, value(1));
-    [forgotten, named].into_iter().for_each(|it| _ = rig.send_event(root, Action::Cancel(it)));
-    let (_, latest) = restart_with_heavy_child(&mut rig, "heavy");
-
-    let job = rig.ledger.job(JOB).unwrap();
-    let index_of = |id| job.tasks.get_index_of(&id).map(|position| job.index_at(position));
-    assert_eq!(
-        [forgotten, named, finished, latest].map(index_of),
-        [None, Some(2), Some(3), Some(4)]
-    );
-    assert_eq!([0, 1, 2, 3, 4, 5].map(|index| job.position_from(index)), [0, 1, 1, 2, 3, 4]);
-}
-
 #[test]
 fn a_user_may_have_two_gibibytes_where_two_copies_of_that_fit() {
     let args = Payload { value: vec![0; 1_900 * MIB].into(), ..Payload::default() };
@@ -327,41 +274,9 @@ fn a_user_may_have_two_gibibytes_where_two_copies_of_that_fit() {
     assert!(with_room(2_300).ledger.would_accept(&job), "it was refused");
 }
 
-#[test]
-fn in_format_9_a_job_did_not_wait_for_ever_for_room_that_the_disks_had_lost() {
-    let mut rig = with_room(400);
-    rig.ledger.enter_rules(Rules::Format9);
-    let builds = [("bob", 2, 60), ("eve", 3, 10)]
-        .map(|(user, at, count)| Build::submit(&mut rig, user, at, count));
-    rig.apply(LedgerCommand::SetRoom { size_bytes: 64 << 20 });
-    builds.iter().for_each(|it| it.run(&mut rig));
-    for _ in 0..11 {
-        assert_eq!(builds[0].outcome(&rig), None);
-        pass_a_minute(&mut rig);
-    }
-    assert!(matches!(builds[0].outcome(&rig), Some(Outcome::Failed(_))));
-    remove(&mut rig, builds[0].job);
-    builds[1].run(&mut rig);
-    assert_eq!(builds[1].outcome(&rig), Some(value(1)));
-}
-
-#[test]
-fn in_format_9_the_largest_users_job_failed_when_something_else_filled_the_disks() {
-    let mut rig = Rig::new();
-    rig.ledger.enter_rules(Rules::Format9);
-    rig.apply(LedgerCommand::SetRoom { size_bytes: 400 << 20 });
-    let jobs = [("eve", 2, 150), ("bob", 3, 12), ("cy", 4, 6)].map(|(user, id, size_mib)| {
-        hoard(&mut rig, user, JobId([id; 16]), size_mib, 1 << 20);
-        JobId([id; 16])
-    });
-    rig.apply(LedgerCommand::SetRoom { size_bytes: 64 << 20 });
-    assert_eq!(jobs.map(|job| rig.ledger.outcome(job.root()).is_some()), [true, false, false]);
-}
-
 /// Has a job of Bob's wait for the room that Eve's has, while a day's periods pass.
-fn outcome_beside(rules: Rules, eves: impl FnOnce(&mut Rig)) -> Option<Outcome> {
+fn outcome_beside(eves: impl FnOnce(&mut Rig)) -> Option<Outcome> {
     let mut rig = with_room(120);
-    rig.ledger.enter_rules(rules);
     eves(&mut rig);
     let build = Build::submit(&mut rig, "bob", 9, 30);
     for _ in 0..24 * 60 {
@@ -375,23 +290,19 @@ fn outcome_beside(rules: Rules, eves: impl FnOnce(&mut Rig)) -> Option<Outcome> 
 }
 
 #[test]
-fn only_in_format_9_does_an_idle_job_fail_for_one_that_waits() {
+fn an_idle_job_does_not_fail_for_one_that_waits() {
     let idle = |rig: &mut Rig| _ = hoard(rig, "eve", JobId([2; 16]), 80, MIB);
-    assert_eq!(outcome_beside(Rules::Format9, idle), Some(value(1)));
-    assert_eq!(outcome_beside(Rules::Format8, idle), None);
-    assert_eq!(outcome_beside(Rules::Format10, idle), None);
+    assert_eq!(outcome_beside(idle), None);
 }
 
 #[test]
-fn only_in_format_9_does_a_job_fail_for_anothers_record_that_cannot_be_stored() {
+fn a_job_does_not_fail_for_anothers_record_that_cannot_be_stored() {
     let unstored = |rig: &mut Rig| {
         let eves = Build::submit(rig, "eve", 2, 40);
         eves.run(rig);
         assert_eq!(eves.outcome(rig), Some(value(1)));
     };
-    assert_eq!(outcome_beside(Rules::Format10, unstored), None);
-    let outcome = outcome_beside(Rules::Format9, unstored);
-    assert!(matches!(outcome, Some(Outcome::Failed(it)) if it.message.contains("not be stored")));
+    assert_eq!(outcome_beside(unstored), None);
 }
 
 #[test]

@@ -3,10 +3,7 @@
 //! Random programs spawn equal and unequal children, pass them each other's handles, cancel some, and
 //! publish the same few names. They are written so that they have only one right answer.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    hash::{DefaultHasher, Hash, Hasher},
-};
+use std::collections::VecDeque;
 
 use rand::{
     Rng, SeedableRng,
@@ -49,12 +46,6 @@ fn program(seed: u64, entrypoint: &str) -> VecDeque<Step> {
     steps
 }
 
-fn hash(value: impl Hash) -> u64 {
-    let mut hasher = DefaultHasher::new();
-    value.hash(&mut hasher);
-    hasher.finish()
-}
-
 /// A running attempt.
 struct Guest {
     ids: ChildIds,
@@ -75,10 +66,8 @@ impl Farm {
     fn start(&mut self, id: TaskId, node: u8) {
         let attempt = self.rig.assign(id, node);
         let task = |id| self.rig.ledger.task(id).unwrap();
-        // A guest's random numbers come from its id, which tells equal siblings apart. The id of a
-        // task that was given a handle may change with that one's.
-        let mut lineage = std::iter::successors(Some(task(id)), |it| it.parent.map(task));
-        let seen = hash(lineage.all(|it| it.spec.args.tasks.is_empty()).then_some(id));
+        // A guest's random numbers come from its id, which tells equal siblings apart.
+        let seen = hash(id);
         let steps = program(self.seed, &task(id).spec.entrypoint);
         let guest = Guest { ids: self.rig.child_ids(id), steps, children: Vec::new(), seen };
         self.guests.insert(attempt, guest);
@@ -93,12 +82,12 @@ impl Farm {
             Some(Step::Spawn { program, given, is_doomed }) => {
                 let mut spec = spec(&format!("{}{program}", own.entrypoint));
                 spec.args.tasks.extend(given.map(|index| guest.children[index]));
-                let child = guest.ids.next_for(&spec);
+                let child = guest.ids.next(spec.hash());
                 guest.children.push(child);
                 self.doomed.extend(is_doomed.then_some(child));
                 Some(Action::Spawn(Spawn::of(child, Arc::new(spec))))
             }
-            Some(Step::Cancel(index)) => Some(Action::Cancel(guest.children[index])),
+            Some(Step::Cancel(index)) => Some(cancel(guest.children[index])),
             Some(Step::Join(index)) => {
                 guest.seen = hash((guest.seen, join(guest.children[index])?));
                 None
@@ -112,7 +101,6 @@ impl Farm {
                 let published = vec![Publication { name, object: object(result as u8) }];
                 Some(Action::Finish(AttemptReport {
                     published,
-                    watched: own.args.tasks.clone(),
                     ..value((result >> 8) as u8).into()
                 }))
             }
@@ -127,12 +115,8 @@ impl Farm {
             self.guests[&attempt].children.iter().filter(|&&it| ledger.outcome(it).is_none());
         let action = match rng.random_range(0..4) {
             0 => Action::Release,
-            1 => Action::Evict { memory_bytes: 1, is_crowded_out: false },
-            2 => Action::Park {
-                open_children: open.count() as u32,
-                others: Vec::new(),
-                is_crowded_out: false,
-            },
+            1 => Action::Evict { memory_bytes: 1 },
+            2 => Action::Park { open_children: open.count() as u32, others: Vec::new() },
             _ => {
                 let number = rng.random_range(0..3);
                 self.rig.lose(number);

@@ -43,15 +43,16 @@ fn a_large_job_is_cancelled_in_bounded_steps_and_can_do_nothing_meanwhile() {
 /// Expected to fail. The shard does nothing else during one command.
 #[test]
 #[should_panic = "one step had"]
-fn the_children_of_a_restarted_parent_become_orphans_in_bounded_steps() {
+fn the_children_of_a_new_try_are_abandoned_in_bounded_steps() {
     let mut rig = Rig::new();
     let first = rig.assign(JOB.root(), 0);
     (0..200).for_each(|number| _ = rig.spawn(first, &number.to_string()));
-    rig.lose(0);
-    let (attempt, other) = (rig.assign(JOB.root(), 1), Arc::new(spec("other")));
-    let action = Action::Spawn(Spawn::of(attempt.task.child(other.hash(), 0), other));
-    let step = apply_alone(&mut rig, LedgerCommand::Attempt(AttemptEvent { attempt, action }));
-    assert!(step.len() < 100, "one step had {} effects", step.len());
+    apply_alone(
+        &mut rig,
+        LedgerCommand::Attempt(AttemptEvent { attempt: first, action: Action::Diverge }),
+    );
+    let abandoned = rig.ledger.jobs[&JOB].tasks.values().filter(|it| !it.is_wanted()).count();
+    assert!(abandoned < 100, "one step had {abandoned} tasks");
 }
 
 #[test]
@@ -67,21 +68,16 @@ fn whatever_happens_between_its_steps_a_sweep_leaves_nothing_open_below_an_ended
                 _ if rng.random_ratio(1, 12) => LedgerCommand::Sweep(JOB),
                 _ => random_command(&mut rng, &rig.ledger, &[]),
             };
-            let before = rig.ledger.clone();
             apply_alone(&mut rig, command);
-            // A job that failed early for an unclear cancel would meet few sweeps.
-            let is_undone = step < 700 && super::lookalikes::has_failed_as_unclear(&rig);
             let tasks = &rig.ledger.job(JOB).unwrap().tasks;
-            let has_orphans = |task: &Task| task.outcome().is_some() && task.has_open_children();
-            assert!(!tasks.values().any(has_orphans), "seed {seed}");
+            let has_open_children =
+                |task: &Task| task.outcome().is_some() && task.has_open_children();
+            assert!(!tasks.values().any(has_open_children), "seed {seed}");
             if rig.ledger.is_being_swept(JOB) {
-                commands_in_sweeps += u32::from(!is_undone);
+                commands_in_sweeps += 1;
                 assert_eq!(rig.ledger.outcome(JOB.root()), None, "seed {seed}");
             } else {
                 rig.check_invariants();
-            }
-            if is_undone {
-                rig.ledger = before;
             }
         }
         rig.ledger = postcard::from_bytes(&postcard::to_stdvec(&rig.ledger).unwrap()).unwrap();

@@ -221,7 +221,8 @@ impl Guest {
             self.ended.pop_front_if(|(task, _)| batch.is_empty() || !is_timer(*task))
         {
             let size_bytes = weight_bytes(&outcome);
-            (batch_bytes, self.ended_bytes) = (batch_bytes + size_bytes, self.ended_bytes - size_bytes);
+            (batch_bytes, self.ended_bytes) =
+                (batch_bytes + size_bytes, self.ended_bytes - size_bytes);
             self.handles.memory.release_outcomes(self.ended_bytes);
             if is_timer(task) {
                 // It may have been a timeout.

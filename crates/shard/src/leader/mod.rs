@@ -238,8 +238,13 @@ impl Leader {
             Finished::UnneededNodes(nodes) => self.forget_transient(nodes, Instant::now()),
             Finished::LeaseRound { is_confirmed } => {
                 let (sessions, ledger) = (&mut self.sessions, &state.ledger);
-                let nodes =
-                    self.leases.finish_round(is_confirmed, self.proposals.clock(), sessions, ledger, &self.scheduler);
+                let nodes = self.leases.finish_round(
+                    is_confirmed,
+                    self.proposals.clock(),
+                    sessions,
+                    ledger,
+                    &self.scheduler,
+                );
                 self.tell_scheduler(state, SchedulerEvent::Granted(nodes));
             }
             Finished::Search { user, mut found, held, room } => {

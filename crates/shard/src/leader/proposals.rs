@@ -17,7 +17,9 @@ use kiln_types::{AttemptId, HoldEpoch, Incarnation, JobId, NodeId, NodeRef, Task
 use tokio::time::Instant;
 
 use super::{SubmitReply, message::ReplySender, sessions::Orders};
-use crate::{ShardEntry, audit::AuditLog, clock::LeaderClock, log_budget::Reservation, state::StateChange};
+use crate::{
+    ShardEntry, audit::AuditLog, clock::LeaderClock, log_budget::Reservation, state::StateChange,
+};
 
 /// What to do once a proposal has committed, and its effects have been acted on.
 pub(super) enum AfterCommit {
@@ -91,10 +93,23 @@ pub(super) struct Proposals {
 }
 
 impl Proposals {
-    pub(super) fn new(leadership: Leadership<ShardEntry>, began_unix: Duration, clock: LeaderClock) -> Self {
+    pub(super) fn new(
+        leadership: Leadership<ShardEntry>,
+        began_unix: Duration,
+        clock: LeaderClock,
+    ) -> Self {
         let (began, pending, oldest_open_epoch) = (Instant::now(), VecDeque::new(), HoldEpoch(0));
         let (latest_reading, held) = (Duration::ZERO, None);
-        Self { leadership, began, began_unix, clock, latest_reading, pending, held, oldest_open_epoch }
+        Self {
+            leadership,
+            began,
+            began_unix,
+            clock,
+            latest_reading,
+            pending,
+            held,
+            oldest_open_epoch,
+        }
     }
 
     /// What the shard's clock says.

@@ -47,7 +47,9 @@ impl Leader {
         }
         // The node holds back its next large report until it hears that this one has been applied.
         // It also waits to begin a suspect's trial, or another task beside that.
-        let is_awaited = events.iter().any(|it| it.action.commands().is_some() || matches!(it.action, Action::Return))
+        let is_awaited = events
+            .iter()
+            .any(|it| it.action.commands().is_some() || matches!(it.action, Action::Return))
             || events.iter().any(|it| {
                 is_large_report(it) || matches!(it.action, Action::StandBy(_) | Action::HasCompany)
             });

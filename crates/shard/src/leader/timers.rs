@@ -16,7 +16,10 @@ impl Leader {
         let left = deadline.saturating_sub(self.proposals.clock());
         if left.is_zero() && !self.proposals.will_reach(deadline) {
             self.proposals.propose(Vec::new(), AfterCommit::Nothing);
-        } else if !left.is_zero() && left < ALARM_WITHIN && self.alarm.replace(deadline) != Some(deadline) {
+        } else if !left.is_zero()
+            && left < ALARM_WITHIN
+            && self.alarm.replace(deadline) != Some(deadline)
+        {
             self.io.spawn(async move {
                 tokio::time::sleep(left).await;
                 Finished::Alarm

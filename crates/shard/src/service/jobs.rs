@@ -194,7 +194,7 @@ pub(super) async fn cancel(
     peer: Arc<Peer>,
     task: TaskId,
 ) -> Result<CancelReply, NotLeader> {
-    let owner = move |job: &Job, _| job.can_cancel(task).then(|| job.user.clone());
+    let owner = move |job: &Job, _| job.tasks.contains_key(&task).then(|| job.user.clone());
     let owner = match find(&inbox, peer.clone(), task.job, JobDetail::for_task(task), owner).await?
     {
         Ok(owner) => owner,
@@ -204,14 +204,7 @@ pub(super) async fn cancel(
     audit_log::record(&inbox, audit::on_others(&peer, AuditAction::CancelJob, &owner, task))
         .await?;
     inbox.call(|reply| LeaderCall::Cancel { task, reply }).await?;
-    // It may have been forgotten just before the cancel committed.
-    let is_known = inbox
-        .ask(move |_, state| state.ledger.job(task.job).is_none_or(|job| job.can_cancel(task)));
-    Ok(if task.is_root() || is_known.await? {
-        CancelReply::Acknowledged
-    } else {
-        CancelReply::Unknown
-    })
+    Ok(CancelReply::Acknowledged)
 }
 
 pub(super) async fn delete(

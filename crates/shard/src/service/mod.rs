@@ -23,7 +23,8 @@ use kiln_protocol::{
     control::ControlStream,
     meters::GetMeters,
     outcomes::{
-        ArgumentPacks, GetArgumentPacks, GetMarkers, GetOutcomes, GetStagedNames, IsLive, OUTCOMES_BYTES,
+        ArgumentPacks, GetArgumentPacks, GetMarkers, GetOutcomes, GetStagedNames, IsLive,
+        OUTCOMES_BYTES,
     },
     session::SessionStream,
 };

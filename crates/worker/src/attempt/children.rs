@@ -110,7 +110,10 @@ impl Attempt {
         // Its children may now be cancelled, and a replay must reach this point without hearing of that.
         self.send_last_markers();
         let has_open_children = self.with_state(|state| {
-            let has_any = state.attempts.get(&self.id).is_some_and(|it| it.open.values().any(|&is_child| is_child));
+            let has_any = state
+                .attempts
+                .get(&self.id)
+                .is_some_and(|it| it.open.values().any(|&is_child| is_child));
             if has_any {
                 state.send_event(self.id, Action::Return);
             }

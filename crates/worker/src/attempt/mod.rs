@@ -35,10 +35,10 @@ use self::memory::MemoryClaim;
 pub(crate) use self::trial::{Presence, Solitude};
 use crate::{
     WorkerShared,
+    history::EventHistory,
     signal::{AttemptSignal, SlotHold},
     slots::{AwayReason, Slots},
     state::{ShardOutbox, WorkerState},
-    history::EventHistory,
 };
 
 /// A task is told that data is lost only once this many of its attempts have found it so.
@@ -447,7 +447,8 @@ impl Attempt {
         (report.awake, report.phases_at_wake) = (self.awake(), self.phases_at_wake());
         self.has_reported.store(true, Relaxed);
         self.with_state(|state| {
-            report.commands = state.attempts.get(&self.id).map(|it| it.commands).unwrap_or_default();
+            report.commands =
+                state.attempts.get(&self.id).map(|it| it.commands).unwrap_or_default();
             report.phases = state.slots.phases(self.id).unwrap_or_default();
             if let Some(sender) =
                 state.attempts.get_mut(&self.id).and_then(|it| it.on_accepted.take())

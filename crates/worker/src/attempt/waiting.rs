@@ -175,7 +175,8 @@ impl Attempt {
         let mut outcomes = Vec::new();
         if !tasks.is_empty() {
             let call = GetOutcomes { job: self.id.task.job, tasks: tasks.clone() };
-            outcomes = self.without_slot(self.shared.leaders.call(&call)).await?.unwrap_or_default();
+            outcomes =
+                self.without_slot(self.shared.leaders.call(&call)).await?.unwrap_or_default();
             if outcomes.is_empty() {
                 self.give_up();
             }

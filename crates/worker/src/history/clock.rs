@@ -18,10 +18,17 @@ pub(super) struct TaskClock {
 
 impl TaskClock {
     /// Starts it, or resumes it from `anchor`, while the shard's clock is within `shard_clock`.
-    pub(super) fn start(anchor: Option<ClockAnchor>, shard_clock: &RangeInclusive<Duration>) -> Self {
-        let resume = |it: ClockAnchor| it.reached.max(shard_clock.start().saturating_sub(it.most_lead));
+    pub(super) fn start(
+        anchor: Option<ClockAnchor>,
+        shard_clock: &RangeInclusive<Duration>,
+    ) -> Self {
+        let resume =
+            |it: ClockAnchor| it.reached.max(shard_clock.start().saturating_sub(it.most_lead));
         let reading = anchor.map_or(Duration::ZERO, resume);
-        Self { base: (reading, Instant::now()), most_lead: shard_clock.end().saturating_sub(reading) }
+        Self {
+            base: (reading, Instant::now()),
+            most_lead: shard_clock.end().saturating_sub(reading),
+        }
     }
 
     pub(super) fn now(&self) -> Duration {

@@ -42,7 +42,8 @@ impl Marker {
     }
 
     pub(super) fn append_to(self, bytes: &mut Vec<u8>) {
-        *bytes = postcard::to_extend(&self, std::mem::take(bytes)).expect("plain data always encodes");
+        *bytes =
+            postcard::to_extend(&self, std::mem::take(bytes)).expect("plain data always encodes");
     }
 
     /// Takes the first marker off `bytes`, unless they do not begin with one.

@@ -64,7 +64,8 @@ impl Mailbox {
 
     /// The tasks whose outcomes to fetch, if nothing can be collected without that.
     pub(crate) fn to_fetch(&self, through: u64) -> Vec<TaskId> {
-        let mut ahead = self.entries.range(..=through).map(|it| it.1).take(FETCH_ENTRIES).peekable();
+        let mut ahead =
+            self.entries.range(..=through).map(|it| it.1).take(FETCH_ENTRIES).peekable();
         if ahead.peek().is_some_and(|(_, outcome)| outcome.is_some()) {
             return Vec::new();
         }

@@ -58,6 +58,9 @@ impl WorkerState {
     pub(crate) fn has_all_answers(&self, id: AttemptId) -> bool {
         let applied = self.outboxes[usize::from(self.shard_of(id).0)].applied;
         self.has_ends_in_order(id)
-            && self.attempts.get(&id).is_none_or(|it| it.unsent.is_empty() && it.last_command <= applied)
+            && self
+                .attempts
+                .get(&id)
+                .is_none_or(|it| it.unsent.is_empty() && it.last_command <= applied)
     }
 }

@@ -35,7 +35,7 @@ fn state() -> WorkerState {
     WorkerState::new(&config(), 1)
 }
 
-/// The root of a user's job, which is costly to restart.
+/// The root of a user's job.
 fn start_of(user: u8) -> Start {
     let attempt = AttemptId { task: JobId([user; 16]).root(), number: 2 };
     let (name, params, caps, grants, options) = Default::default();
@@ -51,12 +51,9 @@ fn start_of(user: u8) -> Start {
         job_rules: kiln_types::Rules::default(),
         job_secret: Default::default(),
         quota: Default::default(),
-        replay: None,
-        first_id: None,
-        disowned: Disowned::default(),
+        replay: kiln_protocol::session::Replay::empty(attempt.task),
         misses: 0,
         reserved_memory_bytes: 0,
-        is_costly_to_restart: true,
         suspicion: None,
         has_open_children: false,
         is_overdue: false,
@@ -81,25 +78,14 @@ fn admit(state: &mut WorkerState, user: u8, size_mib: u64) -> AttemptId {
 }
 
 #[test]
-fn an_attempt_is_crowded_out_only_if_its_user_alone_would_fit() {
-    for (size_mib, is_crowded_out) in [(900, true), (1300, false)] {
-        let mut state = state();
-        let attempt = admit(&mut state, 1, size_mib);
-        assert!(!state.is_crowded_out(attempt));
-        admit(&mut state, 2, 400);
-        assert_eq!(state.is_crowded_out(attempt), is_crowded_out);
-    }
-}
-
-#[test]
 fn an_attempt_does_not_take_the_acknowledgement_of_its_predecessors_cancel() {
     let mut state = state();
     let parent = admit(&mut state, 1, 0);
     let child = parent.task.child(SpecHash([0; 32]), 0);
-    state.outbox_of(parent).cancelling.insert(child, (parent, 1));
+    state.outbox_of(parent).cancelling.insert((parent, child), (1, Commands::default()));
     for (number, is_pending) in [(1, true), (2, false)] {
         state.on_cancelled(AttemptId { number, ..parent }, child);
-        assert_eq!(state.outbox_of(parent).cancelling.contains_key(&child), is_pending);
+        assert_eq!(state.outbox_of(parent).cancelling.contains_key(&(parent, child)), is_pending);
     }
 }
 
@@ -193,7 +179,12 @@ async fn a_node_renews_its_lease_and_obeys_stops_while_a_guest_has_the_lock() {
             if let ControlRequest::Renew { sent, .. } = request {
                 renewal_count += 1;
                 orders
-                    .send(&vec![ControlOrder::Grant { sent, roster_size: 1, window_halvings: 0 }])
+                    .send(&vec![ControlOrder::Grant {
+                        sent,
+                        clock: sent,
+                        roster_size: 1,
+                        window_halvings: 0,
+                    }])
                     .unwrap();
             }
         }
@@ -201,17 +192,6 @@ async fn a_node_renews_its_lease_and_obeys_stops_while_a_guest_has_the_lock() {
     attempt.stopped().await;
     _ = resume.send(());
     assert!(guest.join().unwrap().is_ok(), "the session waited for the guest");
-}
-
-#[test]
-fn a_leaf_is_crowded_out_only_if_its_user_is_within_the_nodes_memory() {
-    for (size_mib, is_crowded_out) in [(900, true), (1100, false)] {
-        let mut state = state();
-        let leaf = admit(&mut state, 1, size_mib);
-        state.resize(leaf, |record| record.is_costly_to_restart = false);
-        admit(&mut state, 2, 400);
-        assert_eq!(state.is_crowded_out(leaf), is_crowded_out);
-    }
 }
 
 #[test]

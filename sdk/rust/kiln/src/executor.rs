@@ -13,7 +13,11 @@ use std::{
     task::{Context, Poll, Wake, Waker},
 };
 
-use crate::{overlap, races::{self, End, Kind}, sys};
+use crate::{
+    overlap,
+    races::{self, End, Kind},
+    sys,
+};
 
 /// The host is polled for ended children after this many polls, so that a future that keeps waking
 /// itself cannot starve them.

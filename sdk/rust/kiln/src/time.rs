@@ -52,7 +52,10 @@ pub struct Timer(State);
 
 enum State {
     /// `polled_after` is how often the host had been asked for ends, when the timer was last polled.
-    Running { id: sys::TaskId, polled_after: Option<u64> },
+    Running {
+        id: sys::TaskId,
+        polled_after: Option<u64>,
+    },
     Fired(End),
 }
 

@@ -189,7 +189,8 @@ impl<'a> Release<'a> {
     }
 
     fn check_seed(&self) {
-        let (mut record, seed) = (self.guest.host.history.lock(), self.guest.attempt.first_id());
+        let (mut record, seed) =
+            (self.guest.host.history.lock(), self.guest.attempt.original_task());
         let step = record.first_id(self.guest.attempt.id().task);
         let first_seed = *record.seeds.entry(step).or_insert(seed);
         drop(record);

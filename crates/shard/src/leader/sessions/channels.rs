@@ -76,7 +76,12 @@ impl Channels {
         let fits =
             size_bytes <= SMALL_OUTCOME_BYTES || self.pushed_bytes + size_bytes <= MAX_PUSHED_BYTES;
         self.pushed_bytes += if fits { size_bytes } else { 0 };
-        self.push(Order::Ended { task, number, outcome: fits.then(|| outcome.clone()), is_tainted });
+        self.push(Order::Ended {
+            task,
+            number,
+            outcome: fits.then(|| outcome.clone()),
+            is_tainted,
+        });
     }
 
     pub(super) fn push_control(&mut self, order: ControlOrder) {

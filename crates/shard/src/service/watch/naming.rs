@@ -42,9 +42,7 @@ fn list(job: &Job, (first, listed): (u32, u32)) -> JobObjectsPage {
     for index in first as usize..job.tasks.len() {
         let outputs = (index == 0).then(|| job.published.values()).into_iter().flatten();
         let skipped = if index == first as usize { listed as usize } else { 0 };
-        for (place, object) in
-            job.tasks[index].objects().chain(outputs).enumerate().skip(skipped)
-        {
+        for (place, object) in job.tasks[index].objects().chain(outputs).enumerate().skip(skipped) {
             if steps == LISTED_STEPS {
                 return JobObjectsPage { next: Some((index as u32, place as u32)), ..page };
             }

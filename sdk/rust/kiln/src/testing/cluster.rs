@@ -134,7 +134,8 @@ impl TaskState {
     pub fn fire_timers(&mut self) {
         while let Some((_, task)) = self.next_timer().filter(|it| it.0 <= Instant::now()) {
             self.timers.remove(&task);
-            let nothing = sys::Received { value: Vec::new(), objects: Vec::new(), tasks: Vec::new() };
+            let nothing =
+                sys::Received { value: Vec::new(), objects: Vec::new(), tasks: Vec::new() };
             self.ended.push_back(sys::Ended { task, outcome: Ok(nothing) });
         }
     }

@@ -59,12 +59,16 @@ pub fn wait(timeout_ns: Option<u64>) -> Vec<Ended> {
     let (is_idle, next_timer) = {
         let mut state = attempt.cluster.lock();
         let task = state.task(attempt.id);
-        (task.awaited.is_empty() && task.ended.is_empty() && task.timers.is_empty(), task.next_timer())
+        (
+            task.awaited.is_empty() && task.ended.is_empty() && task.timers.is_empty(),
+            task.next_timer(),
+        )
     };
     if is_idle && timeout_ns.is_none() {
         fail(ErrorKind::Misuse, "the task is waiting, but not for any task or timer");
     }
-    let to_timer = next_timer.map_or(Duration::MAX, |it| it.0.saturating_duration_since(Instant::now()));
+    let to_timer =
+        next_timer.map_or(Duration::MAX, |it| it.0.saturating_duration_since(Instant::now()));
     let timeout = timeout_ns.map_or(Duration::MAX, Duration::from_nanos).min(to_timer);
     attempt.cluster.wait_until(attempt.id, timeout, |task| !task.ended.is_empty());
     attempt.stop_if_cancelled();
