@@ -156,7 +156,7 @@ impl Roster {
             || self.awaits_second_machine()
     }
 
-    /// Writers wait even if only one machine is up. Released formats' entries did not check that.
+    /// Writers wait even if only one machine is up.
     fn awaits_second_machine(&self) -> bool {
         let staying = self.members().filter(|it| !it.draining);
         let up = self.members().filter(|it| it.is_in_service() && !it.info.is_transient);

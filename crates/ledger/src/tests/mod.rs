@@ -123,6 +123,7 @@ impl Made {
     }
 }
 
+#[derive(Default)]
 struct Rig {
     ledger: Ledger,
     made: BTreeMap<AttemptId, Made>,
@@ -131,7 +132,7 @@ struct Rig {
 impl Rig {
     /// Three nodes, and a job whose root waits.
     fn new() -> Self {
-        let mut rig = Self { ledger: Ledger::default(), made: BTreeMap::new() };
+        let mut rig = Self::default();
         (0..3).for_each(|number| drop(rig.apply(LedgerCommand::Join(node(number)))));
         rig.submit(JOB, spec("root"));
         rig

@@ -26,7 +26,7 @@ fn the_loss_of_transient_nodes_never_makes_a_task_a_suspect() {
 
 #[test]
 fn a_transient_nodes_copy_does_not_count_and_nor_does_its_machine() {
-    let mut rig = Rig { ledger: Ledger::default() };
+    let mut rig = Rig::default();
     for info in [node(0), NodeInfo { machine: node(0).machine, ..node(1) }, transient(2)] {
         rig.apply(LedgerCommand::Join(info));
     }
@@ -40,7 +40,7 @@ fn a_transient_nodes_copy_does_not_count_and_nor_does_its_machine() {
 #[test]
 fn a_second_machine_must_have_a_copy_only_if_it_has_a_disk() {
     let accepts = |disk_bytes| {
-        let mut rig = Rig { ledger: Ledger::default() };
+        let mut rig = Rig::default();
         let beside = NodeInfo { machine: node(0).machine, ..node(1) };
         for info in [node(0), beside, NodeInfo { disk_bytes, ..node(2) }] {
             rig.apply(LedgerCommand::Join(info));
@@ -54,7 +54,7 @@ fn a_second_machine_must_have_a_copy_only_if_it_has_a_disk() {
 
 #[test]
 fn a_second_machine_that_is_down_must_have_a_copy_unless_only_one_machine_is_up() {
-    let mut rig = Rig { ledger: Ledger::default() };
+    let mut rig = Rig::default();
     for info in [node(0), NodeInfo { machine: node(0).machine, ..node(1) }, node(2)] {
         rig.apply(LedgerCommand::Join(info));
     }

@@ -122,7 +122,7 @@ fn a_job_stays_in_the_ledger_if_it_is_live_or_its_segment_has_lost_a_holder() {
         receipts,
         ..archival(vec![JOB, job], None, DAY)
     }));
-    let mut after_loss = Rig { ledger: rig.ledger.clone() };
+    let mut after_loss = Rig { ledger: rig.ledger.clone(), ..Rig::default() };
     after_loss.apply(LedgerCommand::Join(restarted(node(2), 1)));
     after_loss.apply(command.clone());
     assert!(after_loss.ledger.job(job).is_some());

@@ -124,7 +124,8 @@ fn record_log<'a>(
         let tries = (0..TRIES_PER_STEP).filter_map(|_| {
             let EntryBody { change, .. } =
                 postcard::from_bytes(&inventor.invent("entry", kind, rng)).ok()?;
-            let entry = ShardEntry::new(1, 1_000 * step, change);
+            let entry =
+                ShardEntry::new(1, 1_000 * step, std::time::Duration::from_millis(step), change);
             Some((try_out(&state, &entry)?, entry))
         });
         // One that changes nothing is recorded too, if there is no other. It must go on changing nothing.

@@ -1,22 +1,21 @@
-//! A parent that starts again, and does not spawn the same children as before.
+//! A parent that starts again replays its event history, or else begins a new try.
 
 use std::{cell::RefCell, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use kiln_protocol::{
-    Cancel, CancelReply, MissingPacks, Recompute,
+    Cancel, MissingPacks, Recompute,
     events::{Action, AttemptReport, Spawn},
 };
 use kiln_types::{
-    AttemptId, ClockKind, FailureKind, Home, Object, Outcome, PackId, Payload, Receipt, Stopped,
-    WriterId,
+    AttemptId, ClockKind, Home, Object, Outcome, PackId, Payload, Receipt, Stopped, WriterId,
 };
 use kiln_worker::Attempt;
 use tokio::time::{Instant, sleep};
 
 use crate::{
     node::{Node, join, payload, spawn, success},
-    rig::{Rig, WALL_CLOCK_BEGAN, spec, value},
+    rig::{Rig, spec, value},
 };
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -30,18 +29,12 @@ fn guest(attempt: &Attempt) -> BoxFuture<'_, Result<Outcome, Stopped>> {
     let number = attempt.id().number as usize;
     async move {
         match attempt.spec().entrypoint.as_str() {
-            "cancels" => {
+            "timed_cancels" => {
                 attempt.set_memory(600 << 20);
                 let tasks = spawn(attempt, "endless", payload(0), 1).await?;
                 spawn(attempt, "large", Payload { tasks: tasks.clone(), ..payload(0) }, 1).await?;
                 attempt.cancel(tasks[0]).await?;
                 join(attempt, 2).await?;
-            }
-            // Its child's arguments differ each time, as if they came from the clock.
-            name @ ("varies" | "varies_and_never_fits") => {
-                attempt.set_memory(if name == "varies" { 600 << 20 } else { 1000 << 20 });
-                spawn(attempt, "large", payload(number), 1).await?;
-                join(attempt, 1).await?;
             }
             // Its first attempt is lost half way.
             "timed_measures" => {
@@ -65,15 +58,6 @@ fn guest(attempt: &Attempt) -> BoxFuture<'_, Result<Outcome, Stopped>> {
             "large" => {
                 attempt.set_memory(600 << 20);
                 attempt.sleep(SECOND).await?;
-            }
-            "changes_its_mind" => {
-                spawn(attempt, "second", payload(number), 5 + 55 * usize::from(number == 1))
-                    .await?;
-                spawn(attempt, "second", payload(0), 5).await?;
-                if number == 1 {
-                    attempt.give_up();
-                }
-                join(attempt, 10).await?;
             }
             "offers" => {
                 let acceptance = attempt.acceptance();
@@ -137,74 +121,100 @@ async fn guest_with_timers(attempt: &Attempt, number: usize) -> Result<Outcome, 
             }
             Ok(value(if is_in_time { "in time" } else { "timed out" }))
         }
-        _ => guest_with_cancels(attempt, number).await,
+        _ => guest_with_races(attempt, number).await,
     }
 }
 
-async fn guest_with_cancels(attempt: &Attempt, number: usize) -> Result<Outcome, Stopped> {
+async fn guest_with_races(attempt: &Attempt, number: usize) -> Result<Outcome, Stopped> {
     match attempt.spec().entrypoint.as_str() {
-        // How often it polls, and whether it cancels, depend on its processor time.
-        name @ ("timed_polls_less"
-        | "timed_polls_more"
-        | "timed_then_joins"
-        | "timed_then_polls_to_the_end") => {
-            let child = spawn(attempt, "takes_ten_seconds", payload(0), 1).await?[0];
-            spawn(attempt, "second", payload(0), 1).await?;
-            attempt.read_clock(ClockKind::Processor, SECOND);
-            let (poll_count, limit) = match (number, name) {
-                (1, _) => (5, Some(SECOND)),
-                (_, "timed_polls_less") => (0, None),
-                (_, "timed_polls_more") => (14, Some(SECOND)),
-                (_, "timed_then_joins") => (usize::MAX, None),
-                _ => (usize::MAX, Some(SECOND)),
-            };
-            for _ in 0..poll_count {
-                if let Some(it) = attempt.wait(limit).await?.iter().find(|it| it.0 == child) {
-                    return Ok(it.1.clone());
+        // Its first attempt is away until both of its children and its timer have ended.
+        "timed_races" => {
+            let timer = attempt.start_timer(5 * SECOND).await?;
+            let late = spawn(attempt, "takes_ten_seconds", payload(0), 1).await?[0];
+            let in_time = spawn(attempt, "second", payload(0), 1).await?[0];
+            if number == 1 {
+                return is_lost_after(20 * SECOND).await;
+            }
+            let heard = Vec::from_iter(attempt.wait(None).await?.into_iter().map(|it| it.0));
+            assert_eq!(heard, [in_time, timer, late]);
+        }
+        // It hears of its children in many batches, and spawns one whose argument tells what each had.
+        "timed_spawns_as_it_hears" => {
+            let mut open = 0;
+            for size in 0..40 {
+                open += spawn(attempt, "takes_its_size", payload(size * 37 % 40), 1).await?.len();
+            }
+            for round in 0.. {
+                let limit = [None, Some(SECOND / 7), Some(Duration::ZERO)][round % 3];
+                let heard = attempt.wait(limit).await?;
+                open -= heard.len();
+                if round == 3 * number && number < 12 {
+                    return is_lost_after(SECOND / 3).await;
+                }
+                let told = (
+                    heard,
+                    monotonic(attempt),
+                    attempt.read_clock(ClockKind::Processor, number as u32 * SECOND),
+                );
+                if round < 40 {
+                    let args = Payload { value: format!("{told:?}").into(), ..payload(0) };
+                    open += spawn(attempt, "second", args, 1).await?.len();
+                } else if open == 0 {
+                    break;
                 }
             }
-            attempt.sleep_once(SECOND).await?;
-            attempt.cancel(child).await?;
-            if number == 1 {
-                return is_lost_after(SECOND).await;
-            }
-            while !attempt.wait(None).await?.contains(&(child, Outcome::Cancelled)) {}
-            return Ok(value("cancelled"));
+            assert_eq!(attempt.try_id().number, 0);
         }
-        // A client cancels its endless child. Its next attempt first makes a new call of that entrypoint.
-        name @ ("timed_and_busy" | "timed_and_computes" | "timed_and_stuck") => {
-            if number > 1 {
-                spawn(attempt, "endless", payload(2), 1).await?;
-                match name {
-                    "timed_and_busy" => drop(attempt.wait(Some(30 * SECOND)).await?),
-                    "timed_and_computes" => attempt.sleep(30 * SECOND).await?,
-                    _ => drop(join(attempt, 1).await?),
-                }
-            } else {
-                spawn(attempt, "endless", payload(1), 1).await?;
-            }
-            spawn(attempt, "endless", payload(0), 1).await?;
-            assert_eq!(join(attempt, 1).await?, [Outcome::Cancelled]);
-            if number == 1 {
-                return is_lost_after(SECOND).await;
-            }
+        "takes_its_size" => {
+            attempt.sleep(attempt.spec().args.value.len() as u32 * SECOND / 5).await?
         }
-        "timed_and_leaves_a_worker_behind" => {
-            spawn(attempt, "endless", payload(0), 1).await?;
-            attempt.wait(Some(SECOND)).await?;
-            spawn(attempt, "endless", payload(number), 1).await?;
-            if number == 1 {
-                return is_lost_after(SECOND).await;
+        "timed_waits_for_a_timer" => {
+            let (began, timer) = (monotonic(attempt), attempt.start_timer(60 * SECOND).await?);
+            let stopped = attempt.start_timer(SECOND).await?;
+            attempt.stop_timer(stopped)?;
+            assert_eq!(attempt.wait(None).await?[0].0, timer);
+            assert!((60 * SECOND..62 * SECOND).contains(&(monotonic(attempt) - began)));
+        }
+        // Its markers take several pages.
+        "timed_reads_much" => {
+            for round in 0..100_000_u32 {
+                let own = round * SECOND + number as u32 * SECOND;
+                assert_eq!(attempt.read_clock(ClockKind::Wall, own), (round + 1) * SECOND);
             }
             spawn(attempt, "second", payload(0), 1).await?;
             join(attempt, 1).await?;
+            if number == 1 {
+                return is_lost_after(SECOND).await;
+            }
         }
-        _ => return guest_with_processor_time(attempt, number).await,
+        _ => return guest_that_differs(attempt, number).await,
     }
     Ok(success(0))
 }
 
-/// Each gives an endless worker its processor time, which differs in each attempt, and then cancels that.
+/// Each goes by its attempt's number, which no real guest can read.
+async fn guest_that_differs(attempt: &Attempt, number: usize) -> Result<Outcome, Stopped> {
+    let Some(how) = attempt.spec().entrypoint.strip_prefix("timed_differs_") else {
+        return guest_with_processor_time(attempt, number).await;
+    };
+    let differs = |by| how == by && number == 2;
+    let size = if how == "always" { number } else { usize::from(differs("by_a_spawn")) };
+    let endless = spawn(attempt, "endless", payload(size), 1).await?[0];
+    if !differs("by_a_missing_spawn") {
+        spawn(attempt, "second", payload(0), 1).await?;
+    }
+    if differs("by_a_reading") {
+        monotonic(attempt);
+    }
+    join(attempt, 1).await?;
+    attempt.cancel(endless).await?;
+    if number == 1 || how == "always" {
+        return is_lost_after(SECOND).await;
+    }
+    Ok(success(attempt.try_id().number as usize))
+}
+
+/// Each gives an endless worker its processor time, which is replayed, and then cancels that.
 async fn guest_with_processor_time(attempt: &Attempt, number: usize) -> Result<Outcome, Stopped> {
     let Some(fate) = attempt.spec().entrypoint.strip_prefix("timed_seeds_a_worker_and_") else {
         return guest_that_comes_back(attempt, number).await;
@@ -232,44 +242,11 @@ async fn guest_with_processor_time(attempt: &Attempt, number: usize) -> Result<O
 
 async fn guest_that_comes_back(attempt: &Attempt, number: usize) -> Result<Outcome, Stopped> {
     match attempt.spec().entrypoint.as_str() {
-        "timed_with_a_heartbeat" => {
-            spawn(attempt, "endless", payload(number), 1).await?;
-            if number == 1 {
-                return is_lost_after(SECOND).await;
-            }
-            let wanted = spawn(attempt, "second", payload(0), 1).await?[0];
-            for beat in 3.. {
-                attempt.cancel(spawn(attempt, "endless", payload(beat), 1).await?[0]).await?;
-                let ended = [attempt.wait(None).await?, attempt.wait(Some(3 * SECOND)).await?];
-                if ended.concat().iter().any(|it| it.0 == wanted) {
-                    break;
-                }
-            }
-        }
         "passes_on_a_finished_task" => {
             let tasks = spawn(attempt, "second", payload(0), 1).await?;
             join(attempt, 1).await?;
             spawn(attempt, "timed_polls_once", Payload { tasks, ..payload(0) }, 1).await?;
             return Ok(join(attempt, 1).await?.remove(0));
-        }
-        "passes_on_a_slow_task" => {
-            let tasks = spawn(attempt, "takes_a_minute", payload(0), 1).await?;
-            spawn(attempt, "timed_joins_a_given_task", Payload { tasks, ..payload(0) }, 1).await?;
-            join(attempt, 2).await?;
-        }
-        "takes_a_minute" => attempt.sleep(60 * SECOND).await?,
-        // A client cancels its endless child. Its next attempt first makes a new call of that entrypoint.
-        "timed_joins_a_given_task" => {
-            spawn(attempt, "endless", payload(number), 1).await?;
-            if number > 1 {
-                attempt.watch(attempt.spec().args.tasks[0]);
-                join(attempt, 1).await?;
-            }
-            spawn(attempt, "endless", payload(0), 1).await?;
-            assert_eq!(join(attempt, 1).await?, [Outcome::Cancelled]);
-            if number == 1 {
-                return is_lost_after(SECOND).await;
-            }
         }
         "timed_polls_once" => {
             attempt.watch(attempt.spec().args.tasks[0]);
@@ -305,25 +282,7 @@ async fn run(entrypoint: &str) -> (Outcome, usize) {
 
 #[tokio::test(start_paused = true)]
 async fn a_parent_that_cancels_a_child_is_not_evicted_for_ever() {
-    assert_eq!(run("cancels").await, (success(0), 2));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_parent_whose_children_differ_each_time_is_not_evicted_for_ever() {
-    assert_eq!(run("varies").await, (success(0), 3));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_parent_that_can_neither_stay_nor_start_again_fails_and_says_why() {
-    let (Outcome::Failed(failure), _) = run("varies_and_never_fits").await else { panic!() };
-    assert_eq!(failure.kind, FailureKind::MemoryLimit, "{failure}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_children_that_a_restarted_parent_wants_run_before_those_it_does_not() {
-    let began = Instant::now();
-    assert_eq!(run("changes_its_mind").await, (success(0), 2));
-    assert!(began.elapsed() < 10 * SECOND, "ten tasks on two slots took {:?}", began.elapsed());
+    assert_eq!(run("timed_cancels").await, (success(0), 2));
 }
 
 #[tokio::test(start_paused = true)]
@@ -331,32 +290,6 @@ async fn a_node_hears_which_attempt_was_accepted_so_that_only_that_one_leaves_a_
     assert_eq!(run("offers").await, (success(0), 2));
     sleep(SECOND).await;
     assert_eq!(ACCEPTED.take(), [false, true]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_recomputation_hears_of_the_end_of_a_child_that_another_task_has_under_way() {
-    let (rig, writer) = (Rig::start().await, WriterId([7; 12]));
-    let mut worker = rig.worker().await;
-    let asker = rig.submit(1, "root").await;
-    let root = worker.next_start().await;
-    worker.spawn(root, spec("maker"));
-    let maker = worker.next_start().await;
-    let report = AttemptReport { writer: Some(writer), ..value("made").into() };
-    worker.send_event(maker, Action::Finish(report));
-    worker.next_outcome(&rig, asker.job).await;
-    worker.spawn(root, spec("shared"));
-    let shared = worker.next_start().await;
-    // The child's own parent no longer waits for it on this node.
-    worker.send_event(root, Action::Release);
-    worker.next_start().await;
-
-    let missing = vec![MissingPacks { writer, silent: Vec::new() }];
-    rig.peer.call(&Recompute { asker, missing, stuck_attempt: None }).await.unwrap();
-    let again = worker.next_start().await;
-    worker.send_event(again, Action::Spawn(Spawn::of(shared.task, spec("shared").into())));
-    sleep(SECOND).await;
-    worker.send_event(shared, Action::Finish(value("shared").into()));
-    assert_eq!(worker.next_outcome(&rig, asker.job).await, value("shared"));
 }
 
 #[tokio::test(start_paused = true)]
@@ -396,7 +329,6 @@ async fn a_parents_clock_and_timers_count_the_time_before_it_started_again() {
     for (entrypoint, result) in
         [("timed_measures", "whole"), ("timed_and_put_out_each_second", "timed out")]
     {
-        WALL_CLOCK_BEGAN.set(Some(Instant::now()));
         let rig = Rig::start().await;
         let _node = Node::start(&rig, guest).await;
         let (began, root) = (Instant::now(), rig.submit(1, entrypoint).await);
@@ -408,44 +340,19 @@ async fn a_parents_clock_and_timers_count_the_time_before_it_started_again() {
 #[tokio::test(start_paused = true)]
 async fn a_timer_that_is_set_after_a_restart_counts_none_of_the_time_before() {
     for entrypoint in ["timed_spawns_then_sets_a_timer", "timed_sets_a_timer_then_spawns"] {
-        WALL_CLOCK_BEGAN.set(Some(Instant::now()));
         assert_eq!(run(entrypoint).await, (value("in time"), 2), "{entrypoint}");
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_timer_that_no_spawn_follows_fires_though_its_parent_keeps_being_put_out() {
-    WALL_CLOCK_BEGAN.set(Some(Instant::now()));
     let job = run("timed_sets_a_timer_after_a_wait_and_is_put_out_each_second");
     assert_eq!(tokio::time::timeout(60 * SECOND, job).await.unwrap().0, value("timed out"));
-}
-
-/// Gives the job's outcome, and how many times the child that its first attempt cancelled has started.
-async fn run_after_a_cancel(entrypoint: &str) -> (Outcome, usize) {
-    let rig = Rig::start().await;
-    let node = Node::with_slots(&rig, guest, 3).await;
-    let outcome = rig.finish(rig.submit(1, entrypoint).await).await.outcome;
-    (outcome, node.runs("takes_ten_seconds").len())
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_restart_undoes_no_cancel_of_a_parent_that_goes_by_its_processor_time() {
-    for entrypoint in ["timed_polls_more", "timed_polls_less"] {
-        assert_eq!(run_after_a_cancel(entrypoint).await, (value("cancelled"), 1), "{entrypoint}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_restarted_parent_that_wants_the_child_after_all_sees_nothing_of_its_earlier_cancel() {
-    for entrypoint in ["timed_then_joins", "timed_then_polls_to_the_end"] {
-        assert_eq!(run_after_a_cancel(entrypoint).await, (success(0), 2), "{entrypoint}");
-    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_parent_that_cancels_a_child_whose_argument_is_its_processor_time_gets_over_restarts() {
     for fate in ["is_lost_before_its_cancel", "is_lost_after_its_cancel", "makes_room"] {
-        WALL_CLOCK_BEGAN.set(Some(Instant::now()));
         let (rig, entrypoint) = (Rig::start().await, format!("timed_seeds_a_worker_and_{fate}"));
         let node = Node::with_slots(&rig, guest, 2).await;
         let job = rig.finish(rig.submit(1, &entrypoint).await);
@@ -456,68 +363,10 @@ async fn a_parent_that_cancels_a_child_whose_argument_is_its_processor_time_gets
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_parent_that_has_yet_to_repeat_a_cancelled_call_fails_only_if_nothing_can_wake_it() {
-    for entrypoint in ["timed_and_busy", "timed_and_computes", "timed_and_stuck"] {
-        WALL_CLOCK_BEGAN.set(Some(Instant::now()));
-        let rig = Rig::start().await;
-        let _node = Node::with_slots(&rig, guest, 4).await;
-        let (began, root) = (Instant::now(), rig.submit(1, entrypoint).await);
-        sleep(2 * SECOND).await;
-        rig.call(&Cancel { task: root.child(spec("endless").hash(), 0) }).await;
-        let outcome = rig.finish(root).await.outcome;
-        assert_eq!(
-            outcome == success(0),
-            entrypoint != "timed_and_stuck",
-            "{entrypoint}: {outcome:?}"
-        );
-        assert!(began.elapsed() < 40 * SECOND);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_orphan_that_never_ends_gives_its_slot_to_a_task_that_is_wanted() {
-    let rig = Rig::start().await;
-    let _node = Node::with_slots(&rig, guest, 3).await;
-    let job = rig.finish(rig.submit(1, "timed_and_leaves_a_worker_behind").await);
-    assert_eq!(tokio::time::timeout(30 * SECOND, job).await.unwrap().outcome, success(0));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_cancel_is_not_acknowledged_if_nothing_is_left_to_tell_what_replaces_its_task() {
-    let rig = Rig::start().await;
-    let mut worker = rig.worker().await;
-    rig.submit(1, "root").await;
-    let root = worker.next_start().await;
-    let heavy = kiln_types::Spec { args: payload(1 << 20), ..spec("step") };
-    let ids = Vec::from_iter((0..9).map(|it| root.task.child(heavy.hash(), it)));
-    for &id in &ids {
-        worker.send_event(root, Action::Spawn(Spawn::of(id, heavy.clone().into())));
-        worker.send_event(root, Action::Cancel(id));
-    }
-    worker.send_event(root, Action::Release);
-    let root = AttemptId { number: 2, ..root };
-    while worker.next_start().await != root {}
-    worker.spawn(root, spec("step"));
-    worker.stay_up(SECOND).await;
-    let cancel = Cancel { task: ids[0] };
-    let (reply, _) = tokio::join!(rig.call(&cancel), worker.stay_up(10 * SECOND));
-    assert!(matches!(reply, CancelReply::Unknown), "{reply:?}");
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_race_that_a_child_has_won_stays_won_though_no_spawn_followed() {
     for entrypoint in ["timed_wins_and_waits", "timed_wins_and_computes"] {
-        WALL_CLOCK_BEGAN.set(Some(Instant::now()));
         assert_eq!(run(entrypoint).await, (value("in time"), 2), "{entrypoint}");
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_orphan_gives_its_slot_up_though_other_tasks_of_its_job_keep_ending() {
-    let rig = Rig::start().await;
-    let _node = Node::with_slots(&rig, guest, 2).await;
-    let job = rig.finish(rig.submit(1, "timed_with_a_heartbeat").await);
-    assert_eq!(tokio::time::timeout(60 * SECOND, job).await.unwrap().outcome, success(0));
 }
 
 #[tokio::test(start_paused = true)]
@@ -525,11 +374,8 @@ async fn the_poll_before_a_timeout_reports_a_task_from_the_arguments_that_has_en
     assert_eq!(run("passes_on_a_finished_task").await.0, value("in time"));
 }
 
-/// Expected to fail: see `docs/known-issues.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic = "the clock is behind"]
 async fn a_parents_clock_counts_the_time_that_its_next_attempt_took_to_reach_a_node() {
-    WALL_CLOCK_BEGAN.set(Some(Instant::now()));
     let rig = Rig::start().await;
     let node = Node::start(&rig, guest).await;
     let root = rig.submit(1, "spawns_a_large_parent").await;
@@ -539,16 +385,62 @@ async fn a_parents_clock_counts_the_time_that_its_next_attempt_took_to_reach_a_n
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_parent_is_not_taken_for_stuck_while_a_task_from_its_arguments_has_yet_to_end() {
-    WALL_CLOCK_BEGAN.set(Some(Instant::now()));
+async fn the_log_decides_the_races_of_a_parent_that_was_away() {
     let rig = Rig::start().await;
-    let node = Node::with_slots(&rig, guest, 6).await;
-    let root = rig.submit(1, "passes_on_a_slow_task").await;
-    sleep(2 * SECOND).await;
-    let args = Payload { tasks: vec![root.child(spec("takes_a_minute").hash(), 0)], ..payload(0) };
-    let parent =
-        root.child(kiln_types::Spec { args, ..spec("timed_joins_a_given_task") }.hash(), 0);
-    rig.call(&Cancel { task: parent.child(spec("endless").hash(), 0) }).await;
+    let _node = Node::with_slots(&rig, guest, 3).await;
+    assert_eq!(rig.finish(rig.submit(1, "timed_races").await).await.outcome, success(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_hears_of_the_same_ends_at_the_same_waits_and_runs_no_child_twice() {
+    let rig = Rig::start().await;
+    let node = Node::with_slots(&rig, guest, 50).await;
+    let root = rig.submit(1, "timed_spawns_as_it_hears").await;
     assert_eq!(rig.finish(root).await.outcome, success(0));
-    assert_eq!(node.runs("timed_joins_a_given_task").len(), 2);
+    let runs =
+        ["timed_spawns_as_it_hears", "takes_its_size", "second"].map(|it| node.runs(it).len());
+    assert_eq!(runs, [12, 40, 40]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timer_is_neither_early_nor_late_though_its_parents_node_is_cut_off() {
+    let rig = Rig::start().await;
+    let first = Node::named("first", &rig, guest, 1).await;
+    let (began, root) = (Instant::now(), rig.submit(1, "timed_waits_for_a_timer").await);
+    sleep(20 * SECOND).await;
+    first.cut();
+    let second = Node::named("second", &rig, guest, 1).await;
+    assert_eq!(rig.finish(root).await.outcome, success(0));
+    assert_eq!(second.runs("timed_waits_for_a_timer").len(), 1);
+    assert!((60 * SECOND..62 * SECOND).contains(&began.elapsed()), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_history_that_is_too_long_for_one_message_is_replayed_whole() {
+    assert_eq!(run("timed_reads_much").await, (success(0), 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replay_that_differs_begins_one_new_try_with_new_children() {
+    for how in ["by_a_spawn", "by_a_missing_spawn", "by_a_reading"] {
+        assert_eq!(run(&format!("timed_differs_{how}")).await, (success(1), 3), "{how}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_parent_that_differs_each_time_fails_and_says_why() {
+    let (Outcome::Failed(failure), _) = run("timed_differs_always").await else { panic!() };
+    assert!(failure.message.contains("did not repeat"), "{failure}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_parent_that_differs_after_a_clients_cancel_fails_and_does_not_repeat_the_step() {
+    let rig = Rig::start().await;
+    let node = Node::with_slots(&rig, guest, 3).await;
+    let root = rig.submit(1, "timed_differs_by_a_spawn").await;
+    node.until_started("endless").await;
+    rig.call(&Cancel { task: root.child(spec("endless").hash(), 0) }).await;
+    let Outcome::Failed(failure) = rig.finish(root).await.outcome else { panic!() };
+    assert!(failure.message.contains("a client has cancelled"), "{failure}");
+    assert_eq!(node.runs("endless").len(), 1);
 }

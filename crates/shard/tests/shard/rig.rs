@@ -71,15 +71,11 @@ pub fn value(text: &'static str) -> Outcome {
 
 struct AdmitAll(MemoryResults, MemoryBlobs);
 
-thread_local! {
-    /// The leaders' wall clock stands still, unless a test starts it.
-    pub static WALL_CLOCK_BEGAN: std::cell::Cell<Option<tokio::time::Instant>> = const { std::cell::Cell::new(None) };
-}
-
 #[async_trait::async_trait]
 impl ShardServices for AdmitAll {
     fn wall_clock(&self) -> Duration {
-        WALL_CLOCK_BEGAN.get().map_or(Duration::ZERO, |it| it.elapsed())
+        // It stands still, since nothing but histories may depend on it.
+        Duration::ZERO
     }
 
     async fn admit(&self, _user: &str, submit: &Submit) -> Result<Spec, NotAdmitted> {
@@ -349,6 +345,8 @@ pub struct Worker {
     control: (Sender<Vec<ControlRequest>>, Receiver<Vec<ControlOrder>>),
     unread: VecDeque<Order>,
     events: u64,
+    /// How many children each attempt has spawned.
+    spawn_counts: std::collections::BTreeMap<AttemptId, u64>,
 }
 
 impl Worker {
@@ -385,7 +383,15 @@ impl Worker {
             wire_version: kiln_net::WIRE_VERSION,
         };
         let control = from.network().open::<ControlStream>(leader).await.unwrap();
-        Self { hello, requests, orders, control, unread: VecDeque::new(), events: 0 }
+        Self {
+            hello,
+            requests,
+            orders,
+            control,
+            unread: VecDeque::new(),
+            events: 0,
+            spawn_counts: Default::default(),
+        }
     }
 
     /// The node that the leader asked this one to pass its announcement to, along with the welcome.
@@ -525,7 +531,16 @@ impl Worker {
         self.send_events(vec![AttemptEvent { attempt, action }]);
     }
 
-    fn send_events(&mut self, events: Vec<AttemptEvent>) {
+    fn send_events(&mut self, mut events: Vec<AttemptEvent>) {
+        for AttemptEvent { attempt, action } in &mut events {
+            let count = self.spawn_counts.entry(*attempt).or_default();
+            *count += u64::from(matches!(action, Action::Spawn(_)));
+            match action {
+                Action::Spawn(spawn) => spawn.commands.count = *count,
+                Action::Finish(report) => report.commands.count = *count,
+                _ => {}
+            }
+        }
         self.events += events.len() as u64;
         self.requests.send(&vec![NodeRequest::Events { events, through: self.events }]).unwrap();
     }

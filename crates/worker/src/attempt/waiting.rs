@@ -34,8 +34,7 @@ impl Attempt {
         await_sent: impl Fn() -> F,
     ) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
         if !self.keeps_history() {
-            self.await_any(limit).await?;
-            return Ok(Vec::new());
+            return self.hear_live(limit).await.map(outcomes_of);
         }
         let left = limit.map(|limit| self.follow(|it| it.time_left(limit))).transpose()?;
         let is_poll = limit == Some(Duration::ZERO);
@@ -65,7 +64,7 @@ impl Attempt {
         };
         let mut history = self.history.lock();
         ends.iter().for_each(|it| history.note_heard(it.task));
-        Ok(ends.into_iter().map(|it| (it.task, it.outcome)).collect())
+        Ok(outcomes_of(ends))
     }
 
     /// Takes the ends that have come, once there is one or `limit` has passed.
@@ -218,4 +217,8 @@ impl Attempt {
         *last_polling_pause = slot_time;
         POLLING_PAUSE
     }
+}
+
+fn outcomes_of(ends: Vec<HeardEnd>) -> Vec<(TaskId, Outcome)> {
+    ends.into_iter().map(|it| (it.task, it.outcome)).collect()
 }

@@ -209,6 +209,22 @@ impl Host for FakeHost {
         Ok(ended)
     }
 
+    async fn start_timer(&self, duration: Duration) -> Result<TaskId, Stopped> {
+        let (mut children, report) = (self.children.lock(), self.report.clone());
+        let timer = kiln_types::TryId { task: self.task, number: 0 }.timer(children.1.len() as u64);
+        let handle = children.0.spawn(async move {
+            tokio::time::sleep(duration).await;
+            let _ = report.send((timer, Outcome::Succeeded(Arc::default())));
+        });
+        children.1.insert(timer, handle);
+        Ok(timer)
+    }
+
+    fn stop_timer(&self, timer: TaskId) -> Result<(), Stopped> {
+        self.children.lock().1[&timer].abort();
+        Ok(())
+    }
+
     async fn recall(
         &self,
         task: TaskId,
