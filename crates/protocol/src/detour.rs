@@ -28,7 +28,7 @@ const SEEK_EVERY: Duration = Duration::from_secs(1);
 const NODES_PER_SEEK: usize = 3;
 
 /// The calls that nodes make by way of each other. None depends on which node makes it.
-const FORWARDED: [&str; 17] = [
+const FORWARDED: [&str; 18] = [
     "catalog.read",
     "catalog.write",
     "consensus.status",
@@ -41,6 +41,7 @@ const FORWARDED: [&str; 17] = [
     "shard.gossip",
     "shard.is_live",
     "shard.live_objects",
+    "shard.markers",
     "shard.outcomes",
     "shard.recompute",
     "shard.revoked",

@@ -127,6 +127,7 @@ fn fuzz_protocol_wire() {
         call::<audit::ReportAction>(),
         call::<outcomes::GetStagedNames>(),
         call::<outcomes::GetArgumentPacks>(),
+        call::<outcomes::GetMarkers>(),
         call::<outcomes::IsLive>(),
         call::<outcomes::JobObjects>(),
         call::<watch::NameInJob>(),

@@ -58,8 +58,14 @@ impl Rig {
         self.ledger.apply(command, &mut Vec::new());
     }
 
-    fn send_event(&mut self, task: &str, action: Action) {
+    fn send_event(&mut self, task: &str, mut action: Action) {
         let attempt = AttemptId { task: self.tasks[task], number: 1 };
+        let count = self.ledger.task(attempt.task).unwrap().children().len() as u64;
+        match &mut action {
+            Action::Spawn(spawn) => spawn.commands.count = count + 1,
+            Action::Finish(report) => report.commands.count = count,
+            _ => {}
+        }
         self.apply(LedgerCommand::Attempt(AttemptEvent { attempt, action }));
     }
 

@@ -298,7 +298,9 @@ impl Shard {
                 self.handle(SchedulerEvent::SpawnProposed { parent, spawn: &spawn });
             }
             CommitSpawn(parent, child) => {
-                let (attempt, spawn) = self.spawn(parent, child);
+                let (attempt, mut spawn) = self.spawn(parent, child);
+                let earlier = self.ledger.task(attempt.task).map_or(0, |it| it.children().len());
+                spawn.commands.count = earlier as u64 + 1;
                 let action = Action::Spawn(spawn);
                 self.apply(LedgerCommand::Attempt(AttemptEvent { attempt, action }));
                 self.handle(SchedulerEvent::CreationCommitted(self.tasks[child]));

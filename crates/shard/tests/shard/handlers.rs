@@ -128,6 +128,7 @@ fn kinds() -> Vec<Kind> {
         call::<outcomes::GetOutcomes>(),
         call::<outcomes::GetStagedNames>(),
         call::<outcomes::GetArgumentPacks>(),
+        call::<outcomes::GetMarkers>(),
         call::<outcomes::IsLive>(),
         call::<audit::ReadAudit>(),
         call::<audit::ReportAction>(),

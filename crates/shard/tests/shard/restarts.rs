@@ -217,7 +217,7 @@ async fn guest_that_differs(attempt: &Attempt, number: usize) -> Result<Outcome,
 /// Each gives an endless worker its processor time, which is replayed, and then cancels that.
 async fn guest_with_processor_time(attempt: &Attempt, number: usize) -> Result<Outcome, Stopped> {
     let Some(fate) = attempt.spec().entrypoint.strip_prefix("timed_seeds_a_worker_and_") else {
-        return guest_that_comes_back(attempt, number).await;
+        return guest_that_comes_back(attempt).await;
     };
     let needs_room = fate == "makes_room";
     attempt.set_memory(if needs_room { 600 << 20 } else { 0 });
@@ -240,7 +240,7 @@ async fn guest_with_processor_time(attempt: &Attempt, number: usize) -> Result<O
     Ok(success(0))
 }
 
-async fn guest_that_comes_back(attempt: &Attempt, number: usize) -> Result<Outcome, Stopped> {
+async fn guest_that_comes_back(attempt: &Attempt) -> Result<Outcome, Stopped> {
     match attempt.spec().entrypoint.as_str() {
         "passes_on_a_finished_task" => {
             let tasks = spawn(attempt, "second", payload(0), 1).await?;

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use futures::future::try_join_all;
+use futures::future::{Either, select, try_join_all};
 use kiln::{Result, time};
 
 fn now_us() -> u64 {
@@ -33,4 +33,38 @@ async fn stamp_in_branches() -> Result<Vec<(u64, u64)>> {
     let stamps = try_join_all(branches.map(stamp_after)).await?;
     endless.cancel();
     crate::nothing().label("gate").await.map(|()| stamps)
+}
+
+/// Races a quick child and a slow one against a timer, with the loser polled first each time. It looks at
+/// them only after a child has run on a node with the label `gate`. Gives the winners, and its own age in ms.
+#[kiln::task(caps(spawn, clock))]
+async fn race_behind_gate(timeout_ms: u64) -> Result<(Vec<String>, u64)> {
+    let mut timer = time::timer(Duration::from_millis(timeout_ms));
+    let [quick, slow] = [0, timeout_ms + 500].map(|ms| kiln::spawn(crate::clocks::timer(ms)));
+    crate::nothing().label("gate").await?;
+    let mut winners = Vec::new();
+    winners.push(if let Either::Left(_) = select(&mut timer, quick).await { "timer" } else { "quick" });
+    winners.push(if let Either::Left(_) = select(slow, timer).await { "slow" } else { "timer" });
+    Ok((winners.into_iter().map(String::from).collect(), time::monotonic().as_millis() as u64))
+}
+
+/// Gives each of its children all that it can read of clocks, and then waits for a node with the label `gate`.
+#[kiln::task(caps(spawn, clock))]
+async fn spawn_with_readings(count: u32) -> Result<()> {
+    for _ in 0..count {
+        let until = time::processor() + Duration::from_millis(5);
+        let spins = (0..).take_while(|_| time::processor() < until && now_us() > 0).count() as u64;
+        std::thread::sleep(Duration::from_millis(1));
+        let child = kiln::spawn(crate::add(spins + now_us(), time::monotonic().as_nanos() as u64));
+        if let Either::Right(((), late)) = select(child, time::timer(Duration::from_millis(3))).await {
+            late.cancel();
+        }
+    }
+    crate::nothing().label("gate").await
+}
+
+/// Has a retry, and fails once its only child has been cancelled.
+#[kiln::task(caps(spawn, clock), retries = 1)]
+async fn retry_a_step() -> Result<()> {
+    crate::clocks::timer(1_000_000).await.map(drop)
 }
