@@ -63,6 +63,13 @@ impl State {
         self.0.ledger.take_released_jobs();
     }
 
+    /// Does all that is left of cancelling the tasks below those that have ended, as a leader would in steps.
+    pub fn finish_sweeps(&mut self) {
+        while let Some(job) = self.0.ledger.first_job_being_swept() {
+            self.0.ledger.apply(ledger::LedgerCommand::Sweep(job), &mut Vec::new());
+        }
+    }
+
     /// The generation below which each holder's credentials are revoked.
     pub fn revoked(&self) -> &Revoked {
         self.0.registry.revoked()

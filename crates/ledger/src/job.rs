@@ -20,6 +20,7 @@ use crate::{
     recompute::Writer,
     restarts::{TaskRestarts, Weight},
     timers::Timer,
+    upgrade::Inherited,
 };
 
 /// A tree of tasks.
@@ -71,6 +72,8 @@ pub struct Job {
     pub(crate) size_bytes: u64,
     /// What counts against the job's limits: all its tasks but those of abandoned tries.
     pub(crate) wanted: Weight,
+    #[serde(default)]
+    pub(crate) inherited: Inherited,
 }
 
 /// All that the ledger records of one task.
@@ -308,6 +311,7 @@ impl Job {
             fresh_starts: FreshStarts::default(),
             markers: BTreeMap::new(),
             timers: imbl::OrdMap::new(),
+            inherited: Inherited::default(),
             ..*self
         }
     }

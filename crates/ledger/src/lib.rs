@@ -24,6 +24,7 @@ mod task_table;
 mod timers;
 mod tree;
 mod tries;
+mod upgrade;
 
 #[cfg(test)]
 mod tests;

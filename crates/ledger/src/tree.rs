@@ -53,6 +53,7 @@ impl Ledger {
             timers: Default::default(),
             end_count: 0,
             wanted: Default::default(),
+            inherited: Default::default(),
         };
         job.add_task(id.root(), Task::new(spec));
         self.effects.extend(stand_ins.into_iter().map(|stand_in| job.add_stand_in(stand_in)));

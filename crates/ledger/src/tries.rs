@@ -7,9 +7,9 @@
 //! Nothing can tell which of a new try's children is "the same step" as one of the last try's. So a task
 //! below which a client has cancelled a step gets no new try, since that could undo the cancel (promise 4).
 
-use kiln_types::{AttemptId, Failure, FailureKind, JobId, Outcome, TaskId};
+use kiln_types::{AttemptId, Failure, FailureKind, Outcome, TaskId};
 
-use crate::{Job, Ledger, attempts::AttemptExit, history::CommandDetails};
+use crate::{Job, Ledger, attempts::AttemptExit};
 
 /// How many new tries a task may have besides its `retries`.
 pub(crate) const MAX_UNPLANNED_TRIES: u8 = 32;
@@ -109,25 +109,5 @@ impl Ledger {
             }
         }
         self.quotas.update(job, before);
-    }
-
-    /// Call this once on a ledger that was converted from format 12, which had no event histories. Each live
-    /// job that has spawned begins a new try, or fails if a client has cancelled one of its steps.
-    pub fn begin_tries_after_upgrade(&mut self, has_cancelled_step: impl Fn(JobId) -> bool) {
-        for id in Vec::from_iter(self.live_jobs.iter().map(|it| it.1)) {
-            let job = self.live_job_mut(id);
-            // A new try can await none of the tasks that have ended but those which stand in for its arguments.
-            for given in job.tasks[&id.root()].spec.args.tasks.clone() {
-                job.tasks[&given].end_number = job.number_end();
-            }
-            let root = &mut job.tasks[&id.root()];
-            if root.has_children() && root.decided().is_none() {
-                root.has_cancelled_step = has_cancelled_step(id);
-                self.try_again(id.root(), Setback::Upgrade);
-            }
-        }
-        self.update_history(CommandDetails::default());
-        // The first leader begins from the state, and needs no effects.
-        self.effects.clear();
     }
 }

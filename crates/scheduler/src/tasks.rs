@@ -140,7 +140,7 @@ impl Scheduler {
             spec: task.spec.clone(),
             recomputes: task.recomputes.clone(),
             job_reuses: job.reuse,
-            job_rules: job.rules.for_guests(),
+            job_rules: job.rules,
             job_secret: job.secret,
             quota: kiln_protocol::session::QuotaTerms {
                 default_bytes: job.default_quota_bytes,

@@ -126,8 +126,10 @@ impl Replicated {
         if format <= 12 {
             return Ok(Self::at(Stage::Through12(old)));
         }
+        // A root that is ending shows its names when its sweep is over, and which it shows depends on the rules.
+        old.finish_sweeps();
         let mut state = STATE.read_in(12, &into_bytes(old)?)?;
-        state.finish_upgrade();
+        state.ledger.begin_tries_after_upgrade();
         Ok(Self { state, stage: Stage::Current })
     }
 }

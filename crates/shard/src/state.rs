@@ -56,12 +56,6 @@ pub(crate) struct ShardState {
 }
 
 impl ShardState {
-    /// Finishes the conversion of a state from format 12, with what needs more than one value of it.
-    /// Every replica does this once, between the same two entries.
-    pub(crate) fn finish_upgrade(&mut self) {
-        self.ledger.begin_tries_after_upgrade(|_| false);
-    }
-
     pub(crate) fn apply(
         &mut self,
         change: StateChange,

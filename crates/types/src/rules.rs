@@ -1,9 +1,9 @@
-//! The gate that keeps a log's entries under the rules that they were written under.
+//! The format in which a job was submitted, as far as that still matters.
 
 use serde::{Deserialize, Serialize};
 
-/// Whose rules apply to the next entry of a shard's log. The ledger and the catalog each hold one, which
-/// `ShardState::enter_format` in `shard/state.rs` sets. A leader always runs under the latest.
+/// The rules under which a job began, which decide its guests' random bytes and how its results are reused.
+/// No log entry's effect depends on them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each is named after its format")]
 pub enum Rules {
@@ -11,32 +11,13 @@ pub enum Rules {
     Format9,
     Format10,
     Format11,
+    /// Later formats have changed neither.
     #[default]
     Format12,
 }
 
 impl Rules {
-    /// The rules of a format's entries. Format 7 has a state machine of its own.
-    pub fn of_format(format: u32) -> Self {
-        match format {
-            ..=8 => Self::Format8,
-            9 => Self::Format9,
-            10 => Self::Format10,
-            11 => Self::Format11,
-            12.. => Self::Format12,
-        }
-    }
-
-    /// The earliest rules that show a guest the same as these. Workers are told those, since one of
-    /// the last release cannot read the name of the newest.
-    pub fn for_guests(self) -> Self {
-        match self {
-            Self::Format8 => Self::Format8,
-            Self::Format9 | Self::Format10 | Self::Format11 | Self::Format12 => Self::Format9,
-        }
-    }
-
-    /// Those of a state that was stored before it said which.
+    /// Those of a job that was stored before it said which.
     pub fn unstated() -> Self {
         Self::Format8
     }

@@ -32,6 +32,10 @@ pub(crate) struct SweepCursor {
 }
 
 impl Ledger {
+    pub(crate) fn first_job_being_swept(&self) -> Option<JobId> {
+        self.sweeps.keys().next().copied()
+    }
+
     /// Whether some task of this job is yet to be cancelled because one above it has ended.
     pub fn is_being_swept(&self, job: JobId) -> bool {
         self.sweeps.contains_key(&job)

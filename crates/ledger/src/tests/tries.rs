@@ -115,7 +115,8 @@ fn an_upgrade_gives_a_live_parent_a_new_try_unless_a_client_has_cancelled_a_step
     for has_cancel in [false, true] {
         let mut rig = Rig::new();
         let child = Parent::start(&mut rig, JOB.root()).spawn(&mut rig, "child");
-        rig.ledger.begin_tries_after_upgrade(|_| has_cancel);
+        rig.ledger.live_job_mut(JOB).inherited.has_cancelled_step = has_cancel;
+        rig.ledger.begin_tries_after_upgrade();
         rig.check_invariants();
         assert_eq!(rig.ledger.outcome(child), Some(&Outcome::Cancelled));
         match has_cancel {

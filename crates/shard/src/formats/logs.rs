@@ -86,6 +86,7 @@ fn apply(to: &mut Replicated, entry: ShardEntry) {
         Logged::Current(body) => {
             *to = std::mem::take(to).into_format(FORMAT_VERSION).unwrap();
             to.state.ledger.stamp(body.stamp_unix_us);
+            to.state.ledger.advance_clock(body.clock, &mut Vec::new());
             to.state.apply(body.change, &mut Vec::new());
             to.state.ledger.take_released_jobs();
         }

@@ -29,12 +29,9 @@ impl Leader {
         state: &ShardState,
         node: NodeId,
         session: SessionId,
-        mut events: Vec<AttemptEvent>,
+        events: Vec<AttemptEvent>,
         through: u64,
     ) {
-        if self.settings.get(&node).is_some_and(|&(version, _)| version < kiln_net::WIRE_VERSION) {
-            events.iter_mut().for_each(|event| keep_out_of_reuse(&mut event.action));
-        }
         let (mut children, mut cancels, mut offers) = (Vec::new(), Vec::new(), Vec::new());
         for event in &events {
             self.ask_after_holders(state, event.action.receipts(), Some(node));
@@ -214,16 +211,6 @@ impl Leader {
             }
         }
         first_child.filter(|&child| has_only_spawns && self.scheduler.is_awaiting_reuse(child))
-    }
-}
-
-/// A node of the last release shows guests other things, and compares what they observed by other rules.
-/// So its results are tainted, it is not told to save its observations, and its matches are not trusted.
-fn keep_out_of_reuse(action: &mut Action) {
-    match action {
-        Action::Spawn(spawn) => spawn.equivalent = None,
-        Action::Finish(report) => (report.is_tainted, report.awaits_acceptance) = (true, false),
-        _ => {}
     }
 }
 

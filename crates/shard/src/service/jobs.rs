@@ -182,8 +182,10 @@ pub(super) async fn join(
 }
 
 fn join_reply(job: &Job, id: TaskId) -> Option<JoinReply> {
-    let task = job.tasks.get(&id)?;
-    let (outcome, log) = (task.outcome().cloned(), task.log.as_deref().cloned());
+    let (outcome, log) = match job.tasks.get(&id) {
+        Some(task) => (task.outcome().cloned(), task.log.as_deref().cloned()),
+        None => job.has_forgotten(id).then_some((Some(kiln_types::Outcome::Cancelled), None))?,
+    };
     let Some(outcome) = outcome else { return Some(JoinReply::Pending(job.counts)) };
     let published = job.published.clone();
     Some(JoinReply::Ended(Ended { outcome, published, log, counts: job.counts }))

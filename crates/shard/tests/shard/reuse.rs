@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use kiln_protocol::{GetRoster, Join, JoinReply, events::Action, session::Order};
+use kiln_protocol::{GetRoster, Join, JoinReply, events::Action};
 use kiln_shard::{ResultStore, ReuseRequest, StoredResult};
 use kiln_types::{
     AttemptId, Failure, FailureKind, Handle, Home, Object, ObjectKind, Outcome, Payload, TaskId,
@@ -189,23 +189,4 @@ async fn many_hits_on_one_large_result_do_not_end_the_leadership() {
     }
     rig.call(&kiln_protocol::Cancel { task: root }).await;
     assert_eq!(rig.term(), term);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_result_from_a_node_of_the_last_release_is_not_reused_and_taints_its_parent() {
-    let rig = Rig::start().await;
-    let mut worker = rig.older_worker().await;
-    let task = rig.submit(1, "parent").await;
-    let parent = worker.next_start().await;
-    worker.spawn(parent, spec("cached"));
-    worker.run_next(value("as copies")).await;
-    let taint = |order| match order {
-        Order::Ended { is_tainted, .. } => Some(is_tainted),
-        _ => None,
-    };
-    assert!(worker.next(taint).await);
-    worker.stay_up(SETTLE).await;
-    let spec = Arc::new(spec("cached"));
-    let wanted = ReuseRequest { task, key: spec.reuse_key(), equivalent: None, spec };
-    assert!(matches!(rig.results.find("ada", vec![wanted]).await[..], [StoredResult::Miss]));
 }

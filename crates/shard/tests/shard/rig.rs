@@ -324,18 +324,6 @@ impl Rig {
         worker.offer_slots(100);
         worker
     }
-
-    /// The same, for a node of the last release.
-    pub async fn older_worker(&self) -> Worker {
-        let mut worker =
-            Worker::open(info("worker", &self.worker), &self.worker, self.host.address(), &[])
-                .await;
-        worker.hello.wire_version -= 1;
-        worker.say_hello();
-        worker.attach().await;
-        worker.offer_slots(100);
-        worker
-    }
 }
 
 pub struct Worker {

@@ -238,18 +238,3 @@ async fn a_node_whose_sessions_keep_sticking_loses_its_attempts_and_is_quarantin
     tokio::join!(worker.stay_up(8 * RUN_LEASE), other.stay_up(8 * RUN_LEASE));
     assert!(!is_quarantined().await);
 }
-
-#[tokio::test(start_paused = true)]
-async fn a_node_of_the_last_release_can_be_told_to_start_a_new_job() {
-    let rig = Rig::start().await;
-    let mut worker = rig.older_worker().await;
-    rig.submit(1, "root").await;
-    let start = worker.next(|it| matches!(it, Order::Start(_)).then_some(vec![it])).await;
-    let orders = kiln_upgrade::Message::down::<Vec<Order>>("shard.session");
-    for release in [kiln_upgrade::Release::Previous, kiln_upgrade::Release::BeforePrevious] {
-        assert_eq!(
-            orders.write_previous(release, &postcard::to_stdvec(&start).unwrap()).err(),
-            None
-        );
-    }
-}

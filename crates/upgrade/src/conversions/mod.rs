@@ -1,7 +1,7 @@
 //! Each change that a format has made to a stored type, and what it does to older values.
 //!
 //! A new field needs only `#[serde(default)]`, and a new variant or a wider number needs nothing. What
-//! must look at a whole state, such as a recount, goes in `ShardState::finish_upgrade` in `shard/state.rs`.
+//! must look at a whole state, such as a recount, goes in `into_format` in `shard/replicated.rs`.
 
 mod catalog;
 mod ledger;
@@ -18,7 +18,6 @@ pub(crate) struct Conversion {
     pub(crate) change: Change,
 }
 
-#[allow(dead_code, reason = "not every format needs every kind")]
 pub(crate) enum Change {
     /// Throws a field away.
     Remove,
@@ -39,7 +38,6 @@ pub(crate) fn between(from: u32, to: u32) -> Vec<&'static Conversion> {
 }
 
 /// Takes a field out of a struct. It is nil if there is none.
-#[allow(dead_code, reason = "not every format needs an edit")]
 pub(crate) fn take(from: &mut Value, field: &str) -> Value {
     let Value::Map(fields) = from else { return Value::Nil };
     let place = fields.iter().position(|(name, _)| name.as_str() == Some(field));
@@ -47,7 +45,6 @@ pub(crate) fn take(from: &mut Value, field: &str) -> Value {
 }
 
 /// Gives a struct a field, in place of any of that name.
-#[allow(dead_code, reason = "not every format needs an edit")]
 pub(crate) fn set(of: &mut Value, field: &str, value: impl Into<Value>) {
     take(of, field);
     if let Value::Map(fields) = of {
