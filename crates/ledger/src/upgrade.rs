@@ -43,6 +43,7 @@ impl Ledger {
                 self.try_again(id.root(), Setback::Upgrade);
             }
         }
+        self.review_room();
         self.update_history(CommandDetails::default());
         // The first leader begins from the state, and needs no effects.
         self.effects.clear();

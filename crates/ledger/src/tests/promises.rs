@@ -31,6 +31,7 @@ fn a_superseded_attempt_can_do_nothing() {
     assert_eq!(rig.spawn_spec(old, spec("other")).1, []);
     assert_eq!(rig.send_event(old, cancel(child)), []);
     assert_eq!(rig.finish(old, value(1)), []);
+    rig.skip_replay(new);
     rig.finish(new, value(2));
     assert_eq!(rig.ledger.outcome(JOB.root()), Some(&value(2)));
 }

@@ -124,8 +124,8 @@ fn a_cancelled_task_waits_for_the_sweep_of_a_child_that_had_just_succeeded() {
     let root = rig.assign(JOB.root(), 0);
     let upper = subtree(&mut rig, root, "upper", 1);
     let lower = subtree(&mut rig, upper, "lower", 100);
-    let action = Action::Finish(value(1).into());
-    apply_alone(&mut rig, LedgerCommand::Attempt(AttemptEvent { attempt: lower, action }));
+    let finish = rig.event(lower, Action::Finish(value(1).into()));
+    apply_alone(&mut rig, finish);
     apply_alone(&mut rig, LedgerCommand::Cancel { task: upper.task });
     while rig.ledger.outcome(upper.task).is_none() {
         assert!(rig.ledger.is_being_swept(JOB));
