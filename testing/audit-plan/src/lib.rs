@@ -98,7 +98,7 @@ pub struct Known<B> {
     pub content: Content,
 }
 
-/// What one attempt made. The seed of its content is the attempt's *nonce*, which no other has.
+/// What one try made. The seed of its content is the try's *nonce*, which no other has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Output<B> {
     /// Where the task is in its job, such as `top/1/0`, or `cached/KEY`.

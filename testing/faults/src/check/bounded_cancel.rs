@@ -24,7 +24,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     }
     for parent in &history.attempts {
         for (acknowledged_s, child) in &parent.cancels {
-            guest_cancel(history, parent, child, *acknowledged_s, verdict);
+            guest_cancel(history, child, *acknowledged_s, verdict);
         }
     }
     for (task, (joined_s, _)) in history.first_joins() {
@@ -36,18 +36,10 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     }
 }
 
-/// Another attempt of the parent may want the child, and then it rightly runs on or starts afresh.
-fn guest_cancel(history: &History, by: &Attempt, child: &str, at_s: f64, verdict: &mut Verdict) {
-    let rivals = history.spawners_of(child).filter(|(other, _)| {
-        other.number > by.number || (other.number < by.number && history.end_s(other) > by.start_s)
-    });
-    let wanted_s = rivals.map(|(_, spawned_s)| spawned_s).fold(f64::INFINITY, f64::min);
-    let wanted_s = wanted_s - history.skew_s;
-    if wanted_s < at_s {
-        return;
-    }
+/// A guest's cancel always stands, since a restart repeats it and a new try has other children.
+fn guest_cancel(history: &History, child: &str, at_s: f64, verdict: &mut Verdict) {
     verdict.saw("cancels by guests");
-    for attempt in history.attempts_under(child).filter(|attempt| attempt.start_s < wanted_s) {
+    for attempt in history.attempts_under(child) {
         starts_before(history, attempt, child, at_s, verdict);
         stops_after(history, attempt, at_s - REACHABLE_S..at_s, verdict);
     }

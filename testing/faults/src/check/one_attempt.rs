@@ -31,7 +31,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
         let (marked, failures) =
             (ended.outputs().iter().filter(|made| made.signs != Signs::Names), ended.failures());
         for nonce in marked.map(|made| made.nonce).chain(failures.iter().copied()) {
-            let Some(author) = authors.get(&nonce) else {
+            let Some(all @ [author, ..]) = authors.get(&nonce).map(Vec::as_slice) else {
                 verdict.broken(OneAttempt, format!("no traced attempt made {nonce} of {task}"));
                 continue;
             };
@@ -45,7 +45,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
             if *accepted.entry(&author.task).or_insert(nonce) != nonce {
                 verdict.broken(OneAttempt, format!("{author} was accepted, and so was another"));
             }
-            if zombies.contains(&(&author.task, author.number)) {
+            if all.iter().all(|it| zombies.contains(&(&it.task, it.number))) {
                 verdict.broken(OneAttempt, format!("{author} was superseded, and then accepted"));
             }
         }
@@ -67,11 +67,18 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     }
 }
 
-/// The attempt that each nonce belongs to: the one that spawned a mark with it.
-fn authors(history: &History) -> BTreeMap<u64, &Attempt> {
-    let author =
-        |mark: &Attempt| Some((mark.marked_nonce()?, history.spawners_of(&mark.task).next()?.0));
-    history.attempts.iter().filter_map(author).collect()
+/// The attempts that may have given a result with each nonce. A restart replays the nonce of its try, so they
+/// are those that spawned a mark with it, less any that offered no result where another did.
+fn authors(history: &History) -> BTreeMap<u64, Vec<&Attempt>> {
+    let authors = |mark: &Attempt| {
+        let nonce = mark.marked_nonce()?;
+        let mut all = Vec::from_iter(history.spawners_of(&mark.task).map(|it| it.0));
+        if all.iter().any(|it| it.offer_s.is_some()) {
+            all.retain(|it| it.offer_s.is_some());
+        }
+        Some((nonce, all))
+    };
+    history.attempts.iter().filter_map(authors).collect()
 }
 
 /// An attempt that logs writes its nonce, and nothing else.

@@ -132,6 +132,19 @@ fn a_result_from_beyond_a_lease_is_caught() {
 }
 
 #[test]
+fn a_zombies_nonce_may_be_accepted_only_from_an_attempt_that_has_replayed_it() {
+    for (offer_s, broken) in [(Some(13.0), &[][..]), (None, &[OneAttempt])] {
+        check(broken, |lines, attempts| {
+            lines.extend([fault("isolate", 1.5, 12.0), fault("fill", 1.5, 1.6)]);
+            lines[2]["until_s"] = 14.into();
+            attempts[0].offer_s = Some(2.0);
+            let (node, spawns) = ("n1".into(), vec![(4.6, format!("{JOB}/mark"))]);
+            attempts.push(Attempt { node, spawns, offer_s, ..attempt("", 2, 4.5, 13.0) });
+        });
+    }
+}
+
+#[test]
 fn a_join_below_the_top_shows_its_jobs_names_or_none_yet() {
     let shows = |at_s, names: Value, broken| {
         let mut line = join(at_s, |it| it["published"] = names);

@@ -1,4 +1,4 @@
-//! The fault harness's tasks. Every attempt's output differs, so a result says which attempt made it.
+//! The fault harness's tasks. Every try's output differs, so a result says which try made it.
 
 mod attacks;
 mod commands;
@@ -17,7 +17,8 @@ const READ_BYTES: u64 = 64 * 1024;
 /// A little more than the longest range proof.
 const MAX_SHORT_BYTES: u64 = 36 * 1024;
 
-/// A number that no other attempt has. A guest has no randomness, but its clocks jitter.
+/// A number that no other try has. A guest has no randomness, but its clocks jitter. A restarted parent reads
+/// the same times again once it has spawned, so only a task with no children has another in each attempt.
 fn nonce(salt: &str) -> u64 {
     let clocks = (0..32).flat_map(|_| [time::monotonic(), time::processor()]);
     clocks.fold(salted(0, salt), |sum, reading| mix(sum, reading.as_nanos() as u64))

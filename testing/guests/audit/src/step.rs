@@ -74,7 +74,7 @@ async fn follow(path: String, plan: Plan, input: Known<Blob>) -> Result<Report> 
     Ok(report)
 }
 
-/// A child that only one attempt spawns.
+/// A child that only one try spawns.
 #[kiln::task(caps(write, publish), memory = "16 MiB")]
 pub(crate) async fn mark(nonce: u64, path: String) -> Result<()> {
     kiln::publish(&child_name(&path, nonce), &Blob::from_bytes(&nonce.to_le_bytes())?)
