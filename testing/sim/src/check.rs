@@ -4,17 +4,14 @@
 //! that the ledger has lost. So is the agreement of replicas. Promise 3 is the store's, which is
 //! not simulated.
 
-mod job_log;
+mod tries;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use kiln_types::{AttemptId, FailureKind, JobId, Outcome, TaskId};
 
-use self::job_log::JobLog;
-use crate::history::{AttemptRun, EventCounts, FaultKind, HistoryData};
+use self::tries::{DeniedTry, denied_try};
+use crate::history::{AttemptRun, CancelRecord, EventCounts, FaultKind, HistoryData};
 
 const REACHABLE_STOP: Duration = Duration::from_secs(2);
 const UNREACHABLE_STOP: Duration = Duration::from_secs(10);
@@ -31,6 +28,7 @@ macro_rules! ensure {
         }
     };
 }
+use ensure;
 
 /// Returns counts of the rarer things that the checks had to allow for.
 pub(crate) fn all(record: &HistoryData) -> Result<EventCounts, String> {
@@ -38,11 +36,10 @@ pub(crate) fn all(record: &HistoryData) -> Result<EventCounts, String> {
     let outcomes = joins_are_stable(record)?;
     let accepted = results_are_of_one_live_attempt(record, &outcomes)?;
     only_accepted_effects_show(record, &outcomes, &accepted)?;
-    only_wanted_cancels_show(record)?;
-    children_are_not_repeated(record)?;
+    only_wanted_cancels_show(record, &accepted)?;
     restarts_leave_no_trace(record, &accepted)?;
-    failures_are_due(record, &outcomes, &accepted)?;
-    cancels_are_bounded(record, &outcomes, &accepted)?;
+    tries::all(record, &outcomes, &accepted)?;
+    cancels_are_bounded(record, &accepted)?;
 
     let mut totals = EventCounts::default();
     let reused = outcomes.keys().filter(|&&task| is_reused(record, &outcomes, task));
@@ -52,10 +49,18 @@ pub(crate) fn all(record: &HistoryData) -> Result<EventCounts, String> {
         "stragglers that beat their speculative attempt",
         accepted.values().filter(has_later_attempt).count(),
     );
-    let has_repeated = |id: &&AttemptId| id.number > 1 && record.runs[*id].is_repeatable;
+    let has_repeated = |id: &&AttemptId| {
+        let is_same_try = |it: &AttemptRun| it.try_number == record.runs[*id].try_number;
+        let mut earlier = runs_of(record, id.task).filter(|it| it.0 < *id);
+        earlier.any(|(_, it)| is_same_try(it) && it.children().next().is_some())
+    };
     totals.add("parents that repeated themselves", accepted.values().filter(has_repeated).count());
-    let unclear = outcomes.values().filter(|it| is_for_unclear_cancel(it));
-    totals.add("jobs failed for an unclear cancel", unclear.count());
+    let has_tried_again = |id: &&AttemptId| {
+        record.runs[*id].try_number > 0 && record.runs[*id].children().next().is_some()
+    };
+    totals.add("parents that had a new try", accepted.values().filter(has_tried_again).count());
+    let denied = outcomes.values().filter_map(|it| denied_try(it));
+    totals.add("tries denied for a client's cancel", denied.count());
     let is_zombie = |(id, run): &(&AttemptId, &AttemptRun)| {
         run.finished.is_some() && accepted.get(&id.task).is_some_and(|other| other != *id)
     };
@@ -86,8 +91,8 @@ fn results_are_of_one_live_attempt(
         match outcome {
             Outcome::Cancelled => continue,
             Outcome::Failed(failure) if failure.kind == FailureKind::KillsNodes => continue,
-            // `failures_are_due` judges this, once it is known which attempts were accepted.
-            _ if task.is_root() && is_for_unclear_cancel(outcome) => continue,
+            // No attempt gave this, and `tries.rs` judges it.
+            _ if denied_try(outcome) == Some(DeniedTry::AfterDivergence) => continue,
             _ => {}
         }
         if is_reused(record, outcomes, task) {
@@ -104,25 +109,12 @@ fn results_are_of_one_live_attempt(
     Ok(accepted)
 }
 
-fn is_for_unclear_cancel(outcome: &Outcome) -> bool {
-    matches!(outcome, Outcome::Failed(it) if it.message.contains("which of those the cancel was"))
-}
-
-/// A job fails for an unclear cancel only if it could not go on but by guessing which step a call is.
-fn failures_are_due(
-    record: &HistoryData,
-    outcomes: &Outcomes,
-    accepted: &AcceptedAttempts,
-) -> CheckResult {
-    for (task, _) in outcomes.iter().filter(|it| is_for_unclear_cancel(it.1)) {
-        let is_due = JobLog::of(record, outcomes, accepted, task.job).has_forced_a_guess();
-        ensure!(is_due, "promise 5: {task} failed for a cancel, though it needed no guess");
-    }
-    Ok(())
-}
-
 fn attempt_that_gave(record: &HistoryData, task: TaskId, outcome: &Outcome) -> Option<AttemptId> {
-    runs_of(record, task).find(|(_, run)| run.finished.as_ref() == Some(outcome)).map(|(&id, _)| id)
+    let is_source = |offered: &Outcome| match (offered, denied_try(outcome)) {
+        (Outcome::Failed(failure), Some(DeniedTry::Retry(message))) => failure.message == message,
+        _ => offered == outcome,
+    };
+    runs_of(record, task).find(|it| it.1.finished.as_ref().is_some_and(is_source)).map(|it| *it.0)
 }
 
 /// Whether the task has the success that was accepted for another with the same spec.
@@ -148,7 +140,7 @@ fn expected_outputs(
     let mut wanted: Vec<_> = [job.root()].into_iter().filter(succeeded).collect();
     while let Some(task) = wanted.pop() {
         let Some(attempt) = accepted.get(&task) else { continue };
-        wanted.extend(record.runs[attempt].spawned.iter().map(|&(child, _)| child));
+        wanted.extend(record.runs[attempt].children());
         if succeeded(&task) && !record.cached.contains_key(&task) {
             outputs.insert(task.to_string(), attempt.to_string());
         }
@@ -171,67 +163,41 @@ fn only_accepted_effects_show(
 }
 
 /// A parent sees its child cancelled only if that very attempt, or a client, asked for it.
-fn only_wanted_cancels_show(record: &HistoryData) -> CheckResult {
+fn only_wanted_cancels_show(record: &HistoryData, accepted: &AcceptedAttempts) -> CheckResult {
     for join in record.joins.iter().filter(|join| join.outcome == Outcome::Cancelled) {
         let (task, by) = (join.task, join.by);
         let is_its_own = record.parents.get(&task).copied() == by.map(|attempt| attempt.task);
-        let mut cancels = record.cancels.iter().filter(|cancel| record.is_cancel_of(cancel, task));
+        let mut cancels = record.cancels.iter().filter(|cancel| cancel.task == task);
         let asked = cancels.any(|cancel| cancel.by.is_none() || cancel.by == by);
         ensure!(
-            !is_its_own || asked,
+            !is_its_own || asked || by.is_some_and(|it| is_doomed(record, accepted, it)),
             "promise 2: {by:?} saw a cancel of {task} that it did not want"
         );
     }
     Ok(())
 }
 
-/// A restarted parent gets the same children, but for those that an earlier attempt cancelled.
-fn children_are_not_repeated(record: &HistoryData) -> CheckResult {
-    let cancelled = record.cancels.iter().filter(|cancel| cancel.by.is_some());
-    let cancelled: BTreeSet<_> = cancelled.map(|cancel| cancel.task).collect();
-    let mut by_spec = BTreeMap::<_, (usize, BTreeSet<TaskId>)>::new();
-    for (id, run) in &record.runs {
-        for &(child, spec) in &run.spawned {
-            let (most_at_once, children) = by_spec.entry((id.task, spec)).or_default();
-            let alike = run.spawned.iter().filter(|(_, other)| *other == spec).count();
-            *most_at_once = alike.max(*most_at_once);
-            children.extend([child].into_iter().filter(|child| !cancelled.contains(child)));
-        }
-    }
-    for ((parent, _), (most_at_once, children)) in by_spec {
-        ensure!(children.len() <= most_at_once, "{parent} repeated a child: {children:?}");
-    }
-    Ok(())
+/// A divergence is found only at the end of the history. Until then the guest may be told anything, and its
+/// commands do nothing.
+fn is_doomed(record: &HistoryData, accepted: &AcceptedAttempts, id: AttemptId) -> bool {
+    accepted.get(&id.task) != Some(&id) && tries::may_have_diverged(record, id)
 }
 
-/// With no restart, a parent has no children but those of its one attempt.
 fn restarts_leave_no_trace(record: &HistoryData, accepted: &AcceptedAttempts) -> CheckResult {
     for id in accepted.values() {
         let misled_by = record.runs[id].misled_by;
         misled_by
             .map_or(Ok(()), |it| Err(format!("promise 2: {id} was accepted, and saw {it}")))?;
     }
-    for child in record.runs.keys().map(|id| id.task) {
-        let Some(id) = record.parents.get(&child).and_then(|it| accepted.get(it)) else { continue };
-        let AttemptRun { spawned, is_repeatable, .. } = &record.runs[id];
-        let is_spawned = spawned.iter().any(|it| it.0 == child);
-        ensure!(is_spawned || !is_repeatable, "promise 2: {child} ran, but {id} did not spawn it");
-    }
     Ok(())
 }
 
-fn cancels_are_bounded(
-    record: &HistoryData,
-    outcomes: &Outcomes,
-    accepted: &AcceptedAttempts,
-) -> CheckResult {
-    for cancel in &record.cancels {
+fn cancels_are_bounded(record: &HistoryData, accepted: &AcceptedAttempts) -> CheckResult {
+    let counts = |it: &&CancelRecord| it.by.is_none_or(|by| !is_doomed(record, accepted, by));
+    for cancel in record.cancels.iter().filter(counts) {
         let (task, Some(at)) = (cancel.task, cancel.acknowledged) else { continue };
-        let log = JobLog::of(record, outcomes, accepted, task.job);
-        let spared = if cancel.by.is_none() { log.spared_by_cancel_of(task) } else { Vec::new() };
-        let is_bound = |it| record.is_cancel_of(cancel, it) && !spared.contains(&it);
         let runs = record.runs.iter().filter(|(id, _)| id.task.job == task.job);
-        for (id, run) in runs.filter(|(id, _)| record.lineage(id.task).any(is_bound)) {
+        for (id, run) in runs.filter(|(id, _)| record.lineage(id.task).any(|it| it == task)) {
             let AttemptRun { started, active, ended, .. } = *run;
             let cancel = || format!("promise 4: the cancel of {task} was acknowledged at {at:?}");
             ensure!(started <= at, "{}, but {id} started at {started:?}", cancel());

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use kiln_types::{AttemptId, JobId, Outcome, ShardId, Spec, SpecHash, TaskId};
+use kiln_types::{AttemptId, JobId, Outcome, ShardId, SpecHash, TaskId};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::{commits::Commits, machine::network::Machine, now};
@@ -21,10 +21,8 @@ pub(crate) struct HistoryData {
     /// The attempts that started.
     pub runs: BTreeMap<AttemptId, AttemptRun>,
     pub parents: BTreeMap<TaskId, TaskId>,
-    /// The id that each child would have had if no attempt had been superseded.
-    pub first_ids: BTreeMap<TaskId, TaskId>,
-    /// What each of those first drew its random bytes from.
-    pub seeds: BTreeMap<TaskId, TaskId>,
+    /// For each timer, the earliest time at which it may fire.
+    pub timers: BTreeMap<TaskId, Duration>,
     /// The steps of pipelines that the client may cancel.
     pub deploys: Vec<TaskId>,
     /// The tasks that may take the result of another with the same spec.
@@ -50,8 +48,6 @@ pub(crate) struct HistoryData {
     pub logs: BTreeMap<(ShardId, u64), u64>,
     /// The same for its state, at some lengths.
     pub states: BTreeMap<(ShardId, u64), u64>,
-    /// What each job's log has been asked, in order.
-    pub requests: BTreeMap<JobId, Vec<Request>>,
     /// What a simulation of [consensus alone](crate::Layers::Consensus) has committed.
     pub commits: Commits,
     /// Violations that were noticed during the run, rather than by the final checks.
@@ -65,16 +61,43 @@ pub(crate) struct AttemptRun {
     /// When the guest last computed.
     pub active: Duration,
     pub ended: Option<Duration>,
-    /// Each child, with its spec's hash.
-    pub spawned: Vec<(TaskId, SpecHash)>,
+    /// Which of its task's tries it is part of, and how many retries the task is allowed.
+    pub try_number: u32,
+    pub retries: u32,
+    /// What its choices depend on, besides its spec, its try and what it is told. An ordinary guest has zero.
+    pub whim: u32,
+    /// What it was told and what it did, each with the time.
+    pub steps: Vec<(Duration, Step)>,
     /// What it saw that no run without restarts could show. It must then not be accepted.
     pub misled_by: Option<&'static str>,
-    /// The tasks of which one must end to wake it, while that is so. It stays if the attempt is stopped then.
-    pub awaited: Option<BTreeSet<TaskId>>,
     /// What it offered as its result.
     pub finished: Option<Outcome>,
-    /// Whether it makes no choice of its own, and so must do all that earlier attempts did.
-    pub is_repeatable: bool,
+}
+
+/// One item of a parent's event history, as the guest itself sees it.
+#[derive(Clone, PartialEq)]
+pub(crate) enum Step {
+    Heard(Vec<TaskId>),
+    Read(Duration),
+    Spawn(TaskId),
+    Cancel(TaskId),
+    StartTimer(Duration),
+    StopTimer(TaskId),
+}
+
+impl Step {
+    pub fn is_command(&self) -> bool {
+        !matches!(self, Self::Heard(_) | Self::Read(_))
+    }
+}
+
+impl AttemptRun {
+    pub fn children(&self) -> impl Iterator<Item = TaskId> {
+        self.steps.iter().filter_map(|(_, step)| match step {
+            Step::Spawn(child) => Some(*child),
+            _ => None,
+        })
+    }
 }
 
 pub(crate) struct JoinRecord {
@@ -90,28 +113,8 @@ pub(crate) struct CancelRecord {
     pub task: TaskId,
     /// `None` for a client.
     pub by: Option<AttemptId>,
+    pub began: Duration,
     pub acknowledged: Option<Duration>,
-}
-
-/// A command that has been committed, whatever the ledger has made of it.
-pub(crate) enum Request {
-    Spawn {
-        by: AttemptId,
-        child: TaskId,
-        spec: Arc<Spec>,
-    },
-    Finish {
-        by: AttemptId,
-        is_success: bool,
-    },
-    Reuse(TaskId),
-    /// `by` is `None` for a client.
-    Cancel {
-        task: TaskId,
-        by: Option<AttemptId>,
-    },
-    /// A leader will wait no longer for this attempt to repeat a cancelled call.
-    GiveUpOn(AttemptId),
 }
 
 pub(crate) struct FaultWindow {
@@ -152,7 +155,7 @@ impl History {
         tracing::debug!(%task, ?by, "cancelling");
         let mut record = self.lock();
         let index = record.cancels.len();
-        record.cancels.push(CancelRecord { task, by, acknowledged: None });
+        record.cancels.push(CancelRecord { task, by, began: now(), acknowledged: None });
         move || {
             tracing::debug!(%task, "cancelled");
             self.lock().cancels[index].acknowledged = Some(now());
@@ -165,23 +168,6 @@ impl HistoryData {
     /// The task, and then its ancestors.
     pub fn lineage(&self, task: TaskId) -> impl Iterator<Item = TaskId> {
         std::iter::successors(Some(task), |task| self.parents.get(task).copied())
-    }
-
-    pub fn first_id(&self, task: TaskId) -> TaskId {
-        *self.first_ids.get(&task).unwrap_or(&task)
-    }
-
-    /// The ids under which `parent` and the attempts before it have spawned `child`.
-    pub fn ids_so_far(&self, parent: AttemptId, child: TaskId) -> BTreeSet<TaskId> {
-        let runs = self.runs.range(AttemptId { number: 0, ..parent }..=parent);
-        let spawned = runs.flat_map(|(_, run)| &run.spawned).map(|it| it.0);
-        spawned.filter(|&it| self.first_id(it) == self.first_id(child)).collect()
-    }
-
-    /// Whether the cancel is of `task`. A client's is also of any task that has taken that one's place.
-    pub fn is_cancel_of(&self, cancel: &CancelRecord, task: TaskId) -> bool {
-        cancel.task == task
-            || cancel.by.is_none() && self.first_id(cancel.task) == self.first_id(task)
     }
 
     pub fn is_faulty(&self, machine: Machine) -> bool {

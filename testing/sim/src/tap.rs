@@ -9,12 +9,11 @@ use std::{
 use bytes::{Buf, Bytes};
 use kiln_consensus::{Replica, ReplicaEvent};
 use kiln_ledger::LedgerCommand;
-use kiln_protocol::events::{Action, AttemptEvent};
 use kiln_shard::ShardEntry;
-use kiln_types::{Outcome, ShardId, TaskId};
+use kiln_types::ShardId;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::history::{History, HistoryData, Request};
+use crate::history::{History, HistoryData};
 
 /// States are compared once in this many entries.
 const STATE_EVERY: u64 = 200;
@@ -49,26 +48,6 @@ pub(crate) fn hash(value: impl Hash) -> u64 {
     hasher.finish()
 }
 
-/// What the checks need of a command, after a task of its job.
-fn request_in(command: &LedgerCommand) -> Option<(TaskId, Request)> {
-    Some(match *command {
-        LedgerCommand::Attempt(AttemptEvent { attempt: by, ref action }) => {
-            let request = match action {
-                Action::Spawn(it) => Request::Spawn { by, child: it.child, spec: it.spec.clone() },
-                Action::Cancel { child: task, .. } => Request::Cancel { task: *task, by: Some(by) },
-                Action::Finish(it) => {
-                    Request::Finish { by, is_success: matches!(it.outcome, Outcome::Succeeded(_)) }
-                }
-                _ => return None,
-            };
-            (by.task, request)
-        }
-        LedgerCommand::Reuse { task, .. } => (task, Request::Reuse(task)),
-        LedgerCommand::Cancel { task } => (task, Request::Cancel { task, by: None }),
-        _ => return None,
-    })
-}
-
 impl Tap {
     async fn run(mut self, mut source: mpsc::Receiver<ReplicaEvent<ShardEntry>>) -> Option<()> {
         loop {
@@ -96,11 +75,7 @@ impl Tap {
         let before = self.length;
         for entry in &entries {
             self.length += 1;
-            let is_new = !self.history.lock().logs.contains_key(&(self.shard, self.length));
             for command in entry.commands() {
-                if let Some((task, request)) = request_in(command).filter(|_| is_new) {
-                    self.history.lock().requests.entry(task.job).or_default().push(request);
-                }
                 if let LedgerCommand::Speculate { of, .. } = command {
                     self.history.lock().speculated.insert((*of, self.length));
                 }

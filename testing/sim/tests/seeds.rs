@@ -6,8 +6,6 @@ fn check(scenario: Scenario, seeds: &[u64]) -> EventCounts {
     let (totals, failures) = run_seeds(scenario, seeds, None);
     let failures: Vec<_> = failures.iter().map(ToString::to_string).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
-    let most_unclear = 3 + totals.get("jobs") / 200;
-    assert!(totals.get("jobs failed for an unclear cancel") <= most_unclear, "{totals}");
     totals
 }
 
@@ -47,7 +45,8 @@ fn the_promises_hold_while_many_shards_share_the_slots() {
 fn a_job_with_restarts_gives_what_some_run_without_them_could() {
     let totals = check(Scenario::Restarts, &Vec::from_iter(0..24));
     assert_met(&totals, 50, &["jobs", "parents that repeated themselves"]);
-    assert_eq!(totals.get("jobs failed for an unclear cancel"), 0);
+    assert_met(&totals, 20, &["timers heard", "parents that had a new try"]);
+    assert_met(&totals, 3, &["tries denied for a client's cancel"]);
 }
 
 #[test]

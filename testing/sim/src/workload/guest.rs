@@ -1,11 +1,13 @@
 //! Guests that spawn, join, cancel, publish, sleep and fail. Each attempt's output is its own id,
-//! and some of what it spawns and cancels is its own choice, so a zombie's work would show.
+//! so a zombie's work would show. Each try makes its own choices, and a few guests make others when
+//! they are restarted.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use kiln_protocol::events::{AttemptReport, Spawn};
 use kiln_types::{
-    Failure, FailureKind, NodeInfo, NodeRef, Outcome, Payload, Publication, Receipt, Spec, TaskId,
+    ClockKind, Failure, FailureKind, NodeInfo, NodeRef, Outcome, Payload, Publication, Receipt,
+    Spec, TaskId,
 };
 use kiln_worker::{Attempt, Runner, Stopped};
 use rand::{Rng as _, SeedableRng, seq::IndexedRandom};
@@ -14,10 +16,13 @@ use tokio::sync::watch;
 use super::{Plan, object_holding, pipelines, spec, starving};
 use crate::{
     Rng,
-    history::{AttemptRun, History, JoinRecord},
+    history::{AttemptRun, History, JoinRecord, Step},
     machine::network::Machine,
-    now,
+    now, tap,
 };
+
+/// A guest with whims keeps the same one from this attempt on, so that it gets to its end.
+const LAST_WHIM: u32 = 4;
 
 #[derive(Clone)]
 pub(crate) struct SimRunner {
@@ -37,16 +42,20 @@ impl Runner for SimRunner {
         let plan = Plan::of(&attempt.spec().args);
         let per_attempt_rng = Rng::seed_from_u64(plan.seed ^ u64::from(attempt.id().number) << 32);
         let (host, attempt) = (self.clone(), Arc::new(attempt));
-        let per_task_rng = Rng::seed_from_u64(plan.seed);
+        let mut per_task_rng = Rng::seed_from_u64(plan.seed);
+        let whim =
+            if per_task_rng.random_bool(0.3) { attempt.id().number.min(LAST_WHIM) } else { 0 };
+        let per_try_rng = Rng::seed_from_u64(tap::hash((plan.seed, attempt.try_id().number, whim)));
         self.history.lock().received.insert(attempt.id());
         self.history.lock().present.insert(attempt.id(), self.machine);
         let mut guest = SimGuest {
             host,
             attempt: attempt.clone(),
-            first_hashes: Vec::new(),
             plan,
             per_task_rng,
+            per_try_rng,
             per_attempt_rng,
+            whim,
             open: BTreeSet::new(),
         };
         tokio::spawn(async move {
@@ -65,15 +74,27 @@ impl Runner for SimRunner {
 pub(super) struct SimGuest {
     pub(super) host: SimRunner,
     pub(super) attempt: Arc<Attempt>,
-    /// What its children's specs would hash to, if no attempt had been superseded.
-    first_hashes: Vec<kiln_types::SpecHash>,
     pub(super) plan: Plan,
     /// Makes the choices that are the same in every attempt of the task.
     pub(super) per_task_rng: Rng,
-    /// Makes the choices that differ from one attempt to the next.
+    /// Makes the choices that a new try or another whim makes afresh.
+    pub(super) per_try_rng: Rng,
+    /// Decides how long it works and whether it fails, which differs from one attempt to the next.
     pub(super) per_attempt_rng: Rng,
+    /// See [`AttemptRun::whim`].
+    pub(super) whim: u32,
     /// The tasks that it has not seen end.
     open: BTreeSet<TaskId>,
+}
+
+/// Mostly short. With chance `long`, enough to outlast a lease.
+fn some_time(rng: &mut Rng, long: f64) -> Duration {
+    let most_ms = match rng.random::<f64>() / long {
+        ..0.15 => 14_000,
+        ..1.0 => 3_000,
+        _ => 300,
+    };
+    Duration::from_millis(rng.random_range(0..most_ms))
 }
 
 impl Drop for SimGuest {
@@ -87,7 +108,7 @@ impl Drop for SimGuest {
 impl SimGuest {
     async fn run(&mut self) -> Result<(), Stopped> {
         // Fetching the module and the inputs can take long enough for a permit to lapse.
-        let setup = self.some_time(0.2);
+        let setup = some_time(&mut self.per_attempt_rng, 0.2);
         self.attempt.without_slot(self.at_work(tokio::time::sleep(setup))).await?;
         let more = self.time_lost();
         self.attempt.without_slot(self.at_work(tokio::time::sleep(more))).await?;
@@ -104,23 +125,14 @@ impl SimGuest {
             self.join(0).await?;
         }
         // A long replacement gives the attempt that it replaced time to come back.
-        let work = self.some_time(if self.attempt.id().number > 1 { 0.6 } else { 0.2 });
+        let long = if self.attempt.id().number > 1 { 0.6 } else { 0.2 };
+        let work = some_time(&mut self.per_attempt_rng, long);
         self.at_work(self.attempt.sleep(work)).await?;
         let more = self.time_lost();
         self.at_work(self.attempt.sleep(more)).await?;
         self.compute().await?;
         self.finish();
         Ok(())
-    }
-
-    /// Mostly short. With chance `long`, enough to outlast a lease.
-    fn some_time(&mut self, long: f64) -> Duration {
-        let most_ms = match self.per_attempt_rng.random::<f64>() / long {
-            ..0.15 => 14_000,
-            ..1.0 => 3_000,
-            _ => 300,
-        };
-        Duration::from_millis(self.per_attempt_rng.random_range(0..most_ms))
     }
 
     /// A guest on a faulty node often takes longer, and so is still there when it matters.
@@ -134,17 +146,17 @@ impl SimGuest {
         let started = self.attempt.start().await?;
         let (id, history) = (self.attempt.id(), &self.host.history);
         tracing::debug!(%id, "started");
-        let (machine, spawned) = (self.host.machine, Vec::new());
         let run = AttemptRun {
-            machine,
+            machine: self.host.machine,
             started,
             active: started,
             ended: None,
-            spawned,
+            try_number: self.attempt.try_id().number,
+            retries: self.attempt.spec().options.retries,
+            whim: self.whim,
+            steps: Vec::new(),
             misled_by: None,
-            awaited: None,
             finished: None,
-            is_repeatable: false,
         };
         if history.lock().runs.insert(id, run).is_some() {
             history.report_violation(format!("promise 2: {id} started twice"));
@@ -176,23 +188,27 @@ impl SimGuest {
             seed =
                 if self.per_task_rng.random_bool(0.2) { seed } else { self.per_task_rng.random() };
         }
-        if self.per_attempt_rng.random_bool(0.2) {
-            let seed = self.per_attempt_rng.random();
+        if self.per_try_rng.random_bool(0.2) {
+            let seed = self.per_try_rng.random();
             children.push(self.spawn(self.below(seed), None).await?);
         }
         if self.per_task_rng.random_bool(0.3) {
             children.push(self.spawn(Plan::common(seed), None).await?);
         }
-        if self.per_attempt_rng.random_bool(0.2) {
-            let patience = self.some_time(0.3);
-            self.collect(Some(patience)).await?;
-            let child = *children.choose(&mut self.per_attempt_rng).expect("a wave has a child");
-            let acknowledged = self.host.history.cancelling(child, Some(self.attempt.id()));
-            self.attempt.cancel(child).await?;
-            acknowledged();
+        if self.per_try_rng.random_bool(0.2) {
+            let patience = some_time(&mut self.per_try_rng, 0.3);
+            if self.per_try_rng.random() {
+                let timer = self.start_timer(patience).await?;
+                self.collect(None).await?;
+                self.stop_timer(timer)?;
+            } else {
+                self.collect(Some(patience)).await?;
+            }
+            let child = *children.choose(&mut self.per_try_rng).expect("a wave has a child");
+            self.cancel(child).await?;
         }
         // Now and then a child is left running.
-        let left = usize::from(self.per_attempt_rng.random_bool(0.15));
+        let left = usize::from(self.per_try_rng.random_bool(0.15));
         self.join(left).await
     }
 
@@ -201,36 +217,53 @@ impl SimGuest {
     }
 
     async fn spawn(&mut self, plan: Plan, sibling: Option<TaskId>) -> Result<TaskId, Stopped> {
-        let spec = spec(plan.args(sibling));
-        self.spawn_as(spec.clone(), spec).await
+        self.spawn_spec(spec(plan.args(sibling))).await
     }
 
-    /// Spawns `spec`, which the checks take for `step`.
-    pub(super) async fn spawn_as(&mut self, spec: Spec, step: Spec) -> Result<TaskId, Stopped> {
+    pub(super) async fn spawn_spec(&mut self, spec: Spec) -> Result<TaskId, Stopped> {
         self.compute().await?;
         let (hash, is_cached) = (spec.hash(), spec.options.cache);
         self.attempt.await_room_to_spawn().await?;
         let child = self.attempt.name_child(&spec);
-        self.note_first_id(child, step);
-        self.attempt.spawn(Spawn::of(child, spec.into()))?;
+        self.note_step(Step::Spawn(child));
         self.host.history.lock().parents.insert(child, self.attempt.id().task);
         if is_cached {
             self.host.history.lock().cached.insert(child, hash);
         }
-        self.note(|run| run.spawned.push((child, hash)));
+        self.attempt.spawn(Spawn::of(child, spec.into()))?;
         self.open.insert(child);
         Ok(child)
     }
 
-    /// Works this out from the workload alone, so that the checks do not rest on the ledger's reckoning.
-    fn note_first_id(&mut self, child: TaskId, mut step: Spec) {
+    pub(super) async fn cancel(&mut self, child: TaskId) -> Result<(), Stopped> {
+        self.note_step(Step::Cancel(child));
+        let acknowledged = self.host.history.cancelling(child, Some(self.attempt.id()));
+        self.attempt.cancel(child).await.map(|()| acknowledged())
+    }
+
+    pub(super) async fn start_timer(&mut self, duration: Duration) -> Result<TaskId, Stopped> {
+        let due = now() + duration;
+        self.note_step(Step::StartTimer(duration));
+        let timer = self.attempt.start_timer(duration).await?;
         let mut record = self.host.history.lock();
-        step.args.tasks.iter_mut().for_each(|it| *it = record.first_id(*it));
-        let hash = step.hash();
-        let occurrence = self.first_hashes.iter().filter(|&&it| it == hash).count();
-        self.first_hashes.push(hash);
-        let first_id = record.first_id(self.attempt.id().task).child(hash, occurrence as u32);
-        record.first_ids.insert(child, first_id);
+        record.timers.entry(timer).and_modify(|it| *it = due.min(*it)).or_insert(due);
+        self.open.insert(timer);
+        Ok(timer)
+    }
+
+    /// Does nothing if it has heard that the timer has fired.
+    pub(super) fn stop_timer(&mut self, timer: TaskId) -> Result<(), Stopped> {
+        if !self.open.remove(&timer) {
+            return Ok(());
+        }
+        self.note_step(Step::StopTimer(timer));
+        self.attempt.stop_timer(timer)
+    }
+
+    pub(super) fn read_clock(&self, clock: ClockKind) -> Duration {
+        let time = self.attempt.read_clock(clock, now());
+        self.note_step(Step::Read(time));
+        time
     }
 
     async fn join(&mut self, left: usize) -> Result<(), Stopped> {
@@ -244,12 +277,18 @@ impl SimGuest {
         &mut self,
         limit: Option<Duration>,
     ) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
-        self.note(|run| run.awaited = limit.is_none().then(|| self.open.clone()));
         let ended = self.attempt.wait(limit).await?;
-        self.note(|run| run.awaited = None);
+        self.note_step(Step::Heard(ended.iter().map(|it| it.0).collect()));
+        let (history, by) = (&self.host.history, Some(self.attempt.id()));
         for (task, outcome) in ended.clone() {
-            let by = Some(self.attempt.id());
-            self.host.history.lock().joins.push(JoinRecord { task, outcome, by, published: None });
+            let due = history.lock().timers.get(&task).copied();
+            match due {
+                None => {
+                    history.lock().joins.push(JoinRecord { task, outcome, by, published: None })
+                }
+                Some(due) if due <= now() => history.count("timers heard"),
+                Some(due) => history.report_violation(format!("{task} fired before {due:?}")),
+            }
             self.open.remove(&task);
         }
         self.compute().await.map(|()| ended)
@@ -280,6 +319,10 @@ impl SimGuest {
             receipt.filter(|_| self.per_attempt_rng.random_bool(0.2)).into_iter().collect();
         self.attempt.done_computing();
         self.attempt.finish(AttemptReport { published, receipts, ..outcome.into() });
+    }
+
+    fn note_step(&self, step: Step) {
+        self.note(|run| run.steps.push((now(), step)));
     }
 
     pub(super) fn note(&self, change: impl FnOnce(&mut AttemptRun)) {

@@ -6,6 +6,8 @@ pub(crate) mod guest;
 mod pipelines;
 mod starving;
 
+use std::time::Duration;
+
 use kiln_protocol::Submit;
 use kiln_shard::{
     BlobStore, HistorySettings, MemoryBlobs, MemoryResults, NotAdmitted, ResultStore, ShardServices,
@@ -15,10 +17,12 @@ use kiln_types::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::{now, tap};
+
 const COMMON_PLANS: u64 = 12;
 const ANY_HANDLE: Handle = Handle { kind: ObjectKind::Blob, len_bytes: 0, hash: [0; 32] };
 
-/// A task's arguments. All that its guest does follows from these and its attempt's number.
+/// A task's arguments. All that its guest does follows from these and the numbers of its try and its attempt.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Plan {
     seed: u64,
@@ -107,7 +111,8 @@ impl ShardServices for AdmitAll {
         work();
     }
 
-    fn wall_clock(&self) -> std::time::Duration {
-        crate::now()
+    /// No time of day may decide anything, so this jumps back or forth by up to an hour every few seconds.
+    fn wall_clock(&self) -> Duration {
+        now() + Duration::from_secs(tap::hash(now().as_secs() / 3) % 3_600)
     }
 }

@@ -2,12 +2,13 @@
 //! restarts could show them.
 //!
 //! A release has branches that make equal calls, a timeout after which it cancels some children, siblings
-//! that hold a cancelled one's handle, and a step whose argument is the time. Each result says when its
-//! task began and ended.
+//! that hold a cancelled one's handle, and a step whose argument is the time. Some releases then fail, and may be
+//! retried. Each result says when its task began and ended.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use kiln_types::{ClockKind, Outcome, Payload, Spec, TaskId};
+use futures::FutureExt;
+use kiln_types::{ClockKind, Failure, FailureKind, Outcome, Payload, Spec, TaskId};
 use kiln_worker::Stopped;
 use rand::Rng as _;
 use serde::{Deserialize, Serialize};
@@ -43,9 +44,16 @@ fn report_in(outcome: &Outcome) -> Option<Report> {
 pub(super) async fn run(guest: &mut SimGuest) -> Result<(), Stopped> {
     guest.start().await?;
     let attempt = guest.attempt.clone();
-    let (began, mut joined) = (attempt.read_clock(ClockKind::Wall, now()), None);
+    let (began, mut joined) = (guest.read_clock(ClockKind::Wall), None);
     match attempt.spec().entrypoint.as_str() {
-        RELEASE => Release::new(guest, began).run().await?,
+        RELEASE => {
+            Release::new(guest, began).run().await?;
+            if guest.per_try_rng.random_bool(0.3) {
+                guest
+                    .finish_with(Failure::new(FailureKind::Error, attempt.id().to_string()).into());
+                return Ok(());
+            }
+        }
         WITNESS => {
             attempt.watch(attempt.spec().args.tasks[0]);
             joined = guest.collect(None).await?.pop().map(|it| it.1);
@@ -76,41 +84,38 @@ struct Release<'a> {
     napped_until: BTreeMap<TaskId, Duration>,
     /// The longest time for which any child has run.
     longest: Duration,
-    /// Whether it observes only what a later attempt is shown again. If not, its cancels are renewed.
-    is_repeatable: bool,
 }
 
 impl<'a> Release<'a> {
     fn new(guest: &'a mut SimGuest, known: Duration) -> Self {
-        let is_repeatable = guest.per_task_rng.random_bool(0.6);
         let (children, outcomes, napped_until, longest) = Default::default();
-        Self { guest, known, children, outcomes, napped_until, longest, is_repeatable }
+        Self { guest, known, children, outcomes, napped_until, longest }
     }
 
     async fn run(mut self) -> Result<(), Stopped> {
-        self.check_seed();
-        match self.is_repeatable {
-            true => self.guest.note(|run| run.is_repeatable = true),
-            false => _ = self.guest.attempt.read_clock(ClockKind::Processor, now()),
-        }
+        self.guest.read_clock(ClockKind::Processor);
         let helper = self.spawn(NAP, None, None).await?;
         let witness = self.spawn(WITNESS, Some(helper), None).await?;
         let worker = self.spawn(WORKER, Some(helper), None).await?;
         let stage = if self.guest.plan.height > 0 { RELEASE } else { NAP };
         let stage = self.spawn(stage, None, None).await?;
-        let deploy = self.spawn(DEPLOY, None, Some(self.known)).await?;
+        let time = self.known + Duration::from_secs(self.guest.whim.into());
+        let deploy = self.spawn(DEPLOY, None, Some(time)).await?;
         self.guest.host.history.lock().deploys.push(deploy);
         for _ in 0..3 {
             self.spawn(NAP, None, None).await?;
         }
         let patience = Duration::from_millis(self.guest.per_task_rng.random_range(1..3_000));
-        self.follow_branches_for(patience).await?;
-        self.cancel(helper).await?;
-        self.cancel(stage).await?;
+        match self.guest.per_task_rng.random() {
+            true => self.follow_branches_until_timer(patience).await?,
+            false => self.follow_branches_for(patience).await?,
+        }
+        self.guest.cancel(helper).await?;
+        self.guest.cancel(stage).await?;
         while self.children.keys().any(|it| *it != worker && !self.outcomes.contains_key(it)) {
             self.follow_branches(None).await?;
         }
-        self.cancel(worker).await?;
+        self.guest.cancel(worker).await?;
         self.spawn(NAP, None, None).await?;
         while self.outcomes.len() < self.children.len() {
             self.follow_branches(None).await?;
@@ -118,16 +123,38 @@ impl<'a> Release<'a> {
         let joined = report_in(&self.outcomes[&witness]).and_then(|it| it.joined);
         let do_joins_agree = joined.is_none_or(|it| it == self.outcomes[&helper]);
         self.check(do_joins_agree, "a sibling's join differ from its own");
-        let took = self.guest.attempt.read_clock(ClockKind::Monotonic, now());
-        self.check(took >= self.longest, "a child take longer than it did itself");
+        let took = self.guest.read_clock(ClockKind::Monotonic);
+        // A restart may lose the time for which the whole shard was down, and can never gain any.
+        let is_restarted = self.guest.attempt.id().number > 1;
+        self.check(took >= self.longest || is_restarted, "a child take longer than it did itself");
+        self.check(took <= now() - self.first_start(), "more time pass than has passed");
+        Ok(())
+    }
+
+    /// When the first attempt of its try started.
+    fn first_start(&self) -> Duration {
+        let (record, of) = (self.guest.host.history.lock(), self.guest.attempt.try_id());
+        let runs = record.runs.iter().filter(|it| it.0.task == of.task);
+        let starts = runs.filter(|it| it.1.try_number == of.number).map(|it| it.1.started);
+        starts.min().expect("this attempt has started")
+    }
+
+    async fn follow_branches_until_timer(&mut self, time: Duration) -> Result<(), Stopped> {
+        let began = self.guest.read_clock(ClockKind::Monotonic);
+        let timer = self.guest.start_timer(time).await?;
+        while !self.outcomes.contains_key(&timer) {
+            self.follow_branches(None).await?;
+        }
+        self.outcomes.remove(&timer);
+        let waited = self.guest.read_clock(ClockKind::Monotonic).saturating_sub(began);
+        self.check(waited >= time, "a timer fire early by its own clock");
         Ok(())
     }
 
     async fn follow_branches_for(&mut self, time: Duration) -> Result<(), Stopped> {
-        let attempt = self.guest.attempt.clone();
-        let monotonic = || attempt.read_clock(ClockKind::Monotonic, now());
-        let deadline = monotonic() + time;
-        while let Some(left) = deadline.checked_sub(monotonic()).filter(|it| !it.is_zero()) {
+        let monotonic = |it: &Self| it.guest.read_clock(ClockKind::Monotonic);
+        let deadline = monotonic(self) + time;
+        while let Some(left) = deadline.checked_sub(monotonic(self)).filter(|it| !it.is_zero()) {
             self.check(left <= time, "its monotonic clock go back");
             self.follow_branches(Some(left)).await?;
         }
@@ -137,10 +164,13 @@ impl<'a> Release<'a> {
     /// Each nap is followed by a stamp, and each stamp by its upload.
     async fn follow_branches(&mut self, limit: Option<Duration>) -> Result<(), Stopped> {
         for (task, outcome) in self.guest.collect(limit).await? {
-            let (report, (entrypoint, spawned)) = (report_in(&outcome), self.children[&task]);
+            let report = report_in(&outcome);
             self.outcomes.insert(task, outcome);
             let Some(Report { began, ended, .. }) = report else { continue };
-            self.check(began >= spawned || !self.is_repeatable, "a child begin before its spawn");
+            let (entrypoint, spawned) = self.children[&task];
+            if began < spawned {
+                self.guest.note(|run| run.misled_by = Some("a child begin before its spawn"));
+            }
             self.known = self.known.max(ended);
             self.longest = self.longest.max(ended - began);
             if self.napped_until.get(&task).is_some_and(|&it| began < it) {
@@ -158,7 +188,6 @@ impl<'a> Release<'a> {
         Ok(())
     }
 
-    /// A step stays the same step whatever `time` is added to its arguments.
     async fn spawn(
         &mut self,
         entrypoint: &'static str,
@@ -169,36 +198,17 @@ impl<'a> Release<'a> {
             (&mut self.guest.per_task_rng, self.guest.plan.height.saturating_sub(1));
         let is_plain = [STAMP, UPLOAD].contains(&entrypoint);
         let plan = if is_plain { STAMP_PLAN } else { Plan { seed: rng.random(), height } };
-        let step = Spec { entrypoint: entrypoint.into(), ..spec(plan.args(given)) };
-        let mut spec = step.clone();
+        let mut spec = Spec { entrypoint: entrypoint.into(), ..spec(plan.args(given)) };
         spec.args.value =
             postcard::to_stdvec(&(plan, time)).expect("plain data always encodes").into();
-        let child = self.guest.spawn_as(spec, step).await?;
+        let child = self.guest.spawn_spec(spec).await?;
         self.children.insert(child, (entrypoint, self.known));
         Ok(child)
     }
 
-    /// With no restart, this would stop the step altogether. So it counts for the step's earlier ids too.
-    async fn cancel(&mut self, child: TaskId) -> Result<(), Stopped> {
-        let (history, id) = (&self.guest.host.history, self.guest.attempt.id());
-        let selves = history.lock().ids_so_far(id, child);
-        let cancels = Vec::from_iter(selves.into_iter().map(|it| history.cancelling(it, Some(id))));
-        self.guest.attempt.cancel(child).await?;
-        cancels.into_iter().for_each(|acknowledged| acknowledged());
-        Ok(())
-    }
-
-    fn check_seed(&self) {
-        let (mut record, seed) =
-            (self.guest.host.history.lock(), self.guest.attempt.original_task());
-        let step = record.first_id(self.guest.attempt.id().task);
-        let first_seed = *record.seeds.entry(step).or_insert(seed);
-        drop(record);
-        self.check(seed == first_seed, "other random bytes than an earlier attempt");
-    }
-
     fn check(&self, holds: bool, what: &str) {
-        if !holds {
+        // An attempt that has diverged is given any answer, until it is stopped.
+        if !holds && self.guest.attempt.stopped().now_or_never().is_none() {
             let id = self.guest.attempt.id();
             self.guest.host.history.report_violation(format!("promise 2: {id} saw {what}"));
         }
