@@ -68,7 +68,9 @@ const BY_HAND: [(&str, &str, &[&str]); 8] = [
 ];
 
 /// The code that applies a shard's log. Recorded logs cannot reach all of it, so any change counts.
-const RULES: [&str; 5] = [
+const RULES: [&str; 7] = [
+    "format7/src",
+    "format12/src",
     "ledger/src",
     "catalog/src",
     "shard/src/state.rs",

@@ -17,7 +17,7 @@ import tarfile
 import tempfile
 import time
 from pathlib import Path
-from typing import Any, Callable
+from typing import Any, Callable, Optional
 
 HERE = Path(__file__).resolve().parent
 CENTURY_MS = 100 * 365 * 24 * 3600 * 1000
@@ -47,9 +47,9 @@ class Recording:
             raise RuntimeError(f"{args}: {done.stdout}{done.stderr}")
         return json.loads(done.stdout)
 
-    def build_tasks(self) -> None:
+    def build_tasks(self, source: str = "tasks.rs") -> None:
         self.kiln("new", "project")
-        shutil.copy(HERE / "tasks.rs", self.root / "project/src/lib.rs")
+        shutil.copy(HERE / source, self.root / "project/src/lib.rs")
         manifest = self.root / "project/Cargo.toml"
         text = re.sub(r"(?s)\[profile\.release\].*\[workspace\]", SMALL_PROFILE, manifest.read_text())
         manifest.write_text(re.sub(r"(?m)^counting = .*\n", "", text))
@@ -98,10 +98,10 @@ class Recording:
         os.kill(pid, how)
         wait_until(lambda: not is_alive(pid))
 
-    def pack(self, facts: list[dict[str, Any]]) -> Path:
+    def pack(self, facts: Any, name: str) -> Path:
         format_ = next(self.root.glob("cluster/nodes/n0/format-v*")).name[len("format-v") :]
         released = re.search(r"FORMAT_VERSION (\d+)", (HERE / "released.txt").read_text())
-        path = HERE / f"{format_}-cluster.tar.xz"
+        path = HERE / f"{format_}-{name}.tar.xz"
         if path.exists() and released and int(format_) <= int(released[1]):
             sys.exit(f"format {format_} has been released, so its cluster stays as it is")
         (self.root / "facts.json").write_text(json.dumps(facts, indent=2))
@@ -157,20 +157,20 @@ def record(recording: Recording) -> list[dict[str, Any]]:
     return facts
 
 
-def main() -> None:
+def main(usage: Optional[str], source: str, write: Callable[[Recording], Any], name: str) -> None:
     if len(sys.argv) != 2:
-        sys.exit(__doc__)
+        sys.exit(usage)
     with tempfile.TemporaryDirectory() as root:
         recording = Recording(Path(sys.argv[1]).resolve(), Path(root).resolve())
-        recording.build_tasks()
+        recording.build_tasks(source)
         try:
             recording.start()
-            facts = record(recording)
+            facts = write(recording)
         finally:
             recording.kiln("cluster", "down")
-        path = recording.pack(facts)
+        path = recording.pack(facts, name)
         print(f"wrote {path.name}, {path.stat().st_size // 1000} kB")
 
 
 if __name__ == "__main__":
-    main()
+    main(__doc__, "tasks.rs", record, "cluster")

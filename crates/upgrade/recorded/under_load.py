@@ -68,7 +68,8 @@ class Upgrade:
         assert (self.root / f"files/{build.name}-got/a").read_text() == build.text, build.name
         if build.job:
             ended = self.new.kiln("join", build.job)
-            assert build.result in (None, ended["result"]) and ended["tasks"] == 4, ended
+            # A job that was live at the upgrade has the children of two tries.
+            assert build.result in (None, ended["result"]) and 4 <= ended["tasks"] <= 7, ended
             for handle, expected in (ended["result"], build.text.upper() * 3), (ended["log"], "reported"):
                 self.new.kiln("get", handle, "-o", f"files/{build.name}-{handle}")
                 assert expected in (self.root / f"files/{build.name}-{handle}").read_text(), ended
@@ -98,6 +99,7 @@ class Upgrade:
         ballast = self.old.kiln("submit", "tasks.wasm", "ballast", "300")["job"]
         for name in others:
             self.stop(name, self.random.choice([signal.SIGKILL, signal.SIGKILL, signal.SIGTERM]))
+        for name in others:
             self.start(self.new, name)
             time.sleep(self.random.random())
             self.stop(name)
@@ -108,7 +110,7 @@ class Upgrade:
             self.stop(name)
             self.start(self.new, name)
         self.wait_for_builds(20)
-        assert self.new.kiln("join", ballast)["tasks"] == 301
+        assert 301 <= self.new.kiln("join", ballast)["tasks"] <= 601
         # The absent node then needs a snapshot in the new format.
         for _ in range(8):
             self.new.kiln("run", "tasks.wasm", "ballast", "100", "--no-fetch")
@@ -134,8 +136,8 @@ class Upgrade:
         self.new.kiln("cluster", "wait", *NODES)
         with ThreadPoolExecutor(CLIENT_COUNT) as pool:
             list(pool.map(self.check, self.builds))
-        self.new.kiln("cancel", facts["live"][-1])
-        assert self.new.kiln("join", facts["live"][0])["tasks"] == 4
+        self.new.kiln("cancel", self.new.kiln("tasks", facts["live"][0])["tasks"][-1]["task"])
+        assert self.new.kiln("join", facts["live"][0])["tasks"] in (4, 7)
         # The old client marked this output folder.
         call = ["tasks.wasm", "report", "files/ada", '["a","b"]', "false", "-o", "outputs/ada"]
         # No result from before random bytes were secret is reused, so only the second run reuses any.
@@ -146,12 +148,12 @@ class Upgrade:
         print(f"{len(self.builds)} uploads and {sum(bool(it.job) for it in self.builds)} jobs are whole")
 
 
-def main(kind: type[Upgrade], usage: Optional[str]) -> None:
+def main() -> None:
     if len(sys.argv) not in (3, 4):
-        sys.exit(usage)
+        sys.exit(__doc__)
     old, new = (Path(it).resolve() for it in sys.argv[1:3])
     with tempfile.TemporaryDirectory() as root:
-        upgrade = kind(old, new, Path(root).resolve(), int(sys.argv[3]) if sys.argv[3:] else 0)
+        upgrade = Upgrade(old, new, Path(root).resolve(), int(sys.argv[3]) if sys.argv[3:] else 0)
         upgrade.old.build_tasks()
         try:
             upgrade.run()
@@ -164,4 +166,4 @@ def main(kind: type[Upgrade], usage: Optional[str]) -> None:
 
 
 if __name__ == "__main__":
-    main(Upgrade, __doc__)
+    main()

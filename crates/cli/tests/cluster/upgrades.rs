@@ -32,6 +32,7 @@ struct Facts {
 struct User<'a> {
     cluster: &'a Cluster,
     facts: Facts,
+    format: u32,
 }
 
 #[test]
@@ -45,22 +46,65 @@ fn the_cluster_of_this_format_opens_whole() {
     check(FORMAT_VERSION);
 }
 
-fn check(format: u32) {
+/// `make_live_jobs.py` says what the jobs are. Their module was built with that format's SDK.
+#[test]
+fn the_live_jobs_of_format_12_end_rightly_and_their_module_still_runs() {
+    let (_turn, cluster) = unpack("12-live-jobs");
+    let facts: Value =
+        serde_json::from_slice(&fs::read(cluster.path("facts.json")).unwrap()).unwrap();
+    let join = |job: &str, task: usize| cluster.kiln(&["join", &text(&facts["jobs"][job][task])]);
+    cluster.up();
+    let failure = join("cancelled_step", 0).fails("error");
+    assert!(text(&failure["error"]["message"]).contains("upgraded"), "{failure}");
+    let cancelled = cluster.kiln(&["tasks", &text(&facts["jobs"]["cancelled_step"][0])]).ok();
+    assert!(cancelled["tasks"].as_array().unwrap().len() <= 3, "a step ran again: {cancelled}");
+
+    // The old module's parents are now replayed too, in the middle of their races.
+    let task_count = |job: &str| {
+        let listed = cluster.kiln(&["tasks", &text(&facts["jobs"][job][0])]).ok();
+        listed["tasks"].as_array().unwrap().len()
+    };
+    wait_until("the race has begun again", || task_count("timer_wins") == 5);
+    NODES.iter().for_each(|name| cluster.kill(name));
+    cluster.up();
+    let results = [
+        ("timer_wins", "timer"),
+        ("child_wins", "child"),
+        ("nested", "timer"),
+        ("retried", "at last"),
+    ];
+    for (job, result) in results {
+        assert_eq!(join(job, 0).ok()["result"], result, "{job}");
+    }
+    join("leaf", 0).ok();
+    assert_eq!(task_count("timer_wins"), 5);
+    assert_eq!(join("timer_wins", 1).ok()["result"], facts["stamp"]);
+    join("cancelled_step", 1).fails("cancelled");
+}
+
+/// Returns the right to a recorded cluster's addresses, and the cluster, which is not running.
+fn unpack(recording: &str) -> (Option<UnixListener>, Cluster) {
     // A cluster keeps its addresses, so another run of this test must wait for them.
-    let name = SocketAddr::from_abstract_name(format!("kiln-test-format-{format}")).unwrap();
+    let name = SocketAddr::from_abstract_name(format!("kiln-test-format-{recording}")).unwrap();
     let mut turn = None;
     wait_until("the addresses are free", || {
         turn = UnixListener::bind_addr(&name).ok();
         turn.is_some()
     });
     let mut cluster = Cluster::unmade();
-    let archive = format!("{RECORDED}/{format}-cluster.tar.xz");
+    let archive = format!("{RECORDED}/{recording}.tar.xz");
     let unpack = ["-m", "tarfile", "-e", &archive, &cluster.path("")];
     assert!(Command::new("python3").args(unpack).output().unwrap().status.success(), "{archive}");
     cluster.dir = cluster.path("cluster").into();
+    (turn, cluster)
+}
+
+fn check(format: u32) {
+    let (_turn, cluster) = unpack(&format!("{format}-cluster"));
     let facts: Vec<Facts> =
         serde_json::from_slice(&fs::read(cluster.path("facts.json")).unwrap()).unwrap();
-    let users = Vec::from_iter(facts.into_iter().map(|facts| User { cluster: &cluster, facts }));
+    let users =
+        Vec::from_iter(facts.into_iter().map(|facts| User { cluster: &cluster, facts, format }));
 
     // The collector then makes its rounds, and counts what each user stores, while the test runs.
     for config in NODES.map(|name| cluster.dir.join(format!("config/{name}/node.toml"))) {
@@ -80,7 +124,7 @@ fn check(format: u32) {
         user.check_finished_jobs();
         user.check_once_live_job();
         user.check_objects();
-        user.check_reuse(format);
+        user.check_reuse();
     }
     for name in NODES {
         let marks = fs::read_dir(cluster.dir.join("nodes").join(name)).unwrap();
@@ -133,19 +177,32 @@ impl User<'_> {
         assert_eq!(self.report(&["--key", "nightly"])["job"], **finished);
     }
 
-    fn finish_live_job(&self) {
-        let [job, .., awaited] = &self.facts.live;
-        self.kiln(&["cancel", awaited]).ok();
-        self.kiln(&["join", job]).ok();
+    fn once_live_tasks(&self) -> Vec<Value> {
+        serde_json::from_value(self.kiln(&["tasks", &self.facts.live[0]]).ok()["tasks"].take())
+            .unwrap()
     }
 
-    /// The restarted root must have found the children that it had, and not run the finished ones again.
+    /// Before format 13 the root kept no event history, so it has a new try, with three new children.
+    fn task_count(&self) -> usize {
+        if self.format < 13 { 7 } else { 4 }
+    }
+
+    fn finish_live_job(&self) {
+        let last = self.task_count() - 1;
+        wait_until("the root has all its children", || self.once_live_tasks().len() > last);
+        self.kiln(&["cancel", &text(&self.once_live_tasks()[last]["task"])]).ok();
+        self.kiln(&["join", &self.facts.live[0]]).ok();
+    }
+
+    /// The children that the root had are still there, and the finished ones have not run again.
     fn check_once_live_job(&self) {
         self.check_report(&self.kiln(&["join", &self.facts.live[0]]).ok(), ['c', 'd']);
-        let tasks = self.kiln(&["tasks", &self.facts.live[0]]).ok()["tasks"].take();
-        let tasks = tasks.as_array().unwrap();
-        assert_eq!(Vec::from_iter(tasks.iter().map(|it| text(&it["task"]))), self.facts.live);
+        let tasks = self.once_live_tasks();
+        assert_eq!(tasks.len(), self.task_count());
+        assert_eq!(Vec::from_iter(tasks[..4].iter().map(|it| text(&it["task"]))), self.facts.live);
         assert!(tasks[1..3].iter().all(|it| it["attempts"].as_array().unwrap().len() == 1));
+        self.facts.live[1..3].iter().for_each(|it| _ = self.kiln(&["join", it]).ok());
+        self.kiln(&["join", &self.facts.live[3]]).fails("cancelled");
     }
 
     fn check_objects(&self) {
@@ -181,7 +238,8 @@ impl User<'_> {
     }
 
     /// A rebuild runs neither child, unless its module could draw random bytes when those were not secret.
-    fn check_reuse(&self, format: u32) {
+    fn check_reuse(&self) {
+        let format = self.format;
         for reused in [if (8..11).contains(&format) { 0 } else { 2 }, 2] {
             let ended = self.report(&[]);
             self.check_report(&ended, ['a', 'b']);

@@ -184,7 +184,7 @@ pub(super) async fn join(
 fn join_reply(job: &Job, id: TaskId) -> Option<JoinReply> {
     let (outcome, log) = match job.tasks.get(&id) {
         Some(task) => (task.outcome().cloned(), task.log.as_deref().cloned()),
-        None => job.has_forgotten(id).then_some((Some(kiln_types::Outcome::Cancelled), None))?,
+        None => job.has_forgotten(id).then_some((Some(Outcome::Cancelled), None))?,
     };
     let Some(outcome) = outcome else { return Some(JoinReply::Pending(job.counts)) };
     let published = job.published.clone();
