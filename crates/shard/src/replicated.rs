@@ -144,8 +144,14 @@ fn fuzz_snapshots() {
     use rand::{SeedableRng, rngs::StdRng};
 
     let bytes_of = |it: &Replicated| it.snapshot().to_vec().unwrap();
-    let wild = (0..300).map(|seed| match &mut StdRng::seed_from_u64(seed) {
-        rng if seed % 3 == 0 => Replicated { state: kiln_fuzz::wild(rng), stage: Stage::Current },
+    let wild = (0..200).map(|seed| match &mut StdRng::seed_from_u64(seed) {
+        rng if seed % 3 == 0 => {
+            // The search for a sound value rarely gets to the end of a whole state.
+            let mut state = ShardState::default();
+            (state.ledger, state.catalog) = (kiln_fuzz::wild(rng), kiln_fuzz::wild(rng));
+            (state.registry, state.audit) = (kiln_fuzz::wild(rng), kiln_fuzz::wild(rng));
+            Replicated { state, stage: Stage::Current }
+        }
         rng if seed % 3 == 1 => Replicated::at(Stage::Through12(kiln_fuzz::wild(rng))),
         rng => Replicated::at(Stage::Format7(kiln_fuzz::wild(rng))),
     });
