@@ -37,7 +37,7 @@ pub enum Dialect {
 }
 
 impl Dialect {
-    const BEST_FIRST: [Self; 3] = [Self::Current, Self::Previous, Self::BeforePrevious];
+    const BEST_FIRST: [Self; 1] = [Self::Current];
 
     pub(crate) fn of(theirs: u16) -> Result<Self, NetError> {
         let known = Self::BEST_FIRST.into_iter().find(|it| it.version() == theirs);
@@ -47,7 +47,7 @@ impl Dialect {
     /// The one that a TLS handshake has chosen. If none, the hello will say what the peer speaks.
     pub(crate) fn of_protocol(chosen: Option<&[u8]>) -> Self {
         let known = Self::BEST_FIRST.into_iter().find(|it| chosen == Some(&it.protocol()));
-        known.unwrap_or(Self::BeforePrevious)
+        known.unwrap_or(Self::Current)
     }
 
     /// Its wire version.
