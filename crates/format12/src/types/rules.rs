@@ -2,8 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// Whose rules apply to the next entry of a shard's log. The ledger and the catalog each hold one, which
-/// `ShardState::enter_format` in `shard/state.rs` sets. A leader always runs under the latest.
+/// Whose rules apply to the next entry of a shard's log. The ledger and the catalog each hold one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each is named after its format")]
 pub enum Rules {
