@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc};
 
-use kiln_net::Network;
+use kiln_net::{Network, Precedence};
 use kiln_types::{Incarnation, NodeInfo, ShardId, ShardIdentity};
 use parking_lot::Mutex;
 use tokio::{runtime, sync::mpsc};
@@ -65,7 +65,10 @@ impl<C: LogCommand> Replicas<C> {
         let this = Self(Arc::new(ReplicasInner {
             disk: Arc::new(disk),
             // Other control calls can carry megabytes, which a vote or a heartbeat must not wait for.
-            peers: Arc::new(Peers { network: network.with_own_connections(), me: info.into() }),
+            peers: Arc::new(Peers {
+                network: network.with_own_connections().with_precedence(Precedence::Replica),
+                me: info.into(),
+            }),
             config,
             incarnation: info.node.incarnation,
             runtime: runtime::Handle::current(),

@@ -90,7 +90,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     };
     let (credential, count) = (Credential::load(Path::new(credential))?, count.parse()?);
     let here = tokio::runtime::Handle::current();
-    let network = Tls::network(&credential, Runtimes { control: here.clone(), bulk: here });
+    let network = Tls::network(&credential, Runtimes::all_on(&here));
     let kv = Kv::new(network, Arc::new(OneHost(address.parse()?)));
     if action == "fill" {
         fill(&kv, count).await;

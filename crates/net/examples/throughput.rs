@@ -26,7 +26,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     router.on_call(move |_, Fetch(len_bytes)| std::future::ready(data.slice(..len_bytes)));
     let listener = Listener::bind(([127, 0, 0, 1], 0).into())?;
     let to = listener.address();
-    let runtimes = Runtimes { control: far.handle().clone(), bulk: far.handle().clone() };
+    let runtimes = Runtimes::all_on(far.handle());
     let _server = listener.serve(&credential, router, runtimes)?;
 
     let network = &Tls::network(&credential, Runtimes::current());

@@ -1,8 +1,8 @@
 //! The client end of a connection that carries calls, and its detection of a silent peer.
 //!
 //! After a partition TCP may wait many seconds before it retransmits. So when an expected reply
-//! does not come, the connection is first pinged, then no longer used for new calls, and then
-//! closed. Silence is counted in ticks, not read from a clock, so that a stall of this process is
+//! does not come, the connection is first pinged, then another is dialled for new calls, and then
+//! it is closed. Silence is counted in ticks, not read from a clock, so that a stall of this process is
 //! not blamed on the peer.
 
 use std::{collections::BTreeMap, future::pending, net::SocketAddr, sync::Arc, time::Duration};
@@ -101,8 +101,8 @@ impl Caller {
         self.0.closed.is_cancelled()
     }
 
-    pub fn is_healthy(&self) -> bool {
-        !self.is_closed() && self.0.state.lock().silent_ticks < SUSPECT_TICKS
+    pub fn is_healthy(&self, slack: Duration) -> bool {
+        !self.is_closed() && self.0.state.lock().silent_ticks < SUSPECT_TICKS + ticks_in(slack)
     }
 
     /// Whether it has been pinged, and a tick has passed with no answer.
@@ -249,11 +249,15 @@ impl Connection {
             state.has_unanswered_request = true;
             self.outbox.push(EncodedFrame::empty(FrameKind::Ping));
         }
-        match (self.lane, state.silent_ticks) {
-            (Lane::Control, DEAD_CONTROL_TICKS..) | (Lane::Bulk, DEAD_BULK_TICKS..) => {
-                Err(NetError::Silent)
-            }
-            _ => Ok(()),
-        }
+        let dead_ticks = match self.lane {
+            Lane::Control => DEAD_CONTROL_TICKS + ticks_in(*self.links.slack.lock()),
+            // Another holder can usually serve a bulk call, so it should not wait.
+            Lane::Bulk => DEAD_BULK_TICKS,
+        };
+        if state.silent_ticks < dead_ticks { Ok(()) } else { Err(NetError::Silent) }
     }
+}
+
+fn ticks_in(time: Duration) -> u32 {
+    time.div_duration_f64(TICK) as u32
 }

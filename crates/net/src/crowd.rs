@@ -3,65 +3,60 @@
 //! A caller keeps its connection for minutes, in case it calls again. That costs it one descriptor,
 //! but a leader one for every node of the cluster.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
-    time::Duration,
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep_until},
 };
 
-use tokio::{sync::Semaphore, time::sleep};
-
-/// A connection that is wanted closes only if nothing comes for this long. One that is in use would
+/// A connection that is wanted closes only if nothing has come for this long. One that is in use would
 /// be opened again at once.
 const QUIET_FOR: Duration = Duration::from_secs(1);
+/// The same, while newcomers are being refused. It leaves a newcomer the time to send its first call.
+const URGENT_QUIET_FOR: Duration = Duration::from_millis(100);
+/// A shortage is taken to be over once no newcomer has met it for this long.
+const SHORTAGE_LASTS: Duration = Duration::from_secs(5);
 
-/// The connections that a node has accepted.
+/// The connections for calls that a node has accepted.
 pub(crate) struct Crowd {
-    room: usize,
-    open: AtomicUsize,
-    /// A permit for each that came when there was no room. It is fair, so the longest idle get them.
-    excess: Semaphore,
+    /// A permit for each newcomer that met a shortage. It is fair, so the longest idle get them.
+    wanted: Semaphore,
+    /// When the latest of those came, and how long a connection must be quiet to close for it.
+    shortage: Mutex<Option<(Instant, Duration)>>,
 }
-
-/// One connection's place in a [`Crowd`].
-pub(crate) struct Seat(Arc<Crowd>);
 
 impl Crowd {
-    /// A quarter of `descriptors` is left for files, handshakes and the connections that it dials.
-    pub fn new(descriptors: usize) -> Arc<Self> {
-        Arc::new(Self { room: descriptors / 4 * 3, open: 0.into(), excess: Semaphore::new(0) })
+    pub fn new() -> Self {
+        Self { wanted: Semaphore::new(0), shortage: Mutex::default() }
     }
 
-    /// Nobody is refused, since the newcomer may be a replica or an operator.
-    pub fn join(self: &Arc<Self>) -> Seat {
-        if self.open.fetch_add(1, Relaxed) >= self.room {
-            self.excess.add_permits(1);
+    /// Has one idle connection close.
+    pub fn make_room(&self, is_urgent: bool) {
+        let mut shortage = self.shortage.lock();
+        // Those that found nothing to close in an earlier shortage are owed nothing now.
+        if shortage.is_some_and(|(at, _)| at.elapsed() > SHORTAGE_LASTS) {
+            self.wanted.forget_permits(usize::MAX);
         }
-        Seat(self.clone())
+        *shortage = Some((Instant::now(), if is_urgent { URGENT_QUIET_FOR } else { QUIET_FOR }));
+        self.wanted.add_permits(1);
     }
-}
 
-impl Seat {
-    /// Returns when the connection should close. Drop the future whenever that is used.
+    /// Returns when a connection that is idle should close. Drop the future whenever that is used.
     pub async fn until_wanted(&self, is_flushed: impl Fn() -> bool) {
-        let Crowd { room, open, excess } = &*self.0;
-        while let Ok(permit) = excess.acquire().await {
-            if open.load(Relaxed) <= *room {
+        let mut idle_since = Instant::now();
+        while let Ok(permit) = self.wanted.acquire().await {
+            let shortage = self.shortage.lock().filter(|(at, _)| at.elapsed() <= SHORTAGE_LASTS);
+            let Some((_, quiet_for)) = shortage else {
                 permit.forget();
                 continue;
-            }
-            sleep(QUIET_FOR).await;
+            };
+            sleep_until(idle_since + quiet_for).await;
             if is_flushed() {
                 return permit.forget();
             }
+            idle_since = Instant::now();
         }
-    }
-}
-
-impl Drop for Seat {
-    fn drop(&mut self) {
-        self.0.open.fetch_sub(1, Relaxed);
     }
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 
 use crate::MAX_FRAME_BYTES;
@@ -28,7 +29,7 @@ pub enum NetError {
     Denied(String),
     #[error("the peer does not serve `{0}`")]
     UnknownMethod(String),
-    #[error("the peer has too many calls in flight")]
+    #[error("the peer has too many calls or connections in flight")]
     Overloaded,
     #[error("a message takes {size_bytes} bytes and the limit is {MAX_FRAME_BYTES}")]
     Oversized { size_bytes: u64 },
@@ -61,6 +62,12 @@ impl NetError {
     /// Whether the fault may lie with the link to the peer. A firewall may refuse a connection, too.
     pub fn is_link_failure(&self) -> bool {
         matches!(self, Self::Refused | Self::Unreachable(_) | Self::Closed | Self::Silent)
+            && !self.is_for_lack_of_descriptors()
+    }
+
+    /// Whether this side had no descriptor for the connection, which says nothing about the peer.
+    pub fn is_for_lack_of_descriptors(&self) -> bool {
+        [Errno::MFILE, Errno::NFILE].into_iter().any(|it| *self == io::Error::from(it).into())
     }
 
     /// Whether this side's credential has been revoked or has expired, so that no node will accept
@@ -73,6 +80,10 @@ impl NetError {
 impl From<io::Error> for NetError {
     fn from(error: io::Error) -> Self {
         use io::ErrorKind::*;
+        let error = match error.downcast::<Self>() {
+            Ok(own) => return own,
+            Err(error) => error,
+        };
         use rustls::Error::{AlertReceived, InvalidCertificate};
         let tls = error.get_ref().and_then(|inner| inner.downcast_ref::<rustls::Error>());
         match (tls, error.kind()) {

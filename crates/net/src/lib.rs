@@ -5,6 +5,7 @@
 //! [`testing`] or a simulator elsewhere.
 
 mod allowance;
+mod backlog;
 mod batcher;
 mod bounded;
 mod caller;
@@ -33,6 +34,7 @@ mod turns;
 use std::net::SocketAddr;
 
 pub use allowance::UserLimitsConfig;
+pub use backlog::{Backlog, Queue, Waiting};
 pub use batcher::Batcher;
 pub use canary::{Finding, examine};
 pub use dialect::{Dialect, Skew};
@@ -62,6 +64,21 @@ pub enum Lane {
     Control,
     /// The contents of objects.
     Bulk,
+}
+
+/// What a connection is for, as far as that decides its place when a node has more than it can let in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Precedence {
+    /// Raft's own traffic. It waits for no other handshake, and may have a process's last descriptors.
+    Replica,
+    /// Every connection of a user or an operator.
+    Person,
+    /// A node's calls.
+    Node,
+    /// The session of a node whose tasks will stop unless its lease is renewed.
+    BusySession,
+    /// Any other session.
+    IdleSession,
 }
 
 /// What a certificate says that its holder is.
@@ -172,7 +189,11 @@ pub trait Transport: Send + Sync + 'static {
     async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError>;
 
     /// Connects, and also says what the node speaks.
-    async fn negotiate(&self, to: SocketAddr) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
+    async fn negotiate(
+        &self,
+        to: SocketAddr,
+        _precedence: Precedence,
+    ) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
         Ok((self.connect(to).await?, Dialect::Current))
     }
 
@@ -193,8 +214,13 @@ pub trait Transport: Send + Sync + 'static {
     /// answers however busy the node is. A transport that cannot tell returns at once.
     async fn probe_machine(&self, _to: SocketAddr) {}
 
-    /// Runs `task` where `lane`'s connections live.
-    fn spawn(&self, _lane: Lane, task: BoxFuture<'static, ()>) {
+    /// Whether `_node` has just said that it is too busy to let a connection in.
+    fn is_busy(&self, _node: SocketAddr) -> bool {
+        false
+    }
+
+    /// Runs `task` where the connections of `_lane` and `_precedence` live.
+    fn spawn(&self, _lane: Lane, _precedence: Precedence, task: BoxFuture<'static, ()>) {
         tokio::spawn(task);
     }
 }

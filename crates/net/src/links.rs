@@ -16,6 +16,8 @@ pub(crate) struct Links {
     backlogged: Mutex<BTreeMap<SocketAddr, Instant>>,
     /// When a node last said that it has too many connections.
     crowded_out: Mutex<Option<Instant>>,
+    /// See [`Network::set_slack`](crate::Network::set_slack).
+    pub slack: Mutex<Duration>,
 }
 
 impl Links {

@@ -17,7 +17,8 @@ use tokio::{
 };
 
 use crate::{
-    Call, Dialect, Lane, NetError, Pipe, Problems, Receiver, Sender, Stream, Transport,
+    Backlog, Call, Dialect, Lane, NetError, Patience, Pipe, Precedence, Problems, Receiver, Sender,
+    Stream, Transport,
     caller::Caller,
     dialect::MAX_PARTS,
     frame::{EncodedFrame, FrameKind},
@@ -30,6 +31,7 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// A machine is out of reach if it answers none of this many probes, which are `PROBE_GAP` apart.
 const PROBES: usize = 3;
 const PROBE_GAP: Duration = Duration::from_millis(150);
+const CHECK_SILENT_EVERY: Duration = Duration::from_millis(50);
 /// Beyond this, each new connection closes one that is idle.
 const POOLED_CONNECTIONS: usize = 512;
 
@@ -37,13 +39,38 @@ type Dial = Shared<oneshot::Receiver<Result<Arc<Caller>, NetError>>>;
 type Pool = Mutex<BTreeMap<(SocketAddr, Lane), Pooled>>;
 
 enum Pooled {
-    Dialling(Dial),
+    /// It keeps the connection that has gone silent, if any. A peer that is only slow will answer on
+    /// that long before it finishes a new handshake.
+    Dialling(Dial, Option<Arc<Caller>>),
     Open(Arc<Caller>),
 }
 
 impl Pooled {
     fn is_idle(&self) -> bool {
         matches!(self, Self::Open(caller) if caller.is_idle())
+    }
+
+    /// The connection that is open, however silent.
+    fn caller(&self) -> Option<&Arc<Caller>> {
+        match self {
+            Self::Open(caller) => Some(caller),
+            Self::Dialling(_, silent) => silent.as_ref(),
+        }
+    }
+
+    async fn until_usable(self, slack: Duration) -> Result<Arc<Caller>, NetError> {
+        let (dial, silent) = match self {
+            Self::Open(caller) => return Ok(caller),
+            Self::Dialling(dial, silent) => (dial, silent),
+        };
+        while let Some(caller) = silent.as_ref().filter(|it| !it.is_closed())
+            && timeout(CHECK_SILENT_EVERY, dial.clone()).await.is_err()
+        {
+            if caller.is_healthy(slack) {
+                return Ok(caller.clone());
+            }
+        }
+        dial.await.map_err(|_| NetError::Closed)?
     }
 }
 
@@ -54,7 +81,10 @@ pub struct Network {
     pool: Arc<Pool>,
     epoch: Instant,
     problems: Problems,
+    backlog: Backlog,
     links: Arc<Links>,
+    precedence: Precedence,
+    has_slack: bool,
 }
 
 impl Network {
@@ -65,13 +95,54 @@ impl Network {
             pool: Arc::default(),
             epoch: Instant::now(),
             problems: Problems::default(),
+            backlog: Backlog::default(),
             links: Arc::default(),
+            precedence: Precedence::Node,
+            has_slack: true,
         }
     }
 
     /// The same network with a pool of its own, for calls that must never wait behind others.
     pub fn with_own_connections(&self) -> Self {
         Self { pool: Arc::default(), ..self.clone() }
+    }
+
+    /// The same network, whose new connections claim `precedence`. A person's claim only their own.
+    pub fn with_precedence(&self, precedence: Precedence) -> Self {
+        Self { precedence, ..self.clone() }
+    }
+
+    /// Waits this much longer for a silent peer before dialling it again, except for Raft. A peer that
+    /// is silent to one node of a large cluster is probably late with all, and would get later if they
+    /// all dialled.
+    pub fn set_slack(&self, slack: Duration) {
+        *self.links.slack.lock() = slack;
+    }
+
+    /// What [`Self::set_slack`] has set, if it applies to this network.
+    pub fn slack(&self) -> Duration {
+        if self.has_slack && self.precedence != Precedence::Replica {
+            *self.links.slack.lock()
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    /// The same network, for calls that must get through as soon as a link that was cut is back.
+    pub fn without_slack(&self) -> Self {
+        Self { has_slack: false, ..self.clone() }
+    }
+
+    /// How far this process is behind with what others send it. See
+    /// [`Listener::with_backlog`](crate::Listener::with_backlog).
+    pub fn backlog(&self) -> &Backlog {
+        &self.backlog
+    }
+
+    /// Whether `node` has just said that it is too busy to let a connection in. It is then alive and
+    /// in reach, and another try or another way would only add to its load.
+    pub fn is_busy(&self, node: SocketAddr) -> bool {
+        self.transport.is_busy(node)
     }
 
     /// What is wrong in this process. The list is kept here because all of a node's parts share
@@ -100,10 +171,7 @@ impl Network {
         lane: Lane,
         encode: impl FnOnce(Dialect) -> Result<EncodedFrame, NetError>,
     ) -> Result<(Dialect, Bytes), NetError> {
-        let caller = match self.pooled(to, lane) {
-            Pooled::Open(caller) => caller,
-            Pooled::Dialling(dial) => dial.await.map_err(|_| NetError::Closed)??,
-        };
+        let caller = self.pooled(to, lane).until_usable(self.slack()).await?;
         let reply = caller.call(encode(caller.dialect())?).await;
         if matches!(reply, Err(NetError::TooManyConnections)) {
             // The user's other processes may be waiting for these, and holding what this one needs.
@@ -135,11 +203,10 @@ impl Network {
     }
 
     /// Whether a call to `to` would have to wait: its connection has gone silent, or is being opened.
+    /// See also [`Self::is_busy`].
     pub fn is_unresponsive(&self, to: SocketAddr, lane: Lane) -> bool {
-        self.pool.lock().get(&(to, lane)).is_some_and(|pooled| match pooled {
-            Pooled::Dialling(_) => true,
-            Pooled::Open(caller) => caller.is_silent(),
-        })
+        let pool = self.pool.lock();
+        pool.get(&(to, lane)).is_some_and(|it| it.caller().is_none_or(|it| it.is_silent()))
     }
 
     /// Whether the machine at `to` is cut off or has lost power, which takes about half a second to
@@ -161,10 +228,16 @@ impl Network {
         &self,
         to: SocketAddr,
     ) -> Result<(Sender<S::Up>, Receiver<S::Down>), NetError> {
-        let (answer, opened) = oneshot::channel();
-        let transport = self.transport.clone();
+        let (mut answer, opened) = oneshot::channel();
+        let dialler = self.dialler();
         let task = async move {
-            let dialled = dial(&*transport, to, Purpose::Stream { method: S::METHOD.into() }).await;
+            let purpose = Purpose::Stream { method: S::METHOD.into() };
+            // One that nobody awaits any more must give up its place in the node's line.
+            let dialled = tokio::select! {
+                biased;
+                dialled = dialler.dial(to, purpose) => dialled,
+                () = answer.closed() => return,
+            };
             match dialled.and_then(|it| it.1.check_callee(S::SKEW).map(|()| it)) {
                 Ok((pipe, dialect)) => {
                     let (sender, receiver, drive) =
@@ -181,63 +254,80 @@ impl Network {
 
     fn pooled(&self, to: SocketAddr, lane: Lane) -> Pooled {
         let mut pool = self.pool.lock();
-        match pool.get(&(to, lane)) {
-            Some(Pooled::Open(caller)) if caller.is_healthy() => {
-                return Pooled::Open(caller.clone());
-            }
+        let open = pool.get(&(to, lane)).and_then(Pooled::caller).filter(|it| !it.is_closed());
+        let silent = match (open.cloned(), pool.get(&(to, lane))) {
+            (Some(caller), _) if caller.is_healthy(self.slack()) => return Pooled::Open(caller),
             // A dial that has ended and is still here was dropped by its runtime.
-            Some(Pooled::Dialling(dial)) if dial.peek().is_none() => {
-                return Pooled::Dialling(dial.clone());
+            (silent, Some(Pooled::Dialling(dial, _))) if dial.peek().is_none() => {
+                return Pooled::Dialling(dial.clone(), silent);
             }
-            _ => {}
-        }
+            (silent, _) => silent,
+        };
         if pool.len() >= POOLED_CONNECTIONS {
             pool.extract_if(.., |_, pooled| pooled.is_idle()).next();
         }
         let (answer, dial) = oneshot::channel();
         let dial = dial.shared();
-        pool.insert((to, lane), Pooled::Dialling(dial.clone()));
+        pool.insert((to, lane), Pooled::Dialling(dial.clone(), silent.clone()));
         drop(pool);
-        let task = connect(
-            self.transport.clone(),
-            Arc::downgrade(&self.pool),
-            self.epoch,
-            self.links.clone(),
-            to,
-            lane,
-            answer,
-        );
-        self.transport.spawn(lane, task.boxed());
-        Pooled::Dialling(dial)
+        let task = connect(self.dialler(), Arc::downgrade(&self.pool), (to, lane), answer);
+        self.transport.spawn(lane, self.precedence, task.boxed());
+        Pooled::Dialling(dial, silent)
+    }
+
+    /// A copy for a task that must not keep this pool's connections open.
+    fn dialler(&self) -> Self {
+        self.with_own_connections()
+    }
+
+    async fn dial(
+        &self,
+        to: SocketAddr,
+        purpose: Purpose,
+    ) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
+        tracing::trace!(?purpose, %to, "dialling");
+        let dial = async {
+            let (mut pipe, dialect) = self.transport.negotiate(to, self.precedence).await?;
+            hello::write(&mut pipe, dialect, &purpose).await?;
+            // Calls are sent right after the hello, which saves a round trip, and their `Caller` reads
+            // the server's answer.
+            if let Purpose::Stream { .. } = purpose {
+                hello::verdict(&mut pipe).await?;
+            }
+            Ok((pipe, dialect))
+        };
+        let dialled =
+            Patience::within(DIAL_TIMEOUT + self.slack(), || self.is_busy(to), dial).await;
+        dialled.ok_or_else(|| NetError::Unreachable("the handshake timed out".into()))?
     }
 }
 
 /// Dials a pooled connection, and drives it until it closes. This is a task of its own, so that
 /// callers with short timeouts cannot keep a slow handshake from ever finishing.
 async fn connect(
-    transport: Arc<dyn Transport>,
+    dialler: Network,
     pool: Weak<Pool>,
-    epoch: Instant,
-    links: Arc<Links>,
-    to: SocketAddr,
-    lane: Lane,
+    (to, lane): (SocketAddr, Lane),
     answer: oneshot::Sender<Result<Arc<Caller>, NetError>>,
 ) {
     let purpose = match lane {
         Lane::Control => Purpose::ControlCalls,
         Lane::Bulk => Purpose::BulkCalls,
     };
-    let pipe = match dial(&*transport, to, purpose).await {
+    let pipe = match dialler.dial(to, purpose).await {
         Ok(pipe) => pipe,
         Err(error) => {
             if let Some(pool) = pool.upgrade() {
-                pool.lock().remove(&(to, lane));
+                let mut pool = pool.lock();
+                let silent = pool.remove(&(to, lane)).and_then(|it| it.caller().cloned());
+                let open = silent.filter(|it| !it.is_closed());
+                pool.extend(open.map(|it| ((to, lane), Pooled::Open(it))));
             }
             _ = answer.send(Err(error));
             return;
         }
     };
-    let (caller, drive) = Caller::new(pipe, (to, lane), epoch, links);
+    let (caller, drive) = Caller::new(pipe, (to, lane), dialler.epoch, dialler.links);
     let caller = Arc::new(caller);
     if let Some(pool) = pool.upgrade() {
         pool.lock().insert((to, lane), Pooled::Open(caller.clone()));
@@ -249,24 +339,4 @@ async fn connect(
     if matches!(pool.get(&(to, lane)), Some(Pooled::Open(caller)) if caller.is_closed()) {
         pool.remove(&(to, lane));
     }
-}
-
-async fn dial(
-    transport: &dyn Transport,
-    to: SocketAddr,
-    purpose: Purpose,
-) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
-    tracing::trace!(?purpose, %to, "dialling");
-    let dial = async {
-        let (mut pipe, dialect) = transport.negotiate(to).await?;
-        hello::write(&mut pipe, dialect, &purpose).await?;
-        // Calls are sent right after the hello, which saves a round trip, and their `Caller` reads
-        // the server's answer.
-        if let Purpose::Stream { .. } = purpose {
-            hello::verdict(&mut pipe).await?;
-        }
-        Ok((pipe, dialect))
-    };
-    let timed_out = |_| NetError::Unreachable("the handshake timed out".into());
-    timeout(DIAL_TIMEOUT, dial).await.map_err(timed_out)?
 }

@@ -77,7 +77,8 @@ impl Patience {
         self.spent.lock().0 = spent.saturating_sub(time);
     }
 
-    fn renew(&self) {
+    /// Begins the wait anew.
+    pub fn renew(&self) {
         *self.spent.lock() = (Duration::ZERO, Instant::now());
     }
 }

@@ -81,9 +81,9 @@ impl Responder<'_> {
         let outbox = self.outbox;
         loop {
             let is_idle = self.calls.is_empty();
-            let seat = self.visitor.seat.as_ref().filter(|_| is_idle);
+            let crowd = self.visitor.crowd.as_ref().filter(|_| is_idle);
             let unwanted = async {
-                seat?.until_wanted(|| outbox.backlog_bytes() == 0).await;
+                crowd?.until_wanted(|| outbox.backlog_bytes() == 0).await;
                 Some(())
             };
             let next = async {

@@ -10,7 +10,7 @@ use crate::{
     Access, Call, Dialect, Lane, NetError, Peer, Pipe, Receiver, Role, Sender, Skew, Stream,
     allowance::Allowance,
     bounded,
-    crowd::Seat,
+    crowd::Crowd,
     dialect::MAX_PARTS,
     frame::{EncodedFrame, FrameKind},
     hello::{self, Purpose, Verdict},
@@ -30,7 +30,8 @@ pub(crate) struct Visitor {
     pub peer: Arc<Peer>,
     /// Whether they pass the gate unasked.
     pub is_endorsed: bool,
-    pub seat: Option<Seat>,
+    /// Set if the connection closes when it is idle and descriptors are short.
+    pub crowd: Option<Arc<Crowd>>,
     pub dialect: Dialect,
 }
 
@@ -115,7 +116,7 @@ impl Router {
     /// Serves one connection from `peer` until it closes. For transports with a single runtime.
     pub async fn serve(self: Arc<Self>, mut pipe: impl Pipe, peer: Peer) {
         if let Ok((dialect, purpose)) = self.exchange_hello(&mut pipe, &peer, Ok(())).await {
-            let visitor = Visitor { peer: peer.into(), is_endorsed: false, seat: None, dialect };
+            let visitor = Visitor { peer: peer.into(), is_endorsed: false, crowd: None, dialect };
             self.serve_after_hello(Box::new(pipe), visitor, purpose, None).await;
         }
     }

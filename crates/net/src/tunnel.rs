@@ -12,7 +12,8 @@ use tokio::{
 };
 
 use crate::{
-    Dialect, NetError, Network, Pipe, Receiver, Router, Sender, Skew, Stream, Transport,
+    Dialect, NetError, Network, Pipe, Precedence, Receiver, Router, Sender, Skew, Stream,
+    Transport,
     hello::{self, Purpose},
 };
 
@@ -28,11 +29,15 @@ struct Tunnelled {
 #[async_trait::async_trait]
 impl Transport for Tunnelled {
     async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
-        Ok(self.negotiate(to).await?.0)
+        Ok(self.negotiate(to, Precedence::Node).await?.0)
     }
 
-    async fn negotiate(&self, to: SocketAddr) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
-        let (mut pipe, dialect) = self.transport.negotiate(self.via).await?;
+    async fn negotiate(
+        &self,
+        to: SocketAddr,
+        precedence: Precedence,
+    ) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
+        let (mut pipe, dialect) = self.transport.negotiate(self.via, precedence).await?;
         dialect.check_callee(Skew::Never)?;
         hello::write(&mut pipe, dialect, &Purpose::Tunnel { to }).await?;
         hello::verdict(&mut pipe).await?;

@@ -1,13 +1,15 @@
 //! What callers may rely on, over real TLS and over the in-process transport.
 #![allow(clippy::unwrap_used)]
 
-use std::{net::SocketAddr, time::Duration};
+use std::{fs::File, net::SocketAddr, time::Duration};
 
 use bytes::Bytes;
 use futures::future::{pending, try_join_all};
 use kiln_net::{testing::Hub, *};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::{Deserialize, Serialize};
 use tokio::{
+    io::AsyncWriteExt,
     sync::mpsc,
     time::{Instant, sleep, timeout},
 };
@@ -269,12 +271,61 @@ async fn many_streams_are_served_by_more_than_the_control_thread_and_a_few_by_th
     assert_eq!((moved[0], moved[200], moved[299]), (0, 0, 1));
 }
 
+/// Gives this process 1,000 descriptors, and takes all but `count` of them.
+fn leave_descriptors(count: usize) -> Vec<File> {
+    setrlimit(Resource::Nofile, Rlimit { current: Some(1000), ..getrlimit(Resource::Nofile) })
+        .unwrap();
+    let mut files = Vec::from_iter(std::iter::from_fn(|| File::open("/dev/null").ok()));
+    files.truncate(files.len() - count);
+    files
+}
+
+#[tokio::test]
+async fn as_descriptors_run_out_sessions_are_refused_first_and_replicas_never() {
+    use Precedence::*;
+    let (authority, _server, to) = cluster();
+    let kinds = [IdleSession, BusySession, Node, Person, Replica];
+    let mut networks = Vec::new();
+    for (left_count, refused_count) in [(175, 0), (125, 2), (75, 3), (25, 4)] {
+        let mut files = leave_descriptors(left_count);
+        for (place, precedence) in kinds.into_iter().enumerate() {
+            // The dialler is in this process too, so it is given a descriptor from the plentiful end.
+            files.remove(0);
+            let network = network(&authority, "n", Role::Node).with_precedence(precedence);
+            let opened = network.open::<Double>(to).await;
+            let refusal = (place < refused_count).then_some(NetError::Overloaded);
+            assert_eq!(opened.as_ref().err(), refusal.as_ref(), "{precedence:?} of {left_count}");
+            assert_eq!(network.is_busy(to), refusal.is_some());
+            files.extend(refusal.map(|_| File::open("/dev/null").unwrap()));
+            networks.push(opened);
+        }
+    }
+    let (_files, own) = (leave_descriptors(25), network(&authority, "n", Role::Node));
+    assert!(own.call(to, &NOW).await.unwrap_err().is_for_lack_of_descriptors());
+    own.with_precedence(Replica).call(to, &NOW).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_dialler_that_is_told_to_wait_keeps_its_place_for_longer_than_a_dial_may_take() {
+    let (authority, _server, to) = cluster();
+    let door = tokio::net::TcpListener::bind(("127.0.0.1", 0)).await.unwrap();
+    let (network, address) = (network(&authority, "n", Role::Node), door.local_addr().unwrap());
+    tokio::spawn(async move {
+        let (mut dialler, _) = door.accept().await.unwrap();
+        for _ in 0..14 {
+            dialler.write_all(&[0; 5]).await.unwrap();
+            sleep(Duration::from_millis(500)).await;
+        }
+        let mut node = tokio::net::TcpStream::connect(to).await.unwrap();
+        _ = tokio::io::copy_bidirectional(&mut dialler, &mut node).await;
+    });
+    network.call(address, &NOW).await.unwrap();
+}
+
 #[tokio::test]
 async fn a_node_that_is_short_of_descriptors_closes_idle_connections_and_no_others() {
-    let authority = Authority::generate().unwrap();
-    let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap().with_descriptors(8);
-    let (to, own) = (listener.address(), authority.issue("leader", Role::Node).unwrap());
-    let _server = listener.serve(&own, router(), Runtimes::current()).unwrap();
+    let (authority, _server, to) = cluster();
+    let _files = leave_descriptors(250);
     let nodes = Vec::from_iter((0..20).map(|_| network(&authority, "n", Role::Node)));
     let (session, mut doubled) = nodes[0].open::<Double>(to).await.unwrap();
     let (busy, long) = (network(&authority, "busy", Role::Node), Sleep(Duration::from_secs(3600)));

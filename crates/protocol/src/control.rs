@@ -33,7 +33,7 @@ impl Stream for ControlStream {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum ControlRequest {
-    /// Comes first, and says which session this connection belongs to.
+    /// Comes first in each session, and says which one this connection now belongs to.
     Attach { shard: ShardId, session: SessionId },
     /// Asks for a grant. `sent` is the node's own clock, which the leader only echoes.
     /// `received_bytes` have come on the data connection. A node of wire version 9 leaves that zero.
@@ -80,6 +80,8 @@ pub enum ControlOrder {
     /// The shard has no use for the rest of the room that it was offered, nor for more until it bids
     /// again. `starts_promised` counts this session's starts, with those that have yet to commit.
     Decline { starts_promised: u64 },
+    /// The session's last order here. See [`Order::Lapsed`](crate::session::Order::Lapsed).
+    Lapsed,
 }
 
 /// Repeats the stops that a node is late to confirm, outside any session. Its answer confirms nothing,

@@ -21,8 +21,9 @@ use tokio::{
 use crate::{Leaders, leaders::WhoLeads};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
-/// A way round is looked for once the direct link has been unresponsive at this many checks in a row.
-const CHECKS_TO_SEEK: u32 = 5;
+/// A way round is looked for once the direct link has been unresponsive for this long, or longer in a
+/// large cluster.
+const SEEK_AFTER: Duration = Duration::from_millis(500);
 /// A search for a way round has this long, and the next begins no sooner.
 const SEEK_EVERY: Duration = Duration::from_secs(1);
 const NODES_PER_SEEK: usize = 3;
@@ -140,11 +141,13 @@ impl Leaders {
     async fn until_stalled(&self, shard: ShardId, leader: SocketAddr, lane: Lane) -> SocketAddr {
         let mut checks = 0;
         loop {
-            let is_stalled = self.network().is_unresponsive(leader, lane);
+            let is_stalled = self.may_be_cut_from(leader, lane);
             checks = if is_stalled { checks + 1 } else { 0 };
             let via = match checks {
                 0 => None,
-                CHECKS_TO_SEEK.. => self.way_round(shard, leader),
+                _ if CHECK_EVERY * checks >= SEEK_AFTER + self.network().slack() => {
+                    self.way_round(shard, leader)
+                }
                 _ => self.detour(shard).via(leader),
             };
             match via {
@@ -154,8 +157,12 @@ impl Leaders {
         }
     }
 
-    /// The known way round. If there is none, one is looked for in the background.
+    /// The known way round. If there is none, one is looked for in the background. A leader that has
+    /// said that it is busy is in reach, and a detour would only bring it the same call twice.
     fn way_round(&self, shard: ShardId, leader: SocketAddr) -> Option<SocketAddr> {
+        if self.network().is_busy(leader) {
+            return None;
+        }
         let detour = self.detour(shard);
         let via = detour.via(leader);
         if via.is_none() && detour.seeking.try_lock().is_ok() {
@@ -168,7 +175,7 @@ impl Leaders {
         let detour = self.detour(shard);
         let Ok(_turn) = detour.seeking.try_lock() else { return };
         // When a leader dies, all of a large cluster's nodes come here.
-        let pause = sleep(SEEK_EVERY.max(self.search_gap()));
+        let pause = sleep(SEEK_EVERY + self.network().slack());
         let mut nodes = [self.nodes_to_ask(), self.acquaintances()].concat();
         nodes.retain(|&node| node != leader);
         let count = self.contacts_per_search().min(NODES_PER_SEEK).min(nodes.len());

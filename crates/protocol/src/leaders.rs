@@ -21,9 +21,9 @@ use tokio::{
 };
 
 use crate::{
-    CatalogRead, CatalogWrite, JOIN_POLL, Join, ShardCall,
+    CatalogRead, CatalogWrite, JOIN_POLL, Join, ShardCall, Submit,
     detour::{Detour, may_forward},
-    session::PROBE_TIMEOUT,
+    session::{PROBE_TIMEOUT, SUSPECT_AFTER},
     trust::ListRevoked,
 };
 
@@ -41,6 +41,11 @@ const CHECK_SILENCE_EVERY: Duration = Duration::from_millis(200);
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 /// Once one contact has answered, a silent one holds the next search up for only this long.
 const LATER_ANSWERS_WITHIN: Duration = Duration::from_millis(100);
+/// A node's [slack](Network::set_slack) grows by this for each node above `SLACK_ABOVE_NODES`. It is
+/// several times what the whole cluster's handshakes would cost a leader.
+const SLACK_PER_NODE: Duration = Duration::from_millis(10);
+const SLACK_ABOVE_NODES: u32 = 32;
+const MAX_SLACK: Duration = Duration::from_secs(20);
 const RELAY_ABOVE_NODES: u32 = 2_000;
 const CONTACTS_PER_SEARCH: usize = 3;
 const LOG_MISMATCH_EVERY: Duration = Duration::from_secs(60);
@@ -214,6 +219,8 @@ impl Leaders {
     pub fn set_roster_size(&self, nodes: u32) {
         if let Some(backoff) = &self.backoff {
             backoff.roster_size.store(nodes, Relaxed);
+            let slack = MAX_SLACK.min(SLACK_PER_NODE * nodes.saturating_sub(SLACK_ABOVE_NODES));
+            self.network.set_slack(slack.mul_f64(backoff.jitter));
         }
     }
 
@@ -288,6 +295,17 @@ impl Leaders {
         self.backoff.as_ref().map_or(SEARCH_EVERY, |backoff| backoff.gap())
     }
 
+    /// How long a node waits for a word from a leader before it dials again.
+    pub fn redial_after(&self) -> Duration {
+        SUSPECT_AFTER + self.network.slack()
+    }
+
+    /// Looks for later leaders in the background, unless that has just been done.
+    pub fn search_meanwhile(&self) {
+        let this = self.clone();
+        tokio::spawn(async move { this.search(this.search_gap()).await });
+    }
+
     /// Makes calls give up after `patience` without a leader, instead of a minute.
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, ..self }
@@ -318,12 +336,18 @@ impl Leaders {
         self.network.call(address, &WhoLeads).await.is_ok()
     }
 
-    /// Those of `nodes` that do not answer a ping within [`PROBE_TIMEOUT`].
+    /// Those of `nodes` that neither answer a ping within [`PROBE_TIMEOUT`], nor say that they are busy.
     pub async fn unreachable_among(&self, nodes: Vec<NodeRef>) -> Vec<NodeRef> {
-        let pings = nodes.iter().map(|node| timeout(PROBE_TIMEOUT, self.ping(node.address)));
-        let answers = join_all(Vec::from_iter(pings)).await;
-        let silent = nodes.into_iter().zip(answers).filter(|(_, answer)| *answer != Ok(true));
-        silent.map(|(node, _)| node).collect()
+        let ping = async |node: NodeRef| {
+            let is_silent =
+                match timeout(PROBE_TIMEOUT, self.network.call(node.address, &WhoLeads)).await {
+                    Ok(Ok(_)) => false,
+                    Ok(Err(error)) if error.is_for_lack_of_descriptors() => false,
+                    _ => !self.network.is_busy(node.address),
+                };
+            is_silent.then_some(node)
+        };
+        join_all(nodes.into_iter().map(ping)).await.into_iter().flatten().collect()
     }
 
     /// Lets a node hear from new leaders, pass on what it knows, and be a relay.
@@ -388,6 +412,9 @@ impl Leaders {
     }
 
     /// Makes the call until a leader answers it.
+    ///
+    /// Whoever gives up on a submit or a join abandons a job. So those wait for as long as the shard
+    /// shows that it is only slow: it starts new leaderships, or its leader is busy or holds the call.
     pub async fn call<C: ShardCall>(&self, request: &C) -> Result<C::Answer, NoLeader> {
         let patience = Patience::new(self.patience);
         patience.during(|| false, self.call_with(request, &patience)).await
@@ -405,6 +432,8 @@ impl Leaders {
         let mut mismatch = None;
         // A leader holds a join for a while, and that is no outage.
         let mut may_be_polling = C::METHOD == Join::METHOD;
+        let outlasts_slowness = [Join::METHOD, Submit::METHOD].contains(&C::METHOD);
+        let mut last_leader = None;
         while refusal.is_none() && !patience.is_spent() {
             let leader = *known.borrow_and_update();
             if let Some(leader) = leader {
@@ -416,6 +445,13 @@ impl Leaders {
                 };
                 if std::mem::take(&mut may_be_polling) {
                     patience.refund(JOIN_POLL);
+                }
+                let is_new = last_leader.replace(leader).is_some_and(|last| last != leader);
+                let is_held = matches!(reply, Some(None))
+                    && !self.network.is_unresponsive(leader.address, Lane::Control);
+                if outlasts_slowness && (is_new || is_held || self.network.is_busy(leader.address))
+                {
+                    patience.renew();
                 }
                 let Some(reply) = reply else { continue };
                 mismatch = None;
@@ -476,12 +512,17 @@ impl Leaders {
         }
     }
 
+    /// Whether `leader` is unresponsive, and has not said that this is because it is busy.
+    pub(crate) fn may_be_cut_from(&self, leader: SocketAddr, lane: Lane) -> bool {
+        self.network.is_unresponsive(leader, lane) && !self.network.is_busy(leader)
+    }
+
     /// Searches now and then while a call to `leader` is slow, and at the full rate if it is silent.
     async fn search_while_waiting<T>(&self, leader: SocketAddr) -> T {
         let began = Instant::now();
         loop {
             sleep(CHECK_SILENCE_EVERY).await;
-            if self.network.is_unresponsive(leader, Lane::Control) {
+            if self.may_be_cut_from(leader, Lane::Control) {
                 self.search(CHECK_SILENCE_EVERY.max(self.search_gap())).await;
             } else if began.elapsed() >= SEARCH_WHILE_SLOW_EVERY {
                 self.search(SEARCH_WHILE_SLOW_EVERY.max(self.search_gap())).await;

@@ -204,6 +204,9 @@ pub enum Order {
     },
     /// Accepts the session. A node ignores a leader if it has heard of a later term.
     Welcome(SessionId),
+    /// Ends the session, since its leadership has ended, and leaves the connections open. If the same
+    /// replica leads again, the node says hello on them, and needs no handshake.
+    Lapsed,
     /// Asks the node to tell another who leads.
     AnnounceTo(SocketAddr),
     /// Asks the node to ping these others, and to report any that do not answer in [`PROBE_TIMEOUT`].

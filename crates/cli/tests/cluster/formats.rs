@@ -63,7 +63,11 @@ impl Transport for OldTls {
         self.0.connect(to).await
     }
 
-    async fn negotiate(&self, to: SocketAddr) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
+    async fn negotiate(
+        &self,
+        to: SocketAddr,
+        _: kiln_net::Precedence,
+    ) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
         Ok((self.connect(to).await?, Dialect::Previous))
     }
 }

@@ -12,26 +12,52 @@ use tokio::{
     net::TcpStream,
 };
 
+use super::notices::NoticeReader;
+
 const BUFFER_BYTES: usize = 64 << 10;
 /// A shorter read only completes a TLS record, so filling it is no sign that data is streaming in.
 const MIN_STREAMING_READ_BYTES: usize = 1024;
 
 /// Unlike Tokio's `BufReader`, it has a buffer only while data streams in. Most connections are idle.
 pub(super) struct Buffered {
-    pub socket: TcpStream,
+    /// It is `None` only after a move to another runtime has failed.
+    socket: Option<TcpStream>,
     unread: BytesMut,
     is_streaming: bool,
+    /// Set while a dialled node has yet to answer the handshake.
+    notices: Option<NoticeReader>,
 }
 
 impl Buffered {
     pub fn new(socket: TcpStream) -> Self {
-        Self { socket, unread: BytesMut::new(), is_streaming: false }
+        Self { socket: Some(socket), unread: BytesMut::new(), is_streaming: false, notices: None }
+    }
+
+    pub fn with_notices(self, reader: NoticeReader) -> Self {
+        Self { notices: Some(reader), ..self }
+    }
+
+    pub fn socket(&mut self) -> &mut TcpStream {
+        self.socket.as_mut().expect("a connection that could not be moved is dropped")
+    }
+
+    /// Has the current runtime watch the socket, in place of the one that accepted it. Otherwise a
+    /// storm of handshakes would still delay its wake-ups. It keeps its descriptor.
+    pub fn move_to_this_runtime(&mut self) -> io::Result<()> {
+        let socket = self.socket.take().ok_or(io::ErrorKind::NotConnected)?;
+        self.socket = Some(TcpStream::from_std(socket.into_std()?)?);
+        Ok(())
     }
 }
 
 impl AsyncRead for Buffered {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, to: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let Self { socket, unread, is_streaming } = self.get_mut();
+        let Self { socket, unread, is_streaming, notices } = self.get_mut();
+        let socket = socket.as_mut().ok_or(io::ErrorKind::NotConnected)?;
+        if let Some(reader) = notices {
+            ready!(reader.poll_skip(socket, cx))?;
+            *notices = None;
+        }
         if unread.is_empty() && !*is_streaming {
             let wanted_bytes = to.remaining();
             ready!(Pin::new(socket).poll_read(cx, to))?;
@@ -54,7 +80,7 @@ impl AsyncRead for Buffered {
 
 impl AsyncWrite for Buffered {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.get_mut().socket).poll_write(cx, bytes)
+        Pin::new(self.get_mut().socket()).poll_write(cx, bytes)
     }
 
     fn poll_write_vectored(
@@ -62,18 +88,18 @@ impl AsyncWrite for Buffered {
         cx: &mut Context,
         slices: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.get_mut().socket).poll_write_vectored(cx, slices)
+        Pin::new(self.get_mut().socket()).poll_write_vectored(cx, slices)
     }
 
     fn is_write_vectored(&self) -> bool {
-        self.socket.is_write_vectored()
+        self.socket.as_ref().is_some_and(TcpStream::is_write_vectored)
     }
 
     fn poll_flush(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.get_mut().socket).poll_flush(cx)
+        Pin::new(self.get_mut().socket()).poll_flush(cx)
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.get_mut().socket).poll_shutdown(cx)
+        Pin::new(self.get_mut().socket()).poll_shutdown(cx)
     }
 }

@@ -1,26 +1,41 @@
-//! A node's one port. Handshakes are done on the bulk runtime, so that a storm of them delays no
-//! lease, and each connection then moves to its lane's runtime.
+//! A node's one port. A thread of its own accepts connections and sorts them, which is cheap. Their
+//! handshakes are done on the bulk runtime, so that a storm of them delays no lease, and each
+//! connection then moves to its lane's runtime.
+//!
+//! A newcomer's first packet says what [`Precedence`] it claims. That decides whether it may keep its
+//! descriptor (`descriptors`), and when its handshake begins (`turns`). A replica's is never refused,
+//! and is done at once on the sorting thread.
 
-use std::{collections::VecDeque, io, net::SocketAddr, os::fd::AsFd, sync::Arc, time::Duration};
+use std::{io, net::SocketAddr, os::fd::AsFd, sync::Arc, time::Duration};
 
 use futures::FutureExt;
+use parking_lot::Mutex;
 use socket2::{Domain, Socket, Type};
 use tokio::{
-    io::{Interest, unix::AsyncFd},
+    io::{AsyncWriteExt, Interest, unix::AsyncFd},
     net::{TcpListener, TcpStream},
     sync::{OwnedSemaphorePermit, Semaphore},
-    task::JoinHandle,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
-use tokio_rustls::{TlsAcceptor, server::TlsStream};
+use tokio_rustls::{
+    LazyConfigAcceptor,
+    server::{Accept, TlsStream},
+};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{
-    Credential, Identity, Runtimes, buffered::Buffered, overflow::Overflow,
-    revocations::RevocationGuard, socket,
+    Credential, Identity, Runtimes,
+    buffered::Buffered,
+    descriptors::{Headroom, MIN_BAND},
+    notices::NO_ROOM,
+    overflow::Overflow,
+    revocations::RevocationGuard,
+    socket,
+    strangers::{Place, Strangers},
+    turns::{self, Lines},
 };
 use crate::{
-    Dialect, NetError, Role, Router, UserLimitsConfig,
+    Backlog, Dialect, NetError, Precedence, Role, Router, UserLimitsConfig,
     allowance::{Allowance, UserLimiters},
     crowd::Crowd,
     hello::Purpose,
@@ -28,21 +43,23 @@ use crate::{
 };
 
 const BACKLOG: i32 = 4096;
-const HANDSHAKES: usize = 2048;
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const STRANGERS: usize = 2048;
+/// While descriptors are scarce, strangers may take only half a band of them.
+const STRANGERS_WHILE_SCARCE: usize = MIN_BAND as usize / 2;
 /// Each role is counted apart, so that no user can lock out the nodes or the operators.
 const NODE_CONNECTIONS: usize = 65_536;
 const OPERATOR_CONNECTIONS: usize = 2048;
 const USER_CONNECTIONS: usize = 8192;
 /// The pause after `accept` fails, usually for want of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+const LOG_REFUSALS_EVERY: Duration = Duration::from_secs(10);
 
 /// A port that is bound, and not yet served.
 pub struct Listener {
     socket: std::net::TcpListener,
     address: SocketAddr,
     limits: UserLimitsConfig,
-    descriptors: usize,
+    backlog: Backlog,
 }
 
 /// Closes the port and its connections when it is dropped.
@@ -60,8 +77,8 @@ impl Listener {
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
         let socket = std::net::TcpListener::from(socket);
-        let (limits, descriptors) = (UserLimitsConfig::default(), usize::MAX);
-        Ok(Self { address: socket.local_addr()?, socket, limits, descriptors })
+        let (limits, backlog) = Default::default();
+        Ok(Self { address: socket.local_addr()?, socket, limits, backlog })
     }
 
     /// Holds each user to `limits`, in place of the usual ones.
@@ -69,9 +86,9 @@ impl Listener {
         Self { limits, ..self }
     }
 
-    /// Closes idle connections, rather than take most of the `descriptors` that the process may have.
-    pub fn with_descriptors(self, descriptors: usize) -> Self {
-        Self { descriptors, ..self }
+    /// Shows in `backlog` how far behind it is.
+    pub fn with_backlog(self, backlog: Backlog) -> Self {
+        Self { backlog, ..self }
     }
 
     /// The address, with the port that was chosen if 0 was asked for.
@@ -95,23 +112,28 @@ impl Listener {
         router: Router,
         runtimes: Runtimes,
     ) -> io::Result<Server> {
-        let bulk = runtimes.bulk.clone();
-        let _entered = bulk.enter();
+        let accepting = runtimes.accepting.clone();
+        let _entered = accepting.enter();
         let listener = TcpListener::from_std(self.socket)?;
         let stop = CancellationToken::new();
         let acceptor = Acceptor {
             credential: credential.clone(),
             router,
             runtimes,
-            overflow: Overflow::new(),
-            crowd: Crowd::new(self.descriptors),
+            strangers: Strangers::new(STRANGERS),
+            strangers_while_scarce: Strangers::new(STRANGERS_WHILE_SCARCE),
+            lines: Lines::new(),
+            overflow: Overflow::new(self.backlog.reads.clone()),
+            backlog: self.backlog,
+            crowd: Crowd::new().into(),
+            refusal_logged_at: Mutex::default(),
             nodes: Semaphore::new(NODE_CONNECTIONS).into(),
             operators: Semaphore::new(OPERATOR_CONNECTIONS).into(),
             users: Semaphore::new(USER_CONNECTIONS).into(),
             user_limiters: UserLimiters::new(self.limits),
             stop: stop.clone(),
         };
-        bulk.spawn(stop.clone().run_until_cancelled_owned(Arc::new(acceptor).accept(listener)));
+        tokio::spawn(stop.clone().run_until_cancelled_owned(Arc::new(acceptor).accept(listener)));
         Ok(Server { _stop: stop.drop_guard() })
     }
 }
@@ -120,8 +142,13 @@ struct Acceptor {
     credential: Credential,
     router: Router,
     runtimes: Runtimes,
+    strangers: Strangers,
+    strangers_while_scarce: Strangers,
+    lines: Lines,
     overflow: Overflow,
+    backlog: Backlog,
     crowd: Arc<Crowd>,
+    refusal_logged_at: Mutex<Option<Instant>>,
     nodes: Arc<Semaphore>,
     operators: Arc<Semaphore>,
     users: Arc<Semaphore>,
@@ -134,6 +161,7 @@ struct AcceptedConnection {
     pipe: TlsStream<Buffered>,
     who: Identity,
     purpose: Purpose,
+    is_replicas: bool,
     dialect: Dialect,
     permits: ConnectionPermits,
 }
@@ -147,68 +175,134 @@ struct ConnectionPermits {
 
 impl Acceptor {
     async fn accept(self: Arc<Self>, listener: TcpListener) {
-        let mut handshakes = VecDeque::<JoinHandle<()>>::new();
         loop {
-            let accepted = listener.accept().await;
-            while handshakes.pop_front_if(|oldest| oldest.is_finished()).is_some() {}
-            // The oldest handshake is aborted, so that peers who connect and send nothing cannot
-            // keep others out.
-            if (accepted.is_err() || handshakes.len() >= HANDSHAKES)
-                && let Some(oldest) = handshakes.pop_front()
-            {
-                oldest.abort();
-                // Its socket stays open until the runtime has dropped the task. Without this wait, a
-                // flood could be accepted faster than that, and exceed the limit.
-                _ = oldest.await;
-            }
-            match accepted {
+            match listener.accept().await {
                 Ok((socket, from)) => {
-                    handshakes.push_back(tokio::spawn(self.clone().admit(socket, from)));
+                    let headroom = Headroom::at(&socket);
+                    if headroom != Headroom::Ample {
+                        self.crowd.make_room(headroom >= Headroom::ForCalls);
+                    }
+                    let place = self.strangers(headroom).enter().await;
+                    let admit = self.clone().admit(socket, from, headroom, place);
+                    tokio::spawn(self.stop.clone().run_until_cancelled_owned(admit));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
+                    self.crowd.make_room(true);
                     sleep(ACCEPT_PAUSE).await;
                 }
             }
         }
     }
 
-    async fn admit(self: Arc<Self>, socket: TcpStream, from: SocketAddr) {
-        let accepted = timeout(HANDSHAKE_TIMEOUT, self.handshake(socket)).await;
-        let accepted = match accepted.unwrap_or(Err(NetError::Silent)) {
+    fn strangers(&self, headroom: Headroom) -> &Strangers {
+        match headroom >= Headroom::ForOwnWork {
+            true => &self.strangers_while_scarce,
+            false => &self.strangers,
+        }
+    }
+
+    async fn admit(
+        self: Arc<Self>,
+        socket: TcpStream,
+        from: SocketAddr,
+        headroom: Headroom,
+        place: Place,
+    ) {
+        let accepted = match self.clone().handshake(socket, headroom, place).await {
             Ok(accepted) => accepted,
             Err(error) => return tracing::debug!(%from, %error, "turned a connection away"),
         };
-        let is_bulk = matches!(accepted.purpose, Purpose::BulkCalls);
+        let (is_bulk, is_replicas) =
+            (matches!(accepted.purpose, Purpose::BulkCalls), accepted.is_replicas);
         let serve = self.stop.clone().run_until_cancelled_owned(self.clone().serve(accepted));
         let serve = serve.map(drop);
-        match is_bulk {
-            true => self.runtimes.bulk.spawn(serve),
-            false => self.runtimes.control.spawn(self.overflow.clone().run(serve)),
+        match (is_bulk, is_replicas) {
+            (true, _) => self.runtimes.bulk.spawn(serve),
+            (false, true) => self.runtimes.raft.spawn(serve),
+            (false, false) => self.runtimes.control.spawn(self.overflow.clone().run(serve)),
         };
     }
 
-    async fn handshake(&self, socket: TcpStream) -> Result<AcceptedConnection, NetError> {
-        let acceptor = TlsAcceptor::from(self.credential.server());
-        let mut pipe =
-            match acceptor.accept(Buffered::new(socket::tune(socket)?)).into_fallible().await {
-                Ok(pipe) => pipe,
-                Err((error, mut socket)) => {
-                    // Closing with bytes unread would reset the connection, and lose the alert that says why.
-                    let _ = tokio::io::copy(
-                        &mut tokio::io::AsyncReadExt::take(&mut socket, 4096),
-                        &mut tokio::io::sink(),
-                    )
-                    .await;
-                    return Err(error.into());
+    async fn handshake(
+        self: Arc<Self>,
+        socket: TcpStream,
+        headroom: Headroom,
+        place: Place,
+    ) -> Result<AcceptedConnection, NetError> {
+        let first_packet =
+            LazyConfigAcceptor::new(Default::default(), Buffered::new(socket::tune(socket)?));
+        let mut start = place.wait_for(async { Ok(first_packet.await?) }).await?;
+        let named = turns::precedence_of(start.client_hello().server_name());
+        let precedence = named.unwrap_or(Precedence::Person);
+        let is_session = matches!(precedence, Precedence::BusySession | Precedence::IdleSession);
+        let waiting = is_session.then(|| self.backlog.handshakes.enter());
+        let turn = match headroom.admits(precedence) {
+            true => tokio::select! {
+                biased;
+                turn = self.lines.turn(start.io.socket(), named) => turn,
+                // Otherwise calls that are still in line could take the descriptors that sessions need.
+                () = self.crowd.until_wanted(|| true), if precedence == Precedence::Node => {
+                    Err(NetError::Overloaded)
                 }
-            };
+            },
+            false => Err(NetError::Overloaded),
+        };
+        if named.is_some() && matches!(turn, Err(NetError::Overloaded)) {
+            self.log_refusal();
+            start.io.write_u8(NO_ROOM).await?;
+        }
+        let turn = turn?;
+        let place = self.strangers(headroom).enter().await;
+        let runtime = match precedence {
+            Precedence::Replica => self.runtimes.accepting.clone(),
+            _ => self.runtimes.bulk.clone(),
+        };
+        let handshake = runtime.spawn(async move {
+            start.io.move_to_this_runtime()?;
+            let answered = start.into_stream(self.credential.server());
+            drop((turn, waiting));
+            place.wait_for(self.finish_handshake(answered, precedence)).await
+        });
+        handshake.await.unwrap_or(Err(NetError::Closed))
+    }
+
+    fn log_refusal(&self) {
+        let mut logged_at = self.refusal_logged_at.lock();
+        if logged_at.is_none_or(|at| at.elapsed() > LOG_REFUSALS_EVERY) {
+            *logged_at = Some(Instant::now());
+            tracing::warn!("refusing connections for lack of room; raise the limit on open files");
+        }
+    }
+
+    async fn finish_handshake(
+        &self,
+        answered: Accept<Buffered>,
+        precedence: Precedence,
+    ) -> Result<AcceptedConnection, NetError> {
+        let mut pipe = match answered.into_fallible().await {
+            Ok(pipe) => pipe,
+            Err((error, mut socket)) => {
+                // Closing with bytes unread would reset the connection, and lose the alert that says why.
+                let _ = tokio::io::copy(
+                    &mut tokio::io::AsyncReadExt::take(&mut socket, 4096),
+                    &mut tokio::io::sink(),
+                )
+                .await;
+                return Err(error.into());
+            }
+        };
         let who = self.credential.peer_certificate(pipe.get_ref().1)?.identity;
-        let permits = self.acquire_permits(&who);
+        // Anyone can claim any precedence, so a false claim ends here.
+        let permits = match precedence == Precedence::Person || who.holder.role == Role::Node {
+            true => self.acquire_permits(&who),
+            false => Err(NetError::Denied("a node's precedence".into())),
+        };
         let verdict = permits.as_ref().map(drop).map_err(NetError::clone);
         let (dialect, purpose) =
             self.router.exchange_hello(&mut pipe, &who.holder, verdict).await?;
-        Ok(AcceptedConnection { pipe, who, purpose, dialect, permits: permits? })
+        let is_replicas = precedence == Precedence::Replica;
+        Ok(AcceptedConnection { pipe, who, purpose, is_replicas, dialect, permits: permits? })
     }
 
     fn acquire_permits(&self, who: &Identity) -> Result<ConnectionPermits, NetError> {
@@ -226,20 +320,18 @@ impl Acceptor {
 
     async fn serve(
         self: Arc<Self>,
-        AcceptedConnection { mut pipe, who, purpose, dialect, permits }: AcceptedConnection,
+        AcceptedConnection { mut pipe, who, purpose, is_replicas, dialect, permits }: AcceptedConnection,
     ) {
         let ConnectionPermits { revocation_guard, allowance, permit: _permit } = permits;
-        if !matches!(purpose, Purpose::BulkCalls)
-            && socket::adopt(&mut pipe.get_mut().0.socket).is_err()
-        {
+        if pipe.get_mut().0.move_to_this_runtime().is_err() {
             return;
         }
         // A person's connection ends when their credential expires. A node's does not, because its
         // credential is renewed while its connections stay open. The guard ends a pool's node's.
         let lasts = if who.holder.role == Role::Node { Duration::MAX } else { who.time_left() };
         let pipe = revocation_guard.guard(pipe);
-        let (is_endorsed, seat) = (who.is_endorsed, Some(self.crowd.join()));
-        let visitor = Visitor { peer: who.holder.into(), is_endorsed, seat, dialect };
+        let (is_endorsed, crowd) = (who.is_endorsed, (!is_replicas).then(|| self.crowd.clone()));
+        let visitor = Visitor { peer: who.holder.into(), is_endorsed, crowd, dialect };
         _ = timeout(lasts, self.router.serve_after_hello(pipe, visitor, purpose, allowance)).await;
     }
 }

@@ -3,13 +3,17 @@
 mod authority;
 mod buffered;
 mod credential;
+mod descriptors;
 mod identity;
 mod invitation;
 mod listener;
+mod notices;
 mod overflow;
 mod pool;
 mod revocations;
 mod socket;
+mod strangers;
+mod turns;
 mod verifier;
 
 use std::{net::SocketAddr, sync::Arc};
@@ -22,32 +26,45 @@ pub use invitation::{Invitation, InvitationShare};
 pub use listener::{Listener, Server};
 pub use pool::{PoolApplication, pool_of, pool_prefix};
 pub use revocations::{Principal, Revocations, Revoked};
-use rustls::pki_types::ServerName;
 use tokio::runtime::Handle;
 use tokio_rustls::{TlsConnector, client::TlsStream};
 
-use self::buffered::Buffered;
-use crate::{Dialect, Lane, NetError, Network, Peer, Pipe, Transport};
+use self::{
+    buffered::Buffered,
+    notices::{BusyNodes, NoticeReader},
+};
+use crate::{Dialect, Lane, NetError, Network, Peer, Pipe, Precedence, Role, Transport};
 
 /// Where each lane's connections and handlers run.
 #[derive(Clone)]
 pub struct Runtimes {
     /// For control calls, and for the streams that peers open.
     pub control: Handle,
+    /// For those of [`Precedence::Replica`].
+    pub raft: Handle,
     /// For bulk calls, and for the handshakes of incoming connections.
     pub bulk: Handle,
+    /// For accepting connections and sorting them, and for replicas' handshakes.
+    pub accepting: Handle,
 }
 
 impl Runtimes {
     /// Everything on the runtime that the caller is in.
     pub fn current() -> Self {
-        Self { control: Handle::current(), bulk: Handle::current() }
+        Self::all_on(&Handle::current())
     }
 
-    fn of(&self, lane: Lane) -> &Handle {
-        match lane {
-            Lane::Control => &self.control,
-            Lane::Bulk => &self.bulk,
+    /// Everything on one runtime.
+    pub fn all_on(runtime: &Handle) -> Self {
+        let [control, raft, bulk, accepting] = [(); 4].map(|()| runtime.clone());
+        Self { control, raft, bulk, accepting }
+    }
+
+    fn of(&self, lane: Lane, precedence: Precedence) -> &Handle {
+        match (lane, precedence) {
+            (Lane::Control, Precedence::Replica) => &self.raft,
+            (Lane::Control, _) => &self.control,
+            (Lane::Bulk, _) => &self.bulk,
         }
     }
 }
@@ -56,12 +73,13 @@ impl Runtimes {
 pub struct Tls {
     credential: Credential,
     runtimes: Runtimes,
+    busy: Arc<BusyNodes>,
 }
 
 impl Tls {
     /// A transport whose connections are made with `credential`.
     pub fn new(credential: &Credential, runtimes: Runtimes) -> Self {
-        Self { credential: credential.clone(), runtimes }
+        Self { credential: credential.clone(), runtimes, busy: Arc::default() }
     }
 
     /// A network over [`Self::new`].
@@ -71,12 +89,16 @@ impl Tls {
 
     /// Whom the node at `to` proves itself to be, even if its credential has expired.
     pub async fn certified_at(&self, to: SocketAddr) -> Result<Certified, NetError> {
-        let pipe = self.handshake(socket::connect(to).await?).await?;
+        let pipe = self.handshake(socket::connect(to, Precedence::Person).await?, None).await?;
         self.credential.peer_certificate(pipe.get_ref().1)
     }
 
-    async fn handshake<P: Pipe>(&self, pipe: P) -> Result<TlsStream<P>, NetError> {
-        let name = ServerName::try_from(credential::NODE_DNS_NAME).expect("it is a DNS name");
+    async fn handshake<P: Pipe>(
+        &self,
+        pipe: P,
+        precedence: Option<Precedence>,
+    ) -> Result<TlsStream<P>, NetError> {
+        let name = turns::name_of(precedence);
         Ok(TlsConnector::from(self.credential.client()).connect(name, pipe).await?)
     }
 
@@ -96,29 +118,41 @@ impl Tls {
 #[async_trait::async_trait]
 impl Transport for Tls {
     async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
-        Ok(self.negotiate(to).await?.0)
+        Ok(self.negotiate(to, Precedence::Node).await?.0)
     }
 
-    async fn negotiate(&self, to: SocketAddr) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
-        self.admit(self.handshake(Buffered::new(socket::connect(to).await?)).await?)
+    async fn negotiate(
+        &self,
+        to: SocketAddr,
+        precedence: Precedence,
+    ) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
+        let is_node = self.credential.holder().role == Role::Node;
+        let precedence = if is_node { precedence } else { Precedence::Person };
+        let socket = Buffered::new(socket::connect(to, precedence).await?);
+        let socket = socket.with_notices(NoticeReader { node: to, busy: self.busy.clone() });
+        self.admit(self.handshake(socket, Some(precedence)).await?)
     }
 
     async fn connect_for(&self, _: &Peer, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
-        Ok(Box::new(socket::connect(to).await?))
+        Ok(Box::new(socket::connect(to, Precedence::Node).await?))
     }
 
     async fn negotiate_inside(
         &self,
         tunnel: Box<dyn Pipe>,
     ) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
-        self.admit(self.handshake(tunnel).await?)
+        self.admit(self.handshake(tunnel, None).await?)
     }
 
     async fn probe_machine(&self, to: SocketAddr) {
         socket::probe_machine(to).await;
     }
 
-    fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>) {
-        self.runtimes.of(lane).spawn(task);
+    fn is_busy(&self, node: SocketAddr) -> bool {
+        self.busy.contains(node)
+    }
+
+    fn spawn(&self, lane: Lane, precedence: Precedence, task: BoxFuture<'static, ()>) {
+        self.runtimes.of(lane, precedence).spawn(task);
     }
 }

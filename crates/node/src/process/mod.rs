@@ -16,7 +16,7 @@ mod shutdown;
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result};
-use kiln_consensus::{ConsensusConfig, FolderDisk, Replicas};
+use kiln_consensus::{ConsensusConfig, FolderDisk, Replica, Replicas};
 use kiln_kv::{Kv, KvHost};
 use kiln_native::Runner;
 use kiln_net::{Network, Router, Runtimes, Tls};
@@ -24,18 +24,19 @@ use kiln_protocol::{
     GetConfig, GetNodeInfo, GetNodeStats, Identify, Leaders, NodeProcess, NodeStats, PingPeers,
 };
 use kiln_sandbox::{Compiler, Sandbox};
-use kiln_shard::LocalShards;
+use kiln_shard::{LocalShards, ShardEntry};
 use kiln_store::{Store, Wiring};
 use kiln_types::{Incarnation, NodeId, NodeInfo, NodeRef};
 use kiln_worker::{BootClock, Worker};
 use rustix::{
-    process::{Resource, getpriority_process, getrlimit, setpriority_process},
+    process::{getpriority_process, setpriority_process},
     thread::gettid,
     time::{ClockId, clock_gettime},
 };
 use tokio::{
-    runtime::Builder,
+    runtime::{Builder, Handle},
     signal::unix::{SignalKind, signal},
+    sync::mpsc,
 };
 
 use self::preflight::ResolvedConfig;
@@ -64,14 +65,14 @@ const BULK_NICENESS: i32 = 3;
 
 /// Runs a node, and ends the process after a SIGTERM.
 ///
-/// The calling thread becomes the control thread, which runs consensus, leads shards and answers
-/// control calls. Nothing that blocks or computes runs on it.
+/// The calling thread becomes the control thread, which leads shards and answers control calls.
+/// Nothing that blocks or computes runs on it.
 pub fn run(config: NodeConfig, compiler: Compiler) -> Result<()> {
     // Under `SCHED_BATCH`, which later threads inherit, a thread that wakes does not preempt a
     // running one. That matters only when no processor is idle, and then it saves many context
     // switches.
     set_scheduling_policy(libc::SCHED_BATCH);
-    let control = Builder::new_current_thread().thread_name("ledger-disk").enable_all().build()?;
+    let control = Builder::new_current_thread().enable_all().build()?;
     let bulk_priority = getpriority_process(None).unwrap_or(0) + BULK_NICENESS;
     let bulk = Builder::new_multi_thread()
         .worker_threads((config.slots as usize).div_ceil(4).clamp(2, 8))
@@ -81,7 +82,14 @@ pub fn run(config: NodeConfig, compiler: Compiler) -> Result<()> {
         .thread_keep_alive(Duration::from_secs(2))
         .enable_all()
         .build()?;
-    let runtimes = Runtimes { control: control.handle().clone(), bulk: bulk.handle().clone() };
+    let runtimes = Runtimes {
+        control: control.handle().clone(),
+        // On the control thread, each step of a heartbeat would wait for a round of thousands of nodes'
+        // messages, and a leader that was merely behind would lose its quorum.
+        raft: start_thread("raft", Builder::new_current_thread().thread_name("ledger-disk"))?,
+        bulk: bulk.handle().clone(),
+        accepting: start_thread("accepting", &mut Builder::new_current_thread())?,
+    };
     control.block_on(serve(config, compiler, runtimes))
 }
 
@@ -91,7 +99,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     let check_place = data_dir::stay_in_place(config.dir.clone(), data_dir::lock(&config.dir)?)?;
     let network = Tls::network(&credential, runtimes.clone());
     let listener = home::listen(&network, &config, listen, advertise).await?;
-    let listener = listener.with_limits(config.limits).with_descriptors(descriptor_limit());
+    let listener = listener.with_limits(config.limits).with_backlog(network.backlog().clone());
     let address = advertise.unwrap_or(listener.address());
     let native = native::start_if_allowed(&config, &runtimes.bulk).await?;
     let info = describe(&config, address, native.as_ref());
@@ -106,8 +114,8 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     let shards = LocalShards::new(address, leaders.clone(), config.users.clone());
 
     let disk = FolderDisk::new(config.dir.join("ledger")).guarded_by(check_place);
-    let (replicas, opened) =
-        Replicas::open(disk.clone(), &info, network.clone(), consensus).await?;
+    let open = open_replicas(disk.clone(), info.clone(), network.clone(), consensus);
+    let (replicas, opened) = runtimes.raft.spawn(open).await??;
     tokio::spawn(belonging.bind(leaders.clone(), replicas.clone()));
     contacts::follow(&config, configured, &leaders, &replicas, &worker, &runtimes.bulk);
     tokio::spawn(data_dir::mark_once_joined(config.dir.clone(), leaders.clone()));
@@ -165,13 +173,28 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
 /// The worker's sessions have a thread of their own. So a saturated leader does not delay its own
 /// node's renewals, and consensus never waits for a lock that a guest's thread holds.
 fn start_sessions(worker: Worker, runner: NodeRunner) -> Result<()> {
-    let runtime = Builder::new_current_thread().enable_all().build()?;
-    let run = async move {
-        worker.start(Arc::new(runner));
-        std::future::pending::<()>().await
-    };
-    std::thread::Builder::new().name("sessions".into()).spawn(move || runtime.block_on(run))?;
+    let sessions = start_thread("sessions", &mut Builder::new_current_thread())?;
+    sessions.spawn(async move { worker.start(Arc::new(runner)) });
     Ok(())
+}
+
+/// The replicas run on whichever runtime this does.
+async fn open_replicas(
+    disk: FolderDisk,
+    info: NodeInfo,
+    network: Network,
+    config: ConsensusConfig,
+) -> std::io::Result<(Replicas<ShardEntry>, mpsc::Receiver<Replica<ShardEntry>>)> {
+    Replicas::open(disk, &info, network, config).await
+}
+
+/// Runs a runtime on a new thread, for as long as the process lasts.
+fn start_thread(name: &str, builder: &mut Builder) -> Result<Handle> {
+    let runtime = builder.enable_all().build()?;
+    let handle = runtime.handle().clone();
+    let run = move || runtime.block_on(std::future::pending::<()>());
+    std::thread::Builder::new().name(name.into()).spawn(run)?;
+    Ok(handle)
 }
 
 fn build_context(
@@ -202,10 +225,6 @@ fn build_context(
         kv,
         bulk,
     }))
-}
-
-fn descriptor_limit() -> usize {
-    getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize)
 }
 
 fn describe(config: &NodeConfig, address: SocketAddr, native: Option<&Runner>) -> NodeInfo {
@@ -256,7 +275,7 @@ fn start_kv(
     config: &NodeConfig,
     address: SocketAddr,
     leaders: &Leaders,
-    replicas: &Replicas<kiln_shard::ShardEntry>,
+    replicas: &Replicas<ShardEntry>,
     runtimes: &Runtimes,
 ) -> (Kv, KvHost) {
     let directory = Arc::new(ReplicaDirectory::new(leaders.clone(), replicas.clone()));

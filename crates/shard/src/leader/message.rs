@@ -148,6 +148,8 @@ pub(crate) enum Finished {
     UnneededNodes(Vec<NodeRef>),
     /// A quorum has been asked to confirm this leader, for a round of lease renewals.
     LeaseRound { is_confirmed: bool },
+    /// A quorum has been asked to confirm this leader, for a node whose hello needs no join.
+    Return { is_confirmed: bool, hello: Box<Hello>, orders: Orders, reply: ReplySender<SessionId> },
     /// A search for reusable results has ended. `room` is reserved in the log for those that it found.
     Search {
         user: Arc<str>,

@@ -83,6 +83,10 @@ use crate::{
     state::{ShardState, StateChange},
 };
 
+/// Spreading the roster takes a few microseconds for each node. While thousands reconnect it is due at
+/// every tick, which would leave little time for them.
+const SPREAD_GAP_PER_NODE: Duration = Duration::from_micros(100);
+
 pub(crate) struct Leader {
     /// Runs whatever has to wait for the network or the store.
     io: LeaderIo,
@@ -105,6 +109,8 @@ pub(crate) struct Leader {
     leases: Leases,
     /// Whether the roster has changed since consensus and the nodes were last told of it.
     has_roster_changed: bool,
+    /// They are not told again before this.
+    next_spread_at: Instant,
     /// When open invitations were last given any new witnesses.
     witnesses_reviewed_at: Instant,
     /// What each node's last hello said of its wire version and its configuration.
@@ -169,6 +175,7 @@ impl Leader {
             departures: Departures::default(),
             leases: Leases::default(),
             has_roster_changed: true,
+            next_spread_at: now,
             witnesses_reviewed_at: now,
             settings: BTreeMap::new(),
             twins: BTreeMap::new(),
@@ -201,7 +208,8 @@ impl Leader {
 
     /// Ends the leadership. The scheduler's queues may take a second to free, so another thread does that.
     pub(crate) fn step_down(self) {
-        let Self { scheduler, io, .. } = self;
+        let Self { scheduler, io, sessions, .. } = self;
+        sessions.lapse();
         io.services.run_in_background(Box::new(move || drop(scheduler)));
     }
 
@@ -247,6 +255,11 @@ impl Leader {
                 );
                 self.tell_scheduler(state, SchedulerEvent::Granted(nodes));
             }
+            Finished::Return { is_confirmed, hello, orders, reply } => {
+                if is_confirmed {
+                    self.on_return(state, hello, orders, reply);
+                }
+            }
             Finished::Search { user, mut found, held, room } => {
                 if !self.proposals.is_in_time(&state.catalog, held) {
                     search::forget_hits(&mut found);
@@ -280,7 +293,8 @@ impl Leader {
         self.cancels.review_fences(now, |node| self.detector.is_out_of_reach(&self.sessions, node));
         self.forget_departed(state, now);
         self.has_roster_changed |= self.undialable.borrow_and_update().has_changed();
-        if mem::take(&mut self.has_roster_changed) {
+        if self.next_spread_at <= now && mem::take(&mut self.has_roster_changed) {
+            self.next_spread_at = now + SPREAD_GAP_PER_NODE * self.sessions.node_count() as u32;
             self.spread_roster(state);
             self.lost_results.on_roster(ledger.roster());
         }

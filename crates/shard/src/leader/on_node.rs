@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use super::{
     AfterCommit, FromNode, Leader,
-    message::ReplySender,
+    message::{Finished, ReplySender},
     sessions::{Orders, flow::Flow},
 };
 use crate::state::{ShardState, StateChange};
@@ -42,7 +42,7 @@ impl Leader {
             FromNode::HangUp { node, session } => {
                 if let Some(node) = self.sessions.node_of(node, session) {
                     self.close_session(state, node.id);
-                    self.detector.on_hang_up(&self.io, node);
+                    self.detector.on_hang_up(&self.io, &mut self.sessions, node);
                 }
             }
         }
@@ -83,6 +83,15 @@ impl Leader {
             self.proposals.propose_change(change, AfterCommit::Nothing);
         }
         self.detector.heard_from(&mut self.sessions, node.id);
+        if self.is_unchanged(state, &hello) {
+            // A welcome tells the node who is revoked, so it must not come from a leader that has
+            // been replaced. A quorum can confirm that without a write.
+            let leadership = self.io.leadership.clone();
+            return self.io.spawn(async move {
+                let is_confirmed = leadership.confirm().await.is_ok();
+                Finished::Return { is_confirmed, hello, orders, reply }
+            });
+        }
         let mut commands = vec![LedgerCommand::Join(hello.info.clone())];
         // A restart counts against a node only if one leader saw the node both before and after it.
         // Otherwise the leader went down too, as in a power cut, which says nothing about the node.
@@ -97,7 +106,33 @@ impl Leader {
         }
     }
 
-    /// Opens the session of a node whose join has committed, and reconciles the attempts that the node
+    /// Whether a join would leave the ledger as it is, and as it will be once all proposals have committed.
+    fn is_unchanged(&self, state: &ShardState, hello: &Hello) -> bool {
+        let id = hello.info.node.id;
+        let member = state.ledger.roster().member(id);
+        member.is_some_and(|it| it.liveness == Liveness::Up && it.info == hello.info)
+            && hello.retention == state.retention_of(id)
+            && (hello.folder.move_count == 0 || state.moved_folders.get(&id) == Some(&hello.folder))
+            && !state.is_given_up(id, self.io.leadership.generation())
+            && self.sessions.contact(id).is_some_and(|it| it.deadline.is_some())
+            && self.proposals.joining(id).is_none()
+    }
+
+    /// A quorum has confirmed this leader since an unchanged node said hello.
+    pub(super) fn on_return(
+        &mut self,
+        state: &ShardState,
+        hello: Box<Hello>,
+        orders: Orders,
+        reply: ReplySender<SessionId>,
+    ) {
+        match self.is_unchanged(state, &hello) {
+            true => self.welcome(state, *hello, orders, reply),
+            false => self.on_hello(state, hello, None, orders, reply),
+        }
+    }
+
+    /// Opens the session of a node that is on the roster, and reconciles the attempts that the node
     /// says it has with those that the ledger says it has.
     pub(super) fn welcome(
         &mut self,

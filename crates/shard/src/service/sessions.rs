@@ -1,82 +1,116 @@
 //! Reads a node's two connections, and passes what arrives on them to the shard's leader.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use kiln_net::{Peer, Receiver, Sender, pool_of};
 use kiln_protocol::{
     control::{ControlOrder, ControlRequest},
-    session::{Hello, NodeRequest, Order, SUSPECT_AFTER},
+    session::{Hello, NodeRequest, Order, SUSPECT_AFTER, SessionId},
 };
 use kiln_types::NodeId;
 use tokio::time::timeout;
 
-use crate::{LocalShards, leader::FromNode};
+use crate::{
+    LocalShards,
+    leader::{FromNode, Inbox},
+};
+
+/// A node of a large cluster waits long for its welcome, and closes the connection itself if none comes.
+const ATTACH_WITHIN: Duration = Duration::from_secs(60);
 
 impl LocalShards {
+    /// Serves one session after another, since the connection outlasts a leadership.
     pub(super) async fn run_session(
         self,
         peer: Arc<Peer>,
         orders: Sender<Vec<Order>>,
         mut requests: Receiver<Vec<NodeRequest>>,
     ) {
-        let Some(hello) = await_hello(&mut requests).await else { return };
-        let (node, Ok(inbox)) = (hello.info.node.id, self.inbox(hello.shard)) else { return };
+        let mut next = await_hello(&mut requests).await;
+        while let Some(hello) = next.take()
+            && let node = hello.info.node.id
+            && let Some((inbox, session)) = self.open(&peer, hello, &orders, &mut requests).await
+        {
+            while let Some(mut batch) = requests.recv().await {
+                if let [NodeRequest::Hello(_)] = batch[..] {
+                    next = take_hello(&mut batch);
+                    break;
+                }
+                let room = inbox.log_budget.reserve_for_events(&batch).await;
+                inbox.tell(FromNode::Requests { node, session, requests: batch, room }).await;
+            }
+            inbox.tell(FromNode::HangUp { node, session }).await;
+        }
+    }
+
+    /// Returns the session once the leader has welcomed the node, or `None` if it will not.
+    async fn open(
+        &self,
+        peer: &Peer,
+        hello: Box<Hello>,
+        orders: &Sender<Vec<Order>>,
+        requests: &mut Receiver<Vec<NodeRequest>>,
+    ) -> Option<(Inbox, SessionId)> {
+        let (node, inbox) = (hello.info.node.id, self.inbox(hello.shard).ok()?);
         if hello.info.name != peer.name || node != NodeId::from_name(&peer.name) {
-            return tracing::warn!(
-                peer.name,
-                claimed = hello.info.name,
-                "a node used another's name"
-            );
+            tracing::warn!(peer.name, claimed = hello.info.name, "a node used another's name");
+            return None;
         }
         // A pool's machines may all go at once, so none may be counted on for copies or replicas.
         if pool_of(&peer.name).is_some() && !hello.info.is_transient {
-            return tracing::warn!(peer.name, "a pool's node did not say that it is transient");
+            tracing::warn!(peer.name, "a pool's node did not say that it is transient");
+            return None;
         }
         // A node with the wrong shard count would send events to the wrong shards. It logs the
         // mismatch itself when it next looks for a leader.
         if hello.shard_count != self.context().leaders.shard_count() {
-            return;
+            return None;
         }
         let known = inbox.ask(move |leader, state| leader.latest_incarnation(state, node));
-        let Ok(known) = known.await else { return };
+        let known = known.await.ok()?;
         // Incarnations are random, so they cannot be ordered. An answer to a challenge shows that
         // this one is alive now, and is not a dead process's delayed hello.
         if known.is_some_and(|known| known != hello.info.node.incarnation) {
             _ = orders.send(&vec![Order::Challenge]);
-            let Some(_) = await_hello(&mut requests).await else { return };
+            await_hello(requests).await?;
         }
+        let orders = orders.clone();
         let welcome = inbox.call(|reply| FromNode::Hello { hello, outlived: known, orders, reply });
-        let Ok(session) = welcome.await else { return };
-        while let Some(batch) = requests.recv().await {
-            let room = inbox.log_budget.reserve_for_events(&batch).await;
-            inbox.tell(FromNode::Requests { node, session, requests: batch, room }).await;
-        }
-        inbox.tell(FromNode::HangUp { node, session }).await;
+        let session = welcome.await.ok()?;
+        Some((inbox, session))
     }
 
+    /// Serves each session that the node attaches the connection to.
     pub(super) async fn run_control(
         self,
         peer: Arc<Peer>,
         orders: Sender<Vec<ControlOrder>>,
         mut requests: Receiver<Vec<ControlRequest>>,
     ) {
-        // The node may have to say hello twice before it knows its session.
-        let mut batch = timeout(3 * SUSPECT_AFTER, requests.recv()).await.ok().flatten();
-        let Some(&[ControlRequest::Attach { shard, session }, ..]) = batch.as_deref() else {
-            return;
-        };
-        let (node, Ok(inbox)) = (NodeId::from_name(&peer.name), self.inbox(shard)) else { return };
-        inbox.tell(FromNode::Attach { node, session, orders }).await;
-        while let Some(next) = batch {
-            inbox.tell(FromNode::ControlRequests { node, session, requests: next }).await;
-            batch = requests.recv().await;
+        let node = NodeId::from_name(&peer.name);
+        let mut batch = timeout(ATTACH_WITHIN, requests.recv()).await.ok().flatten();
+        while let Some(&[ControlRequest::Attach { shard, session }, ..]) = batch.as_deref()
+            && let Ok(inbox) = self.inbox(shard)
+        {
+            inbox.tell(FromNode::Attach { node, session, orders: orders.clone() }).await;
+            while let Some(next) = batch.take() {
+                inbox.tell(FromNode::ControlRequests { node, session, requests: next }).await;
+                batch = requests.recv().await;
+                if let Some([ControlRequest::Attach { .. }, ..]) = batch.as_deref() {
+                    break;
+                }
+            }
+            inbox.tell(FromNode::HangUp { node, session }).await;
         }
-        inbox.tell(FromNode::HangUp { node, session }).await;
     }
 }
 
 async fn await_hello(requests: &mut Receiver<Vec<NodeRequest>>) -> Option<Box<Hello>> {
-    match timeout(SUSPECT_AFTER, requests.recv()).await.ok()??.pop()? {
+    take_hello(&mut timeout(SUSPECT_AFTER, requests.recv()).await.ok()??)
+}
+
+fn take_hello(batch: &mut Vec<NodeRequest>) -> Option<Box<Hello>> {
+    match batch.pop()? {
         NodeRequest::Hello(hello) => Some(hello),
         _ => None,
     }

@@ -2,6 +2,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod archive;
+mod backlog;
 mod cancels;
 mod clients;
 mod congestion;

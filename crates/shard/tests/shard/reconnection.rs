@@ -99,22 +99,27 @@ impl Transport for Congested {
     }
 }
 
-impl Congested {
-    fn start_worker(self, name: &str, contacts: Vec<SocketAddr>, seed: u64) {
-        let (endpoint, mut router) = (self.endpoint.clone(), Router::new());
-        let leaders = Leaders::new(Network::new(Arc::new(self)), contacts, 1).with_backoff(seed);
-        leaders.serve(&mut router);
-        endpoint.serve(router);
-        let (info, clock) = (info(name, &endpoint), Box::new(PausedClock(Instant::now())));
-        let config = kiln_worker::WorkerConfig {
-            info,
-            max_waiting_guests: 1,
-            clock,
-            retention: Default::default(),
-            settings: Default::default(),
-        };
-        kiln_worker::Worker::new(config, leaders).start(Arc::new(NoGuests));
-    }
+/// Starts a real worker at `endpoint`, which dials through `transport`.
+pub fn start_worker(
+    name: &str,
+    endpoint: &Endpoint,
+    transport: impl Transport,
+    contacts: Vec<SocketAddr>,
+    seed: u64,
+) {
+    let (network, mut router) = (Network::new(Arc::new(transport)), Router::new());
+    let leaders = Leaders::new(network, contacts, 1).with_backoff(seed);
+    leaders.serve(&mut router);
+    endpoint.serve(router);
+    let (info, clock) = (info(name, endpoint), Box::new(PausedClock(Instant::now())));
+    let config = kiln_worker::WorkerConfig {
+        info,
+        max_waiting_guests: 1,
+        clock,
+        retention: Default::default(),
+        settings: Default::default(),
+    };
+    kiln_worker::Worker::new(config, leaders).start(Arc::new(NoGuests));
 }
 
 struct NoGuests;
@@ -133,11 +138,8 @@ async fn a_leader_too_busy_to_accept_its_nodes_loses_only_the_one_that_is_paused
     for (number, endpoint) in endpoints.iter().cloned().enumerate() {
         let contacts = [&[rig.host.address()][..], &followers].concat();
         let seed = (number as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        Congested { endpoint, busy: busy.clone() }.start_worker(
-            &format!("n{number}"),
-            contacts,
-            seed,
-        );
+        let congested = Congested { endpoint: endpoint.clone(), busy: busy.clone() };
+        start_worker(&format!("n{number}"), &endpoint, congested, contacts, seed);
     }
     while rig.call(&GetRoster { shard: SHARD }).await.nodes.len() < NODES {
         sleep(Duration::from_millis(50)).await;

@@ -163,6 +163,8 @@ pub struct Rig {
     pub worker: Endpoint,
     hub: Hub,
     pub followers: Vec<Endpoint>,
+    /// How far each follower's process is behind.
+    pub follower_backlogs: Vec<kiln_net::Backlog>,
     _replicas: Vec<Replicas<ShardEntry>>,
 }
 
@@ -190,8 +192,10 @@ impl Rig {
         let common = Common { policy, ..Common::default() };
         let disk = MemoryDisk::default();
         let mut replicas = vec![serve("host", &host, disk.clone(), &peer, &common).await];
+        let mut follower_backlogs = Vec::new();
         for (name, follower) in names.iter().zip(&followers) {
             let (disk, leaders) = (MemoryDisk::default(), leaders_for(follower));
+            follower_backlogs.push(leaders.network().backlog().clone());
             replicas.push(serve(name, follower, disk, &leaders, &common).await);
         }
         worker.serve(Router::new());
@@ -211,6 +215,7 @@ impl Rig {
             worker,
             hub,
             followers,
+            follower_backlogs,
             _replicas: replicas,
         };
         rig.call(&GetRoster { shard: SHARD }).await;

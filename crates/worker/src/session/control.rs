@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 
 use kiln_net::{NetError, Receiver, Sender};
-use kiln_protocol::control::{ControlOrder, ControlRequest};
+use kiln_protocol::control::{ControlOrder, ControlRequest, ControlStream};
 use kiln_types::{AttemptId, ShardId};
 
+use super::route::Ends;
 use crate::{WorkerShared, lease::ShardClockReading, state::WorkerState};
 
-pub(super) struct ControlChannel {
-    requests: Sender<Vec<ControlRequest>>,
-    pub(super) orders: Receiver<Vec<ControlOrder>>,
+pub(super) struct ControlChannel<'a> {
+    requests: &'a Sender<Vec<ControlRequest>>,
+    pub(super) orders: &'a mut Receiver<Vec<ControlOrder>>,
     pub(super) unsent: Vec<ControlRequest>,
     /// How many nodes the leader last said that it has.
     pub(super) roster_size: u32,
@@ -19,20 +20,14 @@ pub(super) struct ControlChannel {
     early_stops: BTreeMap<AttemptId, u64>,
     /// The orders that wait for the worker's lock.
     deferred: Vec<ControlOrder>,
+    /// Whether the session's last order has come.
+    pub(super) has_lapsed: bool,
 }
 
-impl Drop for ControlChannel {
-    fn drop(&mut self) {
-        self.requests.abort();
-    }
-}
-
-impl ControlChannel {
-    pub(super) fn new(
-        (requests, orders): (Sender<Vec<ControlRequest>>, Receiver<Vec<ControlOrder>>),
-    ) -> Self {
+impl<'a> ControlChannel<'a> {
+    pub(super) fn new((requests, orders): &'a mut Ends<ControlStream>) -> Self {
         let (unsent, early_stops, deferred) = Default::default();
-        Self { requests, orders, unsent, roster_size: 0, early_stops, deferred }
+        Self { requests, orders, unsent, roster_size: 0, early_stops, deferred, has_lapsed: false }
     }
 
     /// This never waits for the worker's lock. Call [`Self::update`] once that has been taken.
@@ -64,6 +59,7 @@ impl ControlChannel {
                 ControlOrder::Confirm(number) => {
                     self.unsent.push(ControlRequest::Confirmed(number))
                 }
+                ControlOrder::Lapsed => self.has_lapsed = true,
                 ControlOrder::ShareRank(..)
                 | ControlOrder::Bid(_)
                 | ControlOrder::Decline { .. } => self.deferred.push(order),
@@ -78,7 +74,7 @@ impl ControlChannel {
                 ControlOrder::Grant { window_halvings, .. } => {
                     state.outbox(shard).set_window_halvings(window_halvings)
                 }
-                ControlOrder::Confirm(_) => {}
+                ControlOrder::Confirm(_) | ControlOrder::Lapsed => {}
                 ControlOrder::Stop { attempt, .. } => state.stop(attempt),
                 ControlOrder::ShareRank(job, rank) => state.slots.set_share_rank(job, rank),
                 ControlOrder::Bid(bid) => {

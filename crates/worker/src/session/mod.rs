@@ -9,7 +9,7 @@ mod route;
 
 use std::{pin::Pin, sync::Arc, time::Duration};
 
-use kiln_net::{Arrivals, NetError, Receiver, Sender};
+use kiln_net::{Arrivals, NetError, Precedence, Receiver, Sender};
 use kiln_protocol::{
     LeaderRef,
     control::{ControlOrder, ControlRequest, Frames},
@@ -24,7 +24,10 @@ use tokio::{
     time::{Instant, Sleep, sleep, timeout},
 };
 
-use self::{control::ControlChannel, route::Route};
+use self::{
+    control::ControlChannel,
+    route::{Connections, Route},
+};
 use crate::{
     Attempt, Runner, WorkerShared,
     state::{RETRY_LOCK_AFTER, ShardOutbox, StateGuard},
@@ -47,28 +50,55 @@ const FRAME_BURST: u32 = 6;
 /// Keeps a session open with whoever leads `shard`, for ever.
 pub(crate) async fn maintain(shared: Arc<WorkerShared>, shard: ShardId, runner: Arc<dyn Runner>) {
     let (mut known, mut route) = (shared.leaders.watch(shard), Route::default());
+    // The term that has ended, and the connections that its leader has left open.
+    let mut lapsed: Option<(u64, Connections)> = None;
     loop {
         let leader = *known.borrow_and_update();
-        if let Some(leader) = leader {
-            let session = async {
-                let session = OpenSession::new(&shared, shard, leader, &mut route).await?;
-                tokio::select! {
-                    biased;
-                    ended = session.run(&runner) => ended,
-                    () = route.until_mended(&shared.leaders) => Err(NetError::Closed),
-                }
-            };
-            let error = tokio::select! {
+        if let Some(leader) = leader.filter(|it| lapsed.as_ref().is_none_or(|old| old.0 < it.term))
+        {
+            let kept = lapsed.take().map(|(_, it)| it).filter(|it| it.to == leader.address);
+            let ended = tokio::select! {
                 biased;
                 _ = known.changed() => None,
-                Err::<(), _>(error) = session => Some(error),
+                ended = serve(&shared, shard, leader, &mut route, kept, &runner) => Some(ended),
             };
             withdraw_offers(&shared, shard).await;
-            let Some(error) = error else { continue };
-            tracing::debug!(%shard, %error, "session ended");
+            match ended {
+                None => continue,
+                Some(Ok(left_open)) => lapsed = Some(left_open),
+                Some(Err(error)) => tracing::debug!(%shard, %error, "session ended"),
+            }
         }
         shared.leaders.wait_before_retry(&mut known).await;
     }
+}
+
+/// Runs one session, on `kept` or on new connections. If it ends because its leadership has, this
+/// returns the term of that, and the connections.
+async fn serve(
+    shared: &Arc<WorkerShared>,
+    shard: ShardId,
+    leader: LeaderRef,
+    route: &mut Route,
+    kept: Option<Connections>,
+    runner: &Arc<dyn Runner>,
+) -> Result<(u64, Connections), NetError> {
+    let precedence = match shared.state.lock_patiently().await.has_attempts_in(shard) {
+        true => Precedence::BusySession,
+        false => Precedence::IdleSession,
+    };
+    let mut connections = match kept {
+        Some(kept) => kept,
+        None => route.connect(&shared.leaders, shard, leader.address, precedence).await?,
+    };
+    let session = OpenSession::new(shared, shard, leader, &mut connections, route).await?;
+    let term = session.term;
+    tokio::select! {
+        biased;
+        lapsed = session.run(runner) => lapsed?,
+        () = route.until_mended(&shared.leaders) => return Err(NetError::Closed),
+    }
+    Ok((term, connections))
 }
 
 async fn withdraw_offers(shared: &WorkerShared, shard: ShardId) {
@@ -82,9 +112,9 @@ struct OpenSession<'a> {
     shared: &'a Arc<WorkerShared>,
     shard: ShardId,
     leader: LeaderRef,
-    requests: Sender<Vec<NodeRequest>>,
-    orders: Receiver<Vec<Order>>,
-    control: ControlChannel,
+    requests: &'a Sender<Vec<NodeRequest>>,
+    orders: &'a mut Receiver<Vec<Order>>,
+    control: ControlChannel<'a>,
     is_detour: bool,
     /// The term of the leader that has welcomed it.
     term: u64,
@@ -93,8 +123,10 @@ struct OpenSession<'a> {
     unanswered_renewals: u32,
     may_send: bool,
     sent_frames: u64,
-    /// The leader does not count the frame of a challenge.
-    was_challenged: bool,
+    /// How many frames came before the welcome. The leader does not count those.
+    earlier_frames: u64,
+    /// Whether the session's last order has come.
+    has_lapsed: bool,
     /// Orders that came with the welcome.
     first_orders: Vec<Order>,
     unsent: Vec<NodeRequest>,
@@ -111,21 +143,14 @@ struct OpenSession<'a> {
     probes: JoinSet<Vec<NodeRef>>,
 }
 
-impl Drop for OpenSession<'_> {
-    fn drop(&mut self) {
-        self.requests.abort();
-    }
-}
-
 impl<'a> OpenSession<'a> {
     async fn new(
         shared: &'a Arc<WorkerShared>,
         shard: ShardId,
         leader: LeaderRef,
-        route: &mut Route,
+        Connections { data: (requests, orders), control, .. }: &'a mut Connections,
+        route: &Route,
     ) -> Result<Self, NetError> {
-        let ((requests, orders), control) =
-            route.connect(&shared.leaders, shard, leader.address).await?;
         let mut open = Self {
             shared,
             shard,
@@ -140,7 +165,8 @@ impl<'a> OpenSession<'a> {
             unanswered_renewals: 0,
             may_send: false,
             sent_frames: 0,
-            was_challenged: false,
+            earlier_frames: 0,
+            has_lapsed: false,
             first_orders: Vec::new(),
             unsent: Vec::new(),
             starts_seen: 0,
@@ -155,7 +181,6 @@ impl<'a> OpenSession<'a> {
 
         open.first_orders = open.say_hello().await?;
         if let [Order::Challenge] = open.first_orders[..] {
-            open.was_challenged = true;
             open.first_orders = open.say_hello().await?;
         }
         match open.first_orders.first() {
@@ -192,11 +217,13 @@ impl<'a> OpenSession<'a> {
             folder: shared.folder.get().copied().unwrap_or_default(),
             wire_version: kiln_net::WIRE_VERSION,
         };
+        self.earlier_frames = self.requests.arrivals().frames;
         self.requests.send(&vec![NodeRequest::Hello(Box::new(hello))])?;
-        let answer = timeout(SUSPECT_AFTER, self.orders.recv()).await.or(Err(NetError::Silent))?;
-        Ok(answer.unwrap_or_default())
+        let answer = timeout(shared.leaders.redial_after(), self.orders.recv()).await;
+        Ok(answer.or(Err(NetError::Silent))?.unwrap_or_default())
     }
 
+    /// Returns once the session has lapsed, and both its connections have been read to its end.
     async fn run(mut self, runner: &Arc<dyn Runner>) -> Result<(), NetError> {
         let wake_session = self.shared.state.session_waker(self.shard);
         let first_orders = std::mem::take(&mut self.first_orders);
@@ -204,7 +231,7 @@ impl<'a> OpenSession<'a> {
         // Failed checks must be reported before the first load report, which makes the leader send
         // work.
         self.report_checks(runner);
-        loop {
+        while !(self.has_lapsed && self.control.has_lapsed) {
             self.may_send = self.unanswered_renewals < MAX_UNANSWERED_RENEWALS;
             let is_rate_limited = self.is_rate_limited();
             tokio::select! {
@@ -240,6 +267,7 @@ impl<'a> OpenSession<'a> {
                 self.send().await?;
             }
         }
+        Ok(())
     }
 
     /// Takes the worker's lock. A guest's thread that has it may wait seconds for a processor, so
@@ -296,12 +324,15 @@ impl<'a> OpenSession<'a> {
     /// Queues a renewal. All of a node's sessions renew at the same moments, so that it wakes once for
     /// all of them.
     fn renew(&mut self) -> Result<(), NetError> {
-        if self.last_heard.elapsed() > SUSPECT_AFTER {
+        let (silence, leaders) = (self.last_heard.elapsed(), &self.shared.leaders);
+        if silence > leaders.redial_after() {
             return Err(NetError::Silent);
+        } else if silence > SUSPECT_AFTER + leaders.search_gap() {
+            leaders.search_meanwhile();
         }
         let sent = self.shared.config.clock.now();
         let Arrivals { frames, bytes: received_bytes, is_paused } = self.requests.arrivals();
-        let received = if is_paused { u64::MAX } else { frames - u64::from(self.was_challenged) };
+        let received = if is_paused { u64::MAX } else { frames - self.earlier_frames };
         let frames = Frames { sent: self.sent_frames, received };
         self.control.unsent.push(ControlRequest::Renew { sent, frames, received_bytes });
         self.unanswered_renewals += 1;
@@ -373,6 +404,7 @@ impl<'a> OpenSession<'a> {
             match order {
                 Order::Challenge | Order::Replaced { .. } => {}
                 Order::Welcome(_) => state.outbox(shard).rewind(),
+                Order::Lapsed => self.has_lapsed = true,
                 Order::AnnounceTo(node) => shared.leaders.announce(node, shard, self.leader),
                 Order::Probe(nodes) => {
                     let leaders = shared.leaders.clone();

@@ -4,14 +4,14 @@
 
 use std::{future::pending, net::SocketAddr, time::Duration};
 
-use kiln_net::{NetError, Receiver, Sender, Stream};
+use kiln_net::{NetError, Patience, Precedence, Receiver, Sender, Stream};
 use kiln_protocol::{
     Leaders,
     control::ControlStream,
-    session::{RUN_LEASE, SUSPECT_AFTER, SessionStream},
+    session::{RUN_LEASE, SessionStream},
 };
 use kiln_types::ShardId;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 /// A new leader of a large farm may take this many of a node's searches to let it in.
 const SEARCHES_BEFORE_DETOUR: u32 = 12;
@@ -20,8 +20,21 @@ const SEARCHES_BEFORE_DETOUR: u32 = 12;
 const PROOFS_OF_DETOUR: u32 = 2;
 const RETRY_DIRECT_EVERY: Duration = Duration::from_secs(1);
 
-type Ends<S> = (Sender<<S as Stream>::Up>, Receiver<<S as Stream>::Down>);
-pub(super) type Connections = (Ends<SessionStream>, Ends<ControlStream>);
+pub(super) type Ends<S> = (Sender<<S as Stream>::Up>, Receiver<<S as Stream>::Down>);
+
+/// A session's two connections. Dropping them closes both at once.
+pub(super) struct Connections {
+    pub(super) to: SocketAddr,
+    pub(super) data: Ends<SessionStream>,
+    pub(super) control: Ends<ControlStream>,
+}
+
+impl Drop for Connections {
+    fn drop(&mut self) {
+        self.data.0.abort();
+        self.control.0.abort();
+    }
+}
 
 /// How a node has lately fared in dialling one shard's leader.
 #[derive(Default)]
@@ -41,15 +54,18 @@ impl Route {
         leaders: &Leaders,
         shard: ShardId,
         to: SocketAddr,
+        precedence: Precedence,
     ) -> Result<Connections, NetError> {
-        let (network, began) = (leaders.network(), Instant::now());
+        let (network, began) = (leaders.network().with_precedence(precedence), Instant::now());
         let before = std::mem::take(self);
         let direct = async {
             tokio::try_join!(biased; network.open::<SessionStream>(to), network.open::<ControlStream>(to))
         };
-        let error = match timeout(SUSPECT_AFTER, direct).await.unwrap_or(Err(NetError::Silent)) {
-            Err(error) if error.is_link_failure() => error,
-            opened => return opened,
+        // A node that dialled again would lose its place in a busy leader's line.
+        let opened = Patience::within(leaders.redial_after(), || network.is_busy(to), direct).await;
+        let error = match opened.unwrap_or(Err(NetError::Silent)) {
+            Err(error) if error.is_link_failure() && !network.is_busy(to) => error,
+            opened => return opened.map(|(data, control)| Connections { to, data, control }),
         };
         let since = before.cut_from.filter(|it| it.0 == to).map_or(began, |(_, since)| since);
         self.cut_from = Some((to, since));
@@ -58,9 +74,9 @@ impl Route {
         }
         let data = leaders.open_by_detour::<SessionStream>(shard, to);
         let control = leaders.open_by_detour::<ControlStream>(shard, to);
-        let connections = tokio::try_join!(biased; data, control)?;
+        let (data, control) = tokio::try_join!(biased; data, control)?;
         self.proof_count = before.proof_count.saturating_add(1);
-        self.is_detour().then_some(connections).ok_or(error)
+        self.is_detour().then_some(Connections { to, data, control }).ok_or(error)
     }
 
     /// Returns once a detour is in use that is no longer needed.

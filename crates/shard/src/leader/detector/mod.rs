@@ -6,8 +6,10 @@
 //! session yet. `probes` also keeps track of whether the nodes that a cancel may wait for are in reach.
 //!
 //! The leader's own delays are not a node's silence. A node that waits for a welcome or a grant stops
-//! sending, so it is not timed meanwhile.
+//! sending, so it is not timed meanwhile. And no deadline has passed until this process has read all
+//! that came before it (`lag`).
 
+mod lag;
 mod probes;
 mod reachability;
 mod reconnection;
@@ -22,6 +24,7 @@ use tokio::time::Instant;
 
 pub(super) use self::probes::ProbeResult;
 use self::{
+    lag::Lag,
     probes::{Watchlist, probe},
     reachability::Reachability,
     reconnection::Reconnection,
@@ -37,6 +40,7 @@ pub(super) struct FailureDetector {
     reconnection: Reconnection,
     reachability: Reachability,
     watchlist: Watchlist,
+    lag: Lag,
     last_tick: Instant,
 }
 
@@ -56,7 +60,13 @@ impl FailureDetector {
             reachability.probe_at(contact, now);
         }
         let reconnection = Reconnection::start(io, sessions, roster, predecessor, now);
-        Self { reconnection, reachability, watchlist: Watchlist::default(), last_tick: now }
+        Self {
+            reconnection,
+            reachability,
+            watchlist: Watchlist::default(),
+            lag: Lag::default(),
+            last_tick: now,
+        }
     }
 
     pub(super) fn heard_from(&mut self, sessions: &mut Sessions, node: NodeId) {
@@ -84,8 +94,10 @@ impl FailureDetector {
         }
     }
 
-    /// The node's connection has closed, which often means that its process has died.
-    pub(super) fn on_hang_up(&self, io: &LeaderIo, node: NodeRef) {
+    /// The node's connection has closed. Either its process has died, which the probe finds out at once,
+    /// or it has tired of waiting for this leader, and is dialling again.
+    pub(super) fn on_hang_up(&self, io: &LeaderIo, sessions: &mut Sessions, node: NodeRef) {
+        self.excuse(sessions, [node.id].into_iter(), Instant::now());
         probe(io, node, Instant::now());
     }
 
@@ -127,7 +139,8 @@ impl FailureDetector {
             self.watchlist = Watchlist::default();
         }
         self.reconnection.tick(io, sessions, scheduler, now);
-        let silent = sessions.contacts().filter(|it| it.deadline.is_some_and(|at| at <= now));
+        let heard = self.lag.measure(io.leaders.network().backlog(), now);
+        let silent = sessions.contacts().filter(|it| heard.is_overdue(it));
         silent.map(|contact| contact.node).collect()
     }
 

@@ -2,14 +2,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io, mem,
+    mem,
     time::Duration,
 };
 
 use kiln_net::{Call, NetError};
 use kiln_protocol::{Announce, WhoLeads, control::StopFenced, session::PROBE_TIMEOUT};
 use kiln_types::NodeRef;
-use rustix::io::Errno;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::leader::{Finished, LeaderIo};
@@ -46,13 +45,13 @@ pub(super) fn probe(io: &LeaderIo, node: NodeRef, began: Instant) {
 }
 
 fn probe_with(io: &LeaderIo, node: NodeRef, call: impl Call, began: Instant, limit: Duration) {
-    let network = io.leaders.network().clone();
+    let network = io.leaders.network().without_slack();
     let tries = async move {
         for _ in 0..TRIES {
             match network.call(node.address, &call).await {
                 Ok(_) => return ProbeResult::Answered,
                 Err(NetError::Refused) => return ProbeResult::Refused,
-                Err(error) if is_for_lack_of_descriptors(&error) => return ProbeResult::Unsent,
+                Err(error) if error.is_for_lack_of_descriptors() => return ProbeResult::Unsent,
                 Err(_) => {}
             }
             sleep(TRY_GAP).await;
@@ -65,15 +64,11 @@ fn probe_with(io: &LeaderIo, node: NodeRef, call: impl Call, began: Instant, lim
     });
 }
 
-fn is_for_lack_of_descriptors(error: &NetError) -> bool {
-    [Errno::MFILE, Errno::NFILE].into_iter().any(|it| *error == io::Error::from(it).into())
-}
-
 /// A cancel may be acknowledged just before its node comes back into reach. That node must not have to
 /// open a session, which takes a commit, before it stops its guests.
 fn send_stops(io: &LeaderIo, node: NodeRef, stops: StopFenced) {
     if !stops.attempts.is_empty() || stops.live.is_some() {
-        let network = io.leaders.network().clone();
+        let network = io.leaders.network().without_slack();
         tokio::spawn(
             async move { timeout(PROBE_TIMEOUT, network.call(node.address, &stops)).await },
         );

@@ -5,8 +5,8 @@
 //! one more.
 //!
 //! While many are still to come, a node's absence says only that the leader is busy. So the leader
-//! does not time it. The nodes that have come probe the rest, as in SWIM's indirect probes, and only
-//! a node that does not answer its peer is suspected.
+//! does not time it, for as long as others keep coming. The nodes that have come probe the rest, as in
+//! SWIM's indirect probes, and only a node that does not answer its peer is suspected.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -53,6 +53,10 @@ pub(super) struct Reconnection {
     /// When peers next probe the absent nodes, or `None` once the leader has room for all of those.
     probes_due: Option<Instant>,
     reminded_at: Instant,
+    /// The fewest nodes that have been absent at any tick.
+    absent_count: usize,
+    /// The previous leader, unless this node was. It has no share in the others' time.
+    predecessor: Option<SocketAddr>,
 }
 
 impl Reconnection {
@@ -79,6 +83,8 @@ impl Reconnection {
             last_told_at: now,
             probes_due: Some(now + FIRST_PROBES_AFTER),
             reminded_at: now,
+            absent_count: usize::MAX,
+            predecessor: predecessor.filter(|&address| address != io.me.address),
         };
         io.leaders.announce_to_contacts(io.shard, io.me);
         let absent = absent_nodes(sessions);
@@ -107,6 +113,7 @@ impl Reconnection {
     ) {
         if let Some(probes_due) = self.probes_due {
             let absent = absent_nodes(sessions);
+            self.extend_if_fewer(sessions, &absent, now);
             if absent.len() <= WINDOW_NODES {
                 self.await_last_nodes(io, sessions, absent, now);
             } else if probes_due <= now {
@@ -126,6 +133,17 @@ impl Reconnection {
             self.reminded_at = now;
             if sessions.contacts().any(|contact| !contact.is_connected()) {
                 io.leaders.announce_to_contacts(io.shard, io.me);
+            }
+        }
+    }
+
+    /// However long a large farm takes to come, the last nodes are not late while the leader is still
+    /// letting in those ahead of them.
+    fn extend_if_fewer(&mut self, sessions: &mut Sessions, absent: &[NodeRef], now: Instant) {
+        if absent.len() < self.absent_count {
+            self.absent_count = absent.len();
+            for node in absent.iter().filter(|it| Some(it.address) != self.predecessor) {
+                sessions.move_deadline(node.id, |at| at.max(now + SUSPECT_AFTER));
             }
         }
     }

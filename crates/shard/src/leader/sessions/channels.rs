@@ -35,12 +35,15 @@ pub(crate) struct Channels {
     latest_load_number: u64,
     /// Whether the node's failed checks have come on the control connection.
     pub(crate) has_checks_by_control: bool,
+    has_lapsed: bool,
 }
 
 impl Drop for Channels {
     fn drop(&mut self) {
-        self.data.abort();
-        self.control.iter().for_each(Sender::abort);
+        if !self.has_lapsed {
+            self.data.abort();
+            self.control.iter().for_each(Sender::abort);
+        }
     }
 }
 
@@ -56,11 +59,20 @@ impl Channels {
             starts_sent: 0,
             latest_load_number: 0,
             has_checks_by_control: false,
+            has_lapsed: false,
         }
     }
 
     pub(crate) fn attach(&mut self, control: ControlOrders) {
         self.control.get_or_insert(control);
+    }
+
+    /// Ends the session, and leaves its connections open for the node's next hello.
+    pub(super) fn lapse(mut self) {
+        self.has_lapsed = self.control.as_ref().is_some_and(|control| {
+            control.send(&vec![ControlOrder::Lapsed]).is_ok()
+                && self.data.send(&vec![Order::Lapsed]).is_ok()
+        });
     }
 
     pub(super) fn push(&mut self, order: Order) {

@@ -177,6 +177,13 @@ impl Sessions {
         }
     }
 
+    /// The leadership is over. This replica may well lead again, and thousands of handshakes would then
+    /// bring back the overload that ended it.
+    pub(super) fn lapse(self) {
+        let open = self.contacts.into_values().filter_map(|contact| contact.session);
+        open.for_each(|session| session.channels.lapse());
+    }
+
     /// The node's incarnation and address, if `id` is the session that it has open.
     pub(super) fn node_of(&self, node: NodeId, id: SessionId) -> Option<NodeRef> {
         let contact = self.contact(node)?;
