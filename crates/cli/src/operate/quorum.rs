@@ -85,8 +85,7 @@ fn advise(members: &[ShardMember]) -> Option<String> {
     if able_count >= needed_count {
         return None;
     }
-    let silent =
-        voters(|it| it.is_cut_off || matches!(it.answer, ReplicaAnswer::Silent)).join(", ");
+    let silent = voters(|it| matches!(it.answer, ReplicaAnswer::Silent)).join(", ");
     let failed = voters(|it| it.role() == Some(ReplicaRole::Failed)).join(", ");
     let gone = voters(|it| !it.has_survived()).join(", ");
     let waiting = voters(|it| it.is_waiting());
@@ -99,6 +98,15 @@ fn advise(members: &[ShardMember]) -> Option<String> {
     }
     if !silent.is_empty() {
         sentences.push(format!("Start or reconnect {silent}."));
+    }
+    // Forcing leaves replicas behind for good, and these may well count again in a moment.
+    let running = voters(|it| it.is_cut_off || matches!(it.answer, ReplicaAnswer::Slow)).join(", ");
+    if !running.is_empty() {
+        sentences.push(format!(
+            "The node of {running} is running, and may only be slow. Wait, or check its load and its \
+             links. If it does not recover, stop it and ask again."
+        ));
+        return Some(sentences.join(" "));
     }
     let force = |names: Vec<String>| {
         format!(

@@ -26,6 +26,8 @@ pub struct ReplicaSurvey {
     answered: BTreeMap<SocketAddr, Option<NodeId>>,
     /// The addresses of nodes that have restarted, and do not admit this user yet.
     starting: BTreeSet<SocketAddr>,
+    /// The addresses where a process listens, and did not answer in time.
+    slow: BTreeSet<SocketAddr>,
     /// Why nodes did not let this client in.
     refusals: Vec<NetError>,
     names: BTreeMap<NodeId, String>,
@@ -51,6 +53,8 @@ pub struct ShardMember<'a> {
 #[derive(Clone, Copy)]
 pub enum ReplicaAnswer<'a> {
     Silent,
+    /// Its machine accepts the connection, so its process is running. That is overloaded or paused.
+    Slow,
     /// The node is up, but has no replica of the shard. It has lost its disk.
     Missing,
     /// The node has restarted, and tells only operators more until shard 0 has a leader.
@@ -102,7 +106,7 @@ impl ShardMember<'_> {
         match self.answer {
             ReplicaAnswer::Replica(replica) => Some(replica.role),
             ReplicaAnswer::Starting => Some(ReplicaRole::Recovering),
-            ReplicaAnswer::Silent | ReplicaAnswer::Missing => None,
+            ReplicaAnswer::Silent | ReplicaAnswer::Slow | ReplicaAnswer::Missing => None,
         }
     }
 
@@ -110,6 +114,7 @@ impl ShardMember<'_> {
     pub fn problem(&self) -> Option<&str> {
         match self.answer {
             ReplicaAnswer::Silent => Some("it does not answer"),
+            ReplicaAnswer::Slow => Some("it does not answer in time, although its node is running"),
             ReplicaAnswer::Starting => Some("its node has restarted, and waits for shard 0"),
             ReplicaAnswer::Missing => Some("its node is up, but no longer has it"),
             ReplicaAnswer::Replica(replica) => replica.reason_to_wait().or_else(|| {
@@ -122,6 +127,7 @@ impl ShardMember<'_> {
     fn to_json(&self) -> Value {
         let role = match self.answer {
             ReplicaAnswer::Silent => "silent".into(),
+            ReplicaAnswer::Slow => "slow".into(),
             ReplicaAnswer::Starting => "recovering".into(),
             ReplicaAnswer::Missing => "missing".into(),
             ReplicaAnswer::Replica(replica) => format!("{:?}", replica.role).to_lowercase(),
@@ -170,10 +176,19 @@ impl ReplicaSurvey {
 
     async fn ask(&mut self, client: &Client, nodes: &BTreeSet<SocketAddr>) {
         let ask = async |&address| {
-            let call = kiln_consensus::status_at(client.leaders().network(), address);
-            Some((address, timeout(ASK_TIMEOUT, call).await.ok()?))
+            let network = client.leaders().network();
+            let answer = timeout(ASK_TIMEOUT, kiln_consensus::status_at(network, address)).await;
+            // The port of a node that has died refuses at once.
+            let is_slow = match answer {
+                Ok(Ok(_)) => false,
+                Ok(Err(_)) => network.is_busy(address),
+                Err(_) => !network.is_out_of_reach(address).await,
+            };
+            (address, answer, is_slow)
         };
-        for (address, answer) in join_all(nodes.iter().map(ask)).await.into_iter().flatten() {
+        for (address, answer, is_slow) in join_all(nodes.iter().map(ask)).await {
+            self.slow.extend(is_slow.then_some(address));
+            let Ok(answer) = answer else { continue };
             match answer {
                 Ok(replicas) => {
                     self.answered.insert(address, replicas.first().map(|it| it.node));
@@ -246,6 +261,7 @@ impl ReplicaSurvey {
                         ReplicaAnswer::Missing
                     }
                     _ if self.starting.contains(&address) => ReplicaAnswer::Starting,
+                    _ if self.slow.contains(&address) => ReplicaAnswer::Slow,
                     _ => ReplicaAnswer::Silent,
                 },
             }

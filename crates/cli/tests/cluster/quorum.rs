@@ -1,5 +1,6 @@
 //! What a cluster that has lost its quorum tells people.
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::{
@@ -61,6 +62,19 @@ fn forcing_recovery_is_not_offered_when_it_could_not_help() {
     let status = await_advice(&cluster, "Start or reconnect n1, n2. At least 1 must return");
     assert!(!status.to_string().contains("force-recover"), "{status}");
     cluster.kiln(&words("cluster force-recover n0 --shard 0")).fails("other");
+}
+
+#[test]
+fn forcing_recovery_is_not_offered_while_a_replica_is_only_slow() {
+    let cluster = Cluster::start_with("--nodes 4 --replicas 4");
+    let slow = Pid::from_raw(cluster.node("n2").pid.unwrap() as i32).unwrap();
+    kill_process(slow, Signal::STOP).unwrap();
+    cluster.kill("n3");
+    let status = await_advice(&cluster, "NO QUORUM");
+    kill_process(slow, Signal::CONT).unwrap();
+    assert!(!status.to_string().contains("force-recover"), "{status}");
+    assert_eq!([&roles(&status)["n2"], &roles(&status)["n3"]], ["slow", "silent"], "{status}");
+    assert_eq!(cluster.result("add 2 3"), 5);
 }
 
 #[test]
