@@ -28,7 +28,9 @@ An edge that is not up to date at the scan waits, and is judged again by the sam
 **Waiting on one edge, not on a count.** n2 and the first sketch count each edge's unmade inputs. A dyndep file can give a maker to an input that has already been counted,
 and mending that means scanning again, which is quadratic with a dyndep file for each target. So an edge keeps a cursor into its inputs, waits on one maker at a time, and checks them all once more at the end.
 
-**Which Ninja.** 1.11 logs an output's time, and 1.13 the time at which its command started. Kiln follows 1.13.1, read from its source, and both versions accept the result.
+**Which Ninja.** 1.11 logs an output's time, and 1.13 the time at which its command started. Kiln follows 1.13.1, read from its source. The guess that 1.11 would always accept the result was wrong:
+a command that compiles and links lists its own object in its depfile, so it stayed stale for ever, as it does under 1.13. Copying 1.11 would miss every save during a compile.
+So in a log of 1.11, a step's date moves up to those of its depfile's files that are in the build folder, unless its sources are there too.
 A remote step is dated just before it is sent, so a source that is saved while it is queued or running is newer than its entry.
 Ninja dates a `restat` step by its output, and so misses such a save. On the farm that window would be far longer, so a remote `restat` step keeps its start.
 
@@ -47,6 +49,7 @@ Ninja signals once, waits for the shell alone and closes the pipe. Copying that 
 
 **When a step stays here.** The design proposed comparing all remaining work, divided by `-j`, with the longest remaining path. That fails on Meson: after one edit in GLib's libgio,
 197 steps look stale and 3 run, because `restat` clears the rest. So the queue counts only steps that are ready or on the farm. It sends them when their last times, divided by the cores, exceed the longest of them by half a second.
+A reused step first logged a duration of zero, so after one cached build of libuv the next looked free and stayed here. It now keeps its last cost.
 The half second, and the one second that is assumed for a step with no log, are estimates that have not been tuned.
 
 **Under `--image`,** a compile that falls back would leave an object from another compiler, which Ninja's rules would trust ever after. So it fails. A step that only `--remote` sent falls back with a warning.

@@ -70,6 +70,11 @@ impl CommandLog {
         self.line_count > LONG_LINES.max(LONG_LINES_PER_OUTPUT * self.entries.len())
     }
 
+    /// Whether it is of Ninja 1.11 or earlier, which logs an output's time and not its step's start.
+    pub fn is_dated_by_outputs(&self) -> bool {
+        self.version == VERSIONS[0]
+    }
+
     pub fn get(&self, output: &str) -> Option<&Entry> {
         self.entries.get(output)
     }

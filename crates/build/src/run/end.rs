@@ -1,6 +1,6 @@
 //! Takes in the end of a step. A result from the farm goes the same way as one from this machine.
 
-use std::{io, os::unix::process::ExitStatusExt, process::ExitStatus, time::Duration};
+use std::{io, os::unix::process::ExitStatusExt, path::Path, process::ExitStatus, time::Duration};
 
 use kiln_ninja::{Deps, EdgeId, PathId};
 use rustix::process::Signal;
@@ -15,6 +15,7 @@ use crate::{
     error::{At, Error, Result},
     farm::{Accepted, Answer, News},
     plan::{Origin, Start, State},
+    project::{Project, Step},
 };
 
 /// A command that one of these has killed stops the build as Ctrl-C would, whatever `-k` says.
@@ -228,8 +229,14 @@ impl Run<'_, '_, '_> {
         // A step is dated by its start, so that a source that was saved as it ran is newer. Ninja
         // allows for generators and `restat` steps that rewrite their own inputs. On the farm none does.
         let may_rewrite_inputs = (step.command.generator || step.command.restat) && !end.is_remote;
-        let time_ns =
-            if may_rewrite_inputs && untouched.is_empty() { newest_ns } else { end.start.time_ns };
+        let time_ns = if may_rewrite_inputs && untouched.is_empty() {
+            newest_ns
+        } else if logs.commands.is_dated_by_outputs() && !end.is_remote {
+            let own_ns = own_deps_ns(project, step, deps).filter(|&it| it <= newest_ns);
+            own_ns.fold(end.start.time_ns, i64::max)
+        } else {
+            end.start.time_ns
+        };
         // This comes last, since it is what makes the step up to date.
         logs.commands.add(step, end.start.elapsed..end.start.elapsed + end.duration, time_ns)?;
         Ok(untouched)
@@ -252,4 +259,18 @@ impl Run<'_, '_, '_> {
         self.plan.set_state(id, State::Failed);
         logs.commands.resume(step)
     }
+}
+
+/// The times of those files in a step's depfile that it may have written itself, such as the object
+/// of a command that compiles and links. Ninja 1.11 does not run it again for their sake. A file that
+/// is beside the step's sources could be the user's, and a save of that must not be missed.
+fn own_deps_ns(project: &Project, step: Step, deps: &[String]) -> impl Iterator<Item = i64> {
+    let is_inside = |path: &str| match Path::new(path) {
+        path if path.is_absolute() => path.starts_with(&project.folder),
+        path => !path.starts_with(".."),
+    };
+    let manifest = &project.manifest;
+    let mut sources = step.edge.inputs().iter().filter(|&&it| manifest.producer(it).is_none());
+    let deps = if sources.any(|&it| is_inside(manifest.path(it))) { &[] } else { deps };
+    deps.iter().filter(move |it| is_inside(it)).filter_map(|it| project.modified_ns(it))
 }

@@ -8,7 +8,6 @@ use std::{
     os::unix::{fs::symlink, process::CommandExt},
     path::{Path, PathBuf, absolute},
     process::{Command, ExitCode},
-    time::Duration,
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
@@ -18,7 +17,7 @@ use kiln_client::Client;
 use progress::Progress;
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tokio::{sync::watch, time::timeout};
+use tokio::sync::watch;
 
 use crate::{
     Context,
@@ -28,8 +27,6 @@ use crate::{
     signals::{self, Signals},
 };
 
-/// Steps fall back to this machine if the cluster does not answer within this time.
-const CONNECT_PATIENCE: Duration = Duration::from_secs(3);
 /// What Ninja exits with after Ctrl-C.
 const INTERRUPTED_CODE: u8 = 130;
 /// The release of Ninja whose build files this reads. Generators choose features by it.
@@ -157,7 +154,7 @@ async fn build(context: &Context, args: &NinjaArgs, options: &Options) -> Result
     let tell = |event: kiln_build::Event| progress.show(event);
     let mut build = Build::new(options, &tell, interrupt)?;
     tokio::spawn(heed(Signals::catch()?, interrupter));
-    let outcome = build.run(connect(context, options).boxed_local()).await;
+    let outcome = build.run(connect(context).boxed_local()).await;
     let counts = build.counts();
     // The process is about to end, and a large build's tables take a while to free.
     std::mem::forget(build);
@@ -190,19 +187,15 @@ fn to_json(counts: Counts, has_succeeded: bool) -> Value {
 }
 
 /// An error is the reason why steps fall back.
-async fn connect(context: &Context, options: &Options) -> Result<Client, String> {
-    // With an image of its own, a compile has nowhere else to run, and so it is worth waiting.
-    let patience = if options.image.is_some() { context.timeout } else { CONNECT_PATIENCE };
-    match timeout(patience, context.connect()).await {
-        Ok(Ok(client)) => Ok(client),
+async fn connect(context: &Context) -> Result<Client, String> {
+    context.connect().await.map_err(|error| match error {
         // Only an operator decides that a cluster runs native programs, so none is started here.
-        Ok(Err(kiln_client::Error::NotConfigured)) => Err(
+        kiln_client::Error::NotConfigured => {
             "no cluster is running; set KILN_CLUSTER, or start one with `kiln cluster up --native`"
-                .into(),
-        ),
-        Ok(Err(error)) => Err(error.to_string()),
-        Err(_) => Err("the cluster does not answer; `kiln status` may say why".into()),
-    }
+                .into()
+        }
+        error => error.to_string(),
+    })
 }
 
 async fn heed(mut signals: Signals, interrupter: watch::Sender<Option<Signal>>) {

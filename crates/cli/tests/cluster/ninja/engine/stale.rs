@@ -171,3 +171,23 @@ fn a_cycle_is_named_even_if_a_dyndep_file_closes_it() {
         assert!(said.contains("dependency cycle: ") && said.contains("a -> b"), "{said}");
     }
 }
+
+#[test]
+fn a_file_that_a_step_wrote_is_no_edit_in_an_old_log_but_a_save_is() {
+    let folder = Folder::for_kiln(
+        "build a: do ../in\n  depfile = a.d\n  deps = gcc\n  line = touch begun; \
+        until [ -e go ]; do sleep 0.01; done; echo a: $$(cat list) >a.d; touch a",
+    );
+    folder.write("../in", "");
+    folder.write(".ninja_log", "# ninja log v5\n");
+    for (written, stale_count) in [("own.o", 0), ("../saved.h", 1)] {
+        assert!(folder.shell("rm -f a begun go").status().unwrap().success());
+        folder.write("list", written);
+        let mut running = folder.start("");
+        wait_until("the step has begun", || folder.has("begun"));
+        folder.write(written, "");
+        folder.write("go", "");
+        assert!(running.finish().0);
+        assert_eq!(folder.build("").1.len(), stale_count, "{written}");
+    }
+}
