@@ -20,19 +20,16 @@ mod write;
 
 use std::{fmt::Display, path::Path};
 
-pub use folder::Folder;
 use kiln_objects::{StoreClient, StoreError};
 pub use linux::{boot_id, tags_of};
 pub use local::{
-    Filter, GitIgnores, IGNORE_FILE, IgnoreFile, LinkedName, LocalPath, Mount, Stamp, Verdict,
-    handle_of, ignored_by, is_below_strangers_file, is_ignored,
+    Filter, IGNORE_FILE, IgnoreFile, LinkedName, LocalPath, ignored_by, is_below_strangers_file,
 };
 pub use modes::ModeTable;
 pub use put_image::ImageAdditions;
 pub use write::{
-    Access, Applied, Change, Content, Dates, Effects, Executable, Found, Guard, Original,
-    Originals, Refusal, Save, Site, Staged, Wanted, check_output_folder, close, is_temporary,
-    linked_elsewhere, mark::MARK, recover, save_edit, write_with_holes,
+    Dates, Effects, Guard, Original, Originals, Save, Staged, Wanted, check_output_folder, close,
+    is_temporary, recover, save_edit, write_with_holes,
 };
 
 type Result<T, E = StoreError> = std::result::Result<T, E>;

@@ -4,7 +4,6 @@
 //! file was, and that still holds for every file whose [`Stamp`] is unchanged. Git's index works the
 //! same way. A stamp goes into the index only if it was proved as the file was [`read`].
 
-mod git_ignores;
 mod hard_links;
 #[path = "../../../../sdk/rust/kiln/src/testing/ignore.rs"]
 mod ignore;
@@ -22,7 +21,6 @@ use std::{
     sync::Arc,
 };
 
-pub use git_ignores::GitIgnores;
 pub use hard_links::LinkedName;
 pub use ignore::{IGNORE_FILE, IgnoreFile, ignored_by, is_below_strangers_file};
 use kiln_types::{Handle, PackId};

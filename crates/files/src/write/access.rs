@@ -27,8 +27,6 @@ pub enum Executable {
 /// The permissions that a file or a folder is to have.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Access {
-    /// Those that it has. A new name of an existing file must not change them.
-    Untouched,
     /// Those of what is there, or else of what is staged.
     Inherited {
         /// The exception for one bit.
@@ -58,7 +56,6 @@ impl Access {
     /// The mode for something that stays in its place, and has `mode` now.
     pub(super) fn of_existing(self, mode: u32) -> u32 {
         match self {
-            Self::Untouched => mode,
             Self::Inherited { limit, .. } => mode & limit,
             Self::Exact(chosen) => chosen,
             Self::Chosen(chosen) => {
@@ -84,7 +81,7 @@ pub fn grant(
     access: Access,
 ) -> io::Result<()> {
     let kind = new_folder.type_of(new)?;
-    if access == Access::Untouched || kind == Some(FileType::Symlink) {
+    if kind == Some(FileType::Symlink) {
         return Ok(());
     }
     if let Some((old_folder, old)) = old

@@ -54,9 +54,7 @@ impl Site {
             Entry::Occupied(annex) => annex.into_mut(),
             Entry::Vacant(vacant) => {
                 // It would keep the folder that it is in from being removed, so it goes far out.
-                let is_ours = |it: &Path| self.tops.iter().any(|top| is_within(it, top));
-                let fits =
-                    |it: &(&Path, Folder)| is_ours(it.0) && mount_of(&it.1).ok() == Some(mount);
+                let fits = |it: &(&Path, Folder)| mount_of(&it.1).ok() == Some(mount);
                 let outer = Vec::from_iter(folders.take_while(fits));
                 let annex = outer.into_iter().rev().find_map(|it| self.annex(it).ok());
                 let annex = annex.map_or_else(|| self.annex(nearest), Ok)?;
@@ -71,10 +69,6 @@ impl Site {
         let site = Self::new(folder, &self.path.join(path))?;
         Ok(Annex { path: path.join(&site.name), site })
     }
-}
-
-fn is_within(path: &Path, folder: &Path) -> bool {
-    path.strip_prefix(folder).is_ok_and(|rest| !rest.starts_with(".."))
 }
 
 /// Copies what is at `old` in `from`, and all below it, to `new` in `to`, durably.
@@ -99,7 +93,6 @@ fn copy(from: &Folder, old: &Path, to: &Folder, new: &Path) -> io::Result<()> {
                 let mut file = File::from(openat(&to, new_name, flags, mode)?);
                 let mut original = from.open_file(old_name)?;
                 io::copy(&mut original, &mut file)?;
-                crate::linux::set_tags(&file, &crate::tags_of(&original))?;
                 // Not every file system keeps a time that is set.
                 _ = file.set_times(FileTimes::new().set_modified(original.metadata()?.modified()?));
                 file.sync_all()?;

@@ -1,4 +1,4 @@
-//! Makes a set of changes, all or none. `kiln ninja`, `exec`, `run` and `get` all write through this.
+//! Makes a set of changes, all or none. `kiln exec`, `run` and `get` all write through this.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,7 +19,6 @@ pub struct Applied {
     moves: Vec<Move>,
     /// Whether a later command undoes them if this one is killed halfway.
     is_journaled: bool,
-    is_durable: bool,
 }
 
 impl Applied {
@@ -35,20 +34,15 @@ impl Applied {
 }
 
 impl Site {
-    /// Makes all of `changes`, or none. Their paths are from the target, and may begin with `..`.
+    /// Makes all of `changes`, or none. Their paths are from the target.
     pub fn apply(&self, changes: &BTreeMap<PathBuf, Change>) -> Result<Applied, Refusal> {
         let moves = plan(self, changes)?;
-        let is_precious = moves.iter().filter_map(Move::old).any(|it| !it.is_spare);
-        let is_durable = is_precious || self.is_durable;
         let is_in_place = changes.values().any(|it| matches!(it.found, Found::Shown(_)));
         // By the next command, a whole folder may have the user's files in it.
         let has_tree =
             moves.iter().filter_map(Move::arrival).any(|it| it.content == Content::Folder);
-        let is_journaled = is_durable && is_in_place && !has_tree && !moves.is_empty();
-        if is_durable && !self.is_durable {
-            self.sync_staged(&moves)?;
-        }
-        let applied = Applied { moves, is_journaled, is_durable };
+        let is_journaled = is_in_place && !has_tree && !moves.is_empty();
+        let applied = Applied { moves, is_journaled };
         self.begin(&applied)?;
         let (moves, mut begun_count) = (&applied.moves, 0);
         let mut begun = moves.iter().inspect(|_| begun_count += 1);
@@ -79,21 +73,6 @@ impl Site {
         }
         self.begin(applied)?;
         Ok(self.roll_back(applied, applied.moves.len())?)
-    }
-
-    /// Frees the room of the spare files that were displaced at the paths which `fits`. An undo then
-    /// leaves those paths free.
-    pub fn discard(&self, applied: &mut Applied, fits: impl Fn(&Path) -> bool) {
-        for Move { path, action } in &mut applied.moves {
-            if let Action::Swap { old, .. } = action
-                && let Some(old) = old.take_if(|it| it.is_spare && fits(path))
-            {
-                _ = self
-                    .target
-                    .locate(&old.kept)
-                    .and_then(|(folder, name)| folder.remove_all(name));
-            }
-        }
     }
 
     fn begin(&self, applied: &Applied) -> io::Result<()> {
@@ -128,22 +107,7 @@ impl Site {
         }
     }
 
-    /// Otherwise a power loss could leave a moved file empty, and its original gone.
-    fn sync_staged(&self, moves: &[Move]) -> io::Result<()> {
-        if self.is_synced_as_a_whole(moves.len()) {
-            return self.sync_all();
-        }
-        let new = moves.iter().filter_map(|it| Some((&it.path, it.arrival()?)));
-        new.filter(|it| matches!(it.1.content, Content::File(_))).try_for_each(|(path, new)| {
-            let (folder, name) = self.target.locate(&new.staged)?;
-            folder.open_file(name)?.sync_all().map_err(|error| self.error_at(path, error))
-        })
-    }
-
     fn sync_moved(&self, applied: &Applied) -> io::Result<()> {
-        if !applied.is_durable {
-            return Ok(());
-        }
         let folders = BTreeSet::from_iter(applied.paths().filter_map(Path::parent));
         let annexes = self.annexes.lock();
         if self.is_synced_as_a_whole(folders.len()) && annexes.is_empty() {

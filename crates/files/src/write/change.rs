@@ -12,7 +12,7 @@ use rustix::fs::{FileType, Stat};
 use super::access::Access;
 use crate::{
     folder::Folder,
-    local::{Stamp, Verdict, handle_of},
+    local::{Verdict, handle_of},
 };
 
 /// What is at a path. It says nothing of what is inside a folder.
@@ -35,8 +35,6 @@ pub enum Content {
 pub enum Found {
     /// Only this, which the command was shown. It may be the only copy.
     Shown(Content),
-    /// This file or none. The command had no use for its bytes. The stamp saves reading them.
-    Spare(Handle, Option<Stamp>),
     /// Any file or symlink, as when a program writes without looking.
     AnyFile,
     /// Anything, with all that is in it.

@@ -1,4 +1,4 @@
-//! Writes to the user's disk, for `kiln get`, `run`, `exec` and `ninja`.
+//! Writes to the user's disk, for `kiln get`, `run` and `exec`.
 //!
 //! Every write has two phases. First all that is needed is downloaded into a [`staging`] folder. That
 //! can be abandoned at any time, and leaves nothing. Then [`apply`] makes the changes, all or none.
@@ -41,19 +41,16 @@ use std::{
     io,
 };
 
-pub use access::{Access, Executable};
-pub use apply::Applied;
-pub use change::{Change, Content, Found, Refusal};
+use change::Content;
 pub use dates::Dates;
 pub use download::{close, write_with_holes};
 pub use edits::save_edit;
 pub use guard::{Guard, Save};
-pub use hard_links::linked_elsewhere;
 use kiln_types::Item;
 pub use merge::Effects;
 pub use originals::{Original, Originals};
-use staging::Staging;
-pub use staging::{Site, recover};
+pub use staging::recover;
+use staging::{Site, Staging};
 pub use switch::leads_through_switch;
 pub use sync::check_output_folder;
 

@@ -64,8 +64,8 @@ pub struct Old {
     /// Whether it would be no loss, as long as it has that content.
     pub is_spare: bool,
     pub seen: Glance,
-    /// Whether any write is sure to show in a glance.
-    pub is_stamped: bool,
+    /// Keeps the layout of the journals that killed commands of earlier releases have left.
+    pub unused: bool,
 }
 
 /// What a move puts in place.
@@ -153,8 +153,9 @@ impl Move {
         let Some(old) = self.old().filter(|it| it.content.is_some()) else { return Ok(()) };
         let (folder, name) = root.locate(&old.kept)?;
         let lease = folder.open_file(name).and_then(|it| try_read_lease(&it));
-        let Some(stat) = folder.stat(name)? else { return Ok(()) };
-        if !(old.is_stamped && old.seen == Glance::from(&stat) || old.is_at((&folder, name))) {
+        if folder.stat(name)?.is_none() {
+            Ok(())
+        } else if !old.is_at((&folder, name)) {
             Err(Refusal::Changed(self.path.clone()))
         } else if lease.is_err_and(|it| it.kind() == io::ErrorKind::WouldBlock)
             && has_own_leases(&folder)

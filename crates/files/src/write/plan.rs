@@ -21,10 +21,7 @@ use super::{
     moves::{Action, Move, New, Old},
     staging::Site,
 };
-use crate::{
-    folder::{Folder, file_type},
-    local::{Mount, Stamp},
-};
+use crate::folder::{Folder, file_type};
 
 const OWNER_WRITES: u32 = 0o200;
 
@@ -187,18 +184,14 @@ impl Planner<'_> {
     /// Checks that what is there may go, and finds it a place in a staging folder.
     fn claim(&self, path: &Path, change: &Change, there: &Existing) -> Result<Old, Refusal> {
         let Existing { folder, name, stat } = there;
-        let (content, stamp) = match &change.found {
-            Found::Shown(content) => (Some(content.clone()), None),
-            Found::Spare(handle, stamp) => (Some(Content::File(*handle)), *stamp),
-            Found::AnyFile if file_type(stat).is_file() || file_type(stat).is_symlink() => {
-                (None, None)
-            }
+        let content = match &change.found {
+            Found::Shown(content) => Some(content.clone()),
+            Found::AnyFile if file_type(stat).is_file() || file_type(stat).is_symlink() => None,
             Found::AnyFile => return Err(in_the_way(there)),
-            Found::Anything => check_has_no_mount(there).map(|()| (None, None))?,
+            Found::Anything => check_has_no_mount(there).map(|()| None)?,
         };
-        let is_stamped = stamp.is_some() && stamp == Stamp::of(stat, Mount::of(folder));
         let holds = |it: &Content| *it != Content::Other && *it == Content::of(folder, name);
-        if !is_stamped && !content.as_ref().is_none_or(holds) {
+        if !content.as_ref().is_none_or(holds) {
             return Err(Refusal::Changed(path.into()));
         }
         Ok(Old {
@@ -206,7 +199,7 @@ impl Planner<'_> {
             content,
             is_spare: !matches!(change.found, Found::Shown(_)),
             seen: stat.into(),
-            is_stamped,
+            unused: false,
         })
     }
 

@@ -55,10 +55,6 @@ pub struct Site {
     pub(super) name: OsString,
     pub(super) staging: Folder,
     pub(super) annexes: Mutex<BTreeMap<Mount, Annex>>,
-    /// The folders in which an annex may be made, from the target.
-    pub(super) tops: Vec<PathBuf>,
-    /// Whether all that is staged has been synced, and every change is to be.
-    pub(super) is_durable: bool,
     /// Opened before any write, so that a sync of its file system reports all that failed.
     opened: File,
     /// A network or FUSE file system may ignore a sync of all of it.
@@ -117,27 +113,12 @@ impl Site {
             name,
             staging,
             annexes: Mutex::default(),
-            tops: vec![PathBuf::new()],
-            is_durable: true,
             opened,
             can_sync_all,
             lock,
         };
         mkdirat(&site.staging, NEW, Mode::RWXU)?;
         Ok(site)
-    }
-
-    /// Makes a staging folder in the folder `path`, for a caller that fills it itself. Changes may be
-    /// made in `tops`, which are relative to that. They are synced only if they displace the user's files.
-    pub fn open(path: &Path, tops: Vec<PathBuf>) -> io::Result<Self> {
-        let mut site = Self::new(Folder::open(path)?, path)?;
-        (site.tops, site.is_durable) = (tops, false);
-        site.remove_abandoned().map(|()| site)
-    }
-
-    /// The path of the staging folder.
-    pub fn staging_path(&self) -> PathBuf {
-        self.path.join(&self.name)
     }
 
     /// Names, in `error`, a path that is relative to the target.

@@ -50,7 +50,7 @@ impl IgnoreFile {
     }
 
     /// Accepts each line that can match something, or that Git passes over in silence.
-    pub fn parse_as_git(folder: &Path, text: &[u8]) -> io::Result<Self> {
+    fn parse_as_git(folder: &Path, text: &[u8]) -> io::Result<Self> {
         if text.contains(&0) {
             return Err(io::Error::other("it has a NUL, as UTF-16 does; save it as UTF-8"));
         } else if !text.contains(&b'\n') && text.trim_ascii_end().contains(&b'\r') {
