@@ -18,6 +18,8 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [modelling-changes](modelling-changes.md) | A model of those rules, and the seven losses that it found in their draft |
 | [sparing](sparing.md) | Restarting beside a member that cannot help |
 | [simulating-changes](simulating-changes.md) | Aimed faults at changes of members, and which old losses they find again |
+| [event-history](event-history.md) | A restart replays the log's events, and anything else is a new try. It replaces the next five. |
+| [checking-tries](checking-tries.md) | How the simulation and the fault harness check replays and new tries |
 | [renewals](renewals.md) | Keeping a client's cancel, and finished siblings, through a parent's restart |
 | [transcripts](transcripts.md) | Showing a restarted parent what its earlier attempts saw |
 | [equal-calls](equal-calls.md) | Equal calls and the clock, for a parent that is not shown all that it saw before |
@@ -42,7 +44,8 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [object-format](object-format.md) | Chunks, Merkle nodes and packs |
 | [spreading](spreading.md) | Where packs go, and how a hot chunk reaches many nodes |
 | [racks](racks.md) | Racks, and few groups of copies |
-| [two-racks](two-racks.md) | Commits wait for the smaller of two racks |
+| [no-majority-in-one-rack](no-majority-in-one-rack.md) | No rack has a majority of a shard's voters: the model, what it costs, and what is left |
+| [two-racks](two-racks.md) | What that replaced: commits that waited for the smaller of two racks |
 | [keepers](keepers.md) | One rule for which nodes keep copies |
 | [limits-of-revocation](limits-of-revocation.md) | Which access can outlive its end, and why |
 | [pools-need-the-authority](pools-need-the-authority.md) | Who may make a pool |
@@ -58,6 +61,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [output-switch](output-switch.md) | Changing outputs at once without moving their folder |
 | [stand-ins](stand-ins.md) | Outputs that change all at once |
 | [formats](formats.md) | Opening what earlier releases stored |
+| [frozen-rules](frozen-rules.md) | Freezing formats 8 to 12, and upgrading with every node stopped |
 | [carrying](carrying.md) | Clusters in formats 2 and 4 |
 | [excerpts](excerpts.md) | Small reads from large blobs |
 | [read-ahead](read-ahead.md) | Fetching what a task will read, when it has not said |
@@ -68,6 +72,10 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 
 | Running tasks | |
 |---|---|
+| [ninjas-rules-only](ninjas-rules-only.md) | Why `kiln ninja` runs only what Ninja would, in one loop, and when a step stays here |
+| [allow-list](allow-list.md) | Which files a build sends, and why it has no detectors of secrets |
+| [accepting-results](accepting-results.md) | The one rule by which a step's result is used, and what the sandbox cannot see |
+| [exec-is-a-download](exec-is-a-download.md) | Why `kiln exec -o` no longer moves or removes files |
 | [scratch-folders](scratch-folders.md) | Not removing a file that a command may have moved to its `/tmp` |
 | [one-writer](one-writer.md) | Writing a result only over what its command found |
 | [ninja-graph](ninja-graph.md) | One owner for a build's graph |
@@ -96,6 +104,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [file-times](file-times.md) | One rule for files' times |
 | [randomness](randomness.md) | Seeding a cached task from its inputs |
 | [values](values.md) | One rule for arguments and results |
+| [value-equality](value-equality.md) | A value that Serde chooses for must equal its copy |
 | [native-tools](native-tools.md) | A kernel sandbox for native Linux tools |
 | [images](images.md) | Capturing and importing root file systems |
 | [compiling](compiling.md) | Parsing untrusted modules apart, and compiling a tool once for a farm |
@@ -141,6 +150,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [homes](homes.md) | Ways to make idle sessions cheaper, none yet built |
 | [small-tasks](small-tasks.md) | Six trials at making small tasks cheaper |
 | [six-thousand](six-thousand.md) | Starting 6,000 nodes, and bringing them to a new leader |
+| [collapse](collapse.md) | Why a leader's death stopped a large farm, what ends the overload, and advice for relays |
 | [cost](cost.md) | What a task and a gigabyte cost in processor time, and whether crowding stays |
 | [overload](overload.md) | Too many submits, healthy nodes taken for lost, stalls at snapshots, and memory in a long run |
 | [slowest-jobs](slowest-jobs.md) | What everyday jobs and small jobs wait for |
@@ -154,6 +164,8 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [full-disks](full-disks.md) | Why packs wait for room, and what their tasks do meanwhile |
 | [writing](writing.md) | Projects, tests and outputs |
 | [modules](modules.md) | A module for each crate, and the edit loop |
+| [python-interpreter](python-interpreter.md) | Building CPython and its snapshot, and what a tiny task costs |
+| [python-code](python-code.md) | How a project's code and tasks reach one shared interpreter |
 | [watching](watching.md) | Histories, logs, the critical path and the web page |
 | [local-cluster](local-cluster.md) | Making and restarting a cluster |
 | [operating](operating.md) | Draining, stopping, metrics and versions |
