@@ -337,12 +337,13 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [exec-parts-a-link-when-the-old-name-gets-a-copy](bugs/exec-parts-a-link-when-the-old-name-gets-a-copy.md) | A moved file was parted from its outside link if its old name got a copy |
 | [exec-refuses-folder-above](bugs/exec-refuses-folder-above.md) | `kiln exec --dir ../src` failed with a backtrace of the program |
 | [exec-refuses-its-own-key](bugs/exec-refuses-its-own-key.md) | `kiln exec` refused its own key |
-| [exec-refuses-a-moved-folder-with-attributes](bugs/exec-refuses-a-moved-folder-with-attributes.md) | `kiln exec -o` refuses some harmless moves of files with attributes (*open*) |
-| [exec-refuses-to-remove-a-linked-file](bugs/exec-refuses-to-remove-a-linked-file.md) | `kiln exec -o` refuses some harmless results for a linked file (*open*) |
+| [exec-refuses-a-moved-folder-with-attributes](bugs/exec-refuses-a-moved-folder-with-attributes.md) | `kiln exec -o` refuses some harmless moves of files with attributes |
+| [exec-refuses-to-remove-a-linked-file](bugs/exec-refuses-to-remove-a-linked-file.md) | `kiln exec -o` refuses some harmless results for a linked file |
 | [exec-replaces-a-file-behind-a-symlink](bugs/exec-replaces-a-file-behind-a-symlink.md) | `kiln exec -o` replaced a file behind a mounted symlink |
 | [exec-reverts-a-file-that-was-only-read](bugs/exec-reverts-a-file-that-was-only-read.md) | `kiln exec -o` reverted a file that the program had only read |
 | [external-project-never-settles](bugs/external-project-never-settles.md) | An `ExternalProject` was configured in every build |
 | [failed-archiving-eats-the-quota](bugs/failed-archiving-eats-the-quota.md) | Failed tries to archive a finished job kept its user's quota full of garbage |
+| [failed-commands-output-goes-after-a-day](bugs/failed-commands-output-goes-after-a-day.md) | A failed command's output went after a day, though its job was kept for seven |
 | [failed-detour-panics](bugs/failed-detour-panics.md) | A node panicked if a call's detour failed, and then its stalled direct link did too |
 | [failed-join-deletes-a-nodes-config](bugs/failed-join-deletes-a-nodes-config.md) | A `cluster join` that was refused deleted a running node's `node.toml` |
 | [failed-run-deletes-output-on-a-mount](bugs/failed-run-deletes-output-on-a-mount.md) | A `kiln run` that could not write into a mounted subfolder first deleted old outputs there |
@@ -405,7 +406,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [guest-some-becomes-none](bugs/guest-some-becomes-none.md) | `Some(None)`, `Some(())` and the like arrived as `None` |
 | [guest-time-limit-in-host-call](bugs/guest-time-limit-in-host-call.md) | The time limit was not checked inside a long WASI call |
 | [half-caught-up-witness-loses-jobs](bugs/half-caught-up-witness-loses-jobs.md) | A witness that still held an undo let a change of voters finish, and one old disk then lost joined jobs |
-| [harness-puts-an-old-cache-in-a-wiped-folder](bugs/harness-puts-an-old-cache-in-a-wiped-folder.md) | The long run of the fault harness failed on a wiped node that would not start (*open*) |
+| [harness-puts-an-old-cache-in-a-wiped-folder](bugs/harness-puts-an-old-cache-in-a-wiped-folder.md) | The long run of the fault harness failed on a wiped node that would not start |
 | [half-deaf-follower-keeps-its-replica](bugs/half-deaf-follower-keeps-its-replica.md) | A follower that loses large packets keeps its replica |
 | [hashmap-argument-defeats-reuse](bugs/hashmap-argument-defeats-reuse.md) | A cached task that was given a `HashMap` ran again in every job |
 | [host-name-with-ipv6-never-starts](bugs/host-name-with-ipv6-never-starts.md) | A farm that was planned with host names never started, if they also had IPv6 addresses |
@@ -792,7 +793,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [shared-memory-is-another-mount](bugs/shared-memory-is-another-mount.md) | Renames failed in and out of `/dev/shm` |
 | [signal-fails-a-rename](bugs/signal-fails-a-rename.md) | A signal failed a native program's `rename` (*partly*) |
 | [signal-fails-the-start-of-a-sandbox](bugs/signal-fails-the-start-of-a-sandbox.md) | A signal could fail the start of a sandbox |
-| [simulation-misjudges-a-shard-forced-to-one](bugs/simulation-misjudges-a-shard-forced-to-one.md) | Six simulated seeds failed after a shard was forced down to one replica (*open*) |
+| [simulation-misjudges-a-shard-forced-to-one](bugs/simulation-misjudges-a-shard-forced-to-one.md) | Six simulated seeds failed after a shard was forced down to one replica |
 | [slow-newcomer-keeps-a-dead-replica-from-being-replaced](bugs/slow-newcomer-keeps-a-dead-replica-from-being-replaced.md) | A replica on a link of under 3 Mbit/s never catches up, and while it is a newcomer no dead replica is replaced |
 | [slow-reader-of-logs-loses-lines](bugs/slow-reader-of-logs-loses-lines.md) | `kiln logs / less` on a running job lost lines, and exited 0 |
 | [slow-sync-taken-for-a-hang](bugs/slow-sync-taken-for-a-hang.md) | With little patience, one slow sync failed a sound disk |
@@ -801,7 +802,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [spare-is-never-given-a-replica](bugs/spare-is-never-given-a-replica.md) | Commits stay in one rack beside a sound spare |
 | [staged-install-overwrites-the-live-folder](bugs/staged-install-overwrites-the-live-folder.md) | A step lacked `DESTDIR` and other variables, in silence |
 | [speculative-attempt-uses-up-a-retry](bugs/speculative-attempt-uses-up-a-retry.md) | A speculative attempt used up a task's retry |
-| [stalled-commit-shortens-a-parents-clock](bugs/stalled-commit-shortens-a-parents-clock.md) | A restarted parent's clock loses the time for which its shard could not commit (*open*) |
+| [stalled-commit-shortens-a-parents-clock](bugs/stalled-commit-shortens-a-parents-clock.md) | A restarted parent's clock loses the time for which its shard could not commit |
 | [stale-claim-keeps-a-restarted-replica-out](bugs/stale-claim-keeps-a-restarted-replica-out.md) | A restarted replica of three never voted again, if its peers differed about where a former member was |
 | [stale-claim-stops-a-shard](bugs/stale-claim-stops-a-shard.md) | A spare node remembered a leader's old address, and the shard stopped when it went to replace a dead replica |
 | [stale-recheck-exits-0](bugs/stale-recheck-exits-0.md) | A step that could not be rechecked stayed stale, with exit code 0 |
@@ -875,7 +876,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [untagged-value-that-arrived-whole-is-refused](bugs/untagged-value-that-arrived-whole-is-refused.md) | A value that decodes rightly is refused, if an earlier untagged variant has a list where a later one has a handle |
 | [untagged-variant-arrives-as-another](bugs/untagged-variant-arrives-as-another.md) | A variant of an untagged enum arrived as an earlier one that is written alike |
 | [upgrade-makes-exec-refuse-its-own-key](bugs/upgrade-makes-exec-refuse-its-own-key.md) | `kiln exec --key` refuses an earlier release's job (*open*) |
-| [upgrade-redraws-a-parents-random-id](bugs/upgrade-redraws-a-parents-random-id.md) | A parent that began on a node of format 10 draws other random bytes when it restarts (*open*) |
+| [upgrade-redraws-a-parents-random-id](bugs/upgrade-redraws-a-parents-random-id.md) | A parent that began on a node of format 10 draws other random bytes when it restarts |
 | [upgrade-renew-fails-on-expired-node](bugs/upgrade-renew-fails-on-expired-node.md) | `kiln cluster renew` could not renew a running node that had expired, and nothing warned of it |
 | [upgrade-renew-signs-forgery](bugs/upgrade-renew-signs-forgery.md) | `kiln cluster renew FILE` signed a forged credential |
 | [upgrade-reuses-a-listing-that-lacks-a-file](bugs/upgrade-reuses-a-listing-that-lacks-a-file.md) | An upgrade reused a listing that lacked a file |
