@@ -88,3 +88,6 @@ Each run of the simulation's `consensus` and `changes` now goes on after its las
 |---|---|
 | Commands are never held back | 21 of 100 of `consensus`, each because one rack committed while the other was away |
 | Placement ignores the rule too | 91 of 100 of `consensus`: 27 for that reason, and the rest for their number of voters. 32 of 40 of `changes`, all for their number of voters. |
+
+Of 1,000 new seeds of `changes`, from 14100000, 998 passed. The other two, 14100222 and 14100668, drained one of four nodes under a shard that was planned with four replicas.
+`kiln cluster drain` refuses that, but the new part of the scenario did not. It now makes the command's check, and adds machines instead.

@@ -111,9 +111,12 @@ impl Farm {
         let change =
             pick(&mut self.rng, &[Change::Drain, Change::Drain, Change::Growth, Change::Death]);
         tracing::info!("{change:?} in two racks, of n{member}");
+        // `kiln cluster drain` refuses to leave fewer nodes than a shard's least size.
+        let may_drain = self.rack(side.is_second).len() > 1
+            && self.in_service().len() > self.least_replicas.min(members.len());
         let mut patience = PROMPTLY;
         match change {
-            Change::Drain if self.rack(side.is_second).len() > 1 => {
+            Change::Drain if may_drain => {
                 self.cluster.history.count("racks: drain");
                 self.drain(member);
             }
