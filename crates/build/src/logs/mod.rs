@@ -6,7 +6,7 @@ mod deps;
 use std::{
     fs::{self, File},
     io::{self, Read, Write},
-    os::unix::fs::{MetadataExt, PermissionsExt},
+    os::unix::fs::{FileExt, MetadataExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
@@ -19,9 +19,6 @@ use crate::{
     project::{Project, modified_ns},
 };
 
-/// The files that Ninja keeps for itself, which no step is shown.
-pub const NAMES: [&str; 3] = [".ninja_log", ".ninja_deps", ".ninja_lock"];
-
 pub struct Logs {
     pub commands: CommandLog,
     pub deps: DepsLog,
@@ -30,8 +27,8 @@ pub struct Logs {
 impl Logs {
     pub fn load(folder: &Path) -> Result<Self> {
         let (commands, deps) = rayon::join(
-            || CommandLog::load(folder.join(NAMES[0])),
-            || DepsLog::load(folder.join(NAMES[1])),
+            || CommandLog::load(folder.join(".ninja_log")),
+            || DepsLog::load(folder.join(".ninja_deps")),
         );
         Ok(Self { commands: commands?, deps: deps? })
     }
@@ -62,31 +59,25 @@ impl Logs {
 }
 
 /// Tells the time by the build folder's file system, whose clock may not be this machine's. Like
-/// Ninja, it writes `.ninja_lock` and reads that file's time.
+/// Ninja, it writes to a file and reads that file's time. This one has no name, so no step sees it
+/// and no kill leaves it behind.
 pub struct Clock {
-    path: PathBuf,
-    has_written: bool,
+    folder: PathBuf,
+    file: Option<File>,
 }
 
 impl Clock {
     pub fn new(project: &Project) -> Self {
-        Self { path: project.log_folder().join(NAMES[2]), has_written: false }
+        Self { folder: project.log_folder(), file: None }
     }
 
     pub fn now_ns(&mut self) -> Result<i64> {
-        self.has_written = true;
-        // Truncating it would make some file systems flush it for each step.
-        let file = File::options().write(true).create(true).truncate(false).open(&self.path);
-        let metadata = file.and_then(|mut it| it.write_all(b".").and_then(|()| it.metadata()));
-        Ok(modified_ns(&metadata.at(&self.path)?))
-    }
-}
-
-impl Drop for Clock {
-    fn drop(&mut self) {
-        if self.has_written {
-            _ = fs::remove_file(&self.path);
-        }
+        let file = match &mut self.file {
+            Some(file) => file,
+            none => none.insert(tempfile::tempfile_in(&self.folder).at(&self.folder)?),
+        };
+        let metadata = file.write_all_at(b".", 0).and_then(|()| file.metadata());
+        Ok(modified_ns(&metadata.at(&self.folder)?))
     }
 }
 

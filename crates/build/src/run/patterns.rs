@@ -23,8 +23,8 @@ impl Patterns {
         let refuse = |error| Error::Refused(format!("a pattern for steps is wrong: {error}"));
         let mut set = GlobSetBuilder::new();
         for pattern in patterns {
-            // An output such as `a[1].o` is also named by its own spelling.
-            for text in [pattern, &globset::escape(pattern)] {
+            // An output such as `a[1].o` is also named by its own spelling, and `a.o` by `./a.o`.
+            for text in [pattern, &globset::escape(&kiln_ninja::canonical(pattern))] {
                 set.add(Glob::new(text).map_err(refuse)?);
             }
         }

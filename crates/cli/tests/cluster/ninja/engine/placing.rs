@@ -22,6 +22,7 @@ fn patterns_name_rules_programs_and_outputs_and_local_wins() {
         ("", 0),
         ("--remote oth*", 1),
         ("--remote ls", 1),
+        ("--remote ./c", 1),
         ("--remote '*.inc'", 2),
         ("--remote '*' --local 'sub/*'", 2),
     ];

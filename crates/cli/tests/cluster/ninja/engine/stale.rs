@@ -191,3 +191,12 @@ fn a_file_that_a_step_wrote_is_no_edit_in_an_old_log_but_a_save_is() {
         assert_eq!(folder.build("").1.len(), stale_count, "{written}");
     }
 }
+
+#[test]
+fn a_build_leaves_the_time_of_its_folder_to_its_steps() {
+    let folder = Folder::for_kiln("build a: do .\n  line = ls -A >a");
+    // The first build adds its output and its log to the folder.
+    (0..2).for_each(|_| assert!(folder.build("").0));
+    assert_eq!(folder.build(""), (true, [].into()));
+    assert_eq!(folder.read("a"), ".ninja_log\na\nbuild.ninja\nran\n");
+}
