@@ -79,6 +79,12 @@ impl Run<'_, '_, '_> {
                     },
                 )
             }
+            // Ninja leaves the files of a step that was stopped on its own. Its entries stay suspended.
+            // A console step may have had Ctrl-C from the terminal before this process heard of it.
+            Exit::Ended(..) if !self.build.project.manifest.edge(id).is_console() => {
+                self.plan.set_state(id, State::Failed);
+                Err(Error::Interrupted)
+            }
             _ => self.clean_up(id).and(Err(Error::Interrupted)),
         }
     }

@@ -91,3 +91,10 @@ fn ctrl_c_waits_for_a_steps_shell_and_not_for_its_background_jobs() {
     assert!(!running.finish().0 && folder.has("tidied") && is_alive(job));
     kill_process(Pid::from_raw(job as i32).unwrap(), Signal::KILL).unwrap();
 }
+
+#[test]
+fn a_step_that_is_terminated_stops_the_build_and_keeps_its_files() {
+    let folder = Folder::for_kiln("build a: do\n  line = touch a; kill $$$$");
+    assert_eq!(folder.output("-k 0").status.code(), Some(130));
+    assert!(folder.has("a"));
+}
