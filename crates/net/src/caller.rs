@@ -17,7 +17,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Dialect, Lane, NetError, Pipe,
+    Lane, NetError, Pipe,
     frame::{EncodedFrame, FrameKind, FrameReader, IN_FLIGHT_BYTES, call_cost_bytes},
     hello,
     links::Links,
@@ -40,7 +40,6 @@ struct Connection {
     peer: SocketAddr,
     links: Arc<Links>,
     lane: Lane,
-    dialect: Dialect,
     epoch: Instant,
     outbox: Outbox,
     budget_bytes: Semaphore,
@@ -67,7 +66,7 @@ impl Caller {
     /// Returns the caller, and the future that drives the connection until it closes. Connections
     /// with the same `epoch` tick together, so that their process wakes once for all of them.
     pub fn new(
-        (pipe, dialect): (Box<dyn Pipe>, Dialect),
+        pipe: Box<dyn Pipe>,
         (peer, lane): (SocketAddr, Lane),
         epoch: Instant,
         links: Arc<Links>,
@@ -76,7 +75,6 @@ impl Caller {
             peer,
             links,
             lane,
-            dialect,
             epoch,
             outbox: Outbox::default(),
             budget_bytes: Semaphore::new(IN_FLIGHT_BYTES),
@@ -91,10 +89,6 @@ impl Caller {
             absorb_self_wakes(connection.drive(pipe)).await;
             drop(guard);
         })
-    }
-
-    pub fn dialect(&self) -> Dialect {
-        self.0.dialect
     }
 
     pub fn is_closed(&self) -> bool {

@@ -12,7 +12,7 @@ use futures::{StreamExt, future::join, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use crate::{Access, Call, Lane, NetError, Network, Router, Skew};
+use crate::{Access, Call, Lane, NetError, Network, Router};
 
 /// It is more than a jumbo frame holds.
 static PADDING: [u8; 9_300] = [0; 9_300];
@@ -30,7 +30,6 @@ impl Call for Echo {
     const METHOD: &'static str = "net.echo";
     const LANE: Lane = Lane::Control;
     const ACCESS: Access = Access::Node;
-    const SKEW: Skew = Skew::Never;
     type Reply = Bytes;
 }
 
@@ -41,7 +40,6 @@ impl Call for BulkPing {
     const METHOD: &'static str = "net.bulk_ping";
     const LANE: Lane = Lane::Bulk;
     const ACCESS: Access = Access::Node;
-    const SKEW: Skew = Skew::Never;
     type Reply = ();
 }
 

@@ -22,7 +22,7 @@ pub enum NetError {
     #[error("the two sides do not trust each other ({0}); use a credential of this cluster")]
     Untrusted(String),
     #[error(
-        "this side speaks wire version {ours} and the peer {theirs}; run one release on both, or upgrade the replicas' nodes first"
+        "this side speaks wire version {ours} and the peer {theirs}; use one release on every node and client, and stop all the nodes before you upgrade any"
     )]
     Version { ours: u16, theirs: u16 },
     #[error("this credential's role may not use `{0}`; ask an operator")]

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Access, Call, Dialect, Lane, NetError, Network, Router, Skew,
+    Access, Call, Lane, NetError, Network, Router,
     frame::{EncodedFrame, FrameKind},
     shared_bytes,
 };
@@ -23,8 +23,6 @@ impl Call for Forward {
     const METHOD: &'static str = "net.forward";
     const LANE: Lane = Lane::Control;
     const ACCESS: Access = Access::Node;
-    /// What it carries is passed on as it is.
-    const SKEW: Skew = Skew::Never;
     type Reply = Result<Bytes, NetError>;
 }
 
@@ -36,7 +34,6 @@ impl Call for ForwardBulk {
     const METHOD: &'static str = "net.forward_bulk";
     const LANE: Lane = Lane::Bulk;
     const ACCESS: Access = Forward::ACCESS;
-    const SKEW: Skew = Forward::SKEW;
     type Reply = <Forward as Call>::Reply;
 }
 
@@ -68,8 +65,7 @@ impl Network {
                     return Err(NetError::Denied(Forward::METHOD.into()));
                 }
                 let frame = EncodedFrame::of_body(FrameKind::Request, request);
-                let encode = |dialect: Dialect| dialect.check_callee(Forward::SKEW).map(|()| frame);
-                Ok(this.send(to, lane, encode).await?.1)
+                this.send(to, lane, frame).await
             }
         };
         let pass_on_bulk = pass_on.clone();

@@ -11,7 +11,6 @@ mod bounded;
 mod caller;
 mod canary;
 mod crowd;
-mod dialect;
 mod error;
 mod forward;
 mod frame;
@@ -37,7 +36,6 @@ pub use allowance::UserLimitsConfig;
 pub use backlog::{Backlog, Queue, Waiting};
 pub use batcher::Batcher;
 pub use canary::{Finding, examine};
-pub use dialect::{Dialect, Skew};
 pub use error::NetError;
 pub use forward::{Forward, ForwardBulk};
 pub use frame::MAX_FRAME_BYTES;
@@ -155,8 +153,6 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     const LANE: Lane;
     /// Who may make it.
     const ACCESS: Access;
-    /// Whether it works during an upgrade.
-    const SKEW: Skew = Skew::Either;
     /// What comes back.
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
@@ -169,8 +165,6 @@ pub trait Stream: 'static {
     const METHOD: &'static str;
     /// Who may open it.
     const ACCESS: Access;
-    /// Whether it works during an upgrade.
-    const SKEW: Skew = Skew::CallerBehind;
     /// What the side that opened it sends.
     type Up: Serialize + DeserializeOwned + Send + 'static;
     /// What the side that accepted it sends.
@@ -188,13 +182,13 @@ pub trait Transport: Send + Sync + 'static {
     /// Connects to the node at `to`. It is called from a task that [`Self::spawn`] started.
     async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError>;
 
-    /// Connects, and also says what the node speaks.
-    async fn negotiate(
+    /// Like [`Self::connect`], for a connection that claims `_precedence` at a busy node.
+    async fn connect_as(
         &self,
         to: SocketAddr,
         _precedence: Precedence,
-    ) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
-        Ok((self.connect(to).await?, Dialect::Current))
+    ) -> Result<Box<dyn Pipe>, NetError> {
+        self.connect(to).await
     }
 
     /// Connects to the node at `to`, as the far half of a tunnel in which `_peer` will say who it is.
@@ -202,12 +196,9 @@ pub trait Transport: Send + Sync + 'static {
         Err(NetError::Refused)
     }
 
-    /// Like [`Self::negotiate`], with the node at the far end of `tunnel`.
-    async fn negotiate_inside(
-        &self,
-        tunnel: Box<dyn Pipe>,
-    ) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
-        Ok((tunnel, Dialect::Current))
+    /// Like [`Self::connect`], with the node at the far end of `tunnel`.
+    async fn connect_inside(&self, tunnel: Box<dyn Pipe>) -> Result<Box<dyn Pipe>, NetError> {
+        Ok(tunnel)
     }
 
     /// Returns once the machine at `to` has accepted or refused a bare TCP connection. Its kernel

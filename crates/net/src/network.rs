@@ -9,7 +9,6 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::Shared, stream::FuturesUnordered};
-use kiln_upgrade::Message;
 use parking_lot::Mutex;
 use tokio::{
     sync::oneshot,
@@ -17,10 +16,9 @@ use tokio::{
 };
 
 use crate::{
-    Backlog, Call, Dialect, Lane, NetError, Patience, Pipe, Precedence, Problems, Receiver, Sender,
-    Stream, Transport,
+    Backlog, Call, Lane, NetError, Patience, Pipe, Precedence, Problems, Receiver, Sender, Stream,
+    Transport,
     caller::Caller,
-    dialect::MAX_PARTS,
     frame::{EncodedFrame, FrameKind},
     hello::{self, Purpose},
     links::Links,
@@ -155,30 +153,26 @@ impl Network {
     /// future drops the peer's handler.
     pub async fn call<C: Call>(&self, to: SocketAddr, request: &C) -> Result<C::Reply, NetError> {
         tracing::trace!(method = C::METHOD, %to, "calling");
-        let encode = |dialect: Dialect| {
-            dialect.check_callee(C::SKEW)?;
-            dialect.frame(FrameKind::Request, C::METHOD, (Message::up::<C>(C::METHOD), request))
-        };
-        let (dialect, reply) = self.send(to, C::LANE, encode).await?;
-        let reply = dialect.read(Message::down::<C::Reply>(C::METHOD), reply, MAX_PARTS)?;
+        let request = EncodedFrame::new(FrameKind::Request, &(C::METHOD, request))?;
+        let reply = self.send(to, C::LANE, request).await?;
         Ok(shared_bytes::decode(&reply)?)
     }
 
-    /// Sends the request that `encode` gives, once there is a connection for it.
+    /// Sends `request`, once there is a connection for it.
     pub(crate) async fn send(
         &self,
         to: SocketAddr,
         lane: Lane,
-        encode: impl FnOnce(Dialect) -> Result<EncodedFrame, NetError>,
-    ) -> Result<(Dialect, Bytes), NetError> {
+        request: EncodedFrame,
+    ) -> Result<Bytes, NetError> {
         let caller = self.pooled(to, lane).until_usable(self.slack()).await?;
-        let reply = caller.call(encode(caller.dialect())?).await;
+        let reply = caller.call(request).await;
         if matches!(reply, Err(NetError::TooManyConnections)) {
             // The user's other processes may be waiting for these, and holding what this one needs.
             self.pool.lock().retain(|_, pooled| !pooled.is_idle());
             self.links.note_crowded_out();
         }
-        Ok((caller.dialect(), reply?))
+        reply
     }
 
     /// Whether a node has just refused a connection, because it has too many.
@@ -238,10 +232,9 @@ impl Network {
                 dialled = dialler.dial(to, purpose) => dialled,
                 () = answer.closed() => return,
             };
-            match dialled.and_then(|it| it.1.check_callee(S::SKEW).map(|()| it)) {
-                Ok((pipe, dialect)) => {
-                    let (sender, receiver, drive) =
-                        stream::new(pipe, dialect, stream::messages::<S>());
+            match dialled {
+                Ok(pipe) => {
+                    let (sender, receiver, drive) = stream::new(pipe);
                     let _ = answer.send(Ok((sender, receiver)));
                     drive.await;
                 }
@@ -280,21 +273,17 @@ impl Network {
         self.with_own_connections()
     }
 
-    async fn dial(
-        &self,
-        to: SocketAddr,
-        purpose: Purpose,
-    ) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
+    async fn dial(&self, to: SocketAddr, purpose: Purpose) -> Result<Box<dyn Pipe>, NetError> {
         tracing::trace!(?purpose, %to, "dialling");
         let dial = async {
-            let (mut pipe, dialect) = self.transport.negotiate(to, self.precedence).await?;
-            hello::write(&mut pipe, dialect, &purpose).await?;
+            let mut pipe = self.transport.connect_as(to, self.precedence).await?;
+            hello::write(&mut pipe, &purpose).await?;
             // Calls are sent right after the hello, which saves a round trip, and their `Caller` reads
             // the server's answer.
             if let Purpose::Stream { .. } = purpose {
                 hello::verdict(&mut pipe).await?;
             }
-            Ok((pipe, dialect))
+            Ok(pipe)
         };
         let dialled =
             Patience::within(DIAL_TIMEOUT + self.slack(), || self.is_busy(to), dial).await;

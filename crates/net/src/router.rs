@@ -4,23 +4,20 @@ use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
-use kiln_upgrade::Message;
 
 use crate::{
-    Access, Call, Dialect, Lane, NetError, Peer, Pipe, Receiver, Role, Sender, Skew, Stream,
+    Access, Call, Lane, NetError, Peer, Pipe, Receiver, Role, Sender, Stream,
     allowance::Allowance,
     bounded,
     crowd::Crowd,
-    dialect::MAX_PARTS,
     frame::{EncodedFrame, FrameKind},
     hello::{self, Purpose, Verdict},
     responder, shared_bytes, stream,
 };
 
 pub(crate) type ReplyFuture = BoxFuture<'static, Result<EncodedFrame, NetError>>;
-type CallHandler = dyn Fn(Arc<Peer>, Dialect, Bytes) -> Result<ReplyFuture, NetError> + Send + Sync;
-type StreamHandler =
-    dyn Fn(Arc<Peer>, Dialect, Box<dyn Pipe>) -> BoxFuture<'static, ()> + Send + Sync;
+type CallHandler = dyn Fn(Arc<Peer>, Bytes) -> Result<ReplyFuture, NetError> + Send + Sync;
+type StreamHandler = dyn Fn(Arc<Peer>, Box<dyn Pipe>) -> BoxFuture<'static, ()> + Send + Sync;
 type TunnelHandler =
     dyn Fn(Arc<Peer>, SocketAddr, Box<dyn Pipe>) -> BoxFuture<'static, ()> + Send + Sync;
 type Gate = dyn Fn(&Peer, &str) -> bool + Send + Sync;
@@ -32,16 +29,14 @@ pub(crate) struct Visitor {
     pub is_endorsed: bool,
     /// Set if the connection closes when it is idle and descriptors are short.
     pub crowd: Option<Arc<Crowd>>,
-    pub dialect: Dialect,
 }
 
 /// The methods that a node serves.
 #[derive(Default)]
 pub struct Router {
     calls: BTreeMap<&'static str, (Lane, Access, Box<CallHandler>)>,
-    streams: BTreeMap<&'static str, (Access, Skew, Box<StreamHandler>)>,
+    streams: BTreeMap<&'static str, (Access, Box<StreamHandler>)>,
     pub(crate) tunnels: Option<Box<TunnelHandler>>,
-    messages: Vec<Message>,
     gate: Option<Box<Gate>>,
 }
 
@@ -58,20 +53,12 @@ impl Router {
     ) where
         F: Future<Output = C::Reply> + Send + 'static,
     {
-        let (up, down) = (Message::up::<C>(C::METHOD), Message::down::<C::Reply>(C::METHOD));
-        self.messages.extend([up, down]);
-        let handler = move |peer: Arc<Peer>, dialect: Dialect, request| {
-            dialect.check_caller(C::SKEW)?;
+        let handler = move |peer: Arc<Peer>, request: Bytes| {
             let request = match (C::LANE, peer.role) {
-                (Lane::Control, Role::User | Role::Invitee) => {
-                    bounded::decode(&dialect.read(up, request, bounded::MAX_STRUCTURE_BYTES)?)?
-                }
-                _ => shared_bytes::decode(&dialect.read(up, request, MAX_PARTS)?)?,
+                (Lane::Control, Role::User | Role::Invitee) => bounded::decode(&request)?,
+                _ => shared_bytes::decode(&request)?,
             };
-            let encode = move |reply| match dialect.frame(FrameKind::Reply, (), (down, &reply)) {
-                Err(NetError::Version { .. }) => Err(dialect.behind()),
-                frame => frame,
-            };
+            let encode = |reply| EncodedFrame::new(FrameKind::Reply, &reply);
             Ok(handler(peer, request).map(encode).boxed())
         };
         let earlier = self.calls.insert(C::METHOD, (C::LANE, C::ACCESS, Box::new(handler)));
@@ -86,13 +73,11 @@ impl Router {
     ) where
         F: Future<Output = ()> + Send + 'static,
     {
-        let [up, down] = stream::messages::<S>();
-        self.messages.extend([up, down]);
-        let handler = move |peer, dialect, pipe| {
-            let (sender, receiver, drive) = stream::new(pipe, dialect, [down, up]);
+        let handler = move |peer, pipe| {
+            let (sender, receiver, drive) = stream::new(pipe);
             futures::future::join(handler(peer, sender, receiver), drive).map(drop).boxed()
         };
-        let earlier = self.streams.insert(S::METHOD, (S::ACCESS, S::SKEW, Box::new(handler)));
+        let earlier = self.streams.insert(S::METHOD, (S::ACCESS, Box::new(handler)));
         assert!(earlier.is_none(), "`{}` has two handlers", S::METHOD);
     }
 
@@ -108,15 +93,10 @@ impl Router {
         calls.chain(self.streams.keys().map(|&method| (method.into(), None))).collect()
     }
 
-    /// What those methods carry.
-    pub fn messages(&self) -> &[Message] {
-        &self.messages
-    }
-
     /// Serves one connection from `peer` until it closes. For transports with a single runtime.
     pub async fn serve(self: Arc<Self>, mut pipe: impl Pipe, peer: Peer) {
-        if let Ok((dialect, purpose)) = self.exchange_hello(&mut pipe, &peer, Ok(())).await {
-            let visitor = Visitor { peer: peer.into(), is_endorsed: false, crowd: None, dialect };
+        if let Ok(purpose) = self.exchange_hello(&mut pipe, &peer, Ok(())).await {
+            let visitor = Visitor { peer: peer.into(), is_endorsed: false, crowd: None };
             self.serve_after_hello(Box::new(pipe), visitor, purpose, None).await;
         }
     }
@@ -127,23 +107,20 @@ impl Router {
         pipe: &mut impl Pipe,
         peer: &Peer,
         verdict: Verdict,
-    ) -> Result<(Dialect, Purpose), NetError> {
-        let hello = hello::read(pipe).await;
-        let dialect = hello.as_ref().map_or(Dialect::Current, |it| it.0);
-        let purpose = hello.and_then(|(_, purpose)| {
+    ) -> Result<Purpose, NetError> {
+        let purpose = hello::read(pipe).await.and_then(|purpose| {
             verdict?;
             if let Purpose::Stream { method } = &purpose {
-                let (access, skew, _) =
-                    self.streams.get(&**method).ok_or_else(|| unknown(method))?;
-                admit(*access, method, peer).and(dialect.check_caller(*skew))?;
+                let (access, _) = self.streams.get(&**method).ok_or_else(|| unknown(method))?;
+                admit(*access, method, peer)?;
             }
             if let Purpose::Tunnel { .. } = purpose {
                 admit(Access::Node, "tunnels", peer)?;
             }
             Ok(purpose)
         });
-        hello::write(pipe, dialect, &purpose.as_ref().map(drop)).await?;
-        Ok((dialect, purpose?))
+        hello::write(pipe, &purpose.as_ref().map(drop)).await?;
+        purpose
     }
 
     pub(crate) async fn serve_after_hello(
@@ -167,7 +144,7 @@ impl Router {
             }
             Purpose::Stream { method } => {
                 if let Some((.., handler)) = self.streams.get(&*method) {
-                    handler(visitor.peer, visitor.dialect, pipe).await;
+                    handler(visitor.peer, pipe).await;
                 }
             }
         }
@@ -176,7 +153,7 @@ impl Router {
     /// Decodes a request, checks the peer's access, and returns the future of its reply.
     pub(crate) fn answer(
         &self,
-        Visitor { peer, is_endorsed, dialect, .. }: &Visitor,
+        Visitor { peer, is_endorsed, .. }: &Visitor,
         lane: Lane,
         body: &Bytes,
     ) -> Result<ReplyFuture, NetError> {
@@ -187,7 +164,7 @@ impl Router {
         if !is_endorsed && self.gate.as_ref().is_some_and(|lets_in| !lets_in(peer, method)) {
             return Err(NetError::Starting);
         }
-        handler(peer.clone(), *dialect, body.slice_ref(request))
+        handler(peer.clone(), body.slice_ref(request))
     }
 }
 

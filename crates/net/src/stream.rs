@@ -3,7 +3,6 @@
 use std::{marker::PhantomData, sync::Arc};
 
 use bytes::Bytes;
-use kiln_upgrade::Message;
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
@@ -13,9 +12,8 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Dialect, MAX_FRAME_BYTES, NetError, Pipe, Stream,
-    dialect::MAX_PARTS,
-    frame::{FrameKind, FrameReader},
+    MAX_FRAME_BYTES, NetError, Pipe,
+    frame::{EncodedFrame, FrameKind, FrameReader},
     outbox::Outbox,
 };
 
@@ -47,8 +45,6 @@ pub struct Sender<T> {
 struct Sending {
     outbox: Arc<Outbox>,
     arrivals: Arc<Mutex<Arrivals>>,
-    dialect: Dialect,
-    sent: Message,
     broken: CancellationToken,
 }
 
@@ -68,10 +64,10 @@ impl<T: Serialize> Sender<T> {
     /// Queues `message` without waiting. Any error closes the stream, so it never has a gap.
     pub fn send(&self, message: &T) -> Result<(), NetError> {
         tracing::trace!(message_type = std::any::type_name::<T>(), "sending");
-        let Sending { outbox, dialect, sent, broken, .. } = &*self.sending;
+        let Sending { outbox, broken, .. } = &*self.sending;
         let frame = match broken.is_cancelled() || outbox.backlog_bytes() > BACKLOG_BYTES {
             true => Err(NetError::Closed),
-            false => dialect.frame(FrameKind::Message, (), (*sent, message)),
+            false => EncodedFrame::new(FrameKind::Message, message),
         };
         frame.map(|frame| outbox.push(frame)).inspect_err(|_| broken.cancel())
     }
@@ -97,8 +93,6 @@ pub struct Receiver<T> {
     unread: mpsc::UnboundedReceiver<UnreadMessage>,
     broken: CancellationToken,
     malformed: bool,
-    dialect: Dialect,
-    received: Message,
     message: PhantomData<fn() -> T>,
 }
 
@@ -116,9 +110,7 @@ impl<T: DeserializeOwned> Receiver<T> {
     }
 
     fn decode(&mut self, body: Bytes) -> Option<T> {
-        let body =
-            self.dialect.read(self.received, body, MAX_PARTS).ok().filter(|_| !self.malformed);
-        let message = body.and_then(|body| postcard::from_bytes(&body).ok());
+        let message = postcard::from_bytes(&body).ok().filter(|_| !self.malformed);
         if message.is_none() {
             tracing::warn!("closing a stream that carried a malformed message");
             self.malformed = true;
@@ -128,17 +120,10 @@ impl<T: DeserializeOwned> Receiver<T> {
     }
 }
 
-/// What `S` carries up, and down.
-pub(crate) fn messages<S: Stream>() -> [Message; 2] {
-    [Message::up::<S::Up>(S::METHOD), Message::down::<S::Down>(S::METHOD)]
-}
-
 /// Creates the two ends of a stream, and the future that moves its bytes until both directions have
 /// ended.
 pub(crate) fn new<Out, In>(
     pipe: Box<dyn Pipe>,
-    dialect: Dialect,
-    [sent, received]: [Message; 2],
 ) -> (Sender<Out>, Receiver<In>, impl Future<Output = ()>) {
     let (outbox, broken) = (Arc::<Outbox>::default(), CancellationToken::new());
     let (deliver, unread) = mpsc::unbounded_channel();
@@ -146,18 +131,10 @@ pub(crate) fn new<Out, In>(
     let sending = Arc::new(Sending {
         outbox: outbox.clone(),
         arrivals: arrivals.clone(),
-        dialect,
-        sent,
         broken: broken.clone(),
     });
-    let receiver = Receiver {
-        unread,
-        broken: broken.clone(),
-        malformed: false,
-        dialect,
-        received,
-        message: PhantomData,
-    };
+    let receiver =
+        Receiver { unread, broken: broken.clone(), malformed: false, message: PhantomData };
     let guard = broken.clone().drop_guard();
     let drive = async move {
         let (reader, writer) = tokio::io::split(pipe);

@@ -12,8 +12,7 @@ use tokio::{
 };
 
 use crate::{
-    Dialect, NetError, Network, Pipe, Precedence, Receiver, Router, Sender, Skew, Stream,
-    Transport,
+    NetError, Network, Pipe, Precedence, Receiver, Router, Sender, Stream, Transport,
     hello::{self, Purpose},
 };
 
@@ -29,19 +28,18 @@ struct Tunnelled {
 #[async_trait::async_trait]
 impl Transport for Tunnelled {
     async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
-        Ok(self.negotiate(to, Precedence::Node).await?.0)
+        self.connect_as(to, Precedence::Node).await
     }
 
-    async fn negotiate(
+    async fn connect_as(
         &self,
         to: SocketAddr,
         precedence: Precedence,
-    ) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
-        let (mut pipe, dialect) = self.transport.negotiate(self.via, precedence).await?;
-        dialect.check_callee(Skew::Never)?;
-        hello::write(&mut pipe, dialect, &Purpose::Tunnel { to }).await?;
+    ) -> Result<Box<dyn Pipe>, NetError> {
+        let mut pipe = self.transport.connect_as(self.via, precedence).await?;
+        hello::write(&mut pipe, &Purpose::Tunnel { to }).await?;
         hello::verdict(&mut pipe).await?;
-        self.transport.negotiate_inside(pipe).await
+        self.transport.connect_inside(pipe).await
     }
 }
 

@@ -10,14 +10,10 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 /// and how its shard follows from the request and the number of shards.
 macro_rules! shard_call {
     ($name:ty, $method:literal, $access:ident, $answer:ty, |$this:pat_param, $count:pat_param| $shard:expr) => {
-        shard_call!($name, $method, $access, $answer, |$this, $count| $shard, CallerBehind);
-    };
-    ($name:ty, $method:literal, $access:ident, $answer:ty, |$this:pat_param, $count:pat_param| $shard:expr, $skew:ident) => {
         impl kiln_net::Call for $name {
             const METHOD: &'static str = $method;
             const LANE: kiln_net::Lane = kiln_net::Lane::Control;
             const ACCESS: kiln_net::Access = kiln_net::Access::$access;
-            const SKEW: kiln_net::Skew = kiln_net::Skew::$skew;
             type Reply = Result<$answer, crate::NotLeader>;
         }
 

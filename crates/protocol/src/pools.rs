@@ -50,8 +50,7 @@ pub struct InvitePool {
     /// The operator with whose credential it ends.
     pub sponsor: String,
 }
-// The previous release's token lacks the authority's consent, and must not replace one that has it.
-shard_call!(InvitePool, "pool.invite", OperatorOnly, (), |_, _| REGISTRY_SHARD, Never);
+shard_call!(InvitePool, "pool.invite", OperatorOnly, (), |_, _| REGISTRY_SHARD);
 
 /// Asks for the certificates of one more node of the caller's pool.
 #[derive(Clone, Serialize, Deserialize)]

@@ -140,8 +140,6 @@ pub struct Hello {
     pub is_arriving: bool,
     /// Which folder it runs on.
     pub folder: FolderStamp,
-    /// The newest wire version that it speaks. A node of version 9 leaves this zero.
-    pub wire_version: u16,
 }
 
 /// Tells a node's folder from the one that it left behind when it was moved. Both may be arriving.

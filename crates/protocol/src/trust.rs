@@ -98,7 +98,6 @@ impl Call for GetRevokedNodes {
     const METHOD: &'static str = "node.revoked_nodes";
     const LANE: Lane = Lane::Control;
     const ACCESS: Access = Access::Anyone;
-    const SKEW: kiln_net::Skew = kiln_net::Skew::CallerBehind;
     type Reply = Revoked;
 }
 
@@ -160,17 +159,6 @@ impl Call for ListMethods {
     const LANE: Lane = Lane::Control;
     const ACCESS: Access = Access::OperatorOnly;
     type Reply = Vec<(String, Option<Lane>)>;
-}
-
-/// Asks one node for the schema of all that it serves, as text.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct DescribeMessages;
-
-impl Call for DescribeMessages {
-    const METHOD: &'static str = "trust.messages";
-    const LANE: Lane = Lane::Bulk;
-    const ACCESS: Access = Access::OperatorOnly;
-    type Reply = String;
 }
 
 /// Why shard 0 would not change who is in the cluster.

@@ -4,29 +4,23 @@
 //! kept once for each format, in a [`Schema`], as Avro keeps them. An old value is rewritten through its
 //! schema as MessagePack with named fields, changed on the way by the `conversions`, and then read into
 //! today's type by name. A field that today's type does not take fails a test, unless a conversion
-//! removes it, so nothing is lost in silence. A [`Message`] is translated by names too, both ways.
+//! removes it, so nothing is lost in silence.
 
 mod conversions;
-mod message;
 mod samples;
 mod schema;
 #[cfg(test)]
 mod tests;
 mod trace;
 mod transcode;
-mod translate;
 mod variants;
 
 use std::{io, marker::PhantomData};
 
 use serde::{Serialize, de::DeserializeOwned};
 
+pub use crate::schema::{Schema, Shape};
 use crate::{conversions::Conversion, transcode::Transcoder};
-pub use crate::{
-    message::{Message, Release},
-    schema::{Schema, Shape},
-    translate::TranslateError,
-};
 
 /// The format that this release writes: how a node's folder and a shard's data are encoded, and the
 /// rules by which a shard applies its log. CONTRIBUTING.md says when and how to raise it.

@@ -69,7 +69,7 @@ impl Schema {
     ///
     /// If a schema cannot describe it. Only tests call this.
     pub fn with<T: DeserializeOwned>(mut self, stored: &Stored<T>) -> Self {
-        let root = trace::shape_of::<T>(&mut self.types, trace::Naming::Serde);
+        let root = trace::shape_of::<T>(&mut self.types);
         self.types.insert(stored.name.into(), root);
         self
     }

@@ -14,22 +14,10 @@ use crate::{schema::Shape, variants::Explorer};
 /// These have one name for many shapes, so each use is written out.
 const GENERIC: [&str; 2] = ["Range", "RangeInclusive"];
 
-/// What a schema calls its types.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Naming {
-    /// As serde does. Conversions of stored values go by these names.
-    Serde,
-    /// By their whole paths, which tell namesakes apart. Nothing relies on them staying the same.
-    Rust,
-}
-
 /// Returns the shape of `T`, and adds the types that it names to `types`.
-pub(crate) fn shape_of<T: DeserializeOwned>(
-    types: &mut BTreeMap<String, Shape>,
-    naming: Naming,
-) -> Shape {
+pub(crate) fn shape_of<T: DeserializeOwned>(types: &mut BTreeMap<String, Shape>) -> Shape {
     let (variants, inside, explorer) = Default::default();
-    let (mut found, mut shape) = (Found { types, naming, variants, inside, explorer }, Shape::Unit);
+    let (mut found, mut shape) = (Found { types, variants, inside, explorer }, Shape::Unit);
     loop {
         if let Err(error) = T::deserialize(Tracer { found: &mut found, shape: &mut shape }) {
             panic!("a schema cannot describe {:?}: {error}", found.inside);
@@ -47,7 +35,6 @@ pub(crate) fn shape_of<T: DeserializeOwned>(
 
 struct Found<'a> {
     types: &'a mut BTreeMap<String, Shape>,
-    naming: Naming,
     variants: BTreeMap<&'static str, Vec<Option<(String, Shape)>>>,
     /// The names of the types that are being decoded, outermost first.
     inside: Vec<&'static str>,
@@ -55,10 +42,6 @@ struct Found<'a> {
 }
 
 impl Found<'_> {
-    fn name_of<T>(&self, in_serde: &'static str) -> &'static str {
-        if self.naming == Naming::Serde { in_serde } else { std::any::type_name::<T>() }
-    }
-
     fn define(&mut self, name: &str, shape: Shape) -> Result<Shape, Failure> {
         if GENERIC.contains(&name) {
             return Ok(shape);
@@ -102,7 +85,6 @@ impl<'f> Tracer<'_, 'f> {
         name: &'static str,
         decode: impl FnOnce(Tracer<'_, 'f>) -> Result<T, Failure>,
     ) -> Result<T, Failure> {
-        let name = self.found.name_of::<T>(name);
         let (value, shape) = self.inside(name, decode)?;
         *self.shape = self.found.define(name, shape)?;
         Ok(value)
@@ -166,7 +148,7 @@ impl<'de> de::Deserializer<'de> for Tracer<'_, '_> {
     fn deserialize_option<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, Failure> {
         let mut shape = Shape::Unit;
         let value = visitor.visit_some(Tracer { found: self.found, shape: &mut shape })?;
-        if self.found.naming == Naming::Serde && matches!(shape, Shape::Unit | Shape::Option(_)) {
+        if matches!(shape, Shape::Unit | Shape::Option(_)) {
             return Err(de::Error::custom("MessagePack would turn its `Some` into `None`"));
         }
         *self.shape = Shape::Option(shape.into());
@@ -236,7 +218,6 @@ impl<'de> de::Deserializer<'de> for Tracer<'_, '_> {
         variants: &'static [&str],
         visitor: V,
     ) -> Result<V::Value, Failure> {
-        let name = self.found.name_of::<V::Value>(name);
         let visit = self.found.explorer.enter(name, variants.len());
         let index = visit.index;
         let (value, shape) = self.inside(name, |it| visitor.visit_enum(Variant(index, it)))?;

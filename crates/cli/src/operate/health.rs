@@ -263,15 +263,7 @@ impl HealthReport {
 
     fn leaderless(&self) -> Vec<String> {
         let shards = self.status.shards.iter().filter(|shard| shard.leader.is_none());
-        let mut versions = self.status.nodes.iter().filter_map(|it| it.wire_version);
-        let hint = match versions.any(|it| it < kiln_net::WIRE_VERSION) {
-            true => {
-                " of this release; if any of its replicas' nodes is still to upgrade, do that now"
-            }
-            false => "",
-        };
-        let lines =
-            Vec::from_iter(shards.map(|it| format!("shard {} has NO LEADER{hint}", it.shard)));
+        let lines = Vec::from_iter(shards.map(|it| format!("shard {} has NO LEADER", it.shard)));
         // A shard whose leader answered has a quorum, even if its replicas are slow to answer us.
         let advice = if lines.is_empty() { Vec::new() } else { lost_quorums(&self.survey) };
         [advice, lines, self.survey.held_shards()].concat()

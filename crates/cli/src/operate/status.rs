@@ -167,18 +167,9 @@ fn summary(report: &HealthReport) -> Vec<String> {
     lines
 }
 
-/// Names the nodes that an upgrade has yet to reach.
 fn release_line(nodes: &[NodeStatus]) -> Option<String> {
-    let newest = nodes.iter().filter_map(|it| it.wire_version).max()?;
-    let behind = nodes.iter().filter(|it| it.wire_version.is_some_and(|it| it < newest));
-    let behind = Vec::from_iter(behind.map(|it| &it.name[..]));
-    Some(match behind.len() {
-        0 => format!("release   wire version {newest}"),
-        count => format!(
-            "release   wire version {newest}; {count} still to upgrade: {}",
-            behind.join(" ")
-        ),
-    })
+    let version = nodes.iter().find_map(|it| it.wire_version)?;
+    Some(format!("release   wire version {version}"))
 }
 
 fn shard_line(report: &HealthReport, ShardStatus { shard, leader, .. }: &ShardStatus) -> String {

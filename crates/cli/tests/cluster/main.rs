@@ -10,7 +10,6 @@ mod crashes;
 mod earlier_runs;
 mod embedded;
 mod folders;
-mod formats;
 mod full_disks;
 mod guests;
 mod handles;

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, net::SocketAddr};
 
 use bytes::Bytes;
-use kiln_net::{Access, Call, Lane, Skew, Stream};
+use kiln_net::{Access, Call, Lane, Stream};
 use kiln_types::ShardId;
 use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
@@ -23,7 +23,6 @@ macro_rules! calls {
             const METHOD: &'static str = concat!("consensus.", $method);
             const LANE: Lane = Lane::$lane;
             const ACCESS: Access = Access::$access;
-            const SKEW: Skew = if matches!(Self::ACCESS, Access::Anyone) { Skew::Either } else { Skew::Never };
             type Reply = $reply;
         })*
 
@@ -58,7 +57,6 @@ pub(crate) struct Appends;
 impl Stream for Appends {
     const METHOD: &'static str = "consensus.appends";
     const ACCESS: Access = Access::Node;
-    const SKEW: Skew = Skew::Never;
     type Up = Append;
     type Down = Appended;
 }

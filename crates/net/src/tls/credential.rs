@@ -244,7 +244,7 @@ fn client_config(
         .with_custom_certificate_verifier(Arc::new(ChainVerifier::new(roots, provider())?))
         .with_client_auth_cert(chain, key)?;
     config.resumption = Resumption::disabled();
-    config.alpn_protocols = crate::Dialect::protocols();
+    config.alpn_protocols = vec![crate::hello::PROTOCOL.into()];
     Ok(config)
 }
 
@@ -267,6 +267,6 @@ fn server_config(
         .map_err(damaged)?;
     config.session_storage = Arc::new(NoServerSessionStorage {});
     config.send_tls13_tickets = 0;
-    config.alpn_protocols = crate::Dialect::protocols();
+    config.alpn_protocols = vec![crate::hello::PROTOCOL.into()];
     Ok(config)
 }

@@ -35,7 +35,7 @@ use super::{
     turns::{self, Lines},
 };
 use crate::{
-    Backlog, Dialect, NetError, Precedence, Role, Router, UserLimitsConfig,
+    Backlog, NetError, Precedence, Role, Router, UserLimitsConfig,
     allowance::{Allowance, UserLimiters},
     crowd::Crowd,
     hello::Purpose,
@@ -162,7 +162,6 @@ struct AcceptedConnection {
     who: Identity,
     purpose: Purpose,
     is_replicas: bool,
-    dialect: Dialect,
     permits: ConnectionPermits,
 }
 
@@ -299,10 +298,9 @@ impl Acceptor {
             false => Err(NetError::Denied("a node's precedence".into())),
         };
         let verdict = permits.as_ref().map(drop).map_err(NetError::clone);
-        let (dialect, purpose) =
-            self.router.exchange_hello(&mut pipe, &who.holder, verdict).await?;
+        let purpose = self.router.exchange_hello(&mut pipe, &who.holder, verdict).await?;
         let is_replicas = precedence == Precedence::Replica;
-        Ok(AcceptedConnection { pipe, who, purpose, is_replicas, dialect, permits: permits? })
+        Ok(AcceptedConnection { pipe, who, purpose, is_replicas, permits: permits? })
     }
 
     fn acquire_permits(&self, who: &Identity) -> Result<ConnectionPermits, NetError> {
@@ -320,7 +318,7 @@ impl Acceptor {
 
     async fn serve(
         self: Arc<Self>,
-        AcceptedConnection { mut pipe, who, purpose, is_replicas, dialect, permits }: AcceptedConnection,
+        AcceptedConnection { mut pipe, who, purpose, is_replicas, permits }: AcceptedConnection,
     ) {
         let ConnectionPermits { revocation_guard, allowance, permit: _permit } = permits;
         if pipe.get_mut().0.move_to_this_runtime().is_err() {
@@ -331,7 +329,7 @@ impl Acceptor {
         let lasts = if who.holder.role == Role::Node { Duration::MAX } else { who.time_left() };
         let pipe = revocation_guard.guard(pipe);
         let (is_endorsed, crowd) = (who.is_endorsed, (!is_replicas).then(|| self.crowd.clone()));
-        let visitor = Visitor { peer: who.holder.into(), is_endorsed, crowd, dialect };
+        let visitor = Visitor { peer: who.holder.into(), is_endorsed, crowd };
         _ = timeout(lasts, self.router.serve_after_hello(pipe, visitor, purpose, allowance)).await;
     }
 }

@@ -33,7 +33,7 @@ use self::{
     buffered::Buffered,
     notices::{BusyNodes, NoticeReader},
 };
-use crate::{Dialect, Lane, NetError, Network, Peer, Pipe, Precedence, Role, Transport};
+use crate::{Lane, NetError, Network, Peer, Pipe, Precedence, Role, Transport};
 
 /// Where each lane's connections and handlers run.
 #[derive(Clone)]
@@ -102,8 +102,7 @@ impl Tls {
         Ok(TlsConnector::from(self.credential.client()).connect(name, pipe).await?)
     }
 
-    fn admit(&self, pipe: TlsStream<impl Pipe>) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
-        let dialect = Dialect::of_protocol(pipe.get_ref().1.alpn_protocol());
+    fn admit(&self, pipe: TlsStream<impl Pipe>) -> Result<Box<dyn Pipe>, NetError> {
         let node = self.credential.peer_certificate(pipe.get_ref().1)?.identity;
         // Passed on as it is, the error would seem to be about this side's credential.
         let distrust = |error: NetError| NetError::Untrusted(error.to_string());
@@ -111,21 +110,21 @@ impl Tls {
             true => self.credential.revocations().admit_even_if_expired(&node),
             false => self.credential.revocations().admit(&node),
         };
-        Ok((admitted.map_err(distrust)?.guard(pipe), dialect))
+        Ok(admitted.map_err(distrust)?.guard(pipe))
     }
 }
 
 #[async_trait::async_trait]
 impl Transport for Tls {
     async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
-        Ok(self.negotiate(to, Precedence::Node).await?.0)
+        self.connect_as(to, Precedence::Node).await
     }
 
-    async fn negotiate(
+    async fn connect_as(
         &self,
         to: SocketAddr,
         precedence: Precedence,
-    ) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
+    ) -> Result<Box<dyn Pipe>, NetError> {
         let is_node = self.credential.holder().role == Role::Node;
         let precedence = if is_node { precedence } else { Precedence::Person };
         let socket = Buffered::new(socket::connect(to, precedence).await?);
@@ -137,10 +136,7 @@ impl Transport for Tls {
         Ok(Box::new(socket::connect(to, Precedence::Node).await?))
     }
 
-    async fn negotiate_inside(
-        &self,
-        tunnel: Box<dyn Pipe>,
-    ) -> Result<(Box<dyn Pipe>, Dialect), NetError> {
+    async fn connect_inside(&self, tunnel: Box<dyn Pipe>) -> Result<Box<dyn Pipe>, NetError> {
         self.admit(self.handshake(tunnel, None).await?)
     }
 

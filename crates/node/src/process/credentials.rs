@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use kiln_net::{Credential, Identity, Problems, Router};
-use kiln_protocol::trust::{DescribeMessages, ListMethods, Renew};
+use kiln_protocol::trust::{ListMethods, Renew};
 use tokio::{sync::watch, task::spawn_blocking, time::timeout};
 
 /// All the nodes that were planned together expire together, so they say so well before.
@@ -39,10 +39,6 @@ pub(crate) fn serve(
         async {
             spawn_blocking(renew).await.map_err(|e| e.to_string())?.map_err(|e| format!("{e:#}"))
         }
-    });
-    let messages = router.messages().to_vec();
-    router.on_call(move |_, DescribeMessages| {
-        std::future::ready(kiln_upgrade::Schema::from_iter(messages.clone()).to_string())
     });
     let methods = router.methods();
     router.on_call(move |_, ListMethods| std::future::ready(methods.clone()));

@@ -113,8 +113,8 @@ pub(crate) struct Leader {
     next_spread_at: Instant,
     /// When open invitations were last given any new witnesses.
     witnesses_reviewed_at: Instant,
-    /// What each node's last hello said of its wire version and its configuration.
-    settings: BTreeMap<NodeId, (u16, SharedSettings)>,
+    /// What each node's last hello said of its configuration.
+    settings: BTreeMap<NodeId, SharedSettings>,
     /// Where a process that has been replaced last said hello from, and when.
     twins: BTreeMap<NodeId, (SocketAddr, Instant)>,
     /// See [`LocalShards::set_undialable`](crate::LocalShards::set_undialable).

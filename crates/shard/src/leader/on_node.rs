@@ -137,7 +137,7 @@ impl Leader {
     pub(super) fn welcome(
         &mut self,
         state: &ShardState,
-        Hello { info, uptime, attempts, settings, wire_version, .. }: Hello,
+        Hello { info, uptime, attempts, settings, .. }: Hello,
         orders: Orders,
         reply: ReplySender<SessionId>,
     ) {
@@ -146,10 +146,7 @@ impl Leader {
         let session = self.sessions.open(&info, orders);
         self.detector.on_connected(&mut self.sessions, node.id);
         self.departures.on_connected(node);
-        self.settings.insert(
-            node.id,
-            (wire_version.max(kiln_net::Dialect::BeforePrevious.version()), settings),
-        );
+        self.settings.insert(node.id, settings);
         // A node that was down or cut off learns of all revocations as soon as it is back.
         let revoked = state.registry.revoked();
         if self.io.shard == REGISTRY_SHARD || !revoked.is_empty() {

@@ -129,7 +129,7 @@ impl Leader {
             draining: member.draining,
             quarantined: quarantine.is_some(),
             connected: member.liveness == Liveness::Up && self.sessions.is_connected(node),
-            wire_version: self.settings.get(&node).map(|it| it.0),
+            wire_version: self.settings.contains_key(&node).then_some(kiln_net::WIRE_VERSION),
             running: member.attempts.len() as u32,
             problems,
         }
@@ -138,10 +138,7 @@ impl Leader {
     /// Gives a problem to each node that is up with a setting other than the most common.
     fn name_odd_settings(&self, nodes: &mut [RosterEntry]) {
         let settings_of = |node: &RosterEntry| {
-            // Another release has other settings, and so other digests.
-            let said = self.settings.get(&node.info.node.id);
-            let said = said.filter(|it| node.is_up() && it.0 == kiln_net::WIRE_VERSION);
-            said.into_iter().flat_map(|it| &it.1)
+            self.settings.get(&node.info.node.id).filter(|_| node.is_up()).into_iter().flatten()
         };
         let mut counts = BTreeMap::<_, BTreeMap<_, usize>>::new();
         for (name, digest) in nodes.iter().flat_map(settings_of) {

@@ -373,7 +373,6 @@ impl Worker {
             settings: Default::default(),
             is_arriving: true,
             folder: Default::default(),
-            wire_version: kiln_net::WIRE_VERSION,
         };
         let control = from.network().open::<ControlStream>(leader).await.unwrap();
         Self {

@@ -215,7 +215,6 @@ impl<'a> OpenSession<'a> {
             settings,
             is_arriving,
             folder: shared.folder.get().copied().unwrap_or_default(),
-            wire_version: kiln_net::WIRE_VERSION,
         };
         self.earlier_frames = self.requests.arrivals().frames;
         self.requests.send(&vec![NodeRequest::Hello(Box::new(hello))])?;

@@ -174,7 +174,6 @@ async fn a_node_gets_no_session_under_anothers_name_or_id_or_with_the_wrong_numb
             settings,
             is_arriving: false,
             folder: Default::default(),
-            wire_version: kiln_net::WIRE_VERSION,
         };
         requests.send(&vec![NodeRequest::Hello(Box::new(hello))]).unwrap();
         assert_eq!(orders.recv().await.is_some(), is_welcome, "as {name}, with the id of {id}");
