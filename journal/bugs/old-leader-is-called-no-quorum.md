@@ -10,7 +10,7 @@ leader's own refusal was kept only as text.
 **Fix.** If the last reply before a client gives up was a mismatch, that is its error. It still waits for its `--timeout`: failing at once
 would break commands that now outlast the replicas' upgrade. Nodes behave as before.
 
-**Still open.** `kiln put`, and any command that begins with an upload, says `store_unavailable`. The catalog's client has a time limit of its own,
-which ends the call before it can give its reason. No fix was tried. `testing/known-bugs/upgrade/upload-to-old-leaders-blames-the-store` shows it.
+**Later.** `kiln put` still said `store_unavailable`, since the catalog's client gave up before the call could give its reason.
+Since format 13 [every node refuses another version](../frozen-rules.md), so the call fails at once.
 
 **Test.** `a_client_that_is_ahead_of_only_the_leader_waits_and_then_says_so`.

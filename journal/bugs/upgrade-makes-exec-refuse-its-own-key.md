@@ -9,7 +9,7 @@ From format 11 that script holds, and only a plain `mv` with `-o` has another sp
 
 ## Still open
 
-`testing/known-bugs/upgrade/upgrade-makes-exec-refuse-its-own-key` shows it. These were weighed, and neither was built:
+A script in `testing/known-bugs/upgrade` showed it at a5f5ea1a. These were weighed, and neither was built:
 
 - The client could submit format 10's spec after a refusal. But that job saw made-up modes and times, and its result does not say what it did to links and scratch files. Writing it back would bring back bugs that lost files.
 - It could run the command under a key of its own, but a key promises one job.

@@ -9,4 +9,4 @@
 **What was weighed.** To withhold secrets while any old node is up would bring back [keys that anyone can compute](anyone-can-compute-a-tasks-random-key.md), on upgraded nodes too.
 To keep such jobs off old nodes would stall most of a farm during its upgrade. The ledger could note which tasks began on such a node. None of these has been built.
 
-**Test.** Its script, in `testing/known-bugs/upgrade`.
+**Closed** in format 13, in which [old and new nodes never work together](../frozen-rules.md).
