@@ -4,6 +4,7 @@ mod cases;
 mod cleaning;
 mod differential;
 mod engine;
+mod farm;
 mod generators;
 mod logs;
 mod watching;

@@ -1,0 +1,30 @@
+//! Whatever goes wrong with the farm, the steps run here and the build ends.
+
+use super::{RULES, build, site_on, tally};
+use crate::harness::wait_until;
+
+#[test]
+fn a_node_with_one_gibibyte_builds_and_a_step_that_fits_no_node_runs_here() {
+    let site = site_on("--nodes 1 --set memory_bytes=1073741824");
+    site.write("src/a.c", "echo >$1");
+    site.describe(&format!(
+        "{RULES}build a.o: cc ../src/a.c\n\
+        build large: do\n  line = dd if=/dev/zero of=/dev/null bs=1200M count=1 && touch large"
+    ));
+    assert_eq!(build(&site, &[]), [1, 0, 1]);
+    site.assert_settled();
+}
+
+#[test]
+fn a_farm_that_dies_under_a_step_or_is_down_already_only_costs_time() {
+    let site = site_on("--nodes 1 --set memory_bytes=17179869184");
+    // Only the sandbox sets this variable.
+    site.describe("build out: do\n  line = [ -z \"$$KILN_MAX_SOCKETS\" ] || sleep 1000; touch out");
+    let running = site.start_kiln(&["--timeout", "10s"]);
+    wait_until("the job has begun", || site.cluster.running() > 0);
+    site.cluster.kill("n1");
+    assert_eq!(running.ok()["fell_back"], 1);
+    super::remove(&site, "build/out");
+    assert_eq!(tally(&site.start_kiln(&["--timeout", "10s"]).ok()), [0, 0, 1]);
+    site.assert_settled();
+}
