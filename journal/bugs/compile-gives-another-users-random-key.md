@@ -32,7 +32,11 @@ A compiler calls `fstat` on what a source names, so even four embedded bytes cou
 
 **Tests.** `only_a_compile_that_draws_more_than_seeds_is_said_to`, and `a_compile_that_a_file_sends_to_a_random_device_*`.
 
-## Still open
+## Plugins
 
-A plugin that draws a few bytes at a time makes the very calls that clang does, and `rdrand` makes none. `a_compile_that_builds_a_key_of_seeds_*` shows it.
+A plugin that draws a few bytes at a time makes the very calls that clang does, and `rdrand` makes none.
 Ending reuse when a compiler loads code from outside its own folder was weighed, but would end it for every compiler from Nix or Spack.
+So a command that names a plugin, as with `-fplugin` or `-Wl,-plugin`, is no longer a compile, and is not shared. `kiln ninja` also reads response files for those flags.
+
+A node sees only the command's words. So under `kiln exec`, a plugin that only a response file or a specs file names is still missed, as is a program that is merely
+called `cc`. `a_compile_that_builds_a_key_of_seeds_*` shows the latter.

@@ -35,7 +35,7 @@ use super::{
 const MACHINE: &str = "/dev /etc/OpenCL /etc/ccache.conf /etc/crypto-policies /etc/gcrypt /etc/gnutls \
     /etc/lsb-release /etc/pki /etc/selinux /etc/ssl /etc/terminfo /proc /run /sys /var/run";
 /// What compilers and linkers write beside an output, under a name that differs only in its ending.
-const SIDE_ENDINGS: &str = "ci d ddi dwo dwp gcno json map su yaml";
+const SIDE_ENDINGS: &str = "ci d ddi dia dwo dwp gcno i ii json lst map s su yaml";
 /// These print the sandbox's user, machine, disk or environment, and open no file to do so.
 const ASK_THE_MACHINE: &str = "arch df du hostid hostname id nproc printenv stat uname";
 /// What the sandbox calls its user and its machine.
@@ -47,6 +47,9 @@ const OVERLAP_BYTES: usize = 256;
 /// What is asked of the farm for one step, and what its result is held to.
 pub struct Terms {
     pub kind: Kind,
+    pub build_folder: String,
+    /// When the step was first handed over.
+    pub began_ns: i64,
     /// Its command, as this machine spells it.
     pub line: String,
     /// The places of its outputs and its depfile.
@@ -126,15 +129,35 @@ impl Terms {
         }
     }
 
-    fn may_write(&self, place: &str) -> bool {
+    /// Whether `place` is an output, or is named after one that it is beside, as `a.dwo` is after `a.o`.
+    /// A compile may also write what its flags name.
+    pub fn may_write(&self, place: &str) -> bool {
         let is_beside = |output: &String| {
-            let ending = paths::ending(output);
             let stem =
-                output.strip_suffix(ending).and_then(|it| it.strip_suffix('.')).unwrap_or(output);
-            place.strip_prefix(stem).is_some_and(|it| it.starts_with('.') && !it.contains('/'))
+                output.strip_suffix(paths::ending(output)).and_then(|it| it.strip_suffix('.'));
+            let rest = place.strip_prefix(stem.unwrap_or(output));
+            match self.kind {
+                Kind::Compile => rest.is_some_and(|it| it.starts_with(['.', '-', '_'])),
+                Kind::Named => {
+                    rest.is_some_and(|it| it.starts_with('.') && !it.contains('/'))
+                        && has(SIDE_ENDINGS, paths::ending(place))
+                }
+            }
         };
-        self.outputs.iter().any(|it| it == place)
-            || has(SIDE_ENDINGS, paths::ending(place)) && self.outputs.iter().any(is_beside)
+        let is_spelt_out = || {
+            let mut words = self.line.split([' ', ',', '=', '"', '\'']);
+            self.kind == Kind::Compile
+                && is_within(place, &self.build_folder)
+                && words.any(|it| paths::join(&self.build_folder, it) == place)
+        };
+        self.outputs.iter().any(|it| it == place || is_beside(it)) || is_spelt_out()
+    }
+
+    /// Whether a compile that writes `place` is known to make it anew, whatever was there.
+    fn replaces(&self, place: &str) -> bool {
+        let is_output = self.outputs.iter().any(|it| it == place);
+        !self.updates_outputs
+            && (is_output || has(SIDE_ENDINGS, paths::ending(place)) && self.may_write(place))
     }
 }
 
@@ -350,19 +373,14 @@ fn is_missed_in_vain(terms: &Terms, effects: &Effects, place: &str) -> bool {
     };
     // A linker looks for its list of folders in two places, and a capture leaves one of those out.
     let is_without_list = || place == "/usr/etc" && is_missing("/usr/etc/ld.so.conf");
-    is_replaced && !terms.updates_outputs && terms.may_write(place)
-        || is_program()
-        || is_without_list()
+    is_replaced && terms.replaces(place) || is_program() || is_without_list()
 }
 
 fn check_changes(terms: &Terms, effects: &Effects) -> Result<(), String> {
     if let Some(oddity) = &effects.oddity {
         return Err(oddity.clone());
     }
-    let is_replaced = |place: &&String| effects.changes.iter().any(|it| it.0 == **place);
-    if let Some(place) = effects.removed.iter().find(|it| !is_replaced(it)) {
-        return Err(format!("it removed {place}"));
-    }
+    let is_counts = |place: &str| place.ends_with(".gcda") && terms.may_write(place);
     for (place, change) in &effects.changes {
         let old = rustix::fs::lstat(place).ok();
         let old_kind = old.map(|it| FileType::from_raw_mode(it.st_mode));
@@ -371,8 +389,17 @@ fn check_changes(terms: &Terms, effects: &Effects) -> Result<(), String> {
             Change::Folder
                 if old_kind == Some(FileType::Directory) && !effects.removed.contains(place) => {}
             Change::Folder => return Err(format!("it made the folder {place}")),
+            // A compile for coverage removes the counts of its last version.
+            Change::Removed
+                if terms.kind == Kind::Compile
+                    && is_counts(place)
+                    && old_kind == Some(FileType::RegularFile) => {}
+            Change::Removed => return Err(format!("it removed {place}")),
             _ if !terms.may_write(place) => {
                 return Err(format!("it wrote {place}, which is not one of its outputs"));
+            }
+            _ if old_kind == Some(FileType::Directory) => {
+                return Err(format!("it replaced the folder {place}"));
             }
             Change::Symlink(_) => {}
             // There is no telling whether it would have written into the old file, or replaced it.

@@ -5,6 +5,7 @@
 //! - The libraries, linker scripts and response files that a compile's flags name.
 //! - Sources and headers, by their endings, below the folders of those steps' sources and `-I` flags.
 //! - What `--dir` names.
+//! - Under `--image`, where no depfile can come from a local run: the project's files that a compile asks for.
 //!
 //! Nothing that is private is sent. Folders and symlinks on the way to those files are, and the names of
 //! the other folders that were searched. A list that lacks a file is never wrong: the step that missed
@@ -277,18 +278,26 @@ impl List {
     }
 
     /// Brings `place` up to date, which a step has missed or found changed. `is_followed` says whether
-    /// the step follows another, whose outputs then count as its inputs.
+    /// the step follows another, whose outputs then count as its inputs. If `is_wanted`, any file of the
+    /// project will do.
     pub fn mend(
         &mut self,
         project: &Project,
         place: &str,
+        is_wanted: bool,
         is_followed: impl Fn(EdgeId) -> bool,
     ) -> Result<(), Withheld> {
         let Some(stamp) = Stamp::at(place) else { return self.update(project, place) };
         let is_folder = FileType::from_raw_mode(stamp.mode).is_dir();
         self.privacy.check(project, place, stamp.mode).map_err(Withheld::Private)?;
         // The step has the folder's name already.
+        let is_near = || {
+            let project_folder = paths::parent(&self.build_folder);
+            is_within(place, project_folder) && !is_broad(project_folder)
+                || self.search_of(paths::parent(place)).is_some()
+        };
         let is_allowed = is_folder
+            || is_wanted && is_near()
             || self.is_listed(place)
             || self.privacy.producer(place).is_some_and(&is_followed);
         if !is_allowed || self.territory.is_images(place) {
@@ -400,16 +409,13 @@ impl List {
     /// Whether a search of its parent goes on into `folder`.
     fn is_entered(&self, folder: &str, search: Search) -> bool {
         let (above, name) = paths::split(folder);
-        let is_broad = has(BROAD, above)
-            || paths::parent(above) == "/home"
-            || HOME.as_ref().is_some_and(|home| is_within(home, above));
         let is_another_build = || {
             folder != self.build_folder
                 && fs::exists(paths::join(folder, "build.ninja")).unwrap_or(true)
         };
         name != PYTHON_CACHE
             && (search == Search::Everything
-                || !is_broad && !name.starts_with('.') && !is_another_build())
+                || !is_broad(above) && !name.starts_with('.') && !is_another_build())
     }
 
     fn search(&mut self, project: &Project, top: String, search: Search) {
@@ -455,6 +461,13 @@ impl List {
             }
         }
     }
+}
+
+/// Whether a folder is likely to hold much that has nothing to do with the build.
+fn is_broad(folder: &str) -> bool {
+    has(BROAD, folder)
+        || paths::parent(folder) == "/home"
+        || HOME.as_ref().is_some_and(|home| is_within(home, folder))
 }
 
 fn is_source(path: &str) -> bool {

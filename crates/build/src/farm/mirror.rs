@@ -36,6 +36,11 @@ pub fn nanoseconds(seconds: i64, nanoseconds: i64) -> i64 {
     seconds.saturating_mul(1_000_000_000).saturating_add(nanoseconds)
 }
 
+pub fn now_ns() -> i64 {
+    let now = clock_gettime(ClockId::Realtime);
+    nanoseconds(now.tv_sec, now.tv_nsec)
+}
+
 /// Names one state of a file. A program can set `modified_ns` back, but not `changed_ns`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Stamp {
@@ -63,9 +68,8 @@ impl Stamp {
 
     /// Waits until any further write must change it. One in the same tick of the clock would not.
     fn settle(self) {
-        let now = clock_gettime(ClockId::Realtime);
         let tick_ns = if self.changed_ns % 1_000_000_000 == 0 { SLOW_TICK_NS } else { TICK_NS };
-        let wait_ns = self.changed_ns + tick_ns - nanoseconds(now.tv_sec, now.tv_nsec);
+        let wait_ns = self.changed_ns + tick_ns - now_ns();
         std::thread::sleep(Duration::from_nanos(wait_ns.clamp(0, tick_ns) as u64));
     }
 }

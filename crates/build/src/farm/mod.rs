@@ -12,6 +12,7 @@
 //! | `session` | Uploads a batch, runs it as a job, and follows that. |
 //! | `accept` | The one rule by which a result is used. |
 //! | `outputs` | Downloads a result, and puts it in place. |
+//! | `overtaken` | The one case in which a step that was not accepted must not run here. |
 //! | `retry`, `memory` | Whether a step that was not accepted gets another try. |
 
 mod accept;
@@ -21,6 +22,7 @@ mod list;
 mod memory;
 mod mirror;
 mod outputs;
+mod overtaken;
 mod paths;
 mod private;
 mod retry;
@@ -118,6 +120,9 @@ pub enum Answer {
         /// What it printed, if it failed.
         messages: Vec<u8>,
     },
+    /// Nothing here has changed, but to run the step now would undo what the user has done since it
+    /// began. It is to fail, for this reason.
+    Overtaken(String),
 }
 
 /// A result whose files have been downloaded. Dropping it deletes them.
@@ -136,7 +141,7 @@ enum Link<'a> {
     Closed(Connect<'a>),
     /// The image is being stored.
     Opening,
-    Open(Session),
+    Open(Box<Session>),
     /// Every step is handed back at once, for this reason.
     Down(String),
 }
@@ -161,6 +166,9 @@ pub struct Farm<'a> {
     /// When the last batch became a job. `None` while one is being uploaded.
     submitted: Option<Instant>,
     news: VecDeque<News>,
+
+    /// How many steps have been handed back, or have ended here.
+    local_count: u64,
 
     /// What earlier tries have taught.
     usual_memory_bytes: u64,
@@ -204,6 +212,7 @@ impl<'a> Farm<'a> {
             held: Vec::new(),
             submitted: Some(Instant::now()),
             news: VecDeque::new(),
+            local_count: 0,
             usual_memory_bytes: memory::FIRST_BYTES,
             needs_own_path: false,
             has_recaptured: false,
@@ -287,6 +296,9 @@ impl<'a> Farm<'a> {
             cost,
             cost_after,
             memory: MemorySearch::new(self.usual_memory_bytes),
+            began_ns: mirror::now_ns(),
+            local_count: self.local_count,
+            ran_for: None,
             failed_tries: 0,
             may_map: true,
             needs_times: false,
@@ -360,7 +372,7 @@ impl<'a> Farm<'a> {
         match event {
             Event::Sending { read_bytes } => self.news.push_back(News::Sending { read_bytes }),
             Event::Opened(Ok(_)) if matches!(self.link, Link::Down(_)) => {}
-            Event::Opened(Ok(session)) => self.link = Link::Open(*session),
+            Event::Opened(Ok(session)) => self.link = Link::Open(session),
             Event::Opened(Err(reason)) | Event::Failed(reason) => self.fail(reason),
             Event::Submitted(job) => {
                 self.submitted = Some(Instant::now());
@@ -431,7 +443,11 @@ impl<'a> Farm<'a> {
         });
         let batch =
             Batch { name: job_name(&self.build_folder, &self.options.targets), view, plan, steps };
-        self.tasks.spawn(session.clone().run(batch, self.events.0.clone(), self.closing.clone()));
+        self.tasks.spawn(Session::clone(session).run(
+            batch,
+            self.events.0.clone(),
+            self.closing.clone(),
+        ));
         self.submitted = None;
     }
 
@@ -446,6 +462,7 @@ impl<'a> Farm<'a> {
 
     fn discard(&mut self, id: EdgeId, reason: String, messages: Vec<u8>) {
         self.trips.remove(&id);
+        self.local_count += 1;
         self.news.push_back(News::Answer(id, Answer::Discarded { reason, messages }));
     }
 
@@ -453,6 +470,9 @@ impl<'a> Farm<'a> {
     /// a step that ran here. After an error, which is a reason as for `Discarded`, it is to run here.
     pub fn install(&mut self, accepted: &mut Accepted) -> Result<(), String> {
         let list = self.list.as_mut().expect("a step has been sent");
+        if let Some(file) = accepted.download.files.iter().find(|it| it.is_overtaken()) {
+            return Err(format!("{} was written here meanwhile", file.place));
+        }
         for file in accepted.download.files.drain(..) {
             let place = file.place.clone();
             let stored = file.install().map_err(|error| format!("{place}: {error}"))?;
@@ -463,6 +483,7 @@ impl<'a> Farm<'a> {
 
     /// Notes that a step of any kind has succeeded here, and what its depfile named.
     pub fn ran_here(&mut self, project: &Project, step: Step, deps: &[&str]) {
+        self.local_count += 1;
         // A list that is made later reads all this from the disk.
         let Some(list) = &mut self.list else { return };
         list.privacy.ran(project, step, deps);

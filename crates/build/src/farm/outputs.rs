@@ -39,6 +39,7 @@ use super::{
 
 /// Each file is open until it is put in place. A step that writes more runs here.
 pub const MAX_FILES: usize = 128;
+const TOO_MANY: &str = "it changed too many files";
 const MAX_PATH_BYTES: usize = 4095;
 
 pub enum Change {
@@ -49,6 +50,8 @@ pub enum Change {
     Symlink(String),
     /// An empty one.
     Folder,
+    /// Nothing took its place.
+    Removed,
 }
 
 /// All that a step did on the farm, by places on this machine.
@@ -62,6 +65,8 @@ pub struct Effects {
     pub modes: Vec<(String, LeftMode)>,
     /// Something that it did, and that cannot be done here.
     pub oddity: Option<String>,
+    /// What is here at each of the changes, from before the result is judged.
+    found: Vec<Option<Stamp>>,
 }
 
 impl Effects {
@@ -70,7 +75,7 @@ impl Effects {
             Some(blob) => client.read(blob.object()).await,
             None => Ok(Bytes::new()),
         };
-        let (stdout, stderr, observed, removed, modes, (changes, oddity)) = tokio::try_join!(
+        let (stdout, stderr, observed, removed, modes, (mut changes, oddity)) = tokio::try_join!(
             read(Some(&output.stdout)),
             read(Some(&output.stderr)),
             read(output.observed.as_ref()),
@@ -80,15 +85,22 @@ impl Effects {
         )?;
         let place = |path: &str| terms.inward(format!("/{path}"));
         let (removed, modes) = (String::from_utf8_lossy(&removed), String::from_utf8_lossy(&modes));
+        let removed = Vec::from_iter(removed.split_terminator('\0').map(place));
+        let gone = removed.iter().filter(|&place| changes.iter().all(|it| it.0 != *place));
+        let gone = Vec::from_iter(gone.take(MAX_FILES).map(|it| (it.clone(), Change::Removed)));
+        let is_large = changes.len() + gone.len() >= MAX_FILES;
+        changes.extend(gone);
         let is_untidy = terms.kind == Kind::Named && !output.has_empty_scratch;
         Ok(Self {
             code: output.code,
             messages: with_real_paths([stdout, stderr].concat(), terms, str::to_owned),
             observed,
+            found: changes.iter().map(|it| Stamp::at(&it.0)).collect(),
             changes,
-            removed: removed.split_terminator('\0').map(place).collect(),
+            removed,
             modes: LeftMode::in_rows(&modes).map(|(path, mode)| (place(path), mode)).collect(),
             oddity: oddity
+                .or(is_large.then(|| TOO_MANY.into()))
                 .or(output.fifo.as_ref().map(|it| format!("it left the FIFO {it}")))
                 .or(is_untidy.then(|| "it left a file in /dev/shm".into())),
         })
@@ -104,7 +116,7 @@ async fn flatten(
     let (mut unlisted, mut changes) = (vec![("/".to_owned(), root.clone())], Vec::new());
     while let Some((folder, tree)) = unlisted.pop() {
         if changes.len() > MAX_FILES || folder.len() > MAX_PATH_BYTES {
-            return Ok((changes, Some(format!("it wrote more than {MAX_FILES} files"))));
+            return Ok((changes, Some(TOO_MANY.into())));
         } else if terms.kind == Kind::Named && !client.files().hard_links(&tree).await?.is_empty() {
             return Ok((changes, Some("it made a hard link".into())));
         }
@@ -125,9 +137,7 @@ async fn flatten(
             }
         }
     }
-    let oddity =
-        (changes.len() > MAX_FILES).then(|| format!("it wrote more than {MAX_FILES} files"));
-    Ok((changes, oddity))
+    Ok((changes, None))
 }
 
 /// Undoes a mapping in a message or a depfile, in which `spell` says how a path is written.
@@ -153,6 +163,8 @@ pub fn time_in(folder: &str) -> io::Result<SystemTime> {
 pub struct Staged {
     pub place: String,
     content: Content,
+    /// What was there when the result was judged, unless it is a declared output.
+    found: Option<Option<Stamp>>,
 }
 
 enum Content {
@@ -164,6 +176,7 @@ enum Content {
         object: Option<Object>,
     },
     Symlink(String),
+    Nothing,
 }
 
 /// Downloads what a step wrote. It is dated just before `judged`, when the check of its inputs began, so
@@ -182,9 +195,10 @@ pub async fn download(
     };
     let last_rank = effects.changes.iter().map(|it| rank(&it.0)).max().unwrap_or(0);
     let mut staged = Vec::new();
-    for (place, change) in &effects.changes {
+    for ((place, change), found) in effects.changes.iter().zip(&effects.found) {
         let content = match change {
             Change::Folder => continue,
+            Change::Removed => Content::Nothing,
             Change::Symlink(target) => Content::Symlink(terms.inward(target.clone())),
             Change::File { object, executable } => {
                 let mode = effects.modes.iter().find(|it| it.0 == *place).map(|it| it.1);
@@ -202,7 +216,8 @@ pub async fn download(
                 content
             }
         };
-        staged.push(Staged { place: place.clone(), content });
+        let found = (!terms.outputs.contains(place)).then_some(*found);
+        staged.push(Staged { place: place.clone(), content, found });
     }
     Ok(staged)
 }
@@ -215,7 +230,9 @@ async fn download_file(
     mode: Option<LeftMode>,
     time: SystemTime,
 ) -> io::Result<Content> {
-    let (mut file, name) = create(paths::parent(place), if executable { 0o777 } else { 0o666 })?;
+    // A side file may be in a folder of its own, which is made only once the result is used.
+    let folder = paths::ancestors(paths::parent(place)).find(|it| Path::new(it).is_dir());
+    let (mut file, name) = create(folder.unwrap_or("/"), if executable { 0o777 } else { 0o666 })?;
     let is_rewritten = terms.mapping.is_some() && terms.depfile.as_deref() == Some(place);
     if is_rewritten {
         let bytes = client.read(object).await.map_err(io::Error::other)?;
@@ -265,6 +282,11 @@ fn by_descriptor(file: &File) -> String {
 }
 
 impl Staged {
+    /// Whether it is a side file that another step, or the user, has written since the check.
+    pub fn is_overtaken(&self) -> bool {
+        self.found.is_some_and(|it| it != Stamp::at(&self.place))
+    }
+
     /// Replaces what is at its place, in one step. Returns the new file's stamp and its stored bytes.
     pub fn install(self) -> io::Result<Option<(Stamp, Object)>> {
         let put = |make: &dyn Fn(&Path) -> io::Result<()>| match make(self.place.as_ref()) {
@@ -274,7 +296,9 @@ impl Staged {
             }
             made => made,
         };
+        fs::create_dir_all(paths::parent(&self.place))?;
         match &self.content {
+            Content::Nothing => fs::remove_file(&self.place).map(|()| None),
             Content::Symlink(target) => put(&|path| symlink(target, path)).map(|()| None),
             Content::File { file, name, object } => {
                 let from = by_descriptor(file);

@@ -21,6 +21,8 @@ use crate::project::{Project, Step};
 
 /// Each try may show only one of the folders or files that a step lacks.
 const MAX_FAILED_TRIES: u32 = 5;
+/// Under `--image` a compile has nowhere else to run.
+const MAX_IMAGE_TRIES: u32 = 50;
 /// How long a step waits for another's depfile.
 const MAX_HOLD: Duration = Duration::from_secs(60);
 
@@ -47,13 +49,32 @@ impl Farm<'_> {
             Outcome::OutOfMemory | Outcome::Refused => {
                 (Next::Discard("it needs more memory than any node has".into()), Vec::new())
             }
-            Outcome::Rejected { objection, messages } => {
+            Outcome::Rejected { objection, messages, duration, clashes } => {
                 trip.failed_tries += 1;
-                let may_retry = trip.failed_tries < MAX_FAILED_TRIES;
+                trip.ran_for = duration.or(trip.ran_for);
+                let is_alone = trip.local_count == self.local_count;
+                let privacy = &self.list.as_ref().expect("a step has been sent").privacy;
+                // What another step has done is no work of the user's.
+                let mut clashes = clashes.iter().filter(|it| is_alone || !it.is_edit);
+                if let Some(clash) = clashes.find(|it| privacy.producer(&it.place).is_none()) {
+                    self.trips.remove(&id);
+                    let reason = format!(
+                        "{} has changed since the step began on the cluster, and to run it here would undo that; build again if it should",
+                        clash.place
+                    );
+                    return self.news.push_back(News::Answer(id, Answer::Overtaken(reason)));
+                }
+                let is_compile = trip.kind == Kind::Compile;
+                let max_tries = if is_compile && self.territory.is_given {
+                    MAX_IMAGE_TRIES
+                } else {
+                    MAX_FAILED_TRIES
+                };
+                let may_retry = trip.failed_tries < max_tries;
                 match self.answer(project, step, objection) {
                     Next::Retry if !may_retry => (
                         Next::Discard(format!(
-                            "{MAX_FAILED_TRIES} tries each lacked a file, or saw an old one"
+                            "{max_tries} tries each lacked a file, or saw an old one"
                         )),
                         messages,
                     ),
@@ -73,7 +94,8 @@ impl Farm<'_> {
     }
 
     fn accept(&mut self, project: &Project, step: Step, mut download: Download) {
-        self.trips.remove(&step.id);
+        let trip = self.trips.remove(&step.id).expect("the step is out");
+        let duration = download.duration.or(trip.ran_for);
         let list = self.list.as_mut().expect("a step has been sent");
         list.privacy.ran_there(step);
         let followed = LazyCell::new(|| project.with_ancestors(step.id));
@@ -92,8 +114,8 @@ impl Farm<'_> {
         }
         let accepted = Accepted {
             messages: std::mem::take(&mut download.messages),
-            is_reused: download.duration.is_none(),
-            duration: download.duration.unwrap_or_default(),
+            is_reused: duration.is_none(),
+            duration: duration.unwrap_or_default(),
             download,
         };
         self.news.push_back(News::Answer(step.id, Answer::Accepted(accepted)));
@@ -128,10 +150,12 @@ impl Farm<'_> {
         let list = self.list.as_mut().expect("a step has been sent");
         list.absorb(project);
         let followed = LazyCell::new(|| project.with_ancestors(step.id));
+        // Under `--image` a compile never runs here, so what it asks for stands for its depfile.
+        let is_as_a_depfile = self.territory.is_given && self.trips[&step.id].kind == Kind::Compile;
         let (mut private, mut unlisted) = (None, None);
         for Difference { place, is_only_listed } in differences {
             let is_followed = |maker| maker != step.id && followed.contains(&maker);
-            match list.mend(project, &place, is_followed) {
+            match list.mend(project, &place, is_as_a_depfile && !is_only_listed, is_followed) {
                 Ok(()) => {}
                 Err(Withheld::Private(why)) => {
                     if !is_only_listed && private::spreads(&place) {

@@ -18,11 +18,12 @@ use super::{
     accept::{Objection, Terms, View},
     image::Image,
     outputs::{self, Effects, MAX_FILES, Staged},
+    overtaken::{Clash, clashes},
     paths,
 };
 
 /// A farm that takes longer to say how it is would not speed a build up.
-const FIRST_ANSWER: Duration = Duration::from_secs(10);
+const FIRST_ANSWER: Duration = Duration::from_secs(4);
 /// How often a job that is under way asks whether any node could still run it.
 const CHECK_PERIOD: Duration = Duration::from_secs(15);
 const RESULTS_AT_ONCE: usize = 64;
@@ -49,6 +50,9 @@ pub enum Outcome {
     Rejected {
         objection: Objection,
         messages: Vec<u8>,
+        /// How long it ran, unless this is an earlier result.
+        duration: Option<Duration>,
+        clashes: Vec<Clash>,
     },
     OutOfMemory,
     /// No node has the memory that it asked for.
@@ -57,7 +61,12 @@ pub enum Outcome {
 
 impl Outcome {
     fn lost(reason: impl ToString) -> Self {
-        Self::Rejected { objection: Objection::Final(reason.to_string()), messages: Vec::new() }
+        Self::Rejected {
+            objection: Objection::Final(reason.to_string()),
+            messages: Vec::new(),
+            duration: None,
+            clashes: Vec::new(),
+        }
     }
 }
 
@@ -102,7 +111,9 @@ impl Session {
         events: &UnboundedSender<Event>,
     ) -> Result<Self, String> {
         // A capture takes minutes, and the job would be refused only then.
-        let checked = timeout(FIRST_ANSWER, check_nodes(&client)).await;
+        // Under `--image`, to give up fails the build, so only the client's own patience counts.
+        let patience = if image.is_some() { Duration::MAX } else { FIRST_ANSWER };
+        let checked = timeout(patience, check_nodes(&client)).await;
         checked.unwrap_or(Err("the cluster does not answer".into()))?;
         let progress = |read_bytes| _ = events.send(Event::Sending { read_bytes });
         let module =
@@ -222,15 +233,16 @@ impl Session {
         let judge = move || {
             let folder = paths::parent(&judging.outputs[0]);
             let now = outputs::time_in(folder).map_err(|error| format!("{folder}: {error}"));
-            (now, view.judge(&judging, &effects), effects)
+            let verdict = view.judge(&judging, &effects);
+            (now, verdict.map_err(|it| (it, clashes(&judging, &effects, &view.mirror))), effects)
         };
         let (judged, verdict, effects) =
             spawn_blocking(judge).await.map_err(|it| it.to_string())?;
         let read = match verdict {
             Ok(read) => read,
-            Err(objection) => {
+            Err((objection, clashes)) => {
                 let messages = if effects.code == 0 { Vec::new() } else { effects.messages };
-                return Ok(Outcome::Rejected { objection, messages });
+                return Ok(Outcome::Rejected { objection, messages, duration, clashes });
             }
         };
         let room = self.open_files.clone().acquire_many_owned(effects.changes.len() as u32).await;

@@ -41,6 +41,11 @@ pub struct Trip {
     pub cost: Duration,
     pub cost_after: Duration,
     pub memory: MemorySearch,
+    /// When it was handed over, and how many steps had come to this machine by then.
+    pub began_ns: i64,
+    pub local_count: u64,
+    /// How long a try that was thrown away ran. A later try may reuse its result.
+    pub ran_for: Option<Duration>,
     /// How many tries have been thrown away for what they saw.
     pub failed_tries: u32,
     /// Whether `--map-path` may apply to it.
@@ -116,6 +121,8 @@ impl Trip {
             Vec::from_iter(step.outputs().map(|it| resolver.place(it)).chain(depfile.clone()));
         let terms = Terms {
             kind: *kind,
+            build_folder: setting.build_folder.into(),
+            began_ns: self.began_ns,
             line: command.line.clone(),
             outputs,
             depfile,

@@ -102,6 +102,7 @@ impl Run<'_, '_, '_> {
                 let ticket = self.queue.take_back(id);
                 match answer {
                     Answer::Accepted(accepted) => self.accept(ticket, accepted)?,
+                    Answer::Overtaken(reason) => self.fail_on_farm(ticket, &reason, &[]),
                     Answer::Discarded { reason, messages } => {
                         self.fall_back(ticket, &reason, &messages)
                     }
@@ -162,13 +163,7 @@ impl Run<'_, '_, '_> {
             let reason = format!(
                 "{reason}. With --image it does not fall back to this machine's tools, unless --local names it"
             );
-            self.build.counts.ran_on_farm += 1;
-            let report =
-                StepReport { messages, is_remote: true, failure: Some(&reason), ..self.report(id) };
-            (self.build.tell)(Event::Step(report));
-            self.queue.leave_pool(ticket.pool);
-            self.plan.set_state(id, State::Failed);
-            self.failures.push(1);
+            self.fail_on_farm(ticket, &reason, messages);
         } else {
             self.tell_why_here(id, reason);
             self.plan.set_state(id, State::Ready);
@@ -178,6 +173,18 @@ impl Run<'_, '_, '_> {
                 ..ticket
             });
         }
+    }
+
+    /// Fails a step that has not run here, and must not.
+    fn fail_on_farm(&mut self, ticket: Ticket, reason: &str, messages: &[u8]) {
+        let id = ticket.id.0;
+        self.build.counts.ran_on_farm += 1;
+        let report =
+            StepReport { messages, is_remote: true, failure: Some(reason), ..self.report(id) };
+        (self.build.tell)(Event::Step(report));
+        self.queue.leave_pool(ticket.pool);
+        self.plan.set_state(id, State::Failed);
+        self.failures.push(1);
     }
 
     fn end(&mut self, id: EdgeId, mut end: End) -> Result<()> {

@@ -31,11 +31,10 @@ fn a_compile_is_reused_by_what_it_read_in_a_cleaned_folder_too() {
 fn a_compile_that_saw_or_did_anything_else_is_refused_with_the_reason_and_leaves_nothing() {
     let site = site();
     site.write("src/notes.txt", "");
-    site.write("build/a.gcda", "counts");
+    site.write("../far.txt", "");
     let cases = [
-        ("[ -e ../src/notes.txt ]; :", "src/notes.txt, which is not sent"),
+        ("[ -e ../../far.txt ]; :", "home/far.txt, which is not sent"),
         ("ls ../src", "src/notes.txt, which is not sent"),
-        ("rm -f a.gcda", "build/a.gcda, which is not sent"),
         ("echo >../src/new.h", "src/new.h, which is not one of its outputs"),
         ("rm ../src/a.c", "it removed"),
         ("exit 3", "it exited with 3"),
@@ -112,7 +111,24 @@ fn steps_that_go_by_this_processor_or_run_other_code_are_not_sent() {
     let site = site();
     site.write("src/a.c", "");
     for flags in ["-march=native", "-fplugin=./draw.so", "-Wl,-plugin,draw.so", "-DWHO=$$HOME"] {
-        site.describe(&format!("rule cc\n  command = cc -E $in {flags} >$out || :\nbuild a.i: cc ../src/a.c"));
+        site.describe(&format!(
+            "rule cc\n  command = cc -E $in {flags} >$out || :\nbuild a.i: cc ../src/a.c"
+        ));
         assert_eq!(site.start_kiln(&[]).ok()["job"], serde_json::Value::Null, "{flags}");
+    }
+}
+
+#[test]
+fn a_compile_for_an_image_gets_the_files_that_it_asks_for_and_keeps_its_side_files() {
+    let site = site();
+    site.write("src/a.c", "cat ../blob.txt >$1; echo line >>a.report; echo >listing; rm -f a.gcda");
+    site.write("blob.txt", "blob");
+    site.describe(&format!("{RULES}build a.o: cc ../src/a.c\n  flags = -Wa,-a=listing"));
+    for report in ["line\n", "line\nline\n"] {
+        site.write("build/a.gcda", "counts");
+        assert_eq!(build(&site, &[]), [1, 0, 0]);
+        assert_eq!([site.read("build/a.o"), site.read("build/a.report")], ["blob", report]);
+        assert!(!site.contents().keys().any(|it| it.ends_with(".gcda")));
+        remove(&site, "build/a.o");
     }
 }

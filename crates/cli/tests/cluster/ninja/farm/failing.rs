@@ -22,9 +22,22 @@ fn a_farm_that_dies_under_a_step_or_is_down_already_only_costs_time() {
     site.describe("build out: do\n  line = [ -z \"$$KILN_MAX_SOCKETS\" ] || sleep 1000; touch out");
     let running = site.start_kiln(&["--timeout", "10s"]);
     wait_until("the job has begun", || site.cluster.running() > 0);
-    site.cluster.kill("n1");
+    site.cluster.kill("n0");
     assert_eq!(running.ok()["fell_back"], 1);
     super::remove(&site, "build/out");
     assert_eq!(tally(&site.start_kiln(&["--timeout", "10s"]).ok()), [0, 0, 1]);
     site.assert_settled();
+}
+
+#[test]
+fn a_step_fails_rather_than_start_late_and_delete_what_was_moved_into_its_way() {
+    let site = site_on("--nodes 1 --set memory_bytes=17179869184");
+    site.write("site/old.h", "");
+    site.write("drafts/thesis", "my only copy");
+    site.describe("build out: do ../site/old.h\n  line = rm -r ../site; sleep 5; touch out");
+    let mut running = site.start_kiln(&[]);
+    wait_until("the job has begun", || site.cluster.running() > 0);
+    std::fs::rename(site.path("drafts"), site.path("site/drafts")).unwrap();
+    assert!(!running.finish().0 && running.stderr().contains("thesis has changed"));
+    assert_eq!(site.read("site/drafts/thesis"), "my only copy");
 }

@@ -17,7 +17,8 @@ fn mark<'a>(site: &Site, names: &[&'a str]) -> Vec<(&'a str, Vec<u8>)> {
 
 /// The files whose bytes are on some node's disk.
 fn stored<'a>(site: &Site, marks: &[(&'a str, Vec<u8>)]) -> Vec<&'a str> {
-    let mut unvisited = Vec::from_iter(["n1", "n2"].map(|it| site.cluster.node(it).dir.unwrap().join("store")));
+    let mut unvisited =
+        Vec::from_iter(["n0", "n1"].map(|it| site.cluster.node(it).dir.unwrap().join("store")));
     let mut packs = Vec::new();
     while let Some(path) = unvisited.pop() {
         match fs::read_dir(&path) {
@@ -25,7 +26,8 @@ fn stored<'a>(site: &Site, marks: &[(&'a str, Vec<u8>)]) -> Vec<&'a str> {
             Err(_) => packs.extend(fs::read(path)),
         }
     }
-    let is_stored = |mark: &[u8]| packs.iter().any(|it| it.windows(32).any(|it| it == &mark[64..96]));
+    let is_stored =
+        |mark: &[u8]| packs.iter().any(|it| it.windows(32).any(|it| it == &mark[64..96]));
     marks.iter().filter(|it| is_stored(&it.1)).map(|it| it.0).collect()
 }
 
@@ -33,7 +35,8 @@ fn stored<'a>(site: &Site, marks: &[(&'a str, Vec<u8>)]) -> Vec<&'a str> {
 fn only_listed_files_that_are_not_private_are_stored_and_the_list_says_which() {
     let site = site();
     let sent = ["given/notes.txt", "inc/deep/b.hpp", "src/a.h", "src/declared.txt"];
-    let kept = ["src/notes.txt", "elsewhere/c.h", "src/.hidden/d.h", "src/closed.h", "src/ignored.h"];
+    let kept =
+        ["src/notes.txt", "elsewhere/c.h", "src/.hidden/d.h", "src/closed.h", "src/ignored.h"];
     let marks = mark(&site, &[&sent[..], &kept, &["given/id_rsa", "build/config.h"]].concat());
     fs::set_permissions(site.path("src/closed.h"), PermissionsExt::from_mode(0o600)).unwrap();
     // To name the build folder does not stop the build, and other lines still hold inside it.
@@ -44,7 +47,9 @@ fn only_listed_files_that_are_not_private_are_stored_and_the_list_says_which() {
     ));
     let dir = ["--dir", &site.path("given")];
 
-    let mut list = site.cluster.command(&[&["ninja", "-C", &site.path("build"), "--list-files"], &dir[..]].concat());
+    let mut list = site
+        .cluster
+        .command(&[&["ninja", "-C", &site.path("build"), "--list-files"], &dir[..]].concat());
     let printed = Running::start(site.surround(&mut list)).finish().1;
     let printed = Vec::from_iter(printed.lines().filter_map(|it| it.strip_prefix(&site.path(""))));
     assert_eq!(printed, [sent[0], sent[1], "src/a.c", sent[2], sent[3]]);
@@ -83,9 +88,20 @@ fn a_variable_is_sent_only_on_request_and_a_step_that_names_another_runs_here() 
         build all: do\n  line = env >all",
     );
     let build = |args: &[&str]| {
-        let common = ["ninja", "--json", "--remote", "do", "--image", &site.image, "-C", &site.path("build")];
+        let common = [
+            "ninja",
+            "--json",
+            "--remote",
+            "do",
+            "--image",
+            &site.image,
+            "-C",
+            &site.path("build"),
+        ];
         let mut command = site.cluster.command(&[&common, args].concat());
-        super::tally(&Running::start(site.surround(&mut command).env("RELEASE_TOKEN", "t0k3n")).ok())
+        super::tally(
+            &Running::start(site.surround(&mut command).env("RELEASE_TOKEN", "t0k3n")).ok(),
+        )
     };
     assert_eq!(build(&[]), [0, 0, 2]);
     assert!(site.read("build/named") == "t0k3n\n" && site.read("build/all").contains("t0k3n"));

@@ -1,0 +1,45 @@
+# One rule for using a result from the farm
+
+## The problem
+
+The old client tried any command on the farm, and then asked whether that had been sound. The question had over twenty
+conditions in five files, and each new case added one. It also replayed whatever a step had done, removals included, and most
+of the ways to lose a file began there.
+
+## The rule
+
+A result is used only if its step succeeded, saw what it would see here now, and changed only its outputs and their side files.
+Anything else is thrown away. `crates/build/src/farm/accept.rs` has all of it. The sandbox already lists each path that a
+command found, missed or listed, so the check is an `lstat` for each row, against the copy of the tree that the batch was given.
+One comparison covers an edit during the step, a file that is not on [the list](allow-list.md), a private file and a new compiler.
+
+Outputs are dated just before the check began. So an edit after the check is newer than they are, and Ninja's rules take over.
+
+Retries are apart from the rule, in `retry.rs`. They can only change where a step runs.
+
+## What the sandbox cannot see
+
+| | Options | Chosen |
+|---|---|---|
+| `__DATE__`, `__TIMESTAMP__` | Search the sources for the words, as before. That also finds comments, and misses a pasted token. | A compile's `TZ` names a file that does not exist. The C library opens it only to format a date, so the miss says exactly that a macro was expanded. In OpenTTD it caught `rev.cpp`, and nothing else. |
+| `PATH` | Sending the user's would keep any two users from sharing. | Compiles get the usual one, behind an empty folder. Each name that is missed there must lead to the same program under both. If not, the build goes on with the user's. |
+| Other variables | Sending all would send secrets. Parsing each language's way to read one was the old design, and missed compiled programs. | Compiles get the variables that compilers are known to read. A named step falls back if any file that it read, programs included, has the name of a variable that it lacked. |
+| Clang's precompiled headers | `-fno-pch-timestamp`, as before, gives other bytes than Ninja's, and a header that was made here still failed there. | Such steps see real times. |
+| `#pragma once` | GCC takes two files with equal bytes and times for one. That was found by the differential test. | A compile that read such a pair is tried again with real times. |
+| `--map-path` | Searching outputs for the mapped path finds every `assert`. | A step is mapped only if each mention of the folder is a path to open. A macro, a run path or coverage keeps it at the real one. |
+
+Three misses are excused, since they cannot matter: a compile's own old outputs, a program that has the name of a folder of
+headers (GLib's `gio/gio`), and clang's listing of `/opt`.
+
+## A wrong guess: falling back is always safe
+
+It is safe for the files as they were. But it starts the step later than the user thinks. Independent testing had a named step
+begin with `rm -rf site`, and moved a file into `site` while that ran on the farm. The result was rightly thrown away, and the
+step then ran here and deleted the file. Ninja could have started it as late, but did not seem to. So a step now fails if a try
+shows that it would remove or rewrite something outside the build folder that has changed since it was sent (`overtaken.rs`).
+That needs a try that got far enough to show it.
+
+## Memory, and the job's root
+
+The root used to hold the graph, and asked for over 1 GiB, which kept builds off small nodes. Now it starts a batch and waits, in 256 MiB.
+The search for a step's memory has moved to the client, and a step that fits no node falls back like any other.
