@@ -43,3 +43,21 @@ That needs a try that got far enough to show it.
 
 The root used to hold the graph, and asked for over 1 GiB, which kept builds off small nodes. Now it starts a batch and waits, in 256 MiB.
 The search for a step's memory has moved to the client, and a step that fits no node falls back like any other.
+
+## Real projects
+
+Each was built with `--strategy remote` and a captured image, on one local node of 12 slots, without optimisation. The machine's load was 50 to 240, so no times are given.
+
+| | Steps | Here by design | From the farm | Fell back | Jobs |
+|---|---|---|---|---|---|
+| GLib 2.74, cold, first version | 1,321 | 34 | 1,128 | 159 | 28 |
+| GLib, cleaned, after [the fixes](allow-list.md#what-the-first-real-builds-showed) | 1,321 | 34 | 1,287, of which 1,027 reused | 0 | 12 |
+| GLib, cleaned again | 1,321 | 34 | 1,287, of which 1,278 reused | 0 | 12 |
+| OpenTTD 13, cold but for ten small steps | 767 | 347 | 417 | 3 | 9 |
+| OpenTTD, cleaned | 767 | 347 | 417, of which 416 reused | 3 | 7 |
+
+Every file and mode of GLib's equalled Ninja's. OpenTTD was compared with a build in which every step had run on the client. Its 1,103 files were equal, but for `rev.cpp.o`,
+which has `__TIME__`, and the program. Its fallbacks are that file, and two compiles that include a source called `*.hpp.sq`, which a cold build has no depfile to name. LLVM was not built.
+
+Two faults came unplanned. The machine's C library was upgraded between two builds: 875 reused results were refused, the image was captured again, and the compiles ran anew.
+Then the node's disk filled in the middle of a build, and the remaining 211 steps ran on the client.

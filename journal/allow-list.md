@@ -53,3 +53,10 @@ To send whatever a compile asks for would have been simpler, but the printed lis
 
 A password in a source that is on the list is sent. So is what a script makes from a private file that it neither declares nor names.
 A Python script that `--remote` names lists its own folder, and so needs `--dir`.
+
+## Leaks that independent testing found
+
+The first version judged only where a path ended, and only declared outputs. Fourteen cases got a private file's bytes on the list: a private
+symlink to a public folder, a header that a step left beside its declared output, `-l` and `-isystem` in an ignored folder, and keys named by a
+pattern, by `~`, with a space, or since deleted. Twelve are closed. An undeclared file in the build folder now belongs to the steps whose outputs are beside it,
+unless it dates from the generator's run. The other two, `.incbin` and a script that reads a key unnamed, cannot be known of a step that only ran here.

@@ -36,7 +36,7 @@ A compiler calls `fstat` on what a source names, so even four embedded bytes cou
 
 A plugin that draws a few bytes at a time makes the very calls that clang does, and `rdrand` makes none.
 Ending reuse when a compiler loads code from outside its own folder was weighed, but would end it for every compiler from Nix or Spack.
-So a command that names a plugin, as with `-fplugin` or `-Wl,-plugin`, is no longer a compile, and is not shared. `kiln ninja` also reads response files for those flags.
+So a command that names a plugin, as with `-fplugin` or `-Wl,-plugin`, is no longer a compile, and is not shared. `kiln ninja` and `kiln exec` also read response files and specs files for those flags.
 
-A node sees only the command's words. So under `kiln exec`, a plugin that only a response file or a specs file names is still missed, as is a program that is merely
-called `cc`. `a_compile_that_builds_a_key_of_seeds_*` shows the latter.
+A node sees only the command's words. So a plugin that only a response file names is still missed if a task starts the compile, or with `--cache`. So is a program that is merely
+called `cc`, as `a_compile_that_builds_a_key_of_seeds_*` shows.

@@ -51,7 +51,8 @@ impl<'a> Root<'a> {
         Ok(String::from_utf8_lossy(&list).split_terminator('\0').map(String::from).collect())
     }
 
-    /// Judges a command by its words, and sees to it that none of its programs is a script.
+    /// Judges a command by its words, and sees to it that none of its programs is a script, and that
+    /// no response file names a plugin.
     pub async fn known(
         &self,
         words: &[String],
@@ -70,6 +71,16 @@ impl<'a> Root<'a> {
                     Some(true) => return Ok(None),
                     None => {}
                 }
+            }
+        }
+        for file in &known.files_of_options {
+            let text =
+                self.start_of(&Path::new(cwd).join(file), u64::MAX).await?.unwrap_or_default();
+            let text = String::from_utf8_lossy(&text);
+            let mut flags = text.split(|it: char| it.is_whitespace() || "\"':".contains(it));
+            if flags.any(|it| Known::loads_foreign_code(it) || Known::file_of_options(it).is_some())
+            {
+                return Ok(None);
             }
         }
         Ok(Some(known))

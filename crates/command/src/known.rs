@@ -44,6 +44,9 @@ const UNSTEADY_VARIABLES: &str =
 pub struct Known {
     /// As the command names them. The caller should see to it that none is a script.
     pub programs: Vec<String>,
+    /// The files from which its compilers read more flags. The caller should see to it that none has a
+    /// flag that [`Self::loads_foreign_code`].
+    pub files_of_options: Vec<String>,
     has_compiler: bool,
     has_plain_tool: bool,
     has_changed_folder: bool,
@@ -108,6 +111,13 @@ impl Known {
         }
     }
 
+    /// The response file, specs file or file of settings that an argument of a compiler names.
+    pub fn file_of_options(arg: &str) -> Option<&str> {
+        ["@", "-Wl,@", "-specs=", "--specs=", "--config="]
+            .iter()
+            .find_map(|it| arg.strip_prefix(it))
+    }
+
     /// Whether this argument of a compiler or a linker names a plugin or a wrapper.
     pub fn loads_foreign_code(arg: &str) -> bool {
         // `-Wl,` and the like pass a list of flags on.
@@ -167,6 +177,8 @@ impl Known {
             return self.add_line(line);
         } else if is_tool(name, COMPILERS) || is_tool(name, "ar") && only_archives(args) {
             (!args.iter().any(|it| Self::loads_foreign_code(it))).then_some(())?;
+            let files = args.iter().filter_map(|it| Self::file_of_options(it));
+            self.files_of_options.extend(files.map(String::from));
             self.has_compiler = true;
             // A procedural macro is a program too.
             self.is_unsteady |=

@@ -16,6 +16,7 @@ use std::{
 
 use ahash::{AHashMap, AHashSet};
 use kiln_command::{Known, NETWORK_MARKER};
+use kiln_files::ModeTable;
 use kiln_format::times::{LIST_TIMES, LeftTime};
 use kiln_image::capture;
 use parking_lot::Mutex;
@@ -171,7 +172,7 @@ impl View {
         } else if effects.code != 0 {
             return Err(Objection::Final(format!("it exited with {}", effects.code)));
         }
-        check_changes(terms, effects).map_err(Objection::Final)?;
+        check_changes(terms, effects, self.territory.is_given).map_err(Objection::Final)?;
         self.check_unobserved(terms, &read).map_err(Objection::Final)?;
         Ok(read.into_iter().filter(|it| !self.territory.is_images(it)).collect())
     }
@@ -220,6 +221,15 @@ impl View {
                     return Err(Objection::RealPath);
                 } else if is_within(there, &path) && path != *there {
                     continue;
+                }
+                // `..` leads out of the folder to other neighbours than it has here.
+                let (folder, name) = paths::split(&path);
+                let mut above = paths::ancestors(paths::parent(here)).filter(|it| *it != folder);
+                if letter == MISSING
+                    && is_within(paths::parent(there), folder)
+                    && above.any(|it| !is_missing(&paths::join(it, name)))
+                {
+                    return Err(Objection::RealPath);
                 }
             }
             let place = terms.inward(path);
@@ -323,6 +333,9 @@ impl View {
         if is_named && let Some(name) = self.variables.withheld_in(terms.line.as_bytes()) {
             return Err(lacks(name));
         }
+        if is_named && terms.line.contains("env |") {
+            return Err("it lists its variables".into());
+        }
         let mut inodes = AHashSet::new();
         for place in read.iter().filter(|_| is_named || terms.sources_read_variables) {
             let (folder, name) = paths::split(place);
@@ -376,7 +389,7 @@ fn is_missed_in_vain(terms: &Terms, effects: &Effects, place: &str) -> bool {
     is_replaced && terms.replaces(place) || is_program() || is_without_list()
 }
 
-fn check_changes(terms: &Terms, effects: &Effects) -> Result<(), String> {
+fn check_changes(terms: &Terms, effects: &Effects, is_image_given: bool) -> Result<(), String> {
     if let Some(oddity) = &effects.oddity {
         return Err(oddity.clone());
     }
@@ -402,15 +415,23 @@ fn check_changes(terms: &Terms, effects: &Effects) -> Result<(), String> {
                 return Err(format!("it replaced the folder {place}"));
             }
             Change::Symlink(_) => {}
+            // Assemblers, linkers and archivers replace their outputs, and this one has nowhere else to run.
+            Change::File { executable, .. }
+                if is_image_given
+                    && terms.kind == Kind::Compile
+                    && (*executable || is_library(place)) => {}
             // There is no telling whether it would have written into the old file, or replaced it.
             Change::File { .. } => {
                 let is_plain = |it: rustix::fs::Stat| {
                     it.st_nlink == 1
+                        && (terms.kind == Kind::Named || ModeTable::is_usual(it.st_mode))
                         && FileType::from_raw_mode(it.st_mode).is_file()
                         && File::open(place).is_ok_and(|it| kiln_files::tags_of(&it).is_empty())
                 };
                 if !old.is_none_or(is_plain) {
-                    return Err(format!("the old {place} is a link, or has extended attributes"));
+                    return Err(format!(
+                        "the old {place} is a link, or has attributes or permissions of its own"
+                    ));
                 }
             }
         }
@@ -434,7 +455,7 @@ fn check_changes(terms: &Terms, effects: &Effects) -> Result<(), String> {
 /// Checks that a named step has not written what only the sandbox would tell it: the name of its user
 /// or machine, or all of its variables.
 pub fn check_bytes(place: &str, file: &mut File) -> Result<(), String> {
-    let is_in_word = |it: &u8| it.is_ascii_alphanumeric() || b"-./_".contains(it);
+    let is_in_word = |it: &u8| it.is_ascii_alphanumeric() || b"/_".contains(it);
     let has_trace = |bytes: &[u8]| {
         let is_word = |at: usize| {
             !bytes[..at].last().is_some_and(is_in_word)

@@ -1,10 +1,10 @@
 //! What a step's command says: whether the step may go to the farm, and which files and folders it names.
 
-use std::{fs, io::Read};
+use std::{collections::BTreeSet, fs, io::Read};
 
 use kiln_command::{Known, commands_in};
 
-use super::paths::{self, has};
+use super::paths::{self, HOME, has};
 use crate::project::Step;
 
 /// Each would only pass a compile on to a cache or a server. The farm does that job.
@@ -73,6 +73,19 @@ pub struct Named {
     pub folders: Vec<String>,
 }
 
+impl Named {
+    /// Where each `-l` may lead, outside the system's folders.
+    pub fn library_paths(&self) -> Vec<String> {
+        let names = self.libraries.iter().flat_map(|name| match name.strip_prefix(':') {
+            Some(file) => vec![file.to_owned()],
+            None => vec![format!("lib{name}.so"), format!("lib{name}.a")],
+        });
+        names
+            .flat_map(|name| self.library_folders.iter().map(move |it| paths::join(it, &name)))
+            .collect()
+    }
+}
+
 impl Command {
     pub fn of(step: Step, build_folder: &str) -> Self {
         let line = without_launcher(&step.command.line);
@@ -83,11 +96,15 @@ impl Command {
             {
                 folder = paths::join(&folder, to);
             }
-            let mut all = words.clone();
-            for path in words.iter().filter_map(|it| it.strip_prefix('@')) {
-                let text = match step.response_file() == Some(path) {
-                    true => step.response().into(),
-                    false => read_if_file(&paths::join(&folder, path)),
+            // A response file may name others, and even itself.
+            let (mut all, mut read, mut index) = (words, BTreeSet::new(), 0);
+            while let Some(word) = all.get(index) {
+                index += 1;
+                let file = Known::file_of_options(word).filter(|it| read.insert(it.to_string()));
+                let text = match file {
+                    None => continue,
+                    _ if file == step.response_file() => step.response().into(),
+                    Some(path) => read_if_file(&paths::join(&folder, path)),
                 };
                 all.extend(commands_in(&text).map_or_else(|| rough_words(&text), |it| it.concat()));
             }
@@ -162,6 +179,11 @@ impl Command {
         self.words().any(|it| it.ends_with(".pch") || is_clang && it.ends_with(".gch"))
     }
 
+    /// Whether its depfile leaves out the headers of `-isystem` folders.
+    pub fn omits_system_headers(&self) -> bool {
+        self.commands.iter().flat_map(|it| Self::flags(&it.1)).any(|it| has("-MM -MMD", it))
+    }
+
     pub fn sources_read_variables(&self) -> bool {
         self.programs().any(|it| has(READ_VARIABLES, paths::split(it).1))
     }
@@ -189,13 +211,24 @@ impl Command {
         self.known.iter().flat_map(|it| &it.programs).map(String::as_str)
     }
 
-    /// Every word that could be a path, made absolute.
-    pub fn possible_paths(&self) -> impl Iterator<Item = String> {
-        self.commands.iter().flat_map(|(folder, words)| {
-            let words = words.iter().flat_map(|it| it.split(|it| " =,:;<>|&()`\"'@".contains(it)));
-            let words = words.filter(|it| !it.is_empty() && !it.starts_with('-'));
-            words.map(|it| paths::join(folder, it))
-        })
+    /// Every path that its words could stand for, from any of its working folders.
+    pub fn possible_paths(&self) -> BTreeSet<String> {
+        let folders = BTreeSet::from_iter(self.commands.iter().map(|it| &it.0));
+        // The line also has the redirections, and each word may be a script for another shell.
+        let texts = self.words().chain([&*self.line]);
+        let pieces = texts.flat_map(|it| it.split(|it| " \t\n=,:;<>|&()`\"'@".contains(it)));
+        let quoted = ['"', '\''].into_iter().flat_map(|it| self.line.split(it).skip(1).step_by(2));
+        let words = BTreeSet::from_iter(pieces.chain(quoted).chain(self.words()));
+        let mut paths = BTreeSet::new();
+        for word in words.into_iter().filter(|it| !it.is_empty() && !it.starts_with('-')) {
+            let below_home =
+                ["~/", "$HOME/", "${HOME}/"].iter().find_map(|it| word.strip_prefix(it));
+            match below_home.zip(HOME.as_deref()) {
+                Some((path, home)) => paths.extend(expand(&paths::join(home, path))),
+                None => paths.extend(folders.iter().flat_map(|it| expand(&paths::join(it, word)))),
+            }
+        }
+        paths
     }
 
     pub fn named(&self) -> Named {
@@ -255,6 +288,23 @@ pub fn is_library(path: &str) -> bool {
     has("a o so", paths::ending(path.trim_end_matches(|it: char| it.is_ascii_digit() || it == '.')))
 }
 
+/// What a shell would make of an absolute path that may be a pattern.
+fn expand(path: &str) -> Vec<String> {
+    if !path.contains(['*', '?', '[']) {
+        return vec![path.into()];
+    }
+    let (folder, name) = paths::split(path);
+    let Ok(glob) = globset::Glob::new(name).map(|it| it.compile_matcher()) else {
+        return Vec::new();
+    };
+    let matches =
+        |it: &String| glob.is_match(it) && (!it.starts_with('.') || name.starts_with('.'));
+    let found = expand(folder).into_iter().flat_map(|folder| {
+        Vec::from_iter(paths::names_in(&folder).filter(matches).map(|it| paths::join(&folder, &it)))
+    });
+    found.collect()
+}
+
 /// For text that is more than simple commands.
 fn rough_words(text: &str) -> Vec<String> {
     text.split_whitespace().map(|it| it.trim_matches(['"', '\'']).into()).collect()
@@ -280,8 +330,22 @@ fn without_launcher(line: &str) -> String {
         Some((program, rest)) if is_launcher(program) && Known::line(rest).is_some() => {
             [start, rest].concat()
         }
-        _ => line.into(),
+        Some((program, rest)) => match behind_ccache(program) {
+            Some(compiler) => format!("{start}{compiler} {rest}"),
+            None => line.into(),
+        },
+        None => line.into(),
     }
+}
+
+/// The compiler that ccache would start, if `program` is the path of a symlink to ccache.
+fn behind_ccache(program: &str) -> Option<String> {
+    let is_ccache = |path: &str| fs::canonicalize(path).is_ok_and(|it| it.ends_with("ccache"));
+    let name = paths::split(program).1;
+    (program.starts_with('/') && name != "ccache" && is_ccache(program)).then_some(())?;
+    let path = super::variables::search_path();
+    let mut found = path.split(':').filter_map(|it| super::variables::find_program(name, it));
+    found.find(|it| !is_ccache(it) && !it.contains([' ', '\'', '"', '$', '\\']))
 }
 
 /// A script of such a name may do anything.

@@ -22,7 +22,7 @@ use super::{
     command::{Command, Kind, begins_with, is_library},
     image::{TIME_ZONE, Territory},
     mirror::{Mirror, Node, Stamp},
-    paths::{self, HOME, Resolver, has, is_within},
+    paths::{self, HOME, Resolver, has, is_within, names_in},
     private::{Privacy, Rules, Why},
     variables::{self, HEADER_PATHS, OTHER_PATHS, SEARCH_MARKER, Variables},
 };
@@ -236,14 +236,8 @@ impl List {
 
     fn libraries_of(&mut self, project: &Project, step: Step, command: &Command) -> Vec<String> {
         let mut named = command.named();
-        for folder in &named.library_folders {
-            self.add_folder(project, folder);
-            let names = named.libraries.iter().flat_map(|name| match name.strip_prefix(':') {
-                Some(file) => vec![file.to_owned()],
-                None => vec![format!("lib{name}.so"), format!("lib{name}.a")],
-            });
-            named.files.extend(names.map(|it| paths::join(folder, &it)));
-        }
+        named.library_folders.iter().for_each(|it| self.add_folder(project, it));
+        named.files.extend(named.library_paths());
         let own = AHashSet::<_>::from_iter(step.outputs().map(|it| self.resolver.place(it)));
         named.files.retain(|it| !own.contains(&self.resolver.place(it)));
         named.files
@@ -254,9 +248,9 @@ impl List {
         for &path in deps {
             if !self.added.contains(path) {
                 self.added.insert(path.into());
-                self.learnt.insert(self.resolver.route(path).end);
-                self.learnt.extend(self.resolver.route(path).links);
-                _ = self.add(project, path);
+                if self.add(project, path).is_ok() {
+                    self.learnt.insert(self.resolver.route(path).end);
+                }
             }
         }
     }
@@ -368,8 +362,12 @@ impl List {
     }
 
     fn add_sources(&mut self, project: &Project, folder: &str) {
-        self.add_folder(project, folder);
         let place = self.resolver.route(folder).end;
+        // A private symlink keeps back the folder that it leads to.
+        if !self.searched.contains_key(&place) && self.add(project, folder).is_err() {
+            return;
+        }
+        self.add_folder(project, folder);
         self.search(project, place, Search::Sources);
     }
 
@@ -472,9 +470,4 @@ fn is_broad(folder: &str) -> bool {
 
 fn is_source(path: &str) -> bool {
     has(SOURCE_ENDINGS, paths::ending(path))
-}
-
-fn names_in(folder: &str) -> impl Iterator<Item = String> + use<> {
-    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    entries.filter_map(|it| it.file_name().into_string().ok())
 }

@@ -233,7 +233,8 @@ async fn download_file(
     // A side file may be in a folder of its own, which is made only once the result is used.
     let folder = paths::ancestors(paths::parent(place)).find(|it| Path::new(it).is_dir());
     let (mut file, name) = create(folder.unwrap_or("/"), if executable { 0o777 } else { 0o666 })?;
-    let is_rewritten = terms.mapping.is_some() && terms.depfile.as_deref() == Some(place);
+    let is_rewritten = terms.mapping.is_some()
+        && (terms.depfile.as_deref() == Some(place) || place.ends_with(".d"));
     if is_rewritten {
         let bytes = client.read(object).await.map_err(io::Error::other)?;
         file.write_all(&with_real_paths(bytes.into(), terms, as_in_make))?;

@@ -53,6 +53,12 @@ pub fn has(list: &str, word: &str) -> bool {
     list.split(' ').any(|it| it == word)
 }
 
+/// The names in a folder that are UTF-8. There are none if it cannot be read.
+pub fn names_in(folder: &str) -> impl Iterator<Item = String> + use<> {
+    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
+    entries.filter_map(|it| it.file_name().into_string().ok())
+}
+
 /// Where a path leads, and the places of the symlinks on the way.
 #[derive(Clone, Debug, Default)]
 pub struct Route {

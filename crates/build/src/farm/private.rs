@@ -15,6 +15,7 @@ use ahash::{AHashMap, AHashSet};
 use kiln_files::{IGNORE_FILE, IgnoreFile, ignored_by, is_below_strangers_file};
 use kiln_image::capture::is_named_like_a_secret;
 use kiln_ninja::{EdgeId, PathId};
+use rustix::fs::FileType;
 
 use super::{
     command::Command,
@@ -28,6 +29,11 @@ use crate::{
 };
 
 const OTHERS_MAY_READ: u32 = 0o044;
+/// The modes by which what no longer exists is judged.
+const GONE_FILE: u32 = 0o100_644;
+const GONE_FOLDER: u32 = 0o040_755;
+/// Files that one step writes are taken to be no further apart than this.
+const SAME_RUN_NS: u64 = 5_000_000_000;
 const STICKY: u32 = 0o1000;
 
 /// Why something is private, as a clause that begins with its path.
@@ -63,7 +69,9 @@ impl Rules {
 
     /// Whether what is at `place`, with this `st_mode`, may be sent.
     pub fn check(&mut self, place: &str, mode: u32) -> Result<(), Why> {
-        let is_folder = rustix::fs::FileType::from_raw_mode(mode).is_dir();
+        let kind = FileType::from_raw_mode(mode);
+        // A line such as `vendor/` is meant for a symlink to a folder too.
+        let is_folder = kind.is_dir() || kind.is_symlink() && Path::new(place).is_dir();
         let why = |clause: &str| Err(format!("{place} {clause}").into());
         if self.forbidden.iter().any(|it| is_within(place, it)) {
             return why("is part of Kiln's own state");
@@ -149,6 +157,10 @@ pub struct Privacy {
     resolver: Resolver,
     /// The step that makes each place.
     producers: AHashMap<String, EdgeId>,
+    /// The same, by folder and name.
+    neighbours: AHashMap<String, AHashMap<String, EdgeId>>,
+    /// When the build file was written.
+    generated_ns: Option<i64>,
     /// What depfiles named in earlier builds.
     logged: Option<DepsLog>,
     /// Whether each step has read anything private, for those that have been asked about.
@@ -172,6 +184,13 @@ impl Privacy {
             territory,
             resolver: Resolver::new(&project.folder),
             producers: AHashMap::new(),
+            neighbours: AHashMap::new(),
+            generated_ns: project
+                .manifest
+                .files()
+                .iter()
+                .filter_map(|it| project.modified_ns(it))
+                .max(),
             logged: DepsLog::load(project.log_folder().join(".ninja_deps")).ok(),
             steps: AHashMap::new(),
             paths: AHashMap::new(),
@@ -183,7 +202,12 @@ impl Privacy {
     }
 
     fn note_outputs(&mut self, step: Step) {
-        self.producers.extend(step.outputs().map(|it| (self.resolver.place(it), step.id)));
+        for output in step.outputs() {
+            let place = self.resolver.place(output);
+            let (folder, name) = paths::split(&place);
+            self.neighbours.entry(folder.into()).or_default().insert(name.into(), step.id);
+            self.producers.insert(place, step.id);
+        }
     }
 
     pub fn producer(&self, place: &str) -> Option<EdgeId> {
@@ -193,12 +217,46 @@ impl Privacy {
     /// Whether what is at `place`, with this `st_mode`, may be sent.
     pub fn check(&mut self, project: &Project, place: &str, mode: u32) -> Result<(), Why> {
         self.rules.check(place, mode)?;
-        match self.producer(place) {
-            Some(id) if !self.rules.requested.iter().any(|it| it == place) => {
-                self.check_step(project, id).map_err(|why| made_from(place, why))
-            }
-            _ => Ok(()),
+        if self.rules.requested.iter().any(|it| it == place) {
+            return Ok(());
         }
+        let makers = match self.producer(place) {
+            Some(id) => vec![id],
+            None if FileType::from_raw_mode(mode).is_file() => self.possible_makers(project, place),
+            None => Vec::new(),
+        };
+        makers
+            .into_iter()
+            .try_for_each(|id| self.check_step(project, id))
+            .map_err(|why| made_from(place, why))
+    }
+
+    /// The steps that may have written a file which none declares: those with an output beside it that
+    /// has its stem, or all of those if it does not date from the generator's run.
+    fn possible_makers(&self, project: &Project, place: &str) -> Vec<EdgeId> {
+        let (folder, name) = paths::split(place);
+        let neighbours = self.neighbours.get(folder).filter(|_| is_within(place, &project.folder));
+        let Some((neighbours, time_ns)) = neighbours.zip(project.modified_ns(place)) else {
+            return Vec::new();
+        };
+        // A source of a build that shares their folder is no step's work.
+        let is_declared = || project.manifest.find(&place[project.folder.len() + 1..]).is_some();
+        if is_declared() || project.manifest.find(place).is_some() {
+            return Vec::new();
+        }
+        let is_late = Some(time_ns) > self.generated_ns;
+        let may_have_made = |output: &str| {
+            // The generator may have run again since the step did.
+            let output_ns = || {
+                project
+                    .modified_ns(&paths::join(folder, output))
+                    .filter(|&it| Some(it) < self.generated_ns)
+            };
+            is_late
+                || output.split('.').next() == name.split('.').next()
+                || output_ns().is_some_and(|it| it.abs_diff(time_ns) < SAME_RUN_NS)
+        };
+        neighbours.iter().filter(|it| may_have_made(it.0)).map(|it| *it.1).collect()
     }
 
     /// Notes what a step's depfile has just named. A dyndep file may have given it more outputs, too.
@@ -288,10 +346,20 @@ impl Privacy {
         self.check_inputs(project, timed_inputs(step.edge))?;
         deps.try_for_each(|it| self.check_path(project, it))?;
         let command = Command::of(step, &project.folder);
-        // A compile's depfile says what it has read. Of a script, only its words are known.
-        let named = match command.is_compile() {
-            true => command.named().files,
-            false => command.possible_paths().chain(redirected(&command.line)).collect(),
+        let named = if command.is_compile() {
+            // A depfile says which headers were read. Without a whole one, any that could be found were.
+            let mut named = command.named();
+            named.files.extend(named.library_paths());
+            named.files.retain(|it| fs::exists(it).unwrap_or(true));
+            if step.command.depfile.is_none() || command.omits_system_headers() {
+                named.files.extend(named.searched);
+            }
+            if step.command.depfile.is_none() {
+                named.files.extend(command.possible_paths());
+            }
+            named.files
+        } else {
+            command.possible_paths().into_iter().collect()
         };
         let own = AHashSet::<_>::from_iter(step.files().map(|it| self.resolver.place(it)));
         for path in named {
@@ -322,17 +390,20 @@ impl Privacy {
         if let Some(verdict) = self.paths.get(path) {
             return verdict.clone();
         }
-        let place = self.resolver.route(path).end;
-        let Ok(stat) = rustix::fs::lstat(&place) else {
-            // A file may be gone by the time that what was made from it is asked about.
-            return self.producer(&place).map_or(Ok(()), |id| self.check_step(project, id));
-        };
-        let is_public = self.territory.is_images(&place) && stat.st_mode & 0o004 != 0;
-        let verdict = if is_public || !spreads(&place) {
-            Ok(())
-        } else {
-            self.check(project, &place, stat.st_mode)
-        };
+        let route = self.resolver.route(path);
+        let mut places = route.links.iter().chain([&route.end]).filter(|it| spreads(it));
+        let verdict = places.try_for_each(|place| match rustix::fs::lstat(place) {
+            Ok(stat) if self.territory.is_images(place) && stat.st_mode & 0o004 != 0 => Ok(()),
+            Ok(stat) => self.check(project, place, stat.st_mode),
+            // A key may have been deleted after use, and its name still tells.
+            Err(_) => {
+                let is_there = |it: &&str| fs::exists(paths::parent(it)).unwrap_or(false);
+                let first_gone = paths::ancestors(place).find(is_there).unwrap_or(place);
+                self.rules
+                    .check(first_gone, if first_gone == place { GONE_FILE } else { GONE_FOLDER })?;
+                self.producer(place).map_or(Ok(()), |id| self.check_step(project, id))
+            }
+        });
         self.paths.insert(path.into(), verdict.clone());
         verdict
     }
@@ -342,12 +413,6 @@ impl Privacy {
 /// is no secret, and most programs look into the folder of settings.
 pub fn spreads(place: &str) -> bool {
     !place.split('/').any(|it| it == ".git") && paths::split(place).1 != ".config"
-}
-
-/// The words that follow `<`, which a command's own words lack.
-fn redirected(line: &str) -> impl Iterator<Item = String> {
-    let words = line.split('<').skip(1).filter_map(|it| it.split_whitespace().next());
-    words.map(|it| it.trim_matches(['"', '\'', ')', ';']).into())
 }
 
 /// Names only the first and the last file of a chain.

@@ -179,7 +179,7 @@ impl Session {
         plan: &Plan,
     ) -> Result<kiln_client::JobRequest, String> {
         let tables = async {
-            match plan.commands.iter().any(|it| it.sees_metadata) {
+            match plan.commands.iter().any(|it| it.sees_modes) {
                 true => view.mirror.store_tables(&self.client).await.map(Some),
                 false => Ok(None),
             }

@@ -77,7 +77,9 @@ impl Trip {
         let Self { kind, command, reads_clock, .. } = self;
         let sees_metadata =
             *kind == Kind::Named || *reads_clock || self.needs_times || command.has_dated_header();
-        let env = setting.variables.of(*kind, setting.needs_own_path, *reads_clock);
+        let reads_variables = *kind == Kind::Named || command.sources_read_variables();
+        let env =
+            setting.variables.of(*kind, setting.needs_own_path, *reads_clock, reads_variables);
         let mapping = setting.mapping.filter(|(here, _)| {
             let named = command.named();
             // What is outside the folder keeps its path, so `..` would not lead there.
@@ -109,7 +111,9 @@ impl Trip {
             cwd: outward(setting.build_folder),
             env,
             mounts: mounts.map(|it| (it.clone(), it)).chain(mapped).collect(),
-            sees_metadata,
+            sees_modes: sees_metadata,
+            // Plain tools go by no time, and real ones would keep their results from being reused.
+            sees_times: sees_metadata && !(*kind == Kind::Named && is_repeatable),
             may_reuse: setting.may_reuse && is_repeatable && !reads_clock,
             memory_bytes: self.memory.bytes,
             cost_ms: self.cost.as_millis() as u64,

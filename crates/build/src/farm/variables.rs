@@ -34,8 +34,8 @@ const FOR_COMPILERS: &str = "AS_SECURE_LOG_FILE CCC_OVERRIDE_OPTIONS CC_LOG_DIAG
 const FOR_NAMED: &str = "COLORTERM COLUMNS DESTDIR DISPLAY EDITOR HOME HOSTNAME LANG LANGUAGE LINES \
     LOGNAME MAIL NO_COLOR PAGER PKG_CONFIG_PATH PYTHONHASHSEED PYTHONHOME SHELL TERM TMPDIR TZ USER \
     VIRTUAL_ENV VISUAL XDG_CACHE_HOME XDG_CONFIG_HOME XDG_DATA_DIRS XDG_DATA_HOME";
-/// A shell sets these for itself.
-const OF_THE_SHELL: &str = "OLDPWD PATH PWD SHLVL _";
+/// Each step has its own, from its shell or from [`Variables::of`].
+const ALWAYS_SET: &str = "CCACHE_DISABLE OLDPWD PATH PWD PYTHONDONTWRITEBYTECODE SHLVL _";
 /// These would lead the image's programs to this machine's libraries.
 const NOT_FOR_AN_IMAGE: &str = "LD_AUDIT LD_LIBRARY_PATH LD_PRELOAD PYTHONHOME";
 
@@ -84,7 +84,7 @@ impl Variables {
                     for_named.insert(name, value);
                 }
                 Err(_) if is_common => return Err(Error::Refused(format!("${name} is not UTF-8"))),
-                _ if has(OF_THE_SHELL, &name) || name.is_empty() => {}
+                _ if has(ALWAYS_SET, &name) || name.is_empty() => {}
                 _ => withheld.push(name),
             }
         }
@@ -103,8 +103,14 @@ impl Variables {
     }
 
     /// A step's variables. A compile gets the user's `PATH` only if it `needs_own_path`, and may ask
-    /// for the date unnoticed only if it `reads_clock`.
-    pub fn of(&self, kind: Kind, needs_own_path: bool, reads_clock: bool) -> Vec<(String, String)> {
+    /// for the date unnoticed only if it `reads_clock`. A step that `reads_variables` gets the user's settings.
+    pub fn of(
+        &self,
+        kind: Kind,
+        needs_own_path: bool,
+        reads_clock: bool,
+        reads_variables: bool,
+    ) -> Vec<(String, String)> {
         let mut all = BTreeMap::<String, String>::new();
         let mut set = |name: &str, value: &str| _ = all.insert(name.into(), value.into());
         match kind {
@@ -120,9 +126,6 @@ impl Variables {
             Kind::Compile => {
                 ["HOME", "TMPDIR"].into_iter().for_each(|it| set(it, SCRATCH));
                 set("LANG", "C.UTF-8");
-                if !reads_clock {
-                    set("TZ", &format!(":{CLOCK_MARKER}"));
-                }
             }
             Kind::Named => {
                 // The first use of the network spoils the result, so the step need not wait for it.
@@ -133,10 +136,15 @@ impl Variables {
                 if !self.is_image_given {
                     set("LANG", "");
                 }
-                all.extend(self.for_named.clone());
             }
         }
+        if reads_variables {
+            all.extend(self.for_named.clone());
+        }
         all.extend(self.common.clone());
+        if kind == Kind::Compile && !reads_clock {
+            all.insert("TZ".into(), format!(":{CLOCK_MARKER}"));
+        }
         all.into_iter().collect()
     }
 
@@ -158,6 +166,12 @@ impl Variables {
 
     /// The name of a withheld variable that a shell would expand in `line`.
     pub fn expanded_in(&self, line: &str) -> Option<&str> {
+        // A shell puts `$HOME` for a tilde, and a `TZ` of the command's own would hide its use of the date.
+        if let Some(found) =
+            [(" ~", "HOME"), (" TZ=", "TZ")].iter().find(|it| format!(" {line}").contains(it.0))
+        {
+            return Some(found.1);
+        }
         let names = line.split('$').skip(1).map(|it| it.trim_start_matches('{'));
         let mut names =
             names.filter_map(|it| it.split(|it: char| !it.is_alphanumeric() && it != '_').next());
@@ -169,9 +183,14 @@ impl Variables {
     }
 }
 
-/// This process's `PATH`.
+/// This process's `PATH`, without the folders in which ccache stands in for compilers.
 pub fn search_path() -> String {
-    env::var("PATH").unwrap_or(USUAL_PATH.into())
+    let is_ccaches = |it: &&str| {
+        let folder = it.trim_end_matches('/').trim_end_matches("/bin");
+        has("/usr/lib/ccache /usr/lib64/ccache /usr/local/lib/ccache", folder)
+    };
+    let path = env::var("PATH").unwrap_or(USUAL_PATH.into());
+    Vec::from_iter(path.split(':').filter(|it| !is_ccaches(it))).join(":")
 }
 
 /// Where a shell would find `program`, given that `PATH`. Relative folders in it are passed over.

@@ -35,8 +35,11 @@ async fn build(plan: Blob, root: Tree, tables: Option<(Tree, Tree)>) -> Result<V
         for (at, path) in &step.mounts {
             command.mount(at, folders[path]);
         }
-        if let Some((times, modes)) = tables.filter(|_| step.sees_metadata) {
-            command.times(times).check_times(true).mount(MODES, modes);
+        if let Some((times, modes)) = tables.filter(|_| step.sees_modes) {
+            command.check_times(true).mount(MODES, modes);
+            if step.sees_times {
+                command.times(times);
+            }
         }
         let call = command.detailed_call().memory_bytes(step.memory_bytes).time(STEP_TIME);
         let [time, after] = [step.cost_ms, step.cost_after_ms].map(Duration::from_millis);

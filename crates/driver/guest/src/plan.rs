@@ -22,8 +22,10 @@ pub struct Command {
     pub env: Vec<(String, String)>,
     /// Each is a path, and the folder of the job's root file system to mount there.
     pub mounts: Vec<(String, String)>,
-    /// Whether its mounts have the times and modes of the job's tables.
-    pub sees_metadata: bool,
+    /// Whether its mounts have the modes in the job's table.
+    pub sees_modes: bool,
+    /// Whether they have the times in the job's other table too.
+    pub sees_times: bool,
     /// Whether an earlier result will do.
     pub may_reuse: bool,
     /// Its limit on memory.

@@ -187,6 +187,19 @@ fn a_compile_that_a_file_sends_to_a_random_device_gives_no_other_user_its_result
     assert!(!adas.0, "it was repeated");
 }
 
+#[test]
+fn a_compile_with_a_plugin_is_not_shared_though_only_a_response_file_names_it() {
+    let farm = Farm::start("--nodes 1");
+    farm.cluster.write("src/plain", "-O2");
+    farm.cluster.write("src/loading", "-O2 '-fplugin=draw.so'");
+    symlink("/bin/sh", farm.cluster.path("src/cc")).unwrap();
+    let is_shared = |flag| {
+        let line = format!("./cc -c : {flag}");
+        ["ada", "bob"].map(|it| farm.reused_and_printed(&["--user", it], &line).0)[1]
+    };
+    assert_eq!(["@plain", "@loading", "-fplugin=draw.so"].map(is_shared), [true, false, false]);
+}
+
 /// An open bug: see `journal/bugs/compile-gives-another-users-random-key.md`.
 #[test]
 #[should_panic = "it was shared"]

@@ -1,6 +1,9 @@
 //! Only what is on the allow-list leaves this machine, and nothing private does.
 
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{
+    fs,
+    os::unix::fs::{PermissionsExt, symlink},
+};
 
 use super::{RULES, Site, build, site};
 use crate::harness::{Running, noise};
@@ -64,9 +67,9 @@ fn what_is_made_from_a_private_file_stays_here_in_later_builds_too() {
     site.write("src/seek", "cat ../src/d.key");
     site.describe(
         "rule here\n  command = $line\n\
-        build a: here ../src/a.key\n  line = for it in ../src/a*; do cat $$it; done >a\n\
+        build a: here ../src/a.key\n  line = cat ../src/a* >a\n\
         build b: here\n  line = cat <../src/b.key >b\n\
-        build c: here\n  line = cat ../src/c* >c; printf 'c: ../src/c.%s' key >c.d\n  depfile = c.d\n  deps = gcc\n\
+        build c: here\n  line = cat ../src/c.$$(echo key) >c; printf 'c: ../src/c.%s' key >c.d\n  depfile = c.d\n  deps = gcc\n\
         build d: do ../src/seek\n  line = sh ../src/seek >d\n\
         build e: here ../src/public\n  line = cat ../src/public >e\n\
         rule far\n  command = cat $in >$out\n\
@@ -119,4 +122,35 @@ fn generated_headers_of_any_ending_follow_the_first_that_a_compile_misses() {
         "{RULES}rule here\n  command = touch $out\nbuild {names}: here\nbuild a.o: cc ../src/a.c || {names}"
     ));
     assert_eq!(build(&site, &[]), [1, 0, 0]);
+}
+
+#[test]
+fn a_private_file_is_known_however_a_step_names_it_and_so_is_what_it_leaves_undeclared() {
+    let site = site();
+    site.write("src/a.c", "");
+    site.write("keys/my key", "");
+    site.write("sdk/closed.h", "");
+    site.write("../.netrc", "");
+    site.write(".kilnignore", "my key\nvendor/\n");
+    symlink("sdk", site.path("vendor")).unwrap();
+    symlink("src/a.c", site.path(".env")).unwrap();
+    let cases = [
+        ("cat ../src/a.c", true),
+        ("cat ../keys/*", false),
+        ("cat '../keys/my key'", false),
+        ("cd .. && cat <.env", false),
+        ("cat ~/.netrc", false),
+        ("cat ../deleted.key", false),
+        ("cat ../vendor/closed.h", false),
+    ];
+    for (line, is_sent) in cases {
+        site.describe(&format!(
+            "{RULES}build made.c: do\n  line = {line}\nbuild objects/a.o: cc ../src/a.c || made.c\n  flags = -I. -I../vendor"
+        ));
+        ["build/made.c", "build/made.h"].iter().for_each(|it| site.write(it, ""));
+        let mut list = site.cluster.command(&["ninja", "-C", &site.path("build"), "--list-files"]);
+        let printed = Running::start(site.surround(&mut list)).finish().1;
+        let has = ["made.c", "made.h", "closed.h", "a.c"].map(|it| printed.contains(it));
+        assert_eq!(has, [is_sent, is_sent, false, true], "{line}");
+    }
 }
