@@ -23,6 +23,7 @@ without `PartialEq` can stand beside a tagged enum. `Task` became `PartialEq` fo
 
 The outline has each variant's index as well as its name, since two variants can be renamed alike and then write the same bytes.
 The first draft found the end of a passed-over field by its depth. That also dropped a following sibling of the enclosing struct, so each field now records how many names it holds.
+Independent testing found that the copy's hash maps were outlined unsorted, so a `HashMap` of plain enums was refused at random. The property test had missed that, since it only asked that nothing arrive changed.
 
 **What it costs.** A value with `tag`, `untagged`, `flatten` or a `serde_json::Value` needs a derive. Such a value is now refused if it holds a NaN, a skipped
 field that is not its default, or a conversion that is not exact, such as a duration in float seconds. All three were let through before.

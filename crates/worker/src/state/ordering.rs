@@ -10,6 +10,7 @@ use kiln_types::AttemptId;
 use super::WorkerState;
 
 /// A part of an event history that has not reached the outbox.
+#[expect(clippy::large_enum_variant, reason = "nearly every place becomes an event")]
 pub(crate) enum Unsent {
     /// The place of a child that has been named, with the commands up to its spawn.
     Spawn(Commands),

@@ -218,7 +218,9 @@ impl ReadBack<'_> {
         } else if sent.outline.is_empty() && decoder.structs.is_empty() {
             None
         } else {
-            let copy = summarize(self.copy.slot(), plan)?;
+            // With the sender, the copy's hash maps are sorted as the value's were.
+            let slot = &*self.copy.slot();
+            let copy = write(&|encoder| slot.write(encoder), Some(self.sender), plan)?.summary;
             outline::misplaced(&sent.outline, &decoder.structs, &copy.outline).map(Doubt::Misplaced)
         })
     }

@@ -229,3 +229,10 @@ fn an_argument_that_its_own_type_cannot_read_is_refused_by_its_sender() {
     let refusal = encode_argument(&Tagged::Of { inner: u128::MAX }, Some(Tagged::eq)).unwrap_err();
     assert!(refusal.to_string().contains("cannot read what it writes"), "{refusal}");
 }
+
+#[test]
+fn a_hash_map_of_plain_enums_needs_no_equality() {
+    let outcome = |it: u8| if it < 25 { Ok(Field { inner: it }) } else { Err(it) };
+    let map = std::collections::HashMap::<_, _>::from_iter((0..50).map(|it| (it, outcome(it))));
+    assert_eq!(passed(&map, None).unwrap(), map);
+}
