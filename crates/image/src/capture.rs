@@ -41,11 +41,13 @@ const TAKEN: &[&str] = &[
     "etc/xml",
 ];
 
-/// Configuration, where secrets are usually kept, and large folders that no tool reads.
+/// Configuration, where secrets are usually kept, people's projects, and large folders that no tool reads.
 const LEFT_OUT: &[&str] = &[
     "usr/etc",
     "usr/local/etc",
     "usr/local/var",
+    "usr/local/src",
+    "usr/src",
     "usr/tmp",
     "usr/lib/credstore*",
     "usr/lib/environment.d",
@@ -252,7 +254,7 @@ mod tests {
             "usr/include/key.h",
             "usr/lib/python3/credentials/__init__.py",
             "usr/link",
-            "usr/src/linux/.config",
+            "usr/share/linux/.config",
         ];
         let secret = [
             "etc/passwd",
@@ -279,6 +281,7 @@ mod tests {
             "usr/local/tool/terraform.tfstate",
             "usr/local/tool/.env",
             "usr/local/tool/credentials",
+            "usr/src/app/main.c",
         ];
         let root = tempfile::tempdir().unwrap();
         let set_mode =

@@ -35,6 +35,10 @@ use super::{
 /// These describe a machine. Programs read them as they start, and make the same files without them.
 const MACHINE: &str = "/dev /etc/OpenCL /etc/ccache.conf /etc/crypto-policies /etc/gcrypt /etc/gnutls \
     /etc/lsb-release /etc/pki /etc/selinux /etc/ssl /etc/terminfo /proc /run /sys /var/run";
+/// Of those, a script that reads one of these means to.
+const ASKED_ON_PURPOSE: &str = "/etc/lsb-release /run";
+/// The programs that a compiler starts.
+const HELPERS: &str = "as cc1 cc1plus collect2 ld ld.bfd ld.gold ld.lld ld.mold";
 /// What compilers and linkers write beside an output, under a name that differs only in its ending.
 const SIDE_ENDINGS: &str = "ci d ddi dia dwo dwp gcno i ii json lst map s su yaml";
 /// These print the sandbox's user, machine, disk or environment, and open no file to do so.
@@ -233,6 +237,16 @@ impl View {
                 }
             }
             let place = terms.inward(path);
+            let is_of_this_machine = letter == MISSING && has(ASKED_ON_PURPOSE, &place);
+            if is_of_this_machine
+                && terms.kind == Kind::Named
+                && !self.territory.is_given
+                && !is_missing(&place)
+            {
+                return Err(Objection::Final(format!(
+                    "it looked for {place}, which describes this machine"
+                )));
+            }
             let is_harmless = match letter {
                 // Clang looks there for the libraries of graphics cards, whatever it is to compile.
                 LISTED => is_clang && place == "/opt" && !terms.line.contains("hip"),
@@ -335,6 +349,14 @@ impl View {
         }
         if is_named && terms.line.contains("env |") {
             return Err("it lists its variables".into());
+        }
+        let is_wrapper = |place: &&String| {
+            has(HELPERS, paths::split(place).1)
+                && !(self.territory.is_given && self.territory.is_images(place))
+                && begins_with(place, b"#!") == Some(true)
+        };
+        if !is_named && let Some(place) = read.iter().find(is_wrapper) {
+            return Err(format!("it ran {place}, which is a script"));
         }
         let mut inodes = AHashSet::new();
         for place in read.iter().filter(|_| is_named || terms.sources_read_variables) {

@@ -7,6 +7,7 @@
 use std::{fs, path::PathBuf};
 
 use kiln_client::{Client, Error};
+use kiln_image::capture;
 use kiln_types::{Handle, Object, ObjectKind};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,9 @@ use super::{
     paths::{self, is_within},
 };
 
+use crate::project::Project;
+
+const OPEN_FOLDER: u32 = 0o040_755;
 /// Half of the time for which the cluster keeps an upload.
 const KEEP_NS: u64 = 12 * 3600 * 1_000_000_000;
 /// A larger step of the clock makes files' times say nothing of what is older than a capture.
@@ -55,6 +59,20 @@ impl Territory {
         (paths::has(SYSTEM, top) || self.is_given && paths::has(ALSO_GIVEN, top))
             && !self.own.iter().any(|it| is_within(place, it))
     }
+}
+
+/// A folder of the project that a capture of this machine would take whole, whatever is private in it.
+pub fn captured_folder(project: &Project) -> Option<String> {
+    let is_installed = |path: &str| {
+        let name = path.trim_start_matches("/usr/").trim_start_matches("local/").split('/').next();
+        name.is_some_and(|it| paths::has("include lib lib64 share", it))
+    };
+    let inputs = project.steps().flat_map(|it| it.edge.explicit_inputs());
+    let sources = inputs.map(|&it| project.manifest.path(it));
+    let sources =
+        sources.filter(|it| it.starts_with("/usr/") && !is_installed(it) && !it.contains("/bin/"));
+    let mut folders = [&*project.folder].into_iter().chain(sources.map(paths::parent));
+    folders.find(|it| capture::includes_by_mode(it[1..].as_ref(), OPEN_FOLDER)).map(String::from)
 }
 
 #[derive(Clone)]
@@ -130,7 +148,10 @@ impl Moment {
 fn path(client: &Client) -> Option<PathBuf> {
     let mounts = fs::read_to_string("/proc/self/mountinfo").ok()?;
     let whose = format!("{:?}", (client.contacts(), client.user(), kiln_files::boot_id()?, mounts));
-    Some(kiln_client::cache_dir()?.join(format!("builds/image-{}", blake3::hash(whose.as_bytes()))))
+    Some(
+        kiln_client::cache_dir()?
+            .join(format!("builds/capture-{}", blake3::hash(whose.as_bytes()))),
+    )
 }
 
 /// The last capture, if it is recent and the cluster still has it.
@@ -158,6 +179,13 @@ fn a_capture_is_outdated_by_what_has_changed_or_gone_since() {
     let (now, long_ago) = (Moment::now(), Moment { time_ns: 0, boot_ns: 0 });
     assert!(long_ago.is_outdated_at("/usr") && !now.is_outdated_at("/usr"));
     assert!(now.is_outdated_at("/usr/no such file"));
+}
+
+#[test]
+fn no_capture_takes_the_folders_where_people_keep_projects() {
+    for folder in NOT_SYSTEM {
+        assert!(!capture::includes_by_mode(folder[1..].as_ref(), OPEN_FOLDER), "{folder}");
+    }
 }
 
 #[test]

@@ -329,6 +329,12 @@ impl<'a> Farm<'a> {
                 return news;
             }
             if let Link::Closed(connect) = &mut self.link {
+                if !self.territory.is_given
+                    && let Some(folder) = image::captured_folder(project)
+                {
+                    self.fail(format!("{folder} would be sent whole, as part of this machine's tools; move the project, or use --image"));
+                    continue;
+                }
                 match connect.await {
                     Ok(client) => self.open(client),
                     Err(reason) => self.fail(reason),

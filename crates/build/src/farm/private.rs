@@ -12,7 +12,7 @@ use std::{
 };
 
 use ahash::{AHashMap, AHashSet};
-use kiln_files::{IGNORE_FILE, IgnoreFile, ignored_by, is_below_strangers_file};
+use kiln_files::{IGNORE_FILE, IgnoreFile, ModeTable, ignored_by, is_below_strangers_file};
 use kiln_image::capture::is_named_like_a_secret;
 use kiln_ninja::{EdgeId, PathId};
 use rustix::fs::FileType;
@@ -216,7 +216,9 @@ impl Privacy {
 
     /// Whether what is at `place`, with this `st_mode`, may be sent.
     pub fn check(&mut self, project: &Project, place: &str, mode: u32) -> Result<(), Why> {
-        self.rules.check(place, mode)?;
+        // Under a umask of 077, a step closes its outputs without meaning anything by it.
+        let is_by_umask = self.producer(place).is_some() && ModeTable::is_usual(mode);
+        self.rules.check(place, if is_by_umask { mode | OTHERS_MAY_READ } else { mode })?;
         if self.rules.requested.iter().any(|it| it == place) {
             return Ok(());
         }

@@ -105,6 +105,10 @@ impl Trip {
         let mapped = mapping.map(|(here, there)| (there.clone(), here.clone()));
         let is_repeatable = command.known.as_ref().is_some_and(|it| it.is_repeatable())
             && (*kind == Kind::Compile || command.is_plain());
+        // GCC adds to the files that these name.
+        let appends = ["DEPENDENCIES_OUTPUT", "SUNPRO_DEPENDENCIES", "-fopt-info"]
+            .iter()
+            .any(|&name| command.line.contains(name) || env.iter().any(|it| it.0 == name));
         let order = kiln_driver::Command {
             name: task_name(&outward(step.name)),
             line: outward(&command.line),
@@ -137,7 +141,7 @@ impl Trip {
                 .iter()
                 .map(|it| resolver.route(it).end)
                 .collect(),
-            updates_outputs: command.updates_archive(),
+            updates_outputs: appends || command.updates_archive(),
             sources_read_variables: command.sources_read_variables(),
         };
         (order, terms)
