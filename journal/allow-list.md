@@ -60,3 +60,6 @@ The first version judged only where a path ended, and only declared outputs. Fou
 symlink to a public folder, a header that a step left beside its declared output, `-l` and `-isystem` in an ignored folder, and keys named by a
 pattern, by `~`, with a space, or since deleted. Twelve are closed. An undeclared file in the build folder now belongs to the steps whose outputs are beside it,
 unless it dates from the generator's run. The other two, `.incbin` and a script that reads a key unnamed, cannot be known of a step that only ran here.
+
+The worst was not in the list at all. A capture took all of `/usr`, so a project in `/usr/src/app`, where containers often keep one, went up whole, with what its
+`.kilnignore` named. Captures now leave out `/usr/src` and `/usr/local/src`. A project elsewhere under `/usr` does not use the farm without `--image`.

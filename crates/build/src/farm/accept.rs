@@ -185,16 +185,17 @@ impl View {
     /// them for one under `#pragma once`, which it does not with times that derive from their paths.
     fn has_twins(&self, read: &[String]) -> bool {
         let mut alike = AHashMap::<_, Vec<&String>>::new();
-        read.iter().any(|place| {
-            let Some(Node::File { stamp, .. }) = self.mirror.get(place) else { return false };
-            if stamp.len_bytes == 0 || is_library(place) {
-                return false;
+        for place in read.iter().filter(|it| !is_library(it)) {
+            if let Some(Node::File { stamp, .. }) = self.mirror.get(place)
+                && stamp.len_bytes > 0
+            {
+                let second = stamp.modified_ns / 1_000_000_000;
+                alike.entry((stamp.len_bytes, second)).or_default().push(place);
             }
-            let others =
-                alike.entry((stamp.len_bytes, stamp.modified_ns / 1_000_000_000)).or_default();
-            let has_twin = others.iter().any(|other| fs::read(other).ok() == fs::read(place).ok());
-            others.push(place);
-            has_twin
+        }
+        alike.values().filter(|it| it.len() > 1).any(|places| {
+            let mut hashes = AHashSet::new();
+            !places.iter().all(|it| hashes.insert(fs::read(it).ok().map(|it| blake3::hash(&it))))
         })
     }
 
