@@ -53,7 +53,7 @@ pub struct LocalPath {
     pub honours_ignore_files: bool,
     /// It has the last word on what is left out.
     pub filter: Option<Filter>,
-    /// Whether its files change only by being installed. See [`Mount::of_installed`].
+    /// Whether its files change only by being installed.
     pub is_installed: bool,
 }
 
