@@ -159,6 +159,8 @@ pub struct Privacy {
     producers: AHashMap<String, EdgeId>,
     /// The same, by folder and name.
     neighbours: AHashMap<String, AHashMap<String, EdgeId>>,
+    /// The places of response files, which come from the build file alone.
+    responses: AHashSet<String>,
     /// When the build file was written.
     generated_ns: Option<i64>,
     /// What depfiles named in earlier builds.
@@ -185,6 +187,7 @@ impl Privacy {
             resolver: Resolver::new(&project.folder),
             producers: AHashMap::new(),
             neighbours: AHashMap::new(),
+            responses: AHashSet::new(),
             generated_ns: project
                 .manifest
                 .files()
@@ -202,6 +205,7 @@ impl Privacy {
     }
 
     fn note_outputs(&mut self, step: Step) {
+        self.responses.extend(step.response_file().map(|it| self.resolver.place(it)));
         for output in step.outputs() {
             let place = self.resolver.place(output);
             let (folder, name) = paths::split(&place);
@@ -224,6 +228,7 @@ impl Privacy {
         }
         let makers = match self.producer(place) {
             Some(id) => vec![id],
+            None if self.responses.contains(place) => Vec::new(),
             None if FileType::from_raw_mode(mode).is_file() => self.possible_makers(project, place),
             None => Vec::new(),
         };

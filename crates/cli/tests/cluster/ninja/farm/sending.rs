@@ -154,3 +154,15 @@ fn a_private_file_is_known_however_a_step_names_it_and_so_is_what_it_leaves_unde
         assert_eq!(has, [is_sent, is_sent, false, true], "{line}");
     }
 }
+
+#[test]
+fn a_response_file_is_sent_though_a_step_beside_it_reads_a_key() {
+    let site = site();
+    site.write("src/a.c", "cat a.rsp >$1");
+    site.write("src/a.key", "");
+    site.describe(&format!(
+        "{RULES}  rspfile = a.rsp\n  rspfile_content = text\nbuild a.o: cc ../src/a.c\n\
+        build a.sig: do ../src/a.key\n  line = touch a.sig"
+    ));
+    assert_eq!((build(&site, &[]), &*site.read("build/a.o")), ([1, 0, 1], "text"));
+}
