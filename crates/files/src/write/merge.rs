@@ -296,6 +296,7 @@ impl Draft {
         }
         self.check_unlinked(site, originals)?;
         self.check_removed(site)?;
+        self.check_modes(site)?;
         let times_ns = self.period.times_ns(originals);
         let known = |path: &Path| {
             times_ns.get(path).copied().or_else(|| self.period.moved_ns(originals, path))
@@ -392,6 +393,23 @@ impl Draft {
         Ok(())
     }
 
+    /// Refuses to give the program's mode to something whose mode the user may have changed since.
+    fn check_modes(&self, site: &Site) -> io::Result<()> {
+        for (path, change) in &self.changes {
+            let was_shown =
+                matches!(change.found, Found::Shown(Content::File(_) | Content::Folder));
+            if was_shown
+                && matches!(change.access, Access::Chosen(_) | Access::Exact(_))
+                && let Some(stat) = stat_at(&site.target, path)?
+                && change.access.of_existing(stat.st_mode & 0o7777) != stat.st_mode & 0o7777
+                && is_since(self.period.began_ns, changed_ns(&stat))
+            {
+                return Err(Refusal::Changed(site.path.join(path)).into());
+            }
+        }
+        Ok(())
+    }
+
     /// Refuses to replace a file that the program may have looked for in vain, through a symlink that
     /// leads out of its mounts.
     fn check_unlinked(&self, site: &Site, originals: &Originals) -> io::Result<()> {
@@ -416,7 +434,7 @@ impl Draft {
         let is_folder = || whole.symlink_metadata().is_ok_and(|it| it.is_dir());
         change.is_none_or(|it| matches!(it.found, Found::Shown(Content::Nothing) | Found::AnyFile))
             && is_ignored(&if is_folder() { whole.join("any") } else { whole.into() })
-                .unwrap_or(true)
+                .unwrap_or(false)
     }
 }
 

@@ -52,10 +52,19 @@ fn links_and_renames_work_in_a_write_protected_folder() {
 
 #[test]
 fn a_file_that_is_made_private_while_a_program_moves_it_stays_private() {
+    check_stays_private("mv a b; cat");
+}
+
+#[test]
+fn a_file_that_is_made_private_while_a_program_sets_its_mode_stays_private() {
+    check_stays_private("chmod 755 a; cat");
+}
+
+fn check_stays_private(script: &str) {
     use std::{fs, os::unix::fs::PermissionsExt, process::Stdio};
     let farm = Farm::start("--nodes 1");
     let file = farm.cluster.write("src/a", "text");
-    let mut shell = farm.shell(&["-o", &farm.cluster.path("")], "mv a b; cat");
+    let mut shell = farm.shell(&["-o", &farm.cluster.path("")], script);
     let mut child = shell.stdin(Stdio::piped()).spawn().unwrap();
     let has_run = || farm.cluster.kiln(&["jobs"]).ok().to_string().contains("\"succeeded\"");
     crate::harness::wait_until("it waits for its input", has_run);
