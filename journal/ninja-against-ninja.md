@@ -1,0 +1,57 @@
+# Testing `kiln ninja` against Ninja
+
+The rewrite promises the commands that Ninja would run, so Ninja is the oracle. It was tested independently, in the four ways below.
+
+## Random projects
+
+`tests/cluster/ninja/differential/` builds each project in two folders. After every build it compares the exit codes, the steps that ran, the files whose times changed, all bytes and modes, and what `ninja -n` would do next.
+An interruption cannot be repeated exactly, so both tools go on from a copy of what the interrupted Kiln left, and the result must also equal a clean build's.
+
+The test was first run with Ninja on both sides, until 160 seeds passed. That showed these faults, none of them Kiln's:
+
+| What happened | What the test does now |
+|---|---|
+| Ninja leaves steps unnamed while a console step has the terminal. | Each step prints its own name. |
+| Ninja 1.13.2 ran a step twice and aborted. My first guess, validations beside dyndep files, was wrong: it takes a pool. | A project has pools or dyndep files, never both. So that pair is not compared. |
+| Later, in one seed, Ninja died by a signal where a fresh dyndep file waited for a stale step. | Dyndep files depend only on sources. |
+
+It needs Ninja 1.13, which `cargo xtask` installs. The odd build files of the old tests are now a table in `cases.rs`, and each runs by default and with every step tried on the farm.
+
+## What was found in Kiln
+
+| Fault | Shown by |
+|---|---|
+| A step that fell back started late, and deleted a folder that the user had moved in meanwhile. So falling back is not always safe. | `folder-moved-in-during-a-build-is-destroyed` and `file-deleted-during-a-build-comes-back`, with `--remote '*'` |
+| Two inputs that were hard links were two files on the farm. | `cases.rs` |
+| Under `--image`, a correct compile failed if it had a copied `#pragma once` header, or used `.incbin`. | `generators.rs`, and seeded days of work on CMake and Meson projects |
+| Ninja 1.11 had work for ever after a step whose depfile named its own by-product. | The toolchain case `linker-depfile` |
+
+All were fixed. One alarm was false: after a header was shadowed, Kiln's object differed from both Ninja's and a clean build's. Meson had put ccache in the commands, and ccache was the stale one.
+
+## The toolchain cases
+
+`testing/toolchain_cases.py` has 56 small projects. With a capture of the machine it took ten minutes at a load of 180, so CI does not run it. Every comparison of files, exit codes and output stayed. These expectations changed:
+
+- Kiln is given `--strategy remote`. An edit that Ninja cannot see now has the log removed for both tools.
+- In 25 more cases a step may run here. It reads a file that is not on the allow-list, writes one that is no usual side file, asks for the date, or does more than compile.
+- Four of those no longer expect a new build folder to reuse everything: both `precompiled-header-reused` cases, `cross-sysroot-with-links-and-scripts` and `ccache-under-the-compilers-name`. That is a loss of speed, and is still open.
+
+## Scripts of earlier bugs
+
+The 45 scripts about builds ran as they are, and 43 of them again with `--strategy remote --remote '*'`. So did 31 about `kiln exec -o`, as they are. All about builds and `exec` hold, but for these:
+
+| Script | Fate | Why |
+|---|---|---|
+| `change-by-another-target-is-never-noticed`, `k13-sdk-swapped-during-a-build-leaves-a-stale-output` | Retired | The input is undeclared, so Ninja is stale too. |
+| `k12-steps-with-patterns-run-in-the-wrong-order` | Retired | The build file lacks the edge. |
+| `project-in-tmp-reruns-reusable-steps` | Retired | Its steps are `cat`, which now runs here. Even with `--remote` they ran again. The files are right. |
+| `file-deleted-during-a-build-comes-back`, `failed-steps-log-is-gone-after-a-day` | Given `--strategy remote --remote '*'` | They wait for a job, and otherwise there is none. |
+| `k17-exec-output-keeps-removed-and-renamed-files` | Holds in its weaker form | It accepts a list of the removals. |
+
+These were deleted from `testing/known-bugs/`, after a last run in which none showed a lost file:
+
+| Scripts | Why |
+|---|---|
+| The ten `recheck-*` | They need a rebuild that Ninja would not do. |
+| `leftover-scratch-file-sends-a-generator-home` | It expects a script on the farm by default. |
+| `ctrl-c-kills-a-wrapped-step-as-it-tidies`, `ctrl-c-waits-for-a-job-in-another-group`, `ctrl-c-waits-for-a-background-job`, `download-with-backoff-stalls-the-build`, `distant-build-folders-refuse-a-shared-generated-file`, `first-build-after-ninja-downloads-over-an-edit` | They hold. |
