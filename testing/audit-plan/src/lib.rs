@@ -56,6 +56,9 @@ pub enum Work {
     Spin,
     /// Reads its input over and over.
     Read,
+    /// Blocks for many short times. Nothing of that is logged, so it ends on a node that is cut off, and
+    /// a replacement takes all the time again.
+    Naps,
 }
 
 /// The shape of a tree of `step` tasks.

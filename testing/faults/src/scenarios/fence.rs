@@ -65,7 +65,7 @@ fn parent_of_quiet_leaves() -> Plan {
     on_pair(Plan {
         depth: 1,
         width: LEAVES_PER_JOB.into(),
-        work: Work::Timer,
+        work: Work::Naps,
         leaf_ms: (LEAF_S * 1e3) as u64,
         output_bytes: 100,
         quiet_leaves: true,

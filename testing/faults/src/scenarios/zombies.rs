@@ -5,7 +5,7 @@ use kiln_audit_plan::{Plan, Work};
 
 use super::{LEADER_AND_WORKER, Scenario, WORKERS, on_pair, with_pair};
 use crate::{
-    cluster::name,
+    cluster::{Shape, name},
     history::History,
     record::{Kind, now_s},
     trial::{Trial, sleep_until},
@@ -23,7 +23,9 @@ pub fn all() -> Vec<Scenario> {
     let scenario = |name, kind, cut_s| {
         let pair = if kind == Kind::IsolateLeader { LEADER_AND_WORKER } else { WORKERS };
         let script = async move |trial: &mut Trial| haunt(trial, kind, pair[0], cut_s).await;
-        Scenario::new(name, with_pair(pair), script).needs(&["zombie attempts", "published names"])
+        // A step that naps keeps its slot, and one node must be able to run them all.
+        let shape = Shape { slots: 112, ..with_pair(pair) };
+        Scenario::new(name, shape, script).needs(&["zombie attempts", "published names"])
     };
     vec![
         scenario("zombies_of_a_cut_off_node_never_show", Kind::Isolate, LONG_CUT_S),
@@ -56,14 +58,14 @@ async fn haunt(trial: &mut Trial, kind: Kind, victim: usize, cut_s: f64) -> Resu
 
     let leaf = on_pair(Plan { leaf_ms: LEAF_MS, output_bytes: 100, ..Plan::default() });
     let parent =
-        Plan { depth: 1, width: 1, rivals: true, witness: true, work: Work::Timer, ..leaf.clone() };
+        Plan { depth: 1, width: 1, rivals: true, witness: true, work: Work::Naps, ..leaf.clone() };
     // One sort of parent has cancelled a child before the cut. The other spawns and cancels after it.
     let plans = [
         Plan { output_bytes: 30_000, ..leaf.clone() },
         Plan { parent_ms: 2_000, output_bytes: 30_000, ..parent.clone() },
         parent,
         // These leaves' results need no peer, so they reach the ledger as soon as the cut heals.
-        Plan { depth: 1, width: 2, work: Work::Timer, quiet_leaves: true, ..leaf },
+        Plan { depth: 1, width: 2, work: Work::Naps, quiet_leaves: true, ..leaf },
     ];
     let tops = trial.submit_each(&plans, JOBS_PER_PLAN).await;
     let are_working = |history: &History| {

@@ -13,6 +13,8 @@ use kiln::{Blob, Result, time};
 use kiln_audit_plan::{Known, LARGE_BYTES, Work, mix};
 
 const FOR_EVER_MS: u64 = 3_000_000;
+/// A parent records when it began any sleep of 100 ms or more.
+const NAP_MS: u64 = 90;
 const READ_BYTES: u64 = 64 * 1024;
 /// A little more than the longest range proof.
 const MAX_SHORT_BYTES: u64 = 36 * 1024;
@@ -45,6 +47,7 @@ async fn work(work: Work, ms: u64, input: &Known<Blob>) -> Result<bool> {
     match work {
         Work::Sleep => time::sleep(duration),
         Work::Timer => time::timer(duration).await,
+        Work::Naps => (0..ms / NAP_MS).for_each(|_| time::sleep(Duration::from_millis(NAP_MS))),
         Work::Spin => while time::monotonic() < end {},
         Work::Read => {
             while time::monotonic() < end {
