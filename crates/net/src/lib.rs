@@ -205,6 +205,11 @@ pub trait Transport: Send + Sync + 'static {
     /// answers however busy the node is. A transport that cannot tell returns at once.
     async fn probe_machine(&self, _to: SocketAddr) {}
 
+    /// How many connections a pool may keep open, for all that this transport knows.
+    fn room_for_pool(&self) -> usize {
+        usize::MAX
+    }
+
     /// Whether `_node` has just said that it is too busy to let a connection in.
     fn is_busy(&self, _node: SocketAddr) -> bool {
         false

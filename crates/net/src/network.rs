@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt, future::Shared, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::{
     sync::oneshot,
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -30,7 +30,7 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(5);
 const PROBES: usize = 3;
 const PROBE_GAP: Duration = Duration::from_millis(150);
 const CHECK_SILENT_EVERY: Duration = Duration::from_millis(50);
-/// Beyond this, each new connection closes one that is idle.
+/// Beyond this, a new connection closes those that are idle.
 const POOLED_CONNECTIONS: usize = 512;
 
 type Dial = Shared<oneshot::Receiver<Result<Arc<Caller>, NetError>>>;
@@ -165,8 +165,11 @@ impl Network {
         lane: Lane,
         request: EncodedFrame,
     ) -> Result<Bytes, NetError> {
-        let caller = self.pooled(to, lane).until_usable(self.slack()).await?;
-        let reply = caller.call(request).await;
+        let caller = self.pooled(to, lane).until_usable(self.slack()).await;
+        if caller.as_ref().is_err_and(NetError::is_for_lack_of_descriptors) {
+            self.pool.lock().retain(|_, pooled| !pooled.is_idle());
+        }
+        let reply = caller?.call(request).await;
         if matches!(reply, Err(NetError::TooManyConnections)) {
             // The user's other processes may be waiting for these, and holding what this one needs.
             self.pool.lock().retain(|_, pooled| !pooled.is_idle());
@@ -256,9 +259,9 @@ impl Network {
             }
             (silent, _) => silent,
         };
-        if pool.len() >= POOLED_CONNECTIONS {
-            pool.extract_if(.., |_, pooled| pooled.is_idle()).next();
-        }
+        let room = POOLED_CONNECTIONS.min(self.transport.room_for_pool());
+        let excess = (pool.len() + 1).saturating_sub(room);
+        pool.extract_if(.., |_, pooled| pooled.is_idle()).take(excess).for_each(drop);
         let (answer, dial) = oneshot::channel();
         let dial = dial.shared();
         pool.insert((to, lane), Pooled::Dialling(dial.clone(), silent.clone()));
@@ -306,6 +309,10 @@ async fn connect(
     let pipe = match dialler.dial(to, purpose).await {
         Ok(pipe) => pipe,
         Err(error) => {
+            // Later calls wait for this dial, so the peer's whole cluster does not try again at once.
+            if error == NetError::Overloaded {
+                sleep(dialler.slack() / 8).await;
+            }
             if let Some(pool) = pool.upgrade() {
                 let mut pool = pool.lock();
                 let silent = pool.remove(&(to, lane)).and_then(|it| it.caller().cloned());

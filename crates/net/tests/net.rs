@@ -286,7 +286,7 @@ async fn as_descriptors_run_out_sessions_are_refused_first_and_replicas_never() 
     let (authority, _server, to) = cluster();
     let kinds = [IdleSession, BusySession, Node, Person, Replica];
     let mut networks = Vec::new();
-    for (left_count, refused_count) in [(175, 0), (125, 2), (75, 3), (25, 4)] {
+    for (left_count, refused_count) in [(235, 0), (175, 2), (125, 3), (75, 4)] {
         let mut files = leave_descriptors(left_count);
         for (place, precedence) in kinds.into_iter().enumerate() {
             // The dialler is in this process too, so it is given a descriptor from the plentiful end.

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
 use kiln_net::{Access, Call, Lane, NetError, Network, Patience, Router, Turns};
 use kiln_types::{NodeRef, ShardId, ShardIdentity};
 use parking_lot::Mutex;
@@ -337,17 +337,23 @@ impl Leaders {
     }
 
     /// Those of `nodes` that neither answer a ping within [`PROBE_TIMEOUT`], nor say that they are busy.
+    ///
+    /// The time counts from the latest answer of any. Until then, this node may only have been slow to
+    /// get through its own handshakes.
     pub async fn unreachable_among(&self, nodes: Vec<NodeRef>) -> Vec<NodeRef> {
-        let ping = async |node: NodeRef| {
-            let is_silent =
-                match timeout(PROBE_TIMEOUT, self.network.call(node.address, &WhoLeads)).await {
-                    Ok(Ok(_)) => false,
-                    Ok(Err(error)) if error.is_for_lack_of_descriptors() => false,
-                    _ => !self.network.is_busy(node.address),
-                };
-            is_silent.then_some(node)
-        };
-        join_all(nodes.into_iter().map(ping)).await.into_iter().flatten().collect()
+        let ping = async |node: NodeRef| (node, self.network.call(node.address, &WhoLeads).await);
+        let mut pings = FuturesUnordered::from_iter(nodes.iter().copied().map(ping));
+        let mut silent = BTreeSet::from_iter(nodes);
+        let mut deadline = Instant::now() + PROBE_TIMEOUT;
+        while let Ok(Some((node, answer))) = timeout_at(deadline, pings.next()).await {
+            if answer.is_ok() {
+                deadline = Instant::now() + PROBE_TIMEOUT;
+            }
+            if answer.err().is_none_or(|error| error.is_for_lack_of_descriptors()) {
+                silent.remove(&node);
+            }
+        }
+        silent.into_iter().filter(|node| !self.network.is_busy(node.address)).collect()
     }
 
     /// Lets a node hear from new leaders, pass on what it knows, and be a relay.

@@ -15,7 +15,7 @@ use futures::{
     FutureExt,
     future::{join, join_all, try_join},
 };
-use kiln_protocol::{PingPeers, session::PROBE_TIMEOUT};
+use kiln_protocol::{PingPeers, WhoLeads, session::PROBE_TIMEOUT};
 use kiln_types::{NodeId, NodeRef, Phase, ShardId};
 use tokio::time::{Interval, MissedTickBehavior, interval, sleep_until, timeout};
 
@@ -138,10 +138,17 @@ fn peers(shared: &WorkerShared) -> Vec<NodeRef> {
 }
 
 async fn ping_all(shared: &WorkerShared, mut peers: Vec<NodeRef>) -> Round {
-    let ping = |peer: &NodeRef| timeout(PING_TIMEOUT, shared.leaders.ping(peer.address));
+    let network = shared.leaders.network();
+    let ping = |peer: &NodeRef| timeout(PING_TIMEOUT, network.call(peer.address, &WhoLeads));
     let answers = join_all(Vec::from_iter(peers.iter().map(ping))).await;
     let (count, mut answers) = (peers.len(), answers.into_iter());
-    peers.retain(|_| answers.next() != Some(Ok(true)));
+    // An overload at either end says nothing about the link. A leader may be slow to hear an answer.
+    let is_behind = network.backlog().reads.served_until().elapsed() > PING_TIMEOUT / 2;
+    peers.retain(|peer| match answers.next() {
+        Some(Ok(Ok(_))) => false,
+        Some(Ok(Err(error))) if error.is_for_lack_of_descriptors() => false,
+        _ => !is_behind && !network.is_busy(peer.address),
+    });
     Round { answered_count: count - peers.len(), silent: peers }
 }
 

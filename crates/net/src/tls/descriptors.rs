@@ -14,6 +14,16 @@ use crate::Precedence;
 pub(super) const MIN_BAND: u64 = 32;
 const MAX_BAND: u64 = 512;
 
+/// It is read each time, since an operator may change it while the process runs.
+pub(super) fn limit() -> u64 {
+    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// Whether `newest` was one of the process's last descriptors, which no call may take.
+pub(super) fn is_in_reserve(newest: &impl AsRawFd) -> bool {
+    Headroom::at(newest) == Headroom::ForRaft
+}
+
 /// How many descriptors were left when a socket was made, from the most to the fewest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Headroom {
@@ -24,20 +34,20 @@ pub(super) enum Headroom {
     ForCalls,
     /// Nodes' calls are refused too.
     ForOwnWork,
-    /// So are people's connections, and those that this process would make.
+    /// So are people's connections, and the calls that this process would make. This takes two bands, since
+    /// strangers may be in one until they have said who they are.
     ForRaft,
 }
 
 impl Headroom {
-    /// The limit is read each time, since an operator may change it while the process runs.
     pub(super) fn at(socket: &impl AsRawFd) -> Self {
-        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let limit = limit();
         let left = limit.saturating_sub(socket.as_raw_fd() as u64 + 1);
         match left / (limit / 20).clamp(MIN_BAND, MAX_BAND) {
-            0 => Self::ForRaft,
-            1 => Self::ForOwnWork,
-            2 => Self::ForCalls,
-            3 => Self::Short,
+            0 | 1 => Self::ForRaft,
+            2 => Self::ForOwnWork,
+            3 => Self::ForCalls,
+            4 => Self::Short,
             _ if left < limit / 4 => Self::Short,
             _ => Self::Ample,
         }

@@ -52,6 +52,9 @@ const OPERATOR_CONNECTIONS: usize = 2048;
 const USER_CONNECTIONS: usize = 8192;
 /// The pause after `accept` fails, usually for want of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// A session that is refused counts as waiting for this long, in which idle connections make room for it.
+/// If there is never room, its node must be given up in the end, so that its tasks run elsewhere.
+const REFUSED_SESSION_WAITS: Duration = Duration::from_secs(5);
 const LOG_REFUSALS_EVERY: Duration = Duration::from_secs(10);
 
 /// A port that is bound, and not yet served.
@@ -235,7 +238,7 @@ impl Acceptor {
         let named = turns::precedence_of(start.client_hello().server_name());
         let precedence = named.unwrap_or(Precedence::Person);
         let is_session = matches!(precedence, Precedence::BusySession | Precedence::IdleSession);
-        let waiting = is_session.then(|| self.backlog.handshakes.enter());
+        let mut waiting = is_session.then(|| self.backlog.handshakes.enter());
         let turn = match headroom.admits(precedence) {
             true => tokio::select! {
                 biased;
@@ -248,6 +251,9 @@ impl Acceptor {
             false => Err(NetError::Overloaded),
         };
         if named.is_some() && matches!(turn, Err(NetError::Overloaded)) {
+            if let Some(waiting) = waiting.take() {
+                tokio::spawn(sleep(REFUSED_SESSION_WAITS).map(|()| drop(waiting)));
+            }
             self.log_refusal();
             start.io.write_u8(NO_ROOM).await?;
         }

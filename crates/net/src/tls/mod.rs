@@ -144,6 +144,11 @@ impl Transport for Tls {
         socket::probe_machine(to).await;
     }
 
+    /// A leader has called every node of the cluster, and needs its descriptors for their sessions.
+    fn room_for_pool(&self) -> usize {
+        usize::try_from(descriptors::limit() / 16).unwrap_or(usize::MAX)
+    }
+
     fn is_busy(&self, node: SocketAddr) -> bool {
         self.busy.contains(node)
     }

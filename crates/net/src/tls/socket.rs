@@ -10,7 +10,7 @@ use tokio::{
     time::timeout,
 };
 
-use super::descriptors::Headroom;
+use super::descriptors::is_in_reserve;
 use crate::Precedence;
 
 const CONNECT_TRIES: usize = 6;
@@ -32,7 +32,8 @@ pub(super) async fn connect(to: SocketAddr, precedence: Precedence) -> io::Resul
 
 async fn connect_once(to: SocketAddr, precedence: Precedence) -> io::Result<TcpStream> {
     let socket = if to.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    if precedence != Precedence::Replica && Headroom::at(&socket) == Headroom::ForRaft {
+    // A node's own sessions take only two descriptors for each shard, and without them it is lost.
+    if matches!(precedence, Precedence::Node | Precedence::Person) && is_in_reserve(&socket) {
         return Err(Errno::MFILE.into());
     }
     socket.connect(to).await

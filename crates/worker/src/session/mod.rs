@@ -46,6 +46,8 @@ const LARGE_ROSTER: u32 = 2_000;
 /// `FRAME_GAP`, with bursts of up to `FRAME_BURST`.
 const FRAME_GAP: Duration = Duration::from_micros(300);
 const FRAME_BURST: u32 = 6;
+/// If this many probes all go unanswered, the fault is more likely this node's, and none is reported.
+const MANY_PROBES: usize = 8;
 
 /// Keeps a session open with whoever leads `shard`, for ever.
 pub(crate) async fn maintain(shared: Arc<WorkerShared>, shard: ShardId, runner: Arc<dyn Runner>) {
@@ -407,7 +409,15 @@ impl<'a> OpenSession<'a> {
                 Order::AnnounceTo(node) => shared.leaders.announce(node, shard, self.leader),
                 Order::Probe(nodes) => {
                     let leaders = shared.leaders.clone();
-                    self.probes.spawn(async move { leaders.unreachable_among(nodes).await });
+                    self.probes.spawn(async move {
+                        let count = nodes.len();
+                        let silent = leaders.unreachable_among(nodes).await;
+                        if silent.len() == count && count >= MANY_PROBES {
+                            Vec::new()
+                        } else {
+                            silent
+                        }
+                    });
                 }
                 Order::Start(start) => admitted.extend(self.admit(start, &mut state)),
                 Order::Stop(attempt) => state.stop(attempt),

@@ -39,7 +39,8 @@ const STALLED_AFTER: Duration = Duration::from_millis(500);
 const FIRST_PROBES_AFTER: Duration = Duration::from_millis(200);
 /// With a probe's timeout, this gives a node as long to answer as one that has a session.
 const PROBE_EVERY: Duration = SUSPECT_AFTER.saturating_sub(PROBE_TIMEOUT);
-const MAX_PROBES_PER_NODE: usize = 256;
+/// Each is a handshake for the prober. One that was given hundreds would finish none of them in time.
+const MAX_PROBES_PER_NODE: usize = 32;
 /// While any node is away, the cluster's contact addresses are reminded who leads. Nodes ask there, and
 /// a contact that has restarted will have forgotten.
 const REMIND_CONTACTS_EVERY: Duration = Duration::from_secs(5);
