@@ -26,7 +26,7 @@ It needs Ninja 1.13, which `cargo xtask` installs. The odd build files of the ol
 | Under `--image`, a correct compile failed if it had a copied `#pragma once` header, or used `.incbin`. | `generators.rs`, and seeded days of work on CMake and Meson projects |
 | Ninja 1.11 had work for ever after a step whose depfile named its own by-product. | The toolchain case `linker-depfile` |
 
-All were fixed. One alarm was false: after a header was shadowed, Kiln's object differed from both Ninja's and a clean build's. Meson had put ccache in the commands, and ccache was the stale one.
+All were fixed, but the last came back once such a step's result could come from the farm. One alarm was false: after a header was shadowed, Kiln's object differed from both Ninja's and a clean build's. Meson had put ccache in the commands, and ccache was the stale one.
 
 ## The toolchain cases
 
@@ -35,6 +35,8 @@ All were fixed. One alarm was false: after a header was shadowed, Kiln's object 
 - Kiln is given `--strategy remote`. An edit that Ninja cannot see now has the log removed for both tools.
 - In 25 more cases a step may run here. It reads a file that is not on the allow-list, writes one that is no usual side file, asks for the date, or does more than compile.
 - Four of those no longer expect a new build folder to reuse everything: both `precompiled-header-reused` cases, `cross-sysroot-with-links-and-scripts` and `ccache-under-the-compilers-name`. That is a loss of speed, and is still open.
+
+In the last run 54 of 56 held, in 90 s on a quieter machine. `linker-depfile` left Ninja 1.11 one step to run again, as above. In `depfile-that-gcc-appends-to` a compile fell back. Neither left a wrong file.
 
 ## Scripts of earlier bugs
 
