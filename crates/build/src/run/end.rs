@@ -244,7 +244,8 @@ impl Run<'_, '_, '_> {
         let may_rewrite_inputs = (step.command.generator || step.command.restat) && !end.is_remote;
         let time_ns = if may_rewrite_inputs && untouched.is_empty() {
             newest_ns
-        } else if logs.commands.is_dated_by_outputs() && !end.is_remote {
+        } else if logs.commands.is_dated_by_outputs() {
+            // A side file from the farm is dated before its step's inputs were checked, so it hides no save.
             let own_ns = own_deps_ns(project, step, deps).filter(|&it| it <= newest_ns);
             own_ns.fold(end.start.time_ns, i64::max)
         } else {
