@@ -201,7 +201,7 @@ impl Guest {
     }
 
     pub(super) async fn cancel(&mut self, task: u32) -> Result<()> {
-        if is_timer(task) {
+        if self.timers.has_started(task) {
             return self.remove_timer(task);
         }
         self.require(Some(Cap::Spawn), "cancel")?;

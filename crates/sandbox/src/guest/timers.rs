@@ -25,7 +25,7 @@ pub(super) struct Timers {
     by_id: HashMap<u32, Timer>,
     logged: HashMap<TaskId, u32>,
     local: BTreeSet<(Duration, u32)>,
-    started_count: u32,
+    started_count: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -47,6 +47,11 @@ impl Timers {
         self.by_id.is_empty()
     }
 
+    /// Whether `id` is that of a timer which the guest has started, even if that is over.
+    pub(super) fn has_started(&self, id: u32) -> bool {
+        is_timer(id) && u64::from(id & !TIMER_BIT) <= self.started_count
+    }
+
     /// Whether `id` is that of a timer which the guest has stopped.
     pub(super) fn is_stopped(&self, id: u32) -> bool {
         is_timer(id) && !self.by_id.contains_key(&id)
@@ -61,8 +66,8 @@ impl Timers {
 
     fn add(&mut self, timer: Timer) -> u32 {
         loop {
-            self.started_count = self.started_count.wrapping_add(1);
-            if let Entry::Vacant(free) = self.by_id.entry(self.started_count | TIMER_BIT) {
+            self.started_count += 1;
+            if let Entry::Vacant(free) = self.by_id.entry(self.started_count as u32 | TIMER_BIT) {
                 return *free.insert_entry(timer).key();
             }
         }

@@ -334,6 +334,7 @@ impl Attempt {
         if let std::task::Poll::Ready(value) = first_try {
             return Ok(value);
         }
+        self.send_markers_if_due(Duration::MAX);
         self.release_slot(AwayReason::Fetching);
         let value = self.unless_stopped(work).await?;
         self.checkpoint().await.map(|()| value)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kiln_protocol::{
-    events::{Action, Commands},
+    events::{Action, Commands, Markers},
     outcomes::GetMarkers,
 };
 use kiln_types::{Cap, ClockKind, Stopped, TryId};
@@ -80,28 +80,27 @@ impl Attempt {
         event: impl FnOnce(Commands) -> Unsent,
     ) -> Result<Commands, Stopped> {
         let commands = self.follow(|it| it.note_command(command))?;
-        self.send_markers();
+        self.send_markers(EventHistory::take_markers);
         self.shared.state.lock().send_in_order(self.id, event(commands));
         Ok(commands)
     }
 
     /// `time` is how long the guest may now be out of reach, in a wait or a sleep.
     pub(super) fn send_markers_if_due(&self, time: Duration) {
-        if self.keeps_history() && self.history.lock().is_sending_due(time) {
-            self.send_markers();
+        if self.keeps_history() {
+            self.send_markers(|it| it.take_due_markers(time));
         }
     }
 
     /// Call this once the guest has returned, if anything will have to repeat its last steps exactly.
     pub(super) fn send_last_markers(&self) {
-        if self.history.lock().has_made_commands() {
-            self.send_markers();
-        }
+        self.send_markers(|it| it.has_made_commands().then(|| it.take_markers())?);
     }
 
-    fn send_markers(&self) {
-        let markers = self.history.lock().take_markers();
-        if let Some(markers) = markers {
+    fn send_markers(&self, take: impl FnOnce(&mut EventHistory) -> Option<Markers>) {
+        // The history stays locked, so that markers are sent in the order in which they were taken.
+        let mut history = self.history.lock();
+        if let Some(markers) = take(&mut history) {
             self.shared.state.lock().send_in_order(self.id, Unsent::Event(Action::Record(markers)));
         }
     }

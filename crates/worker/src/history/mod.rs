@@ -73,6 +73,9 @@ pub(crate) struct EventHistory {
     unchanged_unsent: u32,
     /// When the first reading among them was made.
     unsent_since: Option<Instant>,
+    /// Whether a command has come since the last reading was sent. The next is then likely to begin the
+    /// measuring of a child, and is sent at once.
+    has_new_command: bool,
     /// The number of the last end that the guest heard of.
     last_heard: u64,
     /// What the guest last read on each [`ClockKind`].
@@ -101,6 +104,7 @@ impl EventHistory {
             unsent: Vec::new(),
             unchanged_unsent: 0,
             unsent_since: None,
+            has_new_command: false,
             last_heard: 0,
             readings_ns: [0; 3],
             processor_lead_ns: 0,
@@ -164,6 +168,7 @@ impl EventHistory {
             Command::Spawn(_) | Command::Cancel(_) => {}
         }
         self.ticks.note_progress();
+        self.has_new_command = true;
         Ok(self.commands)
     }
 
@@ -278,16 +283,26 @@ impl EventHistory {
         Ok(duration.saturating_sub(self.clock.now().saturating_sub(began)))
     }
 
-    /// Whether markers must be sent now, if the guest is about to be out of reach for `time`.
-    pub(crate) fn is_sending_due(&self, time: Duration) -> bool {
+    fn is_sending_due(&self, time: Duration) -> bool {
         // Until its first command, a parent can start again from nothing, as a leaf does.
         let has_begun = self.commands.count > 0 || self.sent_bytes > 0;
-        let is_late = |since: Instant| since.elapsed().saturating_add(time) >= SEND_READINGS_WITHIN;
+        let is_late = |since: Instant| {
+            self.has_new_command || since.elapsed().saturating_add(time) >= SEND_READINGS_WITHIN
+        };
         self.unsent.len() >= MAX_UNSENT_BYTES || has_begun && self.unsent_since.is_some_and(is_late)
     }
 
     pub(crate) fn has_made_commands(&self) -> bool {
         self.commands.count > 0
+    }
+
+    /// Takes the markers, if they must be sent before the guest is out of reach for `time`.
+    pub(crate) fn take_due_markers(&mut self, time: Duration) -> Option<Markers> {
+        if !self.is_sending_due(time) {
+            return None;
+        }
+        self.has_new_command = false;
+        self.take_markers()
     }
 
     /// Takes the markers that the ledger has yet to be sent, if there are any.
