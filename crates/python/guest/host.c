@@ -274,6 +274,12 @@ CALL(log) {
   Py_RETURN_NONE;
 }
 
+CALL(start_timer) {
+  unsigned long long duration_ns;
+  PARSE("K", &duration_ns);
+  return PyLong_FromUnsignedLong(HOST(start_timer)(duration_ns));
+}
+
 CALL(monotonic_ns) { return PyLong_FromUnsignedLongLong(HOST(monotonic_ns)()); }
 
 CALL(processor_ns) { return PyLong_FromUnsignedLongLong(HOST(processor_ns)()); }
@@ -291,7 +297,7 @@ static PyMethodDef methods[] = {
     METHOD(create),    METHOD(write),        METHOD(finish),        METHOD(discard),
     METHOD(make_tree), METHOD(publish),      METHOD(mount),         METHOD(store_file),
     METHOD(store_folder), METHOD(log),       METHOD(monotonic_ns),  METHOD(processor_ns),
-    METHOD(sleep),     METHOD(forbid_reuse), {},
+    METHOD(sleep),     METHOD(forbid_reuse), METHOD(start_timer),   {},
 };
 
 PyObject *init_kiln(void) {

@@ -1,14 +1,12 @@
 """The event loop of a task. When nothing is ready to run, it waits in the host, and gives up its slot.
 
 All that it does follows from what the host reports, so a task that starts again takes the same course.
-It reads the clock only while there is a timer, so only a task that sets one needs `clock`.
+Its timers are the host's, so the cluster's log decides each race between a child and a timeout.
 """
 
 from __future__ import annotations
 
 import asyncio
-import heapq
-import itertools
 import math
 import sys
 import traceback
@@ -26,12 +24,16 @@ LONGEST_WAIT_S = 2**31
 type OnEnd = Callable[[_kiln.Received | None, _kiln.Failure | None], None]
 
 
+class Timer(asyncio.TimerHandle):
+    """A callback that waits for the host's timer `id`."""
+
+    id: int
+
+
 class Loop(asyncio.AbstractEventLoop):
     def __init__(self) -> None:
         self.ready: deque[asyncio.Handle] = deque()
-        # The number keeps timers with one deadline in the order in which they were set.
-        self.timers: list[tuple[float, int, asyncio.TimerHandle]] = []
-        self.numbers = itertools.count()
+        self.timers: dict[int, Timer] = {}
         # What to call when each child ends.
         self.children: dict[int, OnEnd] = {}
 
@@ -41,39 +43,31 @@ class Loop(asyncio.AbstractEventLoop):
         asyncio._set_running_loop(self)
         try:
             main = self.create_task(future)
-            for turn in itertools.count(1):
-                if not self.ready or turn % TURNS_BETWEEN_POLLS == 0:
+            turns_since_heard = 0
+            while not main.done():
+                # One end's callbacks run before the next end is heard of, or that could overtake it.
+                turns_since_heard += 1
+                if not self.ready or turns_since_heard >= TURNS_BETWEEN_POLLS:
                     self.hear_from_host()
+                    turns_since_heard = 0
                 for _ in range(len(self.ready)):
                     handle = self.ready.popleft()
                     if not handle.cancelled():
                         handle._run()
-                if main.done():
-                    break
             return main.result()
         finally:
             asyncio._set_running_loop(None)
 
     def hear_from_host(self) -> None:
-        while self.timers and self.timers[0][2].cancelled():
-            heapq.heappop(self.timers)
-        timeout_ns = None
-        if self.ready:
-            timeout_ns = 0
-        elif self.timers:
-            timeout_ns = math.ceil(min(max(self.timers[0][0] - self.time(), 0), LONGEST_WAIT_S) * 1e9)
-        elif not self.children:
+        if not self.children and not self.timers:
+            if self.ready:
+                return
             raise RuntimeError("the task would wait for ever: it awaits no child and no timer")
-        if self.children or timeout_ns:
-            for task, result, failure in _kiln.wait(timeout_ns):
+        for task, result, failure in _kiln.wait(0 if self.ready else None):
+            if task in self.timers:
+                self.ready.append(self.timers.pop(task))
+            else:
                 self.children.pop(task)(result, failure)
-        now = self.time() if self.timers else 0
-        while self.timers and self.timers[0][0] <= now:
-            timer = heapq.heappop(self.timers)[2]
-            if not timer.cancelled():
-                # What a task does after a deadline depends on timing, and might not happen again.
-                _kiln.forbid_reuse()
-                self.ready.append(timer)
 
     def time(self) -> float:
         return _kiln.monotonic_ns() / 1e9
@@ -88,8 +82,9 @@ class Loop(asyncio.AbstractEventLoop):
     def call_at[*Args](
         self, when: float, callback: Callable[[*Args], object], *args: *Args, context: Context | None = None
     ) -> asyncio.TimerHandle:
-        timer = asyncio.TimerHandle(when, callback, args, self, context)
-        heapq.heappush(self.timers, (when, next(self.numbers), timer))
+        timer = Timer(when, callback, args, self, context)
+        timer.id = _kiln.start_timer(math.ceil(min(max(when - self.time(), 0), LONGEST_WAIT_S) * 1e9))
+        self.timers[timer.id] = timer
         return timer
 
     def call_later[*Args](
@@ -98,7 +93,8 @@ class Loop(asyncio.AbstractEventLoop):
         return self.call_at(self.time() + delay, callback, *args, context=context)
 
     def _timer_handle_cancelled(self, handle: asyncio.TimerHandle) -> None:
-        """It is dropped once it is the next to fire."""
+        if isinstance(handle, Timer) and self.timers.pop(handle.id, None) is not None:
+            _kiln.cancel(handle.id)
 
     def create_future(self) -> asyncio.Future[Any]:
         return asyncio.Future(loop=self)

@@ -165,6 +165,11 @@ async fn guest_with_races(attempt: &Attempt, number: usize) -> Result<Outcome, S
             }
             assert_eq!(attempt.try_id().number, 0);
         }
+        "timed_cancels_a_crowd" => {
+            for child in spawn(attempt, "endless", payload(0), 100).await?.into_iter().rev() {
+                attempt.cancel(child).await?;
+            }
+        }
         "takes_its_size" => {
             attempt.sleep(attempt.spec().args.value.len() as u32 * SECOND / 5).await?
         }
@@ -416,6 +421,23 @@ async fn a_timer_is_neither_early_nor_late_though_its_parents_node_is_cut_off() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_timer_and_its_parents_clock_count_a_stall_that_ends_under_another_leader() {
+    let rig = Rig::with_followers(&["a", "b"]).await;
+    let node = Node::start(&rig, guest).await;
+    let (began, root) = (Instant::now(), rig.submit(1, "timed_waits_for_a_timer").await);
+    sleep(10 * SECOND).await;
+    let term = rig.term();
+    rig.followers.iter().chain([&rig.host]).for_each(|it| it.cut());
+    sleep(20 * SECOND).await;
+    rig.followers.iter().for_each(|it| it.heal());
+    sleep(10 * SECOND).await;
+    rig.host.heal();
+    assert_eq!(rig.finish(root).await.outcome, success(0));
+    assert!(rig.term() > term && node.runs("timed_waits_for_a_timer").len() > 1);
+    assert!((60 * SECOND..62 * SECOND).contains(&began.elapsed()), "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_history_that_is_too_long_for_one_message_is_replayed_whole() {
     assert_eq!(run("timed_reads_much").await, (success(0), 2));
 }
@@ -443,4 +465,13 @@ async fn a_parent_that_differs_after_a_clients_cancel_fails_and_does_not_repeat_
     let Outcome::Failed(failure) = rig.finish(root).await.outcome else { panic!() };
     assert!(failure.message.contains("a client has cancelled"), "{failure}");
     assert_eq!(node.runs("endless").len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_parent_does_not_lose_its_slot_to_its_children_for_each_of_its_cancels() {
+    let rig = Rig::start().await;
+    let node = Node::with_slots(&rig, guest, 1).await;
+    let root = rig.submit(1, "timed_cancels_a_crowd").await;
+    assert_eq!(rig.finish(root).await.outcome, success(0));
+    assert!(node.runs("endless").len() < 10, "{} started", node.runs("endless").len());
 }

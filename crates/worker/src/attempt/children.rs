@@ -14,8 +14,8 @@ use tokio::time::timeout;
 use super::Attempt;
 use crate::{history::Command, slots::AwayReason, state::Unsent};
 
-/// A spawn that waits longer than this for the ledger gives up its slot.
-const SPAWN_HOLDS_SLOT_FOR: Duration = Duration::from_millis(250);
+/// A spawn or a cancel that waits longer than this for the ledger gives up its slot.
+const COMMAND_HOLDS_SLOT_FOR: Duration = Duration::from_millis(250);
 
 /// For how long an attempt keeps its slot while it asks for an outcome again.
 const RECALL_GRACE: Duration = Duration::from_millis(100);
@@ -43,7 +43,7 @@ impl Attempt {
         let room = || self.room_in_outbox(child_count);
         tokio::select! {
             biased;
-            _ = timeout(SPAWN_HOLDS_SLOT_FOR, room()) => {}
+            _ = timeout(COMMAND_HOLDS_SLOT_FOR, room()) => {}
             () = self.until_interrupted() => self.checkpoint().await?,
         }
         self.without_slot(room()).await?;
@@ -158,12 +158,22 @@ impl Attempt {
     pub async fn cancel(&self, child: TaskId) -> Result<(), Stopped> {
         let event = |commands| Unsent::Event(Action::Cancel { child, commands });
         self.command(Command::Cancel(child), event)?;
-        self.release_slot(AwayReason::Waiting);
         let is_pending = || {
             let mut state = self.shared.state.lock();
             state.outbox(self.shard).cancelling.contains_key(&(self.id, child))
         };
-        self.signal.until(|| (!is_pending()).then_some(())).await;
+        let acknowledged = || self.signal.until(|| (!is_pending()).then_some(()));
+        // If it gave up its slot at once, a child that it is about to cancel would take that, and it would wait
+        // to get it back for each of its cancels.
+        tokio::select! {
+            biased;
+            _ = timeout(COMMAND_HOLDS_SLOT_FOR, acknowledged()) => {}
+            () = self.until_interrupted() => {}
+        }
+        if is_pending() {
+            self.release_slot(AwayReason::Waiting);
+            acknowledged().await;
+        }
         self.checkpoint().await
     }
 }
