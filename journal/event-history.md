@@ -38,3 +38,29 @@ These were weighed by reasoning, and only the last was built.
 | Leave `processor()` unrecorded, as before | A loop that reads it and another clock would diverge at each restart, and so fail in the end though it only lost nodes. |
 | A new leader resumes the clock from the last entry | It loses each election and each stall, which was a known wrong answer. |
 | **Numbered ends, timers in the log, and markers for the rest** | Built. |
+
+## Races in a guest
+
+The log's order is not enough by itself. `select` takes the first future that it finds ready, and a parent that was away finds them all ready. So the host reports a timer's end
+alone, and a wait with no timeout reports one end. That settles a race that was begun before the ends came, in any language. For one that is begun later, the Rust SDK has a future
+stay pending for one turn while an earlier end of the other sort is unseen (`sdk/races.rs`). Two tasks that have both ended still go by the order of polling, since to order those
+too would make `now_or_never` miss a finished child whenever any other was unjoined.
+
+A module of a5f5ea1a works out its own deadlines from `monotonic`, and the host cannot tell a reading that sets a timer from one that checks it. Such a module is replayed exactly, but its
+late child still wins if the parent was away. To hide ends from the poll that follows a timeout was considered. It is a guess about one SDK, and does nothing for a parent that computes.
+
+## What went wrong on the way
+
+| Guess | What showed it | Now |
+|---|---|---|
+| A reading can wait 100 ms for the next checkpoint to be sent. | Two tests of the shard measured a 10 s child as shorter. Their parent was lost between the reading and a checkpoint. | The first reading after a command is sent at once, and any is sent before a fetch blocks. |
+| A cancel of any id with the timers' bit may be ignored. | The test of forged ids | Only that of a timer which the guest has started is. |
+| Python's own timers would do, since its waits are replayed. | Reading its loop: a late child won after a restart. | It uses the log's. |
+
+## What it costs, and what is left
+
+- A retry repeats its uncached children, and they draw other random bytes. A parent's timer takes two commits. A parent that spawns all its children before it waits records nothing.
+- Cancelled tasks are no longer forgotten, so abandoned tries keep their room in the ledger until their job ends. Only a user's own `retries` can make that large.
+- The shard's clock loses what a new leader did not see pass. That includes a stall in a term whose only entries reached it late, since it cannot tell those from a leader that had lost time.
+- A loop that polls a stream and only computes calls no host function, so it still never sees an end.
+- Abandoning a try's children is one step, as orphaning them was.
