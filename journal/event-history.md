@@ -53,7 +53,8 @@ late child still wins if the parent was away. To hide ends from the poll that fo
 
 | Guess | What showed it | Now |
 |---|---|---|
-| A reading can wait 100 ms for the next checkpoint to be sent. | Two tests of the shard measured a 10 s child as shorter. Their parent was lost between the reading and a checkpoint. | The first reading after a command is sent at once, and any is sent before a fetch blocks. |
+| Two tests of the shard measured a 10 s child as shorter because a reading had not been sent. | They still failed once the first reading after a command was sent at once. That is kept, since such a reading could be lost. | See the next row. |
+| A grant's round trip is short enough to lose at each restart. | The same tests. A request waits up to 50 ms for its leader's tick. | A grant says how long the leader held it, so only the network's delay is lost. |
 | A cancel of any id with the timers' bit may be ignored. | The test of forged ids | Only that of a timer which the guest has started is. |
 | Python's own timers would do, since its waits are replayed. | Reading its loop: a late child won after a restart. | It uses the log's. |
 

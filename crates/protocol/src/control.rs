@@ -64,8 +64,9 @@ pub struct Frames {
 pub enum ControlOrder {
     /// Renews the permit and the lease, counting from `sent`. The larger the roster, the more slowly
     /// the node must search for the next leader. It halves each user's window of events
-    /// `window_halvings` times. The shard's clock said `clock` as this left the leader.
-    Grant { sent: Duration, clock: Duration, roster_size: u32, window_halvings: u8 },
+    /// `window_halvings` times. The shard's clock said `clock` as this left the leader, which had had the
+    /// request for `held`.
+    Grant { sent: Duration, clock: Duration, held: Duration, roster_size: u32, window_halvings: u8 },
     /// The attempt is fenced, so it must stop or never start. This may arrive before the attempt's
     /// start does. `starts_sent` counts the starts sent so far in this session, so the node knows
     /// how long to remember the stop.

@@ -40,8 +40,8 @@ pub(crate) struct Lease {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ShardClockReading {
     pub(crate) clock: Duration,
-    pub(crate) asked_at: Duration,
-    pub(crate) answered_at: Duration,
+    pub(crate) earliest: Duration,
+    pub(crate) latest: Duration,
 }
 
 impl Lease {
@@ -52,9 +52,9 @@ impl Lease {
 
     /// The least and the most that the shard's clock can say now.
     pub(crate) fn shard_clock(&self, own: &dyn LeaseClock) -> RangeInclusive<Duration> {
-        let ShardClockReading { clock, asked_at, answered_at } = *self.latest_reading.lock();
+        let ShardClockReading { clock, earliest, latest } = *self.latest_reading.lock();
         let now = own.now();
-        clock + now.saturating_sub(answered_at)..=clock + now.saturating_sub(asked_at)
+        clock + now.saturating_sub(latest)..=clock + now.saturating_sub(earliest)
     }
 
     pub(crate) fn renew(&self, asked_at: Duration) {

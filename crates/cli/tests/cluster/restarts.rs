@@ -6,8 +6,9 @@ use crate::harness::{Cluster, text, wait_until};
 
 /// A cluster whose only node with the label `gate` is down.
 fn with_closed_gate() -> Cluster {
-    let cluster =
-        Cluster::start_with(r#"--nodes 5 --set n3:labels=["parent"] --set n4:labels=["gate"]"#);
+    // The only shard's replicas are on the other nodes, so it works while these two are down.
+    let labels = r#"--set n3:labels=["parent"] --set n4:labels=["gate"]"#;
+    let cluster = Cluster::start_with(&format!("--nodes 5 --shards 1 {labels}"));
     cluster.kill("n4");
     cluster
 }

@@ -97,7 +97,7 @@ impl Leases {
     pub(super) fn finish_round(
         &mut self,
         is_confirmed: bool,
-        clock: Duration,
+        (clock, now): (Duration, Instant),
         sessions: &mut Sessions,
         ledger: &Ledger,
         scheduler: &Scheduler,
@@ -109,6 +109,7 @@ impl Leases {
                 let grant = ControlOrder::Grant {
                     sent,
                     clock,
+                    held: now.saturating_duration_since(received),
                     roster_size,
                     window_halvings: self.window_halvings,
                 };

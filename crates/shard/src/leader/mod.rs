@@ -248,7 +248,7 @@ impl Leader {
                 let (sessions, ledger) = (&mut self.sessions, &state.ledger);
                 let nodes = self.leases.finish_round(
                     is_confirmed,
-                    self.proposals.clock(),
+                    (self.proposals.clock(), Instant::now()),
                     sessions,
                     ledger,
                     &self.scheduler,

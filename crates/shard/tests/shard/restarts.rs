@@ -421,19 +421,17 @@ async fn a_timer_is_neither_early_nor_late_though_its_parents_node_is_cut_off() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_timer_and_its_parents_clock_count_a_stall_that_ends_under_another_leader() {
+async fn a_timer_and_its_parents_clock_count_the_time_for_which_their_shard_has_no_quorum() {
     let rig = Rig::with_followers(&["a", "b"]).await;
     let node = Node::start(&rig, guest).await;
     let (began, root) = (Instant::now(), rig.submit(1, "timed_waits_for_a_timer").await);
     sleep(10 * SECOND).await;
-    let term = rig.term();
-    rig.followers.iter().chain([&rig.host]).for_each(|it| it.cut());
-    sleep(20 * SECOND).await;
-    rig.followers.iter().for_each(|it| it.heal());
-    sleep(10 * SECOND).await;
-    rig.host.heal();
+    rig.followers.iter().for_each(|it| it.cut());
+    // This entry is late to commit, and only the host has it, so the host leads again.
+    _ = tokio::time::timeout(20 * SECOND, rig.submit(2, "second")).await;
+    rig.followers[0].heal();
     assert_eq!(rig.finish(root).await.outcome, success(0));
-    assert!(rig.term() > term && node.runs("timed_waits_for_a_timer").len() > 1);
+    assert!(node.runs("timed_waits_for_a_timer").len() > 1);
     assert!((60 * SECOND..62 * SECOND).contains(&began.elapsed()), "{:?}", began.elapsed());
 }
 

@@ -40,9 +40,10 @@ impl<'a> ControlChannel<'a> {
     ) {
         for order in orders {
             match order {
-                ControlOrder::Grant { sent, clock, roster_size, .. } => {
+                ControlOrder::Grant { sent, clock, held, roster_size, .. } => {
                     let answered_at = shared.config.clock.now();
-                    let reading = ShardClockReading { clock, asked_at: sent, answered_at };
+                    let reading =
+                        ShardClockReading { clock, earliest: sent + held, latest: answered_at };
                     shared.lease(shard).note_shard_clock(reading);
                     shared.lease(shard).renew(sent);
                     self.roster_size = roster_size;

@@ -182,6 +182,7 @@ async fn a_node_renews_its_lease_and_obeys_stops_while_a_guest_has_the_lock() {
                     .send(&vec![ControlOrder::Grant {
                         sent,
                         clock: sent,
+                        held: Duration::ZERO,
                         roster_size: 1,
                         window_halvings: 0,
                     }])
