@@ -53,8 +53,9 @@ late child still wins if the parent was away. To hide ends from the poll that fo
 
 | Guess | What showed it | Now |
 |---|---|---|
-| Two tests of the shard measured a 10 s child as shorter because a reading had not been sent. | They still failed once the first reading after a command was sent at once. That is kept, since such a reading could be lost. | See the next row. |
-| A grant's round trip is short enough to lose at each restart. | The same tests. A request waits up to 50 ms for its leader's tick. | A grant says how long the leader held it, so only the network's delay is lost. |
+| A reading that equals the last need not be sent until a command follows. | Two tests of the shard measured a 10 s child as shorter. Two other causes were guessed first, and neither mended them. | Any reading is sent within 100 ms. The two guesses were real losses too, so the first reading after a command goes at once, and a grant says how long its leader held it. |
+| To be polled again in the same round means that a loop never ends its turn. | Tested independently: the loser of a race won if an unrelated end was unseen, since its poll in the next turn took the winner's place. | It must be in the same turn. |
+| A task from the arguments can be watched when it is first awaited. | Tested independently: a timer that had fired by then beat a task that had ended before it. | Starting a timer watches them all. |
 | A cancel of any id with the timers' bit may be ignored. | The test of forged ids | Only that of a timer which the guest has started is. |
 | Python's own timers would do, since its waits are replayed. | Reading its loop: a late child won after a restart. | It uses the log's. |
 

@@ -6,9 +6,8 @@ use crate::harness::{Cluster, text, wait_until};
 
 /// A cluster whose only node with the label `gate` is down.
 fn with_closed_gate() -> Cluster {
-    // The only shard's replicas are on the other nodes, so it works while these two are down.
-    let labels = r#"--set n3:labels=["parent"] --set n4:labels=["gate"]"#;
-    let cluster = Cluster::start_with(&format!("--nodes 5 --shards 1 {labels}"));
+    let cluster =
+        Cluster::start_with(r#"--nodes 5 --set n3:labels=["parent"] --set n4:labels=["gate"]"#);
     cluster.kill("n4");
     cluster
 }
@@ -33,9 +32,9 @@ fn a_restarted_parents_branches_get_their_own_children_back() {
 
 #[test]
 fn the_log_decides_a_race_whose_parent_was_down_until_it_was_over() {
-    let cluster = with_closed_gate();
-    let job = cluster.submit("race_behind_gate 8000 --label parent");
-    wait_until("it is at the gate", || tasks(&cluster, &job).len() == 4);
+    let cluster = Cluster::start_with(r#"--nodes 4 --set n3:labels=["parent"]"#);
+    let job = cluster.submit("race_late 8000 --label parent");
+    wait_until("it has spawned", || tasks(&cluster, &job).len() == 3);
     cluster.kill("n3");
     let slow = text(&tasks(&cluster, &job)[2]["task"]);
     cluster.kiln(&["join", &slow]).ok();

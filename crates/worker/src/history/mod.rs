@@ -260,10 +260,11 @@ impl EventHistory {
         if read_ns != last_ns && self.ticks.shows(Duration::from_nanos(read_ns.abs_diff(last_ns))) {
             self.record(Marker::of_reading(clock, read_ns.wrapping_sub(last_ns)));
             self.readings_ns[clock as usize] = read_ns;
-            self.unsent_since.get_or_insert_with(Instant::now);
         } else {
             self.record_unchanged();
         }
+        // Even if the clock has not moved, the next attempt must not read a later time here.
+        self.unsent_since.get_or_insert_with(Instant::now);
         Ok(self.reading(clock))
     }
 

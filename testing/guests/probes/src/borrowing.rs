@@ -291,7 +291,8 @@ async fn give_on_retry() -> Result<Tree> {
     Tree::from_paths([("part", part)])
 }
 
-#[kiln::task(caps(clock))]
+/// It is cached, so that a retry finds the time that the first try was given.
+#[kiln::task(caps(clock), cache)]
 async fn time_of_gift(_part: Blob) -> SystemTime {
     SystemTime::now()
 }

@@ -36,12 +36,12 @@ async fn stamp_in_branches() -> Result<Vec<(u64, u64)>> {
 }
 
 /// Races a quick child and a slow one against a timer, with the loser polled first each time. It looks at
-/// them only after a child has run on a node with the label `gate`. Gives the winners, and its own age in ms.
+/// them only once its timer has fired. Gives the winners, and its own age in ms.
 #[kiln::task(caps(spawn, clock))]
-async fn race_behind_gate(timeout_ms: u64) -> Result<(Vec<String>, u64)> {
+async fn race_late(timeout_ms: u64) -> Result<(Vec<String>, u64)> {
     let mut timer = time::timer(Duration::from_millis(timeout_ms));
     let [quick, slow] = [0, timeout_ms + 500].map(|ms| kiln::spawn(crate::clocks::timer(ms)));
-    crate::nothing().label("gate").await?;
+    time::timer(Duration::from_millis(timeout_ms + 100)).await;
     let mut winners = Vec::new();
     winners.push(if let Either::Left(_) = select(&mut timer, quick).await { "timer" } else { "quick" });
     winners.push(if let Either::Left(_) = select(slow, timer).await { "slow" } else { "timer" });
