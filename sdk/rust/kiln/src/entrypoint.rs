@@ -15,6 +15,8 @@ pub type TaskFuture = Pin<Box<dyn Future<Output = Result<sys::Sent>>>>;
 pub struct Entrypoint {
     /// The name by which it is spawned.
     pub name: &'static str,
+    /// Whether it has the `join` capability.
+    pub may_join: bool,
     /// The settings that the test host enforces. A cluster reads the same settings from the
     /// module's manifest.
     #[cfg(not(target_family = "wasm"))]
@@ -90,5 +92,6 @@ pub(crate) fn run(
 ) -> Result<sys::Sent> {
     let entrypoint = Entrypoint::all().find(|it| it.name == name && is_it(it));
     let entrypoint = entrypoint.context(format_args!("the module has no entrypoint `{name}`"))?;
+    executor::set_may_join(entrypoint.may_join);
     executor::block_on((entrypoint.start)(args).as_mut())
 }

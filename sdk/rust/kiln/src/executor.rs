@@ -38,6 +38,8 @@ pub(crate) struct WaitState {
     pending: BTreeMap<sys::TaskId, Weak<JoinState>>,
     /// Tasks from the arguments. Each is watched when it is first awaited.
     given: BTreeMap<sys::TaskId, Arc<JoinState>>,
+    /// Whether the task may join those, and has yet to watch them all.
+    may_watch_all: bool,
     /// The timers that have not been dropped.
     timers: BTreeMap<sys::TaskId, TimerState>,
     /// How often the host has been asked for ends.
@@ -130,6 +132,13 @@ impl JoinState {
         WAITS.with_borrow_mut(|waits| waits.pending.insert(self.id, Arc::downgrade(self)));
     }
 
+    fn watch(self: &Arc<Self>) {
+        if !self.watched.load(Relaxed) {
+            sys::watch(self.id);
+            self.expect_outcome();
+        }
+    }
+
     fn wakers(&self) -> MutexGuard<'_, Vec<Waker>> {
         self.wakers.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -173,10 +182,7 @@ impl JoinState {
         if let Some(polled) = self.take_look(waker) {
             return polled;
         }
-        if !self.watched.load(Relaxed) {
-            sys::watch(self.id);
-            self.expect_outcome();
-        }
+        self.watch();
         let turn = WAITS.with_borrow_mut(|waits| {
             waits.is_joining = true;
             waits.turn
@@ -219,6 +225,21 @@ pub(crate) fn given(id: sys::TaskId) -> Arc<JoinState> {
     WAITS.with_borrow_mut(|waits| {
         waits.given.entry(id).or_insert_with(|| JoinState::new(id, None)).clone()
     })
+}
+
+/// Says whether the task has the capability to join others.
+pub(crate) fn set_may_join(may_join: bool) {
+    WAITS.with_borrow_mut(|waits| waits.may_watch_all = may_join);
+}
+
+/// Call this before making a timer. Any task from the arguments may be raced against it, and the host orders
+/// a task's end before the timer's only if that task is watched by then.
+pub(crate) fn watch_given() {
+    let given = WAITS.with_borrow_mut(|waits| match std::mem::take(&mut waits.may_watch_all) {
+        true => Vec::from_iter(waits.given.values().cloned()),
+        false => Vec::new(),
+    });
+    given.iter().for_each(JoinState::watch);
 }
 
 pub(crate) fn start_timer(duration_ns: u64) -> sys::TaskId {

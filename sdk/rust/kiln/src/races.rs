@@ -8,7 +8,6 @@
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},
-    mem,
     task::Waker,
 };
 
@@ -22,14 +21,22 @@ struct Races {
     /// The places of the ends that no future has found ready, and that one still could.
     unseen_tasks: BTreeSet<u64>,
     unseen_timers: BTreeSet<u64>,
-    /// Those whose futures have given way, each with the round in which it last did.
-    giving_way: BTreeMap<u64, (u64, Vec<Waker>)>,
+    /// Those whose futures have given way, each with when it last did.
+    giving_way: BTreeMap<u64, (Moment, Vec<Waker>)>,
+    /// Rises whenever the earliest of those is let through.
+    turn: u64,
     /// Rises whenever an end is seen. The futures may then be in other races, and must give way afresh.
     round: u64,
     /// The end that need not give way again, until this round or the next turn is over.
     let_through: Option<u64>,
     /// The round in which a timer of zero was last dropped after giving way for nothing.
     starved_in: Option<u64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Moment {
+    round: u64,
+    turn: u64,
 }
 
 /// What has ended.
@@ -72,7 +79,7 @@ impl Drop for End {
         let _wakers = RACES.try_with(|races| {
             let mut races = races.borrow_mut();
             races.unseen(self.kind).remove(&self.place);
-            let (round, wakers) = races.giving_way.remove(&self.place)?;
+            let (Moment { round, .. }, wakers) = races.giving_way.remove(&self.place)?;
             // A loop that makes such a timer for each pass would otherwise never see one fire.
             races.starved_in = (self.kind == Kind::ZeroTimer).then_some(round);
             Some(wakers)
@@ -94,16 +101,19 @@ impl Races {
             || kind != Kind::Task && has_earlier(&self.unseen_tasks);
         let is_starved = kind == Kind::ZeroTimer && self.starved_in == Some(self.round);
         let mut to_wake = Vec::new();
-        if may_have_rival && !is_starved && self.let_through != Some(place) {
-            let (round, wakers) = self.giving_way.entry(place).or_insert((u64::MAX, Vec::new()));
+        if may_have_rival && !is_starved && !self.is_let_through(place) {
+            let (before, wakers) = self.giving_way.remove(&place).unzip();
+            let mut wakers = wakers.unwrap_or_default();
             if !wakers.last().is_some_and(|it| it.will_wake(&waker)) {
                 wakers.push(waker);
             }
-            // A loop of `now_or_never` never ends its turn, so to be polled again counts as that.
-            if mem::replace(round, self.round) == self.round {
+            let now = Moment { round: self.round, turn: self.turn };
+            self.giving_way.insert(place, (now, wakers));
+            // A loop of `now_or_never` never ends its turn, so to be polled twice in one counts as that.
+            if before == Some(now) {
                 to_wake = self.let_earliest_through();
             }
-            if self.let_through != Some(place) {
+            if !self.is_let_through(place) {
                 return (false, to_wake);
             }
         }
@@ -113,9 +123,15 @@ impl Races {
         (true, to_wake)
     }
 
+    /// An earlier end that has come to give way meanwhile may be its rival, and goes first.
+    fn is_let_through(&self, place: u64) -> bool {
+        self.let_through == Some(place) && self.giving_way.range(..place).next().is_none()
+    }
+
     fn let_earliest_through(&mut self) -> Vec<Waker> {
+        self.turn += 1;
         let earliest = self.giving_way.pop_first();
-        self.let_through = earliest.as_ref().filter(|it| it.1.0 == self.round).map(|it| it.0);
+        self.let_through = earliest.as_ref().filter(|it| it.1.0.round == self.round).map(|it| it.0);
         earliest.map(|(_, (_, wakers))| wakers).unwrap_or_default()
     }
 }

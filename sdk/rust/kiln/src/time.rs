@@ -33,6 +33,7 @@ pub fn sleep(duration: Duration) {
 /// It beats each task that ends after it is due, and loses to each that ended before.
 /// Once it has fired, the task's result is not reused: it may have been a timeout.
 pub fn timer(duration: Duration) -> Timer {
+    executor::watch_given();
     if duration.is_zero() {
         // The host refuses this if the task lacks the capability.
         sys::sleep(0);

@@ -19,7 +19,7 @@ const MISSED: Duration = Duration::from_millis(1);
 const MET: Duration = Duration::from_millis(200);
 
 /// Whether each test's child may end, and whether it has. In the test host, tasks share their statics.
-static GATES: [[AtomicBool; 2]; 14] = [const { [const { AtomicBool::new(false) }; 2] }; 14];
+static GATES: [[AtomicBool; 2]; 16] = [const { [const { AtomicBool::new(false) }; 2] }; 16];
 
 fn block_until(flag: &AtomicBool) {
     while !flag.load(SeqCst) {
@@ -229,4 +229,43 @@ async fn a_new_timer_in_each_round_fires_though_each_round_leaves_a_child_unjoin
 #[kiln::task(caps(join))]
 async fn outlast(task: Task<()>) {
     _ = task.await;
+}
+
+#[kiln::test]
+async fn a_late_child_loses_though_an_unrelated_end_is_unseen() {
+    let unjoined = kiln::spawn(nothing());
+    outlast(unjoined.clone()).await.unwrap();
+    let (child, timer) = unseen_race(14, MISSED).await;
+    time::timer(MISSED).await;
+    assert!(!does_first_win(child, timer).await);
+}
+
+#[kiln::test]
+async fn a_child_that_was_in_time_wins_though_an_unrelated_timer_is_unseen() {
+    let _unrelated = time::timer(Duration::ZERO);
+    let (child, timer) = unseen_race(15, MET).await;
+    time::timer(MISSED).await;
+    assert!(!does_first_win(timer, child).await);
+}
+
+#[kiln::task(caps(join, clock))]
+async fn race_given(task: Task<()>, timeout_ms: u64) -> bool {
+    let timer = time::timer(Duration::from_millis(timeout_ms));
+    time::timer(Duration::from_millis(timeout_ms + 1)).await;
+    does_first_win(timer, task).await
+}
+
+#[kiln::task(caps(clock))]
+async fn only_holds(_task: Task<()>) {
+    time::timer(MISSED).await;
+}
+
+#[kiln::test]
+async fn a_task_from_the_arguments_that_had_ended_beats_a_timer_that_fired_before_it_was_awaited() {
+    let task = kiln::spawn(nothing());
+    task.clone().await.unwrap();
+    for timeout_ms in [0, 1] {
+        assert!(!race_given(task.clone(), timeout_ms).await.unwrap());
+    }
+    only_holds(task).await.unwrap();
 }

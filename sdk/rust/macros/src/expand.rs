@@ -39,6 +39,8 @@ pub(crate) fn task(settings: TokenStream, function: TokenStream) -> Result<Token
     let name = name.as_str().unwrap_or_default().to_owned();
     let crate_name = std::env::var("CARGO_CRATE_NAME").unwrap_or_default();
     let natively = settings_for_tests(&crate_name, &declared);
+    let caps = declared.get("caps").and_then(Value::as_array);
+    let may_join = caps.is_some_and(|caps| caps.iter().any(|it| it == "join" || it == "spawn"));
     let manifest = manifest_section(declared, &params);
 
     let names: Vec<_> = params.iter().map(|param| &param.name).collect();
@@ -95,6 +97,7 @@ pub(crate) fn task(settings: TokenStream, function: TokenStream) -> Result<Token
             #[allow(dead_code)]
             const __KILN_ENTRYPOINT: ::kiln::__private::Entrypoint = ::kiln::__private::Entrypoint {
                 name: #name,
+                may_join: #may_join,
                 #[cfg(not(target_family = "wasm"))]
                 declared: #natively,
                 start: |args| ::kiln::__private::enter(args, #equality, |#tuple: #tuple_shape| async move {
