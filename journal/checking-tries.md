@@ -28,6 +28,8 @@ A guest learns only its try's number from Kiln. `check/tries.rs` judges the rest
 
 The hash is the hardest to see, probably because a replay that differs nearly always meets a marker or a known child that gives it away.
 
+Without sabotage 3,500 new seeds passed: 1,800 of `restarts` and 1,700 of `faults`. The busy machine had no time for more.
+
 **Two checks are weaker.** A restarted parent's clock need no longer cover its longest child, since the rule lets it lose the time for which the whole shard was down. Only a first attempt is held
 to that, and every attempt is now checked for gains. And an attempt whose whim has changed may hear or make any cancel, as long as it is not accepted.
 
