@@ -31,6 +31,7 @@ and mending that means scanning again, which is quadratic with a dyndep file for
 **Which Ninja.** 1.11 logs an output's time, and 1.13 the time at which its command started. Kiln follows 1.13.1, read from its source. The guess that 1.11 would always accept the result was wrong:
 a command that compiles and links lists its own object in its depfile, so it stayed stale for ever, as it does under 1.13. Copying 1.11 would miss every save during a compile.
 So in a log of 1.11, a step's date moves up to those of its depfile's files that are in the build folder, unless its sources are there too.
+That was first done only for local steps, and the case failed again once the farm accepted the object as a side file.
 A remote step is dated just before it is sent, so a source that is saved while it is queued or running is newer than its entry.
 Ninja dates a `restat` step by its output, and so misses such a save. On the farm that window would be far longer, so a remote `restat` step keeps its start.
 
@@ -40,6 +41,8 @@ After an ordinary failure it appends the old entry once more, since the next bui
 
 **No lock on the folder.** The old lock had to be dropped around every local step, because `meson test` builds in the same folder. With overlapping steps there is no moment to hold it.
 Instead each addition to a log opens the file, locks it, and reads it again if another program has changed it. That also covers CMake's `-t restat`, which replaces the file.
+
+**The clock.** Like Ninja 1.13, Kiln first read the time from `.ninja_lock`. Making and removing that changes the build folder's own time, which 1.11 does not, so a file with no name took its place.
 
 **The user's limits.** `kiln` raises its own limit on open files. Lowering it between `fork` and `exec` would give up `posix_spawn`, and lowering it around the call would race with other threads.
 So a shell sets it and then executes the step's shell. That costs one more `exec`, and only where the limit was raised.
