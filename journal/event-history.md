@@ -56,6 +56,7 @@ late child still wins if the parent was away. To hide ends from the poll that fo
 | A reading that equals the last need not be sent until a command follows. | Two tests of the shard measured a 10 s child as shorter. Two other causes were guessed first, and neither mended them. | Any reading is sent within 100 ms. The two guesses were real losses too, so the first reading after a command goes at once, and a grant says how long its leader held it. |
 | To be polled again in the same round means that a loop never ends its turn. | Tested independently: the loser of a race won if an unrelated end was unseen, since its poll in the next turn took the winner's place. | It must be in the same turn. |
 | A task from the arguments can be watched when it is first awaited. | Tested independently: a timer that had fired by then beat a task that had ended before it. | Starting a timer watches them all. |
+| A parent with a timer can be parked like any other, and a timer is progress. | `ledger-timer-parents-starve`: ticking parents came back ahead of their children for ever. | Such a parking counts as being put out. |
 | A cancel of any id with the timers' bit may be ignored. | The test of forged ids | Only that of a timer which the guest has started is. |
 | Python's own timers would do, since its waits are replayed. | Reading its loop: a late child won after a restart. | It uses the log's. |
 
@@ -66,3 +67,10 @@ late child still wins if the parent was away. To hide ends from the poll that fo
 - The shard's clock loses what a new leader did not see pass. That includes a stall in a term whose only entries reached it late, since it cannot tell those from a leader that had lost time.
 - A loop that polls a stream and only computes calls no host function, so it still never sees an end.
 - Abandoning a try's children is one step, as orphaning them was.
+
+## Scripts of earlier bugs
+
+| Script | Fate |
+|---|---|
+| `fresh-start-undoes-a-clients-cancel` | Retired. It expects the job to succeed after a fresh start above a cancelled step, and the rule now fails that job. `a_task_below_which_a_client_has_cancelled_a_step_fails_instead_of_starting_afresh` replaces it. |
+| `busy-parent-is-failed-as-stuck` | Its subject, the holding of lookalikes, is gone. It gave no verdict on a busy machine. |

@@ -253,7 +253,12 @@ impl Ledger {
                 }
             }
             Action::Park { open_children, others } => {
-                self.note_restart(attempt, TaskRestarts::note_parked);
+                // A parent that ticks comes straight back. That counts as being put out, so that it goes behind
+                // its children in the queue, or many such parents would keep those from ever starting.
+                match self.task(attempt.task).is_some_and(|it| it.running_timers > 0) {
+                    true => self.note_restart(attempt, TaskRestarts::note_put_out),
+                    false => self.note_restart(attempt, TaskRestarts::note_parked),
+                }
                 self.park(attempt, open_children, others);
             }
             Action::Evict { memory_bytes } => {

@@ -24,7 +24,7 @@ impl TaskRestarts {
         Self { is_unwanted: self.is_unwanted, ..Self::default() }
     }
 
-    /// A child or a timer has ended, so the next attempt will get further than the last.
+    /// A child has ended, so the next attempt will get further than the last.
     pub(crate) fn note_end(&mut self) {
         self.times_put_out = 0;
     }

@@ -60,7 +60,6 @@ impl Ledger {
         job.timers.insert(id, Timer::Fired { owner, number });
         let task = &mut job.tasks[&owner];
         task.running_timers -= 1;
-        task.restarts.note_end();
         task.note_progress();
         let node = task.live().first().map(|it| it.node);
         self.effects.extend(node.map(|node| Effect::NotifyParent { child: id, node }));

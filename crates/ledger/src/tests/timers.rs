@@ -113,3 +113,16 @@ fn a_parent_that_waits_for_a_timer_is_not_blamed_for_its_nodes_crashes() {
     }
     assert!(!rig.ledger.task(JOB.root()).unwrap().is_suspect());
 }
+
+#[test]
+fn a_parent_that_only_its_timers_wake_counts_as_put_out_each_time_that_it_is_parked() {
+    let mut rig = Rig::new();
+    for round in 1..=3 {
+        let root = rig.assign(JOB.root(), 0);
+        rig.skip_replay(root);
+        let (timer, _) = start_timer(&mut rig, root, SECOND);
+        rig.send_event(root, Action::Park { open_children: 0, others: vec![timer] });
+        advance_to(&mut rig, round * SECOND);
+    }
+    assert_eq!(rig.ledger.task(JOB.root()).unwrap().times_put_out(), 3);
+}
