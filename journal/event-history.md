@@ -65,6 +65,7 @@ late child still wins if the parent was away. To hide ends from the poll that fo
 - A retry repeats its uncached children, and they draw other random bytes. A parent's timer takes two commits. A parent that spawns all its children before it waits records nothing.
 - Cancelled tasks are no longer forgotten, so abandoned tries keep their room in the ledger until their job ends. Only a user's own `retries` can make that large.
 - The shard's clock loses what a new leader did not see pass. That includes a stall in a term whose only entries reached it late, since it cannot tell those from a leader that had lost time.
+- A restart loses as much of `monotonic` as the latest grant took to reach its node, which a permit bounds at 1.5 s. A slow link shows that. No timer is early for it.
 - A loop that polls a stream and only computes calls no host function, so it still never sees an end.
 - Abandoning a try's children is one step, as orphaning them was.
 
