@@ -36,6 +36,30 @@ impl Gated {
     }
 
     fn start_with(flags: &str, call: impl FnOnce(&Cluster) -> String) -> Self {
+        Self::start_meddling(flags, call, |_, _| {})
+    }
+
+    /// The maker's node is killed after it has given a blob to a child. Its next attempt returns that blob.
+    fn with_restarted_maker() -> Self {
+        Self::start_meddling(
+            "",
+            |_| "relay_made give_and_return".into(),
+            |cluster, job| {
+                let task = |at: usize| cluster.kiln(&["tasks", job]).ok()["tasks"][at].clone();
+                wait_until("it has spawned its child", || task(2)["entrypoint"] == "keep_gift");
+                cluster.kill(&text(&task(1)["attempts"][0]["node"]));
+                wait_until("it has restarted", || !task(1)["attempts"][1].is_null());
+                cluster.kiln(&["cancel", &text(&task(2)["task"])]).ok();
+            },
+        )
+    }
+
+    /// `meddle` is given the job on its way to the gate.
+    fn start_meddling(
+        flags: &str,
+        call: impl FnOnce(&Cluster) -> String,
+        meddle: impl FnOnce(&Cluster, &str),
+    ) -> Self {
         let cluster = with_stores(&format!("--slots 1 --set store.repair_delay_ms=600000 {flags}"));
         // The module is read before any of its holders goes.
         cluster.result("add 1 2 --label gate");
@@ -43,6 +67,7 @@ impl Gated {
         signal(&cluster, GATE, Signal::STOP);
         wait_until("the gate is shut", || !cluster.status().nodes[6].up);
         let job = cluster.submit(&call(&cluster));
+        meddle(&cluster, &job);
         wait_until("the job is at the gate", || {
             cluster.status().demand.iter().any(|it| it.labels.contains("gate"))
         });
@@ -178,11 +203,15 @@ fn a_reader_goes_on_once_a_lost_tree_and_the_blob_in_it_have_been_computed_again
 }
 
 fn assert_is_computed_again(maker: &str) {
-    let gated = Gated::start(|_| format!("relay_made {maker}"));
+    assert_gated_is_computed_again(&Gated::start(|_| format!("relay_made {maker}")), maker);
+}
+
+fn assert_gated_is_computed_again(gated: &Gated, maker: &str) {
+    let starts_before = starts(&gated.cluster, maker);
     gated.wipe_stores_and_open_gate();
     let out = gated.cluster.path("out");
     gated.cluster.kiln(&["get", &text(&gated.join()["result"]), "-o", &out]).ok();
-    assert!(starts(&gated.cluster, maker) > 1);
+    assert!(starts(&gated.cluster, maker) > starts_before.max(1));
 }
 
 #[test]
@@ -381,7 +410,7 @@ fn a_task_that_gathers_and_publishes_many_small_blobs_is_computed_again() {
 
 #[test]
 fn a_result_that_links_to_an_earlier_attempts_pack_outlives_each_of_its_holders() {
-    let gated = Gated::start(|_| "relay_made give_on_retry".into());
+    let gated = Gated::with_restarted_maker();
     let [last, others @ ..] = &gated.holders[..] else { panic!("nobody holds it") };
     others.iter().for_each(|name| gated.cluster.kill(name));
     gated.open_gate();
@@ -393,7 +422,7 @@ fn a_result_that_links_to_an_earlier_attempts_pack_outlives_each_of_its_holders(
 
 #[test]
 fn a_restarted_parent_that_returns_what_it_gave_to_a_child_is_computed_again() {
-    assert_is_computed_again("give_on_retry");
+    assert_gated_is_computed_again(&Gated::with_restarted_maker(), "give_and_return");
 }
 
 #[test]

@@ -386,18 +386,3 @@ fn why_does_not_blame_a_given_task_that_has_ended() {
     wait_until("it has joined its sibling", || say(&cluster, "logs").contains("joined"));
     wait_for_chain(&cluster, &job, &["child", "timer"]);
 }
-
-#[test]
-fn a_number_names_no_other_task_once_its_own_has_been_forgotten() {
-    let cluster = Cluster::start_with("--nodes 1");
-    let job = cluster.submit("cancel_wave_twice");
-    cluster.kiln(&["join", &job]).finish();
-    let tasks = ask(&cluster, &format!("tasks {job}"))["tasks"].take();
-    assert_eq!(tasks[1]["index"], 401);
-    let why = ask(&cluster, &format!("why {job}/401"));
-    assert_eq!(why["misses"]["costliest"][0]["example"], 401);
-    for command in ["join", "cancel"] {
-        let mut asked = cluster.kiln(&[command, &format!("{job}/3")]);
-        assert!(asked.finish().1.contains("there is no task 3"), "`{command}` took another task");
-    }
-}

@@ -220,7 +220,7 @@ async fn relay_made(maker: String) -> Result<Tree> {
         "publish_small" => publish_small().await?,
         "wrap_twice" => wrap_twice().await?,
         "wrap_in_time" => wrap_in_time().await?,
-        "give_on_retry" => give_on_retry().await?,
+        "give_and_return" => give_and_return().await?,
         _ => have_tree_copied().await?,
     };
     pass_gate().await?;
@@ -283,18 +283,17 @@ async fn make_small_and_log() -> Result<()> {
     Ok(())
 }
 
-/// Gives a blob to a child, and fails. Its next attempt gives that blob in a tree, at `part`.
-#[kiln::task(caps(spawn, write, clock), retries = 1)]
-async fn give_on_retry() -> Result<Tree> {
-    let (began, part) = (SystemTime::now(), noise(1, 1_600_000)?);
-    assert!(time_of_gift(part).await? < began, "this is the first attempt");
+/// Gives a blob to a child, and waits until that is cancelled. Then it gives the blob in a tree, at `part`.
+#[kiln::task(caps(spawn, write), grants(clock))]
+async fn give_and_return() -> Result<Tree> {
+    let part = noise(1, 1_600_000)?;
+    _ = keep_gift(part).await;
     Tree::from_paths([("part", part)])
 }
 
-/// It is cached, so that a retry finds the time that the first try was given.
-#[kiln::task(caps(clock), cache)]
-async fn time_of_gift(_part: Blob) -> SystemTime {
-    SystemTime::now()
+#[kiln::task(caps(clock))]
+async fn keep_gift(_part: Blob) {
+    time::timer(std::time::Duration::from_secs(3600)).await;
 }
 
 /// Gives each of `count` children a megabyte of its own, and passes the gate. Those differ on each

@@ -43,7 +43,11 @@ async fn race_late(timeout_ms: u64) -> Result<(Vec<String>, u64)> {
     let [quick, slow] = [0, timeout_ms + 500].map(|ms| kiln::spawn(crate::clocks::timer(ms)));
     time::timer(Duration::from_millis(timeout_ms + 100)).await;
     let mut winners = Vec::new();
-    winners.push(if let Either::Left(_) = select(&mut timer, quick).await { "timer" } else { "quick" });
+    winners.push(if let Either::Left(_) = select(&mut timer, quick).await {
+        "timer"
+    } else {
+        "quick"
+    });
     winners.push(if let Either::Left(_) = select(slow, timer).await { "slow" } else { "timer" });
     Ok((winners.into_iter().map(String::from).collect(), time::monotonic().as_millis() as u64))
 }
@@ -56,7 +60,9 @@ async fn spawn_with_readings(count: u32) -> Result<()> {
         let spins = (0..).take_while(|_| time::processor() < until && now_us() > 0).count() as u64;
         std::thread::sleep(Duration::from_millis(1));
         let child = kiln::spawn(crate::add(spins + now_us(), time::monotonic().as_nanos() as u64));
-        if let Either::Right(((), late)) = select(child, time::timer(Duration::from_millis(3))).await {
+        if let Either::Right(((), late)) =
+            select(child, time::timer(Duration::from_millis(3))).await
+        {
             late.cancel();
         }
     }

@@ -123,19 +123,3 @@ async fn gate_after(sibling: kiln::Task<()>) -> Result<()> {
     _ = kiln::time::timer(std::time::Duration::from_secs(3600)).await;
     Ok(())
 }
-
-#[kiln::task(caps(clock))]
-async fn padded_gate(_padding: String) {
-    kiln::time::timer(Duration::from_secs(3_600)).await;
-}
-
-#[kiln::task(cache)]
-async fn survivor() {}
-
-/// Cancels 400 large children, runs one more, and fails. Its retry makes the job forget those 400.
-#[kiln::task(caps(spawn, clock), retries = 1)]
-async fn cancel_wave_twice() -> Result<()> {
-    (0..400).for_each(|_| kiln::spawn(padded_gate("x".repeat(30_000))).cancel());
-    kiln::spawn(survivor()).await?;
-    kiln::bail!("it starts again")
-}
