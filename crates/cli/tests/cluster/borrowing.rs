@@ -49,7 +49,6 @@ impl Gated {
                 wait_until("it has spawned its child", || task(2)["entrypoint"] == "keep_gift");
                 cluster.kill(&text(&task(1)["attempts"][0]["node"]));
                 wait_until("it has restarted", || !task(1)["attempts"][1].is_null());
-                cluster.kiln(&["cancel", &text(&task(2)["task"])]).ok();
             },
         )
     }

@@ -12,7 +12,11 @@ use kiln_types::{Object, Outcome, PackId, Spec, Stopped, TaskId};
 use tokio::time::timeout;
 
 use super::Attempt;
-use crate::{history::Command, slots::AwayReason, state::Unsent};
+use crate::{
+    history::Command,
+    slots::AwayReason,
+    state::{Awaited, Unsent},
+};
 
 /// A spawn or a cancel that waits longer than this for the ledger gives up its slot.
 const COMMAND_HOLDS_SLOT_FOR: Duration = Duration::from_millis(250);
@@ -57,7 +61,7 @@ impl Attempt {
         let mut state = self.shared.state.lock();
         let at_wake = self.phases_at_wake().unwrap_or_default();
         spawn.phases = state.slots.phases(self.id).map(|total| PhaseMarks { at_wake, total });
-        state.await_task(self.id, child, true);
+        state.await_task(self.id, child, Awaited::Child);
         state.send_spawn(self.id, spawn);
         self.check_live()
     }
@@ -73,7 +77,7 @@ impl Attempt {
         let event = |commands| Unsent::Event(Action::StartTimer { duration, commands });
         // Its end cannot be missed, since it is awaited before the ledger hears of it.
         let timer = self.history.lock().next_timer();
-        self.shared.state.lock().await_task(self.id, timer, false);
+        self.shared.state.lock().await_task(self.id, timer, Awaited::Timer);
         self.command(Command::StartTimer(duration), event)?;
         self.check_live().map(|()| timer)
     }
@@ -113,7 +117,7 @@ impl Attempt {
             let has_any = state
                 .attempts
                 .get(&self.id)
-                .is_some_and(|it| it.open.values().any(|&is_child| is_child));
+                .is_some_and(|it| it.open.values().any(|&it| it == Awaited::Child));
             if has_any {
                 state.send_event(self.id, Action::Return);
             }

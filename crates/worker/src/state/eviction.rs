@@ -17,7 +17,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 use kiln_protocol::events::Action;
 use kiln_types::AttemptId;
 
-use super::{AttemptState, WorkerState};
+use super::{AttemptState, Awaited, WorkerState};
 
 /// How many parents in a queue are examined to find one that can be evicted now.
 const CANDIDATES: usize = 64;
@@ -70,6 +70,11 @@ impl AttemptState {
     pub(crate) fn waits_without_timer(&self) -> bool {
         self.waiting.is_some_and(|wait| !wait.has_timer)
     }
+
+    /// Whether it waits for a task, and not only for timers.
+    pub(crate) fn waits_for_tasks(&self) -> bool {
+        self.waits_without_timer() && self.open.values().any(|&it| it != Awaited::Timer)
+    }
 }
 
 impl WorkerState {
@@ -121,7 +126,8 @@ impl WorkerState {
     /// for its timers, but knows nothing of a wait's timeout.
     pub(crate) fn park_action(&self, id: AttemptId) -> Option<Action> {
         let open = &self.attempts.get(&id).filter(|record| record.waits_without_timer())?.open;
-        let others: Vec<_> = open.iter().filter(|(_, child)| !**child).map(|it| *it.0).collect();
+        let others: Vec<_> =
+            open.iter().filter(|it| *it.1 != Awaited::Child).map(|it| *it.0).collect();
         let open_children = (open.len() - others.len()) as u32;
         Some(Action::Park { open_children, others })
     }

@@ -97,8 +97,8 @@ pub(crate) struct AttemptState {
     pub(crate) is_tainted: bool,
     /// Whom to tell if its outcome is accepted.
     pub(crate) on_accepted: Option<oneshot::Sender<()>>,
-    /// The tasks and timers that it waits for, each with whether it is a child.
-    pub(crate) open: BTreeMap<TaskId, bool>,
+    /// The tasks and timers that it waits for.
+    pub(crate) open: BTreeMap<TaskId, Awaited>,
     /// Outcomes that it has not collected.
     pub(crate) ended: Mailbox,
     /// Its events that wait behind a child which has yet to be sent.
@@ -112,6 +112,15 @@ pub(crate) struct AttemptState {
     pub(crate) footprint: Footprint,
     /// Set while it is one of the [`WaitingParents`].
     pub(crate) waiting: Option<WaitState>,
+}
+
+/// What an attempt waits for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Awaited {
+    Child,
+    /// A task from its arguments.
+    Given,
+    Timer,
 }
 
 impl WorkerState {
@@ -238,7 +247,7 @@ impl WorkerState {
 
     /// Asks the leader to report the outcome of `task`, which is not one of the attempt's children.
     pub(crate) fn watch(&mut self, id: AttemptId, task: TaskId) {
-        self.await_task(id, task, false);
+        self.await_task(id, task, Awaited::Given);
         let number = self.outbox_of(id).watch(task);
         self.attempts.entry(id).and_modify(|record| record.last_watch = number);
     }
@@ -275,13 +284,13 @@ impl WorkerState {
     }
 
     /// Arranges for the outcome of `task` to be delivered to the attempt's mailbox.
-    pub(crate) fn await_task(&mut self, id: AttemptId, task: TaskId, is_child: bool) {
+    pub(crate) fn await_task(&mut self, id: AttemptId, task: TaskId, kind: Awaited) {
         let Some(record) = self.attempts.get_mut(&id) else { return };
-        if is_child {
+        if kind == Awaited::Child {
             (record.is_parent, record.is_catching_up) = (true, false);
             self.slots.set_is_parent(id, true);
         }
-        if record.open.insert(task, is_child).is_none() {
+        if record.open.insert(task, kind).is_none() {
             self.outbox_of(id).awaited.entry(task).or_default().insert(id);
         }
     }

@@ -283,17 +283,18 @@ async fn make_small_and_log() -> Result<()> {
     Ok(())
 }
 
-/// Gives a blob to a child, and waits until that is cancelled. Then it gives the blob in a tree, at `part`.
+/// Gives a blob to a child, and waits for that. Then it gives the blob in a tree, at `part`.
 #[kiln::task(caps(spawn, write), grants(clock))]
 async fn give_and_return() -> Result<Tree> {
     let part = noise(1, 1_600_000)?;
-    _ = keep_gift(part).await;
+    keep_gift(part).await?;
     Tree::from_paths([("part", part)])
 }
 
+/// Takes long enough for a test to restart its parent meanwhile.
 #[kiln::task(caps(clock))]
 async fn keep_gift(_part: Blob) {
-    time::timer(std::time::Duration::from_secs(3600)).await;
+    time::timer(std::time::Duration::from_secs(15)).await;
 }
 
 /// Gives each of `count` children a megabyte of its own, and passes the gate. Those differ on each
