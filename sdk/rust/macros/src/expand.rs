@@ -39,9 +39,7 @@ pub(crate) fn task(settings: TokenStream, function: TokenStream) -> Result<Token
     let name = name.as_str().unwrap_or_default().to_owned();
     let crate_name = std::env::var("CARGO_CRATE_NAME").unwrap_or_default();
     let natively = settings_for_tests(&crate_name, &declared);
-    let caps = declared.get("caps").and_then(Value::as_array);
-    let may_join = caps.is_some_and(|caps| caps.iter().any(|it| it == "join" || it == "spawn"));
-    let manifest = manifest_section(declared, &params);
+    let (may_join, manifest) = (may_join(&declared), manifest_section(declared, &params));
 
     let names: Vec<_> = params.iter().map(|param| &param.name).collect();
     let shapes: Vec<_> = params.iter().map(|param| param.shape).collect();
@@ -112,6 +110,11 @@ pub(crate) fn task(settings: TokenStream, function: TokenStream) -> Result<Token
             ::kiln::__private::inventory::submit!(__KILN_ENTRYPOINT);
         };
     })
+}
+
+fn may_join(declared: &Map<String, Value>) -> bool {
+    let caps = declared.get("caps").and_then(Value::as_array);
+    caps.is_some_and(|caps| caps.iter().any(|it| it == "join" || it == "spawn"))
 }
 
 /// This type's `==`, if it has one.
