@@ -227,6 +227,11 @@ pub(crate) fn given(id: sys::TaskId) -> Arc<JoinState> {
     })
 }
 
+/// A task that is only named, and never awaited.
+pub(crate) fn unwatched(id: sys::TaskId) -> Arc<JoinState> {
+    JoinState::new(id, None)
+}
+
 /// Says whether the task has the capability to join others.
 pub(crate) fn set_may_join(may_join: bool) {
     WAITS.with_borrow_mut(|waits| waits.may_watch_all = may_join);

@@ -131,6 +131,11 @@ fn in_tables<T>(code: impl FnOnce(&mut Tables) -> Option<T>) -> Option<T> {
     TABLES.with_borrow_mut(|tables| code(tables.as_mut()?))
 }
 
+/// Whether the value that is being decoded has come from another task, and is not a sender's own copy.
+pub(crate) fn is_incoming() -> bool {
+    in_tables(|it| Some(it.is_incoming)) == Some(true)
+}
+
 /// Who is to decode a value.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Reader {
@@ -191,7 +196,7 @@ impl Receiver for Incoming {
         }
         let text = (form == Form::Text).then(|| sys::describe(handle.id));
         // A sender that reads its own value back keeps nothing.
-        if in_tables(|it| Some(it.is_incoming)) == Some(true) {
+        if is_incoming() {
             LENT.with_borrow_mut(|lent| {
                 lent.handles.insert(handle);
                 lent.texts.extend(text.clone().map(|text| (text, handle)));

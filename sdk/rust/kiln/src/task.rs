@@ -108,6 +108,12 @@ impl<T> Serialize for Task<T> {
 
 impl<'de, T> Deserialize<'de> for Task<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        Ok(Self::new(Ok(executor::given(payload::deserialize_task(deserializer)?))))
+        let id = payload::deserialize_task(deserializer)?;
+        // A sender's copy of its own value may name its own child, which must not count as given.
+        Ok(Self::new(Ok(if payload::is_incoming() {
+            executor::given(id)
+        } else {
+            executor::unwatched(id)
+        })))
     }
 }

@@ -140,3 +140,12 @@ async fn a_buffered_field_that_is_written_under_another_name_is_refused() -> Res
     assert_refused(paint(Paint::Flat { tint: Some(1) }).await, "would arrive changed");
     paint(Paint::Flat { tint: None }).await
 }
+
+#[kiln::test]
+async fn a_child_that_was_passed_on_can_still_be_joined_after_a_timer() -> Result<()> {
+    let child = kiln::spawn(size());
+    let other = kiln::spawn(scaled(Plain { scale: 3 }, Pending::Size { of: child.clone() }));
+    kiln::time::timer(std::time::Duration::from_millis(1)).await;
+    assert_eq!((child.await?, other.await?), (7, 21));
+    Ok(())
+}
