@@ -41,3 +41,15 @@ offered a result, and one of those must be no zombie. A guest's cancel is no lon
 The first run of `a_zombies_result_is_refused_even_if_it_comes_first` gave up waiting for the zombies' results. They waited on timers, which a node that is cut off never hears now.
 The other zombie scenarios had the same flaw, and might have passed with zombies that did nothing. A long sleep would not do, since its replacement would end at the same moment as the zombie.
 So they take many sleeps of 90 ms, which nothing records. Those keep a slot, so the zombie scenarios have 112 slots a node in place of 48.
+
+## Reviewed independently
+
+A reader compared these checkers with a5f5ea1a's. Both old allowances are gone, and the scenarios of racks and forcing are as strict. Two weaker tests were mended:
+the publishing zombie now naps like the others, and the test of two racks has silent, failing and hung replicas again. Those two repairs have had no second reader. **Four checks are still weaker:**
+
+| Where | What it lets through | The repair |
+|---|---|---|
+| `testing/sim/src/workload/pipelines.rs` | Any loss of a restarted parent's clock. So `a_parents_clock_counts_a_stall` cannot catch its bug. | Allow only the shard's outages, and 1.5 s for each restart. |
+| `testing/sim/src/check.rs`, `check/tries.rs` | A different whim counts as divergence with no history to contradict. That exempts real cancels from promise 4, and excuses a try with no cause. | Require an earlier attempt with recorded steps that differ. |
+| `deal_noise` in `testing/guests/probes` | It drew on `processor()` to be unrepeatable, and that is now replayed. | Give it another source. |
+| `testing/faults/src/check/one_attempt.rs` | A zombie and its replacement share a nonce. Once both have offered a result, accepting the zombie's cannot be seen. | Trace and check the accepted attempt's number, and sabotage the fence. |

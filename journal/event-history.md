@@ -74,4 +74,14 @@ late child still wins if the parent was away. To hide ends from the poll that fo
 | Script | Fate |
 |---|---|
 | `fresh-start-undoes-a-clients-cancel` | Retired. It expects the job to succeed after a fresh start above a cancelled step, and the rule now fails that job. `a_task_below_which_a_client_has_cancelled_a_step_fails_instead_of_starting_afresh` replaces it. |
-| `busy-parent-is-failed-as-stuck` | Its subject, the holding of lookalikes, is gone. It gave no verdict on a busy machine. |
+| `busy-parent-is-failed-as-stuck` | Retired. It expects a retry after a client's cancel, which the rule withdraws. |
+| `upgrade-cancels-a-step-that-nobody-cancelled`, `upgrade-swaps-two-branches-results` | Not run on format 13. |
+| `upgrade-redraws-a-parents-random-id`, `upload-to-old-leaders-blames-the-store` | Retired. They need nodes of two releases at once, which now refuse each other. |
+
+## Found afterwards
+
+- Independent testing found two wrong races on the first landing, and both are fixed: an unrelated earlier end let the loser win, and a timer beat a task from the arguments that had ended first.
+- The second fix watches every given task when the first timer is made. But a sender decodes a copy of its own arguments, and that had entered its own children as given.
+  Watching one again replaced the state that its real handle waited on. The SDK's stand-in showed it as an overflow. A copy now enters nothing.
+- Two tests restarted a parent by a retry, which used to keep its children. They now kill its node. The test of forgotten tasks is gone with them, since a job forgets none.
+- A parent that returns a blob which it had stored in an earlier attempt is not recomputed: its recomputations fail, and its parent makes a fresh start. So a client's cancel below it fails the job if that blob is lost. Why they fail was not traced.

@@ -116,6 +116,7 @@ impl Farm {
             self.cluster.kill(node).await;
         }
         for &node in &kept {
+            self.cluster.nodes[node].disk.set_failing(false);
             self.cluster.nodes[node].disk.restore(&images[node]);
             self.cluster.nodes[node].disk.set_sync_time(Duration::ZERO);
             self.cluster.start(node).await;
@@ -212,6 +213,22 @@ async fn a_dead_replica_is_replaced_only_on_its_own_side() {
     farm.cluster.until("it is replaced", |it| it.role(6) == Some(ReplicaRole::Voter)).await;
     farm.until_voters_are("aabb").await;
     farm.assert_commit_outlives('a').await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_is_on_both_sides_though_a_replica_is_silent_failing_or_hung() {
+    for fault in ["silent", "failing", "hung"] {
+        let farm = Farm::new(Sides::Racks, "aabbaab", 4).await;
+        let node = &farm.cluster.nodes[2];
+        match fault {
+            "silent" => node.endpoint.cut(),
+            "failing" => node.disk.set_failing(true),
+            _ => node.disk.set_sync_time(Duration::from_secs(3600)),
+        }
+        farm.offer_all_up().await;
+        // It fails if the commit is lost. The forcing may warn, since it cannot ask that replica.
+        farm.lose_side('a').await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -61,7 +61,7 @@ async fn haunt(trial: &mut Trial, kind: Kind, victim: usize, cut_s: f64) -> Resu
         Plan { depth: 1, width: 1, rivals: true, witness: true, work: Work::Naps, ..leaf.clone() };
     // One sort of parent has cancelled a child before the cut. The other spawns and cancels after it.
     let plans = [
-        Plan { output_bytes: 30_000, ..leaf.clone() },
+        Plan { output_bytes: 30_000, work: Work::Naps, ..leaf.clone() },
         Plan { parent_ms: 2_000, output_bytes: 30_000, ..parent.clone() },
         parent,
         // These leaves' results need no peer, so they reach the ledger as soon as the cut heals.

@@ -1,7 +1,5 @@
 //! Results that refer to what other tasks wrote.
 
-use std::time::SystemTime;
-
 use futures::future::try_join_all;
 use kiln::{Blob, Result, Task, Tree, time};
 
