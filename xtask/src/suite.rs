@@ -195,6 +195,10 @@ fn check_guests(workspace: &str) -> Failures {
     in_turn(checks.map(|words| {
         let mut command = without_debug_info(cargo(words));
         command.current_dir(root().join(workspace));
+        // Another Cargo lists the files of the crate around this guest, and fails if a folder vanishes.
+        if workspace.starts_with("crates/") {
+            command.env("CARGO_TARGET_DIR", root().join("target/guest"));
+        }
         command
     }))
 }
