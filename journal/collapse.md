@@ -107,7 +107,7 @@ No job failed in any run that had Raft's thread and slack. **A failover is no fa
 
 Those 78 were lost in groups of 20 to 30, 7 to 10 s after the election. That fits the probers, but the log does not say who reported a node.
 
-**CI has no test of the whole collapse yet.** The run of 150 nodes is meant to be one, judged by having no failed job, lost node, quarantine, lapse or second new leadership. It failed on the last code that it met, as the table shows:
+**CI has no test of the whole collapse yet.** dc2de1ec has the test, which the next commit removed. The run of 150 nodes is meant to be one, judged by having no failed job, lost node, quarantine, lapse or second new leadership. It failed on the last code that it met, as the table shows:
 
     bench/failover.py target/debug/kiln --nodes 150 --shards 4 --replica-cores 1 --descriptors 640 --runs killed --seed 67
 

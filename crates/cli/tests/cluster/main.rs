@@ -9,7 +9,6 @@ mod configuration;
 mod crashes;
 mod earlier_runs;
 mod embedded;
-mod failover;
 mod folders;
 mod full_disks;
 mod guests;

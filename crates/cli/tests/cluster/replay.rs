@@ -21,7 +21,7 @@ impl Run {
     }
 }
 
-pub fn script(name: &str) -> Command {
+fn script(name: &str) -> Command {
     let mut command = Command::new("python3");
     command.arg(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../bench").join(name));
     command
