@@ -85,3 +85,17 @@ late child still wins if the parent was away. To hide ends from the poll that fo
   Watching one again replaced the state that its real handle waited on. The SDK's stand-in showed it as an overflow. A copy now enters nothing.
 - Two tests restarted a parent by a retry, which used to keep its children. They now kill its node. The test of forgotten tasks is gone with them, since a job forgets none.
 - A parent that returns a blob which it had stored in an earlier attempt is not recomputed: its recomputations fail, and its parent makes a fresh start. So a client's cancel below it fails the job if that blob is lost. Why they fail was not traced.
+
+## What format 13's rules cost together
+
+`bench/run.py release tiny chain --seed 738461` ran on 32 cores, on a5f5ea1a and 6511a9ee in turn. Every answer was right. The figures cover all of this format's changes, and not the restart rule alone.
+
+| | a5f5ea1a | 6511a9ee |
+|---|---|---|
+| `release`, s | 35.9, 37.0, 32.1 | 36.7, 33.2, 32.4 |
+| Everyday p99, ms | 362, 489, 260 | 395, 386, 253 |
+| `tiny`, s | 1.07, 1.04, 0.76 | 1.09, 0.82, 0.81 |
+| `chain`, s | 3.62, 3.00, 2.67 | 3.58, 2.71, 2.65 |
+| Waiting for the host's processors, s | 102, 133, 1 | 115, 7, 1 |
+
+The host was noisy, so only the last pair can be compared, and one pair proves no difference. In it `release` took 0.8% longer, `tiny` 6% longer with 13% more processor time, and `chain` no longer.
