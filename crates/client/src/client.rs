@@ -154,6 +154,7 @@ impl Client {
     /// Like [`submit`](Self::submit), with an id from [`new_id`](Self::new_id). If the job's key
     /// already names a job, that job's id is returned instead.
     pub async fn submit_as(&self, job: &JobRequest, id: JobId) -> Result<JobId, Error> {
+        job.options.check().map_err(SubmitError::from)?;
         // The shard checks this too, but very large arguments would not fit in a frame to get
         // there.
         let size_bytes = job.args.size_bytes();

@@ -117,7 +117,7 @@ impl Error {
             }
             Self::Store(StoreError::Local(_)) => "io",
             Self::Store(_) => "bad_object",
-            Self::BadArguments(_) => "bad_arguments",
+            Self::BadArguments(_) | Self::Submit(SubmitError::BadOptions(_)) => "bad_arguments",
             Self::BadResult(_) => "bad_result",
             Self::WrongKind(_) => "wrong_kind",
             Self::UnknownTask(_) => "unknown_task",

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use kiln_protocol::{Counts, Ended, Overrides, Submit};
-use kiln_types::{Caps, Handle, JobId, NAMED_OBJECTS, Object, Outcome, Payload};
+use kiln_types::{Caps, Handle, JobId, JobOptions, NAMED_OBJECTS, Object, Outcome, Payload};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{Error, decode, encode_args};
@@ -31,6 +31,8 @@ pub struct JobRequest {
     pub overrides: Overrides,
     /// Whether its tasks may reuse earlier results. The default is true.
     pub reuse: bool,
+    /// Its name, who may see it, and how urgent it is.
+    pub options: JobOptions,
 }
 
 impl JobRequest {
@@ -52,18 +54,19 @@ impl JobRequest {
             allow: Caps::all(),
             overrides: Overrides::default(),
             reuse: true,
+            options: JobOptions::default(),
         }
     }
 
     /// The call that submits it under the id `job`.
     pub fn request(&self, job: JobId) -> Submit {
-        let Self { module, entrypoint, args, names, key, user, allow, overrides, reuse } =
+        let Self { module, entrypoint, args, names, key, user, allow, overrides, reuse, options } =
             self.clone();
         let name = |object: &Object| names.get(&object.handle).cloned().unwrap_or_default();
         let mut paths = Vec::from_iter(args.objects.iter().take(NAMED_OBJECTS).map(name));
         while paths.pop_if(|path| path.is_empty()).is_some() {}
         let key = Some(key);
-        Submit { job, key, user, module, entrypoint, args, paths, allow, overrides, reuse }
+        Submit { job, key, user, module, entrypoint, args, paths, allow, overrides, reuse, options }
     }
 }
 

@@ -110,6 +110,7 @@ impl Shard {
             default_quota_bytes: 0,
             stand_ins,
             secret: Default::default(),
+            options: Default::default(),
         }));
         self.apply(LedgerCommand::Cancel { task: job.root() });
     }

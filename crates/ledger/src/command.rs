@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use kiln_protocol::{Liveness, events::AttemptEvent};
 use kiln_types::{
-    AttemptId, Incarnation, JobId, JobKey, JobSecret, NodeId, NodeInfo, NodeRef, Payload,
-    PoolShape, Spec, TaskId, WriterId,
+    AttemptId, Incarnation, JobId, JobKey, JobOptions, JobSecret, NodeId, NodeInfo, NodeRef,
+    Payload, PoolShape, Spec, TaskId, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -74,7 +74,7 @@ pub enum LedgerCommand {
 pub struct Submission {
     /// The id that the client chose.
     pub job: JobId,
-    /// The hash of the name that the user gave the job, if any. A later submit with the same key
+    /// The hash of the job's idempotency key, if it has one. A later submit with the same key
     /// finds this job.
     pub key: Option<JobKey>,
     /// Who owns it.
@@ -91,6 +91,8 @@ pub struct Submission {
     /// Drawn by the node that took the submit.
     #[serde(default)]
     pub secret: JobSecret,
+    /// Its name, who may see it, and how urgent it is.
+    pub options: JobOptions,
 }
 
 /// A consequence of a command that the leader must act on. Followers discard effects.

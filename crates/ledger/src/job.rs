@@ -3,12 +3,13 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
+    time::Duration,
 };
 
 use kiln_protocol::{Counts, events::Commands, session::RecomputeTarget, watch::TaskHistory};
 use kiln_types::{
-    Equivalent, Hint, JobKey, JobSecret, Near, NodeRef, Object, Outcome, Payload, Publication,
-    Rules, Spec, TaskId, WriterId,
+    Equivalent, Hint, JobKey, JobOptions, JobSecret, Near, NodeRef, Object, Outcome, Payload,
+    Publication, Rules, Spec, TaskId, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,12 @@ pub struct Job {
     pub user: Arc<str>,
     /// Whether its tasks may reuse earlier results.
     pub reuse: bool,
+    /// Its name, who may see it, and how urgent it is.
+    #[serde(default)]
+    pub options: JobOptions,
+    /// When it fails, by the shard's clock, if it has a deadline.
+    #[serde(default)]
+    pub(crate) due: Option<Duration>,
     /// The rules under which it began, which its guests keep.
     #[serde(default = "Rules::unstated")]
     pub rules: Rules,
@@ -302,6 +309,7 @@ impl Job {
             |(&id, root): (&TaskId, &Task)| (id, Task { children: Vec::new(), ..root.clone() });
         Self {
             user: self.user.clone(),
+            options: self.options.clone(),
             tasks: self.tasks.first().map(root).into_iter().collect(),
             activity: self.activity.clone(),
             published: self.published.clone(),

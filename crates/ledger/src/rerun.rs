@@ -62,6 +62,7 @@ impl Submission {
             default_quota_bytes: 0,
             stand_ins,
             secret: Default::default(),
+            options: Default::default(),
         }))
     }
 
@@ -69,7 +70,8 @@ impl Submission {
     pub(crate) fn size_bytes(&self) -> u64 {
         let stand_ins =
             self.stand_ins.iter().map(|it| it.spec.size_bytes() + it.outcome.size_bytes());
-        stand_ins.chain([self.spec.size_bytes()]).map(|it| TASK_BYTES + it as u64).sum()
+        let root = self.spec.size_bytes() + self.options.size_bytes();
+        stand_ins.chain([root]).map(|it| TASK_BYTES + it as u64).sum()
     }
 
     /// The objects that the job's root is given, in its spec or as the results of stand-ins.

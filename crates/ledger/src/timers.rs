@@ -3,10 +3,11 @@
 //! Each entry of the log carries a reading of the *shard's clock* (`shard/clock.rs`), which never runs
 //! faster than real time. A timer counts from the entry that started it, and fires just before the first
 //! entry at or past its deadline. So it is never early, and whatever ends later has a higher number.
+//! A job's deadline is kept in the same way, under its root's id.
 
 use std::time::Duration;
 
-use kiln_types::{AttemptId, TaskId};
+use kiln_types::{AttemptId, Failure, FailureKind, TaskId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Effect, Ledger, history::CommandDetails};
@@ -47,11 +48,22 @@ impl Ledger {
         self.clock = self.clock.max(clock);
         let due = self.deadlines.iter().take_while(|&&(deadline, _)| deadline <= self.clock);
         for (deadline, id) in Vec::from_iter(due.take(MAX_FIRED_AT_ONCE).copied()) {
-            self.deadlines.remove(&(deadline, id));
-            self.fire(id);
+            match self.deadlines.remove(&(deadline, id)) {
+                // Its job has just failed for its own deadline.
+                false => {}
+                true if id.is_root() => self.fail_for_deadline(id),
+                true => self.fire(id),
+            }
         }
         self.update_history(CommandDetails::default());
         effects.append(&mut self.effects);
+    }
+
+    fn fail_for_deadline(&mut self, root: TaskId) {
+        let allowed = self.live_job_mut(root.job).options.deadline.unwrap_or_default();
+        let message = format!("the job had not ended after {} s", allowed.as_secs_f64());
+        self.end(root, Failure::new(FailureKind::Deadline, message).into());
+        self.review_room();
     }
 
     fn fire(&mut self, id: TaskId) {

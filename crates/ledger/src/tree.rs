@@ -8,7 +8,8 @@ use kiln_types::{
 };
 
 use crate::{
-    Effect, Job, Ledger, Submission, Task, TaskState, attempts::AttemptExit, room::TASK_BYTES,
+    Effect, Job, Ledger, Submission, Task, TaskState, attempts::AttemptExit, restarts::Weight,
+    room::TASK_BYTES,
 };
 
 /// With [`MAX_JOB_BYTES`], keeps a job that spawns without end from filling its shard.
@@ -30,11 +31,23 @@ impl Ledger {
         if !self.would_accept(&submission) {
             return self.note_repeat(submission.job, submission.key, submission.user);
         }
-        let Submission { job: id, key, user, spec, reuse, default_quota_bytes, stand_ins, secret } =
-            submission;
+        let Submission {
+            job: id,
+            key,
+            user,
+            spec,
+            reuse,
+            default_quota_bytes,
+            stand_ins,
+            secret,
+            options,
+        } = submission;
+        let labels = Weight { size_bytes: options.size_bytes() as u64, ..Weight::default() };
         let mut job = Job {
             user,
             reuse,
+            due: options.deadline.map(|it| self.clock.saturating_add(it)),
+            options,
             rules: Rules::default(),
             secret,
             default_quota_bytes,
@@ -56,6 +69,8 @@ impl Ledger {
             inherited: Default::default(),
         };
         job.add_task(id.root(), Task::new(spec));
+        job.add_weight(id.root(), labels);
+        self.deadlines.extend(job.due.map(|due| (due, id.root())));
         self.effects.extend(stand_ins.into_iter().map(|stand_in| job.add_stand_in(stand_in)));
         self.keys.extend(key.map(|key| (key, id)));
         self.quotas.open(&job);
@@ -274,6 +289,9 @@ impl Ledger {
             job.writers.clear();
             job.secret = Default::default();
             job.fresh_starts.close();
+            if let Some(due) = job.due.take() {
+                self.deadlines.remove(&(due, id));
+            }
             self.quotas.close(job);
             self.room.close(&job.user, id.job);
             self.retention.recent.add(id.job, job);

@@ -5,7 +5,10 @@ use std::{
     time::Duration,
 };
 
-use kiln_types::{Caps, Handle, JobId, Object, Options, Outcome, Payload, Refusal, TaskId};
+use kiln_types::{
+    Caps, Handle, JobId, JobOptions, JobOptionsError, Object, Options, Outcome, Payload, Refusal,
+    TaskId,
+};
 use serde::{Deserialize, Serialize};
 
 /// Starts a job, unless its key names one. The answer is the job's id, and comes once the job is in
@@ -15,7 +18,7 @@ pub struct Submit {
     /// The new job's id. If there is a key, the id must hash to the key's shard. Unless the caller
     /// is an operator, it must come from [`JobId::marked_for`] with their name.
     pub job: JobId,
-    /// A name for the job. While the job is kept, another submit with this key returns it instead
+    /// An idempotency key. While the job is kept, another submit with this key returns it instead
     /// of starting a new one.
     pub key: Option<String>,
     /// Whose job it is, if not the caller's. Only an operator may say.
@@ -34,6 +37,8 @@ pub struct Submit {
     pub overrides: Overrides,
     /// Whether the job's tasks may reuse earlier results.
     pub reuse: bool,
+    /// Its name, who may see it, and how urgent it is.
+    pub options: JobOptions,
 }
 shard_call!(Submit, "job.submit", Anyone, Result<JobId, SubmitError>, |this, n| this.job.shard(n));
 
@@ -76,7 +81,10 @@ pub enum SubmitError {
     #[error(transparent)]
     Gone(JobGone),
     /// The key names another job.
-    #[error("this key already names a job that runs something else; use another key")]
+    #[error(
+        "this key already names a job that runs something else, or has another name, tags or \
+         --public; use another key"
+    )]
     KeyInUse,
     /// The caller may not act for that user.
     #[error("only an operator may submit for another user, or under their id; leave the user out")]
@@ -87,6 +95,9 @@ pub enum SubmitError {
          nothing; submit again later with the same key, or add nodes"
     )]
     Overloaded,
+    /// Its name or its tags must change.
+    #[error(transparent)]
+    BadOptions(#[from] JobOptionsError),
 }
 
 /// How long a [`Join`] waits before it answers [`JoinReply::Pending`], and a [`Submit`] before it

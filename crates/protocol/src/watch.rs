@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use kiln_net::{Access, Call, Lane};
-use kiln_types::{AttemptId, Handle, JobId, NodeId, Phase, Phases, ShardId, Span, TaskId};
+use kiln_types::{
+    AttemptId, Handle, JobId, JobOptions, NodeId, Phase, Phases, ShardId, Span, TaskId,
+};
 use serde::{Deserialize, Serialize};
 
 pub use crate::history::{AttemptRecord, Fate, PhaseMarks, TaskHistory, TaskStatus};
@@ -34,6 +36,8 @@ pub struct JobView {
     pub id: JobId,
     /// Who owns it.
     pub user: String,
+    /// Its name, who may see it, and how urgent it is.
+    pub options: JobOptions,
     /// What its root runs.
     pub call: CallView,
     /// What its root is doing.

@@ -5,6 +5,7 @@ mod child_ids;
 mod declaration;
 mod hint;
 mod ids;
+mod job_options;
 mod keepers;
 mod manifest;
 mod maps;
@@ -29,6 +30,7 @@ pub use ids::{
     AttemptId, FIRST_OPERATOR, Incarnation, JobId, JobKey, JobSecret, NodeId, ParseError, ShardId,
     ShardIdentity, SpecHash, TaskId, TryId,
 };
+pub use job_options::{JobOptions, JobOptionsError, Priority};
 pub use keepers::PartnerRing;
 pub use manifest::{EmbeddedModule, Entrypoint, MAX_ENTRYPOINT_BYTES, Manifest, Param};
 pub use maps::decode_map;

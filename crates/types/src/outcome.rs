@@ -154,6 +154,8 @@ pub enum FailureKind {
     Refused(Refusal),
     /// One node after another died while running the task.
     KillsNodes,
+    /// Its job had not ended by its deadline. Only a root fails so.
+    Deadline,
 }
 
 impl FailureKind {
@@ -173,6 +175,7 @@ impl FailureKind {
             Self::Misuse => "misuse",
             Self::Refused(refusal) => refusal.code(),
             Self::KillsNodes => "kills_nodes",
+            Self::Deadline => "deadline_exceeded",
         }
     }
 }

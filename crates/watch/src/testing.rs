@@ -48,6 +48,7 @@ pub(crate) fn job(views: Vec<TaskView>) -> Tasks {
         status: views[0].history.status,
         elapsed: views[0].history.ended,
         user: String::new(),
+        options: Default::default(),
         submitted_unix_us: 0,
         counts: Default::default(),
         running: 0,

@@ -6,6 +6,7 @@ pub mod exec;
 mod hard_links;
 pub mod join;
 mod modes;
+pub mod options;
 mod outputs;
 mod overlaps;
 mod python;

@@ -8,7 +8,7 @@ use kiln_sandbox::MAX_MEMORY_BYTES;
 use kiln_types::{Caps, JobId, TaskId};
 use serde_json::json;
 
-use super::arguments::CallArgs;
+use super::{arguments::CallArgs, options::JobOptionArgs};
 use crate::{
     Context,
     output::note,
@@ -26,6 +26,8 @@ pub struct SubmitArgs {
 
 #[derive(Clone, clap::Args)]
 pub struct JobArgs {
+    #[command(flatten)]
+    job_options: JobOptionArgs,
     /// An idempotency key: repeating this command with the same key finds the same job instead of
     /// making a second one. Once that job has expired or been deleted, the key makes a new job with
     /// a new id.
@@ -82,6 +84,7 @@ impl JobArgs {
             allow: self.allow,
             overrides,
             reuse: !self.no_cache,
+            options: self.job_options.to_options(),
             ..job
         }
     }

@@ -49,6 +49,7 @@ impl Rig {
             default_quota_bytes: 0,
             stand_ins,
             secret: Default::default(),
+            options: Default::default(),
         }));
         rig.apply(LedgerCommand::Assign { task: JOB.root(), node });
         rig

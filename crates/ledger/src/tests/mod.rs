@@ -84,6 +84,7 @@ fn submission(job: JobId, spec: Spec) -> Submission {
         default_quota_bytes: 0,
         stand_ins: Vec::new(),
         secret: Default::default(),
+        options: Default::default(),
     }
 }
 

@@ -330,6 +330,7 @@ impl Shard {
             default_quota_bytes: 0,
             stand_ins: Vec::new(),
             secret: Default::default(),
+            options: Default::default(),
         }
     }
 

@@ -130,6 +130,7 @@ impl SubmitReply {
     ) -> Result<JobId, SubmitError> {
         let is_same = found.user == job.user
             && found.reuse == job.reuse
+            && found.options.is_found_by(&job.options)
             && found.tasks[0].spec.hash() == job.spec.hash();
         if is_same { Ok(id) } else { Err(SubmitError::KeyInUse) }
     }

@@ -45,6 +45,9 @@ pub(super) async fn submit(
     if !may_act_for(&peer, &user) || !may_take_id(&peer, submit.job) {
         return Ok(Err(SubmitError::Forbidden));
     }
+    if let Err(error) = submit.options.check() {
+        return Ok(Err(error.into()));
+    }
     let id = submit.job;
     let key = submit.key.as_deref().map(|key| JobKey::new(&user, key));
     let ticket = inbox.call(|reply| LeaderCall::Admit { user: user.clone(), job: id, key, reply });
@@ -79,6 +82,7 @@ pub(super) async fn submit(
         default_quota_bytes: 0,
         stand_ins: Vec::new(),
         secret: Default::default(),
+        options: submit.options,
     };
     if let Some(size_bytes) = too_large_to_log(&job) {
         return Ok(Err(Refusal::OversizedArguments { size_bytes: size_bytes as u64 }.into()));
@@ -110,6 +114,7 @@ async fn find_repeated(
             Spec { module: submit.module.into(), entrypoint, args, ..Spec::clone(found) };
         submit.overrides.clone().apply(&mut asked.options);
         let is_same = job.user == user && job.reuse == submit.reuse && asked.hash() == found.hash();
+        let is_same = is_same && job.options.is_found_by(&submit.options);
         (is_same && found.check(submit.allow).is_ok()).then_some(id)
     };
     Ok(find(inbox, peer, id, JobDetail::Root, if_same).await?.ok())

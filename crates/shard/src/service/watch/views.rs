@@ -72,6 +72,7 @@ pub(super) fn job_view(id: JobId, job: &Job, unix_us: u64) -> JobView {
     JobView {
         id,
         user: job.user.to_string(),
+        options: job.options.clone(),
         call: call_view(&root.spec),
         status: root.history.status,
         submitted_unix_us: activity.submitted_unix_us,
