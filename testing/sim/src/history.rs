@@ -50,6 +50,8 @@ pub(crate) struct HistoryData {
     pub states: BTreeMap<(ShardId, u64), u64>,
     /// What a simulation of [consensus alone](crate::Layers::Consensus) has committed.
     pub commits: Commits,
+    /// Who is at work and who waits, in [`Scenario::Waits`](crate::Scenario::Waits).
+    pub waits: crate::waits::Waits,
     /// Violations that were noticed during the run, rather than by the final checks.
     pub violations: Vec<String>,
     totals: EventCounts,

@@ -6,6 +6,7 @@
 //! - `cluster` runs the nodes, `faults` harms them at random, and `operator` drains and forces them.
 //! - `changes` changes a shard's members, and aims faults at each step of that.
 //! - `half_working` has the faults that pings do not show, and their deadlines.
+//! - `waits` checks that no task waits where it need not.
 //! - `commits` checks a run of consensus alone.
 //! - `history` is what clients and guests saw, and `check` holds it against the promises.
 
@@ -21,6 +22,7 @@ mod node;
 mod operator;
 mod seeds;
 mod tap;
+mod waits;
 mod workload;
 
 use std::time::Duration;

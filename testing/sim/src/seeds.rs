@@ -22,6 +22,8 @@ pub enum Scenario {
     Consensus,
     /// Jobs, beside one lasting fault that pings do not show, or a slowness that must not be taken for one.
     HalfWorking,
+    /// Releases and everyday jobs on many small nodes and eight shards, with no faults. No task may wait needlessly.
+    Waits,
 }
 
 impl Scenario {
@@ -34,6 +36,7 @@ impl Scenario {
             Self::Changes => run_changes(seed, Layers::All),
             Self::Consensus => run_changes(seed, Layers::Consensus),
             Self::HalfWorking => crate::half_working::run(seed),
+            Self::Waits => crate::waits::run(seed),
         }
     }
 }

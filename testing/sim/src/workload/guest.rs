@@ -13,7 +13,7 @@ use kiln_worker::{Attempt, Runner, Stopped};
 use rand::{Rng as _, SeedableRng, seq::IndexedRandom};
 use tokio::sync::watch;
 
-use super::{Plan, object_holding, pipelines, spec, starving};
+use super::{Plan, object_holding, pipelines, spec, starving, studio};
 use crate::{
     Rng,
     history::{AttemptRun, History, JoinRecord, Step},
@@ -35,6 +35,10 @@ pub(crate) struct SimRunner {
 impl Runner for SimRunner {
     fn run(&self, attempt: Attempt) {
         let entrypoint = &attempt.spec().entrypoint;
+        if entrypoint.starts_with(studio::PREFIX) {
+            self.history.lock().received.insert(attempt.id());
+            return drop(tokio::spawn(studio::run(self.clone(), attempt)));
+        }
         let is_pipeline = entrypoint.starts_with(pipelines::PREFIX);
         if !(is_pipeline || entrypoint.is_empty()) {
             return drop(tokio::spawn(starving::run(attempt)));

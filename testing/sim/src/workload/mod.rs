@@ -5,6 +5,7 @@ pub(crate) mod counter;
 pub(crate) mod guest;
 mod pipelines;
 mod starving;
+pub(crate) mod studio;
 
 use std::time::Duration;
 
