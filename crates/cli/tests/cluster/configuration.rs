@@ -164,3 +164,15 @@ fn the_cache_of_modules_evicts_none_of_the_files_that_were_in_its_folder() {
     cluster.kiln(&["run", "--no-fetch", kiln_test_modules::FILES_TASKS, "parse", "7"]).ok();
     assert!(files.iter().all(|it| it.exists()));
 }
+
+#[test]
+fn a_setting_overrides_what_the_plan_would_choose() {
+    let cluster = Cluster::unmade();
+    let nodes = "a=localhost:1 b=localhost:2 c=localhost:3";
+    let plan = format!("cluster plan {nodes} --slots 1 --set a:shares_machine=false");
+    cluster.kiln(&words(&plan)).ok();
+    let shares_machine = |name| {
+        fs::read_to_string(cluster.node(name).config).unwrap().contains("shares_machine = true")
+    };
+    assert_eq!(["a", "b"].map(shares_machine), [false, true]);
+}
