@@ -84,28 +84,19 @@ impl FromStr for ConfigOverride {
     }
 }
 
-impl ConfigOverride {
-    fn applies_to(&self, config: &NodeConfig) -> bool {
-        self.node.as_ref().is_none_or(|node| *node == config.name)
-    }
-}
-
-/// Whether `settings` give this node's `field` a value, which Kiln must then not choose itself.
-pub fn is_set(settings: &[ConfigOverride], config: &NodeConfig, field: &str) -> bool {
-    settings.iter().any(|it| it.field == field && it.applies_to(config))
-}
-
 /// Returns `config` with the `settings` that apply to its node.
 pub fn apply(settings: &[ConfigOverride], config: &NodeConfig) -> Result<NodeConfig> {
     let mut fields = toml::Value::try_from(config)?;
-    for ConfigOverride { field, value, .. } in settings.iter().filter(|it| it.applies_to(config)) {
-        let mut target_field = &mut fields;
-        for key in field.split('.') {
-            let table =
-                target_field.as_table_mut().with_context(|| format!("cannot set `{field}`"))?;
-            target_field = table.entry(key).or_insert(toml::Table::new().into());
+    for ConfigOverride { node, field, value } in settings {
+        if node.as_ref().is_none_or(|node| *node == config.name) {
+            let mut target_field = &mut fields;
+            for key in field.split('.') {
+                let table =
+                    target_field.as_table_mut().with_context(|| format!("cannot set `{field}`"))?;
+                target_field = table.entry(key).or_insert(toml::Table::new().into());
+            }
+            *target_field = value.clone();
         }
-        *target_field = value.clone();
     }
     fields.try_into().context("a --set does not fit a node's configuration")
 }

@@ -9,7 +9,7 @@ use kiln_node::NodeConfig;
 use kiln_types::{DomainKind, Site};
 
 use super::{
-    config::{ConfigOverride, RemoteNode, apply, is_set, template},
+    config::{ConfigOverride, RemoteNode, apply, template},
     folder::{ClusterFolder, OPERATOR_FILE},
     layout,
 };
@@ -169,26 +169,17 @@ pub fn write(
     let write_node = |node: &NodeConfig| {
         let contacts = if node.contacts.is_empty() { &contacts } else { &node.contacts }.clone();
         let identity = Identity::new(&node.name, Role::Node)?;
-        let shares_machine = match is_set(&shape.set, node, "shares_machine") {
-            true => node.shares_machine,
-            false => nodes.iter().filter(|it| it.machine == node.machine).nth(1).is_some(),
+        let shares_machine = nodes.iter().filter(|it| it.machine == node.machine).nth(1).is_some();
+        let planned = NodeConfig {
+            contacts,
+            shards,
+            alone,
+            shares_machine,
+            adds_fourth_replica: is_short_of_machines,
+            ..node.clone()
         };
-        let adds_fourth_replica = match is_set(&shape.set, node, "adds_fourth_replica") {
-            true => node.adds_fourth_replica,
-            false => is_short_of_machines,
-        };
-        folder.write_node(
-            &authority,
-            &identity,
-            &NodeConfig {
-                contacts,
-                shards,
-                alone,
-                shares_machine,
-                adds_fourth_replica,
-                ..node.clone()
-            },
-        )
+        // What the operator has set overrides what the plan has chosen.
+        folder.write_node(&authority, &identity, &apply(&shape.set, &planned)?)
     };
     let names = |shard: &Vec<usize>| shard.iter().map(|&node| hosts[node].name.clone()).collect();
     let file = ClusterFile {
