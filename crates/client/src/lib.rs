@@ -22,6 +22,7 @@ mod job;
 pub mod json;
 mod naming;
 mod objects;
+mod open_jobs;
 mod pools;
 mod revoked;
 mod root;

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use kiln_protocol::{Liveness, events::AttemptEvent};
+use kiln_protocol::{Liveness, events::AttemptEvent, open_jobs::Report};
 use kiln_types::{
     AttemptId, Incarnation, JobId, JobKey, JobOptions, JobSecret, NodeId, NodeInfo, NodeRef,
     Payload, PoolShape, Spec, TaskId, WriterId,
@@ -67,6 +67,10 @@ pub enum LedgerCommand {
     ForgetTransient(NodeRef),
     /// Declares a pool or removes it, unless the roster's `pools_version` is no longer `version`.
     SetPool { name: String, shape: Option<PoolShape>, version: u64 },
+    /// An open job's client gives its root a child, unless that exists.
+    AddTask { task: TaskId, spec: Arc<Spec> },
+    /// An open job's client renews its lease, or ends the job.
+    Report(Report),
 }
 
 /// A new job.

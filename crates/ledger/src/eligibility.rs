@@ -70,7 +70,9 @@ impl Ledger {
     /// Promise 5: no accepted task waits for a node that will never come. Call this when a member
     /// or a pool leaves, or offers less than it did. It looks at every unfinished task.
     pub(crate) fn refuse_unplaceable(&mut self) {
-        let refusal = |options: &Options| self.roster.check_eligible(options).err();
+        let refusal = |options: &Options| {
+            self.roster.check_eligible(options).err().filter(|_| !options.is_for_client())
+        };
         let tasks = self.unfinished_jobs().flat_map(|job| {
             job.tasks.scan_where(|page| page.open_options.iter().any(|it| refusal(it).is_some()))
         });

@@ -56,6 +56,12 @@ impl Job {
         let above_maker = BTreeSet::from_iter(self.lineage(maker));
         self.lineage(needer)
             .find(|id| above_maker.contains(id) && self.tasks[id].recomputes.is_none())
+            // No client starts again, but the child that it added can.
+            .and_then(|id| match self.is_open() && id.is_root() {
+                true => self.lineage(needer).find(|it| self.tasks[it].depth == 1),
+                false => Some(id),
+            })
+            .filter(|id| self.tasks[id].recomputes.is_none())
             .filter(|&id| !self.fresh_starts.made.contains(&(writer, id)))
     }
 }

@@ -69,6 +69,10 @@ impl CommandDetails {
                     report: Some((report.phases, log)),
                 }
             }
+            // A client acts on what it has just heard.
+            LedgerCommand::AddTask { .. } => {
+                Self { awake: Some(Span::default()), ..Self::default() }
+            }
             _ => Self::default(),
         }
     }
@@ -157,6 +161,12 @@ impl Job {
             }
             Effect::Ended(_) => task.history.ended = now,
             _ => {}
+        }
+        if let [AttemptRecord { node: NodeId::CLIENT, began, ended, .. }] =
+            task.history.attempts[..]
+        {
+            (task.history.spawned, task.history.ended) = (began, ended);
+            task.history.parent_woke = task.parent.map(|_| began);
         }
         self.activity.refresh_status(index, task, !matches!(effect, Effect::BecameParent { .. }));
         if let (Effect::Ended(_), Some(parent)) = (effect, task.parent)

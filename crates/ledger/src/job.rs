@@ -18,6 +18,7 @@ use crate::{
     compiler_deaths::CompilerDeaths,
     event_history::Recorded,
     fresh_starts::FreshStarts,
+    open_jobs::EndOrder,
     recompute::Writer,
     restarts::{TaskRestarts, Weight},
     timers::Timer,
@@ -75,6 +76,9 @@ pub struct Job {
     /// How many of its tasks and timers have ended.
     #[serde(default)]
     pub(crate) end_count: u64,
+    /// It is empty unless the job is open and live.
+    #[serde(default, deserialize_with = "kiln_types::decode_map")]
+    pub(crate) end_order: EndOrder,
     /// The total size of the job's specs, results, logs, staged names, markers and timers.
     pub(crate) size_bytes: u64,
     /// What counts against the job's limits: all its tasks but those of abandoned tries.
@@ -319,6 +323,7 @@ impl Job {
             fresh_starts: FreshStarts::default(),
             markers: BTreeMap::new(),
             timers: imbl::OrdMap::new(),
+            end_order: EndOrder::new(),
             inherited: Inherited::default(),
             ..*self
         }

@@ -12,6 +12,7 @@ mod event_history;
 mod fresh_starts;
 mod history;
 mod job;
+mod open_jobs;
 mod quota;
 mod recompute;
 mod rerun;
@@ -103,6 +104,8 @@ impl Ledger {
             LedgerCommand::Recompute { task, writer } => _ = self.recompute(task, writer),
             LedgerCommand::StartAfresh { needer, writer } => self.start_afresh(needer, writer),
             LedgerCommand::Cancel { task } => self.cancel(task),
+            LedgerCommand::AddTask { task, spec } => self.add_task(task, spec),
+            LedgerCommand::Report(report) => self.take_report(report),
             LedgerCommand::Sweep(job) => self.sweep(job),
             LedgerCommand::Archive(archival) => self.archive_jobs(*archival),
             LedgerCommand::NoteRepeat { job, key, user } => self.note_repeat(job, key, user),

@@ -110,7 +110,9 @@ impl Ledger {
 
     /// Why a new job would be refused now, if it would.
     pub fn check_submission(&self, job: &Submission) -> Result<(), Refusal> {
-        self.roster.check_eligible(&job.spec.options)?;
+        if !job.spec.options.is_for_client() {
+            self.roster.check_eligible(&job.spec.options)?;
+        }
         self.retention.check(&job.user)?;
         self.room.check_job(&job.user, job.size_bytes())?;
         self.quotas.check(&job.user, 1)

@@ -34,6 +34,11 @@ impl Submission {
         user: Arc<str>,
     ) -> Option<Result<Self, Refusal>> {
         let mut spec = Spec::clone(&old.tasks.get(&id)?.spec);
+        if spec.options.is_for_client() {
+            return Some(Err(Refusal::BadModule {
+                reason: "this task ran on its client; run that again".into(),
+            }));
+        }
         let (mut stand_ins, mut size_bytes) = (Vec::new(), 0);
         // These occurrences are past any that the root's own children could have.
         for (handle, occurrence) in spec.args.tasks.iter_mut().zip((0..=u32::MAX).rev()) {

@@ -59,7 +59,7 @@ impl Ledger {
         effects.append(&mut self.effects);
     }
 
-    fn fail_for_deadline(&mut self, root: TaskId) {
+    pub(crate) fn fail_for_deadline(&mut self, root: TaskId) {
         let allowed = self.live_job_mut(root.job).options.deadline.unwrap_or_default();
         let message = format!("the job had not ended after {} s", allowed.as_secs_f64());
         self.end(root, Failure::new(FailureKind::Deadline, message).into());
@@ -72,6 +72,9 @@ impl Ledger {
         job.timers.insert(id, Timer::Fired { owner, number });
         let task = &mut job.tasks[&owner];
         task.running_timers -= 1;
+        if task.spec.options.is_for_client() {
+            return self.fail_for_lease(id.job);
+        }
         task.note_progress();
         let node = task.live().first().map(|it| it.node);
         self.effects.extend(node.map(|node| Effect::NotifyParent { child: id, node }));

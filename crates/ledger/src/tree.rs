@@ -65,6 +65,7 @@ impl Ledger {
             markers: BTreeMap::new(),
             timers: Default::default(),
             end_count: 0,
+            end_order: Default::default(),
             wanted: Default::default(),
             inherited: Default::default(),
         };
@@ -77,6 +78,9 @@ impl Ledger {
         self.room.open(&job.user, id, job.counts.tasks * TASK_BYTES + job.size_bytes);
         self.jobs.insert(id, Arc::new(job));
         self.effects.push(Effect::Ready(id.root()));
+        if self.jobs[&id].is_open() {
+            self.hand_to_client(id);
+        }
     }
 
     /// Adds a child to the attempt's task.
@@ -111,23 +115,35 @@ impl Ledger {
         }
     }
 
-    pub(crate) fn add_child(
+    pub(crate) fn add_child(&mut self, attempt: AttemptId, spawn: Spawn) {
+        let (id, eligible) = (spawn.child, self.roster.check_eligible(&spawn.spec.options));
+        if self.insert_child(attempt, spawn) {
+            match eligible {
+                Ok(()) => self.effects.push(Effect::Ready(id)),
+                Err(refusal) => self.accept(id, Failure::from(refusal).into(), Vec::new()),
+            }
+        }
+    }
+
+    /// Returns false if the job has no room for the child, whose parent then fails.
+    pub(crate) fn insert_child(
         &mut self,
         attempt: AttemptId,
         Spawn { child: id, spec, near, hint, equivalent, writers, .. }: Spawn,
-    ) {
-        let eligible = self.roster.check_eligible(&spec.options);
-        let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return };
+    ) -> bool {
+        let Some(job) = self.jobs.get_mut(&id.job).map(Arc::make_mut) else { return false };
         let (max_tasks, max_bytes) = (MAX_JOB_TASKS, max_job_bytes(job));
         // No attempt asked for a recomputation, so none fails for it. Each lost result has only a few.
         let is_limited = attempt.number > 0;
         if is_limited && (job.wanted.tasks >= max_tasks || job.wanted.size_bytes >= max_bytes) {
             // The parent fails, not the child: a record of each refusal would itself have no bound.
             let limit = format!("{max_tasks} tasks or {max_bytes} bytes of arguments");
-            return self.end(attempt.task, Failure::from(Refusal::JobTooLarge { limit }).into());
+            self.end(attempt.task, Failure::from(Refusal::JobTooLarge { limit }).into());
+            return false;
         }
         if is_limited && let Err(refusal) = self.quotas.check(&job.user, 0) {
-            return self.end(attempt.task, Failure::from(refusal).into());
+            self.end(attempt.task, Failure::from(refusal).into());
+            return false;
         }
         self.room.take(&job.user, id.job, TASK_BYTES + spec.size_bytes() as u64);
 
@@ -153,10 +169,7 @@ impl Ledger {
         job.add_task(id, child);
         job.fresh_starts.note_givers(writers, attempt.task);
         self.quotas.update(job, before);
-        match eligible {
-            Ok(()) => self.effects.push(Effect::Ready(id)),
-            Err(refusal) => self.accept(id, Failure::from(refusal).into(), Vec::new()),
-        }
+        true
     }
 
     /// The root's attempt, if it has returned and the end of its child `id` could add to its names.
@@ -296,12 +309,16 @@ impl Ledger {
             self.room.close(&job.user, id.job);
             self.retention.recent.add(id.job, job);
         }
+        job.list_end(id);
         to_wake.into_iter().for_each(|parked| self.unpark(parked));
     }
 
-    /// Queues the task, if it is parked.
+    /// Queues the task, if it is parked and is a node's to run.
     pub(crate) fn unpark(&mut self, id: TaskId) {
-        if self.task(id).is_some_and(|task| task.state == TaskState::Parked) {
+        if self
+            .task(id)
+            .is_some_and(|it| it.state == TaskState::Parked && !it.spec.options.is_for_client())
+        {
             self.live_job_mut(id.job).tasks[&id].state = TaskState::Waiting;
             self.effects.push(Effect::Ready(id));
         }

@@ -40,6 +40,7 @@ mod load;
 pub mod meters;
 mod misses;
 mod objects;
+pub mod open_jobs;
 pub mod outcomes;
 pub mod pools;
 mod relay;
@@ -90,6 +91,9 @@ fn fuzz_protocol_wire() {
         call::<Join>(),
         call::<Cancel>(),
         call::<Delete>(),
+        call::<open_jobs::AddTask>(),
+        call::<open_jobs::Report>(),
+        call::<open_jobs::AwaitEnds>(),
         call::<GetRoster>(),
         call::<DrainNode>(),
         call::<GetNodeStats>(),

@@ -40,7 +40,7 @@ impl Scheduler {
         *submits += 1;
         if *submits > 1 {
             self.forget_unless_made(ledger, job.job.root());
-        } else if ledger.would_accept(job) {
+        } else if ledger.would_accept(job) && !job.spec.options.is_for_client() {
             let waiting =
                 WaitingTask::new(job.job.root(), &job.user, &job.spec, &[], &Hint::default());
             self.enqueue(waiting, &job.spec, job.reuse, None, now);

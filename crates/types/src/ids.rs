@@ -167,6 +167,9 @@ pub struct SpecHash(pub [u8; 32]);
 pub struct NodeId(pub [u8; 8]);
 
 impl NodeId {
+    /// Stands for a client's machine, in the history of a task that ran there.
+    pub const CLIENT: Self = Self([0; 8]);
+
     /// The id of the node called `name`.
     pub fn from_name(name: &str) -> Self {
         Self(derive("kiln node", &[name.as_bytes()]))

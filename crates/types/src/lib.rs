@@ -41,7 +41,7 @@ pub use object::{
     Receipt, RootTags, WriterId,
 };
 pub use outcome::{Failure, FailureKind, NamesDigest, Outcome, Publication, Refusal, Stopped};
-pub use platform::{NATIVE_LABEL, Platform};
+pub use platform::{CLIENT_LABEL, NATIVE_LABEL, Platform};
 pub use records::{MAX_PACK_RECORDS, RecordSet};
 pub use rules::Rules;
 pub use site::{DomainKind, Site, Spread};

@@ -8,7 +8,9 @@ use crate::NodeInfo;
 
 /// The label of a node that runs native commands. Every native command requires it.
 pub const NATIVE_LABEL: &str = "kiln:native";
-/// Such a node also has a label of this and its [`Platform`].
+/// No node has this label. A job whose root asks for it is run by the client that submits it.
+pub const CLIENT_LABEL: &str = "kiln:client";
+/// A native node also has a label of this and its [`Platform`].
 const PLATFORM_LABEL: &str = "kiln:platform:";
 /// What runs on a farm's further platforms is not reused.
 const MAX_PLATFORMS: usize = 32;

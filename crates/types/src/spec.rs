@@ -129,6 +129,13 @@ pub struct Options {
     pub cache: bool,
 }
 
+impl Options {
+    /// Whether the task is its job's client's to run, and no node's.
+    pub fn is_for_client(&self) -> bool {
+        self.labels.contains(crate::CLIENT_LABEL)
+    }
+}
+
 /// A hint that a task will read part of one of its arguments.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Read {

@@ -4,6 +4,7 @@ mod bounds;
 mod event_history;
 mod fresh_starts;
 mod history;
+mod open_jobs;
 mod pools;
 mod promises;
 mod random;

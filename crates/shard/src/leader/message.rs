@@ -8,6 +8,7 @@ use kiln_protocol::{
     DrainNode, GetProgress, Gossip, KeyClaim, Recompute, Recovery, SubmitError, TaskProgress,
     audit::AuditEvent,
     control::ControlRequest,
+    open_jobs::AwaitEnds,
     session::{Hello, NodeRequest, SessionId},
 };
 use kiln_scheduler::SearchResult;
@@ -81,6 +82,16 @@ pub(crate) enum LeaderCall {
     },
     /// Replies once the task has ended, or at once if `asker` can see no such task.
     AwaitEnd { task: TaskId, asker: Arc<Peer>, reply: ReplySender<()> },
+    /// Replies once more of an open job's tasks have ended than the caller knows of, or the job has.
+    AwaitEnds { call: AwaitEnds, asker: Arc<Peer>, reply: ReplySender<()> },
+    /// Replies once a command of an open job's client has committed. As for a submit, there is no reply if the
+    /// epoch in which its objects were `held` is closed.
+    Feed {
+        command: Box<LedgerCommand>,
+        held: Option<HoldEpoch>,
+        room: Reservation,
+        reply: ReplySender<()>,
+    },
     /// Replies once no node can start the task or anything below it.
     Cancel { task: TaskId, reply: ReplySender<()> },
     /// Replies once the command has committed.

@@ -26,6 +26,9 @@ impl Leader {
     /// Call this when a task has ended.
     pub(super) fn measure_task(&mut self, ledger: &Ledger, id: TaskId) {
         let Some((job, task)) = ledger.job(id.job).zip(ledger.task(id)) else { return };
+        if task.spec.options.is_for_client() {
+            return;
+        }
         let (Meters { queueing, tasks, users, .. }, history) = (&mut self.meters, &task.history);
         let is_named = users.len() < MAX_USERS || users.contains_key(&job.user);
         let user =

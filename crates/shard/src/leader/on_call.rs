@@ -1,10 +1,10 @@
 //! Routes the calls of clients, operators and other nodes.
 
-use kiln_ledger::{LedgerCommand, RosterMember, Submission};
+use kiln_ledger::{Archival, LedgerCommand, RosterMember, Submission};
 use kiln_net::Peer;
-use kiln_protocol::{DrainNode, DrainStep, Liveness};
+use kiln_protocol::{DrainNode, DrainStep, Liveness, open_jobs::AwaitEnds};
 use kiln_scheduler::SchedulerEvent;
-use kiln_types::TaskId;
+use kiln_types::{HoldEpoch, TaskId};
 
 use super::{AfterCommit, Leader, LeaderCall, SubmitReply, message::ReplySender, recompute};
 use crate::{
@@ -20,8 +20,8 @@ impl Leader {
             LeaderCall::Admit { user, job, key, reply } => {
                 self.admission.request(ledger, &self.scheduler, user, job, key, reply);
             }
-            LeaderCall::Submit { held, .. } if !self.proposals.is_in_time(&state.catalog, held) => {
-            }
+            LeaderCall::Submit { held, .. } | LeaderCall::Feed { held: Some(held), .. }
+                if !self.proposals.is_in_time(&state.catalog, held) => {}
             LeaderCall::Submit { job, event, room, reply, .. } => {
                 self.proposals.audit(&state.audit, event);
                 self.submit(state, job, reply);
@@ -29,6 +29,13 @@ impl Leader {
             }
             LeaderCall::AwaitEnd { task, asker, reply } => {
                 self.await_end(state, task, &asker, reply)
+            }
+            LeaderCall::AwaitEnds { call, asker, reply } => {
+                self.await_ends(state, call, &asker, reply)
+            }
+            LeaderCall::Feed { command, room, reply, .. } => {
+                self.proposals.propose(vec![*command], AfterCommit::Reply(reply));
+                self.proposals.keep_until_committed(room);
             }
             LeaderCall::Cancel { task, reply } => {
                 let then = AfterCommit::Cancelled(task, reply);
@@ -38,18 +45,9 @@ impl Leader {
                 self.proposals.propose(vec![*command], AfterCommit::Reply(reply))
             }
             LeaderCall::Archive { archival, held, reply } => {
-                self.ask_after_holders(state, &archival.receipts, None);
-                let is_in_time = self.proposals.is_in_time(&state.catalog, held);
-                let commands =
-                    Vec::from_iter(is_in_time.then_some(LedgerCommand::Archive(archival)));
-                self.proposals.propose(commands, AfterCommit::Reply(reply))
+                self.archive(state, archival, held, reply)
             }
-            LeaderCall::Drain { call, asker, reply } => {
-                let event =
-                    audit::on_node(ledger.roster(), &asker, self.io.shard, call.node, call.step);
-                self.proposals.audit(&state.audit, event);
-                self.drain(state, call, reply);
-            }
+            LeaderCall::Drain { call, asker, reply } => self.drain(state, call, &asker, reply),
             LeaderCall::WriteCatalog { command, asker, room, reply } => {
                 for event in audit::on_catalog(&state.catalog, &asker, &command) {
                     self.proposals.audit(&state.audit, Some(event));
@@ -112,8 +110,39 @@ impl Leader {
         }
     }
 
-    fn drain(&mut self, state: &ShardState, call: DrainNode, reply: ReplySender<()>) {
+    fn await_ends(
+        &mut self,
+        state: &ShardState,
+        call: AwaitEnds,
+        asker: &Peer,
+        reply: ReplySender<()>,
+    ) {
+        let job = state.ledger.job(call.job).filter(|it| *it.user == asker.name && it.is_open());
+        match job
+            .is_some_and(|it| it.outcome().is_none() && it.listed_end_count() <= call.known_count)
+        {
+            true => self.waiters.add_follower(call.job, reply),
+            false => _ = reply.send(()),
+        }
+    }
+
+    fn archive(
+        &mut self,
+        state: &ShardState,
+        archival: Box<Archival>,
+        held: HoldEpoch,
+        reply: ReplySender<()>,
+    ) {
+        self.ask_after_holders(state, &archival.receipts, None);
+        let is_in_time = self.proposals.is_in_time(&state.catalog, held);
+        let commands = Vec::from_iter(is_in_time.then_some(LedgerCommand::Archive(archival)));
+        self.proposals.propose(commands, AfterCommit::Reply(reply))
+    }
+
+    fn drain(&mut self, state: &ShardState, call: DrainNode, asker: &Peer, reply: ReplySender<()>) {
         let DrainNode { node, step, version, .. } = call;
+        let event = audit::on_node(state.ledger.roster(), asker, self.io.shard, node, step);
+        self.proposals.audit(&state.audit, event);
         let member = state.ledger.roster().member(node);
         let commands = match step {
             DrainStep::Begin => vec![LedgerCommand::Drain { node, draining: true, version }],

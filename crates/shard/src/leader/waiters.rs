@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 
 use kiln_protocol::JOIN_POLL;
-use kiln_types::{NodeId, TaskId};
+use kiln_types::{JobId, NodeId, TaskId};
 use tokio::{sync::oneshot, time::Instant};
 
 pub(super) struct TaskWaiters {
     by_task: BTreeMap<TaskId, Waiters>,
+    /// The client of each open job, if it waits for any of the job's tasks.
+    followers: BTreeMap<JobId, Vec<oneshot::Sender<()>>>,
     pruned_at: Instant,
 }
 
@@ -20,7 +22,7 @@ pub(super) struct Waiters {
 
 impl TaskWaiters {
     pub(super) fn new(now: Instant) -> Self {
-        Self { by_task: BTreeMap::new(), pruned_at: now }
+        Self { by_task: BTreeMap::new(), followers: BTreeMap::new(), pruned_at: now }
     }
 
     pub(super) fn add_node(&mut self, task: TaskId, node: NodeId) {
@@ -34,9 +36,15 @@ impl TaskWaiters {
         self.by_task.entry(task).or_default().clients.push(client);
     }
 
+    pub(super) fn add_follower(&mut self, job: JobId, client: oneshot::Sender<()>) {
+        self.followers.entry(job).or_default().push(client);
+    }
+
     /// Takes all who wait for a task that has ended.
     pub(super) fn take(&mut self, task: TaskId) -> Waiters {
-        self.by_task.remove(&task).unwrap_or_default()
+        let mut waiters = self.by_task.remove(&task).unwrap_or_default();
+        waiters.clients.extend(self.followers.remove(&task.job).into_iter().flatten());
+        waiters
     }
 
     /// Now and then, forgets the clients that have stopped waiting. The rest need no bound here,
@@ -46,6 +54,10 @@ impl TaskWaiters {
             return;
         }
         self.pruned_at = now;
+        self.followers.retain(|_, clients| {
+            clients.retain(|client| !client.is_closed());
+            !clients.is_empty()
+        });
         self.by_task.retain(|_, waiters| {
             waiters.clients.retain(|client| !client.is_closed());
             waiters.clients.shrink_to_fit();

@@ -9,6 +9,7 @@ mod drain;
 mod jobs;
 mod live_objects;
 mod lookup;
+mod open_jobs;
 mod pools;
 mod sessions;
 mod trust;
@@ -50,6 +51,7 @@ impl LocalShards {
         self.add_watch_routes(router);
         trust::add_routes(self, router);
         pools::add_routes(self, router);
+        open_jobs::add_routes(self, router);
         audit_log::add_routes(self, router);
         let this = self.clone();
         router.on_call(move |peer, call| jobs::submit(this.clone(), peer, call));

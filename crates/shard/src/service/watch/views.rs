@@ -6,7 +6,7 @@ use kiln_protocol::{
     session::fit_in_frame,
     watch::{CallView, Fate, GetTasks, JobView, LongError, Select, TaskView, TasksPage},
 };
-use kiln_types::{Cap, Failure, JobId, NAMED_OBJECTS, Outcome, Spec};
+use kiln_types::{Cap, Failure, JobId, NAMED_OBJECTS, NodeId, Outcome, Spec};
 
 use crate::archive::references::failing_code;
 
@@ -41,6 +41,9 @@ pub(super) fn tasks(job: &Job, call: &GetTasks, unix_us: u64) -> TasksPage {
 
 pub(super) fn with_node_names(mut page: TasksPage, roster: &Roster) -> TasksPage {
     let attempts = page.tasks.iter().flat_map(|task| &task.history.attempts);
+    if attempts.clone().any(|it| it.node == NodeId::CLIENT) {
+        page.nodes.insert(NodeId::CLIENT, "(client)".into());
+    }
     for member in attempts.filter_map(|attempt| roster.member(attempt.node)) {
         page.nodes.entry(member.info.node.id).or_insert_with(|| member.info.name.clone());
     }
