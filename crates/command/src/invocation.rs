@@ -69,6 +69,10 @@ pub struct Settings<B> {
     /// Whether a WASI command that is a whole job may be reused although it read a clock or drew random bytes.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub repeats_luck: bool,
+    /// Whether its author declares that any run on the same inputs will do, for any user. As an
+    /// argument this is in the reuse key, so only those who declare it share a result.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub shared: bool,
     /// From a client of format 9, whose trees have no hard links: the paths of each mounted file that
     /// has several, and then an empty string, for [`strings_in`].
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -90,6 +94,7 @@ impl<B> Default for Settings<B> {
             keeps_tmp: false,
             lists_times: false,
             repeats_luck: false,
+            shared: false,
             hard_links: None,
         }
     }
@@ -152,6 +157,7 @@ impl Invocation {
                 keeps_tmp: settings.keeps_tmp,
                 lists_times: settings.lists_times,
                 repeats_luck: settings.repeats_luck,
+                shared: settings.shared,
                 hard_links: list(settings.hard_links)?,
             },
         })

@@ -67,15 +67,24 @@ pub struct ExecArgs {
     /// Which times the program sees on the files that are mounted from this machine.
     #[arg(long, value_enum, default_value_t = Times::Auto)]
     times: Times,
-    /// Reuses your own earlier result even if it may hold an old date or the same random bytes.
-    #[arg(long, conflicts_with = "no_cache")]
-    cache: bool,
+    /// Reuses an earlier result even if it may hold an old date or the same random bytes.
+    #[arg(long, value_enum, value_name = "WHOSE", conflicts_with = "no_cache")]
+    #[arg(num_args = 0..=1, require_equals = true, default_missing_value = "own")]
+    cache: Option<Cache>,
     #[command(flatten)]
     options: JobArgs,
     /// A .wasm file or the handle of a stored one, or with --image a program in the image or in a
     /// mount. Then the program's arguments.
     #[arg(required = true, trailing_var_arg = true, value_name = "TOOL [ARG]")]
     command: Vec<String>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum Cache {
+    /// Only your own result. This is what `--cache` means by itself.
+    Own,
+    /// Declares that only its inputs' contents matter. All users who declare that share one result.
+    Shared,
 }
 
 #[derive(Serialize)]
@@ -245,7 +254,8 @@ impl StoredCommand {
             more_args: store_if_long(client, &mut words).await?,
             more_env: store_if_long(client, &mut env).await?,
             stdin_is_file: args.image.is_some() && stdin_kind == StdinKind::File,
-            repeats_luck: args.cache && args.image.is_none(),
+            repeats_luck: args.cache == Some(Cache::Own) && args.image.is_none(),
+            shared: args.is_shared(),
             ..Settings::default()
         };
         Ok(Self {
@@ -306,7 +316,7 @@ impl StoredCommand {
             || settings.lists_removals
             || settings.keeps_tmp
             || settings.lists_times;
-        if is_native || settings.repeats_luck || asks_more || has_lists {
+        if is_native || settings.repeats_luck || settings.shared || asks_more || has_lists {
             let checks_times = settings.checks_times || is_native && times.is_some();
             let settings = Settings { checks_times, whole_stdin, ..settings.clone() };
             JobRequest::new(*module, name, &(words, env, stdin, mounts, withholds, times, settings))
@@ -334,13 +344,18 @@ fn print_report(task: TaskId, joined: &Joined, code: u32, output: &CommandResult
 impl ExecArgs {
     /// A node sees whether a WASI program reads a clock or draws random bytes, but not whether a native one does.
     fn may_reuse(&self, known: Option<&Known>) -> bool {
-        self.cache
+        self.cache.is_some()
             || self.image.is_none()
             || known.is_some_and(|it| it.is_compile() && it.is_repeatable())
     }
 
+    fn is_shared(&self) -> bool {
+        self.cache == Some(Cache::Shared)
+    }
+
+    /// No two users' files have the same real times, so a result that saw them could not be shared.
     fn needs_real_times(&self, known: Option<&Known>) -> bool {
-        known.is_none_or(|it| self.output.is_some() && it.only_moves())
+        known.map_or(!self.is_shared(), |it| self.output.is_some() && it.only_moves())
     }
 
     fn cwd(&self) -> String {

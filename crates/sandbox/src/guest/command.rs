@@ -120,7 +120,7 @@ impl Guest {
         args.insert(0, spec.entrypoint.clone());
         args.extend(self.strings(settings.more_args).await?);
         let known = kiln_command::Known::wasi_command(&spec.entrypoint, &args[1..]);
-        self.randomness.is_harmless = known.is_some_and(|it| it.is_compile());
+        self.randomness.is_harmless = settings.shared || known.is_some_and(|it| it.is_compile());
         self.wasi.must_be_fresh =
             self.host.task().is_root() && !self.randomness.is_harmless && !settings.repeats_luck;
         env.extend(self.strings(settings.more_env).await?);

@@ -66,6 +66,9 @@ pub struct Settings {
     pub more_args: Option<Blob>,
     /// The variables, likewise.
     pub more_env: Option<Blob>,
+    /// See [`Command::shared`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub shared: bool,
 }
 
 impl Default for Settings {
@@ -77,6 +80,7 @@ impl Default for Settings {
             checks_times: false,
             more_args: None,
             more_env: None,
+            shared: false,
         }
     }
 }
@@ -250,6 +254,13 @@ impl Command {
     /// say which of the files that it listed it left unread. Its reads are then slower.
     pub fn check_times(&mut self, checks: bool) -> &mut Self {
         self.settings.checks_times = checks;
+        self
+    }
+
+    /// Declares that any run of the program on the same inputs will do, whoever ran it. All users who
+    /// declare that then share one result. Never declare it of a program that makes keys or unique ids.
+    pub fn shared(&mut self, shared: bool) -> &mut Self {
+        self.settings.shared = shared;
         self
     }
 

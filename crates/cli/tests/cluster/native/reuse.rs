@@ -164,6 +164,18 @@ fn a_command_that_may_draw_a_key_is_reused_only_on_request_and_never_by_another_
 }
 
 #[test]
+fn a_result_is_shared_only_between_those_who_declare_it_shared() {
+    let farm = Farm::start("--nodes 1");
+    let is_reused = |(user, cache)| {
+        // Each user's copy of a file has its own time.
+        farm.cluster.write("src/a", "same");
+        farm.reused_and_printed(&[cache, "--user", user], "head -c0 /dev/urandom; cat a").0
+    };
+    let runs = [("ada", "--cache=shared"), ("bob", "--cache=shared"), ("eve", "--cache")];
+    assert_eq!(runs.map(is_reused), [false, true, false]);
+}
+
+#[test]
 fn a_script_that_is_named_like_a_compiler_gives_no_other_user_its_result() {
     let farm = Farm::start("--nodes 1");
     let script = farm.cluster.write("src/wrapper", "#!/bin/sh\nhead -c0 /dev/urandom");

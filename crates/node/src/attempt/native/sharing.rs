@@ -1,9 +1,9 @@
-//! Decides who may reuse a native command's result. Only a compile's draws from the kernel are seen,
-//! so this also goes by its words, and by where those led.
+//! Decides who may reuse a native command's result. Only a compile's draws from the kernel are seen.
+//! So unless its author declares it shared, this also goes by its words, and by where those led.
 
 use std::collections::{HashMap, HashSet};
 
-use kiln_command::Known;
+use kiln_command::{Invocation, Known};
 use kiln_native::{Command, Reached};
 use kiln_sandbox::Host;
 use kiln_types::Spec;
@@ -16,6 +16,9 @@ pub(super) async fn restrict(
     command: &Command,
     reached: &Reached,
 ) -> Result<(), NoResult> {
+    if Invocation::decode(&spec.args)?.settings.shared && !reached.has_drawn {
+        return Ok(());
+    }
     let known = Known::command(&command.args).filter(Known::is_repeatable);
     let compile = known.filter(Known::is_compile);
     // A path that no word spells out can get to `/dev` only by a symlink, or by a pattern in `/`.
