@@ -17,6 +17,7 @@ import collections
 import contextlib
 import json
 import os
+import random
 import re
 import resource
 import shutil
@@ -161,7 +162,7 @@ def main() -> None:
     parser.add_argument("--descriptors", type=int, default=4_400, help="the limit of each node with replicas")
     parser.add_argument("--runs", nargs="+", choices=RUNS, default=RUNS)
     parser.add_argument("--disk-budget", default="25GB")
-    parser.add_argument("--seed", type=int, default=int(time.time()))
+    parser.add_argument("--seed", type=int, default=random.randrange(1_000_000))
     parser.add_argument("--keep", type=Path, metavar="FOLDER", help="copies the nodes' logs there")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as scratch:
