@@ -5,7 +5,11 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use kiln_node::{LogConfig, LogFormat, NodeConfig};
 use kiln_sandbox::Compiler;
-use tracing_subscriber::{filter::Targets, fmt, prelude::*};
+use tracing_subscriber::{
+    filter::{LevelFilter, Targets},
+    fmt,
+    prelude::*,
+};
 
 use crate::{
     log_limit::{LogLimit, shorten},
@@ -56,8 +60,7 @@ pub fn compiler() -> Compiler {
 
 fn start_log(log: &LogConfig) -> Result<()> {
     let filter = std::env::var("KILN_LOG").unwrap_or(log.filter.clone());
-    let filter: Targets = filter
-        .parse()
+    let filter = parse_filter(&filter)
         .context("`log.filter` or KILN_LOG: give something like `warn,kiln=debug`")?;
     let max_bytes = log.max_bytes;
     // Otherwise colours depend on which other crates were built with this one.
@@ -73,4 +76,46 @@ fn start_log(log: &LogConfig) -> Result<()> {
     };
     tracing_subscriber::registry().with(lines).with(LogLimit::default()).with(filter).init();
     Ok(())
+}
+
+/// `Targets` would parse a mistyped level as a module's name, and turn everything else off.
+fn parse_filter(text: &str) -> Result<Targets> {
+    let level = |word: &str| {
+        let word = word.trim();
+        word.parse::<LevelFilter>().with_context(|| {
+            format!("`{word}` is not one of off, error, warn, info, debug and trace")
+        })
+    };
+    let mut parts = text.split(',').filter(|part| !part.trim().is_empty());
+    parts.try_fold(Targets::new().with_default(LevelFilter::WARN), |filter, part| {
+        Ok(match part.split_once('=') {
+            Some((module, word)) => filter.with_target(module.trim(), level(word)?),
+            None => filter.with_default(level(part)?),
+        })
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use tracing::Level;
+
+    use super::parse_filter;
+
+    #[test]
+    fn a_filter_may_have_spaces_and_keeps_warnings_unless_it_gives_a_level() {
+        for text in ["warn,kiln=info", " WARN , kiln = info,", "kiln=info"] {
+            let filter = parse_filter(text).unwrap();
+            assert!(filter.would_enable("kiln_node", &Level::INFO), "{text}");
+            assert!(filter.would_enable("rustls", &Level::WARN), "{text}");
+            assert!(!filter.would_enable("rustls", &Level::INFO), "{text}");
+        }
+        assert!(!parse_filter("off").unwrap().would_enable("kiln_node", &Level::ERROR));
+    }
+
+    #[test]
+    fn a_word_that_is_no_level_is_refused_by_name() {
+        for text in ["warning", "info,kiln=warning"] {
+            assert!(parse_filter(text).unwrap_err().to_string().contains("`warning`"), "{text}");
+        }
+    }
 }
