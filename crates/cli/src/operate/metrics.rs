@@ -11,7 +11,10 @@ use std::{
 use anyhow::Result;
 use futures::future::join_all;
 use kiln_client::{Client, NodeStatus, PoolStatus, ShardStatus};
-use kiln_protocol::meters::{GetMeters, Histogram, Meters, UserMeters};
+use kiln_protocol::{
+    meters::{GetMeters, Histogram, Meters, UserMeters},
+    pools::PoolTokenUse,
+};
 use kiln_store::Stats;
 use kiln_types::ShardId;
 use tokio::time::timeout;
@@ -44,11 +47,14 @@ const OF_POOLS: &[Metric<PoolStatus>] = &[
     ("pool_wanted_nodes", "How many nodes the pool has work for.", |it| it.wanted_nodes),
     ("pool_busy_slots", "The pool's slots that have an attempt.", |it| it.busy_slots),
     ("pool_tasks_waiting", "Waiting tasks that the pool's nodes could run.", |it| it.waiting),
+];
+
+const OF_POOL_TOKENS: &[Metric<PoolTokenUse>] = &[
     ("pool_token_joins_left", "How many more nodes the pool's token can make.", |it| {
-        it.token.map_or(0, |token| token.joins_left.into())
+        it.joins_left.into()
     }),
     ("pool_token_expiry_timestamp_seconds", "When the pool's token expires.", |it| {
-        it.token.map_or(0, |token| token.expires_unix_s)
+        it.expires_unix_s
     }),
 ];
 
@@ -115,6 +121,9 @@ pub async fn gather(client: &Client) -> String {
         page.times(&meters);
         page.users(&meters);
         page.each(OF_POOLS, "pool", report.status.pools.iter().map(|it| (it.name.clone(), it)));
+        let pools = report.status.pools.iter();
+        let tokens = pools.filter_map(|it| Some((it.name.clone(), it.token.as_ref()?)));
+        page.each(OF_POOL_TOKENS, "pool", tokens);
         page.each(OF_NODES, "node", report.steady_nodes().map(|it| (it.name.clone(), it)));
         page.each(OF_STORES, "node", report.stores.iter().map(|it| (it.0.name.clone(), &it.1)));
     }

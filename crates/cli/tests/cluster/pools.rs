@@ -105,10 +105,13 @@ fn a_pools_token_and_nodes_end_with_the_pool_or_with_its_operator() {
         join(&cluster, &replaced).fails("token_withdrawn");
         let _node = start_member(&cluster, &token);
         wait_until("it has joined", || pool(&cluster)["nodes"] == 1);
+        let has_token_metrics = || cluster.kiln(&["metrics"]).finish().1.contains("_joins_left{");
+        wait_until("its token has metrics", has_token_metrics);
         cluster.kiln(&words(&format!("cluster revoke {revoked}"))).ok();
         wait_until("it is shut out", || pool(&cluster)["nodes"] == 0);
         join(&cluster, &token).fails("token_withdrawn");
         assert!(pool(&cluster)["token"].is_null());
+        assert!(!has_token_metrics(), "an alert would say that the token is ending");
     }
     let job = cluster.submit("add 1 2 --label gpu");
     cluster.kiln(&words("cluster remove-pool spot")).ok();
