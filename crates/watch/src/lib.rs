@@ -30,7 +30,7 @@ pub use kiln_protocol::watch::{
 pub use kiln_protocol::{CauseTotal, MissCause, Misses};
 pub use label::{fate_word, job_word, label, task_word, time};
 pub use logs::{LogFollower, LogLine, LogTail, log_tail};
-pub use misses::{cause_json, cause_text, misses};
+pub use misses::{cause_text, misses, misses_json};
 pub use queries::{
     JobList, ids_beginning_with, jobs, jobs_between, latest_job, one_task, page, peek, rerun,
 };

@@ -1,7 +1,7 @@
 //! Why cached tasks ran, in words.
 
 use kiln_client::{Client, Error};
-use kiln_protocol::{ExplainMisses, MissCause, Misses, PathChange};
+use kiln_protocol::{CauseTotal, ExplainMisses, MissCause, Misses, PathChange};
 use kiln_types::TaskId;
 use serde_json::{Value, json};
 
@@ -36,8 +36,25 @@ pub fn cause_text(cause: &MissCause) -> String {
     }
 }
 
-/// For scripts: `cause` is one word, and `detail` is the text.
-pub fn cause_json(cause: &MissCause) -> Value {
+/// For scripts, and for the web page.
+pub fn misses_json(misses: &Misses) -> Value {
+    let total = |total: &CauseTotal| {
+        let mut json = cause_json(&total.cause);
+        json["tasks"] = json!(total.tasks);
+        json["compute_ms"] = json!(total.compute_ms);
+        json["example"] = json!(total.example);
+        json
+    };
+    json!({
+        "own": Vec::from_iter(misses.own.iter().map(cause_json)),
+        "tasks_run": misses.tasks_run,
+        "costliest": Vec::from_iter(misses.costliest.iter().map(total)),
+        "unexplained": misses.unexplained,
+    })
+}
+
+/// `cause` is one word, and `detail` is the text.
+fn cause_json(cause: &MissCause) -> Value {
     let mut json = match cause {
         MissCause::Path { path, change } => {
             let word = match change {

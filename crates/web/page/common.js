@@ -24,11 +24,21 @@ export const tiles = (pairs) =>
 export function table(columns, items, { open, key } = {}) {
   const row = (item) => {
     const cells = Object.values(columns).map((cell) => element("td", cell(item)));
-    return Object.assign(element(open ? "tr.opens" : "tr", cells), { onclick: () => open?.(item), key: key?.(item) });
+    const made = Object.assign(element(open ? "tr.opens" : "tr", cells), { onclick: () => open?.(item), key: key?.(item) });
+    if (open) made.tabIndex = 0;
+    return made;
   };
   const headings = Object.keys(columns).map((heading) => element("th", heading));
   return element("table", element("thead", element("tr", headings)), element("tbody", items.map(row)));
 }
+
+addEventListener("keydown", (event) => {
+  if (!event.target.matches("tr.opens") || !["Enter", " "].includes(event.key)) return;
+  event.preventDefault();
+  event.target.click();
+});
+
+export const button = (text, onclick) => Object.assign(element("button", text), { onclick });
 
 function swatch(kind, colour) {
   const made = element(kind);
@@ -67,13 +77,27 @@ export function size(bytes) {
   return `${(bytes / 1000 ** power).toFixed(power ? 1 : 0)} ${["B", "kB", "MB", "GB", "TB", "PB"][power]}`;
 }
 
-/** Asks the server. The address is relative, so the token goes with it. */
+/** Moves a link's token from the address to the browser's storage, which other ports cannot read. */
+export function keepToken() {
+  const token = new URLSearchParams(location.search).get("token");
+  if (token === null) return;
+  localStorage.setItem(location.pathname, token);
+  history.replaceState(null, "", location.pathname + location.hash);
+}
+
+/** A terminal's control sequences, such as colours, and its commands, such as links. */
+const ESCAPES = /\x1b\[[0-?]*[ -/]*[@-~]|\x1b\][^\x07\x1b\n]*(\x07|\x1b\\)/g;
+
+/** Asks the server. Text in the answer loses its escape codes. */
 export async function ask(what, query = {}) {
-  const response = await fetch(`api/${what}?${new URLSearchParams(query)}`).catch(() => {
+  const headers = { authorization: `Bearer ${localStorage.getItem(location.pathname)}` };
+  const response = await fetch(`api/${what}?${new URLSearchParams(query)}`, { headers }).catch(() => {
     throw new Error("The page is no longer served. Run `kiln web` for a new link.");
   });
-  if (!response.ok) throw new Error(await response.text());
-  return response.json();
+  const text = await response.text();
+  if (!response.ok) throw new Error(text);
+  const plain = (_, value) => (typeof value === "string" ? value.replace(ESCAPES, "") : value);
+  return JSON.parse(text, text.includes("\\u001b") ? plain : undefined);
 }
 
 export function showTrouble(error) {

@@ -1,9 +1,10 @@
-// The view of one job: its totals, its timeline, its critical path and the task that is picked.
+// The view of one job: its totals, its timeline, its critical path, and what failed or was reused.
 
-import { ask, bar, card, count, element, legend, pill, sum, table, tiles, time } from "./common.js";
+import { ask, bar, button, card, count, element, legend, pill, sum, table, tiles, time } from "./common.js";
 import { OTHERS, layOut } from "./layout.js";
 import { progress, submitted } from "./lists.js";
 import { keepFresh, show } from "./refresh.js";
+import { call, showTask } from "./task.js";
 import { Timeline } from "./timeline.js";
 
 const PARTS = ["queueing", "fetching", "compute", "storing", "restarts", "other"];
@@ -11,18 +12,34 @@ const SHOWN_ROWS = 10;
 const SHOWN_FAILURES = 100;
 const HINT = "Scroll to zoom, drag to move, click for a task, double-click to see all.";
 
-export function showJob(view, startOfId) {
-  const [top, summary, failure, key, path, picked] = Array.from({ length: 6 }, () => element("div"));
+export function showJob(view, { id: startOfId, index }) {
+  const [top, summary, failure, key, path, picked, lists] = Array.from({ length: 7 }, () => element("div"));
   const tasks = [];
-  const pick = (task) => showTask(picked, timeline, task);
-  const timeline = new Timeline(pick);
+  const timeline = new Timeline(choose);
+  /** The reader's choice, which the address keeps. */
+  function choose(task) {
+    index = task.index;
+    history.replaceState(history.state, "", `#/job/${task.task.split("/")[0]}/${index}`);
+    showTask(picked, timeline, task);
+  }
+  const pick = (task) => {
+    const reveal = () => picked.scrollIntoView({ block: "nearest" });
+    choose(task);
+    reveal();
+    picked.firstChild.addEventListener("refreshed", reveal, { once: true });
+  };
   const chart = card("Timeline", timeline.element, element("p.legend", HINT));
   chart.firstChild.append(key);
   key.className = "legend";
   failure.hidden = true;
+  lists.className = "columns";
   // A job that has expired, or is another user's, has no timeline. The element stays in the layout, which gives it its width.
   chart.style.visibility = "hidden";
-  view.append(top, summary, failure, chart, element("div.columns", path, picked));
+  view.append(top, summary, failure, chart, element("div.columns", path, picked), lists);
+
+  const [failed, reused] = ["failed", "reused"].map((state) => taskList(state, tasks, pick));
+  const causes = Object.assign(element("div"), { hidden: true });
+  lists.append(failed.place, reused.place, causes);
 
   let [id, version] = [null, 0];
   keepFresh(view, 1000, async () => {
@@ -42,9 +59,10 @@ export function showJob(view, startOfId) {
     show(top, heading(page.job));
     show(summary, totals({ ...page.job, failed: tasks.filter((task) => task.state === "failed").length }));
     show(key, colourKey(timeline.layout));
+    [failed, reused].forEach((list) => list.update());
     if (first.job.ended < first.job.tasks) {
       show(path, longestRunning(tasks, page.job, pick));
-      if (!picked.task) pick(tasks[0]);
+      showTask(picked, timeline, tasks[index] ?? tasks[0]);
       return false;
     }
     const ending = await ask("ending", { job: id });
@@ -54,7 +72,10 @@ export function showJob(view, startOfId) {
     const blamed = [...ending.failure_path, ...ending.failed_commands].map((index) => tasks[index]);
     failure.hidden = blamed.length === 0;
     show(failure, failurePath(blamed, pick));
-    if (!picked.task || picked.task.index === 0) pick(blamed.at(-1) ?? tasks[0]);
+    showTask(picked, timeline, tasks[index] ?? blamed.at(-1) ?? tasks[0]);
+    const misses = await ask("misses", { job: id });
+    causes.hidden = misses.tasks_run === 0;
+    show(causes, whyTheyRan(misses, (cause) => pick(tasks[cause.example])));
     return true;
   });
 }
@@ -83,8 +104,6 @@ function colourKey({ colours }) {
   const named = new Map([...colours].map(([name, colour]) => [colour, colour === OTHERS ? "other entrypoints" : name]));
   return legend([...named, ...phases.map((phase) => [phase, phase])]);
 }
-
-const call = (task) => element("span.mono", task.label);
 
 /** Says so if a table shows only `shown` of its `items`. */
 const notice = (which, items, shown = SHOWN_ROWS) =>
@@ -130,65 +149,40 @@ function slotUse({ summary, entrypoints }, pick) {
   return card("Slots", element("p", summary), rows, notice("busiest", entrypoints));
 }
 
+/** The tasks in one state. It shows a few, and ten times as many at each click. */
+function taskList(state, tasks, pick) {
+  const place = Object.assign(element(`div.${state}-tasks`), { hidden: true });
+  const columns = state === "failed" ? { Task: call, Error: (task) => task.error ?? "" } : { Task: call };
+  let shown = SHOWN_ROWS;
+  const showMore = () => {
+    shown *= 10;
+    update();
+  };
+  function update() {
+    const all = tasks.filter((task) => task.state === state);
+    const rows = table(columns, all.slice(0, shown), { open: pick, key: (task) => task.index });
+    place.hidden = all.length === 0;
+    show(place, card(`Tasks ${state}: ${count(all.length)}`, rows, all.length > shown ? button("Show more", showMore) : null));
+  }
+  return { place, update };
+}
+
+function whyTheyRan({ tasks_run, costliest, unexplained }, pick) {
+  const columns = {
+    Because: (cause) => element("span.call", cause.detail),
+    Tasks: (cause) => count(cause.tasks),
+    Compute: (cause) => time(cause.compute_ms),
+  };
+  const rest = unexplained ? element("p.faint", `There was no time to look into the ${count(unexplained)} shortest.`) : null;
+  const made = card(`Cached tasks that ran: ${count(tasks_run)}`, table(columns, costliest, { open: pick }), rest);
+  made.classList.add("causes");
+  return made;
+}
+
 function failurePath(path, pick) {
   const columns = { Task: call, Error: (task) => task.error ?? "" };
   const rows = table(columns, path.slice(-SHOWN_FAILURES), { open: pick });
   const made = card("Where it failed, from the root", notice("deepest", path, SHOWN_FAILURES), rows);
   made.classList.add("failure");
-  return made;
-}
-
-function showTask(place, timeline, task) {
-  if (place.task?.task === task.task) return;
-  const panel = element("div");
-  place.task = task;
-  place.replaceChildren(panel);
-  timeline.select(task);
-  keepFresh(panel, 1000, async () => {
-    const detail = await ask("task", { task: task.task });
-    const log = panel.querySelector("pre.log");
-    const isRead = log && isBeingRead(log);
-    // A log that has lost its start would move under the reader, so it waits until they are done.
-    const isHeld = isRead && !detail.log.startsWith(log.textContent);
-    show(panel, taskCard(isHeld ? { ...detail, log: log.textContent } : detail));
-    if (!isRead) panel.querySelector("pre.log")?.scrollTo(0, 1e9);
-    return detail.task.ended_ms !== null && !isHeld;
-  });
-}
-
-function isBeingRead(log) {
-  const isAtEnd = log.scrollTop + log.clientHeight + 1 >= log.scrollHeight;
-  return !isAtEnd || (!getSelection().isCollapsed && log.contains(getSelection().anchorNode));
-}
-
-// The line is pasted into a shell, so a file's name keeps no character that could mean something there.
-export const getCommand = ({ handle, path }) =>
-  `kiln get ${handle} -o ${handle.slice(0, 17)}${path ? ` # ${path.replace(/[^\p{L}\p{N}./_ -]/gu, "_")}` : ""}`;
-
-function taskCard({ task, reason, failure, log, is_log_cut }) {
-  const phase = (name) => (attempt) => (attempt.phases_ms[name] ? time(attempt.phases_ms[name]) : "–");
-  const columns = {
-    Attempt: (attempt) => `${attempt.number}, ${attempt.fate}`,
-    Node: (attempt) => attempt.node,
-    From: (attempt) => time(attempt.began_ms),
-    Fetching: phase("fetching"),
-    Queueing: phase("queueing"),
-    Compute: phase("compute"),
-    Storing: phase("storing"),
-  };
-  const made = card(
-    `Task ${task.index}`,
-    call(task),
-    // Each part keeps its place, so that a refresh keeps the log's element.
-    ...[
-      task.ended_ms === null && element("p", `It ${reason}.`),
-      task.attempts.length && table(columns, task.attempts),
-      failure && element("pre.error", [failure.message, ...failure.backtrace].join("\n    at ")),
-      is_log_cut && element("p.faint", `This is only part of its log. \`kiln logs ${task.task}\` prints all that is kept.`),
-      log && element("pre.log", log),
-    ].map((part) => part || Object.assign(element("p"), { hidden: true })),
-    element("pre.faint", [...task.objects.map(getCommand), `kiln rerun ${task.task}`].join("\n")),
-  );
-  made.firstChild.append(pill(task.state));
   return made;
 }

@@ -65,12 +65,12 @@ function paintGroups(pen, groups, top) {
     if (from >= until || from < freeFrom) continue;
     pen.context.fillStyle = pen.colour("line");
     pen.context.fillRect(0, from - 1, GUTTER_PX, 1);
-    caption(pen, name.slice(0, 13), 0, from + 8);
+    caption(pen, name.slice(0, 13), 0, Math.min(from + 8, pen.height - 5));
     freeFrom = from + 14;
   }
 }
 
-/** `rows` are [bars, top, height]. Each is worked out as one line of pixels, and copied down. */
+/** `rows` are [bars, top, height]. Each is worked out as one line of pixels, and copied down. A row with no height shares the next one's line. */
 function paintRows(pen, rows) {
   const { context, width, height } = pen;
   if (sheet.canvas.width !== width || sheet.canvas.height !== height) {
@@ -80,9 +80,11 @@ function paintRows(pen, rows) {
   const [pixels, line] = [new Uint32Array(sheet.image.data.buffer).fill(0), new Uint32Array(width)];
   const marks = { labels: [], outlines: [] };
   for (const [bars, top, heightPx] of rows) {
-    paintLine(pen, line.fill(0), bars, top, heightPx, marks);
+    paintLine(pen, line, bars, top, heightPx, marks);
+    if (heightPx === 0) continue;
     const first = bars === pen.path ? top : Math.max(top, TOP_PX);
     for (let y = first; y < Math.min(top + heightPx, height); y++) pixels.set(line, y * width);
+    line.fill(0);
   }
   sheet.canvas.getContext("2d").putImageData(sheet.image, 0, 0);
   context.imageSmoothingEnabled = false;

@@ -18,6 +18,7 @@ export async function keepFresh(view, everyMs, update) {
       freshAt = new Date();
       delete view.dataset.old;
       showTrouble(null);
+      view.dispatchEvent(new Event("refreshed"));
       if (isFinal === true) return;
     } catch (error) {
       markOld();

@@ -4,7 +4,9 @@ import { element, time } from "./common.js";
 import { firstAfter } from "./layout.js";
 import { GUTTER_PX, TOP_PX, paint } from "./paint.js";
 
-const ROW_PX = { least: 2, most: 18 };
+const MAX_ROW_PX = 18;
+/** However many rows there are, they have their full height at this zoom. */
+const FULL_ZOOM = 1000;
 const NARROWEST_MS = 1;
 /** The rest of the parents are below the edge. */
 const WAITING_IN_VIEW = 12;
@@ -31,7 +33,7 @@ export class Timeline {
 
   setLayout(layout) {
     this.layout = layout;
-    this.canvas.style.maxHeight = `${TOP_PX + ROW_PX.most * Math.max(layout.rows.length, 4)}px`;
+    this.canvas.style.maxHeight = `${TOP_PX + MAX_ROW_PX * Math.max(layout.rows.length, 4)}px`;
     this.#redraw();
   }
 
@@ -58,8 +60,9 @@ export class Timeline {
     const [width, height] = [this.canvas.clientWidth, this.canvas.clientHeight];
     const waiting = this.layout.groups.at(-1)?.count ?? 0;
     const fitting = (height - TOP_PX) / (this.layout.rows.length - Math.max(0, waiting - WAITING_IN_VIEW));
-    // Zooming in makes rows taller too, until labels fit in them.
-    const rowPx = Math.min(ROW_PX.most, Math.max(ROW_PX.least, fitting) * (this.now / (until - from)) ** 0.3);
+    // Every node fits at first, even if rows must share a pixel. Zooming in makes them taller, until labels fit.
+    const growth = Math.max(0.3, Math.log(MAX_ROW_PX / fitting) / Math.log(FULL_ZOOM));
+    const rowPx = Math.min(MAX_ROW_PX, fitting * (this.now / (until - from)) ** growth);
     const scrollPx = Math.max(0, Math.min(this.scrollPx, rowPx * this.layout.rows.length - (height - TOP_PX)));
     return { from, until, width, height, rowPx, scrollPx, pxPerMs: (width - GUTTER_PX) / (until - from) };
   }

@@ -1,5 +1,6 @@
 //! The web page, and the HTTP server that serves it to holders of a token.
 
+mod files;
 mod page;
 mod server;
 mod token;

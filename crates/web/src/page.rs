@@ -1,9 +1,9 @@
-//! The page's files, and the API that its scripts call. All of it is read-only.
+//! The API that the page's scripts call. All of it is read-only.
 
 use axum::{
     Json, Router,
     extract::{Query, State},
-    http::{StatusCode, header::CONTENT_TYPE},
+    http::StatusCode,
     response::{IntoResponse, Response},
     routing::get,
 };
@@ -16,21 +16,6 @@ use kiln_watch::{
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-const SCRIPT: &str = "text/javascript; charset=utf-8";
-const FILES: [(&str, &str, &str); 11] = [
-    ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
-    ("/icon.svg", "image/svg+xml", include_str!("../page/icon.svg")),
-    ("/style.css", "text/css; charset=utf-8", include_str!("../page/style.css")),
-    ("/common.js", SCRIPT, include_str!("../page/common.js")),
-    ("/job.js", SCRIPT, include_str!("../page/job.js")),
-    ("/layout.js", SCRIPT, include_str!("../page/layout.js")),
-    ("/lists.js", SCRIPT, include_str!("../page/lists.js")),
-    ("/main.js", SCRIPT, include_str!("../page/main.js")),
-    ("/paint.js", SCRIPT, include_str!("../page/paint.js")),
-    ("/refresh.js", SCRIPT, include_str!("../page/refresh.js")),
-    ("/timeline.js", SCRIPT, include_str!("../page/timeline.js")),
-];
-
 const LISTED_JOBS: usize = 100;
 /// How many pages of finished jobs are read from each shard. Every open browser tab polls this, so it does
 /// not look as far back as `kiln jobs`.
@@ -40,16 +25,14 @@ const LOG_BYTES: usize = 128 << 10;
 /// The routes of the page, which shows what `client` may see. The caller adds the routes that share
 /// their output with a command, such as `/api/status` and `/api/storage`.
 pub fn page(client: Client) -> Router {
-    let calls = Router::new()
+    Router::new()
         .route("/api/jobs", get(jobs))
         .route("/api/id", get(whole_id))
         .route("/api/tasks", get(tasks))
         .route("/api/task", get(task))
-        .route("/api/ending", get(ending));
-    let with_file = |routes: Router, (path, kind, text)| {
-        routes.route(path, get(async move || ([(CONTENT_TYPE, kind)], text)))
-    };
-    FILES.into_iter().fold(calls.with_state(client), with_file)
+        .route("/api/ending", get(ending))
+        .route("/api/misses", get(misses))
+        .with_state(client)
 }
 
 /// A failed API call: its status, and a sentence that the page shows.
@@ -156,6 +139,12 @@ async fn task(State(client): State<Client>, Query(query): Query<ApiQuery>) -> Ap
         answer["failure"] = json!({ "message": task.error, "backtrace": [] });
     }
     Ok(Json(answer))
+}
+
+/// Why the job's cached tasks ran.
+async fn misses(State(client): State<Client>, Query(query): Query<ApiQuery>) -> ApiResult {
+    let job: JobId = query.job.parse()?;
+    Ok(Json(kiln_watch::misses_json(&kiln_watch::misses(&client, job.root()).await?)))
 }
 
 /// Waits for the job to end, and returns its critical path, its use of slots and the path of its

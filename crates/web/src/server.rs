@@ -1,8 +1,9 @@
-//! An HTTP server that answers only requests with the token. Unauthenticated connections cannot
-//! crowd out authenticated ones.
+//! An HTTP server that shows a cluster only to requests with the token. Unauthenticated connections
+//! cannot crowd out authenticated ones.
 //!
-//! The token is in the address and not in a cookie, because a browser sends a cookie to every port
-//! of its host, and other people's programs may listen on this one.
+//! A link has the token in its path. The page moves it to the browser's storage, so that the address
+//! can be sent to others. It is never a cookie, because a browser sends a cookie to every port of
+//! its host, and other people's programs may listen on this one.
 
 use std::{
     collections::VecDeque,
@@ -16,7 +17,7 @@ use std::{
 use axum::{
     Router,
     http::{HeaderValue, Request, StatusCode, header},
-    response::{IntoResponse, Response},
+    response::{IntoResponse, Redirect, Response},
 };
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -27,7 +28,7 @@ use tokio::{
 };
 use tower_service::Service;
 
-use crate::AccessToken;
+use crate::{AccessToken, files};
 
 pub(crate) const MAX_CONNECTIONS: usize = 256;
 const MAX_HEAD_BYTES: usize = 16 << 10;
@@ -48,7 +49,7 @@ const HEADERS: [(header::HeaderName, &str); 4] = [
     (header::CACHE_CONTROL, "no-store"),
 ];
 
-/// Serves `routes` for ever. A request must present `token`, either as `Authorization: Bearer` or
+/// Serves the page's files and `routes` for ever. A request for one of those routes must present `token`, either as `Authorization: Bearer` or
 /// as the first segment of its path, which is removed before routing.
 pub async fn serve(listener: TcpListener, token: AccessToken, routes: Router) -> ! {
     let mut connections = VecDeque::<(AbortHandle, Arc<AtomicBool>)>::new();
@@ -97,14 +98,26 @@ impl HttpConnection {
     }
 
     async fn answer(&self, request: Request<Incoming>) -> Result<Response, hyper::Error> {
-        let mut response = match self.authenticate(request) {
-            Some(request) => self.routes.clone().call(request).await.into_response(),
-            None => unauthorized(),
+        let path = request.uri().path();
+        let mut response = match files::find(path).or_else(|| self.follow_link(path)) {
+            Some(response) => response,
+            None => match self.authenticate(request) {
+                Some(request) => self.routes.clone().call(request).await.into_response(),
+                None => unauthorized(),
+            },
         };
         response
             .headers_mut()
             .extend(HEADERS.map(|(name, it)| (name, HeaderValue::from_static(it))));
         Ok(response)
+    }
+
+    /// Sends a browser from a link to the page. The address is relative, since a proxy may add a prefix.
+    fn follow_link(&self, path: &str) -> Option<Response> {
+        let path = path.strip_prefix('/')?;
+        let (shown, page) = path.strip_suffix('/').map_or((path, "./"), |shown| (shown, "../"));
+        let redirect = || Redirect::to(&format!("{page}?token={shown}")).into_response();
+        self.token.is(shown).then(redirect)
     }
 
     fn authenticate(&self, mut request: Request<Incoming>) -> Option<Request<Incoming>> {

@@ -2,29 +2,12 @@
 
 use std::time::Duration;
 
-use kiln_watch::{CauseTotal, MissCause, Misses, cause_json, cause_text, time};
-use serde_json::{Value, json};
+use kiln_watch::{CauseTotal, MissCause, Misses, cause_text, time};
 
 use crate::output::table;
 
 const SHOWN_OWN_CAUSES: usize = 3;
 const SHOWN_TOTALS: usize = 10;
-
-pub fn json(misses: &Misses) -> Value {
-    let total = |total: &CauseTotal| {
-        let mut json = cause_json(&total.cause);
-        json["tasks"] = json!(total.tasks);
-        json["compute_ms"] = json!(total.compute_ms);
-        json["example"] = json!(total.example);
-        json
-    };
-    json!({
-        "own": Vec::from_iter(misses.own.iter().map(cause_json)),
-        "tasks_run": misses.tasks_run,
-        "costliest": Vec::from_iter(misses.costliest.iter().map(total)),
-        "unexplained": misses.unexplained,
-    })
-}
 
 /// Paragraphs to follow the critical path. It is empty if no cached task ran.
 pub fn text(misses: &Misses) -> String {

@@ -13,14 +13,16 @@ use std::{
     },
     path::{Path, PathBuf},
     process::{Command, Stdio},
-    time::Duration,
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context as _, Result};
 use axum::{
     Json, Router,
-    extract::State,
+    extract::{Request, State},
     http::{StatusCode, header},
+    middleware::map_request,
     routing::get,
 };
 use kiln_client::{Client, Error};
@@ -43,6 +45,8 @@ const SWITCH_VARIABLE: &str = "KILN_WEB";
 const ANY_LOCAL_PORT: &str = "127.0.0.1:0";
 const CHECK_CLUSTER_EVERY: Duration = Duration::from_secs(3);
 const MISSED_CHECKS: u32 = 3;
+/// How long a page that was in use waits for its cluster to come back.
+const OUTAGE_PATIENCE: Duration = Duration::from_secs(3600);
 const LISTED_ROWS: usize = 500;
 
 #[derive(clap::Args)]
@@ -69,10 +73,21 @@ pub async fn run(context: &Context, args: WebArgs) -> Result<()> {
         announce(context, args.listen, &token)?
     };
     listener.set_nonblocking(true)?;
-    let routes = routes(context, &client);
+    let last_used = Arc::new(Mutex::new(None));
+    let used = last_used.clone();
+    let routes = routes(context, &client).layer(map_request(move |request: Request| {
+        *used.lock().expect("no holder panics") = Some(Instant::now());
+        std::future::ready(request)
+    }));
+    // Whoever removes the state folder, or the token in it, has no more use for the server.
+    let is_wanted = || {
+        let last_used = *last_used.lock().expect("no holder panics");
+        last_used.is_some_and(|it| it.elapsed() < OUTAGE_PATIENCE)
+            && args.token_file.as_deref().is_some_and(Path::exists)
+    };
     tokio::select! {
         never = kiln_web::serve(listener.try_into()?, token, routes) => never,
-        () = cluster_is_gone(&client), if args.background => Ok(()),
+        () = cluster_is_gone(&client, is_wanted), if args.background => Ok(()),
     }
 }
 
@@ -139,10 +154,11 @@ fn announce(context: &Context, address: SocketAddr, token: &AccessToken) -> Resu
     context.print(json!({ "link": link }), &link).map(|()| listener)
 }
 
-/// Returns once no contact has accepted this client's credential for several checks in a row.
-async fn cluster_is_gone(client: &Client) {
+/// Returns once no contact has accepted this client's credential for several checks in a row, and
+/// the page is not wanted.
+async fn cluster_is_gone(client: &Client, is_wanted: impl Fn() -> bool) {
     let mut missed = 0;
-    while missed < MISSED_CHECKS {
+    while missed < MISSED_CHECKS || is_wanted() {
         sleep(CHECK_CLUSTER_EVERY).await;
         missed += 1;
         for &contact in client.contacts() {

@@ -37,7 +37,7 @@ pub async fn explain(context: &Context, target: target::TargetArgs) -> Result<()
         let used = SlotUse::of(&tasks, top, status?.slots());
         let (mut json, text) = where_time_went(&tasks, top, &used);
         let found = found?;
-        json["misses"] = misses::json(&found);
+        json["misses"] = kiln_watch::misses_json(&found);
         (json, text + &misses::text(&found))
     } else {
         what_it_waits_for(&client, &tasks, top).await?

@@ -18,10 +18,14 @@ fn a_revoked_users_page_reports_no_outage() {
     browser.open(link);
     browser.wait_for(".title .pill", "succeeded");
 
+    let ask = "import('./common.js').then((it) => it.ask('jobs')).then(() => true, () => false)";
+    assert_eq!(browser.evaluate(ask), true);
     cluster.kiln(&["cluster", "revoke", "ada"]).ok();
-    let ask = "fetch('api/jobs').then((answer) => answer.ok, () => false)";
     wait_until("the page has no more answers", || browser.evaluate(ask) == false);
     for _ in 0..5 {
-        assert_eq!(browser.evaluate("fetch('api/outage').then((answer) => answer.text())"), "[]");
+        assert_eq!(
+            browser.evaluate("import('./common.js').then((it) => it.ask('outage'))"),
+            serde_json::json!([])
+        );
     }
 }

@@ -43,14 +43,84 @@ fn the_link_shows_a_job_as_it_runs_and_the_cluster_to_nobody_else() {
     browser.wait_for("tbody", r#"child_says("hello", "goodbye")"#);
     assert_eq!(browser.errors, [""; 0]);
 
-    for path in ["", "api/jobs", "main.js", "0123456789abcdef0123456789abcdef/api/jobs"] {
+    let mut browser = Browser::start();
+    for path in ["", "api/jobs", "0123456789abcdef0123456789abcdef/api/jobs"] {
         browser.open(&format!("http://{}/{path}", address(&link)));
         browser.wait_for("body", "This needs a token");
     }
     let again = submit_for_link(&cluster, &["nothing"]);
     assert_eq!(address(&again), address(&link), "one process serves every job");
+}
+
+#[test]
+fn a_page_that_was_opened_outlasts_an_outage_and_an_unused_one_ends_with_its_cluster() {
+    let (cluster, mut browser) = (Cluster::start(), Browser::start());
+    let eve = cluster.path("eve");
+    cluster.kiln(&["cluster", "add-user", "eve", "-o", &eve]).ok();
+    let opened = submit_for_link(&cluster, &["echo", "before"]);
+    browser.open(opened.split('#').next().unwrap());
+    browser.wait_for("tbody", "before");
+    let unused = submit_for_link(&cluster, &["nothing", "--cluster", &eve]);
     cluster.kiln(&["cluster", "down"]).ok();
-    wait_until("the page ends with its cluster", || TcpStream::connect(address(&link)).is_err());
+    wait_until("the unused page ends", || TcpStream::connect(address(&unused)).is_err());
+    cluster.up();
+    cluster.run("echo after").ok();
+    browser.wait_for("tbody", "after");
+}
+
+#[test]
+fn a_picked_task_is_in_view_and_in_an_address_that_holds_no_token() {
+    const IS_IN_VIEW: &str =
+        "{ const box = document.querySelector('pre.error').getBoundingClientRect();
+        box.top >= 0 && box.bottom <= innerHeight }";
+    let (cluster, mut browser) = (Cluster::start(), Browser::start());
+    browser.resize(1280, 500);
+    let link = submit_for_link(&cluster, &["last_failure_first", "12"]);
+    let (token, job) = (link.split('/').nth(3).unwrap(), link.rsplit('/').next().unwrap());
+    browser.open(&link);
+    browser.wait_for(".columns", "Critical path");
+    browser.wait_for(".failed-tasks", "Tasks failed: 12");
+    browser.evaluate("document.querySelector('.failed-tasks button').click()");
+    browser.evaluate("document.querySelector('.failed-tasks tbody tr:nth-child(11)').focus()");
+    browser.press("Enter");
+    browser.wait_for(".columns > :last-child h2", "Task 11");
+    wait_until("its card is in view", || browser.evaluate(IS_IN_VIEW) == true);
+
+    let shown = text(&browser.evaluate("location.href"));
+    assert!(shown.ends_with(&format!("/#/job/{job}/11")) && !shown.contains(token), "{shown}");
+    browser.open("about:blank");
+    browser.open(&shown);
+    browser.wait_for(".columns", "Critical path");
+    browser.wait_for(".columns > :last-child h2", "Task 11");
+    assert_eq!(browser.errors, [""; 0]);
+}
+
+#[test]
+fn a_second_run_lists_what_was_reused_and_why_the_rest_ran() {
+    let (cluster, mut browser) = (Cluster::start(), Browser::start());
+    let mut width = 3;
+    cluster.run("order 3 100 false").ok();
+    // Results become reusable shortly after their job.
+    wait_until("a run reuses the first parts", || {
+        width += 1;
+        browser.open(&submit_for_link(&cluster, &["order", &width.to_string(), "100", "false"]));
+        browser.wait_for("h1", &format!("order({width},"));
+        browser.wait_for(".causes", "Cached tasks that ran");
+        browser.text(".reused-tasks").contains("part(2, 100)")
+    });
+    assert!(browser.text(".causes tbody").contains("`width`"), "{}", browser.text(".causes"));
+    assert_eq!(browser.errors, [""; 0]);
+}
+
+#[test]
+fn a_message_in_colour_is_shown_without_its_escape_codes() {
+    const MESSAGE: &str =
+        "\x1b[01m\x1b[Ka.c:\x1b[m \x1b]8;;https://gcc.example/\x07bad\x1b]8;;\x07 code";
+    let (cluster, mut browser) = (Cluster::start(), Browser::start());
+    browser.open(&submit_for_link(&cluster, &["say_and_fail", MESSAGE]));
+    for place in [".failure td + td", "pre.error", "pre.log"] {
+        browser.wait_for(place, "a.c: bad code");
+    }
 }
 
 #[test]
@@ -102,8 +172,7 @@ fn what_a_guest_wrote_is_shown_as_text() {
         browser.wait_for(place, MARKUP);
     }
     assert_eq!(browser.evaluate("document.querySelectorAll('#planted').length"), 0);
-    let command =
-        r"import('./job.js').then((it) => it.getCommand({ handle: 'blob-1', path: 'a\nrm $(b)' }))";
+    let command = r"import('./task.js').then((it) => it.getCommand({ handle: 'blob-1', path: 'a\nrm $(b)' }))";
     assert_eq!(browser.evaluate(command), "kiln get blob-1 -o blob-1 # a_rm __b_");
     assert_eq!(browser.errors, [""; 0]);
 }
@@ -122,8 +191,9 @@ fn a_users_page_shows_no_job_of_another_and_none_once_they_are_revoked() {
     browser.open(&format!("{page}#/job/{others}"));
     browser.wait_for("#trouble", "owner");
 
+    let ask = "import('./common.js').then((it) => it.ask('jobs')).then(() => true, () => false)";
+    assert_eq!(browser.evaluate(ask), true);
     cluster.kiln(&["cluster", "revoke", "ada"]).ok();
-    let ask = "fetch('api/jobs').then((answer) => answer.ok, () => false)";
     wait_until("the page has no more answers", || browser.evaluate(ask) == false);
 }
 
@@ -139,11 +209,23 @@ fn a_timeline_of_20000_tasks_is_drawn_in_a_few_calls_and_answers_the_mouse() {
             plain.apply(this, all);
         };
     }";
+    const IS_A_FIGURE_CUT: &str = "[...document.querySelectorAll('.tiles .card')].some((it) => it.scrollWidth > it.clientWidth)";
+    const DO_MANY_ROWS_FIT: &str = "import('./timeline.js').then(({ Timeline }) => {
+        const timeline = new Timeline();
+        document.body.append(timeline.element);
+        timeline.setLayout({ rows: Array(5000).fill([]), groups: [], colours: new Map() });
+        const { rowPx, height } = timeline.frame;
+        timeline.element.remove();
+        return rowPx > 0 && 5000 * rowPx <= height;
+    })";
     const PICTURE: &str = "document.querySelector('canvas').toDataURL()";
     let (cluster, mut browser) = (Cluster::start(), Browser::start());
+    browser.resize(1280, 1000);
     browser.open(&submit_for_link(&cluster, &["fan", "20000"]));
     browser.wait_for(".tiles", "20,001 / 20,001");
     browser.wait_for(".columns", "Critical path");
+    assert_eq!(browser.evaluate(IS_A_FIGURE_CUT), false);
+    assert_eq!(browser.evaluate(DO_MANY_ROWS_FIT), true);
     browser.evaluate(COUNT_CALLS);
     for scrolled in [-900, 4000] {
         let before = browser.evaluate(PICTURE);
@@ -178,6 +260,14 @@ fn the_list_counts_every_live_job_and_says_where_it_stops() {
     browser.evaluate("void (window.row = document.querySelector('tbody tr'))");
     wait_until("the list is refreshed", || browser.text("tbody tr") != row);
     assert_eq!(browser.evaluate("window.row.isConnected"), true);
+
+    browser.evaluate("document.querySelector('tbody tr:nth-child(80)').scrollIntoView()");
+    let place = browser.evaluate("scrollY");
+    assert_ne!(place, 0);
+    browser.click("tbody tr:nth-child(80) td + td", [0.5; 2]);
+    browser.wait_for("h1.mono", "timer");
+    browser.evaluate("history.back()");
+    wait_until("the list is back at its place", || browser.evaluate("scrollY") == place);
     assert_eq!(browser.errors, [""; 0]);
 }
 

@@ -37,8 +37,11 @@ async fn only_a_request_with_the_token_is_answered() {
         ("/secret".into(), format!("authorization: Bearer {token}"), 200),
         ("/secret".into(), "a: b".into(), 401),
         ("//secret".into(), "authorization: Bearer ".into(), 401),
-        ("/".into(), format!("cookie: {token}"), 401),
+        ("/secret".into(), format!("cookie: {token}"), 401),
         (format!("/{other}/secret"), format!("authorization: Bearer {other}"), 401),
+        (format!("/{token}/"), "a: b".into(), 303),
+        (format!("/{token}"), "a: b".into(), 303),
+        (format!("/{other}/"), "a: b".into(), 401),
         (format!("/{token}0/secret"), "a: b".into(), 401),
     ] {
         let answer = ask(address, &path, &header).await;
