@@ -13,7 +13,10 @@
 //!
 //! Markers and timers count as their job's bytes, and have no limit of their own.
 
-use std::sync::{Arc, LazyLock};
+use std::{
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use kiln_protocol::{
@@ -33,7 +36,7 @@ const PAGE_BYTES: usize = if cfg!(test) { 16 } else { 256 << 10 };
 static FIRED: LazyLock<Outcome> = LazyLock::new(|| Outcome::Succeeded(Arc::default()));
 
 /// The markers of one try.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Recorded {
     bytes: Vec<u8>,
     clock: ClockAnchor,
@@ -44,6 +47,8 @@ pub(crate) struct Recorded {
 pub struct End<'a> {
     /// Its place among its job's ends, from 1.
     pub number: u64,
+    /// The shard's clock at the latest entry, which is no earlier than the end.
+    pub clock: Duration,
     /// A timer succeeds, with no value.
     pub outcome: &'a Outcome,
     /// See [`Task::is_tainted`].
@@ -153,14 +158,14 @@ impl Job {
 impl Ledger {
     /// How a task or a timer has ended, if it has.
     pub fn end_of(&self, id: TaskId) -> Option<End<'_>> {
-        let job = self.job(id.job)?;
+        let (job, clock) = (self.job(id.job)?, self.clock);
         match job.tasks.get(&id) {
             Some(task @ &Task { end_number: number, is_tainted, .. }) => {
-                Some(End { number, outcome: task.outcome()?, is_tainted })
+                Some(End { number, clock, outcome: task.outcome()?, is_tainted })
             }
             None => match *job.timers.get(&id)? {
                 Timer::Fired { number, .. } => {
-                    Some(End { number, outcome: &FIRED, is_tainted: false })
+                    Some(End { number, clock, outcome: &FIRED, is_tainted: false })
                 }
                 Timer::Running { .. } => None,
             },
@@ -177,13 +182,18 @@ impl Ledger {
 
     pub(crate) fn record_markers(&mut self, attempt: AttemptId, markers: Markers) {
         self.fence_twin_of(attempt);
+        // The guest made these readings before this entry, and so before any command that follows it. A clock
+        // that counts from here covers all that the log sees such a command take.
+        let clock = markers.clock.and(ClockAnchor::at(markers.clock.reached, self.clock));
         let (id, job) = (attempt.task, self.live_job_mut(attempt.task.job));
         let overhead_bytes = if job.markers.contains_key(&id) { 0 } else { RECORDED_BYTES };
         if self.charge_history(id, overhead_bytes + markers.bytes.len() as u64) {
-            let recorded = Arc::make_mut(self.live_job_mut(id.job).markers.entry(id).or_default());
+            let first = || Arc::new(Recorded { bytes: Vec::new(), clock });
+            let recorded =
+                Arc::make_mut(self.live_job_mut(id.job).markers.entry(id).or_insert_with(first));
             debug_assert_eq!(markers.offset, recorded.bytes.len() as u64, "{attempt} leaves a gap");
             recorded.bytes.extend_from_slice(&markers.bytes);
-            recorded.clock = markers.clock;
+            recorded.clock = recorded.clock.and(clock);
         }
     }
 

@@ -119,8 +119,30 @@ pub struct Markers {
 pub struct ClockAnchor {
     /// The parent's clock has got at least this far.
     pub reached: Duration,
-    /// The shard's clock is ahead of the parent's by no more than this.
-    pub most_lead: Duration,
+    /// The shard's clock is ahead of the parent's by no more than this. It is negative if the shard's clock has
+    /// lost more time than it had counted when the parent began.
+    pub most_lead_ns: i64,
+}
+
+impl ClockAnchor {
+    /// The parent's clock said `reached` no later than when the shard's said `shard_clock`.
+    pub fn at(reached: Duration, shard_clock: Duration) -> Self {
+        Self { reached, most_lead_ns: shard_clock.as_nanos() as i64 - reached.as_nanos() as i64 }
+    }
+
+    /// All that two anchors of one try prove together.
+    pub fn and(self, other: Self) -> Self {
+        Self {
+            reached: self.reached.max(other.reached),
+            most_lead_ns: self.most_lead_ns.min(other.most_lead_ns),
+        }
+    }
+
+    /// The least that the parent's clock may say once the shard's has reached `shard_clock`.
+    pub fn least_at(self, shard_clock: Duration) -> Duration {
+        let least_ns = (shard_clock.as_nanos() as i64).saturating_sub(self.most_lead_ns);
+        self.reached.max(Duration::from_nanos(least_ns.max(0) as u64))
+    }
 }
 
 impl Action {

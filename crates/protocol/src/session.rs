@@ -222,10 +222,11 @@ pub enum Order {
     /// Acknowledges a watch. It follows an [`Order::Ended`] for each watched task that had ended
     /// already.
     Watched(u64),
-    /// A task or a timer that the node waits for has ended, as the `number`th of its job. If its outcome is left out, the node fetches that
-    /// with [`GetOutcomes`](crate::outcomes::GetOutcomes) once a guest is ready to take it.
+    /// A task or a timer that the node waits for has ended, as the `number`th of its job, and no later than `clock`
+    /// by the shard's clock. If its outcome is left out, the node fetches that with
+    /// [`GetOutcomes`](crate::outcomes::GetOutcomes) once a guest is ready to take it.
     /// `Leader::on_effect` in `shard/leader/tasks.rs` has it sent.
-    Ended { task: TaskId, number: u64, outcome: Option<Outcome>, is_tainted: bool },
+    Ended { task: TaskId, number: u64, clock: Duration, outcome: Option<Outcome>, is_tainted: bool },
     /// The ledger has accepted this attempt's result. It is sent only if the report asked, and
     /// before the [`Order::Applied`] that covers the report.
     Accepted(AttemptId),

@@ -48,6 +48,16 @@ fn guest(attempt: &Attempt) -> BoxFuture<'_, Result<Outcome, Stopped>> {
                 join(attempt, 1).await?;
                 return Ok(value(if clock() - began >= 10 * SECOND { "whole" } else { "short" }));
             }
+            "timed_measures_from_before_its_spawn" => {
+                let began = monotonic(attempt);
+                spawn(attempt, "takes_ten_seconds", payload(0), 1).await?;
+                if number == 1 {
+                    return is_lost_after(5 * SECOND).await;
+                }
+                join(attempt, 1).await?;
+                let took = monotonic(attempt) - began;
+                return Ok(value(if took >= 10 * SECOND { "whole" } else { "short" }));
+            }
             "takes_ten_seconds" => attempt.sleep(10 * SECOND).await?,
             "timed_and_put_out_each_second" => {
                 spawn(attempt, "endless", payload(0), 1).await?;
@@ -253,6 +263,22 @@ async fn guest_that_comes_back(attempt: &Attempt) -> Result<Outcome, Stopped> {
             spawn(attempt, "timed_polls_once", Payload { tasks, ..payload(0) }, 1).await?;
             return Ok(join(attempt, 1).await?.remove(0));
         }
+        // It keeps its own deadlines, as a module of format 12 does. Both pass while it is away.
+        "timed_has_two_deadlines_of_its_own" => {
+            let (tick, timeout) = (monotonic(attempt) + SECOND, monotonic(attempt) + 15 * SECOND);
+            let in_time = spawn(attempt, "takes_ten_seconds", payload(0), 1).await?[0];
+            let wait = attempt.wait(Some(tick.saturating_sub(monotonic(attempt))));
+            let mut heard = match attempt.id().number {
+                1 => {
+                    _ = tokio::time::timeout(SECOND / 2, wait).await;
+                    return is_lost_after(20 * SECOND).await;
+                }
+                _ => wait.await?,
+            };
+            assert!(monotonic(attempt) > timeout);
+            heard.extend(attempt.wait(Some(Duration::ZERO)).await?);
+            assert_eq!(heard, [(in_time, success(0))]);
+        }
         "timed_polls_once" => {
             attempt.watch(attempt.spec().args.tasks[0]);
             let has_heard = !attempt.wait(Some(Duration::ZERO)).await?.is_empty();
@@ -379,9 +405,7 @@ async fn the_poll_before_a_timeout_reports_a_task_from_the_arguments_that_has_en
     assert_eq!(run("passes_on_a_finished_task").await.0, value("in time"));
 }
 
-/// Expected to fail: see `docs/known-issues.md`.
 #[tokio::test(start_paused = true)]
-#[should_panic = "the clock is behind"]
 async fn a_parents_clock_counts_the_time_that_its_next_attempt_took_to_reach_a_node() {
     let rig = Rig::start().await;
     let node = Node::start(&rig, guest).await;
@@ -392,10 +416,30 @@ async fn a_parents_clock_counts_the_time_that_its_next_attempt_took_to_reach_a_n
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_restarted_parents_clock_covers_its_child_though_its_first_grant_was_slow() {
+    let rig = Rig::start().await;
+    let node = Node::with_slots(&rig, guest, 2).await;
+    // The node cannot tell which way its request was slow, so it overrates the shard's clock by all of that.
+    node.uplink.slow_down_by(2_000);
+    sleep(5 * SECOND).await;
+    let root = rig.submit(1, "timed_measures_from_before_its_spawn").await;
+    node.uplink.slow_down_by(0);
+    assert_eq!(rig.finish(root).await.outcome, value("whole"));
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_log_decides_the_races_of_a_parent_that_was_away() {
     let rig = Rig::start().await;
     let _node = Node::with_slots(&rig, guest, 3).await;
     assert_eq!(rig.finish(rig.submit(1, "timed_races").await).await.outcome, success(0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_parent_with_deadlines_of_its_own_hears_of_each_child_that_has_ended_when_it_looks() {
+    let rig = Rig::start().await;
+    let _node = Node::with_slots(&rig, guest, 2).await;
+    let root = rig.submit(1, "timed_has_two_deadlines_of_its_own").await;
+    assert_eq!(rig.finish(root).await.outcome, success(0));
 }
 
 #[tokio::test(start_paused = true)]

@@ -63,7 +63,7 @@ impl Attempt {
             }
         };
         let mut history = self.history.lock();
-        ends.iter().for_each(|it| history.note_heard(it.task));
+        ends.iter().for_each(|it| history.note_heard(it.task, it.shard_clock));
         Ok(outcomes_of(ends))
     }
 

@@ -1,9 +1,14 @@
 //! A parent's monotonic clock, which runs on through its restarts.
 //!
 //! Within an attempt it is the node's own monotonic clock. Between attempts the shard's clock carries it, and
-//! a node knows that only to within a round trip. So an attempt records the *most* by which the shard's clock
-//! can be ahead of its own, and the next subtracts that from the *least* that the shard's clock can say. A
-//! restart may thus lose a round trip or two, and can never gain. No time of day comes into it.
+//! a node knows that only to within a round trip. So the ledger keeps the *most* by which the shard's clock
+//! can be ahead of the parent's, and the next attempt subtracts that from the *least* that the shard's clock
+//! can say. A restart therefore never gains time. No time of day comes into it.
+//!
+//! The new attempt may start a little behind, as if it had run that much earlier. It could tell only by hearing
+//! of something that had not happened by then. So, as with a Lamport clock, each end comes with a reading of
+//! the shard's clock, and the parent's is moved up to that. Between a reading before a spawn and one after the
+//! join, it thus shows at least the time that the child took.
 
 use std::{ops::RangeInclusive, time::Duration};
 
@@ -13,7 +18,8 @@ use tokio::time::Instant;
 pub(super) struct TaskClock {
     /// What it said at some instant.
     base: (Duration, Instant),
-    most_lead: Duration,
+    /// What this attempt and the earlier ones know of its tie to the shard's clock.
+    anchor: ClockAnchor,
 }
 
 impl TaskClock {
@@ -22,28 +28,28 @@ impl TaskClock {
         anchor: Option<ClockAnchor>,
         shard_clock: &RangeInclusive<Duration>,
     ) -> Self {
-        let resume =
-            |it: ClockAnchor| it.reached.max(shard_clock.start().saturating_sub(it.most_lead));
-        let reading = anchor.map_or(Duration::ZERO, resume);
-        Self {
-            base: (reading, Instant::now()),
-            most_lead: shard_clock.end().saturating_sub(reading),
-        }
+        let anchor = anchor.unwrap_or(ClockAnchor::at(Duration::ZERO, *shard_clock.end()));
+        let reading = anchor.least_at(*shard_clock.start());
+        let anchor = anchor.and(ClockAnchor::at(reading, *shard_clock.end()));
+        Self { base: (reading, Instant::now()), anchor }
     }
 
     pub(super) fn now(&self) -> Duration {
         self.base.0 + self.base.1.elapsed()
     }
 
-    /// Makes up for time that a restart has lost, if the guest knows that it is at least `time` by now.
+    /// Moves it forward, if the guest knows that it is at least `time` by now.
     pub(super) fn catch_up_to(&mut self, time: Duration) {
-        let lost = time.saturating_sub(self.now());
-        self.base.0 += lost;
-        self.most_lead = self.most_lead.saturating_sub(lost);
+        self.base.0 += time.saturating_sub(self.now());
+    }
+
+    /// The guest hears of something that happened by the time that the shard's clock said `shard_clock`.
+    pub(super) fn catch_up_to_shard(&mut self, shard_clock: Duration) {
+        self.catch_up_to(self.anchor.least_at(shard_clock));
     }
 
     pub(super) fn anchor(&self) -> ClockAnchor {
-        ClockAnchor { reached: self.now(), most_lead: self.most_lead }
+        ClockAnchor { reached: self.now(), ..self.anchor }
     }
 }
 

@@ -231,7 +231,9 @@ impl EventHistory {
     }
 
     /// Notes an end that the guest is about to hear of, whether that is replayed or live.
-    pub(crate) fn note_heard(&mut self, id: TaskId) {
+    pub(crate) fn note_heard(&mut self, id: TaskId, shard_clock: Duration) {
+        self.clock.catch_up_to_shard(shard_clock);
+        // The leader's clock may run faster than this node's.
         if let Some(end) = self.timer_ends.remove(&id) {
             self.clock.catch_up_to(end);
         }

@@ -85,15 +85,17 @@ async fn a_guest_that_asks_for_something_else_has_diverged() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_restart_never_gains_time_and_a_timer_makes_up_what_it_has_lost() {
+async fn a_restart_never_gains_time_and_is_never_behind_an_end_that_it_hears_of() {
     let mut log = Log::new();
     // The shard's clock may really have said 102 s then, and may say 110 s now.
     log.command(&mut log.attempt(100, 102), Command::StartTimer(9 * SECOND));
     let mut second = log.attempt(110, 113);
     second.note_command(Command::StartTimer(9 * SECOND)).unwrap();
     assert_eq!(monotonic(&mut second), 8 * SECOND);
-    second.note_heard(log.0.of.timer(1));
+    second.note_heard(log.0.of.timer(1), 110 * SECOND);
     assert_eq!(monotonic(&mut second), 9 * SECOND);
+    second.note_heard(log.0.of.task, 112 * SECOND);
+    assert_eq!(monotonic(&mut second), 10 * SECOND);
 }
 
 #[tokio::test(start_paused = true)]

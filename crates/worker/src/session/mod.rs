@@ -432,8 +432,8 @@ impl<'a> OpenSession<'a> {
                     state.evict();
                 }
                 Order::AppliedEarlier(through) => _ = state.outbox(shard).on_applied(through),
-                Order::Ended { task, number, outcome, is_tainted } => {
-                    state.on_ended(shard, task, number, outcome.as_ref(), is_tainted)
+                Order::Ended { task, number, clock, outcome, is_tainted } => {
+                    state.on_ended(shard, task, number, clock, outcome.as_ref(), is_tainted)
                 }
                 Order::Accepted(attempt) => {
                     _ = state.outbox(shard).offered.remove(&attempt).map(|it| it.send(()));

@@ -3,7 +3,7 @@
 //! A guest may await any number of large results and never look at them. So beyond a small amount
 //! the node remembers only which tasks have ended, and fetches their outcomes when the guest asks.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use kiln_protocol::session::SMALL_OUTCOME_BYTES;
 use kiln_types::{Outcome, TaskId};
@@ -19,6 +19,8 @@ pub(crate) struct HeardEnd {
     pub(crate) number: u64,
     pub(crate) task: TaskId,
     pub(crate) outcome: Outcome,
+    /// The shard's clock has got this far since the end.
+    pub(crate) shard_clock: Duration,
 }
 
 #[derive(Default)]
@@ -28,6 +30,8 @@ pub(crate) struct Mailbox {
     /// The number of each entry.
     numbers: BTreeMap<TaskId, u64>,
     kept_bytes: usize,
+    /// The latest reading of the shard's clock that has come with an end.
+    shard_clock: Duration,
 }
 
 impl Mailbox {
@@ -47,7 +51,14 @@ impl Mailbox {
         (self.kept_bytes + ENTRY_BYTES * self.entries.len()) as u64
     }
 
-    pub(crate) fn push(&mut self, number: u64, task: TaskId, outcome: Option<&Outcome>) {
+    pub(crate) fn push(
+        &mut self,
+        number: u64,
+        task: TaskId,
+        shard_clock: Duration,
+        outcome: Option<&Outcome>,
+    ) {
+        self.shard_clock = self.shard_clock.max(shard_clock);
         let has_room = self.kept_bytes < MAX_KEPT_BYTES;
         let outcome = outcome.filter(|it| has_room || it.size_bytes() <= SMALL_OUTCOME_BYTES);
         self.kept_bytes += outcome.map_or(0, Outcome::size_bytes);
@@ -85,7 +96,12 @@ impl Mailbox {
             self.kept_bytes -= kept.as_ref().map_or(0, Outcome::size_bytes);
             let Some(outcome) = kept.take().or_else(|| fetched.remove(task)) else { break };
             self.numbers.remove(task);
-            collected.push(HeardEnd { number, task: *task, outcome });
+            collected.push(HeardEnd {
+                number,
+                task: *task,
+                outcome,
+                shard_clock: self.shard_clock,
+            });
             entry.remove();
         }
         collected

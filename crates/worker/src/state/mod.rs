@@ -315,6 +315,7 @@ impl WorkerState {
         shard: ShardId,
         task: TaskId,
         number: u64,
+        shard_clock: Duration,
         outcome: Option<&Outcome>,
         is_tainted: bool,
     ) {
@@ -327,7 +328,7 @@ impl WorkerState {
             }
             record.is_tainted |= is_tainted;
             record.signal.wake();
-            self.resize(id, |record| record.ended.push(number, task, outcome));
+            self.resize(id, |record| record.ended.push(number, task, shard_clock, outcome));
         }
     }
 

@@ -80,7 +80,8 @@ impl Channels {
         self.unsent.push_back(order);
     }
 
-    pub(super) fn push_ended(&mut self, task: TaskId, End { number, outcome, is_tainted }: End) {
+    pub(super) fn push_ended(&mut self, task: TaskId, end: End) {
+        let End { number, clock, outcome, is_tainted } = end;
         if self.unsent.is_empty() {
             self.pushed_bytes = self.data.backlog_bytes();
         }
@@ -91,6 +92,7 @@ impl Channels {
         self.push(Order::Ended {
             task,
             number,
+            clock,
             outcome: fits.then(|| outcome.clone()),
             is_tainted,
         });
