@@ -38,6 +38,8 @@ pub struct Attempt {
     pub stop_s: Option<f64>,
     /// When its result was stored, and handed over for the ledger.
     pub offer_s: Option<f64>,
+    /// Whether its node heard that the ledger had accepted that result.
+    pub is_accepted: bool,
     /// When it spawned each child.
     pub spawns: Vec<(f64, String)>,
     /// When each of its cancels was acknowledged.
@@ -116,6 +118,7 @@ fn parse(text: &str, clocks: Clocks, attempts: &mut Vec<Attempt>) -> Result<()> 
             match (line.event.as_str(), line.child) {
                 ("stop", _) => attempt.stop_s = Some(at_s),
                 ("offer", _) => attempt.offer_s = Some(at_s),
+                ("accepted", _) => attempt.is_accepted = true,
                 ("spawn", Some(child)) => attempt.spawns.push((at_s, child)),
                 ("cancelled", Some(child)) => attempt.cancels.push((at_s, child)),
                 _ => {}

@@ -193,7 +193,7 @@ async fn report(host: Arc<AttemptHost>, outcome: Outcome) {
         Ok(mut report) => {
             report.is_private = host.is_private.get().is_some();
             host.spawns.observer.save(&report.outcome);
-            host.node.trace.offered(&host.attempt);
+            host.node.trace.offered(&host.attempt, &host.node.bulk);
             host.attempt.finish(report);
         }
         Err(Stopped) => sleep(GIVE_UP_PAUSE).await,

@@ -425,7 +425,7 @@ impl Attempt {
     pub fn acceptance(&self) -> impl Future<Output = bool> + Send + use<> {
         let (sender, accepted) = oneshot::channel();
         if let Some(record) = self.shared.state.lock().attempts.get_mut(&self.id) {
-            record.on_accepted = Some(sender);
+            record.on_accepted.push(sender);
         }
         async { accepted.await.is_ok() }
     }
@@ -451,11 +451,11 @@ impl Attempt {
             report.commands =
                 state.attempts.get(&self.id).map(|it| it.commands).unwrap_or_default();
             report.phases = state.slots.phases(self.id).unwrap_or_default();
-            if let Some(sender) =
-                state.attempts.get_mut(&self.id).and_then(|it| it.on_accepted.take())
-            {
+            let senders =
+                state.attempts.get_mut(&self.id).map(|it| std::mem::take(&mut it.on_accepted));
+            if let Some(senders) = senders.filter(|it| !it.is_empty()) {
                 report.awaits_acceptance = true;
-                state.outbox(self.shard).offered.insert(self.id, sender);
+                state.outbox(self.shard).offered.insert(self.id, senders);
             }
             state.end_attempt(self.id, Action::Finish(report));
         });

@@ -436,7 +436,8 @@ impl<'a> OpenSession<'a> {
                     state.on_ended(shard, task, number, clock, outcome.as_ref(), is_tainted)
                 }
                 Order::Accepted(attempt) => {
-                    _ = state.outbox(shard).offered.remove(&attempt).map(|it| it.send(()));
+                    let senders = state.outbox(shard).offered.remove(&attempt);
+                    senders.into_iter().flatten().for_each(|it| _ = it.send(()));
                 }
                 Order::Cancelled { parent, child } => state.on_cancelled(parent, child),
                 Order::Revoked(revoked) => {

@@ -96,7 +96,7 @@ pub(crate) struct AttemptState {
     /// Whether its outcome may depend on circumstances, and so must not be reused.
     pub(crate) is_tainted: bool,
     /// Whom to tell if its outcome is accepted.
-    pub(crate) on_accepted: Option<oneshot::Sender<()>>,
+    pub(crate) on_accepted: Vec<oneshot::Sender<()>>,
     /// The tasks and timers that it waits for.
     pub(crate) open: BTreeMap<TaskId, Awaited>,
     /// Outcomes that it has not collected.
@@ -216,7 +216,7 @@ impl WorkerState {
             is_catching_up: start.has_open_children,
             awaits_memory: false,
             is_tainted: false,
-            on_accepted: None,
+            on_accepted: Vec::new(),
             open: BTreeMap::new(),
             ended: Mailbox::default(),
             unsent: VecDeque::new(),

@@ -70,7 +70,7 @@ pub(crate) struct ShardOutbox {
     /// The cancels that have yet to be acknowledged, by parent and child, with the parent's user.
     pub(crate) cancelling: BTreeMap<(AttemptId, TaskId), (u64, Commands)>,
     /// Whom to tell of each reported outcome that is accepted. The rest are dropped once applied.
-    pub(crate) offered: BTreeMap<AttemptId, oneshot::Sender<()>>,
+    pub(crate) offered: BTreeMap<AttemptId, Vec<oneshot::Sender<()>>>,
 }
 
 struct QueuedEvent {

@@ -42,7 +42,13 @@ pub fn check(history: &History, verdict: &mut Verdict) {
                 (true, true) => verdict.saw("accepted failures"),
                 (true, false) => verdict.broken(OneAttempt, format!("{task} reused {author}")),
             }
-            if *accepted.entry(&author.task).or_insert(nonce) != nonce {
+            if author.is_accepted {
+                verdict.saw("accepted attempts whose numbers were traced");
+            }
+            let are_two = history
+                .attempts_of(&author.task)
+                .any(|it| it.is_accepted && it.number != author.number);
+            if *accepted.entry(&author.task).or_insert(nonce) != nonce || are_two {
                 verdict.broken(OneAttempt, format!("{author} was accepted, and so was another"));
             }
             if all.iter().all(|it| zombies.contains(&(&it.task, it.number))) {
@@ -68,12 +74,15 @@ pub fn check(history: &History, verdict: &mut Verdict) {
 }
 
 /// The attempts that may have given a result with each nonce. A restart replays the nonce of its try, so they
-/// are those that spawned a mark with it, less any that offered no result where another did.
+/// are those that spawned a mark with it. If the node of one has heard that it was accepted, it is that one.
+/// Otherwise it is any that offered a result, if there are such.
 fn authors(history: &History) -> BTreeMap<u64, Vec<&Attempt>> {
     let authors = |mark: &Attempt| {
         let nonce = mark.marked_nonce()?;
         let mut all = Vec::from_iter(history.spawners_of(&mark.task).map(|it| it.0));
-        if all.iter().any(|it| it.offer_s.is_some()) {
+        if all.iter().any(|it| it.is_accepted) {
+            all.retain(|it| it.is_accepted);
+        } else if all.iter().any(|it| it.offer_s.is_some()) {
             all.retain(|it| it.offer_s.is_some());
         }
         Some((nonce, all))

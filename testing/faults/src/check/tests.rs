@@ -145,6 +145,29 @@ fn a_zombies_nonce_may_be_accepted_only_from_an_attempt_that_has_replayed_it() {
 }
 
 #[test]
+fn of_a_zombie_and_its_replacement_that_both_offer_one_nonce_only_the_replacement_may_be_accepted()
+{
+    for (accepted, broken) in
+        [([false, true], &[][..]), ([true, false], &[OneAttempt]), ([true, true], &[OneAttempt])]
+    {
+        check(broken, |lines, attempts| {
+            lines.extend([fault("isolate", 1.5, 12.0), fault("fill", 1.5, 1.6)]);
+            lines[2]["until_s"] = 14.into();
+            (attempts[0].offer_s, attempts[0].is_accepted) = (Some(2.0), accepted[0]);
+            let (node, spawns) = ("n1".into(), vec![(4.6, format!("{JOB}/mark"))]);
+            let (offer_s, is_accepted) = (Some(13.0), accepted[1]);
+            attempts.push(Attempt {
+                node,
+                spawns,
+                offer_s,
+                is_accepted,
+                ..attempt("", 2, 4.5, 13.0)
+            });
+        });
+    }
+}
+
+#[test]
 fn a_join_below_the_top_shows_its_jobs_names_or_none_yet() {
     let shows = |at_s, names: Value, broken| {
         let mut line = join(at_s, |it| it["published"] = names);

@@ -29,7 +29,10 @@ const LEAVES_PER_JOB: u16 = 4;
 
 pub fn all() -> Vec<Scenario> {
     let name = "a_zombies_result_is_refused_even_if_it_comes_first";
-    vec![Scenario::new(name, with_pair(WORKERS), race).needs(&["zombie attempts"])]
+    vec![
+        Scenario::new(name, with_pair(WORKERS), race)
+            .needs(&["zombie attempts", "accepted attempts whose numbers were traced"]),
+    ]
 }
 
 async fn race(trial: &mut Trial) -> Result<()> {
