@@ -147,3 +147,17 @@ impl Commits {
         }
     }
 }
+
+#[test]
+fn a_newcomer_may_be_the_first_to_commit_after_a_forcing_and_an_earlier_generation_may_not() {
+    let (survivor, newcomer, left_behind, mut commits) = (0, 1, 2, Commits::default());
+    commits.begin_forcing(true);
+    commits.end_forcing(vec![survivor], Some(1));
+    let mut commit_on = |machine, generation| {
+        let mut tip = Tip::default();
+        let era = commits.era_for(machine, generation, tip);
+        let command = Command { era, term: 1, number: 0, padding: Vec::new() };
+        commits.apply(machine, &mut tip, &command).map(|()| commits.latest().length)
+    };
+    assert_eq!([commit_on(left_behind, 0), commit_on(newcomer, 1)], [Ok(0), Ok(1)]);
+}

@@ -6,10 +6,10 @@ use kiln_protocol::{
     GetRoster,
     control::{ControlOrder, Frames},
     events::Action,
-    session::{Order, RENEW_EVERY, RUN_LEASE, SUSPECT_AFTER},
+    session::{FolderStamp, Order, RENEW_EVERY, RUN_LEASE, SUSPECT_AFTER},
     watch::{self, GetTasks, Select},
 };
-use kiln_types::{NodeInfo, Outcome};
+use kiln_types::{Incarnation, NodeInfo, Outcome};
 use tokio::time::{Instant, sleep};
 
 use crate::rig::{Rig, SHARD, Worker, info};
@@ -199,6 +199,36 @@ async fn a_process_that_has_been_replaced_is_told_so_and_when_its_successor_is_g
     drop(successor);
     sleep(Duration::from_secs(30)).await;
     assert_eq!(ask().await, None);
+}
+
+/// Both folders say that they are arriving, since the original was moved before it had joined every shard.
+#[tokio::test(start_paused = true)]
+async fn a_folder_that_was_left_behind_by_a_move_cannot_take_its_nodes_place_back() {
+    let rig = Rig::start().await;
+    let (here, there) = (rig.new_node("mover"), rig.new_node("mover"));
+    let is_let_in = async |endpoint, incarnation, folder| {
+        let mut info = info("mover", endpoint);
+        info.node.incarnation = Incarnation(incarnation);
+        let mut node = Worker::open(info, endpoint, rig.host.address(), &[]).await;
+        node.hello.folder = folder;
+        loop {
+            node.say_hello();
+            let answer = node.next(|order| match order {
+                Order::Challenge => Some(None),
+                Order::Welcome(_) => Some(Some(true)),
+                Order::Replaced { .. } => Some(Some(false)),
+                _ => None,
+            });
+            if let Some(answer) = answer.await {
+                return answer;
+            }
+        }
+    };
+    let original = FolderStamp { id: 7, move_count: 0 };
+    assert!(is_let_in(&here, 1, original).await);
+    assert!(is_let_in(&there, 2, original.moved()).await);
+    assert!(!is_let_in(&here, 3, original).await);
+    assert!(is_let_in(&here, 4, FolderStamp { id: 8, ..original }).await, "it has been emptied");
 }
 
 #[tokio::test(start_paused = true)]

@@ -9,6 +9,8 @@ mod adversary;
 mod farm;
 mod moments;
 mod racks;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
