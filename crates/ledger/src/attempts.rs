@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kiln_protocol::{
     Liveness,
-    events::{Action, AttemptEvent, AttemptReport},
+    events::{Action, AttemptEvent, AttemptReport, Spawn},
     session::Suspicion,
 };
 use kiln_types::{
@@ -190,6 +190,9 @@ impl Ledger {
             // task simply runs again. If the node is alive, the leader is having it introduced.
             return self.displace(attempt, AttemptExit::Fenced);
         }
+        if let Action::Spawn(Spawn { new_cuts: Some((writer, cuts)), .. }) = &action {
+            self.live_job_mut(attempt.task.job).note_cuts(attempt.task, *writer, cuts);
+        }
         match self.jobs[&attempt.task.job].novelty_of(attempt.task, &action) {
             Novelty::New => {}
             Novelty::Repeated => return self.repeat(attempt, &action),
@@ -345,10 +348,8 @@ impl Ledger {
         task.is_tainted = report.is_tainted;
         task.is_private |= report.is_private;
         task.log = report.log.map(Box::new);
-        match report.writer.filter(|_| succeeded) {
-            Some(writer) => job.note_writer(writer, attempt.task, report.cuts),
-            // It has written nothing that a recomputation could put back.
-            None => self.drop_history(attempt.task),
+        if !(succeeded && job.note_writers(attempt.task, report.writer, &report.cuts)) {
+            self.drop_history(attempt.task);
         }
         self.drop_attempt(attempt, AttemptExit::Retired);
         let published = if succeeded { report.published } else { Vec::new() };

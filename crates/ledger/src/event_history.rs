@@ -209,6 +209,7 @@ impl Ledger {
 
     /// Call this as a task ends. While its job lives, a recomputation may replay a try that succeeded.
     pub(crate) fn close_history(&mut self, id: TaskId, outcome: &Outcome) {
+        self.live_job_mut(id.job).attempt_writers.remove(&id);
         if id.is_root() {
             let job = self.live_job_mut(id.job);
             let owners = job.markers.keys().copied().chain(job.timers.values().map(Timer::owner));

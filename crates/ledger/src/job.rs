@@ -19,7 +19,7 @@ use crate::{
     event_history::Recorded,
     fresh_starts::FreshStarts,
     open_jobs::EndOrder,
-    recompute::Writer,
+    recompute::{AttemptWriters, Writer},
     restarts::{TaskRestarts, Weight},
     timers::Timer,
     upgrade::Inherited,
@@ -65,6 +65,9 @@ pub struct Job {
     /// Maps each writer of packs to the task that would have to run again if those packs were lost.
     /// It is emptied when the job ends.
     pub(crate) writers: BTreeMap<WriterId, Writer>,
+    /// Those of the unfinished parents, which move to `writers` when they succeed.
+    #[serde(default)]
+    pub(crate) attempt_writers: BTreeMap<TaskId, AttemptWriters>,
     #[serde(default)]
     pub(crate) fresh_starts: FreshStarts,
     /// The markers of each task's present try, if it has recorded any.
@@ -320,6 +323,7 @@ impl Job {
             staged: Vec::new(),
             parked_on: BTreeMap::new(),
             writers: BTreeMap::new(),
+            attempt_writers: BTreeMap::new(),
             fresh_starts: FreshStarts::default(),
             markers: BTreeMap::new(),
             timers: imbl::OrdMap::new(),

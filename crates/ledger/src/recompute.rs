@@ -4,6 +4,9 @@
 //! It has the same spec, and replays the task's event history, so it finds the same children as they ended.
 //! No attempt spawned it and nothing joins it. All that it leaves behind is the lost packs, which its node
 //! puts back.
+//!
+//! A parent that was restarted has a *writer* of packs for each attempt, and its result may lead to any of them.
+//! Each is recomputed by itself, with the cuts that its attempt made, and links to the same earlier ones.
 
 use std::sync::Arc;
 
@@ -27,7 +30,28 @@ pub(crate) struct Writer {
     cuts: Arc<[u64]>,
     #[serde(default)]
     pub(crate) ran_in_format_7: bool,
+    /// The writer of the task's attempt before this one.
+    #[serde(default)]
+    previous: Option<WriterId>,
+    /// See [`RecomputeTarget::is_superseded`].
+    #[serde(default)]
+    is_superseded: bool,
 }
+
+impl Writer {
+    fn of(task: TaskId, cuts: &[u64]) -> Self {
+        Self {
+            task,
+            cuts: cuts.into(),
+            ran_in_format_7: false,
+            previous: None,
+            is_superseded: false,
+        }
+    }
+}
+
+/// The writers of an unfinished parent's attempts, oldest first, each with its cuts so far.
+pub(crate) type AttemptWriters = Vec<(WriterId, Arc<Vec<u64>>)>;
 
 /// The recomputations so far of the task that wrote some packs.
 pub struct Recomputations<'a> {
@@ -60,16 +84,43 @@ impl Job {
         Some(Recomputations { original, spec: &self.tasks.get(&original)?.spec, last, next })
     }
 
-    /// Notes that `task` wrote `writer`'s packs.
-    pub(crate) fn note_writer(&mut self, writer: WriterId, task: TaskId, cuts: Vec<u64>) {
-        self.writers.insert(writer, Writer { task, cuts: cuts.into(), ran_in_format_7: false });
+    /// Notes the cuts that came with a spawn by a live attempt of `task`. Its node may send one twice.
+    pub(crate) fn note_cuts(&mut self, task: TaskId, writer: WriterId, new: &[u64]) {
+        if self.tasks[&task].recomputes.is_some() {
+            return;
+        }
+        let writers = self.attempt_writers.entry(task).or_default();
+        if writers.last().is_none_or(|it| it.0 != writer) {
+            writers.push((writer, Arc::default()));
+        }
+        if let Some((_, cuts)) = writers.last_mut().filter(|it| new.last() > it.1.last()) {
+            Arc::make_mut(cuts).extend(new);
+        }
+    }
+
+    /// Call this when `task` succeeds, with the writer and the cuts of its accepted attempt. Returns whether any
+    /// of its attempts has stored something that a recomputation could put back.
+    pub(crate) fn note_writers(
+        &mut self,
+        task: TaskId,
+        last: Option<WriterId>,
+        cuts: &[u64],
+    ) -> bool {
+        let lost = self.attempt_writers.remove(&task).unwrap_or_default();
+        let mut previous = None;
+        for (id, cuts) in lost.into_iter().filter(|it| Some(it.0) != last) {
+            let previous = previous.replace(id);
+            self.writers
+                .insert(id, Writer { previous, is_superseded: true, ..Writer::of(task, &cuts) });
+        }
+        self.writers.extend(last.map(|id| (id, Writer { previous, ..Writer::of(task, cuts) })));
+        last.or(previous).is_some()
     }
 
     /// Notes that the reused `task` has its result in `writer`'s packs. It may only have passed on what
     /// it was given, so this does not outweigh a task's own word.
     pub(crate) fn note_likely_writer(&mut self, writer: WriterId, task: TaskId) {
-        let likely = Writer { task, cuts: Arc::default(), ran_in_format_7: false };
-        self.writers.entry(writer).or_insert(likely);
+        self.writers.entry(writer).or_insert_with(|| Writer::of(task, &[]));
     }
 }
 
@@ -81,13 +132,25 @@ impl Ledger {
     pub(crate) fn recompute(&mut self, id: TaskId, writer: WriterId) -> Option<()> {
         let job = self.job(id.job).filter(|_| !self.is_ending(id.job))?;
         job.recomputations(writer).filter(|it| it.next == Some(id))?;
-        let Writer { task: original, cuts, ran_in_format_7 } = job.writers.get(&writer)?.clone();
+        let Writer { task: original, cuts, ran_in_format_7, previous, is_superseded } =
+            job.writers.get(&writer)?.clone();
+        let earlier = std::iter::successors(previous, |it| job.writers.get(it)?.previous);
+        // A node chooses its writers' ids, so nothing rules out a cycle.
+        let earlier = earlier.take(job.tasks.get(&original)?.attempts as usize).collect();
         let task = job.tasks.get(&original)?;
         let mut ancestors = std::iter::successors(task.parent, |it| job.tasks.get(it)?.parent);
         let parent = ancestors.find(|it| job.tasks[it].decided().is_none())?;
         let spec = task.spec.clone();
         let objects = task.decided()?.objects().to_vec();
-        let target = RecomputeTarget { task: original, writer, objects, cuts, ran_in_format_7 };
+        let target = RecomputeTarget {
+            task: original,
+            writer,
+            objects,
+            cuts,
+            earlier,
+            is_superseded,
+            ran_in_format_7,
+        };
         // No attempt has the number 0, so nothing that is published below here is ever revealed.
         self.add_child(AttemptId { task: parent, number: 0 }, Spawn::of(id, spec));
         let added = self.task_mut(id)?;

@@ -61,6 +61,7 @@ impl Ledger {
             returned: None,
             parked_on: BTreeMap::new(),
             writers: BTreeMap::new(),
+            attempt_writers: BTreeMap::new(),
             fresh_starts: Default::default(),
             markers: BTreeMap::new(),
             timers: Default::default(),

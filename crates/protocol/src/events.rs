@@ -202,6 +202,10 @@ pub struct Spawn {
     /// The writers of this attempt's packs, which the spec's objects may need.
     #[serde(default)]
     pub writers: Vec<WriterId>,
+    /// The writer of what the guest itself has written, if that has stored a pack, and where it has sealed packs
+    /// early since the last spawn. A recomputation needs those if this attempt is lost.
+    #[serde(default)]
+    pub new_cuts: Option<(WriterId, Vec<u64>)>,
     /// The attempt's commands, up to this one.
     #[serde(default)]
     pub commands: Commands,
@@ -221,6 +225,7 @@ impl Spawn {
             awake: None,
             phases: None,
             writers: Vec::new(),
+            new_cuts: None,
             commands: Commands::default(),
         }
     }

@@ -340,6 +340,12 @@ pub struct RecomputeTarget {
     pub objects: Vec<Object>,
     /// Where it sealed its packs early.
     pub cuts: Arc<[u64]>,
+    /// The writers of the task's attempts before this one, to whose packs it could link.
+    #[serde(default)]
+    pub earlier: Vec<WriterId>,
+    /// Whether this attempt was lost, so that only the packs of its children's arguments matter.
+    #[serde(default)]
+    pub is_superseded: bool,
     /// Whether it ran in format 7, where a cached task drew other random bytes.
     #[serde(default)]
     pub ran_in_format_7: bool,

@@ -28,7 +28,7 @@ pub type EarlierPacks = Shared<BoxFuture<'static, Result<Arc<[PackId]>>>>;
 
 #[derive(Default)]
 pub(super) struct Earlier {
-    source: OnceLock<(EarlierPacks, Option<WriterId>)>,
+    source: OnceLock<(EarlierPacks, Option<Arc<[WriterId]>>)>,
     is_linked: OnceCell<()>,
 }
 
@@ -40,33 +40,46 @@ impl Earlier {
 
 impl Scratch {
     /// Has it link to the records that its task wrote under `roots`, which is first polled by a write.
-    /// A recomputation must write what its original did, so it names that as the writer to `leave`.
-    pub fn follow(&self, roots: EarlierPacks, leave: Option<WriterId>) {
-        self.0.earlier.source.get_or_init(|| (roots, leave));
+    /// A recomputation must write what its original did, so it links `only` to the writers that came before that.
+    pub fn follow(&self, roots: EarlierPacks, only: Option<Arc<[WriterId]>>) {
+        self.0.earlier.source.get_or_init(|| (roots, only));
+    }
+
+    /// The writers of the packs that it is to link to, and of which no holder has a sound copy.
+    pub async fn earlier_writers_with_losses(&self) -> Result<BTreeSet<WriterId>> {
+        let this = self.clone();
+        let find = async move {
+            let (node, packs) = (&this.0.node, this.earlier_packs().await?);
+            let sound = node.with_sound_copies(packs.clone()).await?;
+            let sound = BTreeSet::from_iter(sound.iter().map(|it| it.location.pack));
+            let lost = packs.iter().map(|it| it.location.pack).filter(|it| !sound.contains(it));
+            Ok(lost.map(|it| it.writer()).collect())
+        };
+        self.0.node.reader.on_runtime(|_| find).await
     }
 
     pub(super) async fn link_to_earlier(&self) -> Result<()> {
         let Earlier { source, is_linked } = &self.0.earlier;
-        let Some(((roots, leave), task)) = source.get().zip(self.terms().task) else {
+        if source.get().is_none() || self.terms().task.is_none() {
             return Ok(());
-        };
+        }
         let link = || {
-            let (this, roots, leave) = (self.clone(), roots.clone(), *leave);
-            let link = async move { this.link_to(&roots.await?, task, leave).await };
+            let this = self.clone();
+            let link = async move { this.link_to_packs(this.earlier_packs().await?).await };
             Box::pin(self.0.node.reader.on_runtime(|_| link))
         };
         is_linked.get_or_try_init(link).await.copied()
     }
 
-    async fn link_to(
-        &self,
-        roots: &[PackId],
-        task: TaskTag,
-        leave: Option<WriterId>,
-    ) -> Result<()> {
-        let mut packs = self.0.node.packs_of_task(roots, task).await?;
-        packs.retain(|it| Some(it.location.pack.writer()) != leave);
-        self.link_to_packs(packs).await
+    async fn earlier_packs(&self) -> Result<Vec<PackSummary>> {
+        let Some(((roots, only), task)) = self.0.earlier.source.get().zip(self.terms().task) else {
+            return Ok(Vec::new());
+        };
+        let mut packs = self.0.node.packs_of_task(&roots.clone().await?, task).await?;
+        packs.retain(|it| {
+            only.as_ref().is_none_or(|only| only.contains(&it.location.pack.writer()))
+        });
+        Ok(packs)
     }
 
     /// Holds the records of `packs`, and from now on links to them instead of storing them again.
@@ -100,14 +113,19 @@ impl StoreNode {
         Ok(packs)
     }
 
-    /// Leaves out the packs that no holder vouches for, so that they are written again.
-    async fn readable_records(
-        &self,
-        mut packs: Vec<PackSummary>,
-    ) -> Result<Vec<(Fingerprints, RecordSet)>> {
+    async fn with_sound_copies(&self, mut packs: Vec<PackSummary>) -> Result<Vec<PackSummary>> {
         let ids = Vec::from_iter(packs.iter().map(|it| self.cluster.learn_location(&it.location)));
         let copies = self.count_copies(&ids).await?;
         packs.retain(|it| copies.get(&it.location.pack).is_some_and(|it| !it.sound.is_empty()));
+        Ok(packs)
+    }
+
+    /// Leaves out the packs that no holder vouches for, so that they are written again.
+    async fn readable_records(
+        &self,
+        packs: Vec<PackSummary>,
+    ) -> Result<Vec<(Fingerprints, RecordSet)>> {
+        let packs = self.with_sound_copies(packs).await?;
         let read = |summary: PackSummary| async move {
             let manifest = self.listed_manifest(&summary).await?;
             let numbers = manifest.numbered_slots().map(|(number, _)| number);

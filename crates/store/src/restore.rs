@@ -27,6 +27,8 @@ const MAX_CUTS: usize = 1 << 20;
 pub(super) struct Cuts {
     steps: u64,
     made: Vec<u64>,
+    /// How many of those [`Scratch::take_new_cuts`] has given.
+    taken: usize,
     /// Those that a recomputation has yet to make. It is `None` in any other attempt.
     due: Option<VecDeque<u64>>,
     /// The packs that a recomputation has offered in place of lost ones before its end.
@@ -51,6 +53,13 @@ impl Scratch {
     /// Where it has sealed packs early, for [`Self::repeat`].
     pub fn cuts(&self) -> Vec<u64> {
         self.0.state.lock().cuts.made.clone()
+    }
+
+    /// Its writer, and the cuts that it has made since the last call. It is `None` until a pack is sealed.
+    pub fn take_new_cuts(&self) -> Option<(WriterId, Vec<u64>)> {
+        let writer = self.writer_id()?;
+        let Cuts { made, taken, .. } = &mut self.0.state.lock().cuts;
+        Some((writer, made[std::mem::replace(taken, made.len())..].to_vec()))
     }
 
     /// Makes this a recomputation's scratch, which seals its packs where the original did.

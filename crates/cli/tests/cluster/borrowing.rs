@@ -421,7 +421,12 @@ fn a_result_that_links_to_an_earlier_attempts_pack_outlives_each_of_its_holders(
 
 #[test]
 fn a_restarted_parent_that_returns_what_it_gave_to_a_child_is_computed_again() {
-    assert_gated_is_computed_again(&Gated::with_restarted_maker(), "give_and_return");
+    let gated = Gated::with_restarted_maker();
+    assert_gated_is_computed_again(&gated, "give_and_return");
+    // A fresh start would have run its child again.
+    assert_eq!(gated.tasks("keep_gift").len(), 1);
+    let runs = gated.tasks("give_and_return");
+    assert!(runs.iter().all(|it| it["state"] != "failed"), "{runs:?}");
 }
 
 #[test]

@@ -142,3 +142,37 @@ fn a_recomputation_does_not_fail_a_job_that_has_as_many_tasks_as_it_may() {
     recompute(&mut rig);
     assert_eq!(rig.ledger.task(JOB.root()).unwrap().decided(), None);
 }
+
+#[test]
+fn each_attempt_of_a_restarted_parent_is_recomputed_with_its_own_cuts_after_the_earlier_ones() {
+    let (mut rig, writers) = (Rig::new(), [1, 2].map(|it| WriterId([it; 12])));
+    let root = rig.assign(JOB.root(), 0);
+    let maker = rig.spawn(root, "maker");
+    let children = ["one", "two", "three"]
+        .map(|it| (rig.child_ids(maker).next(spec(it).hash()), Arc::new(spec(it))));
+    for (writer, cuts) in writers.into_iter().zip([&[&[3][..], &[5, 8]][..], &[&[], &[], &[9]]]) {
+        let attempt = rig.assign(maker, 1);
+        for ((child, spec), cuts) in children.iter().zip(cuts) {
+            let new_cuts = Some((writer, cuts.to_vec()));
+            rig.send_event(
+                attempt,
+                Action::Spawn(Spawn { new_cuts, ..Spawn::of(*child, spec.clone()) }),
+            );
+        }
+        rig.send_event(attempt, Action::Release);
+    }
+    assert!(rig.ledger.recomputations(JOB, writers[0]).is_none(), "it has yet to succeed");
+
+    // The accepted attempt finds all that it writes in the others' packs.
+    let mut last = restarts::Parent::start(&mut rig, maker);
+    _ = ["one", "two", "three"].map(|it| last.spawn(&mut rig, it));
+    rig.send_event(last.attempt, Action::Finish(value(1).into()));
+    let targets = writers.map(|writer| {
+        let task = rig.ledger.recomputations(JOB, writer).unwrap().next.unwrap();
+        rig.apply(LedgerCommand::Recompute { task, writer });
+        assert_eq!(rig.ledger.jobs[&JOB].replay_for(task).commands.count, 3);
+        let target = rig.ledger.task(task).unwrap().recomputes.clone().unwrap();
+        (target.cuts.to_vec(), target.earlier.clone())
+    });
+    assert_eq!(targets, [(vec![3, 5, 8], vec![]), (vec![9], vec![writers[0]])]);
+}

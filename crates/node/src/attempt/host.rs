@@ -204,13 +204,14 @@ fn write_terms(attempt: &Attempt) -> WriteTerms {
 }
 
 fn follow_earlier_attempts(scratch: &Scratch, attempt: &Attempt) {
-    let original = attempt.recomputes().map(|it| it.writer);
-    if (attempt.id().number > 1 || original.is_some()) && attempt.spec().caps.allows(Cap::Spawn) {
+    let only = attempt.recomputes().map(|it| Arc::<[_]>::from(&it.earlier[..]));
+    let has_earlier = only.as_ref().map_or(attempt.id().number > 1, |it| !it.is_empty());
+    if has_earlier && attempt.spec().caps.allows(Cap::Spawn) {
         let packs = attempt.argument_packs().map(|packs| match packs {
             Ok(packs) => Ok(packs.into()),
             Err(error) => Err(StoreError::Unavailable(error.to_string())),
         });
-        scratch.follow(packs.boxed().shared(), original);
+        scratch.follow(packs.boxed().shared(), only);
     }
 }
 

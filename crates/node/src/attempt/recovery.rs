@@ -175,6 +175,32 @@ async fn await_restored(
     timeout(LONGEST_WAIT, verdict).await.map_err(pending)?
 }
 
+/// Has the lost packs of a task's earlier attempts put back, since its recomputation must link to them as the
+/// original did. If they cannot be, it goes ahead without them, and fails only if it then writes other packs.
+pub(crate) async fn await_earlier_packs(
+    scratch: &Scratch,
+    attempt: &Attempt,
+) -> Result<(), StoreError> {
+    let restored = async {
+        loop {
+            let lost = scratch.earlier_writers_with_losses().await?.into_iter().take(MAX_MISSING);
+            let missing =
+                Vec::from_iter(lost.map(|writer| MissingPacks { writer, silent: Vec::new() }));
+            if missing.is_empty() {
+                return Ok(());
+            }
+            let answers = attempt.ask_to_recompute(missing, false).await;
+            if !answers.is_empty() && !answers.contains(&Recovery::Pending) {
+                return Ok(());
+            }
+            sleep(FIRST_PAUSE).await;
+        }
+    };
+    let pending =
+        |_| StoreError::unavailable("an earlier attempt's packs are being computed again");
+    timeout(LONGEST_WAIT, restored).await.map_err(pending)?
+}
+
 /// Restores the original's packs from a recomputation that returned `objects`. Returns a failure if
 /// the new result cannot replace the lost one.
 pub(crate) async fn restore(
@@ -185,7 +211,10 @@ pub(crate) async fn restore(
     let handles = |objects: &[Object]| Vec::from_iter(objects.iter().map(|it| it.handle));
     let message = if handles(objects) != handles(&original.objects) {
         "it gave a different result, so the lost one cannot be made again"
-    } else if !scratch.restore(original.writer, &original.objects, objects).await? {
+    } else if !scratch.restore(original.writer, &original.objects, objects).await?
+        // What a lost attempt wrote after its last spawn was cut where nobody knows, and nothing leads to it.
+        && !original.is_superseded
+    {
         "it gave the same result, but wrote other bytes or wrote them in another order, so trees and \
          names that lead to the lost copy cannot use this one"
     } else {

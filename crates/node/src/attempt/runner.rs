@@ -24,7 +24,7 @@ use super::{
     context::NodeContext,
     host::AttemptHost,
     native,
-    recovery::{outwait_loss, restore, with_recovery_and_retry},
+    recovery::{await_earlier_packs, outwait_loss, restore, with_recovery_and_retry},
     store_errors::{classify, classify_module_error, unstorable},
     throttle::LoadThrottle,
     waiting_writes::yield_while_writes_wait,
@@ -46,7 +46,9 @@ impl kiln_worker::Runner for NodeRunner {
         let host = Arc::new(AttemptHost::new(self.0.clone(), attempt));
         let inputs = inputs_to_prefetch(host.attempt.spec());
         let spec = host.attempt.spec().clone();
-        let may_wait = host.attempt.follows_a_miss() || host.attempt.must_reserve_memory();
+        let may_wait = host.attempt.follows_a_miss()
+            || host.attempt.must_reserve_memory()
+            || follows_lost_attempts(&host.attempt);
         match self.0.modules.sandbox.loaded(spec.module.handle) {
             _ if spec.is_native() => drop(self.0.bulk.spawn(until_stopped(host, run_native))),
             Some(module) if inputs.is_empty() && !may_wait => compute(host, module, spec),
@@ -67,6 +69,11 @@ impl kiln_worker::Runner for NodeRunner {
         let native = self.0.native_check.as_ref().and_then(|it| it.failed());
         [descriptors, disk, compiler, memory, native].into_iter().flatten().collect()
     }
+}
+
+/// Whether it recomputes an attempt that could link to the packs of earlier ones.
+fn follows_lost_attempts(attempt: &Attempt) -> bool {
+    attempt.recomputes().is_some_and(|it| !it.earlier.is_empty())
 }
 
 async fn until_stopped<F: Future>(
@@ -91,6 +98,12 @@ async fn run_native(host: Arc<AttemptHost>) {
 
 async fn prepare(host: Arc<AttemptHost>, inputs: Vec<(Object, Range<u64>)>) {
     let node = &host.node;
+    // It takes no memory yet, which the recomputations that it waits for may need.
+    if follows_lost_attempts(&host.attempt)
+        && await_earlier_packs(&host.scratch, &host.attempt).await.is_err()
+    {
+        return sleep(GIVE_UP_PAUSE).await;
+    }
     // Only a task's first attempt is throttled, so that no task waits twice.
     if let Some(throttle) = &node.throttle
         && !inputs.is_empty()

@@ -178,7 +178,8 @@ impl Spawns {
             let held = self.renew_holds(&spawns, date).await?;
             for spawn in spawns {
                 let child = spawn.child;
-                if self.attempt.spawn(Spawn { held, ..spawn }).is_ok() {
+                let new_cuts = self.scratch.take_new_cuts();
+                if self.attempt.spawn(Spawn { held, new_cuts, ..spawn }).is_ok() {
                     self.node.trace.spawned(&self.attempt, child);
                 }
             }
