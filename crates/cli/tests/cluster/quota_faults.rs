@@ -217,9 +217,9 @@ fn a_log_of_over_a_megabyte_is_kept_whole_over_quota() {
     assert_eq!(log.len(), 2000 * 1001);
 }
 
-/// Restarts a parent that has given its children 20 MB, under a quota of 21. Returns what the disks
-/// have gained once it has succeeded.
-fn restart_dealer(is_repeatable: bool) -> u64 {
+/// Restarts a parent that has given its children 20 MB, under a quota of 21. Returns the cluster, the job,
+/// and what the disks had before it.
+fn restart_dealer(is_repeatable: bool) -> (Cluster, String, u64) {
     let cluster = Cluster::start_with(
         r#"--nodes 5 --set disk_bytes=40000000 --set n3:labels=["parent"] --set n4:labels=["gate"]"#,
     );
@@ -227,24 +227,35 @@ fn restart_dealer(is_repeatable: bool) -> u64 {
     cluster.result("add 1 2");
     let before_bytes = stored_bytes(&cluster);
     cluster.kill("n4");
-    let job = cluster.submit(&format!("deal_noise 20 {is_repeatable} --user ada --label parent"));
+    let job = cluster
+        .submit(&format!("deal_noise 20 {is_repeatable} --retries 1 --user ada --label parent"));
     let task_count = || cluster.kiln(&["tasks", &job]).ok()["tasks"].as_array().unwrap().len();
     wait_until("it is at the gate", || task_count() == 22);
     cluster.kill("n3");
     cluster.up();
-    assert_eq!(cluster.kiln(&["join", &job]).ok()["result"], 20);
-    stored_bytes(&cluster) - before_bytes
+    (cluster, job, before_bytes)
 }
 
 #[test]
 fn a_restarted_parent_that_nearly_fills_its_quota_stores_nothing_twice() {
+    let (cluster, job, before_bytes) = restart_dealer(true);
+    assert_eq!(cluster.kiln(&["join", &job]).ok()["result"], 20);
     // Repair may have made a third copy while the node was down.
-    assert!(restart_dealer(true) < 3 * 21_000_000);
+    assert!(stored_bytes(&cluster) - before_bytes < 3 * 21_000_000);
 }
 
 #[test]
-fn a_restarted_parent_that_gives_its_children_other_bytes_still_fits_in_its_quota() {
-    restart_dealer(false);
+fn a_new_try_that_gives_its_children_other_bytes_still_fits_in_its_quota() {
+    let (cluster, job, _) = restart_dealer(false);
+    let said = cluster.kiln(&["join", &job]).finish();
+    assert!(format!("{said:?}").contains("dealt 20"), "{said:?}");
+    let tasks = cluster.kiln(&["tasks", &job]).ok()["tasks"].take();
+    let sums = tasks.as_array().unwrap().iter().filter(|it| it["entrypoint"] == "sum_range");
+    let sum = |task: &serde_json::Value| {
+        cluster.kiln(&["join", task["task"].as_str().unwrap()]).ok()["result"].as_u64()
+    };
+    // Two of the forty may have the same sum by chance, but equal tries would give at most twenty.
+    assert!(std::collections::BTreeSet::from_iter(sums.map(sum)).len() > 20);
 }
 
 #[test]

@@ -295,18 +295,18 @@ async fn keep_gift(_part: Blob) {
     time::timer(std::time::Duration::from_secs(15)).await;
 }
 
-/// Gives each of `count` children a megabyte of its own, and passes the gate. Those differ on each
-/// run unless it `is_repeatable`.
+/// Gives each of `count` children a megabyte of its own, and passes the gate. Unless it `is_repeatable`,
+/// those differ in each try, and it then fails, so that it can be retried.
 #[kiln::task(caps(spawn, write, clock), grants(read))]
 async fn deal_noise(count: u64, is_repeatable: bool) -> Result<usize> {
-    // A restarted parent would read any other clock as it did before.
-    let now = time::processor().as_nanos() as u64 * count;
+    let now = std::time::UNIX_EPOCH.elapsed()?.as_micros() as u64 * count;
     let (first, mut sums) = (if is_repeatable { 0 } else { now }, Vec::new());
     for seed in first..first + count {
         sums.push(kiln::spawn(crate::data::sum_range(noise(seed, 1_000_000)?, 0, 1_000_000)));
     }
     let count = try_join_all(sums).await?.len();
-    pass_gate().await.map(|()| count)
+    pass_gate().await?;
+    if is_repeatable { Ok(count) } else { Err(kiln::Error::msg(format!("dealt {count}"))) }
 }
 
 /// Logs two megabytes.
