@@ -38,5 +38,20 @@ A plugin that draws a few bytes at a time makes the very calls that clang does, 
 Ending reuse when a compiler loads code from outside its own folder was weighed, but would end it for every compiler from Nix or Spack.
 So a command that names a plugin, as with `-fplugin` or `-Wl,-plugin`, is no longer a compile, and is not shared. `kiln ninja` and `kiln exec` also read response files and specs files for those flags.
 
-A node sees only the command's words. So a plugin that only a response file names is still missed if a task starts the compile, or with `--cache`. So is a program that is merely
-called `cc`, as `a_compile_that_builds_a_key_of_seeds_*` shows.
+## Programs that only have a compiler's name
+
+A node went by the command's words. So it shared a shell that was called `cc`, and a plugin that only a response file named if a task started the compile.
+
+| Option | Verdict |
+|---|---|
+| Share only what is declared `shared` | Moves the same guess to `kiln ninja` and `kiln exec`, and ends the sharing of tasks' compiles. |
+| Give compiles fixed seeds | Both users then get the same key, and anybody can compute it. |
+| Refuse seeds | `arc4random` aborts, and clang calls it. |
+| Share after two runs agree | The first colleague reuses nothing. |
+| Trust only programs in the image's `/usr` | Studios keep toolchains in their projects. |
+| **Look in each program's bytes for a string of its toolchain** | Chosen. A node reads each program once. A compiler that is not recognised loses only its sharing. |
+
+The assembler, the linker and GCC's helpers are checked too, and the node reads response files itself. The strings were found in gcc 12, binutils 2.40, clang and lld 14, ccache, nasm and rustc. Those for Intel's compilers, flang, LDC, nvcc, tcc and yasm have not been tried.
+A program that holds such a string on purpose is still taken for a compiler. The sandbox's version is raised, so no earlier result is reused.
+
+**Tests.** `a_compile_that_builds_a_key_of_seeds_*`, `a_compile_with_a_plugin_*` and `a_compile_is_not_shared_if_*`.

@@ -12,6 +12,9 @@ use rayon::prelude::*;
 
 use crate::error::{At, Error, Result};
 
+/// A generator reads one of these at the top of the project.
+const TOP_FILES: [&str; 2] = ["CMakeLists.txt", "meson.build"];
+
 pub struct Project {
     /// The build folder's absolute path, with no symlink in it.
     pub folder: String,
@@ -103,6 +106,17 @@ impl Project {
     /// `None` if there is no such file.
     pub fn modified_ns(&self, path: &str) -> Option<i64> {
         fs::metadata(self.absolute(path)).ok().as_ref().map(modified_ns)
+    }
+
+    /// The top of the sources, if CMake or Meson writes `build_file`.
+    pub fn top_folder(&self, build_file: &str) -> Option<String> {
+        let manifest = &self.manifest;
+        let generator = manifest.producer(manifest.find(build_file)?)?;
+        let inputs = manifest.edge(generator).inputs().iter().map(|&it| manifest.path(it));
+        let tops = inputs.filter(|it| TOP_FILES.iter().any(|name| Path::new(it).ends_with(name)));
+        let top =
+            tops.map(|it| kiln_ninja::canonical(&self.absolute(it))).min_by_key(String::len)?;
+        Path::new(&top).parent()?.to_str().map(String::from)
     }
 
     pub fn log_folder(&self) -> PathBuf {

@@ -76,10 +76,7 @@ impl<'a> Root<'a> {
         for file in &known.files_of_options {
             let text =
                 self.start_of(&Path::new(cwd).join(file), u64::MAX).await?.unwrap_or_default();
-            let text = String::from_utf8_lossy(&text);
-            let mut flags = text.split(|it: char| it.is_whitespace() || "\"':".contains(it));
-            if flags.any(|it| Known::loads_foreign_code(it) || Known::file_of_options(it).is_some())
-            {
+            if Known::may_load_foreign_code(&text) {
                 return Ok(None);
             }
         }

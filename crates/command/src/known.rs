@@ -10,6 +10,8 @@ use crate::commands_in;
 const COMPILERS: &str = "as c++ cc clang clang++ clang-cl clang-scan-deps cpp f95 flang flang-new \
     g++ gcc gdc gfortran icc icpc icpx icx ifort ifx ld ld.bfd ld.gold ld.lld ldc2 lld mold nasm \
     nvcc ranlib rustc tcc wasm-ld yasm";
+/// GCC starts these, and an assembler and a linker.
+const GCC_HELPERS: &str = "cc1 cc1plus collect2 f951 lto-wrapper lto1";
 /// Any other target has at least two parts, as `arm-none-eabi` has.
 const SHORT_TARGETS: &str = "avr gcc llvm musl";
 /// Each runs the rest of its arguments.
@@ -58,6 +60,28 @@ pub struct Known {
 impl Known {
     /// How a native program begins, unless it is a script.
     pub const PROGRAM_START: &[u8] = b"\x7fELF";
+
+    /// Each real program of a toolchain has one of these in its bytes: the name of a variable, an option
+    /// or a library of its own. A program that only has such a tool's name has none.
+    pub const MARKS: [&str; 17] = [
+        "COLLECT_GCC",
+        "GCC_EXEC_PREFIX",
+        "CCC_OVERRIDE_OPTIONS",
+        "libclang-cpp",
+        "clang-scan-deps",
+        "flang-new",
+        "whole-archive",
+        "defsym",
+        "ranlib",
+        "CCACHE_",
+        "INTEL_LICENSE_FILE",
+        "NASMENV",
+        "librustc_driver",
+        "ldc2.conf",
+        "nvcc.profile",
+        "tcc version",
+        "yasm --help",
+    ];
 
     /// Judges a program and its arguments.
     pub fn command(words: &[String]) -> Option<Self> {
@@ -109,6 +133,20 @@ impl Known {
             }
             name => name.is_some_and(|it| is_tool(it, COMPILERS) || is_tool(it, "ar")),
         }
+    }
+
+    /// Whether a program of this name is a compiler, a linker or an archiver, or is started by one.
+    pub fn is_in_toolchain(name: &str) -> bool {
+        // An old C library calls its loader `ld-2.27.so`.
+        !name.contains(".so")
+            && (is_tool(name, COMPILERS) || is_tool(name, "ar") || has(GCC_HELPERS, name))
+    }
+
+    /// Whether a file of options names a plugin or a wrapper, or another such file.
+    pub fn may_load_foreign_code(options: &[u8]) -> bool {
+        let text = String::from_utf8_lossy(options).replace(['"', '\'', '\\'], "");
+        let mut flags = text.split(|it: char| it.is_whitespace() || it == ':');
+        flags.any(|it| Self::loads_foreign_code(it) || Self::file_of_options(it).is_some())
     }
 
     /// The response file, specs file or file of settings that an argument of a compiler names.

@@ -4,6 +4,7 @@
 //! `docs/tools.md` describes them for those who write clients.
 
 mod exit;
+mod identity;
 mod invocation;
 mod known;
 mod result;
@@ -11,6 +12,7 @@ mod shell;
 mod streams;
 
 pub use exit::failing_code;
+pub use identity::Identity;
 pub use invocation::{Invocation, MAX_CORES, MAX_LIST_BYTES, Settings, cores_of, strings_in};
 pub use known::Known;
 pub use result::{CommandResult, LeftInScratch, LeftMode};
@@ -20,6 +22,13 @@ pub use streams::{KEPT_STREAM_BYTES, KeptStreams, without_quote};
 
 /// A native command that is refused a socket is taken to have looked for this, which no image has.
 pub const NETWORK_MARKER: &str = "/.kiln-network";
+
+/// A native command that looks at the made-up machine in `/proc` is taken to have looked for this too.
+pub const MACHINE_MARKER: &str = "/.kiln-machine";
+
+/// A native command whose `TMPDIR` is this has a scratch folder there. What it looks up in that folder is
+/// not recorded, and hides nothing that any machine has.
+pub const OWN_SCRATCH: &str = "/.kiln-scratch";
 
 /// A native command that has this variable is ended once it has been refused that many sockets.
 pub const MAX_SOCKETS: &str = "KILN_MAX_SOCKETS";

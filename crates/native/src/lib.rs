@@ -46,7 +46,7 @@ pub use control::Control;
 pub use error::{Error, Missing, Shortage, Unsupported};
 pub use helper::helper_main;
 pub use runner::{HelperCommand, Runner};
-pub use view::Reached;
+pub use view::{Reached, ReachedFile};
 
 /// The user and the group that every command sees itself as. Outside, it is the owner's user.
 const GUEST_ID: u32 = 1000;

@@ -15,7 +15,7 @@ use std::{
 };
 
 use ahash::{AHashMap, AHashSet};
-use kiln_command::{Known, NETWORK_MARKER};
+use kiln_command::{Known, MACHINE_MARKER, NETWORK_MARKER};
 use kiln_files::ModeTable;
 use kiln_format::times::{LIST_TIMES, LeftTime};
 use kiln_image::capture;
@@ -29,7 +29,7 @@ use super::{
     mirror::{Mirror, Node, Stamp},
     outputs::{Change, Effects},
     paths::{self, has, is_within},
-    variables::{CLOCK_MARKER, SEARCH_MARKER, Variables, is_found_as_usual},
+    variables::{CLOCK_MARKER, SEARCH_MARKER, STAND_IN, Variables, is_found_as_usual},
 };
 
 /// These describe a machine. Programs read them as they start, and make the same files without them.
@@ -45,6 +45,9 @@ const SIDE_ENDINGS: &str = "ci d ddi dia dwo dwp gcno i ii json lst map s su yam
 const ASK_THE_MACHINE: &str = "arch df du hostid hostname id nproc printenv stat uname";
 /// What the sandbox calls its user and its machine.
 const MADE_UP_NAME: &[u8] = b"kiln";
+/// Files with these endings are scripts, even with no `#!`.
+const SCRIPT_ENDINGS: &str = "awk bash cjs cmake js lua mjs php pl pm py rb sh tcl ts zsh";
+const USES_STAND_IN: &str = "it uses a variable that is not sent; `--env NAME` sends one";
 const SEARCH_BYTES: u64 = 4 << 20;
 /// No name that is searched for is longer.
 const OVERLAP_BYTES: usize = 256;
@@ -108,8 +111,18 @@ pub struct View {
     pub searched: Searched,
 }
 
-/// The withheld variable that each file names, if any, by its place and the time of its last change.
-pub type Searched = Arc<Mutex<AHashMap<(String, i64), Option<String>>>>;
+/// What each search has found in each file, by its place and the time of its last change.
+pub type Searched = Arc<Mutex<AHashMap<(Sought, String, i64), Option<String>>>>;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Sought {
+    /// The name of a withheld variable.
+    Variable,
+    /// A way to reach a variable without its name.
+    UnnamedVariable,
+    /// `#pragma GCC dependency`, which compares two files' times.
+    Dependency,
+}
 
 /// How what a step found at one path compares with this machine.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -171,14 +184,55 @@ impl View {
     pub fn judge(&self, terms: &Terms, effects: &Effects) -> Result<Vec<String>, Objection> {
         // A step that has failed may only have lacked a file, so what it saw comes first.
         let read = self.check_sights(terms, effects)?;
-        if !terms.sees_metadata && self.has_twins(&read) {
+        let dated = self.source_that_compares_times(terms, &read);
+        // An image's files have no times of their own.
+        if let Some(place) = dated.filter(|_| !self.territory.is_given) {
+            return Err(Objection::Final(format!("{place} has `#pragma GCC dependency`")));
+        } else if !terms.sees_metadata && (dated.is_some() || self.has_twins(&read)) {
             return Err(Objection::Times);
         } else if effects.code != 0 {
             return Err(Objection::Final(format!("it exited with {}", effects.code)));
         }
+        if terms.kind == Kind::Named
+            && memchr::memmem::find(&effects.messages, STAND_IN.as_bytes()).is_some()
+        {
+            return Err(Objection::Final(USES_STAND_IN.into()));
+        }
         check_changes(terms, effects, self.territory.is_given).map_err(Objection::Final)?;
         self.check_unobserved(terms, &read).map_err(Objection::Final)?;
         Ok(read.into_iter().filter(|it| !self.territory.is_images(it)).collect())
+    }
+
+    fn source_that_compares_times<'a>(&self, terms: &Terms, read: &'a [String]) -> Option<&'a str> {
+        let has_pragma = |it: &&String| {
+            !self.territory.is_images(it)
+                && !is_library(it)
+                && !has("gch pch pcm", paths::ending(it))
+                && self.search_file(it, Sought::Dependency).is_ok_and(|it| it.is_some())
+        };
+        let mut read = read.iter().filter(|_| terms.kind == Kind::Compile);
+        read.find(has_pragma).map(String::as_str)
+    }
+
+    /// Reads the file at `place`, unless another step of this build has had it searched.
+    fn search_file(&self, place: &str, sought: Sought) -> Result<Option<String>, String> {
+        let changed_ns = match self.mirror.get(place) {
+            Some(Node::File { stamp, .. }) => stamp.changed_ns,
+            _ => Stamp::at(place).unwrap_or_default().changed_ns,
+        };
+        let key = (sought, place.to_owned(), changed_ns);
+        if let Some(found) = self.searched.lock().get(&key) {
+            return Ok(found.clone());
+        }
+        let find = |bytes: &[u8]| match sought {
+            Sought::Variable => self.variables.withheld_in(bytes).map(String::from),
+            Sought::UnnamedVariable => self.variables.unnamed_in(bytes),
+            Sought::Dependency => has_dependency_pragma(bytes).then(String::new),
+        };
+        let found = File::open(place).and_then(|mut it| search(&mut it, find));
+        let found = found.map_err(|error| format!("{place}: {error}"))?;
+        self.searched.lock().insert(key, found.clone());
+        Ok(found)
     }
 
     /// Whether two of these files have the same bytes and the same time, to the second. GCC then takes
@@ -209,10 +263,8 @@ impl View {
                 continue;
             };
             let path = format!("/{}", String::from_utf8_lossy(path));
-            if path == NETWORK_MARKER {
-                return Err(Objection::Final("it uses the network".into()));
-            } else if path.contains(char::REPLACEMENT_CHARACTER) {
-                return Err(Objection::Final(format!("it looked for {path}, which is not UTF-8")));
+            if let Some(reason) = objection_to_path(terms.kind, &path) {
+                return Err(Objection::Final(reason));
             } else if path == CLOCK_MARKER {
                 objection = Some(Objection::Clock);
                 continue;
@@ -348,8 +400,11 @@ impl View {
         if is_named && let Some(name) = self.variables.withheld_in(terms.line.as_bytes()) {
             return Err(lacks(name));
         }
-        if is_named && terms.line.contains("env |") {
-            return Err("it lists its variables".into());
+        let may_read_any = |script: &str, way: String| {
+            Err(format!("{script} may read any variable through `{way}`, and not all are sent"))
+        };
+        if is_named && let Some(way) = self.variables.unnamed_in(terms.line.as_bytes()) {
+            return may_read_any("its command", way);
         }
         let is_wrapper = |place: &&String| {
             has(HELPERS, paths::split(place).1)
@@ -369,7 +424,7 @@ impl View {
             if is_images && (self.territory.is_given || !is_named) {
                 continue;
             }
-            let Ok(mut file) = File::open(place) else { continue };
+            let Ok(file) = File::open(place) else { continue };
             if !is_images && !kiln_files::tags_of(&file).is_empty() {
                 return Err(format!("{place} has extended attributes, which are not sent"));
             }
@@ -377,18 +432,41 @@ impl View {
             if !is_images && !inodes.insert(stamp.inode) {
                 return Err(format!("it read two names of {place}, which are sent as two files"));
             }
-            let key = (place.clone(), stamp.changed_ns);
-            let known = self.searched.lock().get(&key).cloned();
-            let found = match known {
-                Some(found) => found,
-                None => search(&mut file, |it| self.variables.withheld_in(it).map(String::from))
-                    .map_err(|error| format!("{place}: {error}"))?,
-            };
-            self.searched.lock().insert(key, found.clone());
-            found.map_or(Ok(()), |name| Err(lacks(&name)))?;
+            self.search_file(place, Sought::Variable)?.map_or(Ok(()), |name| Err(lacks(&name)))?;
+            let is_script = has(SCRIPT_ENDINGS, paths::ending(place))
+                || !name.contains('.') && begins_with(place, Known::PROGRAM_START) == Some(false)
+                || begins_with(place, b"#!") == Some(true);
+            if is_named
+                && is_script
+                && !is_images
+                && let Some(way) = self.search_file(place, Sought::UnnamedVariable)?
+            {
+                return may_read_any(place, way);
+            }
         }
         Ok(())
     }
+}
+
+/// Why a step that has looked for `path` must run here, whatever it found.
+fn objection_to_path(kind: Kind, path: &str) -> Option<String> {
+    if path == NETWORK_MARKER {
+        Some("it uses the network".into())
+    } else if path == MACHINE_MARKER && kind == Kind::Named {
+        Some("it reads about the machine in /proc".into())
+    } else if path.contains(STAND_IN) {
+        Some(USES_STAND_IN.into())
+    } else {
+        path.contains(char::REPLACEMENT_CHARACTER)
+            .then(|| format!("it looked for {path}, which is not UTF-8"))
+    }
+}
+
+fn has_dependency_pragma(source: &[u8]) -> bool {
+    memchr::memmem::find_iter(source, b"dependency").any(|at| {
+        let before = source[..at].trim_ascii_end();
+        before.len() < at && (before.ends_with(b"GCC") || before.ends_with(b"clang"))
+    })
 }
 
 /// Whether it makes no difference to a step that it did not find `place`.
@@ -476,7 +554,7 @@ fn check_changes(terms: &Terms, effects: &Effects, is_image_given: bool) -> Resu
 }
 
 /// Checks that a named step has not written what only the sandbox would tell it: the name of its user
-/// or machine, or all of its variables.
+/// or machine, all of its variables, or the stand-in for one, which has that name in it.
 pub fn check_bytes(place: &str, file: &mut File) -> Result<(), String> {
     let is_in_word = |it: &u8| it.is_ascii_alphanumeric() || b"/_".contains(it);
     let has_trace = |bytes: &[u8]| {

@@ -104,7 +104,10 @@ impl Command {
                 let text = match file {
                     None => continue,
                     _ if file == step.response_file() => step.response().into(),
-                    Some(path) => read_if_file(&paths::join(&folder, path)),
+                    Some(path) => {
+                        String::from_utf8_lossy(&read_if_file(&paths::join(&folder, path)))
+                            .into_owned()
+                    }
                 };
                 all.extend(commands_in(&text).map_or_else(|| rough_words(&text), |it| it.concat()));
             }
@@ -311,9 +314,9 @@ fn rough_words(text: &str) -> Vec<String> {
 }
 
 /// To open a FIFO would hang.
-fn read_if_file(path: &str) -> String {
+pub fn read_if_file(path: &str) -> Vec<u8> {
     let is_file = fs::metadata(path).is_ok_and(|it| it.is_file());
-    is_file.then(|| fs::read_to_string(path).ok()).flatten().unwrap_or_default()
+    is_file.then(|| fs::read(path).ok()).flatten().unwrap_or_default()
 }
 
 /// Whether the file at `path` begins with these bytes. `None` if there is no such file.

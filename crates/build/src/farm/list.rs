@@ -23,7 +23,7 @@ use super::{
     image::{TIME_ZONE, Territory},
     mirror::{Mirror, Node, Stamp},
     paths::{self, HOME, Resolver, has, is_within, names_in},
-    private::{Privacy, Rules, Why},
+    private::{Privacy, Rules, Why, Witness},
     variables::{self, HEADER_PATHS, OTHER_PATHS, SEARCH_MARKER, Variables},
 };
 use crate::{
@@ -80,15 +80,15 @@ impl List {
         options: &Options,
         territory: &Territory,
         variables: &Variables,
+        witness: Witness,
     ) -> Self {
-        let mut resolver = Resolver::new(&project.folder);
-        let requested = Vec::from_iter(options.dirs.iter().map(|it| resolver.route(it).end));
-        let rules = Rules::new(options, &project.folder, requested.clone());
+        let rules = Rules::new(options, &project.folder);
+        let requested = rules.requested.clone();
         let mut list = Self {
             mirror: Mirror::default(),
-            privacy: Privacy::new(project, rules, territory.clone()),
+            privacy: Privacy::new(project, rules, witness, territory.clone()),
             territory: territory.clone(),
-            resolver,
+            resolver: Resolver::new(&project.folder),
             build_folder: project.folder.clone(),
             searched: AHashMap::new(),
             added: AHashSet::new(),
@@ -97,7 +97,7 @@ impl List {
             written: Vec::new(),
             downloaded: AHashMap::new(),
         };
-        for place in [SEARCH_MARKER, "/tmp", &project.folder] {
+        for place in [SEARCH_MARKER, "/dev/shm", "/tmp", &project.folder] {
             list.mirror.set(place, Some(Node::folder()));
         }
         for (path, place) in options.dirs.iter().zip(requested) {
@@ -462,7 +462,7 @@ impl List {
 }
 
 /// Whether a folder is likely to hold much that has nothing to do with the build.
-fn is_broad(folder: &str) -> bool {
+pub fn is_broad(folder: &str) -> bool {
     has(BROAD, folder)
         || paths::parent(folder) == "/home"
         || HOME.as_ref().is_some_and(|home| is_within(home, folder))

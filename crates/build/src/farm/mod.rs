@@ -54,6 +54,7 @@ use self::{
     memory::MemorySearch,
     mirror::Node,
     paths::Resolver,
+    private::Witness,
     session::{Batch, Download, Event, Session},
     trip::{Phase, Setting, Trip},
     variables::Variables,
@@ -156,6 +157,7 @@ pub struct Farm<'a> {
     scripts: AHashMap<String, bool>,
     /// This is made when the first step is sent, so a build that stays here pays nothing for it.
     list: Option<List>,
+    witness: Witness,
     link: Link<'a>,
 
     /// The steps that have been sent, and not yet answered.
@@ -199,9 +201,11 @@ impl<'a> Farm<'a> {
         }
         let mut options = options.clone();
         options.mapping.take_if(|it| it.0 == it.1);
+        let territory = Territory::new(is_image_given, &project.folder, &options.dirs);
         Ok(Self {
             build_folder: project.folder.clone(),
-            territory: Territory::new(is_image_given, &project.folder, &options.dirs),
+            witness: Witness::new(&options, project, territory.clone()),
+            territory,
             variables: Variables::new(&options.variables, is_image_given, &project.folder)?.into(),
             options,
             scripts: AHashMap::new(),
@@ -276,6 +280,7 @@ impl<'a> Farm<'a> {
     /// sent close together become one job.
     pub fn send(&mut self, project: &Project, ready: Ready) {
         let Ready { step, cost, cost_after, .. } = ready;
+        self.witness.note_work();
         if let Link::Down(reason) = &self.link {
             return self.discard(step.id, reason.clone(), Vec::new());
         }
@@ -313,7 +318,13 @@ impl<'a> Farm<'a> {
         let kind =
             if self.obstacle(ready.step, &command).is_none() { Kind::Compile } else { Kind::Named };
         let list = self.list.get_or_insert_with(|| {
-            List::new(project, &self.options, &self.territory, &self.variables)
+            List::new(
+                project,
+                &self.options,
+                &self.territory,
+                &self.variables,
+                self.witness.clone(),
+            )
         });
         match list.add_step(project, ready.step, (&command, kind), &ready.deps) {
             Ok(()) => Ok((command, kind)),
@@ -485,6 +496,16 @@ impl<'a> Farm<'a> {
             list.written(&place, stored);
         }
         Ok(())
+    }
+
+    /// To be called before a step's command starts on this machine, at `time_ns` by the build folder's clock.
+    pub fn starts_here(&mut self, project: &Project, step: Step, time_ns: i64) {
+        self.witness.step_starts(project, step, time_ns);
+    }
+
+    /// To be called once that command has ended, however it did.
+    pub fn stopped_here(&mut self, project: &Project, step: Step) {
+        self.witness.step_stopped(project, step);
     }
 
     /// Notes that a step of any kind has succeeded here, and what its depfile named.

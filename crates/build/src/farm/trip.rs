@@ -78,7 +78,7 @@ impl Trip {
         let sees_metadata =
             *kind == Kind::Named || *reads_clock || self.needs_times || command.has_dated_header();
         let reads_variables = *kind == Kind::Named || command.sources_read_variables();
-        let env =
+        let mut env =
             setting.variables.of(*kind, setting.needs_own_path, *reads_clock, reads_variables);
         let mapping = setting.mapping.filter(|(here, _)| {
             let named = command.named();
@@ -105,6 +105,9 @@ impl Trip {
         let mapped = mapping.map(|(here, there)| (there.clone(), here.clone()));
         let is_repeatable = command.known.as_ref().is_some_and(|it| it.is_repeatable())
             && (*kind == Kind::Compile || command.is_plain());
+        if *kind == Kind::Named && !is_repeatable {
+            env.extend(setting.variables.of_this_user());
+        }
         // GCC adds to the files that these name.
         let appends = ["DEPENDENCIES_OUTPUT", "SUNPRO_DEPENDENCIES", "-fopt-info"]
             .iter()

@@ -1,14 +1,16 @@
 //! The environment of steps on the farm.
 //!
 //! Variables often hold secrets, so only those on a list are sent. The sandbox cannot see a program read
-//! one. But a compiler reads only known ones, and any other program must have a variable's name in a
-//! file that it has opened. So a step that has read the name of a variable that it lacked runs here.
+//! one. But a compiler reads only known ones. Any other step runs here if it has read the name of a
+//! variable that it lacked, if one of its scripts has a way to reach variables without naming them, or if
+//! it passes on the stand-in that it was given for such a variable's value.
 
-use std::{collections::BTreeMap, env, fs, os::unix::fs::MetadataExt};
+use std::{collections::BTreeMap, env, fs, os::unix::fs::MetadataExt, sync::LazyLock};
 
 use aho_corasick::AhoCorasick;
-use kiln_command::MAX_SOCKETS;
+use kiln_command::{Identity, MAX_SOCKETS, OWN_SCRATCH};
 use kiln_format::times::LIST_TIMES;
+use regex_automata::meta::Regex;
 
 use super::{
     command::Kind,
@@ -39,8 +41,8 @@ const ALWAYS_SET: &str = "CCACHE_DISABLE OLDPWD PATH PWD PYTHONDONTWRITEBYTECODE
 /// These would lead the image's programs to this machine's libraries.
 const NOT_FOR_AN_IMAGE: &str = "LD_AUDIT LD_LIBRARY_PATH LD_PRELOAD PYTHONHOME";
 
-/// The sandbox observes nothing here, so the random names of temporary files are in no result.
-const SCRATCH: &str = "/dev/shm";
+/// What a named step finds in place of the value of a variable that is not sent.
+pub const STAND_IN: &str = "/.kiln-withheld";
 /// An empty folder at the front of a compile's `PATH`. What is looked for there is a program's name.
 pub const SEARCH_MARKER: &str = "/.kiln-path";
 /// A compile's time zone, which no image has. Only one that formats a date looks for it.
@@ -49,6 +51,16 @@ pub const CLOCK_MARKER: &str = "/.kiln-clock";
 pub const USUAL_PATH: &str = "/usr/local/sbin:/usr/local/bin:/usr/sbin:/usr/bin:/sbin:/bin";
 /// A shorter name turns up in any large program by chance.
 const TELLING_NAME_BYTES: usize = 5;
+
+/// How scripts reach their variables. The second group matches if what follows is one name, spelt out.
+static WAYS_IN: LazyLock<Regex> = LazyLock::new(|| {
+    let ways = concat!(
+        r"\b(?:environb?|getenvb?|expandvars|process\.env|ENVIRON|compgen|eval|printenv)\b|[$%]ENV\b",
+        r"|\bENV[\[.]|\$\{!|\b(?:env|set|export|export -p|declare -x)\s*[|)>`]",
+    );
+    let name = r#"(?:\.get|get|fetch)?[\[(]?["']\w+["']\s*[\]),]|\{["']?\w+["']?\}|\.[A-Z_0-9]+\b"#;
+    Regex::new(&format!("(?-u)({ways})({name})?")).expect("the pattern is well formed")
+});
 
 pub struct Variables {
     /// What every step gets of the user's.
@@ -124,7 +136,7 @@ impl Variables {
         set("CCACHE_DISABLE", "1");
         match kind {
             Kind::Compile => {
-                ["HOME", "TMPDIR"].into_iter().for_each(|it| set(it, SCRATCH));
+                ["HOME", "TMPDIR"].into_iter().for_each(|it| set(it, OWN_SCRATCH));
                 set("LANG", "C.UTF-8");
             }
             Kind::Named => {
@@ -146,6 +158,24 @@ impl Variables {
             all.insert("TZ".into(), format!(":{CLOCK_MARKER}"));
         }
         all.into_iter().collect()
+    }
+
+    /// What a named step gets besides, if it may be any program: the user's ids, and stand-ins. A result
+    /// that has these is of no use to anybody else.
+    pub fn of_this_user(&self) -> impl Iterator<Item = (String, String)> {
+        let identity = Identity {
+            user: rustix::process::getuid().as_raw(),
+            group: rustix::process::getgid().as_raw(),
+            cores: rustix::thread::sched_getaffinity(None).map_or(1, |it| it.count()),
+        };
+        self.withheld.iter().map(|it| (it.clone(), STAND_IN.into())).chain([identity.variable()])
+    }
+
+    /// The words with which a script could reach a withheld variable that it does not name.
+    pub fn unnamed_in(&self, script: &[u8]) -> Option<String> {
+        let mut found = WAYS_IN.captures_iter(script).filter(|_| !self.withheld.is_empty());
+        let way = found.find(|it| it.get_group(2).is_none())?.get_group(1)?;
+        Some(String::from_utf8_lossy(&script[way.range()]).into())
     }
 
     /// The name of a withheld variable, if `bytes` have one.
@@ -205,4 +235,30 @@ pub fn is_found_as_usual(name: &str) -> bool {
     let own = search_path();
     let folder = |path| fs::canonicalize(paths::parent(&find_program(name, path)?)).ok();
     own.split(':').all(|it| it.starts_with('/')) && folder(&own) == folder(USUAL_PATH)
+}
+
+#[test]
+fn a_script_may_read_variables_only_by_names_that_it_spells_out() {
+    let mut variables = Variables::new(&[], false, "/").unwrap();
+    variables.withheld.push("GAME_MODE".into());
+    let spelt = [
+        "#!/usr/bin/env python3\nos.environ['A'], os.environ.get('B', 1), os.getenv(\"C\")",
+        "set -e; export A=$B; env A=1 cat",
+        "$ENV{A} ENV['B'] ENV.fetch('C') process.env.D ENVIRON[\"E\"]",
+    ];
+    let unnamed = [
+        "os.environ['GAME_' + name]",
+        "os.getenv(name)",
+        "for name in os.environ:",
+        "eval echo \\$${prefix}_MODE",
+        "echo ${!name}",
+        "env | grep GAME",
+        "keys %ENV",
+        "$ENV{$name}",
+    ];
+    for (scripts, is_found) in [(&spelt[..], false), (&unnamed, true)] {
+        scripts.iter().for_each(|it| {
+            assert_eq!(variables.unnamed_in(it.as_bytes()).is_some(), is_found, "{it}")
+        });
+    }
 }

@@ -58,6 +58,8 @@ impl Failure {
 impl Run<'_, '_, '_> {
     pub(super) fn end_here(&mut self, id: EdgeId, exit: io::Result<Exit>) -> Result<()> {
         let State::Here(start) = self.plan.state(id) else { unreachable!("it had a process") };
+        let project = &self.build.project;
+        self.placer.iter_mut().for_each(|it| it.farm.stopped_here(project, project.ready_step(id)));
         let is_stopped = |it: ExitStatus| {
             it.code() == Some(STOPPING_CODE)
                 || STOPPING_SIGNALS.iter().any(|signal| it.signal() == Some(signal.as_raw()))

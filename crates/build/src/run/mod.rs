@@ -223,6 +223,9 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
             (self.build.tell)(Event::ConsoleTaken(self.report(id)));
         }
         let project = &self.build.project;
+        self.placer
+            .iter_mut()
+            .for_each(|it| it.farm.starts_here(project, project.ready_step(id), start.time_ns));
         let line = &project.ready_step(id).command.line;
         let process =
             Process::start(line, &project.folder, is_console, options).at(local::SHELL)?;

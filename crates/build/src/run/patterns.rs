@@ -11,8 +11,6 @@ use crate::{
 
 /// A project commits this, with a pattern for `--remote` on each line.
 const PROJECT_FILE: &str = ".kiln-remote";
-/// A generator reads one of these at the top of the project.
-const TOP_FILES: [&str; 2] = ["CMakeLists.txt", "meson.build"];
 /// Each of these runs the program that follows it.
 const LAUNCHERS: [&str; 6] = ["env", "exec", "ccache", "sccache", "distcc", "icecc"];
 
@@ -73,17 +71,8 @@ fn programs(line: &str) -> Vec<String> {
 /// The patterns in the project's file. That is at the top of a CMake or Meson project, or else in
 /// the build folder or the nearest folder above it.
 pub fn committed(project: &Project, build_file: &str) -> Result<Vec<String>> {
-    let manifest = &project.manifest;
-    let generator = manifest.find(build_file).and_then(|it| manifest.producer(it));
-    let inputs = generator.iter().flat_map(|&it| manifest.edge(it).inputs());
-    let tops = inputs
-        .map(|&it| manifest.path(it))
-        .filter(|it| TOP_FILES.iter().any(|name| Path::new(it).ends_with(name)));
-    let top = tops.map(|it| kiln_ninja::canonical(&project.absolute(it))).min_by_key(String::len);
-    let folders = top
-        .iter()
-        .filter_map(|it| Path::new(it).parent())
-        .chain(Path::new(&project.folder).ancestors());
+    let top = project.top_folder(build_file);
+    let folders = top.iter().map(Path::new).chain(Path::new(&project.folder).ancestors());
     let Some(path) = folders.map(|it| it.join(PROJECT_FILE)).find(|it| it.is_file()) else {
         return Ok(Vec::new());
     };

@@ -12,7 +12,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use kiln_command::{MAX_SOCKETS, NETWORK_MARKER};
+use kiln_command::{Identity, MAX_SOCKETS, NETWORK_MARKER};
 use rustix::io::Errno;
 
 use super::rename;
@@ -104,13 +104,21 @@ pub(super) fn answer(
         Answer::Return(if is_written { Ok(result) } else { Err(Errno::FAULT) })
     };
     let rename = |from, to, flags| rename::answer(call.pid, from, to, flags, notices);
+    let identity = || Identity::in_variables(&setup.env);
+    let id = |of: fn(Identity) -> u32| {
+        identity().map_or(Answer::Proceed, |it| Answer::Return(Ok(of(it).into())))
+    };
     let answer = match call.data.nr.into() {
+        libc::SYS_getuid | libc::SYS_geteuid => id(|it| it.user),
+        libc::SYS_getgid | libc::SYS_getegid => id(|it| it.group),
         libc::SYS_uname => give(a, &uname(), 0),
         libc::SYS_sysinfo => give(a, &sysinfo(setup.memory_bytes), 0),
-        libc::SYS_sched_getaffinity => match affinity(setup.cores) {
-            mask if mask.len() <= b as u32 as usize => give(c, &mask, mask.len() as i64),
-            _ => Answer::Return(Err(Errno::INVAL)),
-        },
+        libc::SYS_sched_getaffinity => {
+            match affinity(identity().map_or(setup.cores, |it| it.cores)) {
+                mask if mask.len() <= b as u32 as usize => give(c, &mask, mask.len() as i64),
+                _ => Answer::Return(Err(Errno::INVAL)),
+            }
+        }
         // The kernel would answer `FIONREAD` by itself. If the file is withheld, this tells the view.
         libc::SYS_ioctl => {
             _ = fs::metadata(format!("/proc/{PROCESSES}/{}/fd/{}", call.pid, a as i32));

@@ -4,6 +4,7 @@
 //! open, such as keyrings and sockets to a hypervisor, and the parts of the kernel that no tool
 //! needs but most exploits do. It refuses every call that is newer than this list.
 
+use kiln_command::Identity;
 use libc::{c_long, sock_filter};
 
 use super::calls::{SYS_FSTATFS, SYS_RENAMEAT, SYS_STATFS};
@@ -94,6 +95,12 @@ const ANSWERED: &[c_long] = &[
     libc::SYS_rename,
 ];
 
+/// It answers these for a command that has an [`Identity`], whose attempts to take those ids succeed.
+const GET_IDS: &[c_long] =
+    &[libc::SYS_getuid, libc::SYS_geteuid, libc::SYS_getgid, libc::SYS_getegid];
+const SET_IDS: &[c_long] =
+    &[libc::SYS_setuid, libc::SYS_setgid, libc::SYS_setresuid, libc::SYS_setresgid];
+
 const NAMESPACES: i32 = libc::CLONE_NEWUSER
     | libc::CLONE_NEWNS
     | libc::CLONE_NEWPID
@@ -122,6 +129,7 @@ pub(super) fn may_be_answered(call: c_long, second: u64) -> bool {
         libc::SYS_ptrace,
     ];
     ANSWERED.contains(&call)
+        || GET_IDS.contains(&call)
         || others.contains(&call)
         || call == libc::SYS_ioctl && second as u32 == libc::FIONREAD as u32
 }
@@ -136,7 +144,11 @@ pub(super) fn program(setup: &Setup, withholds_file: bool) -> Vec<sock_filter> {
         jump(libc::BPF_JGT, NEWEST_CALL, 0, 1),
         verdict(fail(libc::ENOSYS)),
     ];
-    for (calls, action) in [(ABSENT, fail(libc::ENOSYS)), (IGNORED, fail(0)), (ANSWERED, ANSWER)] {
+    let mut lists = vec![(ABSENT, fail(libc::ENOSYS)), (IGNORED, fail(0)), (ANSWERED, ANSWER)];
+    if Identity::in_variables(&setup.env).is_some() {
+        lists.extend([(GET_IDS, ANSWER), (SET_IDS, fail(0))]);
+    }
+    for (calls, action) in lists {
         for (index, &call) in calls.iter().enumerate() {
             let later = (calls.len() - 1 - index) as u8;
             program.push(jump(EQUALS, call as u32, later, u8::from(later == 0)));

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use kiln_command::OWN_SCRATCH;
 use kiln_format::{hard_links::check_mount, image, modes};
 use kiln_observation::{ObjectId, Recorder};
 use kiln_types::ObjectKind;
@@ -58,6 +59,9 @@ impl Layout {
             top.at(&[ROOT, name]).content = Content::Scratch;
         }
         top.at(&SHARED_MEMORY).content = Content::Scratch;
+        if command.env.iter().any(|it| it.0 == "TMPDIR" && it.1 == OWN_SCRATCH) {
+            top.at(&[ROOT, &OWN_SCRATCH[1..]]).content = Content::Scratch;
+        }
         top.at(&[ROOT, image::FOLDER]).content = Content::Hidden;
         if let Some(object) = command.stdin {
             if !is_a(object, ObjectKind::Blob) {

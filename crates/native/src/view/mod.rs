@@ -33,6 +33,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use kiln_command::MACHINE_MARKER;
 use kiln_format::{
     hard_links::TABLE,
     times::{LIST_TIMES, PathKey, time_in_row},
@@ -44,7 +45,7 @@ use rustix::fs::FileType;
 use tokio::{runtime::Handle, sync::Semaphore};
 use tokio_util::sync::CancellationToken;
 
-pub use self::reached::Reached;
+pub use self::reached::{Reached, ReachedFile};
 use self::{
     chance::Chance,
     found::{Body, Folder, Node},
@@ -268,6 +269,12 @@ impl View {
             self.found()?.keep_miss(parent, name);
         }
         Ok(None)
+    }
+
+    /// Tells a caller that the command has asked about the machine, of which it gets a made-up account.
+    fn note_look_in_proc(&self, name: &str) -> Result<(), Halt> {
+        let root = self.found()?.root().filter(|_| proc::describes_machine(name));
+        root.map_or(Ok(()), |it| self.miss(it, &MACHINE_MARKER[1..]).map(drop))
     }
 
     /// Gives a node the time that its mount's table has for it, if there is one.

@@ -140,6 +140,10 @@ impl Proc {
     }
 }
 
+pub(super) fn describes_machine(name: &str) -> bool {
+    SHOWN.iter().any(|it| it.0 == name && matches!(it.1, Kind::File(_)))
+}
+
 fn node(index: Index) -> (String, Kind) {
     match SHOWN.get(index) {
         Some(&(name, kind)) => (name.into(), kind),

@@ -9,12 +9,22 @@ use super::{Found, found::Body};
 pub struct Reached {
     /// The symlinks, with their targets.
     pub symlinks: Vec<(String, String)>,
-    /// The executable files.
-    pub programs: Vec<(String, Object)>,
+    /// The regular files.
+    pub files: Vec<ReachedFile>,
     /// Whether it listed `/`.
     pub has_listed_root: bool,
     /// Whether it is a compile, and was seen to draw random bytes other than seeds.
     pub has_drawn: bool,
+}
+
+/// A file that a command found.
+pub struct ReachedFile {
+    /// Its last name.
+    pub name: String,
+    /// Its bytes.
+    pub object: Object,
+    /// Whether the command could have run it.
+    pub is_executable: bool,
 }
 
 impl Found {
@@ -26,9 +36,11 @@ impl Found {
             let Some(node) = self.nodes.get(index) else { continue };
             match &node.body {
                 Body::Symlink(target) => reached.symlinks.push((name.to_string(), target.clone())),
-                Body::File(file, _) if node.attributes.mode & 0o111 != 0 => {
-                    reached.programs.push((name.to_string(), file.clone()));
-                }
+                Body::File(object, _) => reached.files.push(ReachedFile {
+                    name: name.to_string(),
+                    object: object.clone(),
+                    is_executable: node.attributes.mode & 0o111 != 0,
+                }),
                 _ => {}
             }
         }

@@ -189,7 +189,10 @@ impl Server {
         match operation {
             Operation::Lookup(name) => {
                 let name = String::from_utf8_lossy(name).into_owned();
-                answer_soon(view, reply, async move { it.proc.lookup(number, index, &name).await });
+                answer_soon(view, reply, async move {
+                    it.note_look_in_proc(&name)?;
+                    it.proc.lookup(number, index, &name).await
+                });
             }
             Operation::ReadDir { offset, len } => {
                 answer_soon(view, reply, async move { it.proc.list(offset, len).await });

@@ -175,13 +175,20 @@ fn a_result_is_shared_only_between_those_who_declare_it_shared() {
     assert_eq!(runs.map(is_reused), [false, true, false]);
 }
 
+/// Writes a shell that passes for a compiler.
+fn write_compiler(farm: &Farm, name: &str) {
+    let bytes = [fs::read("/bin/sh").unwrap(), b"COLLECT_GCC".into()].concat();
+    let path = farm.cluster.write(&format!("src/{name}"), bytes);
+    fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
+}
+
 #[test]
 fn a_script_that_is_named_like_a_compiler_gives_no_other_user_its_result() {
     let farm = Farm::start("--nodes 1");
     let script = farm.cluster.write("src/wrapper", "#!/bin/sh\nhead -c0 /dev/urandom");
     fs::set_permissions(script, fs::Permissions::from_mode(0o755)).unwrap();
     symlink("wrapper", farm.cluster.path("src/gcc")).unwrap();
-    symlink("/bin/sh", farm.cluster.path("src/cc")).unwrap();
+    write_compiler(&farm, "cc");
     let is_shared = |line| {
         ["ada", "bob"].map(|it| farm.reused_and_printed(&["--cache", "--user", it], line).0)[1]
     };
@@ -192,7 +199,7 @@ fn a_script_that_is_named_like_a_compiler_gives_no_other_user_its_result() {
 fn a_compile_that_a_file_sends_to_a_random_device_gives_no_other_user_its_result() {
     let farm = Farm::start("--nodes 1");
     farm.cluster.write("src/source", "head -c0 /dev/urandom");
-    symlink("/bin/sh", farm.cluster.path("src/cc")).unwrap();
+    write_compiler(&farm, "cc");
     let [_, adas, bobs] =
         ["ada", "ada", "bob"].map(|it| farm.reused_and_printed(&["--user", it], "./cc source"));
     assert!(!bobs.0, "it was shared");
@@ -204,17 +211,39 @@ fn a_compile_with_a_plugin_is_not_shared_though_only_a_response_file_names_it() 
     let farm = Farm::start("--nodes 1");
     farm.cluster.write("src/plain", "-O2");
     farm.cluster.write("src/loading", "-O2 '-fplugin=draw.so'");
-    symlink("/bin/sh", farm.cluster.path("src/cc")).unwrap();
-    let is_shared = |flag| {
-        let line = format!("./cc -c : {flag}");
-        ["ada", "bob"].map(|it| farm.reused_and_printed(&["--user", it], &line).0)[1]
+    write_compiler(&farm, "cc");
+    symlink("loading", farm.cluster.path("src/link")).unwrap();
+    farm.cluster.write("src/nested", "@loading");
+    // With `--cache`, only the node stands in the way.
+    let is_shared = |flag: &str| {
+        let opened = flag.strip_prefix('@').unwrap_or("plain");
+        let line = format!("./cc -c ': <{opened}' {flag}");
+        ["ada", "bob"].map(|it| farm.reused_and_printed(&["--cache", "--user", it], &line).0)[1]
     };
-    assert_eq!(["@plain", "@loading", "-fplugin=draw.so"].map(is_shared), [true, false, false]);
+    assert!(is_shared("@plain"));
+    for flag in ["@loading", "@link", "@nested", "@/dev/stdin", "-fplugin=draw.so"] {
+        assert!(!is_shared(flag), "{flag}");
+    }
 }
 
-/// An open bug: see `journal/bugs/compile-gives-another-users-random-key.md`.
 #[test]
-#[should_panic = "it was shared"]
+fn a_compile_is_not_shared_if_its_assembler_is_no_real_one_or_a_variable_adds_code() {
+    let farm = Farm::start("--nodes 1");
+    write_compiler(&farm, "cc");
+    write_compiler(&farm, "real/as");
+    fs::copy("/bin/sh", farm.cluster.path("src/as")).unwrap();
+    let is_shared = |(line, flag)| {
+        ["ada", "bob"].map(|it| farm.reused_and_printed(&["--user", it, flag], line).0)[1]
+    };
+    let cases = [
+        ("./cc -c 'real/as -c :'", "--cache"),
+        ("./cc -c './as -c :'", "--cache"),
+        ("./cc -c :", "--env=LD_PRELOAD=draw.so"),
+    ];
+    assert_eq!(cases.map(is_shared), [true, false, false]);
+}
+
+#[test]
 fn a_compile_that_builds_a_key_of_seeds_gives_no_other_user_its_result() {
     let mut farm = Farm::start("--nodes 1");
     farm.cluster.write("src/plugin", "echo $SRANDOM$SRANDOM");

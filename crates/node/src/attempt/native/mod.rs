@@ -1,7 +1,7 @@
 //! Runs an attempt at a native command, which `runner` then reports as it does any other.
 //!
 //! `setup` turns the spec into a command, `source` reads its inputs from the store, `ahead` guesses at
-//! those, `outputs` stores what it leaves, and `sharing` says who may reuse that.
+//! those, `outputs` stores what it leaves, and `sharing` and `toolchain` say who may reuse that.
 //! This file gives it its slot, its lease and its memory.
 
 mod ahead;
@@ -10,6 +10,7 @@ mod outputs;
 mod setup;
 mod sharing;
 mod source;
+mod toolchain;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 

@@ -1,14 +1,12 @@
 //! Decides who may reuse a native command's result. Only a compile's draws from the kernel are seen.
 //! So unless its author declares it shared, this also goes by its words, and by where those led.
 
-use std::collections::{HashMap, HashSet};
-
 use kiln_command::{Invocation, Known};
 use kiln_native::{Command, Reached};
 use kiln_sandbox::Host;
 use kiln_types::Spec;
 
-use super::{AttemptHost, NoResult};
+use super::{AttemptHost, NoResult, toolchain};
 
 pub(super) async fn restrict(
     host: &AttemptHost,
@@ -25,7 +23,7 @@ pub(super) async fn restrict(
     let may_have_drawn = reached.symlinks.iter().any(|it| Known::may_lead_to_chance(&it.1))
         || reached.has_listed_root && compile.is_none();
     let is_anybodys = match compile.filter(|_| !may_have_drawn && !reached.has_drawn) {
-        Some(compile) => !has_script(host, &compile.programs, reached).await?,
+        Some(compile) => toolchain::is_real(host, command, &compile, reached).await?,
         None => false,
     };
     if !is_anybodys {
@@ -36,31 +34,4 @@ pub(super) async fn restrict(
         }
     }
     Ok(())
-}
-
-/// Whether a script has one of these programs' names, or a name that those lead to.
-async fn has_script(
-    host: &AttemptHost,
-    programs: &[String],
-    reached: &Reached,
-) -> Result<bool, NoResult> {
-    let mut targets = HashMap::<_, Vec<_>>::new();
-    for (name, target) in &reached.symlinks {
-        targets.entry(name.as_str()).or_default().push(target);
-    }
-    let (mut names, mut unfollowed) = (HashSet::new(), Vec::from_iter(programs));
-    while let Some(name) = unfollowed.pop().and_then(|it| it.rsplit('/').next()) {
-        names.insert(name);
-        unfollowed.extend(targets.remove(name).unwrap_or_default());
-    }
-    for (name, file) in &reached.programs {
-        let start = 0..Known::PROGRAM_START.len() as u64;
-        if names.contains(name.as_str())
-            && (file.handle.len_bytes < start.end
-                || host.read(file, start).await?.concat() != Known::PROGRAM_START)
-        {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }

@@ -6,6 +6,8 @@
 mod accepting;
 mod failing;
 mod sending;
+mod surroundings;
+mod witnessing;
 
 use std::fs;
 

@@ -11,7 +11,7 @@ use crate::harness::{Running, noise};
 const MARK_BYTES: usize = 512;
 
 /// Gives each of these files bytes of its own, which nothing can compress.
-fn mark<'a>(site: &Site, names: &[&'a str]) -> Vec<(&'a str, Vec<u8>)> {
+pub fn mark<'a>(site: &Site, names: &[&'a str]) -> Vec<(&'a str, Vec<u8>)> {
     let bytes = noise(MARK_BYTES * names.len());
     let marks = Vec::from_iter(names.iter().copied().zip(bytes.chunks(MARK_BYTES).map(Vec::from)));
     marks.iter().for_each(|(name, bytes)| _ = site.cluster.write(&site.path(name), bytes));
@@ -19,7 +19,7 @@ fn mark<'a>(site: &Site, names: &[&'a str]) -> Vec<(&'a str, Vec<u8>)> {
 }
 
 /// The files whose bytes are on some node's disk.
-fn stored<'a>(site: &Site, marks: &[(&'a str, Vec<u8>)]) -> Vec<&'a str> {
+pub fn stored<'a>(site: &Site, marks: &[(&'a str, Vec<u8>)]) -> Vec<&'a str> {
     let mut unvisited =
         Vec::from_iter(["n0", "n1"].map(|it| site.cluster.node(it).dir.unwrap().join("store")));
     let mut packs = Vec::new();
@@ -75,7 +75,8 @@ fn what_is_made_from_a_private_file_stays_here_in_later_builds_too() {
         rule far\n  command = cat $in >$out\n\
         build a2: far a\nbuild b2: far b\nbuild c2: far c\nbuild d2: far d\nbuild e2: far e",
     );
-    assert_eq!(build(&site, &["--remote", "far"]), [1, 0, 5]);
+    // A step that ran beside one of the others would be taken to have read its key.
+    assert_eq!(build(&site, &["--remote", "far", "-j1"]), [1, 0, 5]);
     ["a2", "b2", "c2", "d2"].iter().for_each(|it| super::remove(&site, &format!("build/{it}")));
     assert_eq!(build(&site, &["--remote", "far"]), [0, 0, 4]);
     assert_eq!(stored(&site, &marks), ["src/public"]);
@@ -143,11 +144,12 @@ fn a_private_file_is_known_however_a_step_names_it_and_so_is_what_it_leaves_unde
         ("cat ../deleted.key", false),
         ("cat ../vendor/closed.h", false),
     ];
+    site.describe("build made.c: do\n  line = touch made.c made.h");
+    build(&site, &["--local", "do"]);
     for (line, is_sent) in cases {
         site.describe(&format!(
             "{RULES}build made.c: do\n  line = {line}\nbuild objects/a.o: cc ../src/a.c || made.c\n  flags = -I. -I../vendor"
         ));
-        ["build/made.c", "build/made.h"].iter().for_each(|it| site.write(it, ""));
         let mut list = site.cluster.command(&["ninja", "-C", &site.path("build"), "--list-files"]);
         let printed = Running::start(site.surround(&mut list)).finish().1;
         let has = ["made.c", "made.h", "closed.h", "a.c"].map(|it| printed.contains(it));

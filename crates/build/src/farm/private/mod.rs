@@ -1,158 +1,52 @@
 //! Which files never leave this machine, even if they are on the list.
 //!
 //! A file is private by its name, its mode or a `.kilnignore`, or because a step made it from one that is.
-//! No file's bytes are looked at.
+//! This file traces that through the build file, the commands and the depfiles. `witness` sees what
+//! those do not say. No file is searched for secrets.
+
+mod rules;
+mod survey;
+mod witness;
 
 use std::{
     fs,
-    io::{self, Write},
-    os::unix::fs::MetadataExt,
+    io::Write,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use ahash::{AHashMap, AHashSet};
-use kiln_files::{IGNORE_FILE, IgnoreFile, ModeTable, ignored_by, is_below_strangers_file};
-use kiln_image::capture::is_named_like_a_secret;
+use kiln_files::ModeTable;
 use kiln_ninja::{EdgeId, PathId};
 use rustix::fs::FileType;
 
+use self::rules::OTHERS_MAY_READ;
+pub use self::{rules::Rules, witness::Witness};
 use super::{
-    command::Command,
+    command::{Command, is_library, read_if_file},
     image::Territory,
-    paths::{self, HOME, Resolver, is_within},
+    paths::{self, Resolver, is_within},
 };
 use crate::{
-    Options,
     logs::DepsLog,
     project::{Project, Step, timed_inputs},
 };
 
-const OTHERS_MAY_READ: u32 = 0o044;
 /// The modes by which what no longer exists is judged.
 const GONE_FILE: u32 = 0o100_644;
 const GONE_FOLDER: u32 = 0o040_755;
 /// Files that one step writes are taken to be no further apart than this.
 const SAME_RUN_NS: u64 = 5_000_000_000;
-const STICKY: u32 = 0o1000;
+/// With these, a source has the assembler read a file that no depfile names.
+const UNLISTED_READS: [&str; 3] = ["incbin", "INCBIN", ".include "];
 
 /// Why something is private, as a clause that begins with its path.
 pub type Why = Arc<str>;
 
-/// Judges files by what they are.
-pub struct Rules {
-    build_folder: String,
-    /// What `--dir` names. The user has said that these may go.
-    requested: Vec<String>,
-    /// What may not, whatever the user says.
-    forbidden: Vec<String>,
-    folders: AHashMap<String, Result<Arc<FolderRules>, Why>>,
-}
-
-/// What holds in a folder that is not private.
-struct FolderRules {
-    /// The ignore files in it and above it, outermost first.
-    ignore_files: Vec<Arc<IgnoreFile>>,
-    /// Whether it is usual there that others may read. Under a umask of 077 it is not, so a closed
-    /// file says nothing.
-    is_open: bool,
-    /// Whether it is like `/tmp` or `/home`, where each user has a closed folder.
-    is_shared: bool,
-}
-
-impl Rules {
-    pub fn new(options: &Options, build_folder: &str, requested: Vec<String>) -> Self {
-        let forbidden = options.private.iter().filter_map(|it| it.canonicalize().ok());
-        let forbidden = forbidden.map(|it| it.to_string_lossy().into()).collect();
-        Self { build_folder: build_folder.into(), requested, forbidden, folders: AHashMap::new() }
-    }
-
-    /// Whether what is at `place`, with this `st_mode`, may be sent.
-    pub fn check(&mut self, place: &str, mode: u32) -> Result<(), Why> {
-        let kind = FileType::from_raw_mode(mode);
-        // A line such as `vendor/` is meant for a symlink to a folder too.
-        let is_folder = kind.is_dir() || kind.is_symlink() && Path::new(place).is_dir();
-        let why = |clause: &str| Err(format!("{place} {clause}").into());
-        if self.forbidden.iter().any(|it| is_within(place, it)) {
-            return why("is part of Kiln's own state");
-        }
-        // The rules of a source folder may name the build folder, but are not meant to stop a build.
-        if self.requested.iter().chain([&self.build_folder]).any(|it| is_within(it, place)) {
-            return Ok(());
-        }
-        let (folder, name) = paths::split(place);
-        let rules = self.folder(folder)?;
-        let ignore_files = Vec::from_iter(rules.ignore_files.iter().map(|it| &**it));
-        if let Some(file) = ignored_by(&ignore_files, place.as_ref(), is_folder) {
-            why(&format!("is named in {}", file.folder.join(IGNORE_FILE).display()))
-        } else if is_named_like_a_secret(name, is_folder) {
-            why("is named like a key or a credential")
-        } else if mode & OTHERS_MAY_READ == 0
-            && rules.is_open
-            && !(is_folder && (rules.is_shared || is_usually_closed(place)))
-        {
-            why("may be read only by its owner")
-        } else {
-            Ok(())
-        }
-    }
-
-    fn folder(&mut self, place: &str) -> Result<Arc<FolderRules>, Why> {
-        if let Some(rules) = self.folders.get(place) {
-            return rules.clone();
-        }
-        // What does not exist yet is judged again once it does.
-        let metadata = fs::metadata(place).map_err(|error| format!("{place}: {error}"))?;
-        let rules = self.read_folder(place, metadata.mode()).map(Arc::new);
-        self.folders.insert(place.into(), rules.clone());
-        rules
-    }
-
-    fn read_folder(&mut self, place: &str, mode: u32) -> Result<FolderRules, Why> {
-        self.check(place, mode)?;
-        let mut ignore_files = match place {
-            "/" => Vec::new(),
-            _ => self.folder(paths::parent(place))?.ignore_files.clone(),
-        };
-        let path = paths::join(place, IGNORE_FILE);
-        let is_a_strangers = || {
-            let mut below = paths::ancestors(&self.build_folder);
-            let below = below.find(|it| paths::parent(it) == place).unwrap_or(&self.build_folder);
-            is_within(below, place) && is_below_strangers_file(below.as_ref())
-        };
-        if Path::new(&path).symlink_metadata().is_ok() && !is_a_strangers() {
-            // The files that it names would be sent, so all of them stay.
-            let file =
-                read_ignore_file(place, &path).map_err(|error| format!("{path}: {error}"))?;
-            ignore_files.push(Arc::new(file));
-        }
-        let is_open = mode & OTHERS_MAY_READ != 0 || has_mostly_open_files(place);
-        Ok(FolderRules { ignore_files, is_open, is_shared: mode & STICKY != 0 || place == "/home" })
-    }
-}
-
-/// Whether it is a folder that is closed on most machines, and in which tools are installed.
-fn is_usually_closed(folder: &str) -> bool {
-    let below_home = HOME.as_deref().and_then(|home| folder.strip_prefix(home));
-    below_home.is_some_and(|it| ["", "/.cache", "/.local", "/.local/share"].contains(&it))
-}
-
-fn read_ignore_file(folder: &str, path: &str) -> io::Result<IgnoreFile> {
-    if !fs::metadata(path)?.is_file() {
-        return Err(io::Error::other("not a file"));
-    }
-    IgnoreFile::parse(folder.as_ref(), &fs::read(path)?)
-}
-
-fn has_mostly_open_files(folder: &str) -> bool {
-    let entries = fs::read_dir(folder).into_iter().flatten().flatten();
-    let files = entries.filter_map(|it| it.metadata().ok()).filter(fs::Metadata::is_file);
-    files.map(|it| if it.mode() & OTHERS_MAY_READ != 0 { 1 } else { -1 }).sum::<i64>() > 0
-}
-
 /// Judges files by what they are, and by what they were made from.
 pub struct Privacy {
     rules: Rules,
+    witness: Witness,
     territory: Territory,
     resolver: Resolver,
     /// The step that makes each place.
@@ -173,16 +67,19 @@ pub struct Privacy {
     /// may say. They are kept in a file for later builds.
     seekers: AHashSet<String>,
     seekers_file: Option<PathBuf>,
+    /// Whether each source that has been searched has one of [`UNLISTED_READS`].
+    embedders: AHashMap<String, bool>,
 }
 
 impl Privacy {
-    pub fn new(project: &Project, rules: Rules, territory: Territory) -> Self {
+    pub fn new(project: &Project, rules: Rules, witness: Witness, territory: Territory) -> Self {
         let name = blake3::hash(project.folder.as_bytes());
         let seekers_file =
             kiln_client::state_dir().map(|it| it.join(format!("private-steps/{name}")));
         let seekers = seekers_file.as_ref().and_then(|it| fs::read_to_string(it).ok());
         let mut privacy = Self {
             rules,
+            witness,
             territory,
             resolver: Resolver::new(&project.folder),
             producers: AHashMap::new(),
@@ -199,6 +96,7 @@ impl Privacy {
             paths: AHashMap::new(),
             seekers: seekers.iter().flat_map(|it| it.lines()).map(String::from).collect(),
             seekers_file,
+            embedders: AHashMap::new(),
         };
         project.steps().for_each(|it| privacy.note_outputs(it));
         privacy
@@ -225,6 +123,10 @@ impl Privacy {
         self.rules.check(place, if is_by_umask { mode | OTHERS_MAY_READ } else { mode })?;
         if self.rules.requested.iter().any(|it| it == place) {
             return Ok(());
+        }
+        if FileType::from_raw_mode(mode).is_file() && !self.responses.contains(place) {
+            let maker = self.producer(place).and_then(|it| project.step(it));
+            self.witness.check(place, maker.map(|it| it.name))?;
         }
         let makers = match self.producer(place) {
             Some(id) => vec![id],
@@ -269,7 +171,7 @@ impl Privacy {
     /// Notes what a step's depfile has just named. A dyndep file may have given it more outputs, too.
     pub fn ran(&mut self, project: &Project, step: Step, deps: &[&str]) {
         self.note_outputs(step);
-        let verdict = self.check_reads(project, step, deps.iter().copied());
+        let verdict = self.check_reads(project, step, deps);
         self.settle(step, verdict);
     }
 
@@ -336,22 +238,17 @@ impl Privacy {
         let depfile =
             step.command.depfile.as_deref().and_then(|it| project.read_depfile(it).ok()?);
         deps.extend(depfile.into_iter().flat_map(|it| it.inputs));
-        self.check_reads(project, step, deps.iter().map(String::as_str))
+        self.check_reads(project, step, &Vec::from_iter(deps.iter().map(String::as_str)))
     }
 
-    fn check_reads<'a>(
-        &mut self,
-        project: &Project,
-        step: Step,
-        mut deps: impl Iterator<Item = &'a str>,
-    ) -> Result<(), Why> {
+    fn check_reads(&mut self, project: &Project, step: Step, deps: &[&str]) -> Result<(), Why> {
         if self.seekers.contains(step.name) {
             return Err(
                 format!("{} was made by a step that looked for a private file", step.name).into()
             );
         }
         self.check_inputs(project, timed_inputs(step.edge))?;
-        deps.try_for_each(|it| self.check_path(project, it))?;
+        deps.iter().try_for_each(|it| self.check_path(project, it))?;
         let command = Command::of(step, &project.folder);
         let named = if command.is_compile() {
             // A depfile says which headers were read. Without a whole one, any that could be found were.
@@ -369,12 +266,42 @@ impl Privacy {
             command.possible_paths().into_iter().collect()
         };
         let own = AHashSet::<_>::from_iter(step.files().map(|it| self.resolver.place(it)));
-        for path in named {
-            if !own.contains(&self.resolver.place(&path)) {
-                self.check_path(project, &path)?;
+        for path in &named {
+            if !own.contains(&self.resolver.place(path)) {
+                self.check_path(project, path)?;
             }
         }
-        Ok(())
+        let outputs = Vec::from_iter(step.outputs().map(|it| self.resolver.place(it)));
+        outputs.iter().try_for_each(|it| self.witness.check(it, Some(step.name)))?;
+        // What a generator writes is judged as a source is, like the rest of a configured folder.
+        let unseen =
+            outputs.iter().find(|it| !step.command.generator && !self.witness.saw_made(it));
+        let Some((output, private)) =
+            unseen.and_then(|it| Some((it, self.witness.any_private_file(project)?)))
+        else {
+            return Ok(());
+        };
+        let inputs = timed_inputs(step.edge).map(|it| project.manifest.path(it));
+        let mut read = inputs.chain(deps.iter().copied()).chain(named.iter().map(String::as_str));
+        if command.is_compile() && !read.any(|it| self.reads_unlisted_files(it)) {
+            return Ok(());
+        }
+        Err(format!(
+            "{output} was made while Kiln was not watching, and {private} may have gone into it; \
+            remove it, or clean the build, to have it made again"
+        )
+        .into())
+    }
+
+    fn reads_unlisted_files(&mut self, path: &str) -> bool {
+        let place = self.resolver.route(path).end;
+        if self.territory.is_images(&place) || is_library(&place) {
+            return false;
+        }
+        *self.embedders.entry(place).or_insert_with_key(|place| {
+            let text = read_if_file(place);
+            UNLISTED_READS.iter().any(|it| memchr::memmem::find(&text, it.as_bytes()).is_some())
+        })
     }
 
     fn check_inputs(

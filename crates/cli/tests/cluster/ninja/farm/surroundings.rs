@@ -1,0 +1,73 @@
+//! A step on the farm sees the user's surroundings, or its result is not used.
+
+use std::fs;
+
+use super::{RULES, Site, build, remove, site, tally};
+use crate::harness::Running;
+
+/// Builds with a variable that is not sent.
+fn build_with_variable(site: &Site) -> [u64; 3] {
+    let folder = site.path("build");
+    let args = ["ninja", "--json", "--remote", "do", "--image", &site.image, "-C", &folder];
+    let mut command = site.cluster.command(&args);
+    tally(&Running::start(site.surround(&mut command).env("GAME_MODE", "release")).ok())
+}
+
+#[test]
+fn a_step_that_computes_a_variables_name_or_lists_them_runs_here() {
+    let site = site();
+    site.describe("build out: do ../src/script\n  line = sh ../src/script >out");
+    for (script, expected) in [
+        ("echo release", [1, 0, 0]),
+        (r#"p=GAME; eval "m=\$${p}_MODE"; [ $m != release ] || echo release"#, [0, 0, 1]),
+        // No word of this one gives it away, as none would in a compiled program.
+        (r#"p=GAME; sh -c "echo \$${p}_MODE""#, [0, 0, 1]),
+    ] {
+        site.write("src/script", script);
+        assert_eq!(build_with_variable(&site), expected, "{script}");
+        assert_eq!(site.read("build/out"), "release\n");
+        remove(&site, "build/out");
+    }
+}
+
+#[test]
+fn a_named_step_has_the_users_ids_and_processors_and_runs_here_if_it_reads_about_the_machine() {
+    let site = site();
+    let asks = "#define _GNU_SOURCE\n#include <sched.h>\n#include <stdio.h>\n#include <unistd.h>\n\
+        int main() { cpu_set_t set; sched_getaffinity(0, sizeof set, &set);\n\
+        printf(\"%d %d %d %d %d\", getuid(), geteuid(), getgid(), getegid(), CPU_COUNT(&set)); }";
+    site.write("src/asks.c", asks);
+    assert!(site.run("cc", &["src/asks.c", "-o", "src/asks"]).0);
+    site.describe(
+        "build ids: do ../src/asks\n  line = ../src/asks >ids\n\
+        build cpus: do\n  line = cat /proc/cpuinfo >cpus",
+    );
+    assert_eq!([build(&site, &["ids"]), build(&site, &["cpus"])], [[1, 0, 0], [0, 0, 1]]);
+    assert_eq!(site.read("build/ids"), site.run(&site.path("src/asks"), &[]).1);
+}
+
+#[test]
+fn a_compile_with_a_pragma_that_compares_times_sees_the_real_ones() {
+    let site = site();
+    site.write("src/b.c", "[ ../src/new -nt ../src/old ] && echo >$1 #pragma GCC dependency");
+    site.describe(&format!("{RULES}build b.o: cc ../src/b.c | ../src/old ../src/new"));
+    // Times that derive from paths and bytes would have one order or the other.
+    for (older, newer, succeeds) in [("old", "new", true), ("new", "old", false)] {
+        site.write(&format!("src/{older}"), older);
+        site.let_the_clock_tick();
+        site.write(&format!("src/{newer}"), newer);
+        assert_eq!(site.start_kiln(&[]).finish().0, succeeds);
+    }
+}
+
+#[test]
+fn a_compile_that_looks_in_shared_memory_is_held_to_what_is_there() {
+    let site = site();
+    let header = tempfile::Builder::new().suffix(".txt").tempfile_in("/dev/shm").unwrap();
+    let path = header.path().display().to_string();
+    site.write("src/a.c", &format!("echo >$TMPDIR/$$; if [ -e {path} ]; then echo; fi >$1"));
+    site.describe(&format!("{RULES}build a.o: cc ../src/a.c"));
+    assert!(site.kiln_fails(&[]).contains(&path));
+    fs::remove_file(&path).unwrap();
+    assert_eq!(build(&site, &[]), [1, 1, 0]);
+}
