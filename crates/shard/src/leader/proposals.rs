@@ -3,7 +3,10 @@
 //! A leader's proposals commit in order and with no gaps. So a queue is enough to match each committed
 //! entry with its [`AfterCommit`].
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque, btree_map::Entry},
+    time::Duration,
+};
 
 use kiln_catalog::{Catalog, Command};
 use kiln_consensus::Leadership;
@@ -86,6 +89,8 @@ pub(super) struct Proposals {
     latest_reading: Duration,
     /// One for each proposal that has not committed, in order, with any room that it takes up in the log.
     pending: VecDeque<(AfterCommit, Option<Reservation>)>,
+    /// For each node with a join among those, how many it has, and the incarnation in the latest.
+    joins: BTreeMap<NodeId, (usize, Incarnation)>,
     /// The only pending proposal, if it is being held back until this task has been looked up.
     held: Option<(TaskId, ShardEntry)>,
     /// This leader has proposed to close the epochs before this one.
@@ -107,6 +112,7 @@ impl Proposals {
             clock,
             latest_reading,
             pending,
+            joins: BTreeMap::new(),
             held,
             oldest_open_epoch,
         }
@@ -211,28 +217,34 @@ impl Proposals {
 
     /// Takes the oldest proposal, which has just committed.
     pub(super) fn pop_committed(&mut self) -> (AfterCommit, Option<Reservation>) {
-        self.pending.pop_front().expect("every entry of this term was proposed here")
+        let oldest = self.pending.pop_front().expect("every entry of this term was proposed here");
+        if let AfterCommit::Welcome { hello, .. } = &oldest.0
+            && let Entry::Occupied(mut joins) = self.joins.entry(hello.info.node.id)
+        {
+            match joins.get().0 {
+                1 => _ = joins.remove(),
+                _ => joins.get_mut().0 -= 1,
+            }
+        }
+        oldest
     }
 
     /// The latest incarnation of `node` whose join has been proposed and has not yet committed.
     pub(super) fn joining(&self, node: NodeId) -> Option<Incarnation> {
-        self.pending.iter().rev().find_map(|(then, _)| match then {
-            AfterCommit::Welcome { hello, .. } if hello.info.node.id == node => {
-                Some(hello.info.node.incarnation)
-            }
-            _ => None,
-        })
+        self.joins.get(&node).map(|&(_, incarnation)| incarnation)
     }
 
     /// The nodes whose hello waits for their join to commit.
     pub(super) fn unwelcomed_nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.pending.iter().filter_map(|(then, _)| match then {
-            AfterCommit::Welcome { hello, .. } => Some(hello.info.node.id),
-            _ => None,
-        })
+        self.joins.keys().copied()
     }
 
     fn enter(&mut self, change: StateChange, then: AfterCommit) -> ShardEntry {
+        if let AfterCommit::Welcome { hello, .. } = &then {
+            let NodeRef { id, incarnation, .. } = hello.info.node;
+            let earlier_count = self.joins.get(&id).map_or(0, |joins| joins.0);
+            self.joins.insert(id, (earlier_count + 1, incarnation));
+        }
         self.pending.push_back((then, None));
         self.latest_reading = self.clock();
         ShardEntry::new(self.leadership.term(), self.unix_us(), self.latest_reading, change)

@@ -45,6 +45,8 @@ struct Fence {
     grant: Grant,
     /// `None` if it could be any.
     attempt: Option<AttemptId>,
+    /// Whether it is in [`Fences::blocking`].
+    blocks: bool,
 }
 
 impl Fence {
@@ -62,7 +64,7 @@ impl Fences {
         now: Instant,
     ) {
         self.latest += 1;
-        let fence = Fence { added: now, grant, attempt };
+        let fence = Fence { added: now, grant, attempt, blocks: true };
         self.blocking.insert((fence.job(), self.latest));
         self.unconfirmed.insert((node, self.latest), fence);
     }
@@ -90,11 +92,16 @@ impl Fences {
 
     /// A fence that had stopped blocking blocks again if its node comes back into reach.
     pub(super) fn review(&mut self, now: Instant, is_out_of_reach: impl Fn(NodeRef) -> bool) {
-        self.unconfirmed.retain(|_, fence| now < fence.grant.lease_until());
-        let blocking = (self.unconfirmed.iter())
-            .filter(|&(&(node, _), it)| now < it.grant.permit_until() || !is_out_of_reach(node));
-        self.blocking = blocking.map(|(&(_, number), fence)| (fence.job(), number)).collect();
-        self.has_changed = true;
+        self.unconfirmed.retain(|&(node, number), fence| {
+            let is_leased = now < fence.grant.lease_until();
+            let blocks = is_leased && (now < fence.grant.permit_until() || !is_out_of_reach(node));
+            match (mem::replace(&mut fence.blocks, blocks), blocks) {
+                (false, true) => _ = self.blocking.insert((fence.job(), number)),
+                (true, false) => self.has_changed |= self.blocking.remove(&(fence.job(), number)),
+                _ => {}
+            }
+            is_leased
+        });
     }
 
     /// Call this once the cancel has committed, and the fences of all its attempts have been added.

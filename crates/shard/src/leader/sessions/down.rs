@@ -2,7 +2,7 @@
 //!
 //! This is only a hint. A node asks those that are listed last, and still asks them.
 
-use std::{cmp::Reverse, collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, mem, net::SocketAddr, sync::Arc, time::Duration};
 
 use kiln_protocol::session::Order;
 use kiln_types::NodeId;
@@ -20,17 +20,20 @@ const MIN_GAP: Duration = Duration::from_secs(1);
 pub(super) struct DownList {
     addresses: Arc<BTreeSet<SocketAddr>>,
     sent: Option<Instant>,
+    /// Whether no node has come, gone or been suspected since the list was last worked out.
+    pub(super) is_current: bool,
 }
 
 impl Sessions {
     /// Sends the list to every node, if it has changed.
     pub(in crate::leader) fn broadcast_down_list(&mut self, now: Instant) {
-        if self.down_list.sent.is_some_and(|sent| now < sent + MIN_GAP) {
+        let is_due = self.down_list.sent.is_none_or(|sent| sent + MIN_GAP <= now);
+        if !is_due || mem::replace(&mut self.down_list.is_current, true) {
             return;
         }
         let addresses = self.down_addresses();
         if addresses != *self.down_list.addresses {
-            self.down_list = DownList { addresses: addresses.into(), sent: Some(now) };
+            (self.down_list.addresses, self.down_list.sent) = (addresses.into(), Some(now));
             self.order_all(&Order::Down(self.down_list.addresses.clone()));
         }
     }

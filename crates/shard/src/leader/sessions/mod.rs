@@ -95,6 +95,7 @@ impl Sessions {
 
     pub(super) fn forget(&mut self, node: NodeId) {
         self.contacts.remove(&node);
+        self.down_list.is_current = false;
     }
 
     pub(super) fn node_count(&self) -> usize {
@@ -115,7 +116,7 @@ impl Sessions {
 
     pub(super) fn set_deadline(&mut self, node: NodeId, at: Instant) {
         if let Some(contact) = self.contacts.get_mut(&node) {
-            contact.deadline = Some(at);
+            self.down_list.is_current &= contact.deadline.replace(at).is_some();
         }
     }
 
@@ -136,6 +137,7 @@ impl Sessions {
 
     /// Notes that this incarnation is suspected. Returns false if it was already, or has been replaced.
     pub(super) fn clear_deadline(&mut self, node: NodeRef) -> bool {
+        self.down_list.is_current = false;
         let contact = self.contacts.get_mut(&node.id).filter(|contact| contact.node == node);
         contact.and_then(|contact| contact.deadline.take()).is_some()
     }
@@ -151,6 +153,7 @@ impl Sessions {
     /// Opens a session in place of any that the node had, and welcomes the node to it.
     pub(super) fn open(&mut self, info: &NodeInfo, orders: Orders) -> SessionId {
         self.opened_count += 1;
+        self.down_list.is_current = false;
         let id = SessionId { term: self.term, number: self.opened_count };
         let contact = self.contacts.entry(info.node.id).or_insert(Contact::new(info, self.began));
         contact.node = info.node;

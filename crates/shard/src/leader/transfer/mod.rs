@@ -132,14 +132,18 @@ impl Transfer {
             self.leaders = leaders;
             self.leaders_changed_at = now;
         }
+        let addresses = Vec::from_iter(self.leaders.iter().flatten().map(|it| it.address));
+        let members = ledger.roster().members();
+        let members =
+            Vec::from_iter(members.filter(|it| addresses.contains(&it.info.node.address)));
         // A dead node's successor may have taken over its address.
         let node_at = |address| {
-            let there = ledger.roster().members().filter(|it| it.info.node.address == address);
+            let there = members.iter().filter(|it| it.info.node.address == address);
             there.max_by_key(|it| {
                 (it.info.node.id == io.leadership.node(), it.liveness == Liveness::Up)
             })
         };
-        self.leaders.iter().flatten().filter_map(|it| Some(&node_at(it.address)?.info)).collect()
+        addresses.iter().filter_map(|&it| Some(&node_at(it)?.info)).collect()
     }
 
     /// The target is measured first. Otherwise a shard that had left a starved node would be sent back
