@@ -73,8 +73,9 @@ pub fn replicas(sites: &[Site], shards: u16, replica_count: u8) -> Vec<Vec<usize
             })
         {
             // Leading is more work than following.
-            node_load[node] += if chosen.is_empty() { 3 } else { 2 };
-            *machine_load.entry(sites[node].machine).or_default() += 1;
+            let load = if chosen.is_empty() { 3 } else { 2 };
+            node_load[node] += load;
+            *machine_load.entry(sites[node].machine).or_default() += load;
             taken.push(sites[node]);
             chosen.push(node);
         }
@@ -119,6 +120,13 @@ mod tests {
         assert_eq!(replicas(&on(["a"; 3]), 2, 3), [[0, 1, 2], [1, 2, 0]]);
         assert_eq!(replicas(&on(["a"; 8]), 2, 3), [[0, 1, 2], [3, 4, 5]]);
         assert_eq!(replicas(&on(["a", "a", "a", "b", "b", "c"]), 2, 3), [[0, 3, 5], [1, 4, 5]]);
+    }
+
+    #[test]
+    fn the_first_leaders_are_on_different_machines() {
+        let sites = on(["a", "a", "b", "b", "c", "c", "d", "d"]);
+        let [first, second] = [0, 1].map(|shard| sites[replicas(&sites, 2, 4)[shard][0]].machine);
+        assert_ne!(first, second);
     }
 
     #[test]
