@@ -40,7 +40,7 @@ struct Args {
     /// The number of this process's first stand-in.
     #[arg(long, default_value_t = 0)]
     first: u32,
-    /// How many to run. Each needs up to 50 descriptors.
+    /// How many to run. Each may need 130 descriptors.
     #[arg(long)]
     count: u32,
     /// How many tasks each runs at once.
