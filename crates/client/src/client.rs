@@ -231,6 +231,7 @@ impl Client {
         match self.leaders.call(&Delete { job }).await? {
             DeleteReply::Deleted => Ok(()),
             DeleteReply::Live => Err(Error::JobIsLive(job)),
+            DeleteReply::Pinned => Err(Error::JobIsPinned(job)),
             DeleteReply::Unknown => Err(Error::UnknownTask(job.root())),
             DeleteReply::Forbidden => Err(Error::NotOwner),
         }

@@ -4,7 +4,7 @@ use std::{path::PathBuf, sync::Arc};
 
 use kiln_net::{CredentialError, NetError};
 use kiln_objects::StoreError;
-use kiln_protocol::{JobGone, NoLeader, SubmitError, trust::TrustError};
+use kiln_protocol::{JobGone, NoLeader, SubmitError, job_pins::MAX_PINNED_JOBS, search::BadFilter, trust::TrustError, watch::JobLookupError};
 use kiln_types::{Failure, Handle, JobId, Refusal, TaskId};
 
 /// Why a call failed. Each message says what to change, and each error has a stable
@@ -52,7 +52,22 @@ pub enum Error {
     Gone(JobGone),
     #[error("job {0} has not finished; wait for it, or `kiln cancel` it first")]
     JobIsLive(JobId),
-    #[error("only the job's owner or an operator may see, cancel or delete it")]
+    #[error("job {0} is pinned; `kiln unpin` it first")]
+    JobIsPinned(JobId),
+    #[error("its owner has {MAX_PINNED_JOBS} pinned jobs in its shard; `kiln unpin` some")]
+    TooManyPins,
+    #[error("no job that you can see is called `{0}`; `kiln jobs` lists them")]
+    UnknownName(String),
+    #[error("there is no task {number}; `kiln tasks {job}` lists them")]
+    UnknownNumber { job: JobId, number: u32 },
+    #[error("{0}")]
+    AmbiguousName(String),
+    #[error(transparent)]
+    BadFilter(#[from] BadFilter),
+    #[error(
+        "only the job's owner or an operator may do that; others can read a job that was started \
+         with --public, and change none"
+    )]
     NotOwner,
     #[error("only an operator may do that")]
     NotOperator,
@@ -84,6 +99,15 @@ impl From<Refusal> for Error {
 }
 
 impl Error {
+    /// The error for a shard's refusal to look up `task`.
+    pub fn of_lookup(refusal: JobLookupError, task: TaskId) -> Self {
+        match refusal {
+            JobLookupError::Gone(gone) => Self::Gone(gone),
+            JobLookupError::Unknown => Self::UnknownTask(task),
+            JobLookupError::Forbidden => Self::NotOwner,
+        }
+    }
+
     /// A stable name, for scripts.
     pub fn code(&self) -> &'static str {
         match self {
@@ -120,7 +144,11 @@ impl Error {
             Self::BadArguments(_) | Self::Submit(SubmitError::BadOptions(_)) => "bad_arguments",
             Self::BadResult(_) => "bad_result",
             Self::WrongKind(_) => "wrong_kind",
-            Self::UnknownTask(_) => "unknown_task",
+            Self::UnknownTask(_) | Self::UnknownName(_) | Self::UnknownNumber { .. } => "unknown_task",
+            Self::AmbiguousName(_) => "ambiguous_name",
+            Self::BadFilter(_) => "bad_filter",
+            Self::JobIsPinned(_) => "job_is_pinned",
+            Self::TooManyPins => "too_many_pins",
             Self::Gone(gone) | Self::Submit(SubmitError::Gone(gone)) => match gone {
                 JobGone::Expired => "job_expired",
                 JobGone::Deleted => "job_deleted",

@@ -19,6 +19,7 @@ mod drain;
 mod error;
 mod images;
 mod job;
+mod job_pins;
 pub mod json;
 mod naming;
 mod objects;

@@ -7,6 +7,7 @@ use kiln_objects::StoreError;
 use kiln_protocol::{
     JobGone,
     outcomes::JobObjects,
+    search::{JobFilter, PAGE_JOBS, SearchJobs},
     watch::{JobLookupError, ListJobs, NameInJob, Naming},
 };
 use kiln_types::{Handle, JobId, Object, ObjectKind, ShardId};
@@ -21,8 +22,8 @@ const LEAST_PATIENCE: Duration = Duration::from_secs(15);
 
 impl Client {
     /// Makes an object findable by its handle, if it is an argument, a result or a log of any task
-    /// in a job that this user may see. Returns it, with its bytes if it could not be named. The
-    /// latest jobs are searched first, for as long as the client's patience lasts.
+    /// in one of this user's jobs, or in a recent public one. Returns it, with its bytes if it could not be
+    /// named. The latest jobs are searched first, for as long as the client's patience lasts.
     pub async fn name_from_jobs(&self, handle: Handle) -> Result<Option<Object>, Error> {
         let deadline = Instant::now() + self.leaders().patience().max(LEAST_PATIENCE);
         let shards = ShardId::all(self.leaders().shard_count());
@@ -47,22 +48,21 @@ impl Client {
         let (mut from, mut objects, mut seen) = (Some((0, 0)), Vec::new(), BTreeSet::new());
         while let Some(at) = from {
             let answer = self.leaders().call(&JobObjects { job, from: at }).await?;
-            let page = answer.map_err(|unseen| match unseen {
-                JobLookupError::Gone(gone) => Error::Gone(gone),
-                JobLookupError::Unknown => Error::UnknownTask(job.root()),
-                JobLookupError::Forbidden => Error::NotOwner,
-            })?;
+            let page = answer.map_err(|refusal| Error::of_lookup(refusal, job.root()))?;
             objects.extend(page.objects.into_iter().filter(|it| seen.insert(it.handle)));
             from = page.next;
         }
         Ok(objects)
     }
 
-    /// Finds a file or a folder inside any of a job's trees. One that can no longer be read is
+    /// Finds one of a job's objects, or a file or a folder inside any of its trees. One that can no longer be read is
     /// passed over, and is the error if no other has it.
     pub async fn find_inside(&self, job: JobId, handle: Handle) -> Result<Option<Object>, Error> {
         let (wanted, mut outcome) = (BTreeSet::from([handle]), Ok(None));
         let trees = self.objects_of(job).await?;
+        if let Some(object) = trees.iter().find(|it| it.handle == handle) {
+            return Ok(Some(object.clone()));
+        }
         let trees = trees.iter().filter(|it| it.handle.kind == ObjectKind::Tree);
         let searches = Vec::from_iter(trees.map(|tree| self.store().find_within(tree, &wanted)));
         let mut searches = stream::iter(searches).buffer_unordered(TREES_AT_ONCE);
@@ -102,7 +102,32 @@ impl Client {
                 None if has_unreadable => {
                     return Err(in_none_that(handle, "can be read; see `kiln status`"));
                 }
+                None if matches!(if_in_none, Ok(None)) && !self.is_operator() => {
+                    return self.name_from_public_jobs(shard, handle).await;
+                }
                 None => return if_in_none,
+            }
+        }
+    }
+
+    /// A farm may have millions of these, so only about a page is searched.
+    async fn name_from_public_jobs(
+        &self,
+        shard: ShardId,
+        handle: Handle,
+    ) -> Result<Option<Object>, Error> {
+        let filter = JobFilter::default();
+        let mut call = SearchJobs { shard, filter, count: PAGE_JOBS, from: None };
+        loop {
+            let page = self.leaders().call(&call).await??;
+            for job in page.jobs.iter().filter(|job| job.user != self.user()) {
+                if let Ok(found @ Some(_)) = self.name_from_job(job.id, handle).await {
+                    return Ok(found);
+                }
+            }
+            (call.from, call.count) = (page.next, call.count.saturating_sub(page.jobs.len()));
+            if call.from.is_none() || call.count == 0 {
+                return Ok(None);
             }
         }
     }

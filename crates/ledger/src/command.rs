@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use kiln_protocol::{Liveness, events::AttemptEvent, open_jobs::Report};
+use kiln_protocol::{Liveness, events::AttemptEvent, job_pins::PinChange, open_jobs::Report};
 use kiln_types::{
     AttemptId, Incarnation, JobId, JobKey, JobOptions, JobSecret, NodeId, NodeInfo, NodeRef,
     Payload, PoolShape, Spec, TaskId, WriterId,
@@ -46,6 +46,8 @@ pub enum LedgerCommand {
     NoteRepeat { job: JobId, key: Option<JobKey>, user: Arc<str> },
     /// Removes a finished job. The tombstone that records this counts against `user`'s limit.
     Delete { job: JobId, user: Arc<str> },
+    /// Pins or unpins a job of `owner`'s.
+    Pin { job: JobId, owner: Arc<str>, change: PinChange },
     /// Moves the retention clock on to `now`, and expires the jobs that have been archived for `keep`.
     Expire { now: Duration, keep: Duration },
     /// Starts or stops draining a node, unless its `drain_version` is no longer `version`.

@@ -42,7 +42,7 @@ pub use job::{Job, LiveAttempt, Task, TaskState};
 pub use recompute::Recomputations;
 pub use rerun::StandIn;
 pub use retention::{
-    Archival, ArchiveBatch, ArchiveSegment, JobArchive, JobContent, SegmentBlob, SegmentBlock,
+    Archival, ArchiveBatch, ArchiveSegment, JobArchive, JobContent, JobPins, SegmentBlob, SegmentBlock,
     TaskContent,
 };
 pub use roster::{Restarts, Roster, RosterMember};
@@ -110,6 +110,7 @@ impl Ledger {
             LedgerCommand::Archive(archival) => self.archive_jobs(*archival),
             LedgerCommand::NoteRepeat { job, key, user } => self.note_repeat(job, key, user),
             LedgerCommand::Delete { job, user } => self.delete(job, user),
+            LedgerCommand::Pin { job, owner, change } => self.change_pin(job, owner, change),
             LedgerCommand::Expire { now, keep } => self.expire(now, keep),
             LedgerCommand::Drain { node, draining, version } => {
                 self.roster.set_draining(node, draining, version)

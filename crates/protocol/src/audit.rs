@@ -46,6 +46,8 @@ pub enum AuditAction {
     SubmitAs,
     /// The target's jobs' tasks, logs or results are read. The detail is the first in an hour.
     ReadJobs,
+    /// A job is pinned.
+    PinJob,
 }
 
 /// A group of actions. Each group has its own share of the log, so that routine events never push
@@ -89,6 +91,7 @@ impl AuditAction {
             Self::DeleteJob => ("delete_job", Intervention),
             Self::RerunTask => ("rerun_task", Intervention),
             Self::Unpin => ("unpin", Intervention),
+            Self::PinJob => ("pin_job", Intervention),
             Self::SubmitAs => ("submit_as", Access),
             Self::ReadJobs => ("read_jobs", Access),
         }

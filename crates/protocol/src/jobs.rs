@@ -123,7 +123,7 @@ pub enum JoinReply {
     Gone(JobGone),
     /// There is no such task, or it went long ago.
     Unknown,
-    /// Only the job's owner or an operator may join it.
+    /// Only the job's owner or an operator may join it, since it is not public.
     Forbidden,
 }
 
@@ -203,6 +203,8 @@ pub enum DeleteReply {
     Deleted,
     /// The job has not finished, and nothing was done.
     Live,
+    /// The job is pinned, and nothing was done.
+    Pinned,
     /// There is no such job.
     Unknown,
     /// Only the job's owner or an operator may delete it.

@@ -34,6 +34,7 @@ pub mod control;
 mod detour;
 pub mod events;
 mod history;
+pub mod job_pins;
 mod jobs;
 mod leaders;
 mod load;
@@ -45,6 +46,7 @@ pub mod outcomes;
 pub mod pools;
 mod relay;
 mod reuse;
+pub mod search;
 pub mod session;
 pub mod trust;
 pub mod watch;
@@ -110,6 +112,8 @@ fn fuzz_protocol_wire() {
         call::<ExplainMisses>(),
         call::<watch::GetTasks>(),
         call::<watch::ListJobs>(),
+        call::<search::SearchJobs>(),
+        call::<job_pins::PinJob>(),
         call::<watch::FindJobs>(),
         call::<watch::WhyQueued>(),
         call::<watch::PeekVia>(),

@@ -11,7 +11,7 @@ use kiln_types::{
 use serde::{Deserialize, Serialize};
 
 pub use crate::history::{AttemptRecord, Fate, PhaseMarks, TaskHistory, TaskStatus};
-use crate::{Counts, JobGone, SubmitError};
+use crate::{Counts, JobGone, SubmitError, job_pins::JobPin};
 
 /// The most log that one [`Peek`] brings back.
 pub const PEEK_BYTES: usize = 128 << 10;
@@ -25,7 +25,7 @@ pub enum JobLookupError {
     Gone(JobGone),
     /// There is no such job or task, or it went long ago.
     Unknown,
-    /// Only its owner or an operator may look.
+    /// Only its owner or an operator may change it or, unless it is public, look at it.
     Forbidden,
 }
 
@@ -38,6 +38,8 @@ pub struct JobView {
     pub user: String,
     /// Its name, who may see it, and how urgent it is.
     pub options: JobOptions,
+    /// What keeps it from expiring, if anything does.
+    pub pin: Option<JobPin>,
     /// What its root runs.
     pub call: CallView,
     /// What its root is doing.
@@ -172,8 +174,8 @@ pub struct GetTasks {
 }
 shard_call!(GetTasks, "job.tasks", Anyone, Result<TasksPage, JobLookupError>, |this, n| this.job.shard(n));
 
-/// Lists those of a shard's jobs that the caller may see: the live ones and then the finished,
-/// each newest first.
+/// Lists the caller's own jobs in a shard, or anyone's for an operator: the live ones and then the
+/// finished, each newest first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListJobs {
     /// The shard.
@@ -211,8 +213,8 @@ pub struct JobsPage {
     pub unreadable_ended_by_unix_us: Option<u64>,
 }
 
-/// Lists a few of the caller's jobs whose ids are from `first` to `last`, expired ones included. An operator
-/// is given anyone's.
+/// Lists a few of the jobs that the caller may see whose ids are from `first` to `last`. Their own expired
+/// ones are included.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindJobs {
     /// The shard.

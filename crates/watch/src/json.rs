@@ -1,7 +1,7 @@
 //! Jobs, tasks and paths as JSON, for scripts and for the web page. Times are in milliseconds, and
 //! a task's times count from when its job was submitted.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use kiln_protocol::watch::{AttemptRecord, CallView, Fate, JobView, TaskView};
 use kiln_types::{Handle, NodeId, Phase, Phases};
@@ -14,6 +14,13 @@ pub fn job(job: &JobView) -> Value {
     json!({
         "job": job.id.to_string(),
         "user": job.user,
+        "name": job.options.name,
+        "tags": job.options.tags,
+        "public": job.options.is_public,
+        "priority": job.options.priority.word(),
+        "deadline_ms": job.options.deadline.map(ms),
+        "pinned": job.pin.is_some(),
+        "pin_left_ms": job.pin.and_then(|pin| pin.left).map(ms),
         "label": label(&job.call),
         "state": job_word(job),
         "submitted_unix_ms": job.submitted_unix_us / 1000,
@@ -28,6 +35,10 @@ pub fn job(job: &JobView) -> Value {
         "cancelled": job.cancelled,
         "attempts": job.counts.attempts,
     })
+}
+
+fn ms(time: Duration) -> u64 {
+    time.as_millis().try_into().unwrap_or(u64::MAX)
 }
 
 /// A task and its attempts.

@@ -177,13 +177,7 @@ fn status_word(status: TaskStatus) -> &'static str {
 
 /// A job's state as one word. A job counts as running even while its root task only waits.
 pub fn job_word(job: &JobView) -> &'static str {
-    let has_begun = job.counts.attempts > 0 && !job.status.has_ended();
-    let is_failed_command = job.counts.tasks == 1 && job.failed == 1;
-    match job.status {
-        _ if has_begun => "running",
-        _ if is_failed_command => "failed",
-        status => status_word(status),
-    }
+    job.state().word()
 }
 
 /// What became of an attempt, as one word.

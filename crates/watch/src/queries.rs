@@ -4,8 +4,9 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use futures::future::try_join_all;
 use kiln_client::{Client, Error};
+use kiln_protocol::search::{JobFilter, PAGE_JOBS, Pattern, SearchJobs};
 use kiln_protocol::watch::{
-    AttemptSnapshot, FindJobs, GetTasks, JobLookupError, JobView, JobsCursor, ListJobs, Peek,
+    AttemptSnapshot, FindJobs, GetTasks, JobLookupError, JobView, JobsCursor, Peek,
     PeekVia, Rerun, Select, TaskView, TasksPage,
 };
 use kiln_types::{AttemptId, JobId, NodeId, ParseError, ShardId, Span, TaskId};
@@ -14,11 +15,7 @@ pub(crate) fn or_client_error<T>(
     answer: Result<T, JobLookupError>,
     task: TaskId,
 ) -> Result<T, Error> {
-    answer.map_err(|unseen| match unseen {
-        JobLookupError::Gone(gone) => Error::Gone(gone),
-        JobLookupError::Unknown => Error::UnknownTask(task),
-        JobLookupError::Forbidden => Error::NotOwner,
-    })
+    answer.map_err(|refusal| Error::of_lookup(refusal, task))
 }
 
 /// What [`jobs`] has found.
@@ -54,13 +51,29 @@ pub async fn jobs(
     if user.is_some_and(|user| user != client.user()) && !client.is_operator() {
         return Err(Error::NotOwner);
     }
+    let filter = JobFilter { user: user.map(String::from), ..JobFilter::default() };
+    search_until(client, &filter, PAGE_JOBS, is_enough).await
+}
+
+/// At least the first `count` of the jobs that pass `filter` and that the client may see, in the order
+/// of [`jobs`].
+pub async fn search(client: &Client, filter: &JobFilter, count: usize) -> Result<JobList, Error> {
+    search_until(client, filter, count, |jobs, _| jobs.len() >= count).await
+}
+
+async fn search_until(
+    client: &Client,
+    filter: &JobFilter,
+    count: usize,
+    is_enough: impl Fn(&[JobView], usize) -> bool,
+) -> Result<JobList, Error> {
     let is_enough = &is_enough;
     let list = |shard| async move {
-        let mut call = ListJobs { shard, user: user.map(String::from), from: None };
+        let mut call = SearchJobs { shard, filter: filter.clone(), count, from: None };
         let mut jobs = Vec::new();
         let (mut pages, mut unreadable) = (0, None);
         loop {
-            let page = client.leaders().call(&call).await?;
+            let page = client.leaders().call(&call).await??;
             jobs.extend(page.jobs);
             unreadable = unreadable.max(page.unreadable_ended_by_unix_us);
             let is_among_live = matches!(page.next, Some(JobsCursor::Live(_)));
@@ -88,13 +101,26 @@ pub async fn jobs(
 
 /// The job that the client's user submitted last.
 pub async fn latest_job(client: &Client) -> Result<Option<JobId>, Error> {
+    latest(client, &JobFilter::of_user(client.user())).await
+}
+
+/// The job that `user` submitted last under `name`, of those that the client may see.
+pub async fn latest_named(client: &Client, user: &str, name: &str) -> Result<Option<JobId>, Error> {
+    let name = Some(Pattern::Exact(name.into()));
+    latest(client, &JobFilter { name, ..JobFilter::of_user(user) }).await
+}
+
+/// `filter` must name a user.
+async fn latest(client: &Client, filter: &JobFilter) -> Result<Option<JobId>, Error> {
+    /// Two are enough unless jobs overlap.
+    const COUNT: usize = 8;
     // Jobs further down a shard's list ended earlier still, and so were submitted before then.
     let is_enough = |jobs: &[JobView], _| {
         let last = jobs.last().filter(|last| last.elapsed < Span::MAX);
         let ended = last.and_then(JobView::ended_unix_us);
         ended.is_some_and(|ended| jobs.iter().any(|job| job.submitted_unix_us > ended))
     };
-    let list = jobs(client, Some(client.user()), is_enough).await?;
+    let list = search_until(client, filter, COUNT, is_enough).await?;
     let latest = list.jobs.iter().max_by_key(|job| job.submitted_unix_us);
     if list.unreadable_ended_by_unix_us > latest.map(|job| job.submitted_unix_us) {
         return Err(Error::Gone(kiln_protocol::JobGone::Unreadable));

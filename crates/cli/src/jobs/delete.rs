@@ -12,10 +12,10 @@ const DELETES_AT_ONCE: usize = 16;
 
 #[derive(clap::Args)]
 pub struct DeleteArgs {
-    /// The ids of finished jobs.
+    /// The ids or names of finished jobs.
     #[arg(required_unless_present = "all", conflicts_with_all = ["all", "user"], value_name = "JOB")]
     jobs: Vec<TaskSelector>,
-    /// Deletes all your finished jobs.
+    /// Deletes all your finished jobs that are not pinned.
     #[arg(long)]
     all: bool,
     /// With `--all`, deletes this user's instead. Needs an operator's credential.
@@ -44,7 +44,7 @@ impl DeleteArgs {
             return Ok(list
                 .jobs
                 .iter()
-                .filter(|job| job.status.has_ended())
+                .filter(|job| job.status.has_ended() && job.pin.is_none())
                 .map(|job| job.id)
                 .collect());
         }

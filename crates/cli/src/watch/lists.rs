@@ -1,11 +1,8 @@
-//! `kiln jobs` and `kiln tasks`.
-
-use std::time::{Duration, UNIX_EPOCH};
+//! `kiln tasks`.
 
 use anyhow::Result;
-use indicatif::HumanDuration;
 use kiln_types::Span;
-use kiln_watch::{JobView, Select, TaskStatus, TaskView, Tasks, job_word, label, task_word, time};
+use kiln_watch::{JobView, Select, TaskStatus, TaskView, Tasks, label, task_word, time};
 use serde_json::json;
 
 use super::target;
@@ -17,17 +14,6 @@ use crate::{
 const SHOWN_TASKS: usize = 100;
 const STATES: [&str; 7] =
     ["queued", "running", "waiting", "succeeded", "reused", "failed", "cancelled"];
-
-#[derive(clap::Args)]
-pub struct JobsArgs {
-    /// Lists only this user's jobs. Operators can see everyone's jobs, and other users only their
-    /// own.
-    #[arg(long)]
-    user: Option<String>,
-    /// How many jobs to list.
-    #[arg(short = 'n', long, default_value = "20", value_name = "N")]
-    limit: usize,
-}
 
 #[derive(clap::Args)]
 pub struct TasksArgs {
@@ -45,37 +31,6 @@ pub struct TasksArgs {
     /// How many tasks to list. Default: 100, or all with `--json`.
     #[arg(short = 'n', long, value_name = "N")]
     limit: Option<usize>,
-}
-
-pub async fn jobs(context: &Context, JobsArgs { user, limit }: JobsArgs) -> Result<()> {
-    let client = context.connect().await?;
-    let list = kiln_watch::jobs(&client, user.as_deref(), |jobs, _| jobs.len() >= limit).await?;
-    let (is_incomplete, mut jobs) = (list.may_lack_any_of(limit), list.jobs);
-    jobs.truncate(limit);
-    let header = ["JOB", "USER", "STATE", "TASKS", "REUSED", "TIME", "SUBMITTED", "CALL"];
-    let mut json = json!({ "jobs": Vec::from_iter(jobs.iter().map(kiln_watch::json::job)) });
-    if is_incomplete {
-        json["incomplete"] = true.into();
-        note(
-            "some finished jobs may be missing, since their records cannot be read; see `kiln status`",
-        );
-    }
-    context.print(json, printable(&table(header, jobs.iter().map(job_row))))
-}
-
-fn job_row(job: &JobView) -> [String; 8] {
-    let now = UNIX_EPOCH.elapsed().unwrap_or_default();
-    let ago = now.saturating_sub(Duration::from_micros(job.submitted_unix_us));
-    [
-        job.id.to_string(),
-        job.user.clone(),
-        job_word(job).into(),
-        format!("{}/{}", job.counts.ended, job.counts.tasks),
-        job.counts.reused.to_string(),
-        time(job.elapsed),
-        format!("{:#} ago", HumanDuration(ago)),
-        label(&job.call),
-    ]
 }
 
 pub async fn tasks(context: &Context, args: TasksArgs) -> Result<()> {

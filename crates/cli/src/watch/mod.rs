@@ -5,6 +5,7 @@ mod lists;
 pub mod live;
 mod logs;
 mod misses;
+mod search;
 mod target;
 pub mod web;
 mod why;
@@ -20,8 +21,8 @@ use crate::{Context, output::write_file};
 
 #[derive(clap::Subcommand)]
 pub enum WatchCommand {
-    /// Lists jobs: the running ones first, and then the most recently finished.
-    Jobs(lists::JobsArgs),
+    /// Lists and searches jobs: the running ones first, and then the most recently finished.
+    Jobs(search::JobsArgs),
     /// Lists the tasks of a job, or a task and its descendants.
     Tasks(lists::TasksArgs),
     /// Prints the logs of a job, or of a task and its descendants.
@@ -43,7 +44,7 @@ pub enum WatchCommand {
 impl WatchCommand {
     pub async fn run(self, context: &Context) -> Result<()> {
         match self {
-            Self::Jobs(args) => lists::jobs(context, args).await,
+            Self::Jobs(args) => search::jobs(context, args).await,
             Self::Tasks(args) => lists::tasks(context, args).await,
             Self::Logs(args) => logs::show(context, args).await,
             Self::Why(args) => why::explain(context, args).await,

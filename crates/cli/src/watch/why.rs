@@ -1,10 +1,10 @@
 //! `kiln why`.
 
 use anyhow::Result;
-use kiln_client::Client;
+use kiln_client::{Client, Error};
 use kiln_types::Span;
 use kiln_watch::{
-    PathStep, Select, SlotUse, TaskView, Tasks, TimeSplit, critical_path, label, task_word, time,
+    Misses, PathStep, Select, SlotUse, TaskView, Tasks, TimeSplit, critical_path, label, task_word, time,
 };
 use serde_json::{Value, json};
 
@@ -36,7 +36,11 @@ pub async fn explain(context: &Context, target: target::TargetArgs) -> Result<()
         let (status, found) = tokio::join!(client.status(), kiln_watch::misses(&client, id));
         let used = SlotUse::of(&tasks, top, status?.slots());
         let (mut json, text) = where_time_went(&tasks, top, &used);
-        let found = found?;
+        let found = match found {
+            // They come from the owner's other jobs, which a public job does not show.
+            Err(Error::NotOwner) => Misses::default(),
+            found => found?,
+        };
         json["misses"] = kiln_watch::misses_json(&found);
         (json, text + &misses::text(&found))
     } else {

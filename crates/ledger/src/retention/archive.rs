@@ -1,16 +1,16 @@
 //! What the ledger knows of the jobs that have moved to the store: a *row* of 20 bytes for each, and an
 //! entry for each segment.
 //!
-//! A segment expires whole. Its entry stays for as long again, so that its rows say that their jobs have
+//! A segment expires whole, but for its pinned jobs. Its entry stays for as long again, so that its rows say that their jobs have
 //! expired. Then the entry is forgotten, and a sweep removes the rows that are left without one.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
+use std::{collections::{BTreeMap, BTreeSet}, ops::Range, sync::Arc, time::Duration};
 
 use imbl::OrdMap;
 use kiln_types::{JobId, Object, RootTags};
 use serde::{Deserialize, Serialize};
 
-use crate::Job;
+use crate::{Job, JobPins};
 
 /// The most jobs that a user may have in segments of their own. A studio's whole week is ten million.
 const MAX_USER_JOBS: u64 = if cfg!(test) { 20 } else { 16_000_000 };
@@ -58,6 +58,12 @@ pub struct ArchiveSegment {
     task_total: u64,
     /// No job of this segment or of an earlier one ended after this. It is used only for listings.
     latest_end_unix_us: u64,
+    /// Whether any of its jobs is public.
+    #[serde(default)]
+    pub has_public_jobs: bool,
+    /// Once its time is up, the pinned jobs that are all that it is still kept for.
+    #[serde(default)]
+    kept_for: Option<BTreeSet<JobId>>,
 }
 
 /// A blob in the store, and where its parts begin. Only `shard/archive/format.rs` knows what is in them.
@@ -116,7 +122,8 @@ impl JobArchive {
     /// The segment that has the job, with its number, unless the job has expired or was deleted.
     pub fn locate(&self, id: JobId) -> Option<(u32, &Arc<ArchiveSegment>)> {
         let number = *self.rows.get(&id)?;
-        Some((number, self.segments.get(&number)?))
+        let segment = self.segments.get(&number)?;
+        segment.kept_for.as_ref().is_none_or(|it| it.contains(&id)).then_some((number, segment))
     }
 
     /// The segments whose numbers are in `numbers`, oldest first.
@@ -153,11 +160,13 @@ impl JobArchive {
 
     /// The jobs of the segments with these numbers. It looks at every row, so it takes long.
     pub fn jobs_in(&self, numbers: &BTreeSet<u32>) -> Vec<JobId> {
-        self.rows.iter().filter(|(_, number)| numbers.contains(number)).map(|(&id, _)| id).collect()
+        let rows = self.rows.iter().filter(|(_, number)| numbers.contains(number));
+        rows.map(|(&id, _)| id).filter(|&id| self.locate(id).is_some()).collect()
     }
 
     pub(super) fn has_expired(&self, id: JobId) -> bool {
         self.rows.get(&id).is_some_and(|number| self.expired.contains_key(number))
+            && self.locate(id).is_none()
     }
 
     pub(super) fn is_out_of_numbers(&self) -> bool {
@@ -208,6 +217,8 @@ impl JobArchive {
             user_tags,
             task_total,
             latest_end_unix_us,
+            has_public_jobs: jobs.iter().any(|(_, job)| job.options.is_public),
+            kept_for: None,
         };
         self.segments.insert(self.next_number, Arc::new(segment));
         self.next_number += 1;
@@ -233,6 +244,7 @@ impl JobArchive {
         let Some((number, _)) = self.locate(id) else { return false };
         let Some(segment) = self.segments.get_mut(&number).map(Arc::make_mut) else { return false };
         segment.row_count -= 1;
+        segment.kept_for.iter_mut().for_each(|jobs| _ = jobs.remove(&id));
         let owner = segment.owner.clone();
         if segment.row_count == 0 {
             self.segments.remove(&number);
@@ -242,13 +254,36 @@ impl JobArchive {
         true
     }
 
-    pub(super) fn expire_through(&mut self, time: Duration, now: Duration) {
+    pub(super) fn expire_through(&mut self, time: Duration, now: Duration, pins: &JobPins) {
         let due = self.segments.iter().take_while(|(_, segment)| segment.written_at <= time);
-        let due = due.take(EXPIRE_STEP_SEGMENTS).map(|(&number, it)| (number, it.clone()));
-        for (number, segment) in Vec::from_iter(due) {
-            self.segments.remove(&number);
-            self.expired.insert(number, Expired { expired_at: now, row_count: segment.row_count });
-            self.refund(segment.owner.as_deref(), segment.row_count);
+        let due = due.filter(|(_, segment)| segment.kept_for.is_none());
+        let due = Vec::from_iter(due.take(EXPIRE_STEP_SEGMENTS).map(|(&number, _)| number));
+        let Some(&last) = due.last() else { return };
+        let mut pinned = BTreeMap::<u32, BTreeSet<JobId>>::new();
+        for id in pins.jobs() {
+            if let Some((number, _)) = self.locate(id).filter(|&(number, _)| number <= last) {
+                pinned.entry(number).or_default().insert(id);
+            }
+        }
+        for number in due {
+            let mut segment = self.segments.remove(&number).expect("it has just been listed");
+            let kept_for = pinned.remove(&number).unwrap_or_default();
+            let row_count = segment.row_count - kept_for.len() as u32;
+            self.expired.insert(number, Expired { expired_at: now, row_count });
+            self.refund(segment.owner.as_deref(), row_count);
+            if !kept_for.is_empty() {
+                let rest = Arc::make_mut(&mut segment);
+                (rest.row_count, rest.kept_for) = (kept_for.len() as u32, Some(kept_for));
+                self.segments.insert(number, segment);
+            }
+        }
+    }
+
+    /// Expires a job whose pin has ended, if nothing else kept it.
+    pub(super) fn expire_if_overdue(&mut self, id: JobId, now: Duration) {
+        let is_overdue = self.locate(id).is_some_and(|(_, segment)| segment.kept_for.is_some());
+        if is_overdue && self.remove(id) && !self.is_out_of_numbers() {
+            self.add_expired(&[id], now);
         }
     }
 
@@ -266,7 +301,7 @@ impl JobArchive {
             return;
         }
         for (id, number) in super::next_entries(&self.rows, &mut self.swept_row, count) {
-            if !self.segments.contains_key(&number) && !self.expired.contains_key(&number) {
+            if self.locate(id).is_none() && !self.expired.contains_key(&number) {
                 self.rows.remove(&id);
                 self.stale_rows -= 1;
             }

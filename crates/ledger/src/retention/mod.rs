@@ -7,6 +7,7 @@
 mod archive;
 mod contents;
 mod inner_blobs;
+mod pins;
 mod recent;
 mod tombstones;
 
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     archive::{ArchiveSegment, JobArchive, SegmentBlob, SegmentBlock},
+    pins::JobPins,
     recent::ArchiveBatch,
 };
 use self::{recent::RecentJobs, tombstones::Tombstones};
@@ -52,6 +54,8 @@ pub(crate) struct FinishedJobs {
     clock: Duration,
     pub(crate) recent: RecentJobs,
     archive: JobArchive,
+    #[serde(default)]
+    pins: JobPins,
     tombstones: Tombstones,
     /// The ids of the submits whose key found a job. They have a limit of their own, so that they
     /// push out no deleted job.
@@ -147,12 +151,13 @@ impl Ledger {
     }
 
     pub(crate) fn expire(&mut self, now: Duration, keep: Duration) {
-        let FinishedJobs { clock, recent, archive, tombstones, .. } = &mut self.retention;
+        self.end_due_pins();
+        let FinishedJobs { clock, recent, archive, tombstones, pins, .. } = &mut self.retention;
         *clock = now.max(*clock);
         recent.note_time(*clock);
         if let Some(through) = clock.checked_sub(keep) {
             archive.forget_through(through);
-            archive.expire_through(through, *clock);
+            archive.expire_through(through, *clock, pins);
             tombstones.remove_through(through);
             self.expire_recent(through);
             self.expire_repeats(through);
@@ -172,15 +177,18 @@ impl Ledger {
 
     /// Expires the jobs that the store has had no room for in all their time.
     fn expire_recent(&mut self, through: Duration) {
-        let jobs = self.retention.recent.finished_through(through);
+        let jobs = self.retention.recent.finished_through(through, self.pins());
         if !jobs.is_empty() && !self.archive().is_out_of_numbers() {
             jobs.iter().for_each(|&id| drop(self.release(id)));
             self.retention.archive.add_expired(&jobs, self.retention.clock);
         }
     }
 
-    /// Removes a finished job and leaves a tombstone. It does nothing to a job that is live.
+    /// Removes a finished job and leaves a tombstone. It does nothing to a job that is live or pinned.
     pub(crate) fn delete(&mut self, id: JobId, user: Arc<str>) {
+        if self.pins().has(id) {
+            return;
+        }
         match self.release(id) {
             Some(job) => {
                 if let Some(key) = &job.key {

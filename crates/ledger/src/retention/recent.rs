@@ -9,7 +9,7 @@ use imbl::OrdMap;
 use kiln_types::JobId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Job, Ledger};
+use crate::{Job, JobPins, Ledger};
 
 /// A user reaches this only if their jobs cannot be archived, as when they are over their storage quota.
 const MAX_USER_BYTES: u64 = if cfg!(test) { 64 << 20 } else { 2 << 30 };
@@ -96,11 +96,12 @@ impl RecentJobs {
         }
     }
 
-    /// The oldest of the jobs that had finished by `time`.
-    pub(super) fn finished_through(&self, time: Duration) -> Vec<JobId> {
+    /// The oldest of the jobs that had finished by `time`, and are not pinned.
+    pub(super) fn finished_through(&self, time: Duration, pins: &JobPins) -> Vec<JobId> {
         let dates = self.finished_by.iter().take_while(|(_, at)| **at <= time);
         let below = dates.last().map_or(0, |(&below, _)| below);
-        self.by_sequence.range(..below).take(BATCH_JOBS).map(|(_, &id)| id).collect()
+        let finished = self.by_sequence.range(..below).map(|(_, &id)| id);
+        finished.filter(|&id| !pins.has(id)).take(BATCH_JOBS).collect()
     }
 
     pub(crate) fn weight_bytes(&self, user: &str) -> u64 {

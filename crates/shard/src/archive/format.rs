@@ -15,7 +15,7 @@ use kiln_types::{Home, JobId, Object, PackId, RootTags};
 use kiln_upgrade::{ReadError, Stored};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::references::{Need, objects_of, reusable_roots};
+use super::{references::{Need, objects_of, reusable_roots}, summaries::{JobSummary, SegmentSummary}};
 
 /// A job that weighs more is stored a second time without its inner tasks, so that a join or a listing
 /// need not decode them all.
@@ -44,6 +44,8 @@ pub(crate) struct IndexEntry {
     /// If that is an outline, its contents: a series of sections, each behind its length.
     #[serde(default)]
     pub(super) contents: Option<Range<u64>>,
+    #[serde(default)]
+    pub(crate) summary: JobSummary,
 }
 
 /// Some of what one job refers to.
@@ -73,7 +75,7 @@ impl SegmentLayout {
     }
 }
 
-pub(super) fn encode(jobs: &[(JobId, Arc<Job>)]) -> (Bytes, SegmentLayout) {
+pub(super) fn encode(jobs: &[(JobId, Arc<Job>)]) -> (Bytes, SegmentLayout, SegmentSummary) {
     let mut out = Vec::new();
     let mut index = Vec::new();
     let mut needed = Vec::new();
@@ -90,9 +92,9 @@ pub(super) fn encode(jobs: &[(JobId, Arc<Job>)]) -> (Bytes, SegmentLayout) {
     let tags = [&needed, &spare].map(|lists| RootTags::of(lists.iter().flat_map(|it| &it.objects)));
     let mut blocks = append_blocks(&mut out, needed, Need::Needed);
     blocks.extend(append_blocks(&mut out, spare, Need::Spare));
-    let index = append(&mut out, &INDEX, &index);
+    let (summary, index) = (SegmentSummary::of(&index), append(&mut out, &INDEX, &index));
     let [needed, spare] = tags;
-    (out.into(), SegmentLayout { index, blocks, needed, spare })
+    (out.into(), SegmentLayout { index, blocks, needed, spare }, summary)
 }
 
 /// Fails only if a later release wrote the section, since the store checks its bytes.
@@ -152,7 +154,7 @@ fn append_job(out: &mut Vec<u8>, id: JobId, job: &Job, outline: Option<Outline>)
     let root = outline.is_some().then(|| append(out, &JOB, &job.without_inner_tasks()));
     let whole = append(out, &JOB, outline.as_ref().unwrap_or(job));
     let root = root.unwrap_or(whole.clone());
-    IndexEntry { job: id, user: job.user.clone(), root, whole, contents }
+    IndexEntry { job: id, user: job.user.clone(), root, whole, contents, summary: JobSummary::of(job) }
 }
 
 /// The job's objects of one kind, each once, in lists that each fit in a block. They are sorted, so

@@ -8,6 +8,7 @@ mod blobs;
 pub(crate) mod format;
 mod reader;
 pub(crate) mod references;
+pub(crate) mod summaries;
 pub(crate) mod writer;
 
 use std::{sync::Arc, time::Duration};

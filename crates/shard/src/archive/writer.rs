@@ -10,7 +10,7 @@ use kiln_ledger::{Archival, ArchiveBatch, Ledger, LedgerCommand};
 use kiln_protocol::NotLeader;
 use tokio::time::{Instant, timeout_at};
 
-use super::{BlobError, HistorySettings, StoredBlob, format, off_thread, references::failing_code};
+use super::{BlobError, HistorySettings, StoredBlob, format, off_thread, references::failing_code, summaries::SegmentSummary};
 use crate::{
     ShardServices,
     leader::{Inbox, LeaderCall},
@@ -33,7 +33,11 @@ struct ArchiveWriter {
 /// Starts the task, for the leadership that has just begun in `term`.
 pub(crate) fn spawn(inbox: Inbox, services: Arc<dyn ShardServices>, term: u64, ledger: &Ledger) {
     let (settings, began) = (services.history(), (Instant::now(), ledger.retention_clock()));
-    tokio::spawn(ArchiveWriter { inbox, services, settings, term, began }.run());
+    let summaries = inbox.summaries.clone();
+    tokio::spawn(async move {
+        _ = ArchiveWriter { inbox, services, settings, term, began }.run().await;
+        summaries.clear();
+    });
 }
 
 impl ArchiveWriter {
@@ -55,6 +59,9 @@ impl ArchiveWriter {
                 let own = self.settings.retention();
                 let keep = self.inbox.ask(move |_, state| state.retention(own).jobs).await?;
                 self.commit(LedgerCommand::Expire { now: self.now(), keep }).await?;
+                let summaries = self.inbox.summaries.clone();
+                let archive = self.ask(|ledger| ledger.archive().clone()).await?;
+                self.services.run_in_background(Box::new(move || summaries.keep_only(&archive)));
                 owners.push(None);
                 passed_over.clear();
             }
@@ -93,9 +100,16 @@ impl ArchiveWriter {
             let Some(&(first, _)) = batch.jobs.first() else { continue };
             let held = self.services.hold_epoch().await;
             match self.store(batch).await {
-                Ok((archival, _hold)) => {
-                    let archival = Box::new(archival);
-                    self.inbox.call(|reply| LeaderCall::Archive { archival, held, reply }).await?
+                Ok((archival, summary, _hold)) => {
+                    let (blob, archival) = (archival.file.object.handle, Box::new(archival));
+                    self.inbox.call(|reply| LeaderCall::Archive { archival, held, reply }).await?;
+                    let number = self.ask(move |ledger| {
+                        let (number, segment) = ledger.archive().locate(first)?;
+                        (segment.file.object.handle == blob).then_some(number)
+                    });
+                    if let Some(number) = number.await? {
+                        self.inbox.summaries.insert(number, summary);
+                    }
                 }
                 Err(error) => tracing::warn!(?owner, %error, "cannot archive finished jobs yet"),
             }
@@ -112,7 +126,7 @@ impl ArchiveWriter {
     async fn store(
         &self,
         ArchiveBatch { owner, jobs }: ArchiveBatch,
-    ) -> Result<(Archival, impl Send), BlobError> {
+    ) -> Result<(Archival, SegmentSummary, impl Send), BlobError> {
         let ids = jobs.iter().map(|&(id, _)| id).collect();
         let weigh = move || (jobs.iter().map(|it| it.1.inner_blob_bytes()).sum::<usize>(), jobs);
         let (blob_bytes, mut jobs) = off_thread(&self.services, weigh).await?;
@@ -125,11 +139,11 @@ impl ArchiveWriter {
             }
             format::encode(&jobs)
         };
-        let (bytes, layout) = off_thread(&self.services, encode).await?;
+        let (bytes, layout, summary) = off_thread(&self.services, encode).await?;
         let StoredBlob { object, receipts, hold } =
             self.services.blobs().write(owner.clone(), bytes).await?;
         let file = layout.in_blob(object);
-        Ok((Archival { jobs: ids, owner, file, receipts, now: self.now() }, hold))
+        Ok((Archival { jobs: ids, owner, file, receipts, now: self.now() }, summary, hold))
     }
 
     /// The retention clock.

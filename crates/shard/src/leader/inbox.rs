@@ -21,6 +21,7 @@ pub(crate) struct Inbox {
     envelopes: mpsc::Sender<Envelope>,
     pub(crate) log_budget: LogBudget,
     pub(crate) archive: archive::ArchiveReader,
+    pub(crate) summaries: archive::summaries::SummaryCache,
     /// Tells the archive's writer that a user who has heavy recent jobs has submitted another.
     pub(crate) make_way: Arc<Notify>,
     /// Pays for the messages that are sent this way, if they are a user's.
@@ -33,6 +34,7 @@ impl Inbox {
             envelopes,
             log_budget: LogBudget::default(),
             archive,
+            summaries: Default::default(),
             make_way: Arc::default(),
             time_budget: None,
         }

@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     LocalShards, NotAdmitted,
-    access::{may_act_for, may_take_id},
+    access::{Asker, may_act_for, may_take_id},
     archive::JobDetail,
     audit,
     leader::{Inbox, LeaderCall, SubmitReply},
@@ -124,7 +124,7 @@ async fn find_repeated(
 /// epoch `held` opened.
 pub(crate) async fn commit_submission(
     inbox: &Inbox,
-    peer: &Peer,
+    peer: &Arc<Peer>,
     mut job: Submission,
     held: HoldEpoch,
     event: Option<AuditEvent>,
@@ -147,7 +147,8 @@ pub(crate) async fn commit_submission(
         SubmitReply::Archived(id, segment, job) => (id, segment, job),
     };
     let compare = move |found: &Job, _| Some(SubmitReply::on_finding(id, found, &job));
-    Ok(match find_archived(inbox, peer, &segment, id, JobDetail::Root, compare).await? {
+    let asker = Asker::from(peer.clone());
+    Ok(match find_archived(inbox, &asker, &segment, id, JobDetail::Root, compare).await? {
         Ok(answer) => answer,
         Err(JobLookupError::Gone(gone)) => Err(SubmitError::Gone(gone)),
         Err(JobLookupError::Unknown | JobLookupError::Forbidden) => Err(SubmitError::KeyInUse),
@@ -171,8 +172,8 @@ pub(super) async fn join(
         Err(_) => inbox.confirm().await?,
     }
     let _turn = shards.context().limiter.take(&peer).await;
-    let asker = peer.clone();
-    let reply = find(&inbox, peer, task.job, JobDetail::for_task(task), move |job, _| {
+    let (asker, reader) = (peer.clone(), Asker::reader(peer));
+    let reply = find(&inbox, reader, task.job, JobDetail::for_task(task), move |job, _| {
         let reply = join_reply(job, task)?;
         let has_result = matches!(reply, JoinReply::Ended(_));
         let event = || audit::on_others(&asker, AuditAction::ReadJobs, &job.user, task.job);
@@ -233,10 +234,16 @@ pub(super) async fn delete(
         Err(JobLookupError::Gone(_)) => return Ok(DeleteReply::Deleted),
         Err(JobLookupError::Unknown) => return Ok(DeleteReply::Unknown),
     };
+    let is_pinned = || inbox.ask(move |_, state| state.ledger.pins().has(id));
+    if is_pinned().await? {
+        return Ok(DeleteReply::Pinned);
+    }
     let target = owner.as_deref().unwrap_or(UNKNOWN_OWNER);
     audit_log::record(&inbox, audit::on_others(&peer, AuditAction::DeleteJob, target, id)).await?;
     let user = owner.unwrap_or_else(|| peer.name.as_str().into());
     let command = Box::new(LedgerCommand::Delete { job: id, user });
     inbox.call(|reply| LeaderCall::Commit { command, reply }).await?;
-    Ok(DeleteReply::Deleted)
+    // A pin may have come first in the log.
+    let is_kept = inbox.ask(move |_, state| state.ledger.has_job(id)).await?;
+    Ok(if is_kept { DeleteReply::Pinned } else { DeleteReply::Deleted })
 }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use kiln_ledger::{ArchiveSegment, Job};
-use kiln_net::Peer;
 use kiln_protocol::{
     JobGone, NotLeader,
     audit::{AuditAction, AuditEvent},
@@ -13,7 +12,7 @@ use kiln_types::{JobId, TaskId};
 use tokio::time::Instant;
 
 use crate::{
-    access::may_act_for,
+    access::Asker,
     archive::{BlobError, HOLDERS_BACK_WITHIN, JobDetail, off_thread},
     audit,
     leader::{Inbox, Leader},
@@ -33,21 +32,22 @@ impl JobDetail {
     }
 }
 
-/// Finds a job and, if `peer` may see it, calls `view` with the job and the leader's Unix time in
+/// Finds a job and, if `asker` may have it, calls `view` with the job and the leader's Unix time in
 /// microseconds. If `view` returns `None`, the answer is [`JobLookupError::Unknown`].
 ///
 /// A stale leader may answer with an old view. But "unknown" is given only after a quorum has
 /// confirmed the leader. Use [`find_current`] for a view that a later change could make false.
 pub(crate) async fn find<T: Send + 'static>(
     inbox: &Inbox,
-    peer: Arc<Peer>,
+    asker: impl Into<Asker>,
     id: JobId,
     detail: JobDetail,
     view: impl FnOnce(&Job, u64) -> Option<T> + Clone + Send + 'static,
 ) -> LookupReply<T> {
-    let (asker, view_here) = (peer.clone(), view.clone());
+    let asker: Asker = asker.into();
+    let (asker_here, view_here) = (asker.clone(), view.clone());
     let query = move |leader: &Leader, state: &ShardState| match state.ledger.job(id) {
-        Some(job) if !may_act_for(&asker, &job.user) => Err(JobLookupError::Forbidden),
+        Some(job) if !asker_here.may_have(&job.user, job.options.is_public) => Err(JobLookupError::Forbidden),
         Some(job) => {
             view_here(job, leader.unix_us()).map(JobLocation::Viewed).ok_or(JobLookupError::Unknown)
         }
@@ -65,7 +65,7 @@ pub(crate) async fn find<T: Send + 'static>(
     match found {
         Ok(JobLocation::Viewed(answer)) => Ok(Ok(answer)),
         Ok(JobLocation::Archived(segment)) => {
-            find_archived(inbox, &peer, &segment, id, detail, view).await
+            find_archived(inbox, &asker, &segment, id, detail, view).await
         }
         Err(error) => Ok(Err(error)),
     }
@@ -75,15 +75,16 @@ pub(crate) async fn find<T: Send + 'static>(
 /// audit log if the job belongs to another user.
 pub(crate) async fn find_current<T: Send + 'static>(
     inbox: &Inbox,
-    peer: Arc<Peer>,
+    asker: impl Into<Asker>,
     id: JobId,
     detail: JobDetail,
     view: impl FnOnce(&Job, u64) -> Option<T> + Clone + Send + 'static,
 ) -> LookupReply<T> {
     inbox.confirm().await?;
-    let asker = peer.clone();
-    let found = find(inbox, peer, id, detail, move |job, unix_us| {
-        Some((view(job, unix_us)?, audit::on_others(&asker, AuditAction::ReadJobs, &job.user, id)))
+    let asker: Asker = asker.into();
+    let peer = asker.peer.clone();
+    let found = find(inbox, asker, id, detail, move |job, unix_us| {
+        Some((view(job, unix_us)?, audit::on_others(&peer, AuditAction::ReadJobs, &job.user, id)))
     });
     audited(inbox, found.await?).await
 }
@@ -102,7 +103,7 @@ pub(crate) async fn audited<T: Send + 'static>(
 /// Like [`find`], for a job that is in `segment`. Nothing in a finished job depends on the time.
 pub(crate) async fn find_archived<T: Send + 'static>(
     inbox: &Inbox,
-    peer: &Peer,
+    asker: &Asker,
     segment: &Arc<ArchiveSegment>,
     id: JobId,
     detail: JobDetail,
@@ -111,7 +112,7 @@ pub(crate) async fn find_archived<T: Send + 'static>(
     let reader = &inbox.archive;
     let seen = async {
         let entry = reader.entry(segment, id).await?;
-        if !may_act_for(peer, &entry.user) {
+        if !asker.may_have(&entry.user, entry.summary.facts(&entry.user).is_public) {
             return Ok(Err(JobLookupError::Forbidden));
         }
         let job = reader.job(segment, entry, detail).await?;

@@ -6,6 +6,7 @@
 mod audit_log;
 mod catalog;
 mod drain;
+mod job_pins;
 mod jobs;
 mod live_objects;
 mod lookup;
@@ -66,6 +67,7 @@ impl LocalShards {
         self.route(router, |inbox, peer, GetMeters { .. }| async move {
             inbox.ask(move |leader, _| leader.meters_for(&peer)).await
         });
+        self.route(router, job_pins::change);
         self.route(router, drain::take_step);
         self.route(router, |inbox, _, call: GetOutcomes| async move {
             inbox.ask(move |_, state| first_outcomes(state, &call.tasks)).await

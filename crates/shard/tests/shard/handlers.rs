@@ -133,6 +133,8 @@ fn kinds() -> Vec<Kind> {
         call::<audit::ReadAudit>(),
         call::<audit::ReportAction>(),
         call::<Announce>(),
+        call::<kiln_protocol::search::SearchJobs>(),
+        call::<kiln_protocol::job_pins::PinJob>(),
     ]
 }
 

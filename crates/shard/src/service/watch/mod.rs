@@ -1,6 +1,7 @@
 //! Answers the calls that list, inspect, explain and rerun jobs. None of this costs anything until
 //! a client asks.
 
+mod filter;
 mod listing;
 mod naming;
 mod views;
@@ -13,51 +14,50 @@ use kiln_protocol::{
     ExplainMisses, Leaders, NotLeader, ShardCall, SubmitError,
     audit::AuditAction,
     session::too_large_to_log,
-    watch::{AttemptSnapshot, FindJobs, GetTasks, PEEK_ATTEMPTS, PeekVia, Rerun, WhyQueued},
+    watch::{AttemptSnapshot, GetTasks, PEEK_ATTEMPTS, PeekVia, Rerun, WhyQueued},
 };
 use kiln_types::{JobId, Refusal};
 use tokio::time::timeout;
 
 use crate::{
     CachedCalls, LocalShards, NotAdmitted,
-    access::may_take_id,
+    access::{Asker, may_take_id},
     archive::JobDetail,
     audit,
     leader::{Inbox, LeaderCall},
     registry::Registry,
     service::jobs::commit_submission,
     service::lookup::{LookupReply, find_current},
+    state::ShardState,
 };
 
 const PEEK_WITHIN: Duration = Duration::from_secs(2);
 
 impl LocalShards {
     pub(crate) fn add_watch_routes(&self, router: &mut Router) {
-        self.route(router, listing::page);
+        self.route(router, listing::list);
+        self.route(router, listing::search);
+        self.route(router, listing::ids_between);
         self.route(router, naming::name);
         self.route(router, naming::objects);
-        self.route(router, |inbox, peer, FindJobs { first, last, .. }| async move {
-            inbox
-                .ask_confirmed(move |_, state| {
-                    listing::ids_between(&state.ledger, &peer, first, last)
-                })
-                .await
-        });
         self.route(router, |inbox, peer, call: GetTasks| async move {
             let page =
-                find_current(&inbox, peer, call.job, JobDetail::AllTasks, move |job, unix_us| {
+                find_current(&inbox, Asker::reader(peer), call.job, JobDetail::AllTasks, move |job, unix_us| {
                     Some(views::tasks(job, &call, unix_us))
                 });
             let page = page.await?;
             inbox
-                .ask(|_, state| {
-                    page.map(|page| views::with_node_names(page, state.ledger.roster()))
+                .ask(|_, ShardState { ledger, .. }| {
+                    let mut page = views::with_node_names(page?, ledger.roster());
+                    page.job.pin = ledger.pins().get(page.job.id, ledger.clock());
+                    Ok(page)
                 })
                 .await
         });
         self.route(router, |inbox, peer, WhyQueued { task }| async move {
+            let reader = Asker::reader(peer);
             let exists =
-                find_current(&inbox, peer, task.job, JobDetail::for_task(task), move |job, _| {
+                find_current(&inbox, reader, task.job, JobDetail::for_task(task), move |job, _| {
                     job.tasks.contains_key(&task).then_some(())
                 });
             let exists = exists.await?;
@@ -70,6 +70,7 @@ impl LocalShards {
             });
             reason.await
         });
+        // The answer tells of the owner's earlier jobs, so it is theirs alone even if this one is public.
         self.route(router, |inbox, peer, ExplainMisses { task }| async move {
             let calls = find_current(&inbox, peer, task.job, JobDetail::AllTasks, move |job, _| {
                 CachedCalls::at_or_below(task, job)
@@ -94,7 +95,8 @@ async fn peek(
     PeekVia { job, node, mut peek }: PeekVia,
     leaders: Leaders,
 ) -> LookupReply<Option<Vec<AttemptSnapshot>>> {
-    let may_look = find_current(&inbox, peer, job, JobDetail::Root, |_, _| Some(())).await?;
+    let reader = Asker::reader(peer);
+    let may_look = find_current(&inbox, reader, job, JobDetail::Root, |_, _| Some(())).await?;
     let address = inbox.ask(move |_, state| {
         may_look.map(|()| state.ledger.roster().member(node).map(|member| member.info.node.address))
     });
@@ -128,9 +130,9 @@ async fn rerun(
     });
     let Some(_ticket) = ticket.await? else { return Ok(Ok(Err(SubmitError::Overloaded))) };
     let _turn = shards.context().limiter.take(&peer).await;
-    let asker = peer.clone();
+    let (asker, reader) = (peer.clone(), Asker::reader(peer.clone()));
     let submission =
-        find_current(&inbox, peer.clone(), call.task.job, JobDetail::AllTasks, move |job, _| {
+        find_current(&inbox, reader, call.task.job, JobDetail::AllTasks, move |job, _| {
             let event = audit::on_others(&asker, AuditAction::RerunTask, &job.user, call.task);
             let event = event.map(|it| it.in_request(u128::from_le_bytes(call.job.0) as u64));
             Some((

@@ -12,6 +12,7 @@ use kiln_protocol::{
 use kiln_types::{Handle, Home, Object};
 
 use crate::{
+    access::Asker,
     archive::JobDetail,
     audit,
     leader::Inbox,
@@ -30,7 +31,7 @@ pub(super) async fn objects(
 ) -> LookupReply<JobObjectsPage> {
     let asker = peer.clone();
     inbox.confirm().await?;
-    let found = find(&inbox, peer, id, JobDetail::AllTasks, move |job, _| {
+    let found = find(&inbox, Asker::reader(peer), id, JobDetail::AllTasks, move |job, _| {
         let event = || audit::on_others(&asker, AuditAction::ReadJobs, &job.user, id);
         Some((list(job, from), (from == (0, 0)).then(event).flatten()))
     });
@@ -56,7 +57,7 @@ fn list(job: &Job, (first, listed): (u32, u32)) -> JobObjectsPage {
 pub(super) async fn name(inbox: Inbox, peer: Arc<Peer>, call: NameInJob) -> LookupReply<Naming> {
     let (asker, NameInJob { job: id, handle, from }) = (peer.clone(), call);
     inbox.confirm().await?;
-    let found = find(&inbox, peer.clone(), id, JobDetail::AllTasks, move |job, _| {
+    let found = find(&inbox, Asker::reader(peer.clone()), id, JobDetail::AllTasks, move |job, _| {
         let found = search(job, handle, from as usize).map(|it| (job.has_started_afresh(), it));
         let event = || audit::on_others(&asker, AuditAction::ReadJobs, &job.user, id);
         let event = found.is_ok().then(event).flatten();
