@@ -165,8 +165,11 @@ pub struct Pin {
 /// What was pinned, by whom and when. Only its user and operators see it, and it decides nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PinNote {
-    /// Usually the path that was put. If it is empty, a pin that is renewed keeps its earlier one.
+    /// What its user called it, or else the first path that it was put from.
     pub label: String,
+    /// Whether a user chose the label. No other replaces the one that a pin has.
+    #[serde(default)]
+    pub is_label_given: bool,
     /// The name on the credential that last put or pinned the object.
     pub by: String,
     /// When that was.
@@ -178,9 +181,9 @@ impl PinNote {
     pub const MAX_LABEL_BYTES: usize = 200;
 
     /// A longer label loses its start, since a path's end says most.
-    pub fn new(label: &str, by: &str, unix_ms: u64) -> Self {
+    pub fn new(label: &str, is_label_given: bool, by: &str, unix_ms: u64) -> Self {
         let start = label.ceil_char_boundary(label.len().saturating_sub(Self::MAX_LABEL_BYTES));
-        Self { label: label[start..].into(), by: by.into(), unix_ms }
+        Self { label: label[start..].into(), is_label_given, by: by.into(), unix_ms }
     }
 }
 

@@ -154,7 +154,7 @@ impl Catalog {
             own.unpaid_bytes =
                 own.unpaid_bytes.saturating_sub(old_bytes).saturating_add(pinned.unpaid_bytes());
         }
-        if note.label.is_empty() {
+        if !note.is_label_given && !pinned.note.label.is_empty() {
             Arc::make_mut(&mut note).label.clone_from(&pinned.note.label);
         }
         pinned.note = note;

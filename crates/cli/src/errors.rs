@@ -11,9 +11,30 @@ use serde_json::{Value, json};
 
 use crate::{
     Context,
+    objects::location::NoSuchPath,
     operate::outage::Outage,
     output::{line, note, printable},
 };
+
+/// What clap exits with too.
+const USAGE_CODE: u8 = 2;
+/// The others are high, since `kiln exec` passes on its program's codes. This is `EX_UNAVAILABLE`.
+const UNREACHABLE_CODE: u8 = 69;
+/// What `timeout` exits with.
+pub const DEADLINE_CODE: u8 = 124;
+const CANCELLED_CODE: u8 = 125;
+
+/// A mistake in a command line that its parser cannot see.
+#[derive(Debug)]
+pub struct Usage(pub String);
+
+impl Display for Usage {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Usage {}
 
 /// An error with extra information. `fields` are added to its JSON, and `details` are printed in
 /// place of its backtrace.
@@ -71,8 +92,7 @@ pub fn report(error: &anyhow::Error, outage: Option<Outage>, as_json: bool) -> E
         None => backtrace.iter().for_each(|frame| note(format!("    at {}", printable(frame)))),
     }
     if as_json {
-        let is_io = error.chain().any(|cause| cause.is::<io::Error>());
-        let code = client_error.map_or(if is_io { "io" } else { "other" }, Error::code);
+        let code = code_of(error);
         let fields = error.downcast_ref::<Fields>().map(|it| &it.1);
         let mut report = fields.or(with_fields.map(|it| &it.fields)).cloned().unwrap_or(json!({}));
         if let Some(Value::Object(fields)) = outage.map(|outage| outage.to_json()) {
@@ -81,5 +101,32 @@ pub fn report(error: &anyhow::Error, outage: Option<Outage>, as_json: bool) -> E
         report["error"] = json!({ "code": code, "message": message, "backtrace": backtrace });
         let _ = line(report);
     }
-    ExitCode::FAILURE
+    exit_code_of(error).into()
+}
+
+/// The stable name of an error.
+fn code_of(error: &anyhow::Error) -> &'static str {
+    match client_error(error) {
+        Some(error) => error.code(),
+        None if error.is::<Usage>() => "usage",
+        None if error.is::<NoSuchPath>() => "no_such_path",
+        None if error.chain().any(|cause| cause.is::<io::Error>()) => "io",
+        None => "other",
+    }
+}
+
+/// docs/ci.md lists these. A job that has failed gives 1 whatever its failure's code, but for its deadline.
+fn exit_code_of(error: &anyhow::Error) -> u8 {
+    let has_failed = matches!(client_error(error), Some(Error::Failed(_)));
+    match code_of(error) {
+        "deadline_exceeded" => DEADLINE_CODE,
+        _ if has_failed => 1,
+        "cancelled" => CANCELLED_CODE,
+        "usage" | "bad_arguments" | "bad_filter" | "ambiguous_name" | "unknown_entrypoint" => {
+            USAGE_CODE
+        }
+        "no_cluster" | "no_quorum" | "unreachable" | "store_unavailable" | "overloaded"
+        | "too_many_connections" => UNREACHABLE_CODE,
+        _ => 1,
+    }
 }

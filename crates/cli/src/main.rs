@@ -25,7 +25,6 @@ use clap::{CommandFactory, Parser, Subcommand};
 use context::Context;
 use futures::TryFutureExt;
 use jobs::{delete, exec, join, rerun, run, submit};
-use kiln_types::Handle;
 use objects::{pins, quota};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use watch::TaskSelector;
@@ -83,12 +82,12 @@ enum ClientCommand {
     Submit(submit::SubmitArgs),
     /// Waits for a job or a task, and prints its result.
     Join {
-        /// A job's id, JOB/KEY, or JOB/NUMBER as `kiln tasks` lists it.
+        /// A job's id, NAME or USER:NAME, with /NUMBER for one task.
         task: TaskSelector,
     },
     /// Cancels a job or a task, and all its descendants.
     Cancel {
-        /// A job's id, JOB/KEY, or JOB/NUMBER as `kiln tasks` lists it.
+        /// A job's id, NAME or USER:NAME, with /NUMBER for one task.
         task: TaskSelector,
     },
     /// Runs one task again as a job of its own, with the same module and arguments.
@@ -104,20 +103,23 @@ enum ClientCommand {
     ///
     /// Of permissions, only the executable bit of a folder's files is stored.
     Put(objects::PutArgs),
-    /// Downloads a stored file or folder. If that fails, it leaves nothing behind.
+    /// Lists a job's outputs, or a stored folder.
+    Ls(objects::ls::LsArgs),
+    /// Downloads a job's outputs, or a stored file or folder. If that fails, it leaves nothing behind.
     ///
     /// New files and folders get what your umask allows, even if the originals were private.
     Get(objects::GetArgs),
     /// Makes root file systems for native programs.
     #[command(subcommand)]
     Image(objects::image::ImageCommand),
-    /// Keeps an object from being garbage-collected. `put` pins what it stores for a day.
+    /// Keeps a job from expiring, or an object from being garbage-collected. `put` pins what it stores for a day.
     Pin(pins::PinArgs),
-    /// Removes your pin on an object; an operator removes everyone's. The object is collected some
+    /// Removes your pin on a job or an object; an operator removes everyone's. The object is collected some
     /// minutes after no pin or job refers to it.
     Unpin {
-        /// The object's handle, as `kiln pins` lists it.
-        handle: Handle,
+        /// A handle or a job, as `kiln pins` lists it.
+        #[arg(value_name = "WHAT")]
+        target: pins::PinTarget,
     },
     /// Lists what you have put or pinned, with sizes and dates. An operator sees everyone's pins.
     Pins,
@@ -206,10 +208,11 @@ impl ClientCommand {
             Self::Rerun { task } => rerun::rerun(context, task).await,
             Self::Delete(args) => delete::delete(context, args).await,
             Self::Put(args) => objects::put(context, args).await,
+            Self::Ls(args) => objects::ls::list(context, args).await,
             Self::Get(args) => objects::get(context, args).await,
             Self::Image(command) => command.run(context).await,
             Self::Pin(args) => pins::pin(context, args).await,
-            Self::Unpin { handle } => pins::unpin(context, handle).await,
+            Self::Unpin { target } => pins::unpin(context, target).await,
             Self::Pins => pins::list(context).await,
             Self::Usage => quota::usage(context).await,
             Self::Quota(args) => quota::set(context, args).await,

@@ -175,6 +175,14 @@ pub enum WritePackError {
     OverQuota(kiln_catalog::OverQuota),
 }
 
+/// What the list of pins is to call an object.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct PinLabel {
+    pub text: String,
+    /// Whether a user chose it. No other replaces an earlier label.
+    pub is_given: bool,
+}
+
 /// Asks a node to check an uploaded object, and then to make it findable by its handle.
 #[derive(Serialize, Deserialize)]
 pub struct CommitUpload {
@@ -182,8 +190,7 @@ pub struct CommitUpload {
     pub pack: PackId,
     /// For how long it is to be pinned, if at all, and the version that is in [`PinObject`].
     pub pin: Option<(u64, u64)>,
-    /// What the list of pins is to call it.
-    pub label: String,
+    pub label: PinLabel,
 }
 
 /// Asks a node to check the copy of an object whose root is in `pack`, and to pin it for the caller.
@@ -193,8 +200,7 @@ pub struct PinObject {
     pub pack: PackId,
     /// `None` is until it is unpinned.
     pub left_ms: Option<u64>,
-    /// What the list of pins is to call it. If this is empty, it keeps any earlier label.
-    pub label: String,
+    pub label: PinLabel,
     /// The version of the object's shard that the client read before its first try.
     pub seen_version: u64,
 }

@@ -65,7 +65,7 @@ impl StoreNode {
             None => None,
         };
         let unix_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let note = PinNote::new(&label, &peer.name, unix_ms).into();
+        let note = PinNote::new(&label.text, label.is_given, &peer.name, unix_ms).into();
         let pin = Pin { handle, left_ms, packs: vec![pack], shared_bytes, note };
         let command = Command::Pin { pin, user, seen_version, claim };
         if catalog.write(catalog.shard_of(&handle.hash), command).await? == Reply::Outdated {

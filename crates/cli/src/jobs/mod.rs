@@ -7,7 +7,7 @@ mod hard_links;
 pub mod join;
 mod modes;
 pub mod options;
-mod outputs;
+pub mod outputs;
 mod overlaps;
 mod python;
 pub mod rerun;

@@ -52,13 +52,7 @@ impl OutputArgs {
         if self.no_fetch || outputs.is_empty() {
             return Ok(Vec::new());
         }
-        check_names(&outputs)?;
-        let (mut entries, mut left_out) = (BTreeMap::new(), Vec::new());
-        for (name, object) in &outputs {
-            if !insert(client, &mut entries, name, object).await? {
-                left_out.push(format!("{name:?} ({})", object.handle));
-            }
-        }
+        let (entries, left_out) = arrange(client, &outputs).await?;
         self.check()?;
         let local = LocalPath { honours_ignore_files: false, ..client.local_path(&self.output) };
         let (files, tops) =
@@ -93,7 +87,23 @@ pub(super) fn saver(why: &'static str) -> Save {
     })
 }
 
-fn outputs_of(joined: &Joined) -> BTreeMap<&Path, &Object> {
+/// Lays outputs out as a folder. Also describes those that others are in the way of.
+pub async fn arrange(
+    client: &Client,
+    outputs: &BTreeMap<&Path, &Object>,
+) -> Result<(BTreeMap<OsString, Wanted>, Vec<String>)> {
+    check_names(outputs)?;
+    let (mut entries, mut left_out) = (BTreeMap::new(), Vec::new());
+    for (name, object) in outputs {
+        if !insert(client, &mut entries, name, object).await? {
+            left_out.push(format!("{name:?} ({})", object.handle));
+        }
+    }
+    Ok((entries, left_out))
+}
+
+/// What a job has published or else, under the name `result`, a result that is one object.
+pub fn outputs_of(joined: &Joined) -> BTreeMap<&Path, &Object> {
     let result = joined.payload().ok().filter(|_| joined.published.is_empty());
     let result = result.filter(|result| json::decode(result).is_ok_and(|value| value.is_string()));
     let result = result.and_then(|result| Some((Path::new("result"), result.objects.first()?)));

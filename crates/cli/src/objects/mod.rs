@@ -1,19 +1,22 @@
 //! `kiln put` and `kiln get`.
 
 pub mod image;
+pub mod location;
+pub mod ls;
 pub mod pins;
 pub mod quota;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, bail};
 use kiln_client::{Client, Error, path_label};
-use kiln_files::{LinkedName, LocalFiles, LocalPath, Staged};
+use kiln_files::{LinkedName, LocalFiles, LocalPath, Staged, Wanted};
 use kiln_store::{Progress, StoreError, Stored};
-use kiln_types::{Handle, Object};
+use kiln_types::{Handle, Item, Object};
 use serde_json::json;
 
-use crate::{Context, output, signals::Signals, watch::TaskSelector};
+use self::location::{Found, Location};
+use crate::{Context, errors::Usage, output, signals::Signals, watch::TaskSelector};
 
 #[derive(clap::Args)]
 pub struct PutArgs {
@@ -25,18 +28,19 @@ pub struct PutArgs {
     /// Reads every file, even those whose timestamps show no change since the last put.
     #[arg(long)]
     reread: bool,
-    /// The label that `kiln pins` shows. Default: the full path.
+    /// The label that `kiln pins` shows. Default: its earlier label, or else the full path.
     #[arg(long, value_name = "TEXT")]
     label: Option<String>,
 }
 
 #[derive(clap::Args)]
 pub struct GetArgs {
-    /// A handle that `kiln put` or a job printed.
-    handle: Handle,
-    /// Where to write the file or folder.
+    /// A handle, TREE/PATH with a tree's handle, or JOB or JOB:PATH for a job's outputs.
+    #[arg(value_name = "WHAT")]
+    location: Location,
+    /// Where to write the file or folder. Default: the last part of PATH, in this folder.
     #[arg(short, long, value_name = "PATH")]
-    output: PathBuf,
+    output: Option<PathBuf>,
     /// Also looks inside this job's trees, for a file or a folder whose handle a task printed.
     #[arg(long = "in", value_name = "JOB")]
     job: Option<TaskSelector>,
@@ -79,7 +83,7 @@ pub async fn upload_input(
     input: impl std::io::Read + Send + 'static,
     label: Option<String>,
 ) -> Result<Stored> {
-    let store = client.store().labelled(label.as_deref().unwrap_or("standard input"));
+    let store = client.store().labelled_by_user(label, "standard input");
     let stored = store.put_stream(input, upload_progress()).await;
     stored.map_err(Error::from).context("cannot store standard input")
 }
@@ -90,29 +94,44 @@ async fn upload_local(
     label: Option<String>,
 ) -> Result<(Stored, Vec<LinkedName>)> {
     let path = local.path.clone();
-    let store = client.store().labelled(&label.unwrap_or_else(|| path_label(&path)));
+    let store = client.store().labelled_by_user(label, &path_label(&path));
     let stored = LocalFiles::new(&store).put_path_noting_links(local, upload_progress()).await;
     stored.map_err(Error::from).with_context(|| format!("cannot store {}", path.display()))
 }
 
 pub async fn get(context: &Context, args: GetArgs) -> Result<()> {
-    let (GetArgs { handle, output: path, job }, client) = (args, context.connect().await?);
-    let inside = match job {
-        Some(job) => client.find_inside(job.resolve(&client).await?.job, handle).await,
-        None => Ok(None),
+    let (GetArgs { location, output, job }, client) = (args, context.connect().await?);
+    let Found { name, what } = match (location, job) {
+        (location, None) => location.find(&client).await?,
+        (Location::InObject(handle, path), Some(job)) if path.is_empty() => {
+            let object = find_in_job(&client, handle, job).await?;
+            Found { name: String::new(), what: Wanted::Item(object.into()) }
+        }
+        (_, Some(_)) => bail!(Usage("--in goes only with a handle".into())),
     };
-    let object = match inside {
-        Ok(Some(object)) => object,
-        Ok(None) => client.resolve(handle).await?,
-        Err(unsearched) => client.resolve(handle).await.or(Err(unsearched))?,
+    let Some(path) = output.or((!name.is_empty()).then(|| name.clone().into())) else {
+        bail!(Usage("say where to write it, with -o PATH".into()))
     };
-    let signals = fetch(client.files().stage_get(&object, &path, fetch_progress())).await?;
+    let handle = match &what {
+        Wanted::Item(Item::File { object, .. } | Item::Folder(object)) => Some(object.handle),
+        Wanted::Item(Item::Symlink(target)) => {
+            bail!("{name:?} is a symlink to {target:?}; give the path that it leads to")
+        }
+        Wanted::Folder(none) if none.is_empty() => bail!("it has no outputs"),
+        Wanted::Folder(_) => None,
+    };
+    let signals = fetch(client.files().stage_get(what, &path, fetch_progress())).await?;
     // A get that fails leaves nothing, so no signal may fail it from here on.
     std::mem::forget(signals);
-    if context.json {
-        output::line(json!({ "handle": handle.to_string(), "path": path.to_string_lossy() }))
-    } else {
-        Ok(())
+    let json = json!({ "handle": handle.map(|it| it.to_string()), "path": path.to_string_lossy() });
+    if context.json { output::line(json) } else { Ok(()) }
+}
+
+async fn find_in_job(client: &Client, handle: Handle, job: TaskSelector) -> Result<Object, Error> {
+    match client.find_inside(job.resolve(client).await?.job, handle).await {
+        Ok(Some(object)) => Ok(object),
+        Ok(None) => client.resolve(handle).await,
+        Err(unsearched) => client.resolve(handle).await.or(Err(unsearched)),
     }
 }
 

@@ -1,25 +1,29 @@
-//! `kiln pin`, `unpin` and `pins`: what the cluster keeps although no job refers to it.
+//! `kiln pin`, `unpin` and `pins`: the objects and jobs that the cluster is told to keep.
 
-use std::{cmp::Reverse, time::Duration};
+use std::{cmp::Reverse, str::FromStr, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use indicatif::{DecimalBytes, HumanDuration};
 use kiln_client::{Client, Error};
 use kiln_store::Pin;
-use kiln_types::{Handle, Refusal};
+use kiln_types::{Handle, JobId, Refusal};
+use kiln_watch::{JobFilter, JobView, TaskSelector};
 use serde_json::{Value, json};
 
+use super::location::handle_in;
 use crate::{
     Context,
-    output::{printable, table, utc},
+    errors::Usage,
+    output::{note, printable, table, utc},
     units,
 };
 
 #[derive(clap::Args)]
 pub struct PinArgs {
-    /// A handle that `kiln put` or a job printed.
-    handle: Handle,
-    /// Keeps the object for at least this long. Default: until `kiln unpin`.
+    /// A handle, or a job's id or name. A job is kept with its tasks, logs and outputs.
+    #[arg(value_name = "WHAT")]
+    target: PinTarget,
+    /// Keeps it for at least this long. Default: until `kiln unpin`.
     #[arg(long = "for", value_parser = units::duration, value_name = "TIME")]
     duration: Option<Duration>,
     /// The label that `kiln pins` shows. Default: the object's previous label, if it had one.
@@ -27,9 +31,39 @@ pub struct PinArgs {
     label: Option<String>,
 }
 
-pub async fn pin(context: &Context, PinArgs { handle, duration, label }: PinArgs) -> Result<()> {
+#[derive(Clone)]
+pub enum PinTarget {
+    Object(Handle),
+    Job(TaskSelector),
+}
+
+impl FromStr for PinTarget {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        handle_in(text)?.map_or_else(|| text.parse().map(Self::Job), |it| Ok(Self::Object(it)))
+    }
+}
+
+async fn whole_job(client: &Client, job: TaskSelector) -> Result<JobId> {
+    let task = job.resolve(client).await?;
+    ensure!(task.is_root(), Usage(format!("{task} is one task; only its whole job has a pin")));
+    Ok(task.job)
+}
+
+pub async fn pin(context: &Context, PinArgs { target, duration, label }: PinArgs) -> Result<()> {
     let client = context.connect().await?;
-    let store = client.store().labelled(&label.unwrap_or_default());
+    let handle = match target {
+        PinTarget::Object(handle) => handle,
+        PinTarget::Job(job) => {
+            ensure!(label.is_none(), Usage("a job is listed by its name, and takes no --label".into()));
+            let job = whole_job(&client, job).await?;
+            let left = client.pin_job(job, duration).await?.left;
+            let json = json!({ "job": job.to_string(), "pinned": true });
+            return context.print(json, format!("job {job} is kept {}", kept(left)));
+        }
+    };
+    let store = client.store().labelled_by_user(label, "");
     let object = client.resolve(handle).await?;
     let mut is_pinned = store.pin(handle, duration).await.map_err(Error::from)?;
     // Its job has it, but there was no room to store it by itself. A put says why not.
@@ -43,15 +77,55 @@ pub async fn pin(context: &Context, PinArgs { handle, duration, label }: PinArgs
     context.print(json!({ "handle": handle.to_string(), "pinned": true }), "pinned")
 }
 
-pub async fn unpin(context: &Context, handle: Handle) -> Result<()> {
-    context.connect().await?.store().unpin(handle).await.map_err(Error::from)?;
-    context.print(json!({ "handle": handle.to_string(), "pinned": false }), "unpinned")
+pub async fn unpin(context: &Context, target: PinTarget) -> Result<()> {
+    let client = context.connect().await?;
+    let json = match target {
+        PinTarget::Object(handle) => {
+            client.store().unpin(handle).await.map_err(Error::from)?;
+            json!({ "handle": handle.to_string(), "pinned": false })
+        }
+        PinTarget::Job(job) => {
+            let job = whole_job(&client, job).await?;
+            client.unpin_job(job).await?;
+            json!({ "job": job.to_string(), "pinned": false })
+        }
+    };
+    context.print(json, "unpinned")
 }
 
 pub async fn list(context: &Context) -> Result<()> {
-    let pins = newest_first(&context.connect().await?).await?;
+    let client = context.connect().await?;
+    let user = (!client.is_operator()).then(|| client.user().into());
+    let filter = JobFilter { user, is_pinned: true, ..JobFilter::default() };
+    let jobs = async { Ok(kiln_watch::search(&client, &filter, usize::MAX).await?) };
+    let (pins, jobs) = tokio::try_join!(newest_first(&client), jobs)?;
+    let mut json = to_json(&pins);
+    json["jobs"] = jobs.jobs.iter().map(kiln_watch::json::job).collect();
+    if jobs.unreadable_ended_by_unix_us.is_some() {
+        json["incomplete"] = true.into();
+        note("the records of some pinned jobs cannot be read; see `kiln status`");
+    }
     let header = ["HANDLE", "SIZE", "BY", "WHEN (UTC)", "KEPT", "WHAT"];
-    context.print(to_json(&pins), printable(&table(header, pins.iter().map(row))))
+    let mut text = table(header, pins.iter().map(row));
+    if !jobs.jobs.is_empty() {
+        let header = ["JOB", "USER", "SUBMITTED (UTC)", "KEPT", "WHAT"];
+        text = format!("{text}\n\n{}", table(header, jobs.jobs.iter().map(job_row)));
+    }
+    context.print(json, printable(&text))
+}
+
+fn job_row(job: &JobView) -> [String; 5] {
+    [
+        job.id.to_string(),
+        job.user.clone(),
+        utc(job.submitted_unix_us / 1000),
+        kept(job.pin.and_then(|pin| pin.left)),
+        job.options.name.clone().unwrap_or_else(|| kiln_watch::label(&job.call)),
+    ]
+}
+
+fn kept(left: Option<Duration>) -> String {
+    left.map_or("until unpinned".into(), |left| format!("for {}", HumanDuration(left)))
 }
 
 /// The pins that `client` may see.
@@ -77,13 +151,12 @@ pub fn to_json(pins: &[Pin]) -> Value {
 }
 
 fn row(Pin { handle, left_ms, note, .. }: &Pin) -> [String; 6] {
-    let for_time = |left_ms| format!("for {}", HumanDuration(Duration::from_millis(left_ms)));
     [
         handle.to_string(),
         DecimalBytes(handle.len_bytes).to_string(),
         note.by.clone(),
         utc(note.unix_ms),
-        left_ms.map_or("until unpinned".into(), for_time),
+        kept(left_ms.map(Duration::from_millis)),
         // A label with a line break could pass for another user's pin.
         note.label.replace(['\n', '\t'], " "),
     ]

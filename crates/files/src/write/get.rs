@@ -4,7 +4,7 @@
 
 use std::{ffi::OsStr, io, path::Path};
 
-use kiln_types::{Object, ObjectKind};
+use kiln_types::{Item, Object, ObjectKind};
 use rustix::fs::FileType;
 
 use super::{
@@ -20,17 +20,21 @@ impl LocalFiles {
     /// Writes `object` at `path`, or fails and leaves `path` as it was. A file replaces a file, and
     /// a folder only an empty folder. `progress` is given the bytes written so far.
     pub async fn get(&self, object: &Object, path: &Path, progress: impl Fn(u64)) -> Result<()> {
-        self.stage_get(object, path, progress).await?.commit().await
+        self.stage_get(Wanted::Item(object.clone().into()), path, progress).await?.commit().await
     }
 
-    /// The part of [`Self::get`] that can be abandoned.
+    /// The part of [`Self::get`] that can be abandoned. `wanted` is a file or a folder.
     pub async fn stage_get(
         &self,
-        object: &Object,
+        wanted: Wanted,
         path: &Path,
         progress: impl Fn(u64),
     ) -> Result<Staged> {
-        let (kind, text) = (object.handle.kind, path.as_os_str().as_encoded_bytes());
+        let kind = match wanted {
+            Wanted::Item(Item::File { .. } | Item::Symlink(_)) => ObjectKind::Blob,
+            Wanted::Item(Item::Folder(_)) | Wanted::Folder(_) => ObjectKind::Tree,
+        };
+        let text = path.as_os_str().as_encoded_bytes();
         let can_be_file = !text.ends_with(b"/") && !text.ends_with(b"/.");
         let name = path.file_name().filter(|_| can_be_file || kind == ObjectKind::Tree);
         let Some((parent, name)) = path.parent().zip(name) else {
@@ -43,9 +47,8 @@ impl LocalFiles {
         let target = Folder::open(parent).map_err(failed)?;
         check_replaceable(&target, name, kind).map_err(failed)?;
         let (staging, place) = (Staging::new(target, parent).await?, Place::new(0, name));
-        let items = vec![(place.clone(), Wanted::Item(object.clone().into()))];
+        let (left, items) = (wanted.content(), vec![(place.clone(), wanted)]);
         Download::new(&self.store, &staging, Default::default()).run(items, progress).await?;
-        let left = Content::from(&object.clone().into());
         let plan = move |site: &Site| {
             let name = place.path.as_os_str();
             check_replaceable(&site.target, name, kind)

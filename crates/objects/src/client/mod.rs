@@ -25,7 +25,7 @@ use crate::{
     cluster::{Cluster, candidates},
     error::Result,
     read::Records,
-    wire::{PinObject, VerifyError},
+    wire::{PinLabel, PinObject, VerifyError},
 };
 
 /// Uploads and pinned objects have this many holders, where there are that many nodes.
@@ -49,7 +49,7 @@ pub struct StoreClient {
     reader: Reader,
     shipping_room: Arc<Semaphore>,
     small_uploads: Arc<layout::SmallUploads>,
-    label: Arc<str>,
+    label: Arc<PinLabel>,
 }
 
 impl StoreClient {
@@ -72,13 +72,19 @@ impl StoreClient {
             reader: Reader::new(Records::new(cluster, None)),
             shipping_room: Arc::new(Semaphore::new(SHIPPING_BYTES)),
             small_uploads: Arc::new(layout::SmallUploads::new()),
-            label: "".into(),
+            label: Arc::default(),
         }
     }
 
-    /// The same client, but what it puts or pins is listed among the pins under `label`.
+    /// The same client, but what it puts or pins is listed among the pins under `label`, unless it has one.
     pub fn labelled(&self, label: &str) -> Self {
-        Self { label: label.into(), ..self.clone() }
+        Self { label: PinLabel { text: label.into(), is_given: false }.into(), ..self.clone() }
+    }
+
+    /// Like [`Self::labelled`], but a label that a user has `given` replaces the earlier one.
+    pub fn labelled_by_user(&self, given: Option<String>, otherwise: &str) -> Self {
+        let label = |text| PinLabel { text, is_given: true }.into();
+        given.map_or_else(|| self.labelled(otherwise), |it| Self { label: label(it), ..self.clone() })
     }
 
     /// How long it waits for holders or the catalog before it fails.
@@ -97,7 +103,7 @@ impl StoreClient {
         let (roster, deadline) =
             (cluster.catalog.full_roster().await?, Instant::now() + cluster.tuning.patience());
         let request =
-            |seen_version| PinObject { handle, pack, left_ms, label: label.into(), seen_version };
+            |seen_version| PinObject { handle, pack, left_ms, label: label.clone(), seen_version };
         let nodes = candidates(pack, &roster);
         let node_for = |turn: usize| Some(nodes.get(turn % nodes.len().max(1))?.node.address);
         let pack_count = (handle.len_bytes / TYPICAL_PACK_BYTES).min(MAX_EXPECTED_PACKS) as usize;

@@ -27,7 +27,7 @@ use crate::{
     StoreError,
     cluster::{Cluster, CopyGoal, HoldOutcome, Shipment},
     error::Result,
-    wire::{CommitUpload, GetFingerprints, WritePack},
+    wire::{CommitUpload, PinLabel, GetFingerprints, WritePack},
 };
 
 /// An upload that nobody pins or uses is kept for this long.
@@ -325,7 +325,7 @@ impl Upload {
     pub async fn commit_stored(
         &self,
         root: Link,
-        label: &str,
+        label: &PinLabel,
         patience: Duration,
     ) -> Result<Option<Link>> {
         let named = self.cluster.search(Query::Named(root.handle())).await?;
@@ -335,14 +335,14 @@ impl Upload {
     }
 
     /// Has a node check the object, pin it and make it findable.
-    pub async fn commit(&self, root: Link, label: &str, patience: Duration) -> Result<()> {
+    pub async fn commit(&self, root: Link, label: &PinLabel, patience: Duration) -> Result<()> {
         let deadline = Instant::now() + patience;
         self.await_copies(deadline).await?;
         let request = |seen_version| CommitUpload {
             handle: root.handle(),
             pack: root.pack,
             pin: Some((PINNED_MS, seen_version)),
-            label: label.into(),
+            label: label.clone(),
         };
         let (node_for, pack_count) =
             (|turn| self.layout.lock().any_node(turn), self.used.lock().len());

@@ -32,7 +32,7 @@ impl Call for WritePack {
 }
 
 #[derive(Serialize, Deserialize)]
-struct CommitUpload(Handle, PackId, Option<(u64, u64)>, String);
+struct CommitUpload(Handle, PackId, Option<(u64, u64)>, (String, bool));
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 enum VerifyError {
@@ -110,7 +110,7 @@ async fn store(rig: &Rig, packs: &[Pack]) -> PackId {
 
 async fn commit(rig: &Rig, handle: Handle, pack: PackId) -> Result<(), VerifyError> {
     rig.user_network()
-        .call(rig.endpoints[2].address(), &CommitUpload(handle, pack, None, String::new()))
+        .call(rig.endpoints[2].address(), &CommitUpload(handle, pack, None, Default::default()))
         .await
         .unwrap()
 }
@@ -275,7 +275,7 @@ async fn a_pinned_later_copy_is_found_once_the_holders_of_the_first_are_down() {
     rig.await_report(4, first).await;
     let (handle, packs) = pack_blob(packer(1), &bytes);
     let later = store(&rig, &packs).await;
-    let pinned = CommitUpload(handle, later, Some((u64::MAX, u64::MAX)), String::new());
+    let pinned = CommitUpload(handle, later, Some((u64::MAX, u64::MAX)), Default::default());
     rig.user_network().call(rig.endpoints[2].address(), &pinned).await.unwrap().unwrap();
     assert_eq!(pack_of(&rig.store(0).resolve(handle).await.unwrap().unwrap()), first);
 
