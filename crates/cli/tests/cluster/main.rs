@@ -57,6 +57,7 @@ mod sharing;
 mod storage;
 mod strangers;
 mod taint;
+mod team;
 mod tools;
 mod trace;
 mod upgrades;

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use kiln_protocol::job_pins::PinChange;
+
 use super::*;
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
@@ -178,4 +180,44 @@ fn the_ledger_levels_off_under_a_steady_load_and_empties_when_that_stops() {
     }
     // Counters take a few bytes more once they have grown.
     assert!(sizes[59] < sizes[30] * 21 / 20 && sizes[74] < empty_bytes + 16, "{sizes:?}");
+}
+
+fn pin(rig: &mut Rig, job: JobId, change: PinChange) {
+    rig.apply(LedgerCommand::Pin { job, owner: "ada".into(), change });
+}
+
+#[test]
+fn a_pin_keeps_one_job_of_a_segment_for_its_time_and_then_leaves_nothing_behind() {
+    for is_archived in [true, false] {
+        let mut rig = Rig::new();
+        let jobs = [0, 1, 2].map(|number| run(&mut rig, "ada", number, value(7)).unwrap());
+        pin(&mut rig, jobs[0], PinChange::Keep(Some(DAY * 90)));
+        pin(&mut rig, jobs[0], PinChange::Keep(Some(DAY)));
+        pin(&mut rig, jobs[1], PinChange::Keep(None));
+        if is_archived {
+            archive(&mut rig, Duration::ZERO);
+        }
+        rig.apply(delete(jobs[0]));
+        let on_day = |rig: &mut Rig, day| {
+            rig.ledger.advance_clock(DAY * day, &mut Vec::new());
+            (0..2).for_each(|_| expire(rig, DAY * day));
+            jobs.map(|job| (rig.ledger.has_job(job), rig.ledger.gone(job)))
+        };
+        let (kept, expired, unknown) = ((true, None), (false, Some(JobGone::Expired)), (false, None));
+        assert_eq!(on_day(&mut rig, 0), [kept; 3]);
+        assert_eq!(on_day(&mut rig, 8), [kept, kept, expired]);
+        assert_eq!(on_day(&mut rig, 89), [kept, kept, unknown]);
+        assert_eq!(on_day(&mut rig, 90), [expired, kept, unknown]);
+
+        let number = |rig: &Rig| rig.ledger.pins().get(jobs[1], DAY).unwrap().number;
+        let earlier = number(&rig);
+        pin(&mut rig, jobs[1], PinChange::Keep(None));
+        pin(&mut rig, jobs[1], PinChange::End(earlier));
+        let latest = number(&rig);
+        pin(&mut rig, jobs[1], PinChange::End(latest));
+        assert_eq!(on_day(&mut rig, 91), [expired, expired, unknown]);
+        assert_eq!(on_day(&mut rig, 99), [unknown; 3]);
+        let archive = rig.ledger.archive();
+        assert_eq!(archive.ids_from(JobId([0; 16])).count() + archive.segments(0..9).count(), 0);
+    }
 }

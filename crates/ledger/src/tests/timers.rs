@@ -24,7 +24,10 @@ pub(super) fn check_histories(ledger: &Ledger, job: &Job) {
     assert!(
         job.tasks.iter().all(|(id, it)| it.running_timers == running.get(id).map_or(0, |it| *it))
     );
-    assert!(ledger.deadlines.iter().all(|(_, id)| ledger.jobs[&id.job].timers.contains_key(id)));
+    assert!(ledger.deadlines.iter().all(|&(due, id)| match &ledger.jobs[&id.job] {
+        job if id.is_root() => job.due == Some(due) && job.outcome().is_none(),
+        job => job.timers.contains_key(&id),
+    }));
     assert!(job.outcome().is_none() || job.timers.is_empty() && job.markers.is_empty());
 }
 
@@ -125,4 +128,29 @@ fn a_parent_that_only_its_timers_wake_counts_as_put_out_each_time_that_it_is_par
         advance_to(&mut rig, round * SECOND);
     }
     assert_eq!(rig.ledger.task(JOB.root()).unwrap().times_put_out(), 3);
+}
+
+#[test]
+fn a_deadline_fails_a_job_with_its_timers_and_children_unless_it_has_ended() {
+    let mut rig = Rig::default();
+    rig.apply(LedgerCommand::Join(node(0)));
+    advance_to(&mut rig, SECOND);
+    let (quick, options) =
+        (JobId([2; 16]), JobOptions { deadline: Some(SECOND), ..JobOptions::default() });
+    for job in [JOB, quick] {
+        let options = options.clone();
+        rig.apply(LedgerCommand::Submit(Submission { options, ..submission(job, spec("root")) }));
+    }
+    let [root, quick_root] = [JOB, quick].map(|job| rig.assign(job.root(), 0));
+    let child = rig.spawn(root, "child");
+    start_timer(&mut rig, root, SECOND * 2);
+    rig.finish(quick_root, value(7));
+    assert_eq!(advance_to(&mut rig, SECOND * 2 - Duration::from_nanos(1)), []);
+
+    advance_to(&mut rig, SECOND * 9);
+    let outcome = rig.ledger.outcome(JOB.root());
+    assert!(matches!(outcome, Some(Outcome::Failed(it)) if it.kind == FailureKind::Deadline));
+    assert_eq!(rig.ledger.outcome(child), Some(&Outcome::Cancelled));
+    assert_eq!(rig.ledger.outcome(quick.root()), Some(&value(7)));
+    assert_eq!(rig.ledger.next_deadline(), None);
 }
