@@ -144,3 +144,33 @@ tests:
           - exp_labels: { severity: warning, pool: "spot" }
             exp_annotations:
               summary: The token of the pool spot is used up, or ends within three days. Run `kiln cluster add-pool` again.
+
+  - interval: 1m
+    input_series:
+      - { series: 'kiln_user_stored_bytes{user="ada"}', values: '95+0x60' }
+      - { series: 'kiln_user_quota_bytes{user="ada"}', values: '100+0x60' }
+      - { series: 'kiln_user_stored_bytes{user="bob"}', values: '50+0x60' }
+      - { series: 'kiln_user_quota_bytes{user="bob"}', values: '100+0x60' }
+      - { series: 'kiln_user_stored_bytes{user="operator"}', values: '500+0x60' }
+    alert_rule_test:
+      - { alertname: KilnQuotaNearlyFull, eval_time: 14m }
+      - alertname: KilnQuotaNearlyFull
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { severity: warning, user: "ada" }
+            exp_annotations:
+              summary: User ada has used nine tenths of their quota. Unpin, delete jobs or raise it with `kiln quota`.
+
+  - interval: 1m
+    input_series:
+      - { series: 'kiln_user_credential_expiry_timestamp_seconds{user="ci"}', values: '86400+0x60' }
+      - { series: 'kiln_user_credential_expiry_timestamp_seconds{user="left"}', values: '0+0x60' }
+      - { series: 'kiln_node_credential_expiry_timestamp_seconds{node="n0"}', values: '9000000+0x60' }
+    alert_rule_test:
+      - { alertname: KilnCredentialExpires, eval_time: 14m }
+      - alertname: KilnCredentialExpires
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { severity: warning, user: "ci" }
+            exp_annotations:
+              summary: The credential of ci expires within two weeks. Run `kiln cluster renew`.

@@ -71,3 +71,17 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The token of the pool {{ $labels.pool }} is used up, or ends within three days. Run `kiln cluster add-pool` again.
+
+      - alert: KilnQuotaNearlyFull
+        expr: kiln_user_stored_bytes > 0.9 * kiln_user_quota_bytes
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: User {{ $labels.user }} has used nine tenths of their quota. Unpin, delete jobs or raise it with `kiln quota`.
+
+      - alert: KilnCredentialExpires
+        expr: (kiln_user_credential_expiry_timestamp_seconds or kiln_node_credential_expiry_timestamp_seconds) < time() + 14 * 86400 > time()
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: The credential of {{ $labels.user }}{{ $labels.node }} expires within two weeks. Run `kiln cluster renew`.

@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::Result;
+use indicatif::HumanDuration;
 pub use kiln_client::state_dir;
 use kiln_client::{CLUSTER_VARIABLE, CREDENTIAL_VARIABLE, Client, ClusterFile, Error, Settings};
 use kiln_protocol::Leaders;
@@ -17,6 +18,7 @@ use serde_json::Value;
 use crate::{output, process, units};
 
 const READ_CONTACTS_EVERY: Duration = Duration::from_secs(30);
+const WARN_OF_EXPIRY_WITHIN: Duration = Duration::from_secs(14 * 24 * 3600);
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Options of every command")]
@@ -94,6 +96,14 @@ impl Context {
     /// Like [`Self::connect_to`], with other settings than the folder's.
     pub async fn connect_with(&self, dir: &Path, settings: Settings) -> Result<Client, Error> {
         let client = Client::connect(Settings { max_wait: self.timeout, ..settings }).await?;
+        let left = client.credential().identity().time_left();
+        if left < WARN_OF_EXPIRY_WITHIN && self.connected().is_none() {
+            let advice = "ask an operator to `kiln cluster renew` it";
+            output::note(format!(
+                "warning: your credential expires in {}; {advice}",
+                HumanDuration(left)
+            ));
+        }
         let ClusterFile { shards, nodes, .. } = ClusterFile::read(dir)?;
         tokio::spawn(follow_contacts(dir.into(), client.leaders().clone()));
         let node_names = nodes.into_iter().map(|node| node.name).chain(shards.concat()).collect();

@@ -19,7 +19,7 @@ use crate::{
 /// What clap exits with too.
 const USAGE_CODE: u8 = 2;
 /// The others are high, since `kiln exec` passes on its program's codes. This is `EX_UNAVAILABLE`.
-const UNREACHABLE_CODE: u8 = 69;
+pub const UNREACHABLE_CODE: u8 = 69;
 /// What `timeout` exits with.
 pub const DEADLINE_CODE: u8 = 124;
 const CANCELLED_CODE: u8 = 125;
@@ -125,7 +125,11 @@ fn exit_code_of(error: &anyhow::Error) -> u8 {
         "usage" | "bad_arguments" | "bad_filter" | "ambiguous_name" | "unknown_entrypoint" => {
             USAGE_CODE
         }
-        "no_cluster" | "no_quorum" | "unreachable" | "store_unavailable" | "overloaded"
+        "no_cluster"
+        | "no_quorum"
+        | "unreachable"
+        | "store_unavailable"
+        | "overloaded"
         | "too_many_connections" => UNREACHABLE_CODE,
         _ => 1,
     }

@@ -54,6 +54,8 @@ enum CliCommand {
     Exec(exec::ExecArgs),
     /// Builds a Ninja project, such as CMake or Meson has configured, with the cluster's help.
     Ninja(ninja::NinjaArgs),
+    /// Shows the cluster's health, nodes, capacity, waiting tasks and under-replicated packs.
+    Status(operate::status::StatusArgs),
     #[command(flatten)]
     Client(ClientCommand),
     /// Runs one node until it is stopped. On SIGTERM it first hands its work to other nodes.
@@ -133,8 +135,6 @@ enum ClientCommand {
         #[arg(long)]
         abandoned: bool,
     },
-    /// Shows the cluster's health, nodes, capacity, waiting tasks and under-replicated packs.
-    Status,
     /// Shows the audit log: who did what to credentials, quotas, nodes and other users' jobs. For
     /// operators.
     Audit(operate::audit::AuditArgs),
@@ -167,6 +167,7 @@ fn run_command() -> ExitCode {
         CliCommand::Build(args) => module::build(&context, args).map(succeeded),
         CliCommand::Exec(args) => run_client(&context, exec::exec(&context, args)),
         CliCommand::Ninja(args) => run_client(&context, ninja::ninja(&context, args, former_limit)),
+        CliCommand::Status(args) => run_client(&context, operate::status::show(&context, args)),
         CliCommand::Client(command) => {
             run_client(&context, command.run(&context).map_ok(succeeded))
         }
@@ -218,7 +219,6 @@ impl ClientCommand {
             Self::Quota(args) => quota::set(context, args).await,
             Self::Storage { abandoned: false } => operate::storage::show(context).await,
             Self::Storage { abandoned: true } => operate::abandoned::list(context).await,
-            Self::Status => operate::status::show(context).await,
             Self::Audit(args) => operate::audit::show(context, args).await,
             Self::Metrics => operate::metrics::show(context).await,
             Self::Cluster(command) => command.run(context).await,

@@ -57,8 +57,9 @@ mod tests {
         let times_ms =
             ["0.5", "1.5h", "0.25s", "5M", "30d"].map(|it| duration(it).unwrap().as_millis());
         assert_eq!(times_ms, [500, 5_400_000, 250, 300_000, 2_592_000_000]);
-        let moments = ["1970-01-02", "1970-01-01 00:01", "1970-01-01T00:00:02Z", "999y", "20270109"]
-            .map(|it| unix_us(it).ok().map(|us| us / 1_000_000));
+        let moments =
+            ["1970-01-02", "1970-01-01 00:01", "1970-01-01T00:00:02Z", "999y", "20270109"]
+                .map(|it| unix_us(it).ok().map(|us| us / 1_000_000));
         assert_eq!(moments, [Some(86_400), Some(60), Some(2), Some(0), None]);
     }
 }

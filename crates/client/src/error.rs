@@ -4,7 +4,10 @@ use std::{path::PathBuf, sync::Arc};
 
 use kiln_net::{CredentialError, NetError};
 use kiln_objects::StoreError;
-use kiln_protocol::{JobGone, NoLeader, SubmitError, job_pins::MAX_PINNED_JOBS, search::BadFilter, trust::TrustError, watch::JobLookupError};
+use kiln_protocol::{
+    JobGone, NoLeader, SubmitError, job_pins::MAX_PINNED_JOBS, search::BadFilter,
+    trust::TrustError, watch::JobLookupError,
+};
 use kiln_types::{Failure, Handle, JobId, Refusal, TaskId};
 
 /// Why a call failed. Each message says what to change, and each error has a stable
@@ -144,7 +147,9 @@ impl Error {
             Self::BadArguments(_) | Self::Submit(SubmitError::BadOptions(_)) => "bad_arguments",
             Self::BadResult(_) => "bad_result",
             Self::WrongKind(_) => "wrong_kind",
-            Self::UnknownTask(_) | Self::UnknownName(_) | Self::UnknownNumber { .. } => "unknown_task",
+            Self::UnknownTask(_) | Self::UnknownName(_) | Self::UnknownNumber { .. } => {
+                "unknown_task"
+            }
             Self::AmbiguousName(_) => "ambiguous_name",
             Self::BadFilter(_) => "bad_filter",
             Self::JobIsPinned(_) => "job_is_pinned",

@@ -42,8 +42,8 @@ pub use job::{Job, LiveAttempt, Task, TaskState};
 pub use recompute::Recomputations;
 pub use rerun::StandIn;
 pub use retention::{
-    Archival, ArchiveBatch, ArchiveSegment, JobArchive, JobContent, JobPins, SegmentBlob, SegmentBlock,
-    TaskContent,
+    Archival, ArchiveBatch, ArchiveSegment, JobArchive, JobContent, JobPins, SegmentBlob,
+    SegmentBlock, TaskContent,
 };
 pub use roster::{Restarts, Roster, RosterMember};
 pub use task_table::{ScannedTask, TaskTable};

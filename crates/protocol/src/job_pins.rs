@@ -18,7 +18,9 @@ pub struct PinJob {
     /// What to do.
     pub change: PinChange,
 }
-shard_call!(PinJob, "job.pin", Anyone, Result<Option<JobPin>, JobLookupError>, |this, n| this.job.shard(n));
+shard_call!(PinJob, "job.pin", Anyone, Result<Option<JobPin>, JobLookupError>, |this, n| this
+    .job
+    .shard(n));
 
 /// A change to a job's pin.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use kiln_net::{Access, Call, Lane};
 use kiln_types::ShardId;
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +25,46 @@ pub struct Meters {
     pub commits: Histogram,
     /// What each user's tasks that have ended used.
     pub users: BTreeMap<Arc<str>, UserMeters>,
+    /// How everyone's jobs ended.
+    pub jobs: JobOutcomes,
+    /// When the credential expires with which each user last submitted, in Unix seconds.
+    pub credential_expiries: BTreeMap<Arc<str>, u64>,
+}
+
+/// How many jobs have ended in each way.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct JobOutcomes {
+    /// With those that took an earlier result.
+    pub succeeded: u64,
+    /// With single commands that exited with an error.
+    pub failed: u64,
+    /// Cancelled by a client.
+    pub cancelled: u64,
+    /// These do not count as failed.
+    pub deadline_exceeded: u64,
+}
+
+impl JobOutcomes {
+    /// Each count, with its name.
+    pub fn named(self) -> [(&'static str, u64); 4] {
+        [
+            ("succeeded", self.succeeded),
+            ("failed", self.failed),
+            ("cancelled", self.cancelled),
+            ("deadline_exceeded", self.deadline_exceeded),
+        ]
+    }
+}
+
+/// Asks a node when its credential expires, in Unix seconds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetExpiry;
+
+impl Call for GetExpiry {
+    const METHOD: &'static str = "node.expiry";
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Anyone;
+    type Reply = u64;
 }
 
 /// What one user's tasks that have ended used.
@@ -35,6 +76,8 @@ pub struct UserMeters {
     pub tasks_reused: u64,
     /// How long their attempts held slots. One that was lost or cancelled reports none.
     pub slot_time: Duration,
+    /// How their jobs ended.
+    pub jobs: JobOutcomes,
 }
 
 /// How many of some times fell between each two of [`Self::BOUNDS_US`].

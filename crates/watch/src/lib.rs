@@ -28,12 +28,16 @@ pub use failure::failure_path;
 pub use kiln_protocol::watch::{
     AttemptRecord, Fate, JobView, PEEK_BYTES, Select, TaskStatus, TaskView, TasksPage,
 };
-pub use kiln_protocol::{CauseTotal, MissCause, Misses, search::{JobFilter, JobState, Pattern}};
+pub use kiln_protocol::{
+    CauseTotal, MissCause, Misses,
+    search::{JobFilter, JobState, Pattern},
+};
 pub use label::{fate_word, job_word, label, task_word, time};
 pub use logs::{LogFollower, LogLine, LogTail, log_tail};
 pub use misses::{cause_text, misses, misses_json};
 pub use queries::{
-    JobList, ids_beginning_with, jobs, jobs_between, latest_job, latest_named, one_task, page, peek, rerun, search,
+    JobList, ids_beginning_with, jobs, jobs_between, latest_job, latest_named, one_task, page,
+    peek, rerun, search,
 };
 pub use selector::TaskSelector;
 pub use tasks::Tasks;

@@ -6,8 +6,8 @@ use futures::future::try_join_all;
 use kiln_client::{Client, Error};
 use kiln_protocol::search::{JobFilter, PAGE_JOBS, Pattern, SearchJobs};
 use kiln_protocol::watch::{
-    AttemptSnapshot, FindJobs, GetTasks, JobLookupError, JobView, JobsCursor, Peek,
-    PeekVia, Rerun, Select, TaskView, TasksPage,
+    AttemptSnapshot, FindJobs, GetTasks, JobLookupError, JobView, JobsCursor, Peek, PeekVia, Rerun,
+    Select, TaskView, TasksPage,
 };
 use kiln_types::{AttemptId, JobId, NodeId, ParseError, ShardId, Span, TaskId};
 

@@ -49,7 +49,7 @@ pub(crate) fn job(views: Vec<TaskView>) -> Tasks {
         elapsed: views[0].history.ended,
         user: String::new(),
         options: Default::default(),
-pin: None,
+        pin: None,
         submitted_unix_us: 0,
         counts: Default::default(),
         running: 0,

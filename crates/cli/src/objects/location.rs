@@ -42,7 +42,8 @@ impl FromStr for Location {
 
 /// The handle that `text` is. One that is damaged is an error, and is not taken for a job's name.
 pub fn handle_in(text: &str) -> Result<Option<Handle>, String> {
-    let hash = text.strip_prefix("blob-").or(text.strip_prefix("tree-")).and_then(|it| it.get(..16));
+    let hash =
+        text.strip_prefix("blob-").or(text.strip_prefix("tree-")).and_then(|it| it.get(..16));
     let is_meant = hash.is_some_and(|it| it.bytes().all(|byte| byte.is_ascii_hexdigit()));
     is_meant.then(|| text.parse::<Handle>().map_err(|error| error.to_string())).transpose()
 }

@@ -45,7 +45,9 @@ fn describe(name: &str, what: &Wanted) -> Value {
         Wanted::Item(Item::File { object, executable }) => {
             (json!({ "kind": "file", "executable": executable }), Some(object))
         }
-        Wanted::Item(Item::Symlink(target)) => (json!({ "kind": "symlink", "target": target }), None),
+        Wanted::Item(Item::Symlink(target)) => {
+            (json!({ "kind": "symlink", "target": target }), None)
+        }
     };
     json["name"] = name.into();
     json["bytes"] = size_bytes(what).into();

@@ -56,7 +56,10 @@ pub async fn pin(context: &Context, PinArgs { target, duration, label }: PinArgs
     let handle = match target {
         PinTarget::Object(handle) => handle,
         PinTarget::Job(job) => {
-            ensure!(label.is_none(), Usage("a job is listed by its name, and takes no --label".into()));
+            ensure!(
+                label.is_none(),
+                Usage("a job is listed by its name, and takes no --label".into())
+            );
             let job = whole_job(&client, job).await?;
             let left = client.pin_job(job, duration).await?.left;
             let json = json!({ "job": job.to_string(), "pinned": true });

@@ -9,15 +9,15 @@ use std::{
 };
 
 use anyhow::Result;
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream};
 use kiln_client::{Client, NodeStatus, PoolStatus, ShardStatus};
 use kiln_protocol::{
-    meters::{GetMeters, Histogram, Meters, UserMeters},
+    meters::{GetExpiry, GetMeters, Histogram, Meters, UserMeters},
     pools::PoolTokenUse,
 };
-use kiln_store::Stats;
+use kiln_store::{Statement, Stats, UNLIMITED_BYTES};
 use kiln_types::ShardId;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{
     health::{ClusterHealth, HealthReport},
@@ -31,6 +31,7 @@ pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 /// default scrape timeout of ten seconds.
 const ROSTER_MAX_WAIT: Duration = Duration::from_secs(5);
 const MAX_WAIT: Duration = Duration::from_secs(3);
+const NODES_AT_ONCE: usize = 256;
 
 /// A metric's name, its help, and how to read it from a `T`. A counter's name ends in `_total`.
 type Metric<T, V = u64> = (&'static str, &'static str, fn(&T) -> V);
@@ -109,17 +110,23 @@ pub async fn gather(client: &Client) -> String {
     page.single("up", "Whether any shard's leader answered.", status.is_some().into());
     if let Some(status) = status {
         // Transient nodes have no series of their own, since each new name would add a dozen.
-        let nodes = status.nodes.iter().filter(|it| !it.transient).cloned().collect();
-        let (report, stores, meters) = tokio::join!(
+        let nodes = status.nodes.iter().filter(|it| !it.transient);
+        let nodes = Vec::from_iter(nodes.cloned());
+        let (report, stores, expiries, meters, accounts) = tokio::join!(
             HealthReport::of(client, status, MAX_WAIT),
-            storage::ask_nodes(client, nodes, MAX_WAIT),
+            storage::ask_nodes(client, nodes.clone(), MAX_WAIT),
+            ask_for_expiries(client, nodes),
             ask_leaders(client),
+            timeout(MAX_WAIT, client.store().usage()),
         );
         let report = HealthReport { stores, ..report };
         page.cluster(&report);
         page.shards(&report);
         page.times(&meters);
         page.users(&meters);
+        page.outcomes(&meters);
+        page.quotas(&accounts.ok().and_then(Result::ok).unwrap_or_default());
+        page.expiries(client, &meters, expiries);
         page.each(OF_POOLS, "pool", report.status.pools.iter().map(|it| (it.name.clone(), it)));
         let pools = report.status.pools.iter();
         let tokens = pools.filter_map(|it| Some((it.name.clone(), it.token.as_ref()?)));
@@ -138,6 +145,16 @@ async fn ask_leaders(client: &Client) -> Vec<(String, Meters)> {
     };
     let asks = Vec::from_iter(ShardId::all(client.leaders().shard_count()).map(ask));
     join_all(asks).await.into_iter().flatten().collect()
+}
+
+/// When the credential of each node that answers in time expires.
+async fn ask_for_expiries(client: &Client, nodes: Vec<NodeStatus>) -> BTreeMap<String, u64> {
+    let ask = |node: NodeStatus| async move {
+        Some((node.name, client.leaders().network().call(node.address, &GetExpiry).await.ok()?))
+    };
+    let answers = stream::iter(nodes.into_iter().filter(|it| it.up).map(ask));
+    let answers = answers.buffer_unordered(NODES_AT_ONCE).take_until(sleep(MAX_WAIT));
+    answers.filter_map(std::future::ready).collect().await
 }
 
 #[derive(Default)]
@@ -232,6 +249,52 @@ impl MetricsPage {
                 }
             }
         }
+    }
+
+    fn outcomes(&mut self, leaders: &[(String, Meters)]) {
+        self.header("jobs_total", "Jobs that have ended, by outcome.", "counter");
+        for (shard, meters) in leaders {
+            for (outcome, count) in meters.jobs.named() {
+                self.sample("jobs_total", &[("outcome", outcome), ("shard", shard)], count);
+            }
+        }
+        self.header("user_jobs_total", "The user's jobs that have ended, by outcome.", "counter");
+        for (shard, meters) in leaders {
+            for (user, used) in &meters.users {
+                for (outcome, count) in used.jobs.named() {
+                    let labels = [("user", &**user), ("outcome", outcome), ("shard", shard)];
+                    self.sample("user_jobs_total", &labels, count);
+                }
+            }
+        }
+    }
+
+    fn quotas(&mut self, accounts: &[Statement]) {
+        let used = |it: &Statement| it.usage.total_bytes().saturating_add(it.reserved_bytes);
+        let used = accounts.iter().map(|it| (it.user.to_string(), used(it)));
+        self.family("user_stored_bytes", "What counts against the user's quota.", "user", used);
+        let limited = accounts.iter().filter(|it| it.quota_bytes != UNLIMITED_BYTES);
+        let quotas = limited.map(|it| (it.user.to_string(), it.quota_bytes));
+        self.family("user_quota_bytes", "The user's storage quota, if any.", "user", quotas);
+    }
+
+    /// Credentials are renewed away from the cluster, so a user's is known only from their submits.
+    fn expiries(
+        &mut self,
+        client: &Client,
+        leaders: &[(String, Meters)],
+        nodes: BTreeMap<String, u64>,
+    ) {
+        let mut users = BTreeMap::<String, u64>::new();
+        for (user, &expiry) in leaders.iter().flat_map(|(_, it)| &it.credential_expiries) {
+            let latest = users.entry(user.to_string()).or_default();
+            *latest = expiry.max(*latest);
+        }
+        users.insert(client.user().into(), client.credential().identity().expires_s);
+        let help = "When the credential expires that the user last used.";
+        self.family("user_credential_expiry_timestamp_seconds", help, "user", users);
+        let help = "When the node's credential expires.";
+        self.family("node_credential_expiry_timestamp_seconds", help, "node", nodes);
     }
 
     fn each<'a, T: 'a>(

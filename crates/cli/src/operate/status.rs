@@ -1,6 +1,6 @@
 //! `kiln status`.
 
-use std::time::Duration;
+use std::{process::ExitCode, time::Duration};
 
 use anyhow::Result;
 use futures::future::join_all;
@@ -17,6 +17,7 @@ use super::{
 };
 use crate::{
     Context,
+    errors::UNREACHABLE_CODE,
     output::{note, table},
 };
 
@@ -31,7 +32,14 @@ const STORE_MAX_WAIT: Duration = Duration::from_secs(1);
 /// `kiln storage`.
 const MAX_STORES_ASKED: usize = 100;
 
-pub async fn show(context: &Context) -> Result<()> {
+#[derive(clap::Args)]
+pub struct StatusArgs {
+    /// Exits with 1 if the cluster is degraded, and with 69 if it is unavailable.
+    #[arg(long)]
+    check: bool,
+}
+
+pub async fn show(context: &Context, StatusArgs { check }: StatusArgs) -> Result<ExitCode> {
     let client = context.connect().await?;
     let explain_delay = async {
         sleep(EXPLAIN_AFTER).await;
@@ -48,7 +56,12 @@ pub async fn show(context: &Context) -> Result<()> {
     let header = ["NODE", "STATE", "RUNNING", "SLOTS", "MACHINE", "ADDRESS", "LABELS"];
     let nodes = table(header, report.status.nodes.iter().map(node_row));
     let text = [nodes, summary(&report).join("\n"), verdict(&report).join("\n")];
-    context.print(to_json(&report)?, text.join("\n\n"))
+    context.print(to_json(&report)?, text.join("\n\n"))?;
+    Ok(match report.health() {
+        ClusterHealth::Degraded if check => ExitCode::FAILURE,
+        ClusterHealth::Unavailable if check => UNREACHABLE_CODE.into(),
+        _ => ExitCode::SUCCESS,
+    })
 }
 
 /// The JSON of `kiln status`, for the web page. If a quorum is lost, this reports the outage

@@ -4,7 +4,8 @@ use anyhow::Result;
 use kiln_client::{Client, Error};
 use kiln_types::Span;
 use kiln_watch::{
-    Misses, PathStep, Select, SlotUse, TaskView, Tasks, TimeSplit, critical_path, label, task_word, time,
+    Misses, PathStep, Select, SlotUse, TaskView, Tasks, TimeSplit, critical_path, label, task_word,
+    time,
 };
 use serde_json::{Value, json};
 

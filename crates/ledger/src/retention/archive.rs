@@ -4,7 +4,12 @@
 //! A segment expires whole, but for its pinned jobs. Its entry stays for as long again, so that its rows say that their jobs have
 //! expired. Then the entry is forgotten, and a sweep removes the rows that are left without one.
 
-use std::{collections::{BTreeMap, BTreeSet}, ops::Range, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 use imbl::OrdMap;
 use kiln_types::{JobId, Object, RootTags};

@@ -203,7 +203,8 @@ fn a_pin_keeps_one_job_of_a_segment_for_its_time_and_then_leaves_nothing_behind(
             (0..2).for_each(|_| expire(rig, DAY * day));
             jobs.map(|job| (rig.ledger.has_job(job), rig.ledger.gone(job)))
         };
-        let (kept, expired, unknown) = ((true, None), (false, Some(JobGone::Expired)), (false, None));
+        let (kept, expired, unknown) =
+            ((true, None), (false, Some(JobGone::Expired)), (false, None));
         assert_eq!(on_day(&mut rig, 0), [kept; 3]);
         assert_eq!(on_day(&mut rig, 8), [kept, kept, expired]);
         assert_eq!(on_day(&mut rig, 89), [kept, kept, unknown]);

@@ -9,7 +9,10 @@ use std::{
 
 use anyhow::{Context, Result};
 use kiln_net::{Credential, Identity, Problems, Router};
-use kiln_protocol::trust::{ListMethods, Renew};
+use kiln_protocol::{
+    meters::GetExpiry,
+    trust::{ListMethods, Renew},
+};
 use tokio::{sync::watch, task::spawn_blocking, time::timeout};
 
 /// All the nodes that were planned together expire together, so they say so well before.
@@ -25,7 +28,8 @@ pub(crate) fn serve(
     problems: Problems,
 ) {
     let (identity, renewals) = watch::channel(credential.identity().clone());
-    tokio::spawn(report_expiry(renewals, problems));
+    tokio::spawn(report_expiry(renewals.clone(), problems));
+    router.on_call(move |_, GetExpiry| std::future::ready(renewals.borrow().expires_s));
     router.on_call(move |_, Renew { certificates_pem }| {
         let (credential, path, identity) = (credential.clone(), path.clone(), identity.clone());
         let renew = move || -> Result<()> {

@@ -84,7 +84,10 @@ impl StoreClient {
     /// Like [`Self::labelled`], but a label that a user has `given` replaces the earlier one.
     pub fn labelled_by_user(&self, given: Option<String>, otherwise: &str) -> Self {
         let label = |text| PinLabel { text, is_given: true }.into();
-        given.map_or_else(|| self.labelled(otherwise), |it| Self { label: label(it), ..self.clone() })
+        given.map_or_else(
+            || self.labelled(otherwise),
+            |it| Self { label: label(it), ..self.clone() },
+        )
     }
 
     /// How long it waits for holders or the catalog before it fails.

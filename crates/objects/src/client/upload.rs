@@ -27,7 +27,7 @@ use crate::{
     StoreError,
     cluster::{Cluster, CopyGoal, HoldOutcome, Shipment},
     error::Result,
-    wire::{CommitUpload, PinLabel, GetFingerprints, WritePack},
+    wire::{CommitUpload, GetFingerprints, PinLabel, WritePack},
 };
 
 /// An upload that nobody pins or uses is kept for this long.

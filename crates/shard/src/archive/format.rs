@@ -15,7 +15,10 @@ use kiln_types::{Home, JobId, Object, PackId, RootTags};
 use kiln_upgrade::{ReadError, Stored};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{references::{Need, objects_of, reusable_roots}, summaries::{JobSummary, SegmentSummary}};
+use super::{
+    references::{Need, objects_of, reusable_roots},
+    summaries::{JobSummary, SegmentSummary},
+};
 
 /// A job that weighs more is stored a second time without its inner tasks, so that a join or a listing
 /// need not decode them all.
@@ -154,7 +157,14 @@ fn append_job(out: &mut Vec<u8>, id: JobId, job: &Job, outline: Option<Outline>)
     let root = outline.is_some().then(|| append(out, &JOB, &job.without_inner_tasks()));
     let whole = append(out, &JOB, outline.as_ref().unwrap_or(job));
     let root = root.unwrap_or(whole.clone());
-    IndexEntry { job: id, user: job.user.clone(), root, whole, contents, summary: JobSummary::of(job) }
+    IndexEntry {
+        job: id,
+        user: job.user.clone(),
+        root,
+        whole,
+        contents,
+        summary: JobSummary::of(job),
+    }
 }
 
 /// The job's objects of one kind, each once, in lists that each fit in a block. They are sorted, so

@@ -147,7 +147,8 @@ impl SummaryCache {
     /// Drops the summaries of segments that `archive` has had, and no longer has.
     pub(crate) fn keep_only(&self, archive: &JobArchive) {
         let Cached { segments, size_bytes } = &mut *self.0.lock();
-        let is_gone = |&number: &u32, _: &mut _| archive.segments(number..number + 1).next().is_none();
+        let is_gone =
+            |&number: &u32, _: &mut _| archive.segments(number..number + 1).next().is_none();
         *size_bytes -= segments.extract_if(.., is_gone).map(|it| it.1.size_bytes()).sum::<usize>();
     }
 

@@ -10,7 +10,10 @@ use kiln_ledger::{Archival, ArchiveBatch, Ledger, LedgerCommand};
 use kiln_protocol::NotLeader;
 use tokio::time::{Instant, timeout_at};
 
-use super::{BlobError, HistorySettings, StoredBlob, format, off_thread, references::failing_code, summaries::SegmentSummary};
+use super::{
+    BlobError, HistorySettings, StoredBlob, format, off_thread, references::failing_code,
+    summaries::SegmentSummary,
+};
 use crate::{
     ShardServices,
     leader::{Inbox, LeaderCall},

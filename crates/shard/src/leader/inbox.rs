@@ -1,8 +1,9 @@
 //! How other tasks send messages and questions to a shard's leader, and wait for its answers.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use kiln_protocol::{NotLeader, audit};
+use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::{Leader, Message};
@@ -24,6 +25,8 @@ pub(crate) struct Inbox {
     pub(crate) summaries: archive::summaries::SummaryCache,
     /// Tells the archive's writer that a user who has heavy recent jobs has submitted another.
     pub(crate) make_way: Arc<Notify>,
+    /// See [`kiln_protocol::meters::Meters`]. Only enrolled people can be in it, which bounds it.
+    pub(crate) credential_expiries: Arc<Mutex<BTreeMap<Arc<str>, u64>>>,
     /// Pays for the messages that are sent this way, if they are a user's.
     time_budget: Option<TimeBudget>,
 }
@@ -36,6 +39,7 @@ impl Inbox {
             archive,
             summaries: Default::default(),
             make_way: Arc::default(),
+            credential_expiries: Arc::default(),
             time_budget: None,
         }
     }

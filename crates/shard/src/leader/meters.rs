@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use kiln_ledger::Ledger;
+use kiln_ledger::{Ledger, Task};
 use kiln_net::{Peer, Role};
 use kiln_protocol::{
-    meters::Meters,
+    meters::{JobOutcomes, Meters},
     watch::{Fate, TaskStatus},
 };
-use kiln_types::{Phase, Span, TaskId};
+use kiln_types::{FailureKind, Outcome, Phase, Span, TaskId};
 
 use super::Leader;
+use crate::archive::references::failing_code;
 
 const MAX_USERS: usize = 10_000;
 /// Further users are counted together under this name, which no credential can have.
@@ -29,10 +30,15 @@ impl Leader {
         if task.spec.options.is_for_client() {
             return;
         }
-        let (Meters { queueing, tasks, users, .. }, history) = (&mut self.meters, &task.history);
+        let (Meters { queueing, tasks, users, jobs, .. }, history) =
+            (&mut self.meters, &task.history);
         let is_named = users.len() < MAX_USERS || users.contains_key(&job.user);
         let user =
             users.entry(if is_named { job.user.clone() } else { OTHER_USERS.into() }).or_default();
+        if id.is_root() {
+            count_outcome(jobs, task);
+            count_outcome(&mut user.jobs, task);
+        }
         let computing: Span = history.attempts.iter().map(|it| it.phases[Phase::Computing]).sum();
         user.slot_time += Duration::from(computing);
         user.tasks_reused += u64::from(history.status == TaskStatus::Reused);
@@ -50,4 +56,15 @@ impl Leader {
         meters.users.retain(|name, _| asker.role != Role::User || **name == asker.name);
         meters
     }
+}
+
+fn count_outcome(jobs: &mut JobOutcomes, root: &Task) {
+    *match root.outcome() {
+        Some(Outcome::Succeeded(_)) if failing_code(root).is_none() => &mut jobs.succeeded,
+        Some(Outcome::Failed(it)) if it.kind == FailureKind::Deadline => {
+            &mut jobs.deadline_exceeded
+        }
+        Some(Outcome::Cancelled) => &mut jobs.cancelled,
+        _ => &mut jobs.failed,
+    } += 1;
 }

@@ -48,7 +48,9 @@ pub(super) async fn change(
     };
     let (action, number) = match (change, before.map(|it| it.number)) {
         (PinChange::Keep(_), number) => (AuditAction::PinJob, number.unwrap_or(0)),
-        (PinChange::End(number), current) if current == Some(number) => (AuditAction::Unpin, number),
+        (PinChange::End(number), current) if current == Some(number) => {
+            (AuditAction::Unpin, number)
+        }
         (PinChange::End(_), _) => return Ok(Ok(before)),
     };
     let event = audit::on_others(&peer, action, &owner, job).map(|it| it.in_request(number));

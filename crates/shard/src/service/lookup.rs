@@ -47,7 +47,9 @@ pub(crate) async fn find<T: Send + 'static>(
     let asker: Asker = asker.into();
     let (asker_here, view_here) = (asker.clone(), view.clone());
     let query = move |leader: &Leader, state: &ShardState| match state.ledger.job(id) {
-        Some(job) if !asker_here.may_have(&job.user, job.options.is_public) => Err(JobLookupError::Forbidden),
+        Some(job) if !asker_here.may_have(&job.user, job.options.is_public) => {
+            Err(JobLookupError::Forbidden)
+        }
         Some(job) => {
             view_here(job, leader.unix_us()).map(JobLocation::Viewed).ok_or(JobLookupError::Unknown)
         }

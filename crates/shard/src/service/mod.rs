@@ -21,9 +21,9 @@ use std::sync::Arc;
 use kiln_net::{Peer, Role, Router};
 use kiln_protocol::{
     Cancel, CatalogRead, CatalogWrite, ClaimKeys, Delete, GetProgress, GetRoster, Gossip,
-    Recompute, ShardCall,
+    NotLeader, Recompute, ShardCall,
     control::ControlStream,
-    meters::GetMeters,
+    meters::{GetMeters, Meters},
     outcomes::{
         ArgumentPacks, GetArgumentPacks, GetMarkers, GetOutcomes, GetStagedNames, IsLive,
         OUTCOMES_BYTES,
@@ -34,6 +34,7 @@ use kiln_types::{Home, Outcome, TaskId};
 
 use crate::{
     LocalShards,
+    access::may_act_for,
     leader::{Inbox, Leader, LeaderCall},
     state::ShardState,
 };
@@ -64,9 +65,7 @@ impl LocalShards {
             let roster = inbox.ask_confirmed(|leader, state| leader.roster_view(state)).await?;
             Ok(if peer.role == Role::User { roster.redacted() } else { roster })
         });
-        self.route(router, |inbox, peer, GetMeters { .. }| async move {
-            inbox.ask(move |leader, _| leader.meters_for(&peer)).await
-        });
+        self.route(router, |inbox, peer, GetMeters { .. }| meters(inbox, peer));
         self.route(router, job_pins::change);
         self.route(router, drain::take_step);
         self.route(router, |inbox, _, call: GetOutcomes| async move {
@@ -132,6 +131,13 @@ impl LocalShards {
             }
         });
     }
+}
+
+async fn meters(inbox: Inbox, peer: Arc<Peer>) -> Result<Meters, NotLeader> {
+    let mut credential_expiries = inbox.credential_expiries.lock().clone();
+    credential_expiries.retain(|user, _| may_act_for(&peer, user));
+    let meters = inbox.ask(move |leader, _| leader.meters_for(&peer)).await?;
+    Ok(Meters { credential_expiries, ..meters })
 }
 
 fn first_outcomes(state: &ShardState, tasks: &[TaskId]) -> Vec<Outcome> {

@@ -41,6 +41,7 @@ const FOR_USERS: &[&str] = &[
     "job.submit",
     "job.tasks",
     "job.why",
+    "node.expiry",
     "node.revoked_nodes",
     "shard.meters",
     "shard.roster",
@@ -131,7 +132,7 @@ fn only_a_jobs_owner_or_an_operator_may_join_or_cancel_it() {
     let start_of_id = &done[..done.len() - 4];
     assert_eq!(cluster.kiln(&["join", start_of_id, "--cluster", &ada]).ok()["result"], 3);
     // If eve could look the whole id up, she would be told that it is forbidden.
-    cluster.kiln(&["join", start_of_id, "--cluster", &eve]).fails("other");
+    cluster.kiln(&["join", start_of_id, "--cluster", &eve]).fails("unknown_task");
     cluster.kiln(&["cluster", "revoke", "ada", "--cluster", &eve]).fails("forbidden");
     assert_eq!(cluster.kiln(&["join", &done, "--cluster", &boss]).ok()["result"], 3);
     cluster.kiln(&["cancel", &live, "--cluster", &boss]).ok();

@@ -124,7 +124,9 @@ impl Search {
             None => ((u64::MAX, JobId([0; 16])), u64::MAX),
             Some(JobsCursor::Live(unix_us)) => ((unix_us, JobId([0; 16])), u64::MAX),
             Some(JobsCursor::Finished(sequence)) => ((0, JobId([0; 16])), sequence),
-            Some(JobsCursor::Archived(..)) => return JobsPage { next: from, ..JobsPage::default() },
+            Some(JobsCursor::Archived(..)) => {
+                return JobsPage { next: from, ..JobsPage::default() };
+            }
         };
         let live = ledger.live_jobs(live_before).map(|(at, id)| (id, JobsCursor::Live(at)));
         let recent = ledger.recent_jobs(finished_before);
@@ -203,7 +205,8 @@ impl Search {
                 return (chosen, Some(JobsCursor::Archived(number, 0)));
             }
             steps += 1;
-            if !may_have_match(segment) || with_pins.as_ref().is_some_and(|it| !it.contains(&number))
+            if !may_have_match(segment)
+                || with_pins.as_ref().is_some_and(|it| !it.contains(&number))
             {
                 continue;
             }
@@ -292,7 +295,8 @@ pub(super) async fn ids_between(
     });
     let (mut found, others) = listed.await?;
     for id in others.into_iter().take(FOUND_IDS) {
-        found.extend(find(&inbox, reader.clone(), id, JobDetail::Root, move |_, _| Some(id)).await?);
+        found
+            .extend(find(&inbox, reader.clone(), id, JobDetail::Root, move |_, _| Some(id)).await?);
     }
     Ok(found)
 }

@@ -41,10 +41,13 @@ impl LocalShards {
         self.route(router, naming::name);
         self.route(router, naming::objects);
         self.route(router, |inbox, peer, call: GetTasks| async move {
-            let page =
-                find_current(&inbox, Asker::reader(peer), call.job, JobDetail::AllTasks, move |job, unix_us| {
-                    Some(views::tasks(job, &call, unix_us))
-                });
+            let page = find_current(
+                &inbox,
+                Asker::reader(peer),
+                call.job,
+                JobDetail::AllTasks,
+                move |job, unix_us| Some(views::tasks(job, &call, unix_us)),
+            );
             let page = page.await?;
             inbox
                 .ask(|_, ShardState { ledger, .. }| {

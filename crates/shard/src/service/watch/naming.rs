@@ -57,12 +57,13 @@ fn list(job: &Job, (first, listed): (u32, u32)) -> JobObjectsPage {
 pub(super) async fn name(inbox: Inbox, peer: Arc<Peer>, call: NameInJob) -> LookupReply<Naming> {
     let (asker, NameInJob { job: id, handle, from }) = (peer.clone(), call);
     inbox.confirm().await?;
-    let found = find(&inbox, Asker::reader(peer.clone()), id, JobDetail::AllTasks, move |job, _| {
-        let found = search(job, handle, from as usize).map(|it| (job.has_started_afresh(), it));
-        let event = || audit::on_others(&asker, AuditAction::ReadJobs, &job.user, id);
-        let event = found.is_ok().then(event).flatten();
-        Some((found, event))
-    });
+    let found =
+        find(&inbox, Asker::reader(peer.clone()), id, JobDetail::AllTasks, move |job, _| {
+            let found = search(job, handle, from as usize).map(|it| (job.has_started_afresh(), it));
+            let event = || audit::on_others(&asker, AuditAction::ReadJobs, &job.user, id);
+            let event = found.is_ok().then(event).flatten();
+            Some((found, event))
+        });
     let (has_lost_data, object) = match audited(&inbox, found.await?).await? {
         Ok(Ok(found)) => found,
         Ok(Err(naming)) => return Ok(Ok(naming)),

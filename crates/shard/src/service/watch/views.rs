@@ -76,7 +76,7 @@ pub(super) fn job_view(id: JobId, job: &Job, unix_us: u64) -> JobView {
         id,
         user: job.user.to_string(),
         options: job.options.clone(),
-pin: None,
+        pin: None,
         call: call_view(&root.spec),
         status: root.history.status,
         submitted_unix_us: activity.submitted_unix_us,
