@@ -60,6 +60,9 @@ pub struct NodeStatus {
     pub quarantined: bool,
     /// Whether it leads a shard.
     pub leader: bool,
+    /// Whether other nodes reach the replicas through it.
+    #[serde(default)]
+    pub relay: bool,
     /// How many live attempts it has.
     pub running: u32,
     /// How many tasks it runs at once.
@@ -133,6 +136,7 @@ impl ClusterStatus {
                 *sessions += u16::from(seen.connected && seen.is_up());
                 (node.up, node.ready) = (node.up || seen.connected, *sessions == shard_count);
                 node.leader |= view.leader == id;
+                node.relay |= view.relays.contains(&node.address);
                 node.draining |= seen.draining;
                 node.wire_version = node.wire_version.max(seen.wire_version);
                 node.running += seen.running;
@@ -208,6 +212,7 @@ impl NodeStatus {
             draining: false,
             quarantined: false,
             leader: false,
+            relay: false,
             running: 0,
             wire_version: None,
             slots,
@@ -253,7 +258,16 @@ fn a_node_that_only_one_shard_has_given_up_is_known_to_be_lost_to_it() {
         });
         let (nodes, (waiting, waiting_by_labels, counters, pools)) =
             (entry.into_iter().collect(), Default::default());
-        RosterView { leader: id, nodes, waiting, waiting_by_labels, counters, pools, generation: 0 }
+        RosterView {
+            leader: id,
+            nodes,
+            waiting,
+            waiting_by_labels,
+            counters,
+            pools,
+            generation: 0,
+            relays: Vec::new(),
+        }
     };
     // The second is how a leader that has just been elected sees every node.
     let seen = [

@@ -32,7 +32,7 @@ pub use event::{LogCommand, Replica, ReplicaEvent};
 pub use forcing::{RecoveryPlan, ReplicaPlace, plan_recovery};
 pub use operator::{
     FORCE_RECOVER_METHOD, HARMLESS_METHODS, OperatorError, bootstrap, has_had_leader,
-    is_bootstrapped, status_at, status_via,
+    is_bootstrapped, status_at,
 };
 pub use replica::leadership::{Leadership, LeadershipLost, MAX_COMMAND_BYTES};
 pub use replicas::{Replicas, addresses_of_replicas};

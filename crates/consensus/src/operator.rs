@@ -206,12 +206,3 @@ pub async fn status_at(
 ) -> Result<Vec<ReplicaStatus>, OperatorError> {
     ask(network, address, GetStatus).await
 }
-
-/// The same, asked by way of the node at `via`.
-pub async fn status_via(
-    network: &Network,
-    via: SocketAddr,
-    address: SocketAddr,
-) -> Result<Vec<ReplicaStatus>, NetError> {
-    network.call_via(via, address, &GetStatus).await
-}

@@ -39,12 +39,20 @@ pub(crate) enum FrameKind {
     Ping,
     Pong,
     Message,
+    /// Opens a circuit on a trunk.
+    Open,
+    /// Says how much more of a circuit has been read.
+    Credit,
+    /// See [`Relays::publish`](crate::Relays::publish).
+    News,
 }
 
 impl FrameKind {
     fn from_byte(byte: u8) -> Option<Self> {
         use FrameKind::*;
-        [Request, Reply, Error, HangUp, Ping, Pong, Message].get(usize::from(byte)).copied()
+        [Request, Reply, Error, HangUp, Ping, Pong, Message, Open, Credit, News]
+            .get(usize::from(byte))
+            .copied()
     }
 }
 

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 
-use crate::{NetError, Pipe};
+use crate::{NetError, Pipe, relay::Class};
 
 /// Raised whenever any message of any crate changes its encoding. Two versions never talk.
 pub const WIRE_VERSION: u16 = 13;
@@ -14,12 +14,13 @@ pub(crate) const PROTOCOL: &[u8] = b"kiln";
 
 const MAGIC: [u8; 4] = *b"KILN";
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Purpose {
     ControlCalls,
     BulkCalls,
     Stream { method: String },
     Tunnel { to: std::net::SocketAddr },
+    Trunk { class: Class, is_relays: bool },
 }
 
 pub(crate) type Verdict = Result<(), NetError>;

@@ -20,6 +20,7 @@ mod network;
 mod outbox;
 mod patience;
 mod problems;
+mod relay;
 mod responder;
 mod router;
 mod self_wakes;
@@ -44,6 +45,7 @@ pub use hello::WIRE_VERSION;
 pub use network::Network;
 pub use patience::Patience;
 pub use problems::{MAX_PROBLEM_BYTES, MAX_PROBLEMS, Problem, Problems};
+pub use relay::{Prover, Relays};
 pub use router::Router;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use stream::{Arrivals, Receiver, Sender};
@@ -110,7 +112,7 @@ impl std::fmt::Display for Role {
 }
 
 /// Who is at the other end of a connection.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Peer {
     /// The user's or the node's name.
     pub name: String,
@@ -165,6 +167,8 @@ pub trait Stream: 'static {
     const METHOD: &'static str;
     /// Who may open it.
     const ACCESS: Access;
+    /// Whether it carries only small messages with deadlines. Through a relay, those wait behind no others.
+    const IS_URGENT: bool = false;
     /// What the side that opened it sends.
     type Up: Serialize + DeserializeOwned + Send + 'static;
     /// What the side that accepted it sends.

@@ -16,12 +16,13 @@ use tokio::{
 };
 
 use crate::{
-    Backlog, Call, Lane, NetError, Patience, Pipe, Precedence, Problems, Receiver, Sender, Stream,
-    Transport,
+    Backlog, Call, Lane, NetError, Patience, Pipe, Precedence, Problems, Receiver, Relays, Sender,
+    Stream, Transport,
     caller::Caller,
     frame::{EncodedFrame, FrameKind},
     hello::{self, Purpose},
     links::Links,
+    relay::Class,
     shared_bytes, stream,
 };
 
@@ -34,7 +35,9 @@ const CHECK_SILENT_EVERY: Duration = Duration::from_millis(50);
 const POOLED_CONNECTIONS: usize = 512;
 
 type Dial = Shared<oneshot::Receiver<Result<Arc<Caller>, NetError>>>;
-type Pool = Mutex<BTreeMap<(SocketAddr, Lane), Pooled>>;
+type Pool = Mutex<BTreeMap<PoolKey, Pooled>>;
+/// The last part says whether the connection goes through a relay.
+type PoolKey = (SocketAddr, Lane, bool);
 
 enum Pooled {
     /// It keeps the connection that has gone silent, if any. A peer that is only slow will answer on
@@ -83,6 +86,7 @@ pub struct Network {
     links: Arc<Links>,
     precedence: Precedence,
     has_slack: bool,
+    relays: Option<Relays>,
 }
 
 impl Network {
@@ -97,6 +101,7 @@ impl Network {
             links: Arc::default(),
             precedence: Precedence::Node,
             has_slack: true,
+            relays: None,
         }
     }
 
@@ -110,6 +115,27 @@ impl Network {
         Self { precedence, ..self.clone() }
     }
 
+    /// The same network, for calls and streams to replicas. They go through `relays` whenever those are in use.
+    pub fn through(&self, relays: &Relays) -> Self {
+        Self { relays: Some(relays.clone()), ..self.clone() }
+    }
+
+    fn relays(&self) -> Option<&Relays> {
+        self.relays.as_ref().filter(|it| it.is_in_use())
+    }
+
+    fn key(&self, to: SocketAddr, lane: Lane) -> PoolKey {
+        (to, lane, self.relays().is_some())
+    }
+
+    /// Closes the pooled connections that are idle, go through no relay, and lead to a peer that `is_unwanted`.
+    pub(crate) fn close_idle(&self, is_unwanted: impl Fn(SocketAddr, Lane) -> bool) {
+        let mut pool = self.pool.lock();
+        pool.retain(|&(to, lane, is_relayed), it| {
+            is_relayed || !is_unwanted(to, lane) || !it.is_idle()
+        });
+    }
+
     /// Waits this much longer for a silent peer before dialling it again, except for Raft. A peer that
     /// is silent to one node of a large cluster is probably late with all, and would get later if they
     /// all dialled.
@@ -119,7 +145,8 @@ impl Network {
 
     /// What [`Self::set_slack`] has set, if it applies to this network.
     pub fn slack(&self) -> Duration {
-        if self.has_slack && self.precedence != Precedence::Replica {
+        // A new circuit costs its replica next to nothing.
+        if self.has_slack && self.precedence != Precedence::Replica && self.relays().is_none() {
             *self.links.slack.lock()
         } else {
             Duration::ZERO
@@ -196,14 +223,14 @@ impl Network {
 
     /// Whether a call to `to` would find a connection open, or being opened.
     pub fn is_connected(&self, to: SocketAddr, lane: Lane) -> bool {
-        self.pool.lock().contains_key(&(to, lane))
+        self.pool.lock().contains_key(&self.key(to, lane))
     }
 
     /// Whether a call to `to` would have to wait: its connection has gone silent, or is being opened.
     /// See also [`Self::is_busy`].
     pub fn is_unresponsive(&self, to: SocketAddr, lane: Lane) -> bool {
         let pool = self.pool.lock();
-        pool.get(&(to, lane)).is_some_and(|it| it.caller().is_none_or(|it| it.is_silent()))
+        pool.get(&self.key(to, lane)).is_some_and(|it| it.caller().is_none_or(|it| it.is_silent()))
     }
 
     /// Whether the machine at `to` is cut off or has lost power, which takes about half a second to
@@ -229,10 +256,11 @@ impl Network {
         let dialler = self.dialler();
         let task = async move {
             let purpose = Purpose::Stream { method: S::METHOD.into() };
+            let class = if S::IS_URGENT { Class::Urgent } else { Class::Ordinary };
             // One that nobody awaits any more must give up its place in the node's line.
             let dialled = tokio::select! {
                 biased;
-                dialled = dialler.dial(to, purpose) => dialled,
+                dialled = dialler.dial(to, purpose, class) => dialled,
                 () = answer.closed() => return,
             };
             match dialled {
@@ -249,9 +277,9 @@ impl Network {
     }
 
     fn pooled(&self, to: SocketAddr, lane: Lane) -> Pooled {
-        let mut pool = self.pool.lock();
-        let open = pool.get(&(to, lane)).and_then(Pooled::caller).filter(|it| !it.is_closed());
-        let silent = match (open.cloned(), pool.get(&(to, lane))) {
+        let (key, mut pool) = (self.key(to, lane), self.pool.lock());
+        let open = pool.get(&key).and_then(Pooled::caller).filter(|it| !it.is_closed());
+        let silent = match (open.cloned(), pool.get(&key)) {
             (Some(caller), _) if caller.is_healthy(self.slack()) => return Pooled::Open(caller),
             // A dial that has ended and is still here was dropped by its runtime.
             (silent, Some(Pooled::Dialling(dial, _))) if dial.peek().is_none() => {
@@ -264,9 +292,9 @@ impl Network {
         pool.extract_if(.., |_, pooled| pooled.is_idle()).take(excess).for_each(drop);
         let (answer, dial) = oneshot::channel();
         let dial = dial.shared();
-        pool.insert((to, lane), Pooled::Dialling(dial.clone(), silent.clone()));
+        pool.insert(key, Pooled::Dialling(dial.clone(), silent.clone()));
         drop(pool);
-        let task = connect(self.dialler(), Arc::downgrade(&self.pool), (to, lane), answer);
+        let task = connect(self.dialler(), Arc::downgrade(&self.pool), key, answer);
         self.transport.spawn(lane, self.precedence, task.boxed());
         Pooled::Dialling(dial, silent)
     }
@@ -276,14 +304,40 @@ impl Network {
         self.with_own_connections()
     }
 
-    async fn dial(&self, to: SocketAddr, purpose: Purpose) -> Result<Box<dyn Pipe>, NetError> {
+    async fn dial(
+        &self,
+        to: SocketAddr,
+        purpose: Purpose,
+        class: Class,
+    ) -> Result<Box<dyn Pipe>, NetError> {
+        match self.relays() {
+            // It is boxed, to keep every connection's task small.
+            Some(relays) => self.greet(to, purpose, Box::pin(relays.connect(to, class))).await,
+            None => self.dial_directly(to, purpose).await,
+        }
+    }
+
+    pub(crate) async fn dial_directly(
+        &self,
+        to: SocketAddr,
+        purpose: Purpose,
+    ) -> Result<Box<dyn Pipe>, NetError> {
+        self.greet(to, purpose, self.transport.connect_as(to, self.precedence)).await
+    }
+
+    async fn greet(
+        &self,
+        to: SocketAddr,
+        purpose: Purpose,
+        connect: impl Future<Output = Result<Box<dyn Pipe>, NetError>>,
+    ) -> Result<Box<dyn Pipe>, NetError> {
         tracing::trace!(?purpose, %to, "dialling");
         let dial = async {
-            let mut pipe = self.transport.connect_as(to, self.precedence).await?;
+            let mut pipe = connect.await?;
             hello::write(&mut pipe, &purpose).await?;
             // Calls are sent right after the hello, which saves a round trip, and their `Caller` reads
             // the server's answer.
-            if let Purpose::Stream { .. } = purpose {
+            if let Purpose::Stream { .. } | Purpose::Trunk { .. } = purpose {
                 hello::verdict(&mut pipe).await?;
             }
             Ok(pipe)
@@ -299,14 +353,14 @@ impl Network {
 async fn connect(
     dialler: Network,
     pool: Weak<Pool>,
-    (to, lane): (SocketAddr, Lane),
+    key @ (to, lane, _): PoolKey,
     answer: oneshot::Sender<Result<Arc<Caller>, NetError>>,
 ) {
-    let purpose = match lane {
-        Lane::Control => Purpose::ControlCalls,
-        Lane::Bulk => Purpose::BulkCalls,
+    let (purpose, class) = match lane {
+        Lane::Control => (Purpose::ControlCalls, Class::Ordinary),
+        Lane::Bulk => (Purpose::BulkCalls, Class::Bulk),
     };
-    let pipe = match dialler.dial(to, purpose).await {
+    let pipe = match dialler.dial(to, purpose, class).await {
         Ok(pipe) => pipe,
         Err(error) => {
             // Later calls wait for this dial, so the peer's whole cluster does not try again at once.
@@ -315,9 +369,9 @@ async fn connect(
             }
             if let Some(pool) = pool.upgrade() {
                 let mut pool = pool.lock();
-                let silent = pool.remove(&(to, lane)).and_then(|it| it.caller().cloned());
+                let silent = pool.remove(&key).and_then(|it| it.caller().cloned());
                 let open = silent.filter(|it| !it.is_closed());
-                pool.extend(open.map(|it| ((to, lane), Pooled::Open(it))));
+                pool.extend(open.map(|it| (key, Pooled::Open(it))));
             }
             _ = answer.send(Err(error));
             return;
@@ -326,13 +380,13 @@ async fn connect(
     let (caller, drive) = Caller::new(pipe, (to, lane), dialler.epoch, dialler.links);
     let caller = Arc::new(caller);
     if let Some(pool) = pool.upgrade() {
-        pool.lock().insert((to, lane), Pooled::Open(caller.clone()));
+        pool.lock().insert(key, Pooled::Open(caller.clone()));
     }
     let _ = answer.send(Ok(caller));
     drive.await;
     let Some(pool) = pool.upgrade() else { return };
     let mut pool = pool.lock();
-    if matches!(pool.get(&(to, lane)), Some(Pooled::Open(caller)) if caller.is_closed()) {
-        pool.remove(&(to, lane));
+    if matches!(pool.get(&key), Some(Pooled::Open(caller)) if caller.is_closed()) {
+        pool.remove(&key);
     }
 }

@@ -12,6 +12,7 @@ use crate::{
     crowd::Crowd,
     frame::{EncodedFrame, FrameKind},
     hello::{self, Purpose, Verdict},
+    relay::Class,
     responder, shared_bytes, stream,
 };
 
@@ -20,6 +21,8 @@ type CallHandler = dyn Fn(Arc<Peer>, Bytes) -> Result<ReplyFuture, NetError> + S
 type StreamHandler = dyn Fn(Arc<Peer>, Box<dyn Pipe>) -> BoxFuture<'static, ()> + Send + Sync;
 type TunnelHandler =
     dyn Fn(Arc<Peer>, SocketAddr, Box<dyn Pipe>) -> BoxFuture<'static, ()> + Send + Sync;
+type TrunkHandler =
+    dyn Fn(Arc<Router>, Class, Box<dyn Pipe>) -> BoxFuture<'static, ()> + Send + Sync;
 type Gate = dyn Fn(&Peer, &str) -> bool + Send + Sync;
 
 /// Whose connection is being served.
@@ -37,6 +40,7 @@ pub struct Router {
     calls: BTreeMap<&'static str, (Lane, Access, Box<CallHandler>)>,
     streams: BTreeMap<&'static str, (Access, Box<StreamHandler>)>,
     pub(crate) tunnels: Option<Box<TunnelHandler>>,
+    pub(crate) trunks: Option<Box<TrunkHandler>>,
     gate: Option<Box<Gate>>,
 }
 
@@ -117,6 +121,10 @@ impl Router {
             if let Purpose::Tunnel { .. } = purpose {
                 admit(Access::Node, "tunnels", peer)?;
             }
+            if let Purpose::Trunk { .. } = purpose {
+                admit(Access::Node, "relays", peer)?;
+                self.trunks.as_ref().ok_or_else(|| unknown("relays"))?;
+            }
             Ok(purpose)
         });
         hello::write(pipe, &purpose.as_ref().map(drop)).await?;
@@ -124,7 +132,7 @@ impl Router {
     }
 
     pub(crate) async fn serve_after_hello(
-        &self,
+        self: &Arc<Self>,
         pipe: Box<dyn Pipe>,
         visitor: Visitor,
         purpose: Purpose,
@@ -140,6 +148,11 @@ impl Router {
             Purpose::Tunnel { to } => {
                 if let Some(handler) = &self.tunnels {
                     handler(visitor.peer, to, pipe).await;
+                }
+            }
+            Purpose::Trunk { class, .. } => {
+                if let Some(handler) = &self.trunks {
+                    handler(self.clone(), class, pipe).await;
                 }
             }
             Purpose::Stream { method } => {

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use tokio::io::{copy_bidirectional, duplex};
 use tokio_util::sync::CancellationToken;
 
-use crate::{NetError, Network, Peer, Pipe, Role, Router, Transport};
+use crate::{Identity, NetError, Network, Peer, Pipe, Prover, Role, Router, Transport, hello};
 
 const PIPE_BYTES: usize = 256 << 10;
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -78,6 +78,11 @@ impl Endpoint {
     /// A new pool of connections that are made in this endpoint's name.
     pub fn network(&self) -> Network {
         Network::new(Arc::new(self.clone()))
+    }
+
+    /// What it has in place of a credential.
+    pub fn prover(&self) -> Arc<dyn Prover> {
+        Arc::new(Trusting(self.peer.clone()))
     }
 
     /// Starts to accept connections.
@@ -150,6 +155,30 @@ impl Transport for Endpoint {
         if is_cut(self.address) || is_cut(to) {
             pending().await
         }
+    }
+}
+
+/// Stands in for a credential where there is no TLS. It takes each peer's word for who they are.
+pub struct Trusting(pub Peer);
+
+#[async_trait::async_trait]
+impl Prover for Trusting {
+    fn secret(&self) -> [u8; 32] {
+        blake3::hash(self.0.name.as_bytes()).into()
+    }
+
+    async fn shake_hands(
+        &self,
+        mut pipe: Box<dyn Pipe>,
+        _: bool,
+    ) -> Result<(Box<dyn Pipe>, Identity), NetError> {
+        hello::write(&mut pipe, &self.0).await?;
+        let who = Identity { expires_s: u64::MAX, ..Identity::of(hello::read(&mut pipe).await?) };
+        Ok((pipe, who))
+    }
+
+    fn guard(&self, _: &Identity, pipe: Box<dyn Pipe>) -> Result<Box<dyn Pipe>, NetError> {
+        Ok(pipe)
     }
 }
 

@@ -31,6 +31,8 @@ pub struct RosterView {
     pub pools: Vec<crate::pools::PoolView>,
     /// How many times the shard's recovery has been forced.
     pub generation: u64,
+    /// Where the cluster's relays listen. Only shard 0 says.
+    pub relays: Vec<std::net::SocketAddr>,
 }
 
 impl RosterView {

@@ -25,6 +25,7 @@ pub struct ControlStream;
 impl Stream for ControlStream {
     const METHOD: &'static str = "shard.control";
     const ACCESS: Access = Access::Node;
+    const IS_URGENT: bool = true;
     type Up = Vec<ControlRequest>;
     type Down = Vec<ControlOrder>;
 }

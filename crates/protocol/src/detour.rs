@@ -29,10 +29,9 @@ const SEEK_EVERY: Duration = Duration::from_secs(1);
 const NODES_PER_SEEK: usize = 3;
 
 /// The calls that nodes make by way of each other. None depends on which node makes it.
-const FORWARDED: [&str; 18] = [
+const FORWARDED: [&str; 17] = [
     "catalog.read",
     "catalog.write",
-    "consensus.status",
     "leaders.who",
     "node.info",
     "node.ping_peers",
@@ -88,8 +87,8 @@ impl Leaders {
             let is_a_nodes = matches!(C::ACCESS, Access::Node);
             assert!(!is_a_nodes || may_forward(C::METHOD), "add this call to FORWARDED");
         }
-        let mut direct = pin!(self.network().call(leader, request));
-        if self.is_client() || !may_forward(C::METHOD) {
+        let mut direct = pin!(self.to_replicas().call(leader, request));
+        if self.is_client() || self.relays_in_use().is_some() || !may_forward(C::METHOD) {
             return direct.await;
         }
         let (via, early) = tokio::select! {
@@ -179,7 +178,7 @@ impl Leaders {
         let mut nodes = [self.nodes_to_ask(), self.acquaintances()].concat();
         nodes.retain(|&node| node != leader);
         let count = self.contacts_per_search().min(NODES_PER_SEEK).min(nodes.len());
-        let first = detour.next_contact.fetch_add(count, Relaxed) + self.relay_turn();
+        let first = detour.next_contact.fetch_add(count, Relaxed) + self.first_detour();
         let asked = nodes.iter().cycle().skip(first % nodes.len().max(1)).take(count);
         let network = self.network();
         let ask = async |via| network.call_via(via, leader, &WhoLeads).await.map(|_| via);

@@ -21,10 +21,10 @@ use tokio::{
 };
 
 use crate::{
-    CatalogRead, CatalogWrite, JOIN_POLL, Join, ShardCall, Submit,
+    JOIN_POLL, Join, ShardCall, Submit,
+    bulletin::{GetBulletins, Relaying},
     detour::{Detour, may_forward},
     session::{PROBE_TIMEOUT, SUSPECT_AFTER},
-    trust::ListRevoked,
 };
 
 /// The time between two searches for a leader that is known to be gone. It is longer in a large
@@ -46,7 +46,8 @@ const LATER_ANSWERS_WITHIN: Duration = Duration::from_millis(100);
 const SLACK_PER_NODE: Duration = Duration::from_millis(10);
 const SLACK_ABOVE_NODES: u32 = 32;
 const MAX_SLACK: Duration = Duration::from_secs(20);
-const RELAY_ABOVE_NODES: u32 = 2_000;
+/// A try through a relay costs a replica no handshake, so tries may be this many times as frequent as searches.
+const RELAYED_TRIES_PER_SEARCH: u32 = 25;
 const CONTACTS_PER_SEARCH: usize = 3;
 const LOG_MISMATCH_EVERY: Duration = Duration::from_secs(60);
 const CALL_TIMEOUT: Duration = JOIN_POLL.saturating_mul(4);
@@ -110,6 +111,9 @@ pub struct NoLeader {
 #[derive(Clone)]
 pub struct Leaders {
     network: Network,
+    /// The same, through relays if the cluster has any.
+    pub(crate) to_replicas: Network,
+    pub(crate) relaying: Option<Arc<Relaying>>,
     contacts: Arc<[SocketAddr]>,
     /// Whom to ask when the contacts and the leaders are all gone or out of reach.
     acquaintances: watch::Sender<Vec<SocketAddr>>,
@@ -139,8 +143,8 @@ struct Backoff {
     roster_size: AtomicU32,
     /// A random factor between 0.5 and 1.5 for the time between searches.
     jitter: f64,
-    /// Picks this node's relay among the contacts.
-    relay_turn: AtomicU32,
+    /// Picks the contact that this node asks first for a detour.
+    first_detour: u16,
 }
 
 impl Backoff {
@@ -156,6 +160,8 @@ impl Backoff {
 #[derive(Default)]
 struct Search {
     last: Option<Instant>,
+    /// When searches were first and last put off, because relays would bring the news.
+    put_off: Option<(Instant, Instant)>,
     next_contact: usize,
     /// Whether no node answered the last search.
     was_in_vain: bool,
@@ -180,6 +186,8 @@ impl Leaders {
     /// `contacts` are any of the cluster's nodes, of which one must be up.
     pub fn new(network: Network, contacts: Vec<SocketAddr>, shard_count: u16) -> Self {
         Self {
+            to_replicas: network.clone(),
+            relaying: None,
             network,
             contacts: contacts.into(),
             acquaintances: watch::Sender::default(),
@@ -204,7 +212,7 @@ impl Leaders {
             began: Instant::now(),
             roster_size: AtomicU32::new(0),
             jitter,
-            relay_turn: u32::from(seed as u16).into(),
+            first_detour: seed as u16,
         };
         let search = Search { next_contact: usize::from(seed as u16), ..Search::default() };
         Self { backoff: Some(backoff.into()), search: Arc::new(search.into()), ..self }
@@ -224,25 +232,6 @@ impl Leaders {
         }
     }
 
-    /// A contact that leads no shard, if this is a node of a cluster that is large enough to need one.
-    pub fn relay(&self) -> Option<SocketAddr> {
-        let backoff =
-            self.backoff.as_ref().filter(|it| it.roster_size.load(Relaxed) > RELAY_ABOVE_NODES)?;
-        let leads =
-            |node| self.known.iter().any(|it| it.borrow().is_some_and(|it| it.address == node));
-        let first = backoff.relay_turn.load(Relaxed) as usize;
-        let mut in_turn = (0..self.contacts.len())
-            .map(|step| self.contacts[(first + step) % self.contacts.len()]);
-        in_turn.find(|&contact| !leads(contact))
-    }
-
-    pub(crate) fn abandon_relay(&self, relay: SocketAddr) {
-        let place = self.contacts.iter().position(|&contact| contact == relay);
-        if let Some((backoff, place)) = self.backoff.as_ref().zip(place) {
-            backoff.relay_turn.store(place as u32 + 1, Relaxed);
-        }
-    }
-
     /// Whether this is not a node. A node outlasts any refusal, and a client reports it.
     pub fn is_client(&self) -> bool {
         self.backoff.is_none()
@@ -253,8 +242,8 @@ impl Leaders {
     }
 
     /// A number that differs between nodes, so that they do not all ask the same contact.
-    pub(crate) fn relay_turn(&self) -> usize {
-        self.backoff.as_ref().map_or(0, |it| it.relay_turn.load(Relaxed) as usize)
+    pub(crate) fn first_detour(&self) -> usize {
+        self.backoff.as_ref().map_or(0, |it| it.first_detour.into())
     }
 
     /// The contacts, and the known leaders, which may outlive every contact that was configured.
@@ -331,6 +320,15 @@ impl Leaders {
         &self.network
     }
 
+    /// The network for calls and streams to replicas, which goes through relays if the cluster has any.
+    pub fn to_replicas(&self) -> &Network {
+        &self.to_replicas
+    }
+
+    pub(crate) fn address(&self) -> Option<SocketAddr> {
+        self.address
+    }
+
     /// Whether the node at `address` answers a trivial call, which never queues behind data.
     pub async fn ping(&self, address: SocketAddr) -> bool {
         self.network.call(address, &WhoLeads).await.is_ok()
@@ -363,19 +361,20 @@ impl Leaders {
         self.network.serve_tunnels(router, move |to| {
             known.iter().any(|leader| leader.borrow().is_some_and(|it| it.address == to))
         });
-        self.serve_relay::<ListRevoked>(router);
-        self.serve_relay::<CatalogWrite>(router);
-        self.serve_relay::<CatalogRead>(router);
+        self.serve_relays(router);
         let this = self.clone();
         router.on_call(move |_, Announce { shard, leader }| {
             this.learn(shard, leader);
+            this.relays().into_iter().for_each(|it| it.note_call_from(leader.address));
             this.announced.notify_waiters();
             std::future::ready(())
         });
-        let known = self.known.clone();
-        router.on_call(move |_, WhoLeads| {
-            std::future::ready(known.iter().map(|leader| *leader.borrow()).collect::<Vec<_>>())
-        });
+        let this = self.clone();
+        router.on_call(move |_, WhoLeads| std::future::ready(this.known_leaders()));
+    }
+
+    pub(crate) fn known_leaders(&self) -> Vec<Option<LeaderRef>> {
+        self.known.iter().map(|leader| *leader.borrow()).collect()
     }
 
     /// Tells the node at `to` who leads, in the background. If that fails, it will have to search.
@@ -403,13 +402,16 @@ impl Leaders {
             return;
         }
         let Some(known) = self.known.get(usize::from(shard.0)) else { return };
-        known.send_if_modified(|known| {
+        let is_new = known.send_if_modified(|known| {
             let is_later = known.is_none_or(|known| known.term < leader.term);
             if is_later {
                 *known = Some(leader);
             }
             is_later
         });
+        if is_new {
+            self.tell_relays();
+        }
     }
 
     /// Follows the latest known leader of `shard`.
@@ -454,7 +456,7 @@ impl Leaders {
                 }
                 let is_new = last_leader.replace(leader).is_some_and(|last| last != leader);
                 let is_held = matches!(reply, Some(None))
-                    && !self.network.is_unresponsive(leader.address, Lane::Control);
+                    && !self.to_replicas.is_unresponsive(leader.address, Lane::Control);
                 if outlasts_slowness && (is_new || is_held || self.network.is_busy(leader.address))
                 {
                     patience.renew();
@@ -501,13 +503,16 @@ impl Leaders {
     /// Call this after a failed call. It returns when another leader is known, or when it is time
     /// to try the same one again.
     pub async fn wait_before_retry(&self, known: &mut watch::Receiver<Option<LeaderRef>>) {
-        let gap = self.search_gap();
+        let gap = match self.awaits_news() {
+            true => SEARCH_EVERY.max(self.search_gap() / RELAYED_TRIES_PER_SEARCH),
+            false => self.search_gap(),
+        };
         let earliest_retry = Instant::now() + gap;
         let search = async {
             if gap > SEARCH_EVERY {
                 sleep(gap - SEARCH_EVERY).await;
             }
-            self.search(gap).await;
+            self.search(self.search_gap()).await;
             sleep_until(earliest_retry).await;
         };
         tokio::select! {
@@ -520,7 +525,7 @@ impl Leaders {
 
     /// Whether `leader` is unresponsive, and has not said that this is because it is busy.
     pub(crate) fn may_be_cut_from(&self, leader: SocketAddr, lane: Lane) -> bool {
-        self.network.is_unresponsive(leader, lane) && !self.network.is_busy(leader)
+        self.to_replicas.is_unresponsive(leader, lane) && !self.network.is_busy(leader)
     }
 
     /// Searches now and then while a call to `leader` is slow, and at the full rate if it is silent.
@@ -536,9 +541,43 @@ impl Leaders {
         }
     }
 
+    /// Whether this node's relays will tell it of a new leader.
+    fn awaits_news(&self) -> bool {
+        self.relays().is_some_and(|it| it.is_in_touch())
+    }
+
+    /// A search costs a contact a handshake. So a node that awaits news searches only if none has come for
+    /// longer than an election takes.
+    fn puts_search_off(&self) -> bool {
+        if !self.awaits_news() {
+            return false;
+        }
+        let (mut search, now) = (self.search.lock(), Instant::now());
+        let recent = search.put_off.filter(|&(_, last)| now < last + SUSPECT_AFTER);
+        let first = recent.map_or(now, |(first, _)| first);
+        search.put_off = Some((first, now));
+        now < first + SUSPECT_AFTER + self.search_gap()
+    }
+
+    /// Asks `contact` who leads. A node asks for its bulletins too, so that it need not dial those leaders.
+    async fn ask_who_leads(&self, contact: SocketAddr) -> Result<Vec<Option<LeaderRef>>, NetError> {
+        let is_small = |it: &Arc<Backoff>| {
+            (1..=self.relay_above_nodes()).contains(&it.roster_size.load(Relaxed))
+        };
+        let bulletins = async {
+            if self.relaying.is_some() && !self.backoff.as_ref().is_some_and(is_small) {
+                let answer = self.network.call(contact, &GetBulletins).await;
+                answer.into_iter().flatten().for_each(|bulletin| self.post(bulletin));
+            }
+        };
+        futures::future::join(self.network.call(contact, &WhoLeads), bulletins).await.0
+    }
+
     /// Asks a few nodes who leads, unless someone else is asking or has just done so.
     async fn search(&self, at_most_every: Duration) {
-        if self.search.lock().last.is_some_and(|last| last.elapsed() < at_most_every) {
+        if self.puts_search_off()
+            || self.search.lock().last.is_some_and(|last| last.elapsed() < at_most_every)
+        {
             return;
         }
         let Some(_turn) = self.searching.try_take(2 * SEARCH_TIMEOUT) else { return };
@@ -558,9 +597,7 @@ impl Leaders {
         let (firsts, rest): (Vec<&SocketAddr>, Vec<_>) =
             in_turn.partition(|it| machines.insert(it.ip()));
 
-        let ask = |&to| async move {
-            (to, timeout(SEARCH_TIMEOUT, self.network.call(to, &WhoLeads)).await)
-        };
+        let ask = |&to| async move { (to, timeout(SEARCH_TIMEOUT, self.ask_who_leads(to)).await) };
         let mut unasked = firsts.into_iter().chain(rest);
         let mut answers: FuturesUnordered<_> =
             unasked.by_ref().take(count).chain(&last_resort).map(ask).collect();

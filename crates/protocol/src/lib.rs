@@ -29,6 +29,7 @@ macro_rules! shard_call {
 }
 
 pub mod audit;
+mod bulletin;
 mod cluster;
 pub mod control;
 mod detour;
@@ -44,13 +45,13 @@ mod objects;
 pub mod open_jobs;
 pub mod outcomes;
 pub mod pools;
-mod relay;
 mod reuse;
 pub mod search;
 pub mod session;
 pub mod trust;
 pub mod watch;
 
+pub use bulletin::{Bulletin, RELAY_ABOVE_NODES, Relay};
 pub use cluster::{
     DrainNode, DrainStep, GetConfig, GetNodeInfo, GetNodeStats, GetRoster, Gossip, Identify,
     Liveness, MeasureWakeDelay, NodeProcess, NodeStats, PingPeers, RosterEntry, RosterView,
@@ -66,7 +67,6 @@ pub use objects::{
     CatalogRead, CatalogWrite, LiveObjects, LiveObjectsCursor, LiveObjectsPage, LostJobs,
     MAX_MISSING, MissingPacks, ObjectOwner, Recompute, Recovery,
 };
-pub use relay::Relayable;
 pub use reuse::{ClaimKeys, GetProgress, KeyClaim, TaskProgress};
 
 /// The node asked does not lead the shard, or stopped leading before it could answer.
@@ -103,8 +103,7 @@ fn fuzz_protocol_wire() {
         call::<Gossip>(),
         call::<CatalogWrite>(),
         call::<CatalogRead>(),
-        call::<relay::Relayed<CatalogWrite>>(),
-        call::<relay::Relayed<CatalogRead>>(),
+        call::<bulletin::GetBulletins>(),
         call::<LiveObjects>(),
         call::<Recompute>(),
         call::<ClaimKeys>(),

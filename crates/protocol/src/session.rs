@@ -12,7 +12,7 @@ use std::{
 
 use kiln_net::{Access, Revoked, Stream};
 use kiln_types::{
-    AttemptId, Hint, NodeInfo, NodeRef, Object, Outcome, ShardId, Spec, TaskId, TryId, WriterId,
+    AttemptId, Hint, NodeInfo, Object, Outcome, ShardId, Spec, TaskId, TryId, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +29,7 @@ pub const RUN_LEASE: Duration = Duration::from_secs(8);
 /// A leader replaces the attempts of a node that has been silent for this long, and a node looks
 /// for another leader.
 pub const SUSPECT_AFTER: Duration = Duration::from_secs(3);
-/// How long a node has to answer another that probes it for a leader.
+/// How long a node has to answer another that probes it.
 pub const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The size limit for an attempt event, a submit or a write to the catalog. A larger one would not
@@ -84,8 +84,6 @@ pub enum NodeRequest {
     Load(LoadReport),
     /// All of the node's current problems. It is sent whenever they change.
     Problems(Vec<String>),
-    /// The nodes of an [`Order::Probe`] that did not answer.
-    Unreachable(Vec<NodeRef>),
 }
 
 /// A node's load, with a sequence number. Reports travel on both of a session's connections, so one
@@ -205,10 +203,8 @@ pub enum Order {
     /// Ends the session, since its leadership has ended, and leaves the connections open. If the same
     /// replica leads again, the node says hello on them, and needs no handshake.
     Lapsed,
-    /// Asks the node to tell another who leads.
-    AnnounceTo(SocketAddr),
-    /// Asks the node to ping these others, and to report any that do not answer in [`PROBE_TIMEOUT`].
-    Probe(Vec<NodeRef>),
+    /// The shard's replicas, and the cluster's relays. It is sent only if there are any of those.
+    Bulletin(Arc<crate::Bulletin>),
     /// Runs an attempt. It is made by `Scheduler::start` in `scheduler/tasks.rs`.
     Start(Start),
     /// Repeats a stop of the control connection, so that no later order here can overtake it. A parent

@@ -160,6 +160,7 @@ impl Worker {
 
     /// Joins every shard and takes work, on the current runtime.
     pub fn start(&self, runner: Arc<dyn Runner>) {
+        tokio::spawn(self.0.leaders.clone().run_relays());
         for shard in ShardId::all(self.0.leaders.shard_count()) {
             tokio::spawn(session::maintain(self.0.clone(), shard, runner.clone()));
         }

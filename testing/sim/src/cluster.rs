@@ -58,6 +58,7 @@ pub(crate) fn random_shape(rng: &mut Rng, layers: Layers, node_count: usize) -> 
         replica_count: pick(rng, &[3, 3, 3, 4, 4, 4, 5]).min(node_count),
         slots: rng.random_range(1..=4),
         max_waiting_guests: pick(rng, &[1, 4, 1000, 1000]),
+        relay_above_nodes: kiln_protocol::RELAY_ABOVE_NODES,
         consensus: if rng.random_bool(0.3) { ConsensusConfig::default() } else { hurried },
     }
 }

@@ -29,6 +29,8 @@ pub(crate) struct HistoryData {
     pub cached: BTreeMap<TaskId, SpecHash>,
     /// The stragglers that a leader proposed a speculative attempt for, each with where in the log it asked.
     pub speculated: BTreeSet<(AttemptId, u64)>,
+    /// The machines whose nodes a leader has ever given up.
+    pub lost_machines: BTreeSet<Machine>,
     /// Every attempt that reached a node.
     pub received: BTreeSet<AttemptId>,
     /// The attempts that are on a node now, started or not.

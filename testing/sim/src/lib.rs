@@ -7,6 +7,7 @@
 //! - `changes` changes a shard's members, and aims faults at each step of that.
 //! - `half_working` has the faults that pings do not show, and their deadlines.
 //! - `waits` checks that no task waits where it need not.
+//! - `relays` runs a farm that uses relays, and aims faults at those.
 //! - `commits` checks a run of consensus alone.
 //! - `history` is what clients and guests saw, and `check` holds it against the promises.
 
@@ -20,6 +21,7 @@ mod half_working;
 mod history;
 mod node;
 mod operator;
+mod relays;
 mod seeds;
 mod tap;
 mod waits;

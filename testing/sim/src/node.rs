@@ -12,7 +12,7 @@ use std::{
 use kiln_consensus::{
     ConsensusConfig, LogCommand, MemberStatus, MemoryDisk, Replica, ReplicaStatus, Replicas,
 };
-use kiln_net::{Network, Peer, Role, Router};
+use kiln_net::{Network, Peer, Role, Router, testing::Trusting};
 use kiln_protocol::{Leaders, session::FolderStamp};
 use kiln_shard::{LocalShards, MemoryBlobs, MemoryResults, ShardEntry};
 use kiln_types::{Incarnation, NodeId, NodeInfo, NodeRef};
@@ -53,6 +53,7 @@ pub(crate) struct SimConfig {
     pub replica_count: usize,
     pub slots: u32,
     pub max_waiting_guests: usize,
+    pub relay_above_nodes: u32,
     pub consensus: ConsensusConfig,
     pub results: MemoryResults,
     pub blobs: MemoryBlobs,
@@ -249,9 +250,11 @@ impl Boot {
 
     async fn start_all(&self, calls: Network, router: &mut Router, shown: StatusSource) {
         let (machine, node, shape) = (self.machine, self.info.node, self.shape.clone());
+        let peer = Peer { name: self.info.name.clone(), role: Role::Node };
         let leaders = Leaders::new(calls.clone(), shape.contacts, shape.shard_count)
             .with_backoff(node.incarnation.0)
-            .with_address(node.address);
+            .with_address(node.address)
+            .with_relays(Arc::new(Trusting(peer)), shape.relay_above_nodes, node.incarnation.0);
         let started = self.open_replicas::<ShardEntry>(calls, router, shown).await;
         let worker = kiln_worker::WorkerConfig {
             info: self.info.clone(),

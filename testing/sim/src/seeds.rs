@@ -22,6 +22,10 @@ pub enum Scenario {
     Consensus,
     /// Jobs, beside one lasting fault that pings do not show, or a slowness that must not be taken for one.
     HalfWorking,
+    /// Jobs in a farm that uses relays, under faults that come at random.
+    Relays,
+    /// The same farm, with one lasting fault of a relay, for which no other node may be blamed.
+    FailedRelay,
     /// Releases and everyday jobs on many small nodes and eight shards, with no faults. No task may wait needlessly.
     Waits,
 }
@@ -36,6 +40,8 @@ impl Scenario {
             Self::Changes => run_changes(seed, Layers::All),
             Self::Consensus => run_changes(seed, Layers::Consensus),
             Self::HalfWorking => crate::half_working::run(seed),
+            Self::Relays => crate::relays::run(seed),
+            Self::FailedRelay => crate::relays::run_failed_relay(seed),
             Self::Waits => crate::waits::run(seed),
         }
     }

@@ -13,7 +13,10 @@ use kiln_shard::ShardEntry;
 use kiln_types::ShardId;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::history::{History, HistoryData};
+use crate::{
+    history::{History, HistoryData},
+    machine::network::machine_at,
+};
 
 /// States are compared once in this many entries.
 const STATE_EVERY: u64 = 200;
@@ -78,6 +81,8 @@ impl Tap {
             for command in entry.commands() {
                 if let LedgerCommand::Speculate { of, .. } = command {
                     self.history.lock().speculated.insert((*of, self.length));
+                } else if let LedgerCommand::Lose { node, .. } = command {
+                    self.history.lock().lost_machines.insert(machine_at(node.address));
                 }
             }
             self.hash = hash((self.hash, postcard::to_stdvec(entry).ok()));

@@ -65,7 +65,12 @@ fn serve(config: StandInConfig) -> Result<kiln_net::Server> {
     let listener = Listener::bind(address)?.with_backlog(network.backlog().clone());
     let leaders = Leaders::new(network.clone(), contacts, shard_count)
         .with_backoff(info.node.incarnation.0)
-        .with_address(address);
+        .with_address(address)
+        .with_relays(
+            Arc::new(credential.clone()),
+            kiln_protocol::RELAY_ABOVE_NODES,
+            info.node.incarnation.0,
+        );
     let worker = Worker::new(worker_config(&info), leaders.clone());
     let wiring = Wiring {
         network,

@@ -87,6 +87,7 @@ pub fn with_shared_settings(own: NodeConfig, file: &ClusterFile, shared: NodeCon
         canonical_nans: shared.canonical_nans,
         adds_fourth_replica: shared.adds_fourth_replica,
         replicas_on: shared.replicas_on,
+        relay_above_nodes: shared.relay_above_nodes,
         ..own
     }
 }

@@ -104,6 +104,13 @@ impl<C> Leadership<C> {
         })
     }
 
+    /// Where the shard's replicas listen, however far behind they are.
+    pub fn replica_addresses(&self) -> Vec<std::net::SocketAddr> {
+        self.leader.running.metric(|it| {
+            it.membership_config.membership().nodes().map(|(_, member)| member.address).collect()
+        })
+    }
+
     /// Transfers leadership to the first of `nodes` that can take it, and returns whether another
     /// replica now leads. It does not if that node only half works.
     pub async fn transfer_to(&self, nodes: &[NodeId]) -> bool {

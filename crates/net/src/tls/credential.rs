@@ -57,6 +57,8 @@ pub struct Credential {
     cluster_id: u64,
     configs: Arc<RwLock<(Arc<ClientConfig>, Arc<ServerConfig>)>>,
     revocations: Revocations,
+    /// See [`Prover::secret`](crate::Prover::secret).
+    pub(super) pass_secret: [u8; 32],
     pub(super) trusts_expired_nodes: bool,
 }
 
@@ -81,6 +83,7 @@ impl Credential {
             (None, [_, _pool, _sponsor]) => return Err(CredentialError::PoolNotAllowed),
             (None, _) => return Err(damaged("it names nobody")),
         };
+        let pass_secret = blake3::derive_key("kiln 2027-01 passes for relays", key.secret_der());
         let client = client_config(roots.clone(), chain.clone(), key.clone_key());
         let configs = (client.map_err(damaged)?.into(), server_config(roots, chain, key)?.into());
         let (configs, revocations) = (Arc::new(configs.into()), Revocations::default());
@@ -91,6 +94,7 @@ impl Credential {
             cluster_id,
             configs,
             revocations,
+            pass_secret,
             trusts_expired_nodes: false,
         })
     }

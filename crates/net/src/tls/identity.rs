@@ -5,6 +5,7 @@
 use std::time::{Duration, SystemTime};
 
 use rustls::pki_types::CertificateDer;
+use serde::{Deserialize, Serialize};
 use webpki::EndEntityCert;
 
 use super::{CredentialError, Principal, pool::sponsored_identity};
@@ -19,7 +20,7 @@ pub(super) const SPONSOR_URI: &str = "kiln:sponsor";
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// Whom a credential is for, and until when.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     /// Its name and role.
     pub holder: Peer,
@@ -53,7 +54,7 @@ impl Identity {
         Ok(Self::of(Peer { name: name.into(), role }))
     }
 
-    pub(super) fn of(holder: Peer) -> Self {
+    pub(crate) fn of(holder: Peer) -> Self {
         let sponsors = Vec::new();
         Self {
             holder,

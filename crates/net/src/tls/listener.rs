@@ -39,6 +39,7 @@ use crate::{
     allowance::{Allowance, UserLimiters},
     crowd::Crowd,
     hello::Purpose,
+    relay::Class,
     router::Visitor,
 };
 
@@ -121,7 +122,7 @@ impl Listener {
         let stop = CancellationToken::new();
         let acceptor = Acceptor {
             credential: credential.clone(),
-            router,
+            router: router.into(),
             runtimes,
             strangers: Strangers::new(STRANGERS),
             strangers_while_scarce: Strangers::new(STRANGERS_WHILE_SCARCE),
@@ -143,7 +144,7 @@ impl Listener {
 
 struct Acceptor {
     credential: Credential,
-    router: Router,
+    router: Arc<Router>,
     runtimes: Runtimes,
     strangers: Strangers,
     strangers_while_scarce: Strangers,
@@ -215,14 +216,18 @@ impl Acceptor {
             Ok(accepted) => accepted,
             Err(error) => return tracing::debug!(%from, %error, "turned a connection away"),
         };
-        let (is_bulk, is_replicas) =
-            (matches!(accepted.purpose, Purpose::BulkCalls), accepted.is_replicas);
+        let (purpose, is_replicas) = (&accepted.purpose, accepted.is_replicas);
+        let is_bulk =
+            matches!(purpose, Purpose::BulkCalls | Purpose::Trunk { class: Class::Bulk, .. });
+        let is_relays = matches!(purpose, Purpose::Trunk { is_relays: true, .. });
         let serve = self.stop.clone().run_until_cancelled_owned(self.clone().serve(accepted));
         let serve = serve.map(drop);
         match (is_bulk, is_replicas) {
             (true, _) => self.runtimes.bulk.spawn(serve),
             (false, true) => self.runtimes.raft.spawn(serve),
-            (false, false) => self.runtimes.control.spawn(self.overflow.clone().run(serve)),
+            (false, false) => {
+                self.runtimes.control.spawn(self.overflow.clone().run(is_relays, serve))
+            }
         };
     }
 

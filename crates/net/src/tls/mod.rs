@@ -10,6 +10,7 @@ mod listener;
 mod notices;
 mod overflow;
 mod pool;
+mod prover;
 mod revocations;
 mod socket;
 mod strangers;

@@ -39,11 +39,15 @@ impl Overflow {
         Self { permits: Semaphore::new(CONTROL_THREAD_CONNECTIONS).into(), reads }
     }
 
-    /// Runs `connection` here if there is room, and otherwise on the other threads. Call it on the
-    /// control thread, so that those inherit its priority.
-    pub(super) async fn run(self, connection: impl Future<Output = ()> + Send + 'static) {
-        let permit = self.permits.try_acquire();
-        match permit.is_err().then(|| self.runtime()).flatten() {
+    /// Runs `connection` here if there is room, and otherwise on the other threads, as also if it
+    /// `carries_many`. Call it on the control thread, so that those inherit its priority.
+    pub(super) async fn run(
+        self,
+        carries_many: bool,
+        connection: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let permit = self.permits.try_acquire().ok().filter(|_| !carries_many);
+        match permit.is_none().then(|| self.runtime()).flatten() {
             Some(runtime) => drop(runtime.spawn(connection)),
             None => connection.await,
         }

@@ -73,6 +73,9 @@ pub struct NodeConfig {
     /// The names of the only nodes that are given replicas. If it is empty, any steady node may be.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub replicas_on: BTreeSet<String>,
+    /// Nodes reach replicas through relays while the cluster has more nodes than this. The same on every
+    /// node. Default: 250. See `journal/relays.md`.
+    pub relay_above_nodes: Option<u32>,
     /// Set if its machine has other nodes too. They then hold large jobs back while it is short of
     /// processors, so that small jobs can pass: with 1,000 nodes on one machine, their p99 is 10.8 s
     /// without it. It is off by default because it can delay a build by 10 s, and a machine with
@@ -182,6 +185,11 @@ impl NodeConfig {
         self.reuse_bytes.unwrap_or((self.disk_bytes / 10).max(least_bytes))
     }
 
+    /// How many nodes the cluster may have without relays.
+    pub fn relay_above_nodes(&self) -> u32 {
+        self.relay_above_nodes.unwrap_or(kiln_protocol::RELAY_ABOVE_NODES)
+    }
+
     /// What the shards compare between nodes, besides `shards` and `history`.
     pub(crate) fn shared_settings(&self) -> SharedSettings {
         fn digest(setting: &impl Serialize) -> u64 {
@@ -191,6 +199,7 @@ impl NodeConfig {
         SharedSettings::from([
             ("adds_fourth_replica".into(), digest(&self.adds_fourth_replica)),
             ("canonical_nans".into(), digest(&self.canonical_nans)),
+            ("relay_above_nodes".into(), digest(&self.relay_above_nodes())),
             ("replicas_on".into(), digest(&self.replicas_on)),
             ("store".into(), digest(&self.store)),
             ("users".into(), digest(&self.users)),

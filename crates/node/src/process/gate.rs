@@ -3,7 +3,7 @@
 use kiln_consensus::{FORCE_RECOVER_METHOD, HARMLESS_METHODS};
 use kiln_net::{Call, Forward, ForwardBulk, Role, Router};
 use kiln_protocol::{
-    CatalogRead, CatalogWrite, GetConfig, GetNodeStats, GetRoster, Identify, Relayable, WhoLeads,
+    GetConfig, GetNodeStats, GetRoster, Identify, WhoLeads,
     trust::{KeepsRevocation, Renew},
     watch::Peek,
 };
@@ -24,8 +24,7 @@ const ALWAYS_OPEN: [&str; 6] = [
 /// What else a person can read or change, they can only with a shard's leader, which is not cut off.
 const NEED_A_LEASE: [&str; 2] = [FORCE_RECOVER_METHOD, GetConfig::METHOD];
 /// A leader takes what these pass on for this node's own call, so it cannot refuse the revoked.
-const PASSED_ON: [&str; 4] =
-    [Forward::METHOD, ForwardBulk::METHOD, CatalogRead::RELAY_METHOD, CatalogWrite::RELAY_METHOD];
+const PASSED_ON: [&str; 2] = [Forward::METHOD, ForwardBulk::METHOD];
 /// The methods whose names start with one of these read or write users' objects, results or logs.
 const OF_DATA: [&str; 3] = ["store.", "kv.", Peek::METHOD];
 

@@ -19,7 +19,7 @@ use anyhow::{Context as _, Result};
 use kiln_consensus::{ConsensusConfig, FolderDisk, Replica, Replicas};
 use kiln_kv::{Kv, KvHost};
 use kiln_native::Runner;
-use kiln_net::{Network, Router, Runtimes, Tls};
+use kiln_net::{Credential, Network, Router, Runtimes, Tls};
 use kiln_protocol::{
     GetConfig, GetNodeInfo, GetNodeStats, Identify, Leaders, NodeProcess, NodeStats, PingPeers,
 };
@@ -106,9 +106,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
 
     let contacts = [configured.clone(), contacts::load(&config.dir)].concat();
     let consensus = consensus_config(&config, contacts);
-    let leaders = Leaders::new(network.clone(), consensus.contacts.clone(), config.shards)
-        .with_backoff(info.node.incarnation.0)
-        .with_address(address);
+    let leaders = leaders(&config, info.node, &network, &credential, consensus.contacts.clone());
     let worker = Worker::new(worker_config(&config, &info), leaders.clone());
     runtimes.bulk.spawn(home.settle(info.node, &worker, &network));
     let shards = LocalShards::new(address, leaders.clone(), config.users.clone());
@@ -243,6 +241,19 @@ fn describe(config: &NodeConfig, address: SocketAddr, native: Option<&Runner>) -
     }
 }
 
+fn leaders(
+    config: &NodeConfig,
+    me: NodeRef,
+    network: &Network,
+    credential: &Credential,
+    contacts: Vec<SocketAddr>,
+) -> Leaders {
+    Leaders::new(network.clone(), contacts, config.shards)
+        .with_backoff(me.incarnation.0)
+        .with_address(me.address)
+        .with_relays(Arc::new(credential.clone()), config.relay_above_nodes(), me.incarnation.0)
+}
+
 fn consensus_config(config: &NodeConfig, contacts: Vec<SocketAddr>) -> ConsensusConfig {
     ConsensusConfig {
         contacts,
@@ -282,7 +293,7 @@ fn start_kv(
     let (dir, budget_bytes) = (config.dir.join(data_dir::REUSE_DIR), config.reuse_bytes());
     let (config, network) = (kiln_kv::KvConfig { dir, budget_bytes, address }, leaders.network());
     let host = KvHost::start(config, network.clone(), directory.clone(), &runtimes.bulk);
-    (Kv::new(network.clone(), directory), host)
+    (Kv::new(leaders.to_replicas().clone(), directory), host)
 }
 
 fn sandbox(config: &NodeConfig, compiler: Compiler, worker: Worker) -> Sandbox {

@@ -232,7 +232,7 @@ impl RevocationList {
 
     async fn ask_shard_zero(&self, leaders: &Leaders) {
         loop {
-            match leaders.call_or_relay(&ListRevoked).await {
+            match leaders.call(&ListRevoked).await {
                 Ok(revoked) => return self.merge(&revoked),
                 Err(_) => sleep(PEER_TIMEOUT).await,
             }

@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, time::Duration};
 
-use kiln_consensus::{Replicas, status_at, status_via};
+use kiln_consensus::{Replicas, status_at};
 use kiln_net::Turns;
 use kiln_protocol::Leaders;
 use kiln_shard::ShardEntry;
@@ -35,18 +35,16 @@ impl ReplicaDirectory {
     }
 
     async fn ask_leader(&self, shard: ShardId) -> Option<Vec<SocketAddr>> {
-        let mut leaders = self.leaders.watch(shard);
-        let leader = (*leaders.wait_for(Option::is_some).await.ok()?)?;
-        let network = self.leaders.network();
-        // In a large cluster, a connection from every node would take a third of its descriptors.
-        let relayed =
-            async { status_via(network, self.leaders.relay()?, leader.address).await.ok() };
-        let replicas = match timeout(REFRESH_WITHIN / 2, relayed).await {
-            Ok(Some(replicas)) => replicas,
-            _ => status_at(network, leader.address).await.ok()?,
+        let mut hosts = match self.leaders.bulletin(shard) {
+            Some(bulletin) => bulletin.replicas.clone(),
+            None => {
+                let mut leaders = self.leaders.watch(shard);
+                let leader = (*leaders.wait_for(Option::is_some).await.ok()?)?;
+                let replicas = status_at(self.leaders.to_replicas(), leader.address).await.ok()?;
+                let members = replicas.into_iter().find(|replica| replica.shard == shard)?.members;
+                Vec::from_iter(members.into_iter().map(|member| member.address))
+            }
         };
-        let members = replicas.into_iter().find(|replica| replica.shard == shard)?.members;
-        let mut hosts = Vec::from_iter(members.into_iter().map(|member| member.address));
         // Every node connects to the first host, which relays for the others. So prefer one that
         // leads no shard.
         hosts.sort_by_key(|&host| self.leads_any_shard(host));

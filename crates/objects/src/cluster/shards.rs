@@ -46,18 +46,14 @@ impl Shards for Leaders {
     }
 
     async fn write(&self, shard: ShardId, command: Command) -> Result<Reply> {
-        match self
-            .call_or_relay(&CatalogWrite { shard, command })
-            .await
-            .map_err(|it| explain(self, it))?
-        {
+        match self.call(&CatalogWrite { shard, command }).await.map_err(|it| explain(self, it))? {
             Reply::OverQuota(over) => Err(StoreError::OverQuota(over)),
             reply => Ok(reply),
         }
     }
 
     async fn read(&self, shard: ShardId, query: Query) -> Result<Answer> {
-        self.call_or_relay(&CatalogRead { shard, query }).await.map_err(|it| explain(self, it))
+        self.call(&CatalogRead { shard, query }).await.map_err(|it| explain(self, it))
     }
 
     async fn roster(&self) -> Result<Vec<RosterEntry>> {

@@ -11,6 +11,7 @@
 
 mod admission;
 mod backpressure;
+mod bulletins;
 mod cancels;
 mod claims;
 mod departures;
@@ -111,6 +112,8 @@ pub(crate) struct Leader {
     has_roster_changed: bool,
     /// They are not told again before this.
     next_spread_at: Instant,
+    /// When the relays and the replicas are next looked at.
+    next_bulletin_at: Instant,
     /// When open invitations were last given any new witnesses.
     witnesses_reviewed_at: Instant,
     /// What each node's last hello said of its configuration.
@@ -176,6 +179,7 @@ impl Leader {
             leases: Leases::default(),
             has_roster_changed: true,
             next_spread_at: now,
+            next_bulletin_at: now,
             witnesses_reviewed_at: now,
             settings: BTreeMap::new(),
             twins: BTreeMap::new(),
@@ -200,6 +204,7 @@ impl Leader {
                 .proposals
                 .propose_change(StateChange::Forced { generation }, AfterCommit::Nothing);
         }
+        leader.review_bulletin(state, now);
         leader.tell_scheduler(state, SchedulerEvent::Adopt);
         leader.results.record_latest_results(&leader.io, ledger);
         leader.cancels.continue_sweeps(ledger, &mut leader.proposals);
@@ -232,7 +237,7 @@ impl Leader {
     fn on_finished(&mut self, state: &ShardState, work: Finished) {
         match work {
             Finished::NodeProbe { node, began, result } => {
-                self.detector.on_node_probed(node, began, result);
+                self.detector.on_node_probed(&self.io, &mut self.sessions, node, began, result);
                 if result == ProbeResult::Refused && !self.sessions.is_connected(node.id) {
                     self.suspect(state, node, Liveness::Crashed);
                 }
@@ -283,7 +288,7 @@ impl Leader {
         self.proposals.release_held();
         let unanswered = self.leases.unanswered_nodes().chain(self.proposals.unwelcomed_nodes());
         self.detector.excuse(&mut self.sessions, unanswered, now);
-        for node in self.detector.tick(&self.io, &mut self.sessions, &self.scheduler, now) {
+        for node in self.detector.tick(&self.io, &mut self.sessions, now) {
             self.suspect(state, node, Liveness::Silent);
         }
         self.detector.probe_silent_machines(&self.io, now);
@@ -302,6 +307,7 @@ impl Leader {
             self.sessions.broadcast_down_list(now);
             self.add_witnesses(state, now);
         }
+        self.review_bulletin(state, now);
         self.report_room();
         self.admission.tick(ledger, &self.scheduler, now);
         self.results.tick(&self.io, now);

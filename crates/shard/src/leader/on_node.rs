@@ -144,7 +144,7 @@ impl Leader {
         let node = info.node;
         let Some(member) = state.ledger.roster().current(node) else { return };
         let session = self.sessions.open(&info, orders);
-        self.detector.on_connected(&mut self.sessions, node.id);
+        self.detector.on_connected(&self.io, &mut self.sessions, node.id);
         self.departures.on_connected(node);
         self.settings.insert(node.id, settings);
         // A node that was down or cut off learns of all revocations as soon as it is back.
@@ -155,6 +155,9 @@ impl Leader {
         if self.io.shard == ShardId(0) {
             self.sessions.order(node.id, Order::Draining(member.draining));
             self.sessions.send_down_list(node.id);
+        }
+        if let Some(bulletin) = self.io.leaders.bulletin(self.io.shard) {
+            self.sessions.order(node.id, Order::Bulletin(bulletin));
         }
         self.tell_scheduler(state, SchedulerEvent::NodeConnected { member, uptime });
         self.has_roster_changed = true;
@@ -194,7 +197,6 @@ impl Leader {
                     self.tell_scheduler(state, SchedulerEvent::FailedChecks { node, failed });
                 }
                 NodeRequest::Load(report) => self.on_load(state, node, session, report),
-                NodeRequest::Unreachable(nodes) => self.on_unreachable(state, nodes),
                 NodeRequest::Problems(problems) => self.sessions.note_problems(node, problems),
             }
         }
@@ -233,15 +235,6 @@ impl Leader {
                     }
                     self.leases.request(&self.io, &self.sessions, node, session, sent);
                 }
-            }
-        }
-    }
-
-    /// A peer has probed these nodes for the leader, and had no answer.
-    fn on_unreachable(&mut self, state: &ShardState, nodes: Vec<NodeRef>) {
-        for node in nodes {
-            if !self.sessions.is_connected(node.id) {
-                self.suspect(state, node, Liveness::Silent);
             }
         }
     }

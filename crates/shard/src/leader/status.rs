@@ -88,7 +88,9 @@ impl Leader {
         if let Some(own) = own.filter(|_| state.ledger.short_job_count() > 0) {
             own.problems.push(SHORT_OF_ROOM.into());
         }
+        let bulletin = self.io.leaders.bulletin(self.io.shard);
         RosterView {
+            relays: bulletin.iter().flat_map(|it| &it.relays).map(|it| it.address).collect(),
             leader: self.io.leadership.node(),
             nodes,
             waiting: self.scheduler.waiting(),

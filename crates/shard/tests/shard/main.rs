@@ -22,6 +22,7 @@ mod progress;
 mod quarantine;
 mod recalls;
 mod reconnection;
+mod relays;
 mod restarts;
 mod reuse;
 mod rig;

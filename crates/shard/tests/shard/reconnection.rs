@@ -2,9 +2,8 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use kiln_catalog::Query;
-use kiln_net::{Lane, NetError, Network, Pipe, Router, Transport, testing::Endpoint};
-use kiln_protocol::{CatalogRead, GetRoster, LeaderRef, Leaders, Liveness};
+use kiln_net::{NetError, Network, Pipe, Router, Transport, testing::Endpoint};
+use kiln_protocol::{GetRoster, LeaderRef, Leaders, Liveness};
 use kiln_types::ShardId;
 use kiln_worker::{Attempt, Runner};
 use parking_lot::Mutex;
@@ -48,9 +47,6 @@ async fn node(name: String, endpoint: Endpoint, first: LeaderRef, arrivals: Arc<
     session.attach().await;
     arrivals.lock().under_way -= 1;
     arrivals.lock().done += 1;
-    if let Some(next) = session.next_to_announce_to() {
-        leaders.announce(next, SHARD, second);
-    }
     session.stay_up(Duration::from_secs(60)).await;
 }
 
@@ -108,7 +104,10 @@ pub fn start_worker(
     seed: u64,
 ) {
     let (network, mut router) = (Network::new(Arc::new(transport)), Router::new());
-    let leaders = Leaders::new(network, contacts, 1).with_backoff(seed);
+    let leaders = Leaders::new(network, contacts, 1)
+        .with_backoff(seed)
+        .with_address(endpoint.address())
+        .with_relays(endpoint.prover(), u32::MAX, seed);
     leaders.serve(&mut router);
     endpoint.serve(router);
     let (info, clock) = (info(name, endpoint), Box::new(PausedClock(Instant::now())));
@@ -131,7 +130,7 @@ impl Runner for NoGuests {
 #[tokio::test(start_paused = true)]
 async fn a_leader_too_busy_to_accept_its_nodes_loses_only_the_one_that_is_paused() {
     const NODES: usize = 500;
-    let rig = Rig::with_followers(&["a", "b"]).await;
+    let rig = Rig::with_relays(&["a", "b"]).await;
     let followers = Vec::from_iter(rig.followers.iter().map(Endpoint::address));
     let busy = Arc::<[_]>::from_iter(followers.iter().map(|&it| (it, Default::default())));
     let endpoints = Vec::from_iter((0..NODES).map(|number| rig.new_node(&format!("n{number}"))));
@@ -144,6 +143,8 @@ async fn a_leader_too_busy_to_accept_its_nodes_loses_only_the_one_that_is_paused
     while rig.call(&GetRoster { shard: SHARD }).await.nodes.len() < NODES {
         sleep(Duration::from_millis(50)).await;
     }
+    // The farm gets its relays.
+    sleep(Duration::from_secs(5)).await;
     let observer = Leaders::new(rig.worker.network(), followers, 1);
 
     endpoints[0].stall();
@@ -159,22 +160,6 @@ async fn a_leader_too_busy_to_accept_its_nodes_loses_only_the_one_that_is_paused
         assert!(lost == ["n0"] || may_be_awaited, "{lost:?} after {:?}", began.elapsed());
         sleep(Duration::from_millis(250)).await;
     }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_node_of_a_large_cluster_reaches_the_catalog_through_a_relay_until_that_dies() {
-    let rig = Rig::with_followers(&["a", "b"]).await;
-    let (leader, relay) = (rig.host.address(), &rig.followers[0]);
-    let node = Leaders::new(rig.worker.network(), vec![leader, relay.address()], 1).with_backoff(0);
-    node.learn(SHARD, rig.peer.watch(SHARD).borrow().unwrap());
-    node.set_roster_size(6000);
-    let read = CatalogRead { shard: SHARD, query: Query::Accounts(None) };
-
-    node.call_or_relay(&read).await.unwrap();
-    assert!(!node.network().is_connected(leader, Lane::Control));
-    relay.stop();
-    node.call_or_relay(&read).await.unwrap();
-    assert!(node.network().is_connected(leader, Lane::Control));
 }
 
 /// The most searches that a node of a large cluster needs, which asks one contact at a time. One of

@@ -175,21 +175,36 @@ impl Rig {
     }
 
     pub async fn with_followers(names: &[&str]) -> Self {
-        Self::new(names, 1, Policy::new()).await
+        Self::new(names, 1, Policy::new(), u32::MAX).await
+    }
+
+    /// The same, but the shard chooses relays as a real one does.
+    pub async fn with_relays(names: &[&str]) -> Self {
+        Self::new(names, 1, Policy::new(), kiln_protocol::RELAY_ABOVE_NODES).await
     }
 
     /// The host has the only replica of each shard.
     pub async fn with_shards(shard_count: u16, policy: Policy) -> Self {
-        Self::new(&[], shard_count, policy).await
+        Self::new(&[], shard_count, policy, u32::MAX).await
     }
 
-    async fn new(names: &[&str], shard_count: u16, policy: Policy) -> Self {
+    async fn new(names: &[&str], shard_count: u16, policy: Policy, relay_above_nodes: u32) -> Self {
         let hub = Hub::new();
         let [host, worker] = ["host", "worker"].map(|name| hub.endpoint(name, Role::Node));
         let followers = Vec::from_iter(names.iter().map(|name| hub.endpoint(name, Role::Node)));
-        let leaders_for =
-            |from: &Endpoint| Leaders::new(from.network(), vec![host.address()], shard_count);
-        let (peer, user) = (leaders_for(&host), leaders_for(&hub.endpoint("ada", Role::User)));
+        let leaders_for = |from: &Endpoint| {
+            Leaders::new(from.network(), vec![host.address()], shard_count)
+                .with_address(from.address())
+                .with_relays(from.prover(), relay_above_nodes, 0)
+        };
+        let (peer, user) = (
+            leaders_for(&host),
+            Leaders::new(
+                hub.endpoint("ada", Role::User).network(),
+                vec![host.address()],
+                shard_count,
+            ),
+        );
         let common = Common { policy, ..Common::default() };
         let disk = MemoryDisk::default();
         let mut replicas = vec![serve("host", &host, disk.clone(), &peer, &common).await];
@@ -385,13 +400,6 @@ impl Worker {
             events: 0,
             spawn_counts: Default::default(),
         }
-    }
-
-    /// The node that the leader asked this one to pass its announcement to, along with the welcome.
-    pub fn next_to_announce_to(&self) -> Option<SocketAddr> {
-        self.unread
-            .iter()
-            .find_map(|it| if let Order::AnnounceTo(to) = it { Some(*to) } else { None })
     }
 
     pub fn say_hello(&self) {

@@ -18,11 +18,8 @@ use kiln_protocol::{
         Start, Suspicion,
     },
 };
-use kiln_types::{NodeRef, ShardId};
-use tokio::{
-    task::JoinSet,
-    time::{Instant, Sleep, sleep, timeout},
-};
+use kiln_types::ShardId;
+use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use self::{
     control::ControlChannel,
@@ -46,8 +43,9 @@ const LARGE_ROSTER: u32 = 2_000;
 /// `FRAME_GAP`, with bursts of up to `FRAME_BURST`.
 const FRAME_GAP: Duration = Duration::from_micros(300);
 const FRAME_BURST: u32 = 6;
-/// If this many probes all go unanswered, the fault is more likely this node's, and none is reported.
-const MANY_PROBES: usize = 8;
+/// A grant that takes longer than this may be held up by a relay. It is a few of the leader's ticks, and
+/// leaves time to open a session through another before the leader would give up.
+const GRANT_IS_LATE_AFTER: Duration = Duration::from_millis(400);
 
 /// Keeps a session open with whoever leads `shard`, for ever.
 pub(crate) async fn maintain(shared: Arc<WorkerShared>, shard: ShardId, runner: Arc<dyn Runner>) {
@@ -93,12 +91,20 @@ async fn serve(
         Some(kept) => kept,
         None => route.connect(&shared.leaders, shard, leader.address, precedence).await?,
     };
+    let is_relayed = connections.is_relayed;
+    let until_outdated = async {
+        match shared.leaders.relays() {
+            Some(relays) => relays.until_outdated(leader.address, is_relayed).await,
+            None => std::future::pending().await,
+        }
+    };
     let session = OpenSession::new(shared, shard, leader, &mut connections, route).await?;
     let term = session.term;
     tokio::select! {
         biased;
         lapsed = session.run(runner) => lapsed?,
         () = route.until_mended(&shared.leaders) => return Err(NetError::Closed),
+        () = until_outdated => return Err(NetError::Closed),
     }
     Ok((term, connections))
 }
@@ -141,8 +147,9 @@ struct OpenSession<'a> {
     reported_checks: Vec<HealthCheck>,
     /// When the frames so far would all have been sent, at one in each [`FRAME_GAP`].
     frames_end: Instant,
-    /// The probes of other nodes that the leader has asked for.
-    probes: JoinSet<Vec<NodeRef>>,
+    /// Whether a renewal has gone through a relay and had no answer. It is late when `lateness` ends.
+    awaits_relayed_grant: bool,
+    lateness: Pin<Box<Sleep>>,
 }
 
 impl<'a> OpenSession<'a> {
@@ -178,7 +185,8 @@ impl<'a> OpenSession<'a> {
             reported_problems: Vec::new(),
             reported_checks: Vec::new(),
             frames_end: Instant::now(),
-            probes: JoinSet::new(),
+            awaits_relayed_grant: false,
+            lateness: Box::pin(sleep(Duration::ZERO)),
         };
 
         open.first_orders = open.say_hello().await?;
@@ -220,7 +228,15 @@ impl<'a> OpenSession<'a> {
         };
         self.earlier_frames = self.requests.arrivals().frames;
         self.requests.send(&vec![NodeRequest::Hello(Box::new(hello))])?;
-        let answer = timeout(shared.leaders.redial_after(), self.orders.recv()).await;
+        let answer = async {
+            loop {
+                match timeout(GRANT_IS_LATE_AFTER, self.orders.recv()).await {
+                    Ok(answer) => return answer,
+                    Err(_) => shared.leaders.check_way_to(self.leader.address),
+                }
+            }
+        };
+        let answer = timeout(shared.leaders.redial_after(), answer).await;
         Ok(answer.or(Err(NetError::Silent))?.unwrap_or_default())
     }
 
@@ -251,10 +267,9 @@ impl<'a> OpenSession<'a> {
                     (self.unanswered_renewals, self.may_send) = (0, true);
                     self.handle_orders(orders.ok_or(NetError::Closed)?, runner).await?;
                 }
-                Some(Ok(silent)) = self.probes.join_next() => {
-                    if !silent.is_empty() {
-                        self.unsent.push(NodeRequest::Unreachable(silent));
-                    }
+                () = &mut self.lateness, if self.awaits_relayed_grant => {
+                    self.awaits_relayed_grant = false;
+                    self.shared.leaders.check_way_to(self.leader.address);
                 }
                 () = wake_session.notified(), if !is_rate_limited => {}
                 () = sleep(FRAME_GAP), if is_rate_limited => {}
@@ -296,6 +311,12 @@ impl<'a> OpenSession<'a> {
     fn handle_control_orders(&mut self, orders: Option<Vec<ControlOrder>>) -> Result<(), NetError> {
         (self.last_heard, self.unanswered_renewals, self.may_send) = (Instant::now(), 0, true);
         let orders = orders.ok_or(NetError::Closed)?;
+        if self.awaits_relayed_grant
+            && orders.iter().any(|it| matches!(it, ControlOrder::Grant { .. }))
+        {
+            // A timer that is left set would wake the process for nothing.
+            (self.awaits_relayed_grant, self.lateness) = (false, Box::pin(sleep(Duration::ZERO)));
+        }
         self.control.handle_orders(orders, self.shared, self.shard, self.starts_seen);
         Ok(())
     }
@@ -337,6 +358,10 @@ impl<'a> OpenSession<'a> {
         let frames = Frames { sent: self.sent_frames, received };
         self.control.unsent.push(ControlRequest::Renew { sent, frames, received_bytes });
         self.unanswered_renewals += 1;
+        if leaders.relays_in_use().is_some() {
+            self.awaits_relayed_grant = true;
+            self.lateness.as_mut().reset(Instant::now() + GRANT_IS_LATE_AFTER);
+        }
         self.renewal.as_mut().reset(self.shared.next_tick(RENEW_EVERY));
         Ok(())
     }
@@ -406,19 +431,7 @@ impl<'a> OpenSession<'a> {
                 Order::Challenge | Order::Replaced { .. } => {}
                 Order::Welcome(_) => state.outbox(shard).rewind(),
                 Order::Lapsed => self.has_lapsed = true,
-                Order::AnnounceTo(node) => shared.leaders.announce(node, shard, self.leader),
-                Order::Probe(nodes) => {
-                    let leaders = shared.leaders.clone();
-                    self.probes.spawn(async move {
-                        let count = nodes.len();
-                        let silent = leaders.unreachable_among(nodes).await;
-                        if silent.len() == count && count >= MANY_PROBES {
-                            Vec::new()
-                        } else {
-                            silent
-                        }
-                    });
-                }
+                Order::Bulletin(bulletin) => shared.leaders.post(bulletin),
                 Order::Start(start) => admitted.extend(self.admit(start, &mut state)),
                 Order::Stop(attempt) => state.stop(attempt),
                 Order::Applied(through) => {

@@ -25,6 +25,7 @@ pub(super) type Ends<S> = (Sender<<S as Stream>::Up>, Receiver<<S as Stream>::Do
 /// A session's two connections. Dropping them closes both at once.
 pub(super) struct Connections {
     pub(super) to: SocketAddr,
+    pub(super) is_relayed: bool,
     pub(super) data: Ends<SessionStream>,
     pub(super) control: Ends<ControlStream>,
 }
@@ -56,7 +57,8 @@ impl Route {
         to: SocketAddr,
         precedence: Precedence,
     ) -> Result<Connections, NetError> {
-        let (network, began) = (leaders.network().with_precedence(precedence), Instant::now());
+        let (network, began) = (leaders.to_replicas().with_precedence(precedence), Instant::now());
+        let is_relayed = leaders.relays_in_use().is_some();
         let before = std::mem::take(self);
         let direct = async {
             tokio::try_join!(biased; network.open::<SessionStream>(to), network.open::<ControlStream>(to))
@@ -64,8 +66,10 @@ impl Route {
         // A node that dialled again would lose its place in a busy leader's line.
         let opened = Patience::within(leaders.redial_after(), || network.is_busy(to), direct).await;
         let error = match opened.unwrap_or(Err(NetError::Silent)) {
-            Err(error) if error.is_link_failure() && !network.is_busy(to) => error,
-            opened => return opened.map(|(data, control)| Connections { to, data, control }),
+            Err(error) if error.is_link_failure() && !is_relayed && !network.is_busy(to) => error,
+            opened => {
+                return opened.map(|(data, control)| Connections { to, is_relayed, data, control });
+            }
         };
         let since = before.cut_from.filter(|it| it.0 == to).map_or(began, |(_, since)| since);
         self.cut_from = Some((to, since));
@@ -76,7 +80,7 @@ impl Route {
         let control = leaders.open_by_detour::<ControlStream>(shard, to);
         let (data, control) = tokio::try_join!(biased; data, control)?;
         self.proof_count = before.proof_count.saturating_add(1);
-        self.is_detour().then_some(Connections { to, data, control }).ok_or(error)
+        self.is_detour().then_some(Connections { to, is_relayed, data, control }).ok_or(error)
     }
 
     /// Returns once a detour is in use that is no longer needed.

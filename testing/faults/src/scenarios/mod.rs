@@ -12,6 +12,7 @@ mod ledger;
 mod pools;
 mod quotas;
 mod racks;
+mod relays;
 mod zombies;
 
 use std::path::Path;
@@ -92,6 +93,7 @@ pub fn all() -> Vec<Scenario> {
         ledger::all,
         lateness::all,
         isolation::all,
+        relays::all,
         half_working::all,
         zombies::all,
         fence::all,

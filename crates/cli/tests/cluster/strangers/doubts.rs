@@ -278,9 +278,7 @@ async fn a_node_with_no_lease_passes_no_call_on_to_a_leader() {
     until_doubt_is(false, &node, to, "net.forward").await;
     cluster.kill("n1");
     cluster.kill("n2");
-    for method in ["net.forward", "catalog.relay_read", "catalog.relay_write"] {
-        until_doubt_is(true, &node, to, method).await;
-    }
+    until_doubt_is(true, &node, to, "net.forward").await;
     let refusal = postcard::to_stdvec(&NetError::Starting).unwrap();
     for method in ["store.commit", "store.pin"] {
         assert_eq!(raw::call(&ada, to, Lane::Bulk, method, &()).await, refusal);

@@ -34,8 +34,8 @@ impl Lag {
 }
 
 impl HeardUntil {
-    pub(super) fn is_overdue(&self, contact: &Contact) -> bool {
+    pub(super) fn is_due_within(&self, contact: &Contact, time: Duration) -> bool {
         let heard = if contact.is_connected() { self.with_session } else { self.without_session };
-        contact.deadline.is_some_and(|deadline| deadline <= heard)
+        contact.deadline.is_some_and(|deadline| deadline <= heard + time)
     }
 }

@@ -4,6 +4,7 @@
 //! node refuses connections, its process is gone. If its machine does not answer at all, the machine
 //! is down or cut off (`reachability`). `reconnection` covers the start of a term, when no node has a
 //! session yet. `probes` also keeps track of whether the nodes that a cancel may wait for are in reach.
+//! `second_opinion` calls a node that may be silent only because of its relay.
 //!
 //! The leader's own delays are not a node's silence. A node that waits for a welcome or a grant stops
 //! sending, so it is not timed meanwhile. And no deadline has passed until this process has read all
@@ -13,12 +14,12 @@ mod lag;
 mod probes;
 mod reachability;
 mod reconnection;
+mod second_opinion;
 
 use std::{collections::BTreeSet, mem, net::SocketAddr, sync::Arc, time::Duration};
 
 use kiln_ledger::Roster;
 use kiln_protocol::{control::StopFenced, session::SUSPECT_AFTER};
-use kiln_scheduler::Scheduler;
 use kiln_types::{NodeId, NodeRef};
 use tokio::time::Instant;
 
@@ -28,6 +29,7 @@ use self::{
     probes::{Watchlist, probe},
     reachability::Reachability,
     reconnection::Reconnection,
+    second_opinion::SecondOpinion,
 };
 use super::{LeaderIo, Sessions};
 
@@ -40,6 +42,7 @@ pub(super) struct FailureDetector {
     reconnection: Reconnection,
     reachability: Reachability,
     watchlist: Watchlist,
+    second_opinion: SecondOpinion,
     lag: Lag,
     last_tick: Instant,
 }
@@ -64,6 +67,7 @@ impl FailureDetector {
             reconnection,
             reachability,
             watchlist: Watchlist::default(),
+            second_opinion: SecondOpinion::default(),
             lag: Lag::default(),
             last_tick: now,
         }
@@ -76,9 +80,9 @@ impl FailureDetector {
         }
     }
 
-    pub(super) fn on_connected(&mut self, sessions: &mut Sessions, node: NodeId) {
+    pub(super) fn on_connected(&mut self, io: &LeaderIo, sessions: &mut Sessions, node: NodeId) {
         self.heard_from(sessions, node);
-        self.reconnection.on_connected(sessions, node);
+        self.reconnection.on_connected(io, sessions, node);
     }
 
     /// The leader has yet to answer these nodes. This delays no restart, since a leader that cannot
@@ -113,7 +117,21 @@ impl FailureDetector {
         self.watchlist.watch(io, nodes, stops, now);
     }
 
-    pub(super) fn on_node_probed(&mut self, node: NodeRef, began: Instant, result: ProbeResult) {
+    pub(super) fn on_node_probed(
+        &mut self,
+        io: &LeaderIo,
+        sessions: &mut Sessions,
+        node: NodeRef,
+        began: Instant,
+        result: ProbeResult,
+    ) {
+        match result {
+            ProbeResult::Answered if io.leaders.has_relays() => {
+                SecondOpinion::on_answered(sessions, node)
+            }
+            ProbeResult::Refused => self.reconnection.make_room(io, sessions, node.id),
+            _ => {}
+        }
         self.watchlist.on_probed(node, began, result);
     }
 
@@ -128,7 +146,6 @@ impl FailureDetector {
         &mut self,
         io: &LeaderIo,
         sessions: &mut Sessions,
-        scheduler: &Scheduler,
         now: Instant,
     ) -> Vec<NodeRef> {
         let gap = now - mem::replace(&mut self.last_tick, now);
@@ -138,9 +155,12 @@ impl FailureDetector {
             // What the probes found is out of date, and those under way had no chance of an answer.
             self.watchlist = Watchlist::default();
         }
-        self.reconnection.tick(io, sessions, scheduler, now);
+        self.reconnection.tick(io, sessions, now);
         let heard = self.lag.measure(io.leaders.network().backlog(), now);
-        let silent = sessions.contacts().filter(|it| heard.is_overdue(it));
+        if io.leaders.has_relays() {
+            self.second_opinion.tick(io, sessions, &heard, now);
+        }
+        let silent = sessions.contacts().filter(|it| heard.is_due_within(it, Duration::ZERO));
         silent.map(|contact| contact.node).collect()
     }
 

@@ -1,12 +1,11 @@
 //! Brings the roster's nodes to a new leader, as fast as it can take them and no faster.
 //!
-//! If thousands of nodes connected at once, they would delay the leader's heartbeats, and most would
-//! time out. So the leader announces itself to a few, and has each node that connects announce it to
-//! one more.
+//! In a cluster with relays, those bring every node the news, and a node's return costs no handshake. So the
+//! leader calls only the nodes that are still absent once the rest have stopped coming. Otherwise it calls a
+//! few at once, and another as each of those connects.
 //!
-//! While many are still to come, a node's absence says only that the leader is busy. So the leader
-//! does not time it, for as long as others keep coming. The nodes that have come probe the rest, as in
-//! SWIM's indirect probes, and only a node that does not answer its peer is suspected.
+//! While many are still to come, a node's absence says only that the leader is busy. So the leader does not
+//! time it, for as long as others keep coming.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -17,9 +16,8 @@ use std::{
 use kiln_ledger::Roster;
 use kiln_protocol::{
     Liveness,
-    session::{Order, PROBE_TIMEOUT, RUN_LEASE, SUSPECT_AFTER},
+    session::{RUN_LEASE, SUSPECT_AFTER},
 };
-use kiln_scheduler::Scheduler;
 use kiln_types::{NodeId, NodeRef};
 use tokio::time::Instant;
 
@@ -35,12 +33,6 @@ const RECONNECT_WITHIN: Duration = Duration::from_secs(2);
 const PREDECESSOR_RECONNECTS_WITHIN: Duration = Duration::from_secs(1);
 /// If no node has connected for this long, those that were told are taken to be dead.
 const STALLED_AFTER: Duration = Duration::from_millis(500);
-/// The first round of probes waits for some nodes to have come, so that they can share the work.
-const FIRST_PROBES_AFTER: Duration = Duration::from_millis(200);
-/// With a probe's timeout, this gives a node as long to answer as one that has a session.
-const PROBE_EVERY: Duration = SUSPECT_AFTER.saturating_sub(PROBE_TIMEOUT);
-/// Each is a handshake for the prober. One that was given hundreds would finish none of them in time.
-const MAX_PROBES_PER_NODE: usize = 32;
 /// While any node is away, the cluster's contact addresses are reminded who leads. Nodes ask there, and
 /// a contact that has restarted will have forgotten.
 const REMIND_CONTACTS_EVERY: Duration = Duration::from_secs(5);
@@ -50,9 +42,10 @@ pub(super) struct Reconnection {
     untold: VecDeque<NodeRef>,
     /// The nodes that have been told, and have not come.
     told: BTreeSet<NodeId>,
-    last_told_at: Instant,
-    /// When peers next probe the absent nodes, or `None` once the leader has room for all of those.
-    probes_due: Option<Instant>,
+    /// When a node was last told, or came by way of a relay.
+    stirred_at: Instant,
+    /// Whether more nodes are absent than the leader has room for at once.
+    awaits_many: bool,
     reminded_at: Instant,
     /// The fewest nodes that have been absent at any tick.
     absent_count: usize,
@@ -81,53 +74,54 @@ impl Reconnection {
         let mut this = Self {
             untold: members.iter().map(|member| member.info.node).collect(),
             told: BTreeSet::new(),
-            last_told_at: now,
-            probes_due: Some(now + FIRST_PROBES_AFTER),
+            stirred_at: now,
+            awaits_many: true,
             reminded_at: now,
             absent_count: usize::MAX,
             predecessor: predecessor.filter(|&address| address != io.me.address),
         };
         io.leaders.announce_to_contacts(io.shard, io.me);
         let absent = absent_nodes(sessions);
-        if absent.len() <= WINDOW_NODES {
+        if io.leaders.has_relays() {
+            absent.into_iter().filter(|&it| is_predecessor(it)).for_each(|it| probe(io, it, now));
+            return this;
+        } else if absent.len() <= WINDOW_NODES {
             this.await_last_nodes(io, sessions, absent, now);
         }
         this.probe_next_window(io, sessions, now);
         this
     }
 
-    /// `node` has opened a session, so there is room for another, unless it came without being told.
-    pub(super) fn on_connected(&mut self, sessions: &mut Sessions, node: NodeId) {
+    pub(super) fn on_connected(&mut self, io: &LeaderIo, sessions: &Sessions, node: NodeId) {
+        if self.awaits_many && io.leaders.has_relays() {
+            self.stirred_at = Instant::now();
+        }
+        self.make_room(io, sessions, node);
+    }
+
+    /// `node` has come or is dead, so there is room for another, unless it had not been told.
+    pub(super) fn make_room(&mut self, io: &LeaderIo, sessions: &Sessions, node: NodeId) {
         if self.told.remove(&node)
             && let Some(next) = self.next_to_tell(sessions)
         {
-            sessions.order(node, Order::AnnounceTo(next.address));
+            probe(io, next, Instant::now());
         }
     }
 
-    pub(super) fn tick(
-        &mut self,
-        io: &LeaderIo,
-        sessions: &mut Sessions,
-        scheduler: &Scheduler,
-        now: Instant,
-    ) {
-        if let Some(probes_due) = self.probes_due {
+    pub(super) fn tick(&mut self, io: &LeaderIo, sessions: &mut Sessions, now: Instant) {
+        if self.awaits_many {
             let absent = absent_nodes(sessions);
             self.extend_if_fewer(sessions, &absent, now);
-            if absent.len() <= WINDOW_NODES {
+            let has_stalled = self.stirred_at + STALLED_AFTER <= now;
+            if absent.len() <= WINDOW_NODES && (has_stalled || !io.leaders.has_relays()) {
                 self.await_last_nodes(io, sessions, absent, now);
-            } else if probes_due <= now {
-                self.probes_due = Some(now + PROBE_EVERY);
-                probe_through_peers(sessions, scheduler, &absent);
+            } else if has_stalled && self.untold.is_empty() {
                 // A node whose first try timed out waits for seconds before another, unless it is told.
-                if self.untold.is_empty() {
-                    self.untold.extend(absent);
-                }
+                self.untold.extend(absent);
             }
         }
-        // Dead nodes pass nothing on, so the announcement may have stopped spreading.
-        if self.last_told_at + STALLED_AFTER <= now {
+        // Silent nodes make no room for others.
+        if self.stirred_at + STALLED_AFTER <= now {
             self.probe_next_window(io, sessions, now);
         }
         if self.reminded_at + REMIND_CONTACTS_EVERY <= now {
@@ -143,8 +137,14 @@ impl Reconnection {
     fn extend_if_fewer(&mut self, sessions: &mut Sessions, absent: &[NodeRef], now: Instant) {
         if absent.len() < self.absent_count {
             self.absent_count = absent.len();
+            let have_most_come = 2 * sessions.contacts().filter(|it| it.is_connected()).count()
+                > sessions.node_count();
             for node in absent.iter().filter(|it| Some(it.address) != self.predecessor) {
-                sessions.move_deadline(node.id, |at| at.max(now + SUSPECT_AFTER));
+                let until = now + SUSPECT_AFTER;
+                sessions.move_deadline(
+                    node.id,
+                    |at| if have_most_come { until } else { at.max(until) },
+                );
             }
         }
     }
@@ -157,7 +157,7 @@ impl Reconnection {
         absent: Vec<NodeRef>,
         now: Instant,
     ) {
-        self.probes_due = None;
+        self.awaits_many = false;
         let ids = BTreeSet::from_iter(absent.iter().map(|node| node.id));
         self.untold.retain(|node| !ids.contains(&node.id));
         for node in absent {
@@ -180,7 +180,7 @@ impl Reconnection {
             let node = self.untold.pop_front()?;
             if !sessions.is_connected(node.id) {
                 self.told.insert(node.id);
-                self.last_told_at = Instant::now();
+                self.stirred_at = Instant::now();
                 return Some(node);
             }
         }
@@ -191,14 +191,4 @@ impl Reconnection {
 fn absent_nodes(sessions: &Sessions) -> Vec<NodeRef> {
     let absent = sessions.contacts().filter(|it| !it.is_connected() && it.deadline.is_some());
     absent.map(|contact| contact.node).collect()
-}
-
-/// Shares `absent` out among the nodes that have sessions and are not in quarantine.
-fn probe_through_peers(sessions: &mut Sessions, scheduler: &Scheduler, absent: &[NodeRef]) {
-    let connected = sessions.contacts().filter(|it| it.is_connected()).map(|it| it.node.id);
-    let peers = Vec::from_iter(connected.filter(|&id| scheduler.quarantine_reason(id).is_none()));
-    let share = absent.len().div_ceil(peers.len().max(1)).min(MAX_PROBES_PER_NODE);
-    for (peer, nodes) in peers.into_iter().zip(absent.chunks(share)) {
-        sessions.order(peer, Order::Probe(nodes.to_vec()));
-    }
 }

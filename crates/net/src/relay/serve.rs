@@ -1,0 +1,128 @@
+//! The accepting end of a trunk. As a relay, a node extends each circuit to its replica. As a replica, it
+//! serves each like any other connection.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use serde::{Deserialize, Serialize};
+use tokio::{sync::Semaphore, time::timeout};
+
+use super::{
+    Relays,
+    pass::{self, Claim, Pass},
+    trunk::{Class, Closing, Trunk},
+};
+use crate::{
+    NetError, Pipe, Router,
+    frame::{Frame, FrameKind},
+};
+
+/// A replica does this many of one trunk's handshakes at a time. So a whole farm's arrival queues at almost
+/// no cost, and a relay that stalls holds up only its own nodes.
+const HANDSHAKES_AT_ONCE: usize = 4;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// The body of the frame that opens a circuit.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Opening {
+    /// The replica, unless that is the trunk's far end.
+    pub beyond: Option<SocketAddr>,
+    pub aim: Aim,
+}
+
+/// What a circuit is for.
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) enum Aim {
+    /// It only shows that the way works.
+    Probe,
+    /// A handshake, to get a pass.
+    Handshake,
+    /// Calls or a stream.
+    Traffic { claim: Claim, nonce: u128 },
+}
+
+impl Opening {
+    pub fn encode(&self) -> Result<Bytes, NetError> {
+        Ok(postcard::to_stdvec(self)?.into())
+    }
+}
+
+struct Accepted {
+    relays: Relays,
+    router: Arc<Router>,
+    trunk: Arc<Trunk>,
+    class: Class,
+    handshakes: Arc<Semaphore>,
+}
+
+impl Relays {
+    /// Accepts trunks, so that this node can be a relay, and can be reached through one.
+    pub fn serve(&self, router: &mut Router) {
+        let relays = self.clone();
+        router.trunks = Some(Box::new(move |router, class, pipe| {
+            let (trunk, handshakes) = (Arc::default(), Semaphore::new(HANDSHAKES_AT_ONCE).into());
+            Accepted { relays: relays.clone(), router, trunk, class, handshakes }.run(pipe).boxed()
+        }));
+    }
+}
+
+impl Accepted {
+    async fn run(self, pipe: Box<dyn Pipe>) {
+        let _closing = Closing(self.trunk.clone());
+        let on_opening = |Frame { id, body, .. }| {
+            if let Err(error) = self.open(id, &body) {
+                self.trunk.refuse(id, &error);
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = self.trunk.carry(pipe, on_opening) => {}
+            () = self.send_news(), if self.class == Class::Urgent => {}
+        }
+    }
+
+    async fn send_news(&self) {
+        let mut news = self.relays.0.own_news.subscribe();
+        loop {
+            let latest = news.borrow_and_update().clone();
+            self.trunk.send(FrameKind::News, 0, latest);
+            _ = news.changed().await;
+        }
+    }
+
+    fn open(&self, id: u64, body: &[u8]) -> Result<(), NetError> {
+        let Opening { beyond, aim } = postcard::from_bytes(body)?;
+        let Some(replica) = beyond else { return self.accept(id, aim) };
+        if !self.relays.may_reach(replica) {
+            return Err(NetError::Unreachable("the relay knows no such replica".into()));
+        }
+        // The node learns from this that any delay lies beyond its relay.
+        self.trunk.send(FrameKind::Pong, 0, Bytes::new());
+        let onward = self.relays.trunk(replica, self.class);
+        self.trunk.extend(id, &onward, Opening { beyond: None, aim }.encode()?)
+    }
+
+    fn accept(&self, id: u64, aim: Aim) -> Result<(), NetError> {
+        let (prover, own_nonce) = (self.relays.0.prover.clone(), self.relays.next_nonce());
+        let confirmed = || self.trunk.accept(id).inspect(|circuit| circuit.confirm(own_nonce));
+        match aim {
+            Aim::Probe => drop(confirmed()?),
+            Aim::Handshake => {
+                let (circuit, turns) = (confirmed()?, self.handshakes.clone());
+                let waiting = self.relays.0.network.backlog().handshakes.enter();
+                tokio::spawn(async move {
+                    let _turn = turns.acquire().await;
+                    drop(waiting);
+                    timeout(HANDSHAKE_TIMEOUT, Pass::issue(&*prover, circuit)).await
+                });
+            }
+            Aim::Traffic { claim, nonce } => {
+                let holder = claim.examine(&*prover)?;
+                let (pipe, peer) = pass::admit(&*prover, holder, confirmed()?, [nonce, own_nonce])?;
+                tokio::spawn(self.router.clone().serve(pipe, peer));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,98 @@
+//! Has all that a failover will need ready beforehand, and closes what is no longer used.
+
+use std::{
+    collections::BTreeSet, net::SocketAddr, sync::atomic::Ordering::Relaxed, time::Duration,
+};
+
+use tokio::{
+    runtime::Handle,
+    time::{sleep, timeout},
+};
+
+use super::{Class, Relays, serve::Aim, ways::Field};
+use crate::{Lane, NetError};
+
+const TEND_EVERY: Duration = Duration::from_secs(2);
+/// Sessions get their passes first.
+const FETCH_PASSES_AFTER: Duration = Duration::from_secs(1);
+/// A replica that is slower than this does not hold up the others' passes.
+const PASS_HOLDS_UP_FOR: Duration = Duration::from_secs(2);
+
+impl Relays {
+    /// Runs for ever, on the runtime that this node's sessions use. It is idle while the cluster has no relays.
+    /// `on_news` is given what this node's relays [publish](Self::publish), or a relay's replicas.
+    pub async fn run(self, on_news: impl Fn(&[u8]) + Send + Sync + 'static) {
+        _ = self.0.home.set((Handle::current(), Box::new(on_news)));
+        let tend_trunks = async {
+            loop {
+                self.tend_trunks();
+                let is_idle = self.0.trunks.lock().is_empty() && !self.is_in_use();
+                tokio::select! {
+                    biased;
+                    () = self.0.changed.notified() => {}
+                    () = sleep(TEND_EVERY), if !is_idle => {}
+                }
+            }
+        };
+        let tend_ways = async {
+            loop {
+                self.until_use_changes(false).await;
+                sleep(FETCH_PASSES_AFTER).await;
+                let replicas = self.0.replicas.borrow().clone();
+                for &replica in &replicas {
+                    self.tend_way_to(replica).await;
+                }
+                self.0
+                    .passes
+                    .lock()
+                    .retain(|it, pass| replicas.contains(it) || pass.peek().is_none());
+                // This node may have asked them who leads, before it knew of relays.
+                self.0
+                    .network
+                    .close_idle(|to, lane| lane == Lane::Control && replicas.contains(&to));
+                sleep(TEND_EVERY).await;
+            }
+        };
+        tokio::join!(biased; tend_trunks, tend_ways);
+    }
+
+    fn tend_trunks(&self) {
+        let mut wanted = BTreeSet::new();
+        let chosen = if self.is_in_use() { self.ways().chosen() } else { Vec::new() };
+        let others = Vec::from_iter(chosen.into_iter().filter(|&it| it != self.0.address));
+        wanted.extend(others.iter().map(|&relay| (relay, Class::Urgent)));
+        if self.0.is_relay.load(Relaxed) {
+            for &replica in self.0.replicas.borrow().iter() {
+                wanted.extend(Class::ALL.map(|it| (replica, it)));
+            }
+        }
+        for &(to, class) in &wanted {
+            let trunk = self.dialled(to, class);
+            if trunk.is_some_and(|it| it.closed_at().is_some()) && others.contains(&to) {
+                self.ways().shun(to);
+            }
+            self.trunk(to, class);
+        }
+        let mut trunks = self.0.trunks.lock();
+        let is_kept = |key: &(SocketAddr, Class)| wanted.contains(key) || others.contains(&key.0);
+        let unused = Vec::from_iter(trunks.extract_if(.., |key, it| !is_kept(key) && it.is_idle()));
+        drop(trunks);
+        unused.into_iter().for_each(|(_, trunk)| trunk.close(NetError::Closed));
+    }
+
+    /// Gets a pass, and leaves a way that was only a stopgap or whose relay has been retired.
+    async fn tend_way_to(&self, replica: SocketAddr) {
+        if !self.is_in_use() {
+            return;
+        }
+        _ = timeout(PASS_HOLDS_UP_FOR, self.pass(replica)).await;
+        for class in Class::ALL {
+            let taken = self.ways().taken.get(&(replica, class)).copied();
+            if taken
+                .is_some_and(|way| !self.ways().preferred(self.0.address, replica).contains(&way))
+            {
+                _ = self.race((replica, class), Aim::Probe, Field::PreferredOnly).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! Which way a node takes to each replica: through which relay, or straight there.
+//!
+//! No timeout moves a node's circuits. Only a *race* does, in which another way has answered from the replica
+//! and the present one has not. That one rule covers a relay that is dead, paused, slow, or cut from either
+//! end. And if the replica is at fault, no way wins, so nothing is torn down and nobody dials it.
+
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::time::{Instant, timeout};
+
+use super::{
+    Relays,
+    circuit::Circuit,
+    serve::{Aim, Opening},
+    trunk::{Class, Trunk},
+};
+use crate::NetError;
+
+/// A race counts time in these, so that a stall of this process is blamed on nobody.
+const TICK: Duration = Duration::from_millis(100);
+/// Each way starts this long after the one before, or as soon as all those have failed.
+const HEAD_START_TICKS: u32 = 5;
+/// The same for the urgent class, in which nothing queues.
+const URGENT_HEAD_START_TICKS: u32 = 2;
+/// The first relay of a race has this long to show that it is alive. Each that does not doubles it.
+const ALIVE_WITHIN_TICKS: u32 = 5;
+const RACE_TICKS: u32 = 50;
+const MAX_WAYS_IN_RACE: usize = 6;
+/// A relay that was dead or silent comes last for this long.
+const SHUN_FOR: Duration = Duration::from_secs(30);
+/// A node dials a replica itself once relays have failed to reach it for this long, and the network's slack.
+const DIAL_AFTER: Duration = Duration::from_secs(2);
+/// Or for this long after the replica has called the node.
+const INVITATION_LASTS: Duration = Duration::from_secs(3);
+
+/// A relay's address, or the replica's own for the straight way.
+pub(super) type Way = SocketAddr;
+
+#[derive(Default)]
+pub(super) struct Ways {
+    /// The relays, in this node's order of preference.
+    pub ranking: Vec<SocketAddr>,
+    shunned: BTreeMap<SocketAddr, Instant>,
+    /// The way that each replica's circuits take, in each class.
+    pub taken: BTreeMap<(SocketAddr, Class), Way>,
+    /// Since when no race to each replica has been won.
+    failing: BTreeMap<SocketAddr, Instant>,
+    pub invited: BTreeMap<SocketAddr, Instant>,
+}
+
+impl Ways {
+    /// This node's relay and its standby.
+    pub fn chosen(&self) -> Vec<SocketAddr> {
+        let mut relays = self.ranking.clone();
+        relays.sort_by_key(|&relay| self.shunned_at(relay));
+        relays.truncate(2);
+        relays
+    }
+
+    pub fn shun(&mut self, relay: SocketAddr) {
+        self.shunned.retain(|_, at| at.elapsed() < SHUN_FOR);
+        self.shunned.insert(relay, Instant::now());
+    }
+
+    pub fn shunned_at(&self, relay: SocketAddr) -> Option<Instant> {
+        self.shunned.get(&relay).copied().filter(|at| at.elapsed() < SHUN_FOR)
+    }
+
+    /// The ways to `replica` that this node should settle on, for a node at `me`.
+    pub fn preferred(&self, me: SocketAddr, replica: SocketAddr) -> Vec<Way> {
+        self.chosen().into_iter().map(|relay| if relay == me { replica } else { relay }).collect()
+    }
+
+    /// The ways to try, in order.
+    fn candidates(
+        &self,
+        me: SocketAddr,
+        (replica, class): (SocketAddr, Class),
+        slack: Duration,
+    ) -> Vec<Way> {
+        let mut ways = Vec::from_iter(self.taken.get(&(replica, class)).copied());
+        ways.extend(self.preferred(me, replica));
+        let may_dial = self.ranking.iter().all(|&relay| self.shunned_at(relay).is_some())
+            || self.failing.get(&replica).is_some_and(|at| at.elapsed() > DIAL_AFTER + slack)
+            || self.invited.get(&replica).is_some_and(|at| at.elapsed() < INVITATION_LASTS);
+        ways.extend(may_dial.then_some(replica));
+        ways
+    }
+}
+
+/// One way's part in a race.
+struct Entrant {
+    way: Way,
+    trunk: Arc<Trunk>,
+    heard_count: u64,
+    began_tick: u32,
+    is_running: bool,
+    is_shunned: bool,
+}
+
+/// Whether a race lets the way that is taken now defend its place.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Field {
+    Any,
+    PreferredOnly,
+}
+
+impl Relays {
+    /// Opens a circuit to `replica` by whichever way answers. Returns it with the replica's nonce.
+    pub(super) async fn race(
+        &self,
+        (replica, class): (SocketAddr, Class),
+        aim: Aim,
+        field: Field,
+    ) -> Result<(Circuit, u128), NetError> {
+        self.ways().failing.entry(replica).or_insert_with(Instant::now);
+        let (mut entrants, mut running) = (Vec::<Entrant>::new(), FuturesUnordered::new());
+        let (mut tick, mut last_tick) = (0, RACE_TICKS);
+        let head_start =
+            if class == Class::Urgent { URGENT_HEAD_START_TICKS } else { HEAD_START_TICKS };
+        let mut best = Err(NetError::Silent);
+        while tick < last_tick {
+            let is_due = entrants.last().is_none_or(|it| it.began_tick + head_start <= tick);
+            if best.is_err()
+                && (is_due || running.is_empty())
+                && let Some(way) = self.next_way((replica, class), field, &entrants)
+            {
+                let trunk = self.trunk(way, class);
+                let (heard_count, index) = (trunk.heard_count(), entrants.len());
+                let opening =
+                    Opening { beyond: (way != replica).then_some(replica), aim: aim.clone() };
+                let circuit = trunk.open(replica, opening.encode()?);
+                running.push(async move { (index, confirmed(circuit).await) });
+                let (began_tick, is_running, is_shunned) = (tick, true, false);
+                entrants.push(Entrant {
+                    way,
+                    trunk,
+                    heard_count,
+                    began_tick,
+                    is_running,
+                    is_shunned,
+                });
+            }
+            match timeout(TICK, running.next()).await {
+                Err(_) => tick += 1,
+                Ok(None) => break,
+                Ok(Some((index, result))) => {
+                    let entrant = &mut entrants[index];
+                    entrant.is_running = false;
+                    match result {
+                        Ok(opened) if best.is_err() || index == 0 => {
+                            // A replica that is overloaded answers on both ways late, and in any order. So
+                            // the first way gets as long again as this one took.
+                            last_tick = tick + (tick - entrant.began_tick);
+                            best = Ok((entrant.way, opened));
+                        }
+                        Err(error) if is_final(&error, &entrant.trunk) => return Err(error),
+                        Err(error) if best.is_err() => best = Err(error),
+                        _ => {}
+                    }
+                }
+            }
+            self.shun_the_dead(replica, &mut entrants, tick);
+            if best.is_ok() && !entrants[0].is_running {
+                break;
+            }
+        }
+        let (way, opened) = best?;
+        let beaten = entrants.iter().take_while(|it| it.way != way);
+        let dead =
+            beaten.filter(|it| class == Class::Urgent && it.way != replica && it.is_dead_or_mute());
+        self.settle((replica, class), way, dead.map(|it| it.way).collect());
+        Ok(opened)
+    }
+
+    fn next_way(
+        &self,
+        goal @ (replica, _): (SocketAddr, Class),
+        field: Field,
+        entrants: &[Entrant],
+    ) -> Option<Way> {
+        let ways = match field {
+            Field::Any => self.ways().candidates(self.0.address, goal, self.0.network.slack()),
+            Field::PreferredOnly => self.ways().preferred(self.0.address, replica),
+        };
+        let is_new = |&way: &Way| entrants.iter().all(|it| it.way != way);
+        ways.into_iter().find(is_new).filter(|_| entrants.len() < MAX_WAYS_IN_RACE)
+    }
+
+    /// Lets the next relays into the race, in place of those that do not even say that they have passed
+    /// the opening on.
+    fn shun_the_dead(&self, replica: SocketAddr, entrants: &mut [Entrant], tick: u32) {
+        let shunned_count = entrants.iter().filter(|it| it.is_shunned && it.is_running).count();
+        let limit = ALIVE_WITHIN_TICKS << (shunned_count / 2);
+        for entrant in entrants.iter_mut().filter(|it| it.way != replica && !it.is_shunned) {
+            if entrant.is_dead_or_mute()
+                && (!entrant.is_running || entrant.began_tick + limit <= tick)
+            {
+                entrant.is_shunned = true;
+                self.ways().shun(entrant.way);
+            }
+        }
+    }
+
+    /// Has all of this node's circuits of `class` to `replica` take `way`, and none take the `dead` relays. The
+    /// others break, and their users open them again.
+    fn settle(&self, (replica, class): (SocketAddr, Class), way: Way, dead: Vec<SocketAddr>) {
+        let mut ways = self.ways();
+        ways.failing.remove(&replica);
+        let left = ways.taken.insert((replica, class), way).filter(|&left| left != way);
+        ways.taken.retain(|(replica, _), way| way == replica || !dead.contains(way));
+        dead.iter().for_each(|&relay| ways.shun(relay));
+        drop(ways);
+        if let Some(left) = left {
+            tracing::debug!(%replica, ?class, %left, %way, "changing the way to a replica");
+            self.dialled(left, class).iter().for_each(|trunk| trunk.leave(|to| to == replica));
+        }
+        for relay in dead {
+            let trunks = Class::ALL.into_iter().filter_map(|class| self.dialled(relay, class));
+            trunks.for_each(|trunk| trunk.leave(|to| to != relay));
+            self.0.changed.notify_one();
+        }
+    }
+}
+
+impl Entrant {
+    fn is_dead_or_mute(&self) -> bool {
+        self.trunk.closed_at().is_some() || self.trunk.heard_count() == self.heard_count
+    }
+}
+
+async fn confirmed(circuit: Result<Circuit, NetError>) -> Result<(Circuit, u128), NetError> {
+    let circuit = circuit?;
+    circuit.confirmation().await.map(|nonce| (circuit, nonce))
+}
+
+/// Whether every way would give `error`, which came by `trunk`.
+fn is_final(error: &NetError, trunk: &Trunk) -> bool {
+    error.is_revoked_or_expired() || !error.is_link_failure() && trunk.closed_at().is_none()
+}

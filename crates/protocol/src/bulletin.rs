@@ -1,0 +1,183 @@
+//! How a large cluster's nodes learn which of them are [relays](kiln_net::Relays), and which have replicas.
+//!
+//! Each shard's leader issues a *bulletin* with its replicas, and shard 0's has the relays too. A node gets
+//! them in its sessions, or from a contact as it starts. A cluster with no relays has no bulletins.
+
+use std::{collections::BTreeSet, net::SocketAddr, sync::Arc};
+
+use kiln_net::{Access, Call, Lane, Prover, Relays, Router};
+use kiln_types::ShardId;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::{LeaderRef, Leaders};
+
+/// A cluster has relays once it has more nodes than this, unless it is configured otherwise.
+pub const RELAY_ABOVE_NODES: u32 = 250;
+
+/// What one shard's leader says of the cluster's shape.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bulletin {
+    /// The shard.
+    pub shard: ShardId,
+    /// Who issued it.
+    pub leader: LeaderRef,
+    /// Greater for each later one of that leader's.
+    pub number: u64,
+    /// Where the shard's replicas listen.
+    pub replicas: Vec<SocketAddr>,
+    /// The cluster's relays. Only shard 0's has any.
+    pub relays: Vec<Relay>,
+}
+
+/// A node that has been chosen as a relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relay {
+    /// Where it listens.
+    pub address: SocketAddr,
+    /// The same for relays that share a rack, or a machine that names none.
+    pub rack: u16,
+}
+
+/// Asks any node for the latest bulletins that it has.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetBulletins;
+
+impl Call for GetBulletins {
+    const METHOD: &'static str = "leaders.bulletins";
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Node;
+    type Reply = Vec<Arc<Bulletin>>;
+}
+
+/// A node's part in all this.
+pub(crate) struct Relaying {
+    pub relays: Relays,
+    above_nodes: u32,
+    address: SocketAddr,
+    /// The latest of each shard.
+    bulletins: Mutex<Vec<Option<Arc<Bulletin>>>>,
+}
+
+impl Leaders {
+    /// Has this node use relays whenever its cluster has some, and serve as one if it is chosen. If it leads
+    /// shard 0, it chooses them while there are more than `above_nodes`. Call [`Self::with_address`] first.
+    /// `seed` must differ each time that the node starts.
+    pub fn with_relays(mut self, prover: Arc<dyn Prover>, above_nodes: u32, seed: u64) -> Self {
+        let address = self.address().expect("a node has an address");
+        let relays = Relays::new(self.network(), prover, address, seed);
+        self.to_replicas = self.network().through(&relays);
+        let bulletins = vec![None; usize::from(self.shard_count())].into();
+        self.relaying = Some(Relaying { relays, above_nodes, address, bulletins }.into());
+        self
+    }
+
+    /// This node's relays, if its calls and streams to replicas now go through them.
+    pub fn relays_in_use(&self) -> Option<&Relays> {
+        self.relays().filter(|it| it.is_in_use())
+    }
+
+    /// The same, whether or not they do.
+    pub fn relays(&self) -> Option<&Relays> {
+        self.relaying.as_ref().map(|it| &it.relays)
+    }
+
+    /// See [`Relays::check_way_to`].
+    pub fn check_way_to(&self, replica: SocketAddr) {
+        self.relays().into_iter().for_each(|relays| relays.check_way_to(replica));
+    }
+
+    /// How many nodes a cluster may have without relays.
+    pub fn relay_above_nodes(&self) -> u32 {
+        self.relaying.as_ref().map_or(u32::MAX, |it| it.above_nodes)
+    }
+
+    /// Whether the cluster has relays, as far as this node knows.
+    pub fn has_relays(&self) -> bool {
+        self.bulletin(ShardId(0)).is_some_and(|it| !it.relays.is_empty())
+    }
+
+    /// The latest bulletin of `shard` that this node has.
+    pub fn bulletin(&self, shard: ShardId) -> Option<Arc<Bulletin>> {
+        self.relaying.as_ref()?.bulletins.lock().get(usize::from(shard.0))?.clone()
+    }
+
+    /// Takes `bulletin`, unless this node has a later one.
+    pub fn post(&self, bulletin: Arc<Bulletin>) {
+        let Some(relaying) = &self.relaying else { return };
+        if !self.belong_to(bulletin.shard, bulletin.leader.identity) {
+            return;
+        }
+        let age = |it: &Arc<Bulletin>| (it.leader.term, it.number);
+        let mut bulletins = relaying.bulletins.lock();
+        let known = &mut bulletins[usize::from(bulletin.shard.0)];
+        if known.as_ref().map(age) < Some(age(&bulletin)) {
+            *known = Some(bulletin);
+            drop(bulletins);
+            self.tell_relays();
+        }
+    }
+
+    /// Call this whenever a leader or a bulletin has changed. The news of a new leader goes from its own node
+    /// to every relay, and from each of those to its nodes, on connections that are open already.
+    pub(crate) fn tell_relays(&self) {
+        let Some(relaying) = &self.relaying else { return };
+        // The lock is held throughout, so that an older plan cannot overtake a newer one.
+        let bulletins = relaying.bulletins.lock();
+        let leaders = self.known_leaders();
+        relaying.relays.publish(postcard::to_stdvec(&leaders).unwrap_or_default().into());
+        let mut replicas = BTreeSet::from_iter(leaders.iter().flatten().map(|it| it.address));
+        replicas.extend(bulletins.iter().flatten().flat_map(|it| &it.replicas));
+        let relays = bulletins[0].as_ref().map_or(&[][..], |it| &it.relays);
+        relaying.relays.set_plan(rank(relays, relaying.address), replicas);
+    }
+
+    /// Keeps this node's connections to relays, for ever. Run it on the runtime that the sessions use.
+    pub async fn run_relays(self) {
+        let Some(relays) = self.relays().cloned() else { return };
+        let on_news = move |news: &[u8]| {
+            let leaders: Vec<Option<LeaderRef>> = postcard::from_bytes(news).unwrap_or_default();
+            for (shard, leader) in ShardId::all(self.shard_count()).zip(leaders) {
+                leader.into_iter().for_each(|leader| self.learn(shard, leader));
+            }
+        };
+        relays.run(on_news).await;
+    }
+
+    pub(crate) fn serve_relays(&self, router: &mut Router) {
+        self.relays().into_iter().for_each(|relays| relays.serve(router));
+        let this = self.clone();
+        router.on_call(move |_, GetBulletins| {
+            let shards = ShardId::all(this.shard_count());
+            std::future::ready(Vec::from_iter(shards.filter_map(|shard| this.bulletin(shard))))
+        });
+    }
+}
+
+/// The order in which the node at `me` tries `relays`. It is by rendezvous hashing, so the relays share the
+/// nodes evenly, and one that comes or goes moves only its own. A relay is its own first. Each rack's best
+/// goes before any rack's second, so that a node's relay and its standby are unlikely to fail together.
+fn rank(relays: &[Relay], me: SocketAddr) -> Vec<SocketAddr> {
+    let mut relays = relays.to_vec();
+    relays.sort_by_cached_key(|it| {
+        (it.address != me, *blake3::hash(format!("{me} {}", it.address).as_bytes()).as_bytes())
+    });
+    let mut racks = BTreeSet::new();
+    let (firsts, rest): (Vec<Relay>, _) = relays.into_iter().partition(|it| racks.insert(it.rack));
+    firsts.into_iter().chain(rest).map(|it| it.address).collect()
+}
+
+#[test]
+fn relays_share_the_nodes_evenly_and_no_node_has_both_of_its_own_in_one_rack() {
+    let address = |number: u16| SocketAddr::from(([10, 0, 0, 1], number));
+    let relays = Vec::from_iter((0..16).map(|it| Relay { address: address(it), rack: it / 4 }));
+    let mut counts = [0; 16];
+    for node in (0..2048).map(address) {
+        let ranking = rank(&relays, node);
+        assert_ne!(ranking[0].port() / 4, ranking[1].port() / 4);
+        assert!(node.port() >= 16 || ranking[0] == node);
+        assert!(ranking[0] == address(15) || rank(&relays[..15], node)[0] == ranking[0]);
+        counts[usize::from(ranking[0].port())] += 1;
+    }
+    assert!(counts.iter().all(|count| (96..160).contains(count)), "{counts:?}");
+}

@@ -1,0 +1,108 @@
+//! Chooses the cluster's relays, and tells every node of them and of this shard's replicas.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
+
+use kiln_protocol::{Bulletin, Relay, session::Order};
+use kiln_types::{NodeInfo, ShardId};
+use tokio::time::Instant;
+
+use super::Leader;
+use crate::state::ShardState;
+
+/// A relay then has about 600 descriptors in use, and a replica 240 for a farm of 10,000.
+const NODES_PER_RELAY: usize = 128;
+/// A node has a relay and a standby, and needs another to turn to at once when one of those fails.
+const MIN_RELAYS: usize = 3;
+/// Each change costs a message to every node.
+const REVIEW_EVERY: Duration = Duration::from_secs(1);
+
+impl Leader {
+    /// Issues a bulletin if the last is out of date, or is an earlier leader's.
+    pub(super) fn review_bulletin(&mut self, state: &ShardState, now: Instant) {
+        if now < self.next_bulletin_at {
+            return;
+        }
+        self.next_bulletin_at = now + REVIEW_EVERY;
+        let (leaders, shard) = (&self.io.leaders, self.io.shard);
+        let relays = if shard == ShardId(0) { self.choose_relays(state) } else { Vec::new() };
+        let last = leaders.bulletin(shard);
+        if last.is_none() && relays.is_empty() && !leaders.has_relays() {
+            return;
+        }
+        let (leader, replicas) = (self.io.me, self.io.leadership.replica_addresses());
+        let number = last.as_ref().map_or(0, |it| it.number);
+        let next = Bulletin { shard, leader, number, replicas, relays };
+        if last.as_deref() != Some(&next) {
+            tracing::debug!(%shard, relays = ?next.relays, "issuing a bulletin");
+            let next = Arc::new(Bulletin { number: number + 1, ..next });
+            leaders.post(next.clone());
+            self.sessions.order_all(&Order::Bulletin(next));
+        }
+    }
+
+    fn choose_relays(&self, state: &ShardState) -> Vec<Relay> {
+        let leaders = &self.io.leaders;
+        let node_count = self.sessions.node_count();
+        // A farm whose size hovers at the limit must not keep changing its mind.
+        let limit = leaders.relay_above_nodes() >> u32::from(leaders.has_relays());
+        if node_count <= limit as usize {
+            return Vec::new();
+        }
+        let bulletins = ShardId::all(leaders.shard_count()).filter_map(|it| leaders.bulletin(it));
+        let (mut replicas, mut incumbents) = (BTreeSet::new(), BTreeSet::new());
+        for bulletin in bulletins {
+            replicas.extend(&bulletin.replicas);
+            incumbents.extend(bulletin.relays.iter().map(|it| it.address));
+        }
+        replicas.extend(self.io.leadership.replica_addresses());
+        let members = state.ledger.roster().members().filter(|it| it.is_in_service());
+        let fit = members.map(|it| &it.info).filter(|it| {
+            !replicas.contains(&it.node.address)
+                && !self.is_undialable(it.node)
+                && self.scheduler.quarantine_reason(it.node.id).is_none()
+        });
+        choose(fit.collect(), &incumbents, node_count.div_ceil(NODES_PER_RELAY).max(MIN_RELAYS))
+    }
+}
+
+/// Keeps the `incumbents` that are still `fit`, since replacing one moves its nodes' sessions. It fills up to
+/// `wanted_count` with steady nodes if it can, spread over the racks and then over the machines.
+fn choose(
+    fit: Vec<&NodeInfo>,
+    incumbents: &BTreeSet<SocketAddr>,
+    wanted_count: usize,
+) -> Vec<Relay> {
+    let (mut chosen, mut others): (Vec<_>, Vec<_>) =
+        fit.into_iter().partition(|it| incumbents.contains(&it.node.address));
+    chosen.truncate(2 * wanted_count);
+    if chosen.len() < wanted_count {
+        let (mut on_machine, mut in_rack) = (BTreeMap::new(), BTreeMap::new());
+        let mut crowding = |info: &NodeInfo| {
+            let site = info.site();
+            let machine_turn = next_turn(&mut on_machine, site.machine.to_owned());
+            (machine_turn, next_turn(&mut in_rack, (site.rack.to_owned(), machine_turn)))
+        };
+        chosen.iter().for_each(|it| _ = crowding(it));
+        others.sort_by_key(|it| it.is_transient);
+        others.sort_by_cached_key(|it| (it.is_transient, crowding(it)));
+        chosen.extend(others.into_iter().take(wanted_count - chosen.len()));
+    }
+    chosen.sort_by_key(|it| it.node.address);
+    let racks = Vec::from_iter(chosen.iter().map(|it| it.site().rack));
+    let relay = |info: &&NodeInfo| Relay {
+        address: info.node.address,
+        rack: racks.iter().position(|&it| it == info.site().rack).unwrap_or(0) as u16,
+    };
+    chosen.iter().map(relay).collect()
+}
+
+/// How many times `key` has come before.
+fn next_turn<K: Ord>(counts: &mut BTreeMap<K, usize>, key: K) -> usize {
+    let count = counts.entry(key).or_default();
+    std::mem::replace(count, *count + 1)
+}

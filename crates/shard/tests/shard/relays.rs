@@ -1,0 +1,115 @@
+//! A farm of hundreds of real workers, which reach their leader through relays.
+
+use std::{
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use kiln_net::{NetError, Pipe, Transport, testing::Endpoint};
+use kiln_protocol::{GetRoster, Leaders, Liveness, RosterView};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    reconnection::start_worker,
+    rig::{Rig, SHARD},
+};
+
+const NODES: usize = 500;
+
+/// Counts a node's connections to the replicas that follow at first.
+struct Counted {
+    endpoint: Endpoint,
+    followers: Vec<SocketAddr>,
+    count: Arc<AtomicUsize>,
+}
+
+#[async_trait::async_trait]
+impl Transport for Counted {
+    async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
+        let pipe = self.endpoint.connect(to).await?;
+        self.count.fetch_add(self.followers.contains(&to).into(), Relaxed);
+        Ok(pipe)
+    }
+}
+
+struct Farm {
+    rig: Rig,
+    nodes: Vec<Endpoint>,
+    observer: Leaders,
+    dial_count: Arc<AtomicUsize>,
+}
+
+impl Farm {
+    async fn start() -> Self {
+        let rig = Rig::with_relays(&["a", "b"]).await;
+        let followers = Vec::from_iter(rig.followers.iter().map(Endpoint::address));
+        let (mut nodes, count) = (Vec::new(), Arc::<AtomicUsize>::default());
+        for number in 0..NODES {
+            let (name, contacts) =
+                (format!("n{number}"), [&[rig.host.address()][..], &followers].concat());
+            let (endpoint, seed) =
+                (rig.new_node(&name), (number as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+            let counted = Counted {
+                endpoint: endpoint.clone(),
+                followers: followers.clone(),
+                count: count.clone(),
+            };
+            start_worker(&name, &endpoint, counted, contacts, seed);
+            nodes.push(endpoint);
+        }
+        sleep(Duration::from_secs(8)).await;
+        let observer =
+            Leaders::new(rig.worker.network(), [&[rig.host.address()][..], &followers].concat(), 1);
+        count.store(0, Relaxed);
+        Self { rig, nodes, observer, dial_count: count }
+    }
+
+    async fn roster(&self) -> RosterView {
+        self.observer.call(&GetRoster { shard: SHARD }).await.unwrap()
+    }
+
+    /// For ten seconds no node is lost but `gone`, and those are within `limit`. The rest have sessions by then.
+    async fn assert_only_lost(&self, gone: &[SocketAddr], limit: Duration) {
+        let began = Instant::now();
+        while began.elapsed() < Duration::from_secs(10) {
+            for node in self.roster().await.nodes {
+                let (is_late, is_up) = (began.elapsed() > limit, node.liveness == Liveness::Up);
+                let is_right = match gone.contains(&node.info.node.address) {
+                    true => !is_up || !is_late,
+                    false => is_up && (node.connected || !is_late),
+                };
+                assert!(is_right, "{node:?} after {:?}", began.elapsed());
+            }
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_node_dials_a_new_leader_and_only_the_one_that_is_paused_is_lost() {
+    let farm = Farm::start().await;
+    let relays = farm.roster().await.relays;
+    assert_eq!(relays.len(), NODES.div_ceil(128));
+    let paused = farm.nodes.iter().find(|it| !relays.contains(&it.address())).unwrap();
+    paused.stall();
+    farm.rig.host.stop();
+    sleep(Duration::from_millis(1)).await;
+    farm.rig.host.cut();
+    farm.assert_only_lost(&[paused.address()], Duration::from_secs(4)).await;
+    assert_eq!(farm.dial_count.load(Relaxed), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn relays_that_fail_together_are_replaced_and_are_the_only_nodes_lost() {
+    let farm = Farm::start().await;
+    let gone = &farm.roster().await.relays[..3];
+    let relays = farm.nodes.iter().filter(|it| gone.contains(&it.address()));
+    relays.zip([Endpoint::cut, Endpoint::stall, Endpoint::stall]).for_each(|(it, harm)| harm(it));
+    farm.assert_only_lost(gone, Duration::from_secs(4)).await;
+    let relays = farm.roster().await.relays;
+    assert!(relays.len() == NODES.div_ceil(128) && relays.iter().all(|it| !gone.contains(it)));
+}

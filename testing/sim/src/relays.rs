@@ -1,0 +1,146 @@
+//! A farm that uses relays, although it is small.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use futures::FutureExt;
+use kiln_protocol::{GetRoster, RosterView};
+use kiln_types::ShardId;
+use rand::{Rng as _, SeedableRng, seq::IndexedRandom};
+
+use crate::{
+    BACKLOG_WAIT_LIMIT, Passed, Rng, check,
+    cluster::{SimCluster, pick, random_shape},
+    faults::Faults,
+    machine::network::{Machine, machine_at},
+    node::{Layers, SimConfig},
+    now, run_under_faults,
+    workload::client,
+};
+
+/// Longer than a lease, and than any deadline of a leader's.
+const FAULT_LASTS: Duration = Duration::from_secs(20);
+
+/// Each is given a relay, and returns the nodes that may be lost for it.
+type Harm = fn(&mut SimCluster, &mut Rng, Machine) -> Result<Vec<Machine>, String>;
+
+const HARMS: [(&str, Harm); 9] = [
+    ("relays: killed", |cluster, _, relay| {
+        cluster.kill(relay, FAULT_LASTS);
+        Ok(vec![relay])
+    }),
+    ("relays: powered off", |cluster, _, relay| {
+        cluster.power_off(relay, FAULT_LASTS);
+        Ok(vec![relay])
+    }),
+    ("relays: paused", |cluster, _, relay| {
+        Faults::pause(cluster, relay, FAULT_LASTS);
+        Ok(vec![relay])
+    }),
+    ("relays: slow", |cluster, rng, relay| {
+        let delay_ms = pick(rng, &[300, 1_000, 2_500]);
+        for (from, to) in Faults::links_of(cluster, relay) {
+            cluster.network.slow(from, to, delay_ms, now() + FAULT_LASTS);
+        }
+        Faults::trouble_all(cluster, relay, FAULT_LASTS);
+        Ok(vec![relay])
+    }),
+    ("relays: losing large packets", |cluster, _, relay| {
+        for (from, to) in Faults::links_of(cluster, relay) {
+            cluster.network.lose_large_packets(from, to, now() + FAULT_LASTS);
+        }
+        Faults::trouble_all(cluster, relay, FAULT_LASTS);
+        Ok(vec![relay])
+    }),
+    ("relays: cut from the replicas", |cluster, rng, relay| {
+        cut_from_replicas(cluster, rng, relay);
+        Ok(vec![relay])
+    }),
+    ("relays: all cut from the replicas", |cluster, rng, _| {
+        let relays = relays(cluster)?;
+        relays.iter().for_each(|&relay| cut_from_replicas(cluster, rng, relay));
+        Ok(relays)
+    }),
+    ("relays: all paused", |cluster, _, _| {
+        let relays = relays(cluster)?;
+        relays.iter().for_each(|&relay| Faults::pause(cluster, relay, FAULT_LASTS));
+        Ok(relays)
+    }),
+    ("relays: killed with a leader", |cluster, _, relay| {
+        let leader = *cluster.leaders().first().ok_or("nobody leads")?;
+        [leader, relay].into_iter().for_each(|it| cluster.kill(it, FAULT_LASTS));
+        Ok(vec![leader, relay])
+    }),
+];
+
+/// Its first three or four nodes have the replicas, and three of the rest will be relays.
+fn farm(rng: &mut Rng) -> SimCluster {
+    let node_count = rng.random_range(9..=11);
+    let shape = random_shape(rng, Layers::All, node_count);
+    SimCluster::new(rng.random(), SimConfig { relay_above_nodes: 0, replica_count: 3, ..shape }, 0)
+}
+
+/// Runs one seed of [`Scenario::Relays`](crate::Scenario::Relays).
+pub(crate) fn run(seed: u64) -> Result<Passed, String> {
+    let mut rng = Rng::seed_from_u64(seed);
+    let cluster = farm(&mut rng);
+    run_under_faults(cluster, rng, |client, seed, end| client.run_jobs(seed, 0, end))
+}
+
+/// Runs one seed of [`Scenario::FailedRelay`](crate::Scenario::FailedRelay).
+pub(crate) fn run_failed_relay(seed: u64) -> Result<Passed, String> {
+    let mut rng = Rng::seed_from_u64(seed);
+    let mut cluster = farm(&mut rng);
+    cluster.run_client("the cluster is bootstrapped", client::bootstrap)?;
+    cluster.run_until("every shard is at full strength", SimCluster::is_healthy)?;
+    let (jobs_seed, jobs_end) = (rng.random(), now() + FAULT_LASTS);
+    let jobs = cluster.start_client(move |client| client.run_jobs(jobs_seed, 2, jobs_end));
+    cluster.run_for(Duration::from_millis(rng.random_range(5_000..9_000)));
+
+    let (name, harm) = HARMS[seed as usize % HARMS.len()];
+    let relay = *relays(&mut cluster)?.choose(&mut rng).ok_or("there is no relay")?;
+    tracing::info!("{name}: n{relay}");
+    cluster.history.count(name);
+    let harmed = BTreeSet::from_iter(harm(&mut cluster, &mut rng, relay)?);
+    let end = now() + FAULT_LASTS;
+    while now() < end {
+        cluster.run_for(Duration::from_millis(500));
+        let sick = roster(&mut cluster)?.nodes.into_iter().filter(|it| it.quarantined);
+        let sick = BTreeSet::from_iter(sick.map(|it| machine_at(it.info.node.address)));
+        let blamed = &(&sick | &cluster.history.lock().lost_machines) - &harmed;
+        if !blamed.is_empty() {
+            return Err(format!("{name}: {blamed:?} were lost or quarantined by {:?}", now()));
+        }
+    }
+
+    cluster.heal();
+    cluster.run_within(BACKLOG_WAIT_LIMIT, "every job finishes", |_| jobs.is_finished())?;
+    cluster.run_for(Duration::from_secs(3));
+    cluster.run_until("every guest stops", |it| it.history.all_ended())?;
+    cluster.run_client("every task is joined", client::SimClient::audit)?;
+    let mut record = cluster.history.lock();
+    let mut totals = check::all(&record)?;
+    totals.merge(record.take_totals());
+    Ok(Passed { digest: cluster.network.digest(), totals })
+}
+
+/// One way, or both.
+fn cut_from_replicas(cluster: &SimCluster, rng: &mut Rng, relay: Machine) {
+    let ways = pick(rng, &[[true, true], [true, false], [false, true]]);
+    for replica in cluster.nodes.iter().filter(|it| !it.replicas().is_empty()).map(|it| it.machine)
+    {
+        let routes = [(relay, replica), (replica, relay)].into_iter().zip(ways).filter(|it| it.1);
+        routes.for_each(|((from, to), _)| cluster.network.cut(from, to, now() + FAULT_LASTS));
+    }
+    Faults::trouble_all(cluster, relay, FAULT_LASTS);
+}
+
+fn relays(cluster: &mut SimCluster) -> Result<Vec<Machine>, String> {
+    Ok(roster(cluster)?.relays.into_iter().map(machine_at).collect())
+}
+
+fn roster(cluster: &mut SimCluster) -> Result<RosterView, String> {
+    let asked =
+        cluster.start_client(|it| async move { it.call(GetRoster { shard: ShardId(0) }).await });
+    cluster.run_until("the roster is read", |_| asked.is_finished())?;
+    Ok(asked.now_or_never().and_then(Result::ok).ok_or("the client has failed")?)
+}
