@@ -1,5 +1,7 @@
 //! One run of `kiln ninja`: the build file is brought up to date, and then the targets.
 
+use std::time::Instant;
+
 use futures::FutureExt;
 use kiln_ninja::canonical;
 use rustix::process::Signal;
@@ -8,7 +10,7 @@ use tokio::sync::watch;
 use crate::{
     Counts, Event, Options, Strategy,
     error::{Error, Result},
-    farm::{Connect, Farm},
+    farm::{Connect, Farm, is_sought},
     logs::Logs,
     plan::Plan,
     project::Project,
@@ -59,6 +61,11 @@ impl<'a> Build<'a> {
         self.counts
     }
 
+    /// Whether its deadline has passed. The caller then interrupts it.
+    pub(crate) fn is_late(&self) -> bool {
+        self.options.due.is_some_and(|it| it <= Instant::now())
+    }
+
     /// Builds the targets. It polls `connect` only if there is something for the farm to do.
     pub async fn run(&mut self, connect: Connect<'_>) -> Result<()> {
         for _ in 0..MAX_REGENERATIONS {
@@ -106,7 +113,8 @@ impl<'a> Build<'a> {
         }
         let targets = self.project.targets(&self.options.targets)?;
         let is_probe = PROBE_FOLDERS.iter().any(|it| self.project.folder.contains(it));
-        let placer = if is_probe || self.options.strategy == Strategy::Local {
+        let is_local = self.options.strategy == Strategy::Local && !is_sought(&self.options.job);
+        let placer = if is_probe || is_local {
             None
         } else {
             let farm = Farm::new(self.options, &self.project, connect)?;

@@ -30,6 +30,9 @@ pub enum Error {
         /// The exit code of the last, which Ninja makes its own.
         code: u8,
     },
+    /// Its deadline has passed.
+    #[error("its deadline has passed")]
+    Late,
     /// The build was cancelled.
     #[error("interrupted")]
     Interrupted,

@@ -28,7 +28,7 @@ pub enum Event<'a> {
         /// How much of the image has been read.
         read_bytes: u64,
     },
-    /// The farm has accepted some steps as a job.
+    /// The build has become a job.
     Submitted(JobId),
     /// A sentence about something that does not fail the build.
     Warning(String),
@@ -60,10 +60,8 @@ pub struct StepReport<'a> {
 /// How much a build has done. Regenerating the build file does not count.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counts {
-    /// The last job that it sent.
+    /// Its job, if it has one.
     pub job: Option<JobId>,
-    /// How many jobs it sent.
-    pub jobs: usize,
     /// How many commands the targets need.
     pub steps: usize,
     /// How many of those were up to date in the build folder.

@@ -1,6 +1,8 @@
 //! What to build, and where its steps may run.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Instant};
+
+use kiln_types::JobOptions;
 
 /// What to build, and how.
 #[derive(Clone, Debug, Default)]
@@ -37,6 +39,10 @@ pub struct Options {
     pub variables: Vec<String>,
     /// An absolute path of this machine, and the one at which steps on the farm see that folder.
     pub mapping: Option<(String, String)>,
+    /// The name of the build's job, who may see it, and how urgent it is.
+    pub job: JobOptions,
+    /// When its deadline passes. The caller must interrupt it then.
+    pub due: Option<Instant>,
     /// Files and folders that are never sent, such as the cluster's credential.
     pub private: Vec<PathBuf>,
 }

@@ -1,18 +1,19 @@
-//! Runs a [`Plan`] as one job, whose root is the task in `guest/`, and follows it as its commands end.
+//! Runs a build as one [`Job`]. Each [`Plan`] becomes a task of `guest/`, which starts the plan's commands.
 
+mod job;
 #[path = "../guest/src/plan.rs"]
 mod plan;
-mod watcher;
 
 use std::time::Duration;
 
-use kiln_client::{Blob, Client, Error, JobRequest, Tree};
+pub use job::{Batch, Job, LEASE, LocalStep};
+use kiln_client::{Blob, Client, Error, Tree};
+pub use kiln_protocol::open_jobs::Verdict;
 use kiln_types::{Failure, Object};
 pub use plan::{Command, Plan};
 use serde::Deserialize;
-pub use watcher::follow;
 
-/// The most commands in one plan. The root's memory and the size of its result depend on this.
+/// The most commands in one plan. A batch's memory and the size of its result depend on this.
 pub const MAX_COMMANDS: usize = 4096;
 
 const GUEST: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/driver.wasm"));
@@ -25,7 +26,7 @@ pub struct Inputs {
     pub tables: Option<(Object, Object)>,
 }
 
-/// Stores the module of every job's root.
+/// Stores the module of every build's job.
 pub async fn store_module(client: &Client) -> Result<Blob, Error> {
     client.put_bytes(GUEST).await
 }
@@ -34,22 +35,6 @@ pub async fn store_module(client: &Client) -> Result<Blob, Error> {
 pub async fn store_plan(client: &Client, plan: &Plan) -> Result<Blob, Error> {
     assert!(plan.commands.len() <= MAX_COMMANDS);
     client.put_bytes(postcard::to_stdvec(plan).expect("plain data always encodes")).await
-}
-
-/// The job that runs a stored plan. People are shown `name` for it.
-pub fn request(
-    module: &Blob,
-    plan: Blob,
-    name: String,
-    Inputs { root, tables }: Inputs,
-) -> Result<JobRequest, Error> {
-    let names = [(plan.handle(), name)].into();
-    let tables = match tables {
-        Some((times, modes)) => Some((Tree::try_from(times)?, Tree::try_from(modes)?)),
-        None => None,
-    };
-    let args = (plan, Tree::try_from(root)?, tables);
-    Ok(JobRequest { names, ..JobRequest::new(module.handle(), "build", &args)? })
 }
 
 /// How a command ended.
@@ -65,8 +50,10 @@ pub enum Ending {
     Failed(Failure),
     /// No node has the memory that it asked for.
     Refused,
-    /// It or its job was cancelled.
+    /// It or its batch was cancelled.
     Cancelled,
+    /// Its job ended first.
+    JobEnded,
 }
 
 /// A native command's result.

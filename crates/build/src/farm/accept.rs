@@ -18,13 +18,12 @@ use ahash::{AHashMap, AHashSet};
 use kiln_command::{Known, MACHINE_MARKER, NETWORK_MARKER};
 use kiln_files::ModeTable;
 use kiln_format::times::{LIST_TIMES, LeftTime};
-use kiln_image::capture;
 use parking_lot::Mutex;
 use rustix::fs::FileType;
 
 use super::{
     command::{Kind, begins_with, is_library},
-    image::{Image, Moment, Territory},
+    image::Territory,
     list::PYTHON_CACHE,
     mirror::{Mirror, Node, Stamp},
     outputs::{Change, Effects},
@@ -82,8 +81,6 @@ pub enum Objection {
     Final(String),
     /// These places are not as the step saw them.
     Differs(Vec<Difference>),
-    /// This machine has changed there since the image was captured.
-    OldImage { place: String, captured: Moment },
     /// The user's `PATH` finds another program than the usual one does.
     OtherProgram,
     /// It used the real path of the folder that it was shown at another.
@@ -103,11 +100,10 @@ pub struct Difference {
 /// What the steps of one batch were shown.
 pub struct View {
     pub mirror: Mirror,
-    pub image: Image,
     pub territory: Territory,
     pub variables: Arc<Variables>,
-    /// Whether the image is right about each row that has been checked. Most are common to all steps.
-    pub checked: Mutex<AHashMap<Vec<u8>, Sight>>,
+    /// The rows in the system's folders that have been found right. Most are common to all steps.
+    pub checked: Mutex<AHashSet<Vec<u8>>>,
     pub searched: Searched,
 }
 
@@ -124,17 +120,8 @@ pub enum Sought {
     Dependency,
 }
 
-/// How what a step found at one path compares with this machine.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Sight {
-    Same,
-    Differs,
-    OldImage(Moment),
-}
-
 /// The letters with which the sandbox says what a step found.
 const FILE: u8 = b'f';
-const FOLDER: u8 = b'd';
 const LISTED: u8 = b'l';
 const MISSING: u8 = b'm';
 
@@ -239,7 +226,7 @@ impl View {
     /// them for one under `#pragma once`, which it does not with times that derive from their paths.
     fn has_twins(&self, read: &[String]) -> bool {
         let mut alike = AHashMap::<_, Vec<&String>>::new();
-        for place in read.iter().filter(|it| !is_library(it)) {
+        for place in read.iter().filter(|it| !is_library(it) && !self.territory.is_images(it)) {
             if let Some(Node::File { stamp, .. }) = self.mirror.get(place)
                 && stamp.len_bytes > 0
             {
@@ -309,15 +296,7 @@ impl View {
             if is_harmless {
                 continue;
             }
-            match self.compare(letter, row, &place, &mut differences) {
-                Sight::Same => {}
-                Sight::Differs => {
-                    differences.push(Difference { place: place.clone(), is_only_listed: false })
-                }
-                Sight::OldImage(captured) => {
-                    objection = Some(Objection::OldImage { place: place.clone(), captured })
-                }
-            }
+            self.compare(letter, row, &place, &mut differences);
             read.extend((letter == FILE).then_some(place));
         }
         match objection {
@@ -327,68 +306,38 @@ impl View {
         }
     }
 
-    /// A folder that was listed adds its differing entries to `differences`.
-    fn compare(
-        &self,
-        letter: u8,
-        row: &[u8],
-        place: &str,
-        differences: &mut Vec<Difference>,
-    ) -> Sight {
-        let same_if = |is_same| if is_same { Sight::Same } else { Sight::Differs };
-        match self.mirror.get(place) {
+    /// Adds to `differences` unless this machine has what a step found at `place`.
+    fn compare(&self, letter: u8, row: &[u8], place: &str, differences: &mut Vec<Difference>) {
+        let is_images = self.territory.is_images(place);
+        if is_images
+            && (self.territory.is_given
+                || self.checked.lock().contains(row)
+                || MACHINE.split(' ').any(|it| is_within(place, it)))
+        {
+            return;
+        }
+        let earlier_count = differences.len();
+        let is_same = match self.mirror.get(place) {
             Some(Node::File { stamp, .. } | Node::Symlink { stamp, .. }) => {
-                same_if(letter != MISSING && Stamp::at(place) == Some(*stamp))
+                letter != MISSING && Stamp::at(place) == Some(*stamp)
             }
-            Some(Node::Folder(sent)) if !self.territory.is_images(place) => {
-                let Some(names) = (letter == LISTED).then(|| names_in(place)) else {
-                    return same_if(fs::symlink_metadata(place).is_ok_and(|it| it.is_dir()));
-                };
-                let Ok(names) = names else { return Sight::Differs };
+            Some(Node::Folder(sent)) if letter == LISTED => names_in(place).is_ok_and(|names| {
                 let sent = BTreeSet::from_iter(sent.entries.keys().cloned());
                 let odd = names.symmetric_difference(&sent).filter(|it| *it != PYTHON_CACHE);
-                differences.extend(
-                    odd.map(|it| Difference {
-                        place: paths::join(place, it),
-                        is_only_listed: true,
-                    }),
-                );
-                Sight::Same
-            }
-            None if letter == MISSING && !self.territory.is_images(place) => {
-                same_if(is_missing(place))
-            }
-            _ => {
-                if let Some(&sight) = self.checked.lock().get(row) {
-                    return sight;
-                }
-                let sight = self.compare_image(letter, place);
-                self.checked.lock().insert(row.into(), sight);
-                sight
-            }
-        }
-    }
-
-    fn compare_image(&self, letter: u8, place: &str) -> Sight {
-        let Some(captured) = self.image.captured else { return Sight::Same };
-        let is_made_up = capture::MADE_UP_FILES.iter().any(|it| it.0 == &place[1..]);
-        let is_outdated = match letter {
-            _ if MACHINE.split(' ').any(|it| is_within(place, it)) => false,
-            MISSING if is_missing(place) => false,
-            MISSING => {
-                let is_capturable = Stamp::at(place)
-                    .is_some_and(|it| capture::includes_by_mode(place[1..].as_ref(), it.mode));
-                if !is_capturable || !captured.is_outdated_at(place) {
-                    return Sight::Differs;
-                }
+                let places = odd.map(|it| paths::join(place, it));
+                differences.extend(places.map(|place| Difference { place, is_only_listed: true }));
                 true
-            }
-            // A capture has only a part of `/etc`, and users and hosts of its own.
-            _ if is_made_up || letter == LISTED && place == "/etc" => return Sight::Differs,
-            FOLDER => captured.may_be_swapped(place),
-            _ => captured.is_outdated_at(place),
+            }),
+            Some(Node::Folder(_)) => fs::symlink_metadata(place).is_ok_and(|it| it.is_dir()),
+            None if letter == MISSING => is_missing(place),
+            // Only `--image`, or the sandbox itself, can have put it there.
+            None => self.territory.is_given || MACHINE.split(' ').any(|it| is_within(place, it)),
         };
-        if is_outdated { Sight::OldImage(captured) } else { Sight::Same }
+        if !is_same {
+            differences.push(Difference { place: place.into(), is_only_listed: false });
+        } else if is_images && differences.len() == earlier_count {
+            self.checked.lock().insert(row.into());
+        }
     }
 
     /// Checks for what the sandbox lacks, and cannot see a step ask for: variables, attributes

@@ -116,7 +116,7 @@ impl Command {
         Self { known: Known::line(&line), line, commands }
     }
 
-    fn words(&self) -> impl Iterator<Item = &str> + Clone {
+    pub fn words(&self) -> impl Iterator<Item = &str> + Clone {
         self.commands.iter().flat_map(|it| &it.1).map(String::as_str)
     }
 

@@ -5,6 +5,7 @@
 //! - The libraries, linker scripts and response files that a compile's flags name.
 //! - Sources and headers, by their endings, below the folders of those steps' sources and `-I` flags.
 //! - What `--dir` names.
+//! - Without `--image`, the tools, headers and libraries of this machine that steps need: see `system`.
 //! - Under `--image`, where no depfile can come from a local run: the project's files that a compile asks for.
 //!
 //! Nothing that is private is sent. Folders and symlinks on the way to those files are, and the names of
@@ -21,9 +22,11 @@ use rustix::fs::{Access, FileType};
 use super::{
     command::{Command, Kind, begins_with, is_library},
     image::{TIME_ZONE, Territory},
-    mirror::{Mirror, Node, Stamp},
+    mirror::{Mirror, Node, Stamp, now_ns},
     paths::{self, HOME, Resolver, has, is_within, names_in},
     private::{Privacy, Rules, Why, Witness},
+    remembered::{Remembered, SentFile},
+    toolchain::Toolchain,
     variables::{self, HEADER_PATHS, OTHER_PATHS, SEARCH_MARKER, Variables},
 };
 use crate::{
@@ -57,9 +60,9 @@ enum Search {
 pub struct List {
     pub mirror: Mirror,
     pub privacy: Privacy,
-    territory: Territory,
-    resolver: Resolver,
-    build_folder: String,
+    pub(super) territory: Territory,
+    pub(super) resolver: Resolver,
+    pub(super) build_folder: String,
     /// The folders that have been searched.
     searched: AHashMap<String, Search>,
     /// The paths that have been added once and for all, as they were spelt.
@@ -70,8 +73,13 @@ pub struct List {
     expanded: AHashSet<EdgeId>,
     /// The places that the build has written since the last batch.
     written: Vec<String>,
-    /// The outputs that came from the farm, which need not go back.
-    downloaded: AHashMap<String, (Stamp, Object)>,
+    /// The files that came from the farm, or that an earlier build sent. They need not be read.
+    pub(super) stored: AHashMap<String, SentFile>,
+    /// `None` under `--image`.
+    pub(super) toolchain: Option<Toolchain>,
+    /// The new files that the toolchain has yet to see, and the paths that it has predicted.
+    pub(super) unread: Vec<String>,
+    pub(super) predicted: AHashSet<String>,
 }
 
 impl List {
@@ -84,6 +92,10 @@ impl List {
     ) -> Self {
         let rules = Rules::new(options, &project.folder);
         let requested = rules.requested.clone();
+        let (remembered, stored) = match territory.is_given {
+            true => Default::default(),
+            false => Remembered::load(&project.folder),
+        };
         let mut list = Self {
             mirror: Mirror::default(),
             privacy: Privacy::new(project, rules, witness, territory.clone()),
@@ -95,10 +107,16 @@ impl List {
             learnt: AHashSet::new(),
             expanded: AHashSet::new(),
             written: Vec::new(),
-            downloaded: AHashMap::new(),
+            stored,
+            toolchain: (!territory.is_given).then(|| Toolchain::new(remembered.answers)),
+            unread: Vec::new(),
+            predicted: AHashSet::new(),
         };
         for place in [SEARCH_MARKER, "/dev/shm", "/tmp", &project.folder] {
             list.mirror.set(place, Some(Node::folder()));
+        }
+        for place in remembered.tools.iter().filter(|it| territory.is_images(it)) {
+            _ = list.update(project, place);
         }
         for (path, place) in options.dirs.iter().zip(requested) {
             _ = list.add(project, path);
@@ -148,6 +166,7 @@ impl List {
         if kind == Kind::Compile {
             self.add_libraries(project, step, command);
         }
+        self.toolchain.iter_mut().for_each(|it| it.add_command(command, kind == Kind::Compile));
         Ok(())
     }
 
@@ -258,17 +277,20 @@ impl List {
     /// Notes that the build has written `path`. `object` has its bytes, if they came from the farm.
     pub fn written(&mut self, path: &str, object: Option<(Stamp, Object)>) {
         let place = self.resolver.place(path);
-        self.downloaded.extend(object.map(|it| (place.clone(), it)));
+        let sent = object.map(|(stamp, object)| SentFile { stamp, object, sent_ns: now_ns() });
+        self.stored.extend(sent.map(|it| (place.clone(), it)));
         self.written.push(place);
     }
 
-    /// Brings the mirror up to date with what the build has written, as far as that is on the list.
+    /// Brings the mirror up to date with what the build has written, as far as that is on the list, and
+    /// with the tools that its new files call for.
     pub fn absorb(&mut self, project: &Project) {
         for place in std::mem::take(&mut self.written) {
             if self.is_listed(&place) && !self.territory.is_images(&place) {
                 _ = self.update(project, &place);
             }
         }
+        self.add_predicted(project);
     }
 
     /// Brings `place` up to date, which a step has missed or found changed. `is_followed` says whether
@@ -338,13 +360,13 @@ impl List {
     }
 
     /// Adds what `path` leads to, and the symlinks on the way.
-    fn add(&mut self, project: &Project, path: &str) -> Result<(), Withheld> {
+    pub(super) fn add(&mut self, project: &Project, path: &str) -> Result<(), Withheld> {
         let route = self.resolver.route(path);
         for place in route.left.iter().chain(&route.links).chain([&route.end]) {
             match self.territory.is_images(place) {
                 // Another image's symlinks lead elsewhere than this machine's.
                 true if self.territory.is_given => break,
-                true => {}
+                true => _ = self.update(project, place),
                 false => self.update(project, place)?,
             }
         }
@@ -372,7 +394,7 @@ impl List {
     }
 
     /// Makes the mirror have what is at `place` now, unless that is private.
-    fn update(&mut self, project: &Project, place: &str) -> Result<(), Withheld> {
+    pub(super) fn update(&mut self, project: &Project, place: &str) -> Result<(), Withheld> {
         let Some(stamp) = Stamp::at(place) else {
             self.mirror.set(place, None);
             return Ok(());
@@ -387,12 +409,18 @@ impl List {
             }
             _ => {}
         }
-        let allowed = self.privacy.check(project, place, stamp.mode).map_err(Withheld::Private);
+        let allowed = match self.territory.is_images(place) && !self.may_be_in_image(place, stamp) {
+            true => Err(Withheld::Unlisted),
+            false => self.privacy.check(project, place, stamp.mode).map_err(Withheld::Private),
+        };
         let node = allowed.and_then(|()| match kind {
             FileType::Directory => Ok(Node::folder()),
             FileType::RegularFile if rustix::fs::access(place, Access::READ_OK).is_ok() => {
-                let downloaded = self.downloaded.remove(place).filter(|it| it.0 == stamp);
-                Ok(Node::file(stamp, downloaded.map(|it| it.1)))
+                let stored = self.stored.remove(place).filter(|it| it.stamp == stamp);
+                if stored.is_none() && self.toolchain.is_some() && !place.ends_with(".o") {
+                    self.unread.push(place.into());
+                }
+                Ok(Node::file(stamp, stored.map(|it| it.object)))
             }
             FileType::Symlink => {
                 let target = fs::read_link(place).ok().and_then(|it| it.to_str().map(String::from));
@@ -468,6 +496,6 @@ pub fn is_broad(folder: &str) -> bool {
         || HOME.as_ref().is_some_and(|home| is_within(home, folder))
 }
 
-fn is_source(path: &str) -> bool {
+pub fn is_source(path: &str) -> bool {
     has(SOURCE_ENDINGS, paths::ending(path))
 }

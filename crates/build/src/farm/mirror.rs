@@ -1,4 +1,4 @@
-//! The part of this machine's file system that steps see, at its own paths, on top of the image.
+//! The part of this machine's file system that steps see, at its own paths, on top of any `--image`.
 //!
 //! A copy of a [`Mirror`] is cheap and shares all that has not changed, so each batch keeps the one that
 //! its steps saw. Each file and folder remembers where it is stored. So an upload reads only the files
@@ -23,6 +23,7 @@ use rustix::{
     fs::{Mode, OFlags, Stat},
     time::{ClockId, clock_gettime},
 };
+use serde::{Deserialize, Serialize};
 
 use super::paths;
 
@@ -42,7 +43,7 @@ pub fn now_ns() -> i64 {
 }
 
 /// Names one state of a file. A program can set `modified_ns` back, but not `changed_ns`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stamp {
     pub inode: (u64, u64),
     pub len_bytes: i64,
@@ -104,7 +105,7 @@ impl Node {
         Self::Folder(Arc::default())
     }
 
-    /// `object` has its bytes, if it came from the farm.
+    /// `object` has its bytes, if they are known to be stored.
     pub fn file(stamp: Stamp, object: Option<Object>) -> Self {
         Self::File { stamp, stored: Arc::new(Mutex::new(object)) }
     }
@@ -168,8 +169,8 @@ impl Mirror {
         folders.map(|it| paths::join("/", it.0))
     }
 
-    /// Stores `image` with this on top of it.
-    pub async fn store(&self, client: &Client, image: &Object) -> Result<Object, Error> {
+    /// Stores it, on top of `image` if there is one.
+    pub async fn store(&self, client: &Client, image: Option<&Object>) -> Result<Object, Error> {
         match self.try_to_store(client, image).await {
             Ok(root) => return Ok(root),
             // The farm may have lost something that it had, and the files are all still here.
@@ -182,9 +183,14 @@ impl Mirror {
         self.try_to_store(client, image).await
     }
 
-    async fn try_to_store(&self, client: &Client, image: &Object) -> Result<Object, Error> {
+    async fn try_to_store(&self, client: &Client, image: Option<&Object>) -> Result<Object, Error> {
+        if let (Node::Folder(root), None) = (&self.0, image)
+            && let Some(object) = root.stored.lock().clone()
+        {
+            return Ok(object);
+        }
         let mut upload = Upload::default();
-        upload.add(client, "/".into(), &self.0, Some(image.clone())).await?;
+        upload.add(client, "/".into(), &self.0, image.cloned()).await?;
         let store = client.store().labelled(LABEL);
         let pieces = upload.pieces.into_iter().map(Ok);
         let (root, links) = store.upload(pieces, store.patience(), |_| ()).await?;

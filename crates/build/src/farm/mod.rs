@@ -7,9 +7,12 @@
 //! |---|---|
 //! | `command` | Whether a step may go, and what its words name. |
 //! | `list`, `private` | Which files are sent, and which never are. |
+//! | `system`, `toolchain` | Which of this machine's tools, headers and libraries steps are likely to need. |
+//! | `remembered` | What the last build in this folder sent. |
 //! | `variables`, `image`, `mirror` | What steps see: variables, the system's files and the project's. |
 //! | `trip` | What each try of a step asks for. |
-//! | `session` | Uploads a batch, runs it as a job, and follows that. |
+//! | `job` | Opens the build's one job, keeps it alive and closes it. |
+//! | `session` | Uploads a batch, adds it to the job, and follows it. |
 //! | `accept` | The one rule by which a result is used. |
 //! | `outputs` | Downloads a result, and puts it in place. |
 //! | `overtaken` | The one case in which a step that was not accepted must not run here. |
@@ -18,6 +21,7 @@
 mod accept;
 mod command;
 mod image;
+mod job;
 mod list;
 mod memory;
 mod mirror;
@@ -25,8 +29,11 @@ mod outputs;
 mod overtaken;
 mod paths;
 mod private;
+mod remembered;
 mod retry;
 mod session;
+mod system;
+mod toolchain;
 mod trip;
 mod variables;
 
@@ -36,20 +43,26 @@ use ahash::{AHashMap, AHashSet};
 use futures::future::LocalBoxFuture;
 use kiln_client::Client;
 use kiln_command::Known;
-use kiln_driver::{MAX_COMMANDS, Plan};
+use kiln_driver::{LocalStep, MAX_COMMANDS, Plan, Verdict};
 use kiln_ninja::EdgeId;
-use kiln_types::JobId;
+use kiln_types::{JobId, Outcome};
+use parking_lot::Mutex;
 use tokio::{
-    sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+    sync::{
+        mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel},
+        watch,
+    },
     task::JoinSet,
     time::{Instant, sleep_until, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
+pub use self::job::is_sought;
 use self::{
     accept::{Searched, View},
     command::{Command, Kind, begins_with},
     image::Territory,
+    job::Keeper,
     list::List,
     memory::MemorySearch,
     mirror::Node,
@@ -65,13 +78,10 @@ use crate::{
     project::{Project, Step},
 };
 
-/// While other steps are out, a batch waits this long after the last one, so that jobs stay few.
+/// While other steps are out, a batch waits this long after the last one, so that batches stay few.
 const BATCH_PAUSE: Duration = Duration::from_millis(100);
-/// How long the end of a build waits for its jobs to end, or to be cancelled.
+/// How long the end of a build waits for its job to end, unless somebody will look for that.
 const CLOSING_TIME: Duration = Duration::from_secs(3);
-/// A job's label has room for this much of the build folder's path, and of the whole name.
-const FOLDER_CHARS: usize = 44;
-const NAME_CHARS: usize = 70;
 
 /// Connects to the farm, or says why it cannot. It is first polled once a step has been sent.
 pub type Connect<'a> = LocalBoxFuture<'a, Result<Client, String>>;
@@ -102,8 +112,10 @@ pub struct Ready<'a> {
 pub enum News {
     /// This much of the image has been read.
     Sending { read_bytes: u64 },
-    /// A batch has become a job.
-    Submitted(JobId),
+    /// The build has this job, and steps can be sent. After an outage, it is said again.
+    Opened(JobId),
+    /// The job has been ended from outside, and the build is to stop with this error.
+    Stopped(Error),
     /// A sentence for the user, such as of a missing edge.
     Warning(String),
     /// Each step that is sent gets exactly one of these.
@@ -121,6 +133,8 @@ pub enum Answer {
         /// What it printed, if it failed.
         messages: Vec<u8>,
     },
+    /// The same, because the farm cannot be used for now.
+    Unsent(String),
     /// Nothing here has changed, but to run the step now would undo what the user has done since it
     /// began. It is to fail, for this reason.
     Overtaken(String),
@@ -140,7 +154,7 @@ pub struct Accepted {
 /// How far the way to the farm is open.
 enum Link<'a> {
     Closed(Connect<'a>),
-    /// The image is being stored.
+    /// The job is being opened.
     Opening,
     Open(Box<Session>),
     /// Every step is handed back at once, for this reason.
@@ -165,7 +179,7 @@ pub struct Farm<'a> {
     /// Those of them that are queued, and those that are held, in order.
     queued: Vec<EdgeId>,
     held: Vec<EdgeId>,
-    /// When the last batch became a job. `None` while one is being uploaded.
+    /// When the last batch was added to the job. `None` while one is being uploaded.
     submitted: Option<Instant>,
     news: VecDeque<News>,
 
@@ -175,15 +189,18 @@ pub struct Farm<'a> {
     /// What earlier tries have taught.
     usual_memory_bytes: u64,
     needs_own_path: bool,
-    has_recaptured: bool,
     /// For each file that compiles have missed, the first of them, until that has run here.
     scouts: AHashMap<String, Option<EdgeId>>,
     /// The outputs that a warning of a missing edge has named.
     warned_of: AHashSet<String>,
     searched: Searched,
 
+    /// What the job's keeper is yet to report, and the build's outcome.
+    unreported: Arc<Mutex<Vec<LocalStep>>>,
+    verdict: watch::Sender<Option<Verdict>>,
     tasks: JoinSet<()>,
     events: (UnboundedSender<Event>, UnboundedReceiver<Event>),
+    /// Ends the batches that are under way.
     closing: CancellationToken,
 }
 
@@ -219,10 +236,11 @@ impl<'a> Farm<'a> {
             local_count: 0,
             usual_memory_bytes: memory::FIRST_BYTES,
             needs_own_path: false,
-            has_recaptured: false,
             scouts: AHashMap::new(),
             warned_of: AHashSet::new(),
             searched: Searched::default(),
+            unreported: Arc::default(),
+            verdict: watch::Sender::new(None),
             tasks: JoinSet::new(),
             events: unbounded_channel(),
             closing: CancellationToken::new(),
@@ -277,12 +295,12 @@ impl<'a> Farm<'a> {
     }
 
     /// Takes a step whose placement is [`Placement::Anywhere`], and returns at once. Steps that are
-    /// sent close together become one job.
+    /// sent close together become one batch.
     pub fn send(&mut self, project: &Project, ready: Ready) {
         let Ready { step, cost, cost_after, .. } = ready;
         self.witness.note_work();
         if let Link::Down(reason) = &self.link {
-            return self.discard(step.id, reason.clone(), Vec::new());
+            return self.hand_back(step.id, reason.clone());
         }
         let (command, kind) = match self.add_to_list(project, &ready) {
             Ok(added) => added,
@@ -305,6 +323,7 @@ impl<'a> Farm<'a> {
             local_count: self.local_count,
             ran_for: None,
             failed_tries: 0,
+            image_tries: 0,
             may_map: true,
             needs_times: false,
             reads_clock: false,
@@ -333,17 +352,19 @@ impl<'a> Farm<'a> {
     }
 
     /// Waits for news, for ever if no step is out. It is safe to cancel, and must be polled while
-    /// steps are out. A farm that is down or stalls gives [`Answer::Discarded`].
+    /// steps are out. A farm that is down or stalls gives [`Answer::Unsent`].
     pub async fn next(&mut self, project: &Project) -> News {
         loop {
             if let Some(news) = self.news.pop_front() {
                 return news;
             }
-            if let Link::Closed(connect) = &mut self.link {
+            if let Link::Closed(connect) = &mut self.link
+                && (!self.queued.is_empty() || job::is_sought(&self.options.job))
+            {
                 if !self.territory.is_given
                     && let Some(folder) = image::captured_folder(project)
                 {
-                    self.fail(format!("{folder} would be sent whole, as part of this machine's tools; move the project, or use --image"));
+                    self.fail(format!("{folder} is among this machine's tools, whose files are sent on demand; move the project, or use --image"));
                     continue;
                 }
                 match connect.await {
@@ -388,42 +409,53 @@ impl<'a> Farm<'a> {
     fn handle(&mut self, project: &Project, event: Event) {
         match event {
             Event::Sending { read_bytes } => self.news.push_back(News::Sending { read_bytes }),
-            Event::Opened(Ok(_)) if matches!(self.link, Link::Down(_)) => {}
-            Event::Opened(Ok(session)) => self.link = Link::Open(session),
-            Event::Opened(Err(reason)) | Event::Failed(reason) => self.fail(reason),
-            Event::Submitted(job) => {
-                self.submitted = Some(Instant::now());
-                self.news.push_back(News::Submitted(job));
+            Event::Opened(session) => {
+                self.news.push_back(News::Opened(session.job.id));
+                self.link = Link::Open(session);
             }
+            Event::Uploaded => self.submitted = Some(Instant::now()),
+            Event::Lapsed if matches!(self.link, Link::Down(_)) => {}
+            Event::Lapsed => self.link = Link::Opening,
+            Event::Stopped(outcome) => {
+                self.link = Link::Down("the build's job has ended".into());
+                self.news.push_back(News::Stopped(match outcome {
+                    Outcome::Failed(_) => Error::Late,
+                    _ => Error::Cluster(kiln_client::Error::Cancelled),
+                }));
+            }
+            Event::Failed(reason) => self.fail(reason),
             Event::Ended(id, outcome) => self.end_try(project, id, outcome),
         }
     }
 
     fn open(&mut self, client: Client) {
-        let (image, may_recall) = (self.options.image.clone(), !self.has_recaptured);
-        let events = self.events.0.clone();
-        let open = async move {
-            let opened = Session::open(client, image, may_recall, &events).await;
-            _ = events.send(Event::Opened(opened.map(Box::new)));
+        let keeper = Keeper {
+            title: job::title(&self.build_folder, &self.options.targets),
+            options: self.options.job.clone(),
+            due: self.options.due,
+            image: self.options.image.clone(),
+            unreported: self.unreported.clone(),
+            verdict: self.verdict.subscribe(),
+            events: self.events.0.clone(),
         };
-        let closing = self.closing.clone();
-        self.tasks.spawn(async move { _ = closing.run_until_cancelled(open).await });
+        self.tasks.spawn(keeper.run(client));
         self.link = Link::Opening;
     }
 
-    /// Gives up on the farm for the rest of the build. To try again would cost each step a long wait.
+    /// Gives up on the farm, until the job's keeper says that it is back.
     fn fail(&mut self, reason: String) {
         if matches!(self.link, Link::Down(_)) {
             return;
         }
-        self.news.push_back(News::Warning(format!("the cluster cannot be used: {reason}")));
         let reason = format!("the cluster cannot be used: {reason}");
-        self.closing.cancel();
+        self.news.push_back(News::Warning(reason.clone()));
+        std::mem::take(&mut self.closing).cancel();
+        self.submitted = Some(Instant::now());
         self.queued.clear();
         self.held.clear();
         let mut out = Vec::from_iter(self.trips.keys().copied());
         out.sort_unstable();
-        out.into_iter().for_each(|id| self.discard(id, reason.clone(), Vec::new()));
+        out.into_iter().for_each(|id| self.hand_back(id, reason.clone()));
         self.link = Link::Down(reason);
     }
 
@@ -452,14 +484,12 @@ impl<'a> Farm<'a> {
         }
         let view = Arc::new(View {
             mirror: list.mirror.clone(),
-            image: session.image.clone(),
             territory: self.territory.clone(),
             variables: self.variables.clone(),
             checked: Default::default(),
             searched: self.searched.clone(),
         });
-        let batch =
-            Batch { name: job_name(&self.build_folder, &self.options.targets), view, plan, steps };
+        let batch = Batch { view, plan, steps };
         self.tasks.spawn(Session::clone(session).run(
             batch,
             self.events.0.clone(),
@@ -481,6 +511,19 @@ impl<'a> Farm<'a> {
         self.trips.remove(&id);
         self.local_count += 1;
         self.news.push_back(News::Answer(id, Answer::Discarded { reason, messages }));
+    }
+
+    fn hand_back(&mut self, id: EdgeId, reason: String) {
+        self.trips.remove(&id);
+        self.local_count += 1;
+        self.news.push_back(News::Answer(id, Answer::Unsent(reason)));
+    }
+
+    /// Has the job show a step that has just ended here, with the reason why it failed.
+    pub fn report(&mut self, step: Step, duration: Duration, error: Option<&str>) {
+        let (name, error) = (trip::task_name(step.name), error.map(String::from));
+        let ended = std::time::Instant::now();
+        self.unreported.lock().push(LocalStep { name, duration, ended, error });
     }
 
     /// Renames a step's outputs, depfile and side files into place. The caller then goes on as after
@@ -526,14 +569,38 @@ impl<'a> Farm<'a> {
         self.release(Some(step.id));
     }
 
-    /// Cancels the steps that are still out, and waits a moment for the jobs to end. Call it however
-    /// the build ends.
-    pub async fn close(mut self) {
+    /// Gives the job the build's outcome, which cancels the steps that are still out. Call it however the
+    /// build ends. It returns the news that a user should still hear.
+    pub async fn close(mut self, project: &Project, verdict: Verdict) -> Vec<News> {
         self.closing.cancel();
-        _ = timeout(CLOSING_TIME, async { while self.tasks.join_next().await.is_some() {} }).await;
+        self.queued.clear();
+        self.held.clear();
+        self.trips.clear();
+        let is_sought = job::is_sought(&self.options.job);
+        let mut news = Vec::new();
+        while is_sought && matches!(self.link, Link::Closed(_) | Link::Opening) {
+            news.push(self.next(project).await);
+        }
+        self.verdict.send_replace(Some(verdict));
+        self.list.take().into_iter().for_each(List::remember);
+        // The job of a farm that is down ends by itself.
+        let patience = match self.link {
+            Link::Down(_) => CLOSING_TIME / 10,
+            _ if is_sought => Duration::MAX,
+            _ => CLOSING_TIME,
+        };
+        _ = timeout(patience, async { while self.tasks.join_next().await.is_some() {} }).await;
+        while let Ok(event) = self.events.1.try_recv() {
+            self.handle(project, event);
+        }
+        news.extend(self.news);
+        news.retain(|it| {
+            matches!(it, News::Opened(_)) || is_sought && matches!(it, News::Warning(_))
+        });
+        news
     }
 
-    /// The absolute paths of the files that would be sent for these steps, in order. It does not connect.
+    /// The absolute paths of the user's files that would be sent for these steps, in order. It does not connect.
     pub fn would_send(&mut self, project: &Project, steps: &[Ready]) -> Vec<String> {
         for ready in steps {
             _ = self.add_to_list(project, ready);
@@ -541,17 +608,10 @@ impl<'a> Farm<'a> {
         let mut places = Vec::new();
         if let Some(list) = &self.list {
             list.mirror.walk(|place, node| {
-                places.extend((!matches!(node, Node::Folder(_))).then(|| place.to_owned()));
+                let is_own = !matches!(node, Node::Folder(_)) && !self.territory.is_images(place);
+                places.extend(is_own.then(|| place.to_owned()));
             });
         }
         places
     }
-}
-
-/// What a build's jobs are called in `kiln jobs`: the end of the build folder's path, and the targets.
-fn job_name(folder: &str, targets: &[String]) -> String {
-    let skipped = folder.chars().count().saturating_sub(FOLDER_CHARS);
-    let cut = (skipped > 0).then_some('…');
-    let targets = targets.iter().flat_map(|it| " ".chars().chain(it.chars()));
-    cut.into_iter().chain(folder.chars().skip(skipped)).chain(targets).take(NAME_CHARS).collect()
 }

@@ -80,6 +80,11 @@ impl Resolver {
         Self { from: from.into(), folders: AHashMap::new() }
     }
 
+    /// Forgets the ways that it has found.
+    pub fn forget(&mut self) {
+        self.folders.clear();
+    }
+
     /// Follows every symlink but one at the last name.
     pub fn place(&mut self, path: &str) -> String {
         let whole = join(&self.from, path);

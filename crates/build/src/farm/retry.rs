@@ -8,7 +8,7 @@ use rustix::fs::FileType;
 use tokio::time::Instant;
 
 use super::{
-    Accepted, Answer, Farm, Link, News,
+    Accepted, Answer, Farm, News,
     accept::{Difference, Objection},
     command::Kind,
     list::Withheld,
@@ -21,7 +21,8 @@ use crate::project::{Project, Step};
 
 /// Each try may show only one of the folders or files that a step lacks.
 const MAX_FAILED_TRIES: u32 = 5;
-/// Under `--image` a compile has nowhere else to run.
+/// Under `--image` a compile has nowhere else to run. Without, what a try shows of this machine's tools
+/// serves all later steps and builds.
 const MAX_IMAGE_TRIES: u32 = 50;
 /// How long a step waits for another's depfile.
 const MAX_HOLD: Duration = Duration::from_secs(60);
@@ -39,6 +40,7 @@ impl Farm<'_> {
         let (Some(trip), Some(step)) = (self.trips.get_mut(&id), project.step(id)) else { return };
         let (next, messages) = match outcome {
             Outcome::Accepted(download) => return self.accept(project, step, download),
+            Outcome::Dropped => (Next::Retry, Vec::new()),
             Outcome::OutOfMemory if trip.memory.exceeded() => (Next::Retry, Vec::new()),
             Outcome::Refused if trip.memory.refused() => {
                 if trip.memory.exceeded_bytes == 0 {
@@ -50,7 +52,11 @@ impl Farm<'_> {
                 (Next::Discard("it needs more memory than any node has".into()), Vec::new())
             }
             Outcome::Rejected { objection, messages, duration, clashes } => {
-                trip.failed_tries += 1;
+                let is_tools = |it: &Difference| self.territory.is_images(&it.place);
+                match &objection {
+                    Objection::Differs(all) if all.iter().any(is_tools) => trip.image_tries += 1,
+                    _ => trip.failed_tries += 1,
+                }
                 trip.ran_for = duration.or(trip.ran_for);
                 let is_alone = trip.local_count == self.local_count;
                 let privacy = &self.list.as_ref().expect("a step has been sent").privacy;
@@ -70,11 +76,12 @@ impl Farm<'_> {
                 } else {
                     MAX_FAILED_TRIES
                 };
-                let may_retry = trip.failed_tries < max_tries;
+                let try_count = trip.failed_tries + trip.image_tries;
+                let may_retry = trip.failed_tries < max_tries && trip.image_tries < MAX_IMAGE_TRIES;
                 match self.answer(project, step, objection) {
                     Next::Retry if !may_retry => (
                         Next::Discard(format!(
-                            "{max_tries} tries each lacked a file, or saw an old one"
+                            "{try_count} tries each lacked a file, or saw an old one"
                         )),
                         messages,
                     ),
@@ -132,16 +139,6 @@ impl Farm<'_> {
             // Only the image's compiler will do, and so the image's time zone must.
             Objection::Clock if self.territory.is_given => self.trip(step.id).reads_clock = true,
             Objection::Clock => return Next::Discard("it uses the date, or a file's".into()),
-            Objection::OldImage { place, captured } => match &self.link {
-                Link::Open(session) if session.image.captured == Some(captured) => {
-                    if std::mem::replace(&mut self.has_recaptured, true) {
-                        return Next::Discard(format!("{place} has changed since it was sent"));
-                    }
-                    self.open(session.client.clone());
-                }
-                // A newer capture is on its way, or has come.
-                _ => {}
-            },
         }
         Next::Retry
     }
@@ -153,6 +150,11 @@ impl Farm<'_> {
         // Under `--image` a compile never runs here, so what it asks for stands for its depfile.
         let is_as_a_depfile = self.territory.is_given && self.trips[&step.id].kind == Kind::Compile;
         let (mut private, mut unlisted) = (None, None);
+        let is_tools = |it: &Difference| self.territory.is_images(&it.place);
+        let (tools, differences): (Vec<_>, Vec<_>) = differences.into_iter().partition(is_tools);
+        if let Err(place) = list.mend_tools(project, &tools) {
+            return Next::Discard(format!("it looked for {place}, which is not sent"));
+        }
         for Difference { place, is_only_listed } in differences {
             let is_followed = |maker| maker != step.id && followed.contains(&maker);
             match list.mend(project, &place, is_as_a_depfile && !is_only_listed, is_followed) {

@@ -1,44 +1,44 @@
-//! The work that goes on beside the build's loop: reaching the farm, and taking a batch of steps through
-//! upload, job, check and download. Whatever goes wrong, each step of a batch gets one [`Outcome`].
+//! The work that goes on beside the build's loop: taking a batch of steps through upload, run,
+//! check and download. Whatever goes wrong, each step of a batch gets one [`Outcome`].
 
 use std::{sync::Arc, time::Duration};
 
-use kiln_client::{Blob, Client};
-use kiln_driver::{Ending, Inputs, Output, Plan};
+use kiln_client::Client;
+use kiln_driver::{Ending, Inputs, Job, Output, Plan};
 use kiln_ninja::EdgeId;
-use kiln_types::{FailureKind, JobId, NATIVE_LABEL};
+use kiln_types::{FailureKind, Object, TaskId};
+use parking_lot::Mutex;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc::UnboundedSender},
     task::spawn_blocking,
-    time::{sleep, timeout},
 };
 use tokio_util::sync::CancellationToken;
 
 use super::{
     accept::{Objection, Terms, View},
-    image::Image,
     outputs::{self, Effects, MAX_FILES, Staged},
     overtaken::{Clash, clashes},
     paths,
 };
 
-/// A farm that takes longer to say how it is would not speed a build up.
-const FIRST_ANSWER: Duration = Duration::from_secs(4);
-/// How often a job that is under way asks whether any node could still run it.
-const CHECK_PERIOD: Duration = Duration::from_secs(15);
 const RESULTS_AT_ONCE: usize = 64;
-const NOT_NATIVE: &str = "no node of the cluster that is up runs native programs; \
-    `kiln cluster up --native` starts one that does";
+/// A batch is recalled once this many of its steps, and most of those that have ended, have lacked a tool.
+const RECALL_AFTER: usize = 4;
+const MAX_RECALLS: usize = 4;
 
 /// What the background tells the build's loop.
 pub enum Event {
     Sending {
         read_bytes: u64,
     },
-    /// The farm is ready for batches, or cannot be used for this reason.
-    Opened(Result<Box<Session>, String>),
-    /// A batch has been uploaded, and has become this job.
-    Submitted(JobId),
+    /// The farm is ready for batches.
+    Opened(Box<Session>),
+    /// A batch has been uploaded, and is in the job.
+    Uploaded,
+    /// The job has ended for want of a report, and another is being opened.
+    Lapsed,
+    /// The job was cancelled or has passed its deadline, and has this outcome.
+    Stopped(kiln_types::Outcome),
     /// The farm can no longer be used, for this reason.
     Failed(String),
     Ended(EdgeId, Outcome),
@@ -57,6 +57,8 @@ pub enum Outcome {
     OutOfMemory,
     /// No node has the memory that it asked for.
     Refused,
+    /// Its job ended, or its batch was recalled.
+    Dropped,
 }
 
 impl Outcome {
@@ -82,130 +84,121 @@ pub struct Download {
     pub _room: OwnedSemaphorePermit,
 }
 
-/// A farm that has answered, and has the image.
+/// A farm that has the build's job and its image.
 #[derive(Clone)]
 pub struct Session {
     pub client: Client,
-    pub image: Image,
-    module: Blob,
+    /// What `--image` names.
+    image: Option<Object>,
+    pub job: Arc<Job>,
     results: Arc<Semaphore>,
     open_files: Arc<Semaphore>,
+    recalls_left: Arc<Semaphore>,
 }
 
-/// Steps that become one job.
+/// Steps that are sent together.
 pub struct Batch {
-    /// What people are shown for the job.
-    pub name: String,
     pub view: Arc<View>,
     pub plan: Plan,
     /// One for each command of the plan.
     pub steps: Vec<(EdgeId, Arc<Terms>)>,
 }
 
-impl Session {
-    /// `image` and `may_recall` are as for [`Image::store`].
-    pub async fn open(
-        client: Client,
-        image: Option<String>,
-        may_recall: bool,
-        events: &UnboundedSender<Event>,
-    ) -> Result<Self, String> {
-        // A capture takes minutes, and the job would be refused only then.
-        // Under `--image`, to give up fails the build, so only the client's own patience counts.
-        let patience = if image.is_some() { Duration::MAX } else { FIRST_ANSWER };
-        let checked = timeout(patience, check_nodes(&client)).await;
-        checked.unwrap_or(Err("the cluster does not answer".into()))?;
-        let progress = |read_bytes| _ = events.send(Event::Sending { read_bytes });
-        let module =
-            async { kiln_driver::store_module(&client).await.map_err(|it| it.to_string()) };
-        let (image, module) = tokio::try_join!(
-            Image::store(&client, image.as_deref(), may_recall, progress),
-            module
-        )?;
-        let [results, open_files] =
-            [RESULTS_AT_ONCE, 2 * MAX_FILES].map(Semaphore::new).map(Arc::new);
-        Ok(Self { client, image, module, results, open_files })
+/// Notices a batch that was sent without a file which all of its steps need. Each of thousands would
+/// otherwise run to its end, only to go again.
+struct Tally {
+    batch: TaskId,
+    lacking_count: usize,
+    other_count: usize,
+    is_recalled: bool,
+}
+
+impl Tally {
+    fn new(batch: TaskId) -> Self {
+        Self { batch, lacking_count: 0, other_count: 0, is_recalled: false }
     }
 
-    /// Runs a batch until its job has ended, or `closing` says that the build has.
+    /// Returns the batch if it is now to be cancelled.
+    fn count(
+        &mut self,
+        outcome: &Outcome,
+        view: &View,
+        recalls_left: &Semaphore,
+    ) -> Option<TaskId> {
+        match outcome {
+            Outcome::Rejected { objection: Objection::Differs(all), .. }
+                if all.iter().any(|it| view.territory.is_images(&it.place)) =>
+            {
+                self.lacking_count += 1
+            }
+            _ => self.other_count += 1,
+        }
+        let is_due = self.lacking_count >= RECALL_AFTER.max(self.other_count) && !self.is_recalled;
+        is_due.then(|| recalls_left.try_acquire().ok())??.forget();
+        self.is_recalled = true;
+        Some(self.batch)
+    }
+}
+
+impl Session {
+    pub fn new(client: Client, job: Job, image: Option<Object>) -> Self {
+        let [results, open_files, recalls_left] =
+            [RESULTS_AT_ONCE, 2 * MAX_FILES, MAX_RECALLS].map(Semaphore::new).map(Arc::new);
+        Self { client, image, job: job.into(), results, open_files, recalls_left }
+    }
+
+    /// Runs a batch until its steps have ended, or `closing` says that nobody waits for them.
     pub async fn run(
         self,
         batch: Batch,
         events: UnboundedSender<Event>,
         closing: CancellationToken,
     ) {
-        let Batch { name, view, plan, steps } = batch;
+        let Batch { view, plan, steps } = batch;
         let mut steps = Vec::from_iter(steps.into_iter().map(Some));
         let run = async {
-            let Some(request) = closing.run_until_cancelled(self.upload(name, &view, &plan)).await
-            else {
-                return Ok(());
-            };
-            // This is not cancelled, or a job could be left that nobody knows of.
-            let job = self.client.submit(&request?).await.map_err(|it| it.to_string())?;
-            _ = events.send(Event::Submitted(job));
+            let started = self.start(&view, &plan).await?;
+            _ = events.send(Event::Uploaded);
             let names = plan.commands.into_iter().map(|it| it.name).collect();
-            let follow = kiln_driver::follow(&self.client, job, names, |index, ending| {
+            let tally = Arc::new(Mutex::new(Tally::new(started.id)));
+            let follow = started.follow(names, |index, ending| {
                 let (id, terms) = steps[index].take().expect("each command ends once");
-                let (outcome, events) =
-                    (self.clone().outcome(view.clone(), terms, ending), events.clone());
-                let tell = async move { _ = events.send(Event::Ended(id, outcome.await)) };
+                let (this, view, events) = (self.clone(), view.clone(), events.clone());
+                let tally = tally.clone();
+                let tell = async move {
+                    let outcome = match ending {
+                        Ending::Cancelled if tally.lock().is_recalled => Outcome::Dropped,
+                        ending => this.outcome(view.clone(), terms, ending).await,
+                    };
+                    let recalled = tally.lock().count(&outcome, &view, &this.recalls_left);
+                    _ = events.send(Event::Ended(id, outcome));
+                    if let Some(batch) = recalled {
+                        _ = this.client.cancel(batch).await;
+                    }
+                };
                 tokio::spawn(closing.clone().run_until_cancelled_owned(tell));
             });
-            let followed = tokio::select! {
-                followed = follow => followed.map_err(|it| it.to_string()),
-                reason = self.until_no_node_is_left() => Err(reason),
-                () = closing.cancelled() => Ok(()),
-            };
-            if let Err(reason) = &followed {
-                _ = events.send(Event::Failed(reason.clone()));
-            }
-            // A job whose steps have all ended is about to succeed.
-            match steps.iter().any(Option::is_some) {
-                true => _ = self.client.cancel(job.root()).await,
-                false => _ = self.client.join(job.root()).await,
-            }
-            Ok(())
+            follow.await.map_err(|it| it.to_string())
         };
-        if let Err(reason) = run.await {
+        if let Some(Err(reason)) = closing.run_until_cancelled(run).await {
             _ = events.send(Event::Failed(reason));
         }
     }
 
-    async fn upload(
-        &self,
-        name: String,
-        view: &View,
-        plan: &Plan,
-    ) -> Result<kiln_client::JobRequest, String> {
+    async fn start(&self, view: &View, plan: &Plan) -> Result<kiln_driver::Batch, String> {
         let tables = async {
             match plan.commands.iter().any(|it| it.sees_modes) {
                 true => view.mirror.store_tables(&self.client).await.map(Some),
                 false => Ok(None),
             }
         };
-        let root = view.mirror.store(&self.client, &view.image.tree);
+        let root = view.mirror.store(&self.client, self.image.as_ref());
         let stored = tokio::try_join!(root, tables, kiln_driver::store_plan(&self.client, plan));
-        let request = stored.and_then(|(root, tables, plan)| {
-            kiln_driver::request(&self.module, plan, name, Inputs { root, tables })
-        });
-        request.map_err(|error| format!("the upload failed: {error}"))
+        let (root, tables, plan) = stored.map_err(|error| format!("the upload failed: {error}"))?;
+        self.job.start(plan, Inputs { root, tables }).await.map_err(|it| it.to_string())
     }
 
-    /// A job would wait for ever for its nodes to come back.
-    async fn until_no_node_is_left(&self) -> String {
-        let mut has_failed = false;
-        loop {
-            sleep(CHECK_PERIOD).await;
-            // A node that restarts is back by the next look.
-            match check_nodes(&self.client).await {
-                Err(reason) if has_failed => return reason,
-                checked => has_failed = checked.is_err(),
-            }
-        }
-    }
-
-    async fn outcome(self, view: Arc<View>, terms: Arc<Terms>, ending: Ending) -> Outcome {
+    async fn outcome(&self, view: Arc<View>, terms: Arc<Terms>, ending: Ending) -> Outcome {
         match ending {
             Ending::Exited { output, duration } => {
                 self.check(view, terms, &output, duration).await.unwrap_or_else(Outcome::lost)
@@ -215,6 +208,7 @@ impl Session {
             }
             Ending::Failed(failure) => Outcome::lost(kiln_command::without_quote(failure).message),
             Ending::Refused => Outcome::Refused,
+            Ending::JobEnded => Outcome::Dropped,
             Ending::Cancelled => Outcome::lost("it was cancelled on the cluster"),
         }
     }
@@ -250,12 +244,4 @@ impl Session {
         let files = outputs::download(&self.client, &terms, &effects, judged?).await?;
         Ok(Outcome::Accepted(Download { files, messages: effects.messages, read, duration, _room }))
     }
-}
-
-/// Checks that some node runs native programs, or that a pool could start one.
-async fn check_nodes(client: &Client) -> Result<(), String> {
-    let status = client.status().await.map_err(|it| it.to_string())?;
-    let nodes = status.nodes.iter().filter(|it| it.is_in_service()).map(|it| &it.labels);
-    let mut labels = nodes.chain(status.pools.iter().map(|it| &it.labels));
-    labels.any(|it| it.contains(NATIVE_LABEL)).then_some(()).ok_or(NOT_NATIVE.into())
 }

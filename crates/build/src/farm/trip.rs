@@ -48,6 +48,8 @@ pub struct Trip {
     pub ran_for: Option<Duration>,
     /// How many tries have been thrown away for what they saw.
     pub failed_tries: u32,
+    /// The same, for those that lacked some of this machine's tools.
+    pub image_tries: u32,
     /// Whether `--map-path` may apply to it.
     pub may_map: bool,
     /// Whether it is a compile that is known to go by files' times.
@@ -152,7 +154,7 @@ impl Trip {
 }
 
 /// The end of a long path says most, and a hash keeps it apart from the others.
-fn task_name(output: &str) -> String {
+pub fn task_name(output: &str) -> String {
     if output.len() <= MAX_NAME_BYTES {
         return output.into();
     }

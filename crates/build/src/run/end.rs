@@ -95,19 +95,21 @@ impl Run<'_, '_, '_> {
         match news {
             News::Sending { read_bytes } => (self.build.tell)(Event::Sending { read_bytes }),
             News::Warning(text) => (self.build.tell)(Event::Warning(text)),
-            News::Submitted(job) => {
+            News::Opened(job) => {
                 self.build.counts.job = Some(job);
-                self.build.counts.jobs += 1;
+                self.queue.resume_sending();
                 (self.build.tell)(Event::Submitted(job));
             }
+            News::Stopped(error) => return Err(error),
             News::Answer(id, answer) => {
                 let ticket = self.queue.take_back(id);
                 match answer {
                     Answer::Accepted(accepted) => self.accept(ticket, accepted)?,
                     Answer::Overtaken(reason) => self.fail_on_farm(ticket, &reason, &[]),
                     Answer::Discarded { reason, messages } => {
-                        self.fall_back(ticket, &reason, &messages)
+                        self.fall_back(ticket, Route::Back, &reason, &messages)
                     }
+                    Answer::Unsent(reason) => self.fall_back(ticket, Route::Unsent, &reason, &[]),
                 }
             }
         }
@@ -137,7 +139,7 @@ impl Run<'_, '_, '_> {
         logs.commands.suspend(project.ready_step(id))?;
         let farm = &mut self.placer.as_mut().expect("it has answered").farm;
         if let Err(reason) = farm.install(&mut accepted) {
-            self.fall_back(ticket, &reason, &[]);
+            self.fall_back(ticket, Route::Back, &reason, &[]);
             return Ok(());
         }
         let (origin, count) = match accepted.is_reused {
@@ -152,7 +154,7 @@ impl Run<'_, '_, '_> {
     }
 
     /// Queues a step for this machine after its result on the farm has been thrown away.
-    fn fall_back(&mut self, ticket: Ticket, reason: &str, messages: &[u8]) {
+    fn fall_back(&mut self, ticket: Ticket, route: Route, reason: &str, messages: &[u8]) {
         if self.must_stop() {
             return;
         }
@@ -169,11 +171,7 @@ impl Run<'_, '_, '_> {
         } else {
             self.tell_why_here(id, reason);
             self.plan.set_state(id, State::Ready);
-            self.queue.admit(Ticket {
-                is_urgent: !messages.is_empty(),
-                route: Route::Back,
-                ..ticket
-            });
+            self.queue.admit(Ticket { is_urgent: !messages.is_empty(), route, ..ticket });
         }
     }
 
@@ -197,6 +195,9 @@ impl Run<'_, '_, '_> {
             Vec::new()
         });
         let failure = end.failure.as_ref().map(|it| &*it.reason);
+        if let Some(placer) = self.placer.as_mut().filter(|_| !end.is_remote) {
+            placer.farm.report(step, end.duration, failure);
+        }
         let report = StepReport {
             messages: &end.messages,
             is_remote: end.is_remote,

@@ -9,6 +9,7 @@ mod queue;
 
 use std::{cmp::Reverse, io, time::Instant};
 
+use kiln_driver::Verdict;
 use kiln_ninja::{EdgeId, PathId};
 use local::{Exit, Process};
 pub use placer::Placer;
@@ -88,13 +89,15 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
                 self.error.get_or_insert(error);
             }
         }
-        self.close().await;
-        match (self.error.take(), self.failures.last()) {
+        let outcome = match (self.error.take(), self.failures.last()) {
+            _ if self.is_interrupted() && self.build.is_late() => Err(Error::Late),
             _ if self.is_interrupted() => Err(Error::Interrupted),
             (Some(error), _) => Err(error),
             (None, Some(&code)) => Err(Error::StepsFailed { count: self.failures.len(), code }),
             (None, None) => self.plan.check_all_done(&self.build.project),
-        }
+        };
+        self.close(&outcome).await;
+        outcome
     }
 
     /// Whether the steps that have run have changed this file.
@@ -112,7 +115,7 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
     }
 
     async fn wait(&mut self) -> Wake {
-        let farm = self.placer.as_mut().filter(|_| self.queue.has_any_on_farm());
+        let farm = self.placer.as_mut();
         let news = async { Some(farm?.farm.next(&self.build.project).await) };
         // The choice among those that are ready is random, so quick steps here cannot starve the farm.
         tokio::select! {
@@ -165,7 +168,8 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
 
     fn route(&mut self, id: EdgeId) -> Route {
         let Build { project, options, .. } = &*self.build;
-        let Some(placer) = self.placer.as_mut().filter(|_| !options.is_dry_run) else {
+        let may_send = !options.is_dry_run && options.strategy != Strategy::Local;
+        let Some(placer) = self.placer.as_mut().filter(|_| may_send) else {
             return Route::Here;
         };
         match placer.placement(project.ready_step(id)) {
@@ -216,7 +220,7 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
         let step = project.ready_step(id);
         lists::prepare(project, step)?;
         logs.commands.suspend(step)?;
-        counts.fell_back += usize::from(route == Route::Back);
+        counts.fell_back += usize::from(matches!(route, Route::Back | Route::Unsent));
         let (is_console, interrupt, options) =
             (step.edge.is_console(), interrupt.clone(), *options);
         if is_console {
@@ -246,9 +250,17 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
         Ok(Start { elapsed: self.began.elapsed(), time_ns: self.clock.now_ns()? })
     }
 
-    async fn close(&mut self) {
+    async fn close(&mut self, outcome: &Result<()>) {
         if let Some(placer) = self.placer.take() {
-            placer.farm.close().await;
+            let verdict = match outcome {
+                Ok(()) => Verdict::Succeeded,
+                Err(Error::Interrupted) => Verdict::Cancelled,
+                Err(Error::Late) => Verdict::Late,
+                Err(error) => Verdict::Failed(error.to_string()),
+            };
+            for news in placer.farm.close(&self.build.project, verdict).await {
+                _ = self.hear(news);
+            }
         }
         let Build { project, counts, .. } = &mut *self.build;
         for (step, state) in self.plan.steps(project) {

@@ -17,6 +17,8 @@ pub enum Route {
     Farm,
     /// Here, after a try on the farm.
     Back,
+    /// Here, unless the farm comes back first.
+    Unsent,
 }
 
 /// A ready step. The greatest goes first, in the order that Ninja 1.13 uses.
@@ -116,6 +118,14 @@ impl Queue {
         self.either.pop().inspect(|it| self.backlog -= it.cost)
     }
 
+    /// Notes that the farm can be used again.
+    pub fn resume_sending(&mut self) {
+        for ticket in std::mem::take(&mut self.here) {
+            let route = if ticket.route == Route::Unsent { Route::Farm } else { ticket.route };
+            self.admit(Ticket { route, ..ticket });
+        }
+    }
+
     pub fn has_any_on_farm(&self) -> bool {
         !self.on_farm.is_empty()
     }
@@ -130,7 +140,7 @@ impl Queue {
     /// Queues a step that has its place in a pool, if it needs one.
     pub fn admit(&mut self, ticket: Ticket) {
         match ticket.route {
-            Route::Here | Route::Back => return self.here.push(ticket),
+            Route::Here | Route::Back | Route::Unsent => return self.here.push(ticket),
             Route::Farm => self.for_farm.push(ticket),
             Route::Either => {
                 let others = if self.either.is_empty() { Duration::ZERO } else { self.longest };

@@ -8,12 +8,14 @@ use std::{
     os::unix::{fs::symlink, process::CommandExt},
     path::{Path, PathBuf, absolute},
     process::{Command, ExitCode},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::FutureExt;
 use kiln_build::{Build, Counts, Error, Options, PROGRAM_NAME};
 use kiln_client::Client;
+use kiln_types::{Failure, FailureKind};
 use progress::Progress;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -23,12 +25,15 @@ use crate::{
     Context,
     context::state_dir,
     errors::{self, Fields},
+    jobs::options::JobOptionArgs,
     output::{self, note},
     signals::{self, Signals},
 };
 
 /// What Ninja exits with after Ctrl-C.
 const INTERRUPTED_CODE: u8 = 130;
+/// A transfer that stalls for this long is given up, if its steps can run here instead.
+const MAX_STALL: Duration = Duration::from_secs(20);
 /// The release of Ninja whose build files this reads. Generators choose features by it.
 const NINJA_VERSION: &str = "1.13.0";
 
@@ -94,6 +99,8 @@ pub struct NinjaArgs {
     /// Runs every stale step, and reuses no result from the cluster.
     #[arg(long)]
     no_cache: bool,
+    #[command(flatten)]
+    job: JobOptionArgs,
     /// Prints the release of Ninja that this can stand in for.
     #[arg(long)]
     version: bool,
@@ -153,8 +160,15 @@ async fn build(context: &Context, args: &NinjaArgs, options: &Options) -> Result
         (Progress::new(args, context.json), watch::channel(None));
     let tell = |event: kiln_build::Event| progress.show(event);
     let mut build = Build::new(options, &tell, interrupt)?;
+    if let Some(due) = options.due {
+        tokio::spawn(interrupt_at(due, interrupter.clone()));
+    }
     tokio::spawn(heed(Signals::catch()?, interrupter));
-    let outcome = build.run(connect(context).boxed_local()).await;
+    let mut for_farm = context.clone();
+    if options.image.is_none() {
+        for_farm.timeout = context.timeout.min(MAX_STALL);
+    }
+    let outcome = build.run(connect(&for_farm).boxed_local()).await;
     let counts = build.counts();
     // The process is about to end, and a large build's tables take a while to free.
     std::mem::forget(build);
@@ -165,13 +179,21 @@ async fn build(context: &Context, args: &NinjaArgs, options: &Options) -> Result
         return Ok(ExitCode::SUCCESS);
     };
     let code = match error {
-        Error::StepsFailed { code, .. } => code,
-        Error::Interrupted => INTERRUPTED_CODE,
-        _ => 1,
+        Error::StepsFailed { code, .. } => Some(code),
+        Error::Interrupted => Some(INTERRUPTED_CODE),
+        _ => None,
     };
-    let error = anyhow::Error::from(error).context(Fields("the build stopped", fields));
-    errors::report(&error, None, context.json);
-    Ok(code.into())
+    let error: anyhow::Error = match error {
+        Error::Cluster(error) => error.into(),
+        Error::Late => {
+            let failure = Failure::new(FailureKind::Deadline, error.to_string());
+            kiln_client::Error::Failed(failure.into()).into()
+        }
+        error => error.into(),
+    };
+    let error = error.context(Fields("the build stopped", fields));
+    let usual_code = errors::report(&error, None, context.json);
+    Ok(code.map_or(usual_code, ExitCode::from))
 }
 
 fn to_json(counts: Counts, has_succeeded: bool) -> Value {
@@ -198,6 +220,11 @@ async fn connect(context: &Context) -> Result<Client, String> {
     })
 }
 
+async fn interrupt_at(due: Instant, interrupter: watch::Sender<Option<Signal>>) {
+    tokio::time::sleep_until(due.into()).await;
+    interrupter.send_replace(Some(Signal::TERM));
+}
+
 async fn heed(mut signals: Signals, interrupter: watch::Sender<Option<Signal>>) {
     interrupter.send_replace(Some(signals.next_for_child().await));
     note("cancelling; press Ctrl-C again to leave without waiting");
@@ -221,6 +248,8 @@ impl NinjaArgs {
         let dirs = self.dirs.iter().cloned().chain(more_dirs).map(|it| text(absolute(it)?));
         let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         let private = [context.cluster.clone(), context.credential.clone(), state_dir()];
+        // A dry run makes no job.
+        let job = if self.dry_run { Default::default() } else { self.job.to_options() };
         Ok(Options {
             folder: self.folder.clone(),
             file: self.file.clone(),
@@ -248,6 +277,8 @@ impl NinjaArgs {
                 Strategy::Local => kiln_build::Strategy::Local,
             },
             remote: self.remote.clone(),
+            due: job.deadline.and_then(|it| Instant::now().checked_add(it)),
+            job,
             private: private.into_iter().flatten().collect(),
         })
     }

@@ -91,15 +91,11 @@ impl<'a> Progress<'a> {
 
     fn summary(&self, counts: Counts) -> String {
         let Counts { ran_here, ran_on_farm, reused_on_farm, fell_back, .. } = counts;
-        let jobs = match (counts.job, counts.jobs) {
-            (None, _) => String::new(),
-            (Some(job), 1) => format!("job {job}: "),
-            (Some(job), count) => format!("job {job} and {} before it: ", count - 1),
-        };
+        let job = counts.job.map(|it| format!("job {it}: ")).unwrap_or_default();
         let place = if self.args.image.is_some() { "here outside the image" } else { "here" };
         let advice = if fell_back > 0 && !self.args.explain { " (--explain says why)" } else { "" };
         format!(
-            "{jobs}{} ran, {reused_on_farm} reused; {ran_here} ran {place}, {fell_back} fell back{advice}",
+            "{job}{} ran, {reused_on_farm} reused; {ran_here} ran {place}, {fell_back} fell back{advice}",
             ran_here + ran_on_farm
         )
     }

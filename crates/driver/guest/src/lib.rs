@@ -1,6 +1,6 @@
-//! The root of a build's job. It starts a batch of native commands, and waits for them.
+//! The tasks of a build's job. Each batch starts some native commands, and waits for them.
 //!
-//! It judges nothing. The client reads each command's result as that ends.
+//! A batch judges nothing. The client reads each command's result as that ends.
 
 mod plan;
 
@@ -14,9 +14,15 @@ const STEP_TIME: Duration = Duration::from_hours(24);
 /// Where the sandbox looks for a table of modes.
 const MODES: &str = "/.kiln-modes";
 
+/// The job's root, for which the client stands in. It gives the job its title and its capabilities.
+#[kiln::task(caps(spawn, read, write), grants(native, clock))]
+async fn build(title: String) -> Result<()> {
+    Err(Error::msg(format_args!("only `kiln ninja` can build {title}")))
+}
+
 /// Returns the indexes of the commands that no node would take.
 #[kiln::task(caps(spawn, read, write), grants(native, clock), memory = "256 MiB", time = "24h")]
-async fn build(plan: Blob, root: Tree, tables: Option<(Tree, Tree)>) -> Result<Vec<u32>> {
+async fn batch(plan: Blob, root: Tree, tables: Option<(Tree, Tree)>) -> Result<Vec<u32>> {
     let plan: Plan = postcard::from_bytes(&plan.bytes().await?).map_err(Error::msg)?;
     let mut folders = BTreeMap::new();
     for (_, path) in plan.commands.iter().flat_map(|it| &it.mounts) {

@@ -1,4 +1,4 @@
-//! What a client asks the job's root to run. The client compiles this file too.
+//! What a client asks a batch to run. The client compiles this file too.
 
 use serde::{Deserialize, Serialize};
 
@@ -20,11 +20,11 @@ pub struct Command {
     pub cwd: String,
     /// Its variables, on top of the image's.
     pub env: Vec<(String, String)>,
-    /// Each is a path, and the folder of the job's root file system to mount there.
+    /// Each is a path, and the folder of the batch's root file system to mount there.
     pub mounts: Vec<(String, String)>,
-    /// Whether its mounts have the modes in the job's table.
+    /// Whether its mounts have the modes in the batch's table.
     pub sees_modes: bool,
-    /// Whether they have the times in the job's other table too.
+    /// Whether they have the times in the batch's other table too.
     pub sees_times: bool,
     /// Whether an earlier result will do.
     pub may_reuse: bool,

@@ -54,6 +54,6 @@ fn a_builds_job_is_named_for_its_folder_and_targets() {
     for target in ["a", "b"] {
         site.kiln(&[target]);
         let latest = site.cluster.kiln(&["jobs"]).ok()["jobs"][0].to_string();
-        assert!(latest.contains(&format!("/project/build {target}>")), "{latest}");
+        assert!(latest.contains(&format!(r#"/project/build {target}\""#)), "{latest}");
     }
 }

@@ -5,9 +5,11 @@
 
 mod accepting;
 mod failing;
+mod one_job;
 mod sending;
 mod surroundings;
 mod witnessing;
+mod tools;
 
 use std::fs;
 

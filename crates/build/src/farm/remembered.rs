@@ -1,0 +1,87 @@
+//! What earlier builds in one folder have sent, kept in the user's cache.
+//!
+//! It spares a build from finding this machine's tools again, and from reading files that have not changed.
+//! An entry counts only while its file has the same [`Stamp`], so to lose all this costs only time.
+
+use std::{fs, path::PathBuf, time::Duration};
+
+use ahash::AHashMap;
+use kiln_types::Object;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    mirror::{Stamp, now_ns},
+    toolchain::Answers,
+};
+
+/// Half of the time for which the cluster keeps an upload.
+const KEEP_OBJECT_NS: u64 = 12 * 3600 * 1_000_000_000;
+/// What is remembered of a folder is deleted once nobody has built there for this long.
+const KEEP_FILE: Duration = Duration::from_hours(14 * 24);
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Remembered {
+    /// After a crash, a file may have its last stamp and not its last bytes.
+    boot_id: String,
+    /// The places that have been sent of the system's folders.
+    pub tools: Vec<String>,
+    pub answers: Answers,
+    files: Vec<(String, SentFile)>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SentFile {
+    pub stamp: Stamp,
+    pub object: Object,
+    /// When it was last part of an upload, or came from the farm.
+    pub sent_ns: i64,
+}
+
+impl Remembered {
+    /// Also returns the files whose objects the cluster should still have, by their places.
+    pub fn load(build_folder: &str) -> (Self, AHashMap<String, SentFile>) {
+        let bytes = path(build_folder).and_then(|it| fs::read(it).ok()).unwrap_or_default();
+        let mut this = decode(&bytes).unwrap_or_default();
+        let (is_same_boot, now_ns) = (Some(&this.boot_id) == boot_id().as_ref(), now_ns());
+        let is_kept = |it: &SentFile| is_same_boot && now_ns.abs_diff(it.sent_ns) < KEEP_OBJECT_NS;
+        let files = this.files.drain(..).filter(|it| is_kept(&it.1)).collect();
+        (this, files)
+    }
+
+    /// If this fails, the next build only takes longer.
+    pub fn save(
+        build_folder: &str,
+        (tools, answers): (Vec<String>, Answers),
+        files: AHashMap<String, SentFile>,
+    ) -> Option<()> {
+        let this = Self { boot_id: boot_id()?, tools, answers, files: files.into_iter().collect() };
+        let (path, body) = (path(build_folder)?, postcard::to_stdvec(&this).ok()?);
+        let folder = path.parent()?;
+        fs::create_dir_all(folder).ok()?;
+        let file = tempfile::NamedTempFile::new_in(folder).ok()?;
+        fs::write(&file, [blake3::hash(&body).as_bytes(), &body[..]].concat()).ok()?;
+        file.persist(&path).ok()?;
+        for entry in fs::read_dir(folder).ok()?.flatten() {
+            let age = entry.metadata().and_then(|it| it.modified()).map(|it| it.elapsed());
+            if matches!(age, Ok(Ok(age)) if age > KEEP_FILE) {
+                _ = fs::remove_file(entry.path());
+            }
+        }
+        Some(())
+    }
+}
+
+/// A damaged entry could give a file another's bytes.
+fn decode(bytes: &[u8]) -> Option<Remembered> {
+    let (hash, body) = bytes.split_first_chunk()?;
+    (blake3::hash(body).as_bytes() == hash).then(|| postcard::from_bytes(body).ok())?
+}
+
+fn boot_id() -> Option<String> {
+    kiln_files::boot_id().map(|it| format!("{it:?}"))
+}
+
+fn path(build_folder: &str) -> Option<PathBuf> {
+    let name = blake3::hash(format!("{} {build_folder}", env!("CARGO_PKG_VERSION")).as_bytes());
+    Some(kiln_client::cache_dir()?.join(format!("builds/sent-{name}")))
+}
