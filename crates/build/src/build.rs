@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use crate::{
     Counts, Event, Options, Strategy,
     error::{Error, Result},
-    farm::{Connect, Farm, is_sought},
+    farm::{Connect, is_sought},
     logs::Logs,
     plan::Plan,
     project::Project,
@@ -87,8 +87,8 @@ impl<'a> Build<'a> {
     pub fn files_to_send(&mut self) -> Result<Vec<String>> {
         let targets = self.project.targets(&self.options.targets)?;
         let plan = Plan::new(&mut self.project, &mut self.logs, &targets, true)?;
-        let farm = Farm::new(self.options, &self.project, std::future::pending().boxed_local())?;
-        let mut placer = Placer::new(self.options, &self.project, farm)?;
+        let never = std::future::pending().boxed_local();
+        let mut placer = Placer::new(self.options, &self.project, never)?;
         Ok(placer.would_send(&self.project, &plan))
     }
 
@@ -117,8 +117,7 @@ impl<'a> Build<'a> {
         let placer = if is_probe || is_local {
             None
         } else {
-            let farm = Farm::new(self.options, &self.project, connect)?;
-            Some(Placer::new(self.options, &self.project, farm)?)
+            Some(Placer::new(self.options, &self.project, connect)?)
         };
         Run::new(self, &targets, placer)?.finish().await
     }

@@ -39,6 +39,8 @@ pub struct Options {
     pub variables: Vec<String>,
     /// An absolute path of this machine, and the one at which steps on the farm see that folder.
     pub mapping: Option<(String, String)>,
+    /// Whether to share compiles with checkouts at other paths, unless there is a `mapping`.
+    pub shares: bool,
     /// The name of the build's job, who may see it, and how urgent it is.
     pub job: JobOptions,
     /// When its deadline passes. The caller must interrupt it then.

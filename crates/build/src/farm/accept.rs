@@ -28,6 +28,7 @@ use super::{
     mirror::{Mirror, Node, Stamp},
     outputs::{Change, Effects},
     paths::{self, has, is_within},
+    sharing,
     variables::{CLOCK_MARKER, SEARCH_MARKER, STAND_IN, Variables, is_found_as_usual},
 };
 
@@ -128,9 +129,10 @@ const MISSING: u8 = b'm';
 impl Terms {
     /// The place on this machine of what the step calls `path`.
     pub fn inward(&self, path: String) -> String {
-        match &self.mapping {
-            Some((here, there)) if is_within(&path, there) => [here, &path[there.len()..]].concat(),
-            _ => path,
+        let Some((here, there)) = &self.mapping else { return path };
+        match sharing::aliases(there).find(|it| is_within(&path, it)) {
+            Some(alias) => [here, &path[alias.len()..]].concat(),
+            None => path,
         }
     }
 
@@ -263,7 +265,9 @@ impl View {
             } else if let Some((here, there)) = &terms.mapping {
                 if is_within(&path, here) && !is_within(&path, there) {
                     return Err(Objection::RealPath);
-                } else if is_within(there, &path) && path != *there {
+                } else if is_within(there, &path) && path != *there
+                    || sharing::is_hidden_header(&path)
+                {
                     continue;
                 }
                 // `..` leads out of the folder to other neighbours than it has here.
@@ -329,6 +333,7 @@ impl View {
                 true
             }),
             Some(Node::Folder(_)) => fs::symlink_metadata(place).is_ok_and(|it| it.is_dir()),
+            Some(Node::Text(_)) => false,
             None if letter == MISSING => is_missing(place),
             // Only `--image`, or the sandbox itself, can have put it there.
             None => self.territory.is_given || MACHINE.split(' ').any(|it| is_within(place, it)),

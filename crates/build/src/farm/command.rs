@@ -4,7 +4,10 @@ use std::{collections::BTreeSet, fs, io::Read};
 
 use kiln_command::{Known, commands_in};
 
-use super::paths::{self, HOME, has};
+use super::{
+    paths::{self, HOME, has},
+    sharing::TRIPWIRE,
+};
 use crate::project::Step;
 
 /// Each would only pass a compile on to a cache or a server. The farm does that job.
@@ -88,7 +91,11 @@ impl Named {
 
 impl Command {
     pub fn of(step: Step, build_folder: &str) -> Self {
-        let line = without_launcher(&step.command.line);
+        Self::of_line(without_launcher(&step.command.line), step, build_folder)
+    }
+
+    /// The same, for a line that stands in for the step's own.
+    pub fn of_line(line: String, step: Step, build_folder: &str) -> Self {
         let (mut commands, mut folder) = (Vec::new(), build_folder.to_owned());
         for words in commands_in(&line).unwrap_or_else(|| vec![rough_words(&line)]) {
             if let [cd, to] = &words[..]
@@ -127,6 +134,13 @@ impl Command {
             let is_list = ["-Wl,", "-Wa,", "-Wp,"].iter().any(|it| word.starts_with(it));
             word.split(move |it| is_list && it == ',').skip(usize::from(is_list))
         })
+    }
+
+    /// Whether it is one program and its arguments, so that more can be put after them.
+    pub fn is_simple(&self) -> bool {
+        self.known.is_some()
+            && self.commands.len() == 1
+            && !self.line.trim_end().ends_with([';', '&', ')'])
     }
 
     pub fn is_compile(&self) -> bool {
@@ -280,9 +294,13 @@ impl Command {
             let is_prefix_map = before.starts_with("-f") && before.ends_with("-prefix-map=");
             is_object && (before.is_empty() || has(ONLY_OPENS, before) || is_prefix_map)
         };
+        let is_redefined = |word: &str| {
+            let name = word.split_once('=').filter(|it| it.0.starts_with("-D")).map(|it| it.0);
+            name.is_some_and(|name| self.words().any(|it| it == format!("{name}={TRIPWIRE}")))
+        };
         !keeps_paths
             && !mentions(response)
-            && self.words().filter(|it| mentions(it)).all(only_opens)
+            && self.words().filter(|it| mentions(it)).all(|it| only_opens(it) || is_redefined(it))
     }
 }
 

@@ -75,6 +75,8 @@ pub struct List {
     written: Vec<String>,
     /// The files that came from the farm, or that an earlier build sent. They need not be read.
     pub(super) stored: AHashMap<String, SentFile>,
+    /// The top of the checkout and the copy's place, for each file that `sharing` keeps a copy of.
+    pub(super) copied: AHashMap<String, (String, String)>,
     /// `None` under `--image`.
     pub(super) toolchain: Option<Toolchain>,
     /// The new files that the toolchain has yet to see, and the paths that it has predicted.
@@ -108,6 +110,7 @@ impl List {
             expanded: AHashSet::new(),
             written: Vec::new(),
             stored,
+            copied: AHashMap::new(),
             toolchain: (!territory.is_given).then(|| Toolchain::new(remembered.answers)),
             unread: Vec::new(),
             predicted: AHashSet::new(),
@@ -397,6 +400,7 @@ impl List {
     pub(super) fn update(&mut self, project: &Project, place: &str) -> Result<(), Withheld> {
         let Some(stamp) = Stamp::at(place) else {
             self.mirror.set(place, None);
+            self.update_copy(place);
             return Ok(());
         };
         let kind = FileType::from_raw_mode(stamp.mode);
@@ -429,6 +433,7 @@ impl List {
             _ => Err(Withheld::Unlisted),
         });
         self.mirror.set(place, node.as_ref().ok().cloned());
+        self.update_copy(place);
         node.map(drop)
     }
 

@@ -68,7 +68,7 @@ impl Stamp {
     }
 
     /// Waits until any further write must change it. One in the same tick of the clock would not.
-    fn settle(self) {
+    pub fn settle(self) {
         let tick_ns = if self.changed_ns % 1_000_000_000 == 0 { SLOW_TICK_NS } else { TICK_NS };
         let wait_ns = self.changed_ns + tick_ns - now_ns();
         std::thread::sleep(Duration::from_nanos(wait_ns.clamp(0, tick_ns) as u64));
@@ -80,8 +80,16 @@ type Stored = Arc<Mutex<Option<Object>>>;
 
 #[derive(Clone)]
 pub enum Node {
-    File { stamp: Stamp, stored: Stored },
-    Symlink { stamp: Stamp, target: String },
+    File {
+        stamp: Stamp,
+        stored: Stored,
+    },
+    Symlink {
+        stamp: Stamp,
+        target: String,
+    },
+    /// A file that this machine does not have.
+    Text(Arc<str>),
     Folder(Arc<Folder>),
 }
 
@@ -177,7 +185,7 @@ impl Mirror {
             Err(_) => self.walk(|_, node| match node {
                 Node::File { stored, .. } => *stored.lock() = None,
                 Node::Folder(folder) => *folder.stored.lock() = None,
-                Node::Symlink { .. } => {}
+                Node::Symlink { .. } | Node::Text(_) => {}
             }),
         }
         self.try_to_store(client, image).await
@@ -210,7 +218,7 @@ impl Mirror {
         self.walk(|place, node| {
             let stamp = match node {
                 Node::File { stamp, .. } | Node::Symlink { stamp, .. } => Some(*stamp),
-                Node::Folder(_) => Stamp::at(place),
+                Node::Folder(_) | Node::Text(_) => Stamp::at(place),
             };
             let Some(stamp) = stamp else { return };
             let key = names(place).fold(PathKey::root(), PathKey::child);
@@ -245,6 +253,11 @@ impl Upload {
             let name = paths::split(&place).1.to_owned();
             match node {
                 Node::Symlink { target, .. } => self.add_item(name, Item::Symlink(target.clone())),
+                Node::Text(text) => {
+                    let bytes = Box::new(io::Cursor::new(text.to_string()));
+                    self.pieces.push(Piece::File { name, executable: false, bytes });
+                    self.cells.push(Stored::default());
+                }
                 Node::File { stamp, stored } => {
                     let executable = stamp.mode & 0o100 != 0;
                     self.pieces.push(match stored.lock().clone() {

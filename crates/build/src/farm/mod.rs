@@ -10,6 +10,7 @@
 //! | `system`, `toolchain` | Which of this machine's tools, headers and libraries steps are likely to need. |
 //! | `remembered` | What the last build in this folder sent. |
 //! | `variables`, `image`, `mirror` | What steps see: variables, the system's files and the project's. |
+//! | `sharing` | How checkouts at different paths share compiles. |
 //! | `trip` | What each try of a step asks for. |
 //! | `job` | Opens the build's one job, keeps it alive and closes it. |
 //! | `session` | Uploads a batch, adds it to the job, and follows it. |
@@ -32,6 +33,7 @@ mod private;
 mod remembered;
 mod retry;
 mod session;
+mod sharing;
 mod system;
 mod toolchain;
 mod trip;
@@ -57,7 +59,6 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 
-pub use self::job::is_sought;
 use self::{
     accept::{Searched, View},
     command::{Command, Kind, begins_with},
@@ -72,6 +73,7 @@ use self::{
     trip::{Phase, Setting, Trip},
     variables::Variables,
 };
+pub use self::{job::is_sought, sharing::PLACEHOLDER};
 use crate::{
     Options,
     error::{Error, Result},
@@ -315,6 +317,7 @@ impl<'a> Farm<'a> {
         let trip = Trip {
             phase: Phase::Queued,
             kind,
+            shared: self.shared(project, step, &command).filter(|_| kind == Kind::Compile),
             command,
             cost,
             cost_after,
@@ -330,6 +333,14 @@ impl<'a> Farm<'a> {
         };
         assert!(self.trips.insert(step.id, trip).is_none(), "a step is out only once");
         self.queued.push(step.id);
+    }
+
+    fn shared(&mut self, project: &Project, step: Step, command: &Command) -> Option<Command> {
+        let (top, _) = self.options.mapping.as_ref().filter(|it| it.1 == PLACEHOLDER)?;
+        let list = self.list.as_mut()?;
+        let has_copy = |place: &str| list.add_copy(project, top, place);
+        let line = sharing::line(command, (top, &self.build_folder), has_copy)?;
+        Some(Command::of_line(line, step, &self.build_folder))
     }
 
     fn add_to_list(&mut self, project: &Project, ready: &Ready) -> Result<(Command, Kind), String> {
@@ -608,7 +619,8 @@ impl<'a> Farm<'a> {
         let mut places = Vec::new();
         if let Some(list) = &self.list {
             list.mirror.walk(|place, node| {
-                let is_own = !matches!(node, Node::Folder(_)) && !self.territory.is_images(place);
+                let is_own = !matches!(node, Node::Folder(_) | Node::Text(_))
+                    && !self.territory.is_images(place);
                 places.extend(is_own.then(|| place.to_owned()));
             });
         }

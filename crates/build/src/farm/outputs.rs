@@ -34,7 +34,7 @@ use super::{
     accept::{self, Terms},
     command::Kind,
     mirror::{Stamp, list},
-    paths,
+    paths, sharing,
 };
 
 /// Each file is open until it is put in place. A step that writes more runs here.
@@ -143,11 +143,13 @@ async fn flatten(
 /// Undoes a mapping in a message or a depfile, in which `spell` says how a path is written.
 fn with_real_paths(bytes: Vec<u8>, terms: &Terms, spell: impl Fn(&str) -> String) -> Vec<u8> {
     let Some((here, there)) = &terms.mapping else { return bytes };
-    let (here, there) = (spell(here), spell(there));
-    let pieces = bytes
-        .utf8_chunks()
-        .map(|it| [paths::replace(it.valid(), &there, &here).as_bytes(), it.invalid()].concat());
-    pieces.flatten().collect()
+    let (here, mut real) = (spell(here), Vec::new());
+    for chunk in bytes.utf8_chunks() {
+        let undo = |text: String, alias| paths::replace(&text, &spell(alias), &here);
+        real.extend(sharing::aliases(there).fold(chunk.valid().into(), undo).as_bytes());
+        real.extend(chunk.invalid());
+    }
+    real
 }
 
 fn as_in_make(path: &str) -> String {
@@ -233,11 +235,18 @@ async fn download_file(
     // A side file may be in a folder of its own, which is made only once the result is used.
     let folder = paths::ancestors(paths::parent(place)).find(|it| Path::new(it).is_dir());
     let (mut file, name) = create(folder.unwrap_or("/"), if executable { 0o777 } else { 0o666 })?;
-    let is_rewritten = terms.mapping.is_some()
+    let mut is_rewritten = terms.mapping.is_some()
         && (terms.depfile.as_deref() == Some(place) || place.ends_with(".d"));
     if is_rewritten {
         let bytes = client.read(object).await.map_err(io::Error::other)?;
         file.write_all(&with_real_paths(bytes.into(), terms, as_in_make))?;
+    } else if let Some((top, _)) = terms.mapping.clone().filter(|it| it.1 == sharing::PLACEHOLDER) {
+        let mut bytes = Vec::from(client.read(object).await.map_err(io::Error::other)?);
+        let write = move || {
+            let is_changed = sharing::restore(&mut bytes, &top).map_err(io::Error::other)?;
+            file.write_all(&bytes).map(|()| (file, is_changed))
+        };
+        (file, is_rewritten) = spawn_blocking(write).await??;
     } else {
         let mut pieces = client.store().stream(object, 0..u64::MAX);
         while let Some(piece) = pieces.try_next().await.map_err(io::Error::other)? {

@@ -136,6 +136,9 @@ impl Farm<'_> {
             Objection::OtherProgram => self.needs_own_path = true,
             Objection::RealPath => self.trip(step.id).may_map = false,
             Objection::Times => self.trip(step.id).needs_times = true,
+            Objection::Clock if self.trips[&step.id].has_tripwire() => {
+                self.trip(step.id).may_map = false
+            }
             // Only the image's compiler will do, and so the image's time zone must.
             Objection::Clock if self.territory.is_given => self.trip(step.id).reads_clock = true,
             Objection::Clock => return Next::Discard("it uses the date, or a file's".into()),

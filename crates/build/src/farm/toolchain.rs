@@ -111,10 +111,9 @@ impl Toolchain {
         named.library_folders.iter().for_each(|it| self.add_folder(Sought::Library, it));
         named.libraries.iter().for_each(|it| self.add_library(it));
         for program in command.program_paths() {
-            let mut parts = paths::split(&program).1.split('-');
-            if may_ask && parts.clone().any(|it| has(DRIVERS, it)) && !program.ends_with("ar") {
+            if may_ask && is_driver(&program) {
                 self.add_compiler(&program, command);
-            } else if parts.any(|it| has("ar ranlib", it)) && self.seen.insert(program.clone()) {
+            } else if is_named(&program, "ar ranlib") && self.seen.insert(program.clone()) {
                 // GNU's archiver loads each plugin that is installed, and `gcc-ar` starts it.
                 let folders =
                     Vec::from_iter(self.searches[Sought::Library as usize].folders.clone());
@@ -278,6 +277,16 @@ impl Toolchain {
             self.paths.extend(names_in(path).map(|it| paths::join(path, &it)));
         }
     }
+}
+
+/// Whether a program is GCC or clang, by its name.
+pub fn is_driver(program: &str) -> bool {
+    is_named(program, DRIVERS) && !is_named(program, "ar cl nm ranlib scan")
+}
+
+/// A target may come before a tool's name, and a version after.
+fn is_named(program: &str, names: &str) -> bool {
+    paths::split(program).1.split('-').any(|it| has(names, it))
 }
 
 /// The names in a source's `#include` lines and `__has_include` tests, whatever conditions they are under.

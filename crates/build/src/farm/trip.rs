@@ -11,6 +11,7 @@ use super::{
     memory::MemorySearch,
     mirror::{Mirror, Node},
     paths::{self, Resolver, is_within},
+    sharing::{PLACEHOLDER, TRIPWIRE},
     variables::Variables,
 };
 use crate::project::Step;
@@ -38,6 +39,8 @@ pub struct Trip {
     pub phase: Phase,
     pub kind: Kind,
     pub command: Command,
+    /// What it runs instead under `--share`, if it can be shared.
+    pub shared: Option<Command>,
     pub cost: Duration,
     pub cost_after: Duration,
     pub memory: MemorySearch,
@@ -50,7 +53,7 @@ pub struct Trip {
     pub failed_tries: u32,
     /// The same, for those that lacked some of this machine's tools.
     pub image_tries: u32,
-    /// Whether `--map-path` may apply to it.
+    /// Whether `--map-path` or `--share` may apply to it.
     pub may_map: bool,
     /// Whether it is a compile that is known to go by files' times.
     pub needs_times: bool,
@@ -76,24 +79,21 @@ impl Trip {
         setting: &Setting,
         resolver: &mut Resolver,
     ) -> (kiln_driver::Command, Terms) {
-        let Self { kind, command, reads_clock, .. } = self;
-        let sees_metadata =
-            *kind == Kind::Named || *reads_clock || self.needs_times || command.has_dated_header();
-        let reads_variables = *kind == Kind::Named || command.sources_read_variables();
+        let Self { kind, reads_clock, .. } = self;
+        let reads_variables = *kind == Kind::Named || self.command.sources_read_variables();
         let mut env =
             setting.variables.of(*kind, setting.needs_own_path, *reads_clock, reads_variables);
-        let mapping = setting.mapping.filter(|(here, _)| {
-            let named = command.named();
-            // What is outside the folder keeps its path, so `..` would not lead there.
-            let relative = named.searched.iter().chain(&named.library_folders).chain(&named.files);
-            let mut relative = relative.filter(|it| is_within(it, here));
-            self.may_map
-                && !sees_metadata
+        let mapping = setting.mapping.filter(|_| !env.iter().any(|it| it.0 == "PWD"));
+        let mapped = mapping.and_then(|(here, there)| {
+            let command = if there == PLACEHOLDER { self.shared.as_ref()? } else { &self.command };
+            let may_map = self.may_map
+                && !self.sees_metadata(command)
                 && is_within(setting.build_folder, here)
-                && command.may_move(here, step.response())
-                && relative.all(|it| is_within(&resolver.place(it), here))
-                && !env.iter().any(|it| it.0 == "PWD")
+                && command.may_move(here, step.response());
+            (may_map && stays_inside(command, here, resolver)).then_some(command)
         });
+        let (command, mapping) = (mapped.unwrap_or(&self.command), mapped.and(mapping));
+        let sees_metadata = self.sees_metadata(command);
         let outward = |text: &str| match mapping {
             Some((here, there)) => paths::replace(text, here, there),
             None => text.to_owned(),
@@ -151,6 +151,25 @@ impl Trip {
         };
         (order, terms)
     }
+
+    /// Whether it may have had a macro whose use looks like one of the date.
+    pub fn has_tripwire(&self) -> bool {
+        self.may_map && self.shared.as_ref().is_some_and(|it| it.line.contains(TRIPWIRE))
+    }
+
+    fn sees_metadata(&self, command: &Command) -> bool {
+        self.kind == Kind::Named
+            || self.reads_clock
+            || self.needs_times
+            || command.has_dated_header()
+    }
+}
+
+/// What is outside a mapped folder keeps its path, so `..` would not lead there.
+fn stays_inside(command: &Command, folder: &str, resolver: &mut Resolver) -> bool {
+    let named = command.named();
+    let paths = named.searched.iter().chain(&named.library_folders).chain(&named.files);
+    paths.filter(|it| is_within(it, folder)).all(|it| is_within(&resolver.place(it), folder))
 }
 
 /// The end of a long path says most, and a hash keeps it apart from the others.

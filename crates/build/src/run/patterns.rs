@@ -11,6 +11,8 @@ use crate::{
 
 /// A project commits this, with a pattern for `--remote` on each line.
 const PROJECT_FILE: &str = ".kiln-remote";
+/// The one line of it that is no pattern.
+const SHARE_LINE: &str = "--share";
 /// Each of these runs the program that follows it.
 const LAUNCHERS: [&str; 6] = ["env", "exec", "ccache", "sccache", "distcc", "icecc"];
 
@@ -68,21 +70,36 @@ fn programs(line: &str) -> Vec<String> {
     programs
 }
 
-/// The patterns in the project's file. That is at the top of a CMake or Meson project, or else in
+/// What the project's file says.
+#[derive(Default)]
+pub struct Committed {
+    /// Where it is, if there is one.
+    pub folder: Option<String>,
+    pub remote: Vec<String>,
+    pub shares: bool,
+}
+
+/// Reads the project's file. That is at the top of a CMake or Meson project, or else in
 /// the build folder or the nearest folder above it.
-pub fn committed(project: &Project, build_file: &str) -> Result<Vec<String>> {
+pub fn committed(project: &Project, build_file: &str) -> Result<Committed> {
     let top = project.top_folder(build_file);
     let folders = top.iter().map(Path::new).chain(Path::new(&project.folder).ancestors());
     let Some(path) = folders.map(|it| it.join(PROJECT_FILE)).find(|it| it.is_file()) else {
-        return Ok(Vec::new());
+        return Ok(Committed::default());
     };
     let text = fs::read_to_string(&path).at(&path)?;
     let lines = text.trim_start_matches('\u{feff}').split(['\r', '\n']).map(str::trim);
-    let patterns =
-        Vec::from_iter(lines.filter(|it| !it.is_empty() && !it.starts_with('#')).map(String::from));
-    Patterns::new(&patterns)
-        .map_err(|error| Error::Refused(format!("{}: {error}", path.display())))?;
-    Ok(patterns)
+    let lines = lines.filter(|it| !it.is_empty() && !it.starts_with('#')).map(String::from);
+    let (flags, remote): (Vec<_>, Vec<_>) = lines.partition(|it| it.starts_with("--"));
+    let refuse = |why: String| Error::Refused(format!("{}: {why}", path.display()));
+    if let Some(flag) = flags.iter().find(|it| *it != SHARE_LINE) {
+        return Err(refuse(format!(
+            "`{flag}` is no pattern, and the only option here is {SHARE_LINE}"
+        )));
+    }
+    Patterns::new(&remote).map_err(|error| refuse(error.to_string()))?;
+    let folder = path.parent().and_then(Path::to_str).map(String::from);
+    Ok(Committed { folder, remote, shares: !flags.is_empty() })
 }
 
 #[test]

@@ -1,12 +1,12 @@
 //! Says which steps may leave this machine, from the user's patterns and the farm's own judgement.
 
-use std::time::Duration;
+use std::{path::Path, time::Duration};
 
 use super::patterns::{self, Patterns};
 use crate::{
     Options,
     error::Result,
-    farm::{Farm, Placement, Ready},
+    farm::{Connect, Farm, PLACEHOLDER, Placement, Ready},
     plan::Plan,
     project::{Project, Step},
 };
@@ -18,9 +18,15 @@ pub struct Placer<'a> {
 }
 
 impl<'a> Placer<'a> {
-    pub fn new(options: &Options, project: &Project, farm: Farm<'a>) -> Result<Self> {
-        let committed = patterns::committed(project, &options.file)?;
-        let remote = Patterns::new(options.remote.iter().chain(&committed))?;
+    pub fn new(options: &Options, project: &Project, connect: Connect<'a>) -> Result<Self> {
+        let (mut options, committed) =
+            (options.clone(), patterns::committed(project, &options.file)?);
+        let remote = Patterns::new(options.remote.iter().chain(&committed.remote))?;
+        if (options.shares || committed.shares) && options.mapping.is_none() {
+            let top = checkout(project, project.top_folder(&options.file).or(committed.folder));
+            options.mapping = top.map(|it| (it, PLACEHOLDER.into()));
+        }
+        let farm = Farm::new(&options, project, connect)?;
         Ok(Self { farm, local: Patterns::new(&options.local)?, remote })
     }
 
@@ -42,6 +48,16 @@ impl<'a> Placer<'a> {
         let steps = Vec::from_iter(steps.map(|it| ready(project, plan, it, Duration::ZERO)));
         self.farm.would_send(project, &steps)
     }
+}
+
+/// The nearest folder that has both the build folder and the `top` of the sources, unless that is the root
+/// or its path is too long to share.
+fn checkout(project: &Project, top: Option<String>) -> Option<String> {
+    let build_folder = Path::new(&project.folder);
+    let top = top.and_then(|it| std::fs::canonicalize(it).ok());
+    let top = top.as_deref().or(build_folder.parent())?;
+    let common = top.ancestors().find(|it| build_folder.starts_with(it))?.to_str()?;
+    (2..=PLACEHOLDER.len()).contains(&common.len()).then(|| common.into())
 }
 
 /// Describes a step to the farm.

@@ -76,6 +76,10 @@ pub struct NinjaArgs {
     /// Sets a variable for steps on the cluster. With no value, passes on this shell's value. May be repeated.
     #[arg(long = "env", value_name = "NAME[=VALUE]")]
     variables: Vec<String>,
+    /// Shares compiles with checkouts at other paths. `__FILE__` is then relative to the build folder.
+    /// A project can put this line in `.kiln-remote`.
+    #[arg(long)]
+    share: bool,
     /// Shows the steps the folder DIR at PATH, so that checkouts in different places share results.
     /// Outputs that record their sources' paths then have PATH.
     #[arg(long, env = "KILN_NINJA_MAP_PATH", value_name = "DIR::PATH")]
@@ -261,6 +265,7 @@ impl NinjaArgs {
             dirs: dirs.collect::<Result<_>>()?,
             variables: self.variables.clone(),
             mapping: self.map_path.as_deref().map(mapping).transpose()?,
+            shares: self.share,
             local: self.local.clone(),
             // These are Ninja's defaults.
             local_jobs: match self.jobs {

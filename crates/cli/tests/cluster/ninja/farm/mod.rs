@@ -8,8 +8,8 @@ mod failing;
 mod one_job;
 mod sending;
 mod surroundings;
-mod witnessing;
 mod tools;
+mod witnessing;
 
 use std::fs;
 

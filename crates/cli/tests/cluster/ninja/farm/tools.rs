@@ -13,6 +13,45 @@ fn build_with_own_tools(site: &Site, folder: &str) -> Value {
 }
 
 #[test]
+fn a_checkout_at_another_path_reuses_compiles_and_has_its_own_path_in_them() {
+    let site = site();
+    for (name, reused_count) in [("ada", 0), ("bob/elsewhere", 2)] {
+        let top = site.path(name);
+        site.write(&format!("{name}/.kiln-remote"), "--share\r\n");
+        site.write(
+            &format!("{name}/src/a.c"),
+            "int main(void) { extern unsigned char c[]; printf(\"%s %d\", __FILE__, *c); }",
+        );
+        site.write(&format!("{name}/src/b.c"), "int b = 1;");
+        site.write(&format!("{name}/src/c.c"), "unsigned char c[] = {sizeof TOP};");
+        site.write(&format!("{name}/src/all.h"), "#include <stdio.h>");
+        site.write(&format!("{name}/build/pch.h"), &format!("#include \"{top}/src/all.h\"\n"));
+        let edges = format!(
+            "rule cc\n  command = cc $flags -MD -DTOP='\"{top}\"' -MF $out.d -o $out -c $in\n  depfile = $out.d\n\
+            build a.o: cc {top}/src/a.c\n  flags = -g -include {top}/build/pch.h\n\
+            build b.o: cc {top}/src/b.c\n  flags = -gdwarf-4\n\
+            build c.o: cc {top}/src/c.c\n\
+            rule link\n  command = cc $in -o $out\nbuild a: link a.o b.o c.o\n"
+        );
+        site.write(&format!("{name}/build/build.ninja"), &edges);
+        let report = build_with_own_tools(&site, &format!("{name}/build"));
+        assert_eq!(tally(&report), [4, reused_count, 0]);
+
+        let program = format!("{top}/build/a");
+        assert_eq!(
+            Command::new(&program).output().unwrap().stdout,
+            format!("../src/a.c {}", top.len() + 1).as_bytes()
+        );
+        let bytes = String::from_utf8_lossy(&std::fs::read(program).unwrap()).into_owned();
+        assert!(bytes.contains(&format!("\0{top}/src/a.c\0")) && !bytes.contains("kiln-checkout"));
+        let depfile = site.read(&format!("{name}/build/a.o.d"));
+        assert!(
+            ["build/pch.h", "src/all.h"].iter().all(|it| depfile.contains(&format!("{top}/{it}")))
+        );
+    }
+}
+
+#[test]
 fn a_header_that_no_scan_finds_is_sent_once_a_compile_has_missed_it() {
     let site = site();
     site.write(
