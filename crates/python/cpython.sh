@@ -69,6 +69,10 @@ clean wasi-ar rcs libz.a ./*.o
 cd ../wasm
 sed -i -E 's/^#  define Py_C_RECURSION_LIMIT .*/#  define Py_C_RECURSION_LIMIT 1500/' \
   ../source/Include/cpython/pystate.h
+# The loop that runs bytecode has a hook for Emscripten's signals. guest/backtrace.c uses it.
+sed -i -E 's/^(#define _Py_CHECK_EMSCRIPTEN_SIGNALS_PERIODICALLY\(\))$/\
+extern unsigned steps_to_sample; void sample_backtrace(void);\
+\1 if (--steps_to_sample == 0) sample_backtrace()/' ../source/Include/internal/pycore_emscripten_signal.h
 clean ../source/configure "${options[@]}" --host=wasm32-wasip1 "--build=$(../source/config.guess)" \
   --with-build-python=../native/python --with-pymalloc --prefix=/python \
   CONFIG_SITE=../source/Tools/wasm/config.site-wasm32-wasi ac_cv_func_memfd_create=no \

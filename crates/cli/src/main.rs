@@ -14,6 +14,7 @@ mod objects;
 mod operate;
 mod output;
 mod process;
+mod python;
 mod signals;
 mod units;
 mod watch;
@@ -146,6 +147,9 @@ enum ClientCommand {
     /// Measures a cluster.
     #[command(subcommand)]
     Bench(bench::BenchCommand),
+    /// Answers one request of Kiln's Python package.
+    #[command(subcommand, hide = true)]
+    PythonClient(python::client::Request),
 }
 
 fn main() {
@@ -223,6 +227,7 @@ impl ClientCommand {
             Self::Metrics => operate::metrics::show(context).await,
             Self::Cluster(command) => command.run(context).await,
             Self::Bench(command) => command.run(context).await,
+            Self::PythonClient(request) => python::client::run(context, request).await,
         }
     }
 }

@@ -10,7 +10,7 @@ use anyhow::{Context as _, Result, ensure};
 use include_dir::{Dir, include_dir};
 use serde_json::json;
 
-use crate::Context;
+use crate::{Context, python::new as python_project};
 
 static TEMPLATE: Dir = include_dir!("$CARGO_MANIFEST_DIR/template");
 static SDK: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../sdk/rust/kiln/src");
@@ -36,25 +36,38 @@ pub struct NewArgs {
     /// Writes only this version's SDK, in vendor/kiln, for a project that exists already.
     #[arg(long)]
     sdk_only: bool,
+    /// Makes a project in Python, and not in Rust.
+    #[arg(long, conflicts_with = "sdk_only")]
+    python: bool,
 }
 
-pub fn new(context: &Context, NewArgs { folder, sdk_only }: NewArgs) -> Result<()> {
+pub fn new(context: &Context, NewArgs { folder, sdk_only, python }: NewArgs) -> Result<()> {
     let shown = folder.display();
     let sdk = folder.join(SDK_FOLDER);
     let unwritable = || format!("cannot write in {shown}");
-    let text = if sdk_only {
-        ensure!(folder.join("Cargo.toml").exists(), "{shown} has no Cargo.toml; drop --sdk-only");
-        format!("wrote the SDK in {}", sdk.display())
-    } else {
-        let name = package_name(&folder)?;
+    let make_empty = || {
         // It is made first, because that may change where a path such as `a/../b` leads.
         let entries = fs::create_dir_all(&folder).and_then(|()| fs::read_dir(&folder));
         let is_free = entries.with_context(unwritable)?.next().is_none();
         ensure!(is_free, "{shown} is not empty; choose another folder");
+        Ok(())
+    };
+    let text = if sdk_only {
+        ensure!(folder.join("Cargo.toml").exists(), "{shown} has no Cargo.toml; drop --sdk-only");
+        format!("wrote the SDK in {}", sdk.display())
+    } else if python {
+        make_empty()?;
+        python_project::write_project(&folder).with_context(unwritable)?;
+        format!("made {shown}; next:\n    cd {shown}\n    {}", python_project::NEXT_STEPS)
+    } else {
+        let name = package_name(&folder)?;
+        make_empty()?;
         write_template(&folder, &name).with_context(unwritable)?;
         format!("made {shown}; next:\n    cd {shown}\n    cargo test\n    kiln run . report texts")
     };
-    write_sdk(&sdk).with_context(unwritable)?;
+    if !python {
+        write_sdk(&sdk).with_context(unwritable)?;
+    }
     context.print(json!({ "path": folder.to_string_lossy() }), text)
 }
 

@@ -9,9 +9,11 @@ import zlib
 
 TYPE_CHECKING = False
 if TYPE_CHECKING:
-    from collections.abc import Buffer, Callable
+    from collections.abc import Callable
     from importlib.machinery import ModuleSpec
     from types import ModuleType
+
+    from _typeshed import ReadableBuffer
 
     # main.c sets this. `library` in src/interpreter.rs describes it.
     LIBRARY = memoryview(b"")
@@ -76,7 +78,7 @@ def prepare() -> "Callable[..., object]":
         def writable(self) -> bool:
             return True
 
-        def write(self, data: "Buffer", /) -> int:
+        def write(self, data: "ReadableBuffer", /) -> int:
             return os.write(self.descriptor, data)
 
     sys.stdin = io.StringIO()

@@ -1,5 +1,5 @@
-// The Python module `_kiln`: the calls of sdk/wit/kiln.wit, with nothing added.
-// sdk/python/_kiln.pyi has their types.
+// The Python module `_kiln`: the calls of sdk/wit/kiln.wit that the SDK uses.
+// sdk/python/kiln/_host.pyi has their types.
 //
 // Whatever a call is given stays Python's, and whatever it returns is copied and freed.
 
@@ -9,7 +9,17 @@
 #include "module.h"
 
 #define HOST(name) kiln_task_host_##name
-#define CALL(name) static PyObject *call_##name(PyObject *, PyObject *args)
+#define CALL(name)                                           \
+  static PyObject *make_##name(PyObject *args);              \
+  static PyObject *call_##name(PyObject *, PyObject *args) { \
+    note_backtrace();                                        \
+    bool former = may_call_host;                             \
+    may_call_host = false;                                   \
+    PyObject *reply = make_##name(args);                     \
+    may_call_host = former;                                  \
+    return reply;                                            \
+  }                                                          \
+  static PyObject *make_##name(PyObject *args)
 #define PARSE(...) \
   if (!PyArg_ParseTuple(args, __VA_ARGS__)) return NULL
 // The two arguments that the formats `s#` and `y#` fill.
@@ -26,6 +36,10 @@
     }                                                            \
     made;                                                        \
   })
+
+// These are in backtrace.c.
+extern bool may_call_host;
+void note_backtrace(void);
 
 static PyObject *DataError, *Refused;
 
@@ -90,10 +104,30 @@ static int to_entry(PyObject *from, HOST(entry_t) *to) {
   return PyArg_Parse(value, "I", &to->content.val.file);
 }
 
-// A call's options are all in its declaration, so none is overridden here.
+static void free_pointee(void *pointer) { free(*(void **)pointer); }
+
+#define SET_OPTION(field, from) \
+  if (((field).is_some = (from) != Py_None)) (field).val = PyLong_AsUnsignedLongLongMask(from)
+
 CALL(spawn) {
   HOST(child_t) child = {};
-  PARSE("s#O&", SPAN(child.entrypoint), to_sent, &child.args);
+  PyObject *module = Py_None, *labels = NULL;
+  PyObject *memory_bytes = Py_None, *time_ms = Py_None, *retries = Py_None, *cache = Py_None;
+  PARSE("s#O&|OO!OOOO", SPAN(child.entrypoint), to_sent, &child.args, &module, &PyList_Type, &labels,
+        &memory_bytes, &time_ms, &retries, &cache);
+  SET_OPTION(child.module, module);
+  SET_OPTION(child.memory_bytes, memory_bytes);
+  SET_OPTION(child.time_ms, time_ms);
+  SET_OPTION(child.retries, retries);
+  SET_OPTION(child.cache, cache);
+  if (PyErr_Occurred()) return NULL;
+  size_t count = labels ? PyList_GET_SIZE(labels) : 0;
+  [[gnu::cleanup(free_pointee)]] module_string_t *texts = calloc(count + 1, sizeof *texts);
+  if (!texts) return PyErr_NoMemory();
+  for (size_t index = 0; index < count; index++) {
+    if (!PyArg_Parse(PyList_GET_ITEM(labels, index), "s#", SPAN(texts[index]))) return NULL;
+  }
+  child.labels = (module_list_string_t){texts, count};
   uint32_t task;
   HOST(failure_t) error;
   return HOST(spawn)(&child, &task, &error) ? PyLong_FromUnsignedLong(task) : refused(&error);
@@ -118,17 +152,6 @@ CALL(wait) {
   PyObject *list = LIST_OF(ends, ended(it));
   HOST(list_ended_free)(&ends);
   return list;
-}
-
-CALL(recall) {
-  uint32_t task;
-  PARSE("I", &task);
-  module_list_u8_t value;
-  HOST(failure_t) error;
-  if (!HOST(recall)(task, &value, &error)) return refused(&error);
-  PyObject *copy = bytes(&value);
-  module_list_u8_free(&value);
-  return copy;
 }
 
 CALL(describe) {
@@ -158,22 +181,6 @@ CALL(read) {
   PyObject *list = LIST_OF(pieces, bytes(it));
   module_list_list_u8_free(&pieces);
   return list;
-}
-
-CALL(prefetch) {
-  uint32_t blob;
-  uint64_t start, end;
-  PARSE("IKK", &blob, &start, &end);
-  HOST(prefetch)(blob, start, end);
-  Py_RETURN_NONE;
-}
-
-CALL(prefetch_path) {
-  uint32_t tree;
-  module_string_t path;
-  PARSE("Is#", &tree, SPAN(path));
-  HOST(prefetch_path)(tree, &path);
-  Py_RETURN_NONE;
 }
 
 CALL(lookup) {
@@ -222,8 +229,6 @@ CALL(finish) {
   RETURN_ID(HOST(finish)(writer, &id, &error));
 }
 
-static void free_pointee(void *pointer) { free(*(void **)pointer); }
-
 CALL(make_tree) {
   PyObject *list;
   PARSE("O!", &PyList_Type, &list);
@@ -255,22 +260,10 @@ CALL_WITH_NAME_AND_OBJECT(mount)
 CALL_WITH_PATH(store_file)
 CALL_WITH_PATH(store_folder)
 
-#define CALL_WITH_NUMBER(name, type, format) \
-  CALL(name) {                               \
-    type number;                             \
-    PARSE(format, &number);                  \
-    HOST(name)(number);                      \
-    Py_RETURN_NONE;                          \
-  }
-CALL_WITH_NUMBER(watch, uint32_t, "I")
-CALL_WITH_NUMBER(cancel, uint32_t, "I")
-CALL_WITH_NUMBER(discard, uint32_t, "I")
-CALL_WITH_NUMBER(sleep, uint64_t, "K")
-
-CALL(log) {
-  module_string_t line;
-  PARSE("s#", SPAN(line));
-  HOST(log)(&line);
+CALL(cancel) {
+  uint32_t task;
+  PARSE("I", &task);
+  HOST(cancel)(task);
   Py_RETURN_NONE;
 }
 
@@ -282,22 +275,12 @@ CALL(start_timer) {
 
 CALL(monotonic_ns) { return PyLong_FromUnsignedLongLong(HOST(monotonic_ns)()); }
 
-CALL(processor_ns) { return PyLong_FromUnsignedLongLong(HOST(processor_ns)()); }
-
-CALL(forbid_reuse) {
-  HOST(forbid_reuse)();
-  Py_RETURN_NONE;
-}
-
 #define METHOD(name) {#name, call_##name, METH_VARARGS}
 static PyMethodDef methods[] = {
-    METHOD(spawn),     METHOD(watch),        METHOD(wait),          METHOD(recall),
-    METHOD(cancel),    METHOD(describe),     METHOD(length),        METHOD(read),
-    METHOD(prefetch),  METHOD(prefetch_path), METHOD(lookup),       METHOD(entries),
-    METHOD(create),    METHOD(write),        METHOD(finish),        METHOD(discard),
-    METHOD(make_tree), METHOD(publish),      METHOD(mount),         METHOD(store_file),
-    METHOD(store_folder), METHOD(log),       METHOD(monotonic_ns),  METHOD(processor_ns),
-    METHOD(sleep),     METHOD(forbid_reuse), METHOD(start_timer),   {},
+    METHOD(spawn),      METHOD(wait),         METHOD(cancel),      METHOD(describe),     METHOD(length),
+    METHOD(read),       METHOD(lookup),       METHOD(entries),     METHOD(create),       METHOD(write),
+    METHOD(finish),     METHOD(make_tree),    METHOD(publish),     METHOD(mount),        METHOD(store_file),
+    METHOD(store_folder), METHOD(start_timer), METHOD(monotonic_ns), {},
 };
 
 PyObject *init_kiln(void) {

@@ -13,6 +13,9 @@ PyObject *init_kiln(void);
 PyObject *from_received(module_received_t *from);
 int to_sent(PyObject *from, module_sent_t *to);
 
+// This is in backtrace.c.
+extern bool may_call_host;
+
 static const char BOOT[] = {
 #embed "boot.py" suffix(, 0)
 };
@@ -71,6 +74,7 @@ static PyObject *checked(PyObject *object) {
 
 bool exports_module_run(module_string_t *entrypoint, module_received_t *args, module_sent_t *result,
                         module_error_t *error) {
+  may_call_host = true;
   PyObject *outcome = checked(PyObject_CallFunction(
       run, "s#N", entrypoint->ptr, (Py_ssize_t)entrypoint->len, from_received(args)));
   PyObject *value = PyTuple_GET_ITEM(outcome, 0), *lines = PyTuple_GET_ITEM(outcome, 1);

@@ -31,14 +31,15 @@ const ENTRYPOINTS: &str = r#"{"name": "*.*"}"#;
 /// C's own stack, which is in linear memory and so counts against each task's limit.
 const STACK_BYTES: usize = 2 << 20;
 
-/// The path of the module that runs every Python task. It is built the first time that any process
-/// of this user asks for it.
+/// The path of the module that runs every Python task. Unless it was installed with this program, it
+/// is built the first time that any process of this user asks for it.
 pub fn interpreter() -> Result<PathBuf> {
-    let cpython = cpython_name();
-    let files = sources(&GUEST).chain(sources(&SDK));
-    let files = files.flat_map(|(name, contents)| [name.as_bytes(), contents]);
-    let texts = BUILDER.into_iter().chain([kiln_toolchain::WIT, &cpython]).map(str::as_bytes);
-    let built = once(&cache_name("python", texts.chain(files)), |folder| {
+    let program = std::env::current_exe()?;
+    let installed = program.ancestors().nth(2).map(|prefix| prefix.join(installed_path()));
+    if let Some(installed) = installed.filter(|it| it.is_file()) {
+        return Ok(installed);
+    }
+    let built = once(&interpreter_name(), |folder| {
         let mut file = File::create(folder.join(MODULE_FILE))?;
         file.write_all(&build_interpreter()?)?;
         anyhow::Ok(file.sync_all()?)
@@ -46,6 +47,24 @@ pub fn interpreter() -> Result<PathBuf> {
     let advice = "Python's interpreter could not be built. That takes apt-get, a C compiler, make \
         and xz (on Debian, `apt-get install build-essential`), and pip and npm";
     Ok(built.context(advice)?.join(MODULE_FILE))
+}
+
+/// Where the wheel and the archive have the interpreter, below the folder whose `bin` has this program.
+pub fn installed_path() -> PathBuf {
+    format!("share/kiln/{}.wasm", interpreter_name()).into()
+}
+
+/// The name and the contents of each file of the package `kiln`.
+pub fn sdk_files() -> impl Iterator<Item = (&'static str, &'static [u8])> {
+    sources(&SDK)
+}
+
+fn interpreter_name() -> String {
+    let cpython = cpython_name();
+    let files = sources(&GUEST).chain(sources(&SDK));
+    let files = files.flat_map(|(name, contents)| [name.as_bytes(), contents]);
+    let texts = BUILDER.into_iter().chain([kiln_toolchain::WIT, &cpython]).map(str::as_bytes);
+    cache_name("python", texts.chain(files))
 }
 
 /// Runs the second stage, even if its result is cached.
@@ -83,13 +102,15 @@ fn build(compiler: &CCompiler, cpython: &Path) -> Result<Vec<u8>> {
 
     let mut clang = compiler.clang();
     clang.current_dir(work).args(["-c", "-std=c23", "-O2", "-DNDEBUG", "-Wall", "-Werror", "-I"]);
-    output(clang.arg(cpython.join("include")).args(["main.c", "host.c", "module.c"]))?;
-    let objects = ["main.o", "host.o", "module.o", "module_component_type.o"].map(PathBuf::from);
+    clang.arg(cpython.join("include")).arg("-I").arg(cpython.join("include/internal"));
+    output(clang.args(["main.c", "host.c", "backtrace.c", "module.c"]))?;
+    let objects = ["main.o", "host.o", "backtrace.o", "module.o", "module_component_type.o"];
+    let objects = objects.map(PathBuf::from);
     let libraries = ["python3.13", "mpdec", "expat", "Hacl_Hash_SHA2", "z"];
     let libraries = libraries.map(|name| cpython.join(format!("lib/lib{name}.a")));
     let mut linker = compiler.linker(&[&objects[..], &libraries].concat());
     linker.current_dir(work).args(["-z", &format!("stack-size={STACK_BYTES}"), "-o", "core.wasm"]);
-    output(&mut linker)?;
+    output(linker.args(["--wrap=sbrk", "--wrap=write"]))?;
 
     let started = snapshot::take(&fs::read(work.join("core.wasm"))?);
     let mut wasm = component(&started.map_err(|error| anyhow!("{error:?}"))?)?;

@@ -14,6 +14,8 @@ use std::{
 use anyhow::{Context as _, Result};
 use walkdir::{DirEntry, WalkDir};
 
+use crate::images::{self, Image};
+
 /// A script, and the Python files that it may import.
 #[derive(Debug)]
 pub struct Project {
@@ -21,6 +23,8 @@ pub struct Project {
     pub module: String,
     /// The contents of each file, by its path from the script's folder.
     pub files: BTreeMap<PathBuf, Vec<u8>>,
+    /// The images of `pyproject.toml` whose names are in those files.
+    pub images: BTreeMap<String, Image>,
 }
 
 impl Project {
@@ -28,13 +32,19 @@ impl Project {
     pub fn read(script: &Path) -> Result<Self> {
         // As in Python, the folder of a symlink's target is the one that imports are found in.
         let script = script.canonicalize().with_context(|| unreadable(script))?;
+        Self::read_in(script.parent().context("a script is a file")?, &script)
+    }
+
+    /// The same for a script that may be in one of the packages of `folder`.
+    pub fn read_in(folder: &Path, script: &Path) -> Result<Self> {
         let name = script.file_name().and_then(|it| it.to_str()?.strip_suffix(".py"));
         let module = name.filter(|it| !it.is_empty() && !it.contains('.')).with_context(|| {
             format!("Python cannot import {}; give it a name like pipeline.py", script.display())
         })?;
-        let folder = script.parent().expect("a file is in a folder");
-        let (mut files, mut words) = (BTreeMap::new(), BTreeSet::new());
-        let mut unread = vec![script.clone()];
+        let (mut files, mut words) = (BTreeMap::<PathBuf, _>::new(), BTreeSet::new());
+        let mut unread = vec![script.to_owned()];
+        let package = script.parent().and_then(|it| it.strip_prefix(folder).ok()?.iter().next());
+        unread.extend(package.iter().flat_map(|it| files_named(folder, &it.to_string_lossy())));
         while let Some(path) = unread.pop() {
             let contents = fs::read(&path).with_context(|| unreadable(&path))?;
             for word in String::from_utf8_lossy(&contents).split(|it| !is_in_name(it)) {
@@ -44,12 +54,15 @@ impl Project {
             }
             files.insert(path.strip_prefix(folder)?.into(), contents);
         }
-        Ok(Self { module: module.into(), files })
+        let mut images = images::declared(folder)?;
+        images
+            .retain(|name, _| files.values().any(|it| String::from_utf8_lossy(it).contains(name)));
+        Ok(Self { module: module.into(), files, images })
     }
 }
 
 /// The files of the module or package called `name`. What cannot be listed cannot be imported.
-fn files_named(folder: &Path, name: &str) -> impl Iterator<Item = PathBuf> {
+fn files_named(folder: &Path, name: &str) -> impl Iterator<Item = PathBuf> + use<> {
     let may_be_imported = |entry: &DirEntry| {
         let is_environment = || entry.path().join("pyvenv.cfg").exists();
         !entry.file_type().is_dir()

@@ -21,7 +21,7 @@ pub mod steps {
     pub use crate::{
         adapter::component,
         c::write_bindings,
-        setup::{CCompiler, once, output},
+        setup::{CCompiler, cache_folder, once, output},
     };
 }
 

@@ -173,7 +173,8 @@ impl CCompiler {
     }
 }
 
-fn cache_folder(name: &str) -> Result<PathBuf, Error> {
+/// Where this user's cache has, or would have, the folder called `name`.
+pub fn cache_folder(name: &str) -> Result<PathBuf, Error> {
     let named = env::var_os("XDG_CACHE_HOME").filter(|folder| !folder.is_empty());
     let cache = named.map(PathBuf::from).or_else(|| Some(env::home_dir()?.join(".cache")));
     let cache = cache.ok_or_else(|| io_error("~")(std::io::ErrorKind::NotFound.into()))?;

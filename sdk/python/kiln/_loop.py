@@ -13,15 +13,15 @@ import traceback
 from collections import deque
 from collections.abc import Callable
 from contextvars import Context
-from typing import Any, NoReturn
+from typing import Any, NoReturn, TypeVarTuple
 
-import _kiln
+from . import _host
 
 # Callbacks that keep scheduling others must not starve children and timers.
 TURNS_BETWEEN_POLLS = 64
 LONGEST_WAIT_S = 2**31
 
-type OnEnd = Callable[[_kiln.Received | None, _kiln.Failure | None], None]
+Args = TypeVarTuple("Args")
 
 
 class Timer(asyncio.TimerHandle):
@@ -35,7 +35,7 @@ class Loop(asyncio.AbstractEventLoop):
         self.ready: deque[asyncio.Handle] = deque()
         self.timers: dict[int, Timer] = {}
         # What to call when each child ends.
-        self.children: dict[int, OnEnd] = {}
+        self.children: dict[int, Callable[[_host.Received | None, _host.Failure | None], None]] = {}
 
     def run_until_complete(self, future: Any) -> Any:
         if asyncio._get_running_loop():
@@ -63,38 +63,38 @@ class Loop(asyncio.AbstractEventLoop):
             if self.ready:
                 return
             raise RuntimeError("the task would wait for ever: it awaits no child and no timer")
-        for task, result, failure in _kiln.wait(0 if self.ready else None):
+        for task, result, failure in _host.wait(0 if self.ready else None):
             if task in self.timers:
                 self.ready.append(self.timers.pop(task))
             else:
                 self.children.pop(task)(result, failure)
 
     def time(self) -> float:
-        return _kiln.monotonic_ns() / 1e9
+        return _host.monotonic_ns() / 1e9
 
-    def call_soon[*Args](
+    def call_soon(
         self, callback: Callable[[*Args], object], *args: *Args, context: Context | None = None
     ) -> asyncio.Handle:
         handle = asyncio.Handle(callback, args, self, context)
         self.ready.append(handle)
         return handle
 
-    def call_at[*Args](
+    def call_at(
         self, when: float, callback: Callable[[*Args], object], *args: *Args, context: Context | None = None
     ) -> asyncio.TimerHandle:
         timer = Timer(when, callback, args, self, context)
-        timer.id = _kiln.start_timer(math.ceil(min(max(when - self.time(), 0), LONGEST_WAIT_S) * 1e9))
+        timer.id = _host.start_timer(math.ceil(min(max(when - self.time(), 0), LONGEST_WAIT_S) * 1e9))
         self.timers[timer.id] = timer
         return timer
 
-    def call_later[*Args](
+    def call_later(
         self, delay: float, callback: Callable[[*Args], object], *args: *Args, context: Context | None = None
     ) -> asyncio.TimerHandle:
         return self.call_at(self.time() + delay, callback, *args, context=context)
 
     def _timer_handle_cancelled(self, handle: asyncio.TimerHandle) -> None:
         if isinstance(handle, Timer) and self.timers.pop(handle.id, None) is not None:
-            _kiln.cancel(handle.id)
+            _host.cancel(handle.id)
 
     def create_future(self) -> asyncio.Future[Any]:
         return asyncio.Future(loop=self)
@@ -102,7 +102,7 @@ class Loop(asyncio.AbstractEventLoop):
     def create_task(self, coro: Any, **options: Any) -> asyncio.Task[Any]:
         return asyncio.Task(coro, loop=self, **options)
 
-    def run_in_executor[*Args](self, executor: Any, func: Callable[[*Args], object], *args: *Args) -> NoReturn:
+    def run_in_executor(self, executor: Any, func: Callable[[*Args], object], *args: *Args) -> NoReturn:
         raise RuntimeError("a task has no threads; call the function directly, or make it a task of its own")
 
     def call_exception_handler(self, context: dict[str, Any]) -> None:
@@ -118,3 +118,8 @@ class Loop(asyncio.AbstractEventLoop):
 
     def is_closed(self) -> bool:
         return False
+
+
+def new_loop() -> Loop:
+    # The rest of an event loop's methods are for sockets, processes and threads.
+    return Loop()  # type: ignore[abstract]

@@ -2,11 +2,13 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator, Mapping
+import fnmatch
+import os
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
 from typing import Any, NoReturn, Self
 
-import _kiln
+from . import _host
 
 # The most that one call may read or write.
 STEP_BYTES = 4 << 20
@@ -20,20 +22,20 @@ class Object:
     """What blobs and trees have in common. Two are equal if their contents are."""
 
     __slots__ = ("_id",)
-    _id: int
+    _id: _host.Id
 
     def __init__(self, *_: NoReturn) -> None:
         raise TypeError("make a blob with `Blob.from_bytes`, and a tree with `Tree.from_paths`")
 
     @classmethod
-    def _held(cls, id: int) -> Self:
+    def _held(cls, id: _host.Id) -> Self:
         held = cls.__new__(cls)
         held._id = id
         return held
 
     def __str__(self) -> str:
         """The handle, which `kiln get` takes. The task now depends on the whole object."""
-        return _kiln.describe(self._id)
+        return _host.describe(self._id)
 
     def __repr__(self) -> str:
         # A debugging aid must not change when a result is reused, so this shows no handle.
@@ -47,7 +49,11 @@ class Object:
 
     def size(self) -> int:
         """The length of a blob, or the total of a tree's files, in bytes."""
-        return _kiln.length(self._id, LARGEST)
+        return _host.length(self._id, LARGEST)
+
+    def download(self, path: str | os.PathLike[str]) -> None:
+        """Writes it at `path`. An `async def` task has a file system of its own, and needs `read` for this."""
+        _host.save(os.path.abspath(path), self._id)
 
 
 class Blob(Object):
@@ -59,20 +65,43 @@ class Blob(Object):
     def from_bytes(cls, data: bytes | bytearray | memoryview) -> Blob:
         """Stores `data`. Needs `write`."""
         view = memoryview(data).cast("B")
-        writer = _kiln.create()
+        writer = _host.create()
         for start in range(0, len(view), STEP_BYTES):
-            _kiln.write(writer, bytes(view[start : start + STEP_BYTES]))
-        return cls._held(_kiln.finish(writer))
+            _host.write(writer, bytes(view[start : start + STEP_BYTES]))
+        return cls._held(_host.finish(writer))
+
+    @classmethod
+    def from_path(cls, path: str | os.PathLike[str]) -> Blob:
+        """Stores a file that this task can see. Needs `write`."""
+        return cls._held(_host.store_file(os.path.abspath(path)))
 
     async def read(self, start: int = 0, end: int | None = None) -> bytes:
         """The bytes from `start` up to `end`, or up to the blob's end if that is sooner. Needs `read`."""
+        return self.read_bytes(start, end)
+
+    def read_bytes(self, start: int = 0, end: int | None = None) -> bytes:
+        """The same as `read`, for code that is not async."""
         if start < 0 or (end is not None and end < 0):
             raise ValueError("a position in a blob cannot be negative")
-        end = _kiln.length(self._id, LARGEST if end is None else min(end, LARGEST))
+        end = _host.length(self._id, LARGEST if end is None else min(end, LARGEST))
         pieces = []
         for at in range(start, end, STEP_BYTES):
-            pieces += _kiln.read(self._id, at, min(end, at + STEP_BYTES))
+            pieces += _host.read(self._id, at, min(end, at + STEP_BYTES))
         return b"".join(pieces)
+
+
+@dataclass(frozen=True)
+class File:
+    """A blob with a relative path, which is the name that a native task sees."""
+
+    path: str
+    blob: Blob
+
+    def __post_init__(self) -> None:
+        if not isinstance(self.path, str) or not {"", ".", ".."}.isdisjoint(self.path.split("/")):
+            raise ValueError(
+                f"a File's path is a str of names joined by `/`, as in 'props/stone.png', not {self.path!r}"
+            )
 
 
 @dataclass(frozen=True)
@@ -95,7 +124,7 @@ class Tree(Object):
     __slots__ = ()
 
     @classmethod
-    def from_paths(cls, contents: Mapping[str, Content]) -> Tree:
+    def from_paths(cls, contents: Mapping[str, Content | File]) -> Tree:
         """Makes a tree, with the folders that the paths need. Needs `write`."""
         top: dict[str, Any] = {}
         for path, content in contents.items():
@@ -110,10 +139,55 @@ class Tree(Object):
             folder[name] = to_host(content)
         return cls._held(make_folder(top))
 
+    @classmethod
+    def from_path(cls, path: str | os.PathLike[str]) -> Tree:
+        """Stores a folder that this task can see. Needs `write`."""
+        return cls._held(_host.store_folder(os.path.abspath(path)))
+
+    @classmethod
+    def merge(cls, trees: Iterable[Tree]) -> Tree:
+        """One tree with the files of all these. No two may have different files at one path. Needs `write`."""
+        trees = list(trees)
+        for it in trees:
+            if isinstance(it, Exception):
+                raise it
+            if not isinstance(it, Tree):
+                raise TypeError(f"`Tree.merge` takes trees, not {type(it).__name__}")
+        return cls._held(merged([it._id for it in trees], ""))
+
     async def get(self, path: str) -> Content | None:
         """What is at a path of names joined by `/`. It does not list the tree."""
-        found = _kiln.lookup(self._id, path)
+        return self.find(path)
+
+    def find(self, path: str) -> Content | None:
+        """The same as `get`, for code that is not async."""
+        found = _host.lookup(self._id, path)
         return None if found is None else from_host(found)
+
+    def __contains__(self, path: str) -> bool:
+        return self.find(path) is not None
+
+    def glob(self, pattern: str) -> list[File]:
+        """The files that match a pattern such as `**/*.png`, in order of path. It leaves out symlinks."""
+        found = dict(self._matching(pattern.removeprefix("./").split("/"), ""))
+        return [File(path, found[path]) for path in sorted(found)]
+
+    def _matching(self, pattern: list[str], prefix: str) -> Iterator[tuple[str, Blob]]:
+        first, *rest = pattern
+        if first == "**":
+            yield from self._matching(rest or ["*"], prefix)
+            rest = pattern
+        # A task that has listed a folder runs again when anything is added there.
+        if {"*", "?", "["}.isdisjoint(first):
+            entries: dict[str, Content | None] = {first: self.find(first)}
+        else:
+            entries = dict(self._entries())
+        for name in fnmatch.filter(entries, first):
+            content = entries[name]
+            if rest and isinstance(content, Tree):
+                yield from content._matching(rest, f"{prefix}{name}/")
+            elif not rest and (blob := blob_of(content)):
+                yield prefix + name, blob
 
     async def file(self, path: str) -> Blob:
         """The file at `path`. It raises FileNotFoundError if there is none."""
@@ -131,13 +205,7 @@ class Tree(Object):
         return dict(self._files(""))
 
     def _entries(self) -> Iterator[tuple[str, Content]]:
-        after = None
-        while True:
-            page = _kiln.entries(self._id, after)
-            yield from ((name, from_host(content)) for name, content in page)
-            if len(page) < PAGE_LENGTH:
-                return
-            after = page[-1][0]
+        return ((name, from_host(content)) for name, content in entries_of(self._id))
 
     def _files(self, prefix: str) -> Iterator[tuple[str, Blob]]:
         for name, content in self._entries():
@@ -154,7 +222,7 @@ def publish(name: str, output: Blob | Tree) -> None:
     """Makes `output` an output of the job, at the relative path `name`. Needs `publish`."""
     if not isinstance(output, Object):
         raise TypeError(f"an output is a Blob or a Tree, not {type(output).__name__}")
-    _kiln.publish(name, output._id)
+    _host.publish(name, output._id)
 
 
 def blob_of(content: Content | None) -> Blob | None:
@@ -163,25 +231,58 @@ def blob_of(content: Content | None) -> Blob | None:
     return content if isinstance(content, Blob) else None
 
 
-def make_folder(folder: dict[str, Any]) -> int:
-    return _kiln.make_tree(
+def kind_of(content: Content) -> tuple[_host.Id, int]:
+    """A file or a folder, as a row of a payload's table."""
+    return to_host(content)[1], isinstance(content, Tree)
+
+
+def entries_of(tree: _host.Id) -> list[tuple[str, _host.Content]]:
+    page = _host.entries(tree, None)
+    entries = list(page)
+    while len(page) == PAGE_LENGTH:
+        page = _host.entries(tree, page[-1][0])
+        entries += page
+    return entries
+
+
+def merged(trees: list[_host.Id], prefix: str) -> _host.Id:
+    if len(trees) == 1:
+        return trees[0]
+    by_name: dict[str, list[_host.Content]] = {}
+    for tree in trees:
+        for name, content in entries_of(tree):
+            by_name.setdefault(name, []).append(content)
+    entries = []
+    for name, (first, *others) in by_name.items():
+        if first[0] == FOLDER and all(case == FOLDER for case, _ in others):
+            first = FOLDER, merged([it for _, it in (first, *others)], f"{prefix}{name}/")
+        elif any(from_host(it) != from_host(first) for it in others):
+            raise ValueError(f"two of the trees to merge have different things at {prefix + name!r}")
+        entries.append((name, first))
+    return _host.make_tree(entries)
+
+
+def make_folder(folder: dict[str, Any]) -> _host.Id:
+    return _host.make_tree(
         [(name, (FOLDER, make_folder(it)) if isinstance(it, dict) else it) for name, it in folder.items()]
     )
 
 
-def from_host(content: _kiln.Content) -> Content:
+def from_host(content: _host.Content) -> Content:
     case, value = content
-    if isinstance(value, str):
+    if case == SYMLINK:
         return Symlink(value)
     if case == FOLDER:
         return Tree._held(value)
     return Executable(Blob._held(value)) if case == EXECUTABLE else Blob._held(value)
 
 
-def to_host(content: Content) -> _kiln.Content:
+def to_host(content: Content | File) -> _host.Content:
     match content:
         case Blob():
             return FILE, content._id
+        case File():
+            return FILE, content.blob._id
         case Executable(Blob() as blob):
             return EXECUTABLE, blob._id
         case Tree():

@@ -2,6 +2,8 @@
 
 A cached task runs again if anything that it looked at has changed. Python's own finder lists
 folders, so any new file would run every task again. This one looks up only the paths that it needs.
+
+`kiln run` adds a folder `.kiln` to that tree. crates/cli/src/python/mod.rs says what is in it.
 """
 
 from __future__ import annotations
@@ -11,15 +13,19 @@ import os
 import sys
 from collections.abc import Sequence
 from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
-from types import CodeType
+from types import CodeType, ModuleType
 
-import _kiln
+from . import _host
 
-ROOT = "/project"
+IS_WASM = sys.platform == "wasi"
+# Where the tree is mounted, in both kinds of task.
+MOUNT = "/project"
 NATIVE_PACKAGES = "PIL cv2 matplotlib numpy pandas scipy skimage sklearn torch".split()
 
+# The folder whose files are the user's own. A test sets it.
+root = MOUNT
 # The id of the project's tree, which each child is given in turn.
-code: int | None = None
+code: _host.Id | None = None
 
 
 class Loader(SourceFileLoader):
@@ -27,11 +33,23 @@ class Loader(SourceFileLoader):
         """There is no bytecode to look for."""
         return self.source_to_code(self.get_data(self.path), self.path)
 
+    def exec_module(self, module: ModuleType) -> None:
+        if IS_WASM:
+            from ._placeholders import execute
+
+            execute(self.get_code(None), module)
+        else:
+            exec(self.get_code(None), vars(module))
+
 
 class Finder:
-    @staticmethod
-    def find_spec(name: str, path: Sequence[str] | None = None, target: object = None) -> ModuleSpec | None:
-        for folder in [ROOT] if path is None else path:
+    def __init__(self, is_last: bool) -> None:
+        self.is_last = is_last
+
+    def find_spec(self, name: str, path: Sequence[str] | None = None, target: object = None) -> ModuleSpec | None:
+        if not self.is_last and name in sys.stdlib_module_names:
+            return None
+        for folder in [MOUNT] if path is None else [it for it in path if it.startswith(MOUNT + "/")]:
             stem = f"{folder}/{name.rpartition('.')[2]}"
             is_folder = os.path.isdir(stem)
             for file in [f"{stem}/__init__.py"] * is_folder + [f"{stem}.py"]:
@@ -40,7 +58,8 @@ class Finder:
                     spec.has_location = True
                     spec.submodule_search_locations = None if file == f"{stem}.py" else [stem]
                     return spec
-            if is_folder:
+            # As in ordinary Python, a plain folder gives way to an installed package.
+            if is_folder and (self.is_last or path is not None):
                 spec = ModuleSpec(name, None)
                 spec.submodule_search_locations = [stem]
                 return spec
@@ -48,23 +67,34 @@ class Finder:
 
 
 def install() -> None:
-    """Puts the finder last, so that importing the standard library never looks at the project."""
-    sys.meta_path.remove(PathFinder)
-    sys.meta_path.append(Finder)
+    """Importing the standard library never looks at the project, which hides only installed packages."""
+    finders: list[object] = sys.meta_path  # type: ignore[assignment]
+    if IS_WASM:
+        finders.remove(PathFinder)
+    else:
+        finders.insert(finders.index(PathFinder), Finder(is_last=False))
+    finders.append(Finder(is_last=True))
 
 
-def mount(tree: int) -> None:
+def mount(tree: _host.Id) -> None:
     global code
     code = tree
-    _kiln.mount(ROOT, tree)
+    _host.save(MOUNT, tree)
+
+
+def path_of(file: str) -> str | None:
+    """A file's path in the project, if it is the user's own."""
+    path = file.removeprefix(root + "/")
+    is_library = file.startswith(os.path.dirname(__file__) + "/") or "/site-packages/" in path
+    return None if path == file or is_library else path
 
 
 def check_names() -> None:
     """Refuses a file that would hide one of Python's own modules anywhere else, and here is hidden by it."""
-    for file in os.listdir(ROOT):
+    for file in os.listdir(MOUNT):
         name = file.removesuffix(".py")
-        if name != file or os.path.isfile(f"{ROOT}/{file}/__init__.py"):
-            if any(it.find_spec(name, None) for it in sys.meta_path if it is not Finder):
+        if name != file or os.path.isfile(f"{MOUNT}/{file}/__init__.py"):
+            if any(it.find_spec(name, None) for it in sys.meta_path if not isinstance(it, Finder)):
                 raise ImportError(f"{file} has the name of one of Python's own modules, or of Kiln's; rename it")
 
 
@@ -77,14 +107,18 @@ def defined(name: str) -> object:
 def advice_for(error: ModuleNotFoundError) -> str:
     """Says what to do about a missing module. The error itself stays as code that catches it expects."""
     package = (error.name or "").partition(".")[0]
+    native = 'a plain `def` under `@kiln.task(image="NAME")`, which runs in your own Python'
+    if not IS_WASM:
+        return "Add its package to the lock file or the virtual environment of the task's image"
     if package in NATIVE_PACKAGES:
         return (
-            f"{package} has native code, and a Python task runs as WebAssembly, which cannot load that. "
-            "Use only the standard library and pure Python here, and run such work with `kiln exec --image`"
+            f"{package} has native code, and an `async def` task runs as WebAssembly, which cannot load that. "
+            f"Move that work into {native}"
         )
     if package in sys.stdlib_module_names:
-        return "That part of the standard library is not in Kiln's Python, which runs as WebAssembly"
+        return f"That part of the standard library is not in Kiln's WebAssembly Python. Use it in {native}"
     return (
-        "A task can import the standard library, and the Python files and packages beside the file "
-        "that `kiln run` was given. It cannot see what pip has installed; copy a pure-Python package there"
+        "An `async def` task can import the standard library, and the Python files and packages beside the file "
+        "that `kiln run` was given. It cannot see what pip has installed; copy a pure-Python package there, "
+        f"or use it in {native}"
     )

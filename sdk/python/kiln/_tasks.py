@@ -1,40 +1,36 @@
-"""Declaring tasks, and spawning and joining them."""
+"""`@kiln.task`, and the two kinds of function that it makes."""
 
 from __future__ import annotations
 
-import asyncio
 import functools
 import inspect
-import json
-from collections.abc import Awaitable, Callable, Coroutine, Generator, Iterable
-from typing import Any, Literal, get_args, overload
+import os
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, Generic, Literal, NewType, ParamSpec, TypeVar, get_args, overload
 
-import _kiln
+from . import _host, _project, _values, _wire
+from ._errors import TaskError
+from ._objects import Blob, Tree
 
-from . import _project, _values, _wire
-from ._loop import Loop
+if TYPE_CHECKING:
+    from ._calls import Call
 
-Cap = Literal["spawn", "read", "write", "publish", "log", "clock"]
+P = ParamSpec("P")
+T = TypeVar("T")
+Cap = Literal["spawn", "read", "write", "publish", "log", "clock", "native", "join"]
+Cache = bool | Literal["shared"]
 CAPS = get_args(Cap)
+DEFAULT_BATCH = 50
+
+Out = NewType("Out", Path)
+"""The type hint of a native task's parameter that is an empty folder for its outputs. Callers leave it out."""
 
 
-class TaskError(Exception):
-    """A child failed, was cancelled or was refused."""
+class Function(Generic[T]):
+    """What both kinds of task have."""
 
-    def __init__(self, task: str, code: str, message: str, backtrace: list[str]) -> None:
-        super().__init__(f"`{task}` failed: {message}")
-        self.code = code
-        """Why, as a word that does not change, such as `error`, `cancelled` or `time_limit`."""
-        self.backtrace = backtrace
-        """Where the child failed, innermost call first."""
-
-
-class TaskFunction[**P, T]:
-    """A function under `@kiln.task`. Calling it makes a `Call`, and runs nothing."""
-
-    def __init__(self, function: Callable[P, Awaitable[T]], settings: dict[str, Any]) -> None:
-        if not inspect.iscoroutinefunction(function):
-            raise TypeError(f"`@kiln.task` goes on an `async def`, and {function!r} is not one")
+    def __init__(self, function: Callable[..., Any], settings: dict[str, Any]) -> None:
         if function.__qualname__ != function.__name__:
             raise TypeError(
                 f"the task `{function.__qualname__}` must be at the top level of its file, "
@@ -42,21 +38,26 @@ class TaskFunction[**P, T]:
             )
         self.function = function
         self.name = f"{function.__module__}.{function.__name__}"
-        self.signature = inspect.signature(function)
-        if any(it.kind in (it.VAR_POSITIONAL, it.VAR_KEYWORD) for it in self.signature.parameters.values()):
-            raise TypeError(f"the task `{self.name}` cannot take *args or **kwargs; take a list or a dict")
         self.settings = settings
-        functools.update_wrapper(self, function, updated=())
+        kinds = {it.kind for it in self.whole_signature.parameters.values()}
+        if kinds & {inspect.Parameter.VAR_POSITIONAL, inspect.Parameter.VAR_KEYWORD}:
+            raise TypeError(f"the task `{self.name}` cannot take *args or **kwargs; take a list or a dict")
+        self.file_version = None if _project.IS_WASM else file_version(function)
+        functools.update_wrapper(self, function, updated=())  # type: ignore[arg-type]
 
-    def __call__(self, *args: P.args, **keywords: P.kwargs) -> Call[T]:
-        self.check_name()
-        try:
-            bound = self.signature.bind(*args, **keywords)
-        except TypeError as error:
-            raise TypeError(f"`{self.name}`: {error}") from None
-        bound.apply_defaults()
-        plain = [_values.send(self.place(name), it, self.hint(name)) for name, it in bound.arguments.items()]
-        return Call(self, _wire.encode(plain, last=_project.code))
+    @functools.cached_property
+    def whole_signature(self) -> inspect.Signature:
+        return inspect.signature(self.function)
+
+    @functools.cached_property
+    def signature(self) -> inspect.Signature:
+        """The parameters that a caller gives."""
+        return self.whole_signature
+
+    @functools.cached_property
+    def declaration(self) -> dict[str, Any]:
+        """What the host takes in place of a name, since the interpreter lists no tasks."""
+        return {"name": self.name, **self.settings}
 
     def check_name(self) -> None:
         """A child finds its function by name, so it would run whichever has that name now."""
@@ -66,98 +67,147 @@ class TaskFunction[**P, T]:
                 "and put `@kiln.task` above any other decorator"
             )
 
-    @functools.cached_property
-    def declaration(self) -> str:
-        """What the host takes in place of a name, since the interpreter lists no tasks."""
-        return json.dumps({"name": self.name, **self.settings})
+    def bind(self, args: tuple[Any, ...], keywords: Mapping[str, Any]) -> dict[str, Any]:
+        """A call's arguments by name, with the defaults."""
+        self.check_name()
+        try:
+            bound = self.signature.bind(*args, **keywords)
+        except TypeError as error:
+            raise TypeError(f"`{self.name}`: {error}") from None
+        bound.apply_defaults()
+        return bound.arguments
 
     def hint(self, name: str) -> Any:
         return _values.hints_of(self.function).get(name, Any)
 
+    def hint_for_caller(self, name: str) -> Any:
+        """The type in which a parameter or the result passes between WebAssembly tasks."""
+        return self.hint(name)
+
     def place(self, name: str) -> str:
         return f"in the result of `{self.name}`, value" if name == "return" else f"in a call of `{self.name}`, {name}"
 
-    async def run(self, plain: list[Any]) -> _kiln.Sent:
-        """Runs the function in this task. A command line may leave out arguments that have defaults."""
+    def encode(self, arguments: Mapping[str, Any]) -> _host.Sent:
+        plain = [_values.send(self.place(name), it, self.hint_for_caller(name)) for name, it in arguments.items()]
+        return _wire.encode(plain, last=_project.code)
+
+    def decode(self, result: _host.Received) -> T:
+        value: T = _values.receive(self.place("return"), _wire.decode(result), self.hint_for_caller("return"))
+        return value
+
+    def start(self, bound: inspect.BoundArguments) -> Awaitable[T]:
+        raise NotImplementedError
+
+    async def run(self, plain: list[Any]) -> _host.Sent:
+        """Runs as this WebAssembly task. A command line may leave out arguments that have defaults."""
+        if not isinstance(plain, list) or len(plain) > len(self.signature.parameters):
+            raise TypeError(f"`{self.name}` takes {self.signature}, and was given other arguments")
         bound = self.signature.bind_partial()
         for name, it in zip(self.signature.parameters, plain, strict=False):
-            bound.arguments[name] = _values.receive(self.place(name), it, self.hint(name))
-        result = await self.function(*bound.args, **bound.kwargs)
-        return _wire.encode(_values.send(self.place("return"), result, self.hint("return")))
+            bound.arguments[name] = _values.receive(self.place(name), it, self.hint_for_caller(name))
+        result = await self.start(bound)
+        return _wire.encode(_values.send(self.place("return"), result, self.hint_for_caller("return")))
 
 
-class Call[T](Coroutine[Any, Any, T]):
-    """A task's function and its arguments. Awaiting it spawns the task and joins it.
+class TaskFunction(Function[T], Generic[P, T]):
+    """An `async def` under `@kiln.task`. Calling it makes a `Call`, and runs nothing."""
 
-    It is a coroutine, so `asyncio.gather` and `TaskGroup.create_task` take it.
-    """
+    def __init__(self, function: Callable[P, Awaitable[T]], settings: dict[str, Any]) -> None:
+        if not inspect.iscoroutinefunction(function):
+            raise TypeError(
+                f"`@kiln.task` goes on an `async def`, and {function!r} is not one; "
+                'a plain `def` runs in your own Python, and needs `@kiln.task(image="NAME")`'
+            )
+        super().__init__(function, settings)
 
-    def __init__(self, function: TaskFunction[..., T], args: _kiln.Sent) -> None:
-        self.function = function
-        self.args = args
+    def __call__(self, *args: P.args, **keywords: P.kwargs) -> Call[T]:
+        return self.call(self.encode(self.bind(args, keywords)))
 
-    def __await__(self) -> Generator[Any, None, T]:
-        return spawn(self).__await__()
+    def start(self, bound: inspect.BoundArguments) -> Awaitable[T]:
+        started: Awaitable[T] = self.function(*bound.args, **bound.kwargs)
+        return started
 
     @functools.cached_property
-    def steps(self) -> Coroutine[Any, Any, T]:
-        async def join() -> T:
-            return await self
+    def call(self) -> Callable[[_host.Sent], Call[T]]:
+        import json
 
-        return join()
+        from ._calls import Call
 
-    def send(self, value: Any, /) -> Any:
-        return self.steps.send(value)
-
-    def throw(self, *error: Any) -> Any:
-        return self.steps.throw(*error)
-
-    def close(self) -> None:
-        self.steps.close()
+        declaration = json.dumps(self.declaration)
+        return lambda args: Call(self.name, (declaration, args), self.decode)
 
 
-class Task[T](asyncio.Future[T]):
-    """A child that has been spawned. Awaiting it gives its result, or raises `TaskError`."""
+class NativeFunction(Function[T]):
+    """A plain `def` under `@kiln.task(image=...)`. Calling it makes a `Call`, and runs nothing."""
 
-    def __init__(self, call: Call[T]) -> None:
-        loop = asyncio.get_running_loop()
-        assert isinstance(loop, Loop)
-        super().__init__(loop=loop)
-        self.function = call.function
-        try:
-            self.id = _kiln.spawn(call.function.declaration, call.args)
-        except _kiln.Refused as refused:
-            self.end(None, refused.args)
-        else:
-            loop.children[self.id] = self.end
+    def __init__(self, function: Callable[..., Any], settings: dict[str, Any]) -> None:
+        if inspect.iscoroutinefunction(function) or inspect.isgeneratorfunction(function):
+            raise TypeError("a task with an `image` is a plain `def`; only an `async def` task can await others")
+        super().__init__(function, settings)
 
-    def cancel(self, msg: Any = None) -> bool:
-        """Cancels the child, and returns once nothing below it can start."""
-        if not self.done():
-            _kiln.cancel(self.id)
-        return super().cancel(msg)
+    @functools.cached_property
+    def out(self) -> str | None:
+        """The name of the parameter that is for outputs."""
+        return next((it for it in self.whole_signature.parameters if self.hint(it) is Out), None)
 
-    def end(self, result: _kiln.Received | None, failure: _kiln.Failure | None) -> None:
-        if self.cancelled():
-            return
-        if failure:
-            return self.set_exception(TaskError(self.function.name, *failure))
-        assert result
-        try:
-            place, hint = self.function.place("return"), self.function.hint("return")
-            self.set_result(_values.receive(place, _wire.decode(result), hint))
-        except Exception as error:
-            self.set_exception(error)
+    @functools.cached_property
+    def signature(self) -> inspect.Signature:
+        given = [it for it in self.whole_signature.parameters.values() if it.name != self.out]
+        return self.whole_signature.replace(parameters=given)
+
+    @functools.cached_property
+    def declaration(self) -> dict[str, Any]:
+        """A client or a Rust task calls it through a WebAssembly task, which only starts the command."""
+        return {"name": self.name, "caps": ["spawn", "read", "write", "log"], "grants": ["native"]}
+
+    @functools.cached_property
+    def gives_out(self) -> bool:
+        return self.out is not None and self.hint("return") in (Any, type(None))
+
+    def hint_for_caller(self, name: str) -> Any:
+        if name == "return":
+            return Tree if self.gives_out else self.hint(name)
+        return _values.with_objects_for_paths(self.hint(name))
+
+    def __call__(self, *args: Any, **keywords: Any) -> Call[T]:
+        from ._native import call_once
+
+        return call_once(self, self.bind(args, keywords))
+
+    def start(self, bound: inspect.BoundArguments) -> Awaitable[T]:
+        return self(*bound.args, **bound.kwargs)
+
+    @overload
+    async def map(
+        self,
+        items: Iterable[Any] | Mapping[str, Blob],
+        /,
+        *args: Any,
+        return_exceptions: Literal[False] = False,
+        **keywords: Any,
+    ) -> list[T]: ...
+    @overload
+    async def map(
+        self, items: Iterable[Any] | Mapping[str, Blob], /, *args: Any, return_exceptions: bool, **keywords: Any
+    ) -> list[T | TaskError]: ...
+    async def map(self, items: Iterable[Any], /, *args: Any, return_exceptions: bool = False, **keywords: Any) -> Any:
+        """Calls the function with each item as its first argument, in batches, and gives the results in order.
+
+        If any item fails, this raises `TaskError` once all have run. With `return_exceptions`, an item's
+        `TaskError` takes the place of its result instead.
+        """
+        from ._native import call_for_each
+
+        return await call_for_each(self, items, args, keywords, return_exceptions)
 
 
-def spawn[T](call: Call[T]) -> Task[T]:
-    """Starts a child at once, as in `kiln.spawn(cook(png))`. Needs `spawn`."""
-    if not isinstance(call, Call):
-        raise TypeError(
-            "`kiln.spawn` takes a call of a function under `@kiln.task`, as in `kiln.spawn(cook(png))`, "
-            f"not {type(call).__name__}"
-        )
-    return Task(call)
+def file_version(function: Callable[..., Any]) -> tuple[int, int] | None:
+    """What tells a client that a task's file has been edited since it was imported. A notebook's cell has none."""
+    try:
+        status = os.stat(inspect.unwrap(function).__code__.co_filename)
+    except OSError:
+        return None
+    return status.st_mtime_ns, status.st_size
 
 
 class Decorator:
@@ -166,50 +216,103 @@ class Decorator:
     def __init__(self, settings: dict[str, Any]) -> None:
         self.settings = settings
 
-    def __call__[**P, T](self, function: Callable[P, Awaitable[T]]) -> TaskFunction[P, T]:
+    def __call__(self, function: Callable[P, Awaitable[T]]) -> TaskFunction[P, T]:
         return TaskFunction(function, self.settings)
 
 
+class NativeDecorator:
+    """What `kiln.task(image=...)` gives."""
+
+    def __init__(self, settings: dict[str, Any]) -> None:
+        self.settings = settings
+
+    @overload
+    def __call__(self, function: Callable[..., None]) -> NativeFunction[Tree]: ...
+    @overload
+    def __call__(self, function: Callable[..., T]) -> NativeFunction[T]: ...
+    def __call__(self, function: Callable[..., Any]) -> NativeFunction[Any]:
+        return NativeFunction(function, self.settings)
+
+
 @overload
-def task[**P, T](function: Callable[P, Awaitable[T]], /) -> TaskFunction[P, T]: ...
+def task(function: Callable[P, Awaitable[T]], /) -> TaskFunction[P, T]: ...
 @overload
 def task(
     *,
     caps: Iterable[Cap] = (),
     grants: Iterable[Cap] = (),
-    cache: bool = False,
+    cache: Cache = False,
     retries: int = 0,
     labels: Iterable[str] = (),
     memory_bytes: int | None = None,
     time_s: float | None = None,
 ) -> Decorator: ...
+@overload
 def task(
-    function: Any = None,
-    /,
     *,
-    caps: Iterable[Cap] = (),
-    grants: Iterable[Cap] = (),
-    cache: bool = False,
+    image: str,
+    cache: Cache = True,
+    batch: int = DEFAULT_BATCH,
+    cores: int = 1,
     retries: int = 0,
     labels: Iterable[str] = (),
     memory_bytes: int | None = None,
     time_s: float | None = None,
-) -> Any:
-    """Makes an `async def` at the top level of a file into a task. docs/python.md has the settings."""
-    if not isinstance(cache, bool):
-        raise TypeError(f"`cache` is True or False, not {cache!r}")
-    decorator = Decorator(
-        {
-            "caps": names("caps", caps, CAPS),
-            "grants": names("grants", grants, CAPS),
-            "labels": names("labels", labels, None),
-            "cache": cache,
-            "retries": count("retries", retries),
-            "memory_bytes": None if memory_bytes is None else count("memory_bytes", memory_bytes),
-            "time_ms": None if time_s is None else count("time_s", time_s, 1000),
-        }
-    )
+) -> NativeDecorator: ...
+def task(function: Any = None, /, **settings: Any) -> Any:
+    """Makes a function at the top level of a file into a task. docs/python.md has the settings."""
+    is_native = "image" in settings
+    own = ["image", "batch", "cores"] if is_native else ["caps", "grants"]
+    known = [*own, "cache", "retries", "labels", "memory_bytes", "time_s"]
+    for name in settings.keys() - known:
+        raise TypeError(
+            f"a task {'with' if is_native else 'without'} an `image` has no setting `{name}`; it has {', '.join(known)}"
+        )
+    decorator: Callable[[Any], Any]
+    if is_native:
+        decorator = NativeDecorator(native_settings(**settings))
+    else:
+        decorator = Decorator(wasm_settings(**settings))
     return decorator if function is None else decorator(function)
+
+
+def wasm_settings(
+    caps: Iterable[str] = (), grants: Iterable[str] = (), cache: Cache = False, **rest: Any
+) -> dict[str, Any]:
+    # Kiln sees all that a WebAssembly task does, so it shares each result that it can without being told.
+    is_cached = checked_cache(cache) is not False
+    return {
+        "caps": names("caps", caps, CAPS),
+        "grants": names("grants", grants, CAPS),
+        "cache": is_cached,
+        **limits(**rest),
+    }
+
+
+def native_settings(
+    image: str, cache: Cache = True, batch: int = DEFAULT_BATCH, cores: int = 1, **rest: Any
+) -> dict[str, Any]:
+    if not isinstance(image, str):
+        raise TypeError(f"`image` is the NAME of a table [tool.kiln.images.NAME] in pyproject.toml, not {image!r}")
+    sizes = {"batch": count("batch", batch, least=1), "cores": count("cores", cores, least=1)}
+    return {"image": image, "cache": checked_cache(cache), **sizes, **limits(**rest)}
+
+
+def limits(
+    retries: int = 0, labels: Iterable[str] = (), memory_bytes: int | None = None, time_s: float | None = None
+) -> dict[str, Any]:
+    return {
+        "labels": names("labels", labels, None),
+        "retries": min(count("retries", retries), 2**32 - 1),
+        "memory_bytes": None if memory_bytes is None else count("memory_bytes", memory_bytes),
+        "time_ms": None if time_s is None else count("time_s", time_s, scale=1000),
+    }
+
+
+def checked_cache(cache: Cache) -> Cache:
+    if not isinstance(cache, bool) and cache != "shared":
+        raise TypeError(f'`cache` is True, False or "shared", not {cache!r}')
+    return cache
 
 
 def names(setting: str, given: Iterable[str], known: tuple[str, ...] | None) -> list[str]:
@@ -222,7 +325,7 @@ def names(setting: str, given: Iterable[str], known: tuple[str, ...] | None) -> 
     return given
 
 
-def count(setting: str, given: float, scale: int = 1) -> int:
-    if not isinstance(given, int | float) or not 0 <= given * scale < 2**64:
-        raise ValueError(f"`{setting}` is a number from 0 up, not {given!r}")
+def count(setting: str, given: float, least: int = 0, scale: int = 1) -> int:
+    if not isinstance(given, int | float) or not least <= given * scale < 2**64:
+        raise ValueError(f"`{setting}` is a number from {least} up, not {given!r}")
     return round(given * scale)

@@ -12,11 +12,11 @@ import functools
 import types
 import typing
 from collections import abc
-from pathlib import PurePath
+from pathlib import Path, PurePath
 from typing import Any
 
-from ._objects import Object
-from ._wire import HandleText, Map
+from ._objects import Blob, File, Object, Tree
+from ._wire import HandleText, Map, Mounted
 
 SCALARS = (type(None), bool, int, float, str, bytes)
 # What a value with each of these hints is built as.
@@ -27,8 +27,7 @@ COLLECTIONS: dict[Any, Any] = {
 }
 MAPPINGS = (dict, abc.Mapping, abc.MutableMapping)
 ALLOWED = (
-    "None, bool, int, float, str, bytes, list, tuple, set, dict, a dataclass, an Enum, a Path, "
-    "a Blob or a Tree"
+    "None, bool, int, float, str, bytes, list, tuple, set, dict, a dataclass, an Enum, a Path, a Blob, a Tree or a File"
 )
 
 hints_of = functools.cache(typing.get_type_hints)
@@ -54,28 +53,69 @@ def inside(place: str, convert: abc.Callable[..., Any], *args: Any) -> Any:
         raise
 
 
+class FlatFile(Map):
+    """The plain form of a `File`."""
+
+
 def send(place: str, value: Any, hint: Any) -> Any:
     """The plain form of `value`, which `receive` is sure to turn into an equal value of the same type."""
+    return with_place(place, checked, value, flatten, hint)
+
+
+def send_native(place: str, value: Any, hint: Any) -> Any:
+    """The same for a native task, which may take a file or a folder as a `Path`."""
+    if type(value) is File and hint in (Path, Any):
+        return Mounted(value.blob, value.path)
+    return with_place(place, checked, value, lambda it: mounted(flatten(it)), hint)
+
+
+def send_untyped(place: str, value: Any) -> Any:
+    """The plain form of `value`, for a receiver whose types are not known here."""
+    return with_place(place, flatten, value)
+
+
+def checked(value: Any, to_plain: abc.Callable[[Any], Any], hint: Any) -> Any:
+    plain = to_plain(value)
+    compare(value, restore(plain, hint))
+    return plain
+
+
+def with_place(place: str, convert: abc.Callable[..., Any], *args: Any) -> Any:
     try:
-        plain = inside(place, flatten, value)
-        inside(place, compare, value, inside(place, restore, plain, hint))
+        return inside(place, convert, *args)
     except RecursionError:
         raise TypeError(f"{place} contains itself, or is nested too deeply") from None
     except Misfit as misfit:
         raise TypeError(str(misfit)) from None
-    return plain
 
 
 def receive(place: str, plain: Any, hint: Any) -> Any:
-    try:
-        return inside(place, restore, plain, hint)
-    except Misfit as misfit:
-        raise TypeError(str(misfit)) from None
+    return with_place(place, restore, plain, hint)
+
+
+def mounted(plain: Any) -> Any:
+    if isinstance(plain, FlatFile):
+        return Mounted(plain[1][1], plain[0][1])
+    if isinstance(plain, list | tuple):
+        return type(plain)(mounted(it) for it in plain)
+    return Mounted(plain, None) if isinstance(plain, Object) else plain
+
+
+def with_objects_for_paths(hint: Any) -> Any:
+    """A native task's hint, with each `Path` as what is passed for it."""
+    kind, args = unwrap(hint)
+    if isinstance(kind, type) and issubclass(kind, PurePath):
+        return File | Tree | Blob | kind
+    if args and (kind in (typing.Union, tuple) or kind in COLLECTIONS or kind in MAPPINGS):
+        return kind[tuple(with_objects_for_paths(it) for it in args)]
+    return hint
 
 
 def flatten(value: Any) -> Any:
     if type(value) in SCALARS or isinstance(value, Object):
         return value
+    if type(value) is File:
+        return FlatFile([("path", value.path), ("blob", value.blob)])
     if isinstance(value, enum.Enum):
         return value.name
     if isinstance(value, PurePath):
@@ -86,7 +126,11 @@ def flatten(value: Any) -> Any:
         return [inside(f"[{index}]", flatten, it) for index, it in enumerate(in_order(value))]
     if dataclasses.is_dataclass(value) and not isinstance(value, type):
         return Map((name, inside(f".{name}", flatten, it)) for name, it in fields_of(value).items())
-    advice = "await it first" if isinstance(value, abc.Awaitable) else f"use {ALLOWED}"
+    advice = f"use {ALLOWED}"
+    if isinstance(value, abc.Awaitable):
+        advice = "await it first"
+    elif type(value).__module__ == "numpy":
+        advice = "convert it with `.tolist()`, or save it to a file"
     raise Misfit(f"is of type {type(value).__qualname__}, which cannot pass between tasks; {advice}")
 
 
@@ -114,8 +158,9 @@ def fields_of(instance: Any) -> dict[str, Any]:
 
 def unwrap(hint: Any) -> tuple[Any, tuple[Any, ...]]:
     """The class or the special form behind a hint, and its arguments."""
-    while isinstance(hint, typing.TypeAliasType | typing.NewType):
-        hint = hint.__value__ if isinstance(hint, typing.TypeAliasType) else hint.__supertype__
+    # Python 3.11 has no `typing.TypeAliasType`.
+    while isinstance(hint, typing.NewType) or type(hint).__name__ == "TypeAliasType":
+        hint = hint.__supertype__ if isinstance(hint, typing.NewType) else hint.__value__
     origin = typing.get_origin(hint) or hint
     if origin is types.UnionType:
         origin = typing.Union
@@ -130,6 +175,8 @@ def restore(plain: Any, hint: Any) -> Any:
     kind, args = unwrap(hint)
     if kind is typing.Union:
         return restore_union(plain, hint, args)
+    if isinstance(plain, Mounted):
+        return restore_mounted(plain, kind)
     if isinstance(plain, HandleText):
         plain = str(plain.handle) if kind is str else plain.handle
     if isinstance(plain, Map):
@@ -148,6 +195,17 @@ def restore(plain: Any, hint: Any) -> Any:
         if issubclass(kind, PurePath):
             return kind(plain)
     raise wrong_type(plain, hint)
+
+
+def restore_mounted(plain: Mounted, kind: Any) -> Any:
+    if kind is Any or (isinstance(kind, type) and issubclass(kind, PurePath)):
+        make: Any = Path if kind is Any else kind
+        return make(plain.path)
+    if kind is File and plain.name and isinstance(plain.object, Blob):
+        return File(plain.name, plain.object)
+    if kind is type(plain.object):
+        return plain.object
+    raise wrong_type(plain.object, kind)
 
 
 def restore_union(plain: Any, hint: Any, choices: tuple[Any, ...]) -> Any:
@@ -226,7 +284,9 @@ def wrong_type(plain: Any, hint: Any) -> Misfit:
 
 
 def compare(sent: Any, arrives: Any) -> None:
-    if sent is arrives:
+    if sent is arrives or (isinstance(sent, File | Object) and isinstance(arrives, PurePath)):
+        return
+    if isinstance(sent, File) and arrives is sent.blob:
         return
     # A hint of `float` allows an int, and one of `Path` any kind of path.
     is_widened = (type(sent), type(arrives)) == (int, float) or (

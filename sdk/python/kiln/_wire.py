@@ -1,6 +1,6 @@
 """Kiln's MessagePack, which docs/sdk.md describes under "Other languages".
 
-It carries *plain* values: None, bool, int, float, str, bytes, list, Map, Blob and Tree.
+It carries *plain* values: None, bool, int, float, str, bytes, list, Map, Blob, Tree and Mounted.
 `_values` turns the rest into those.
 """
 
@@ -9,11 +9,12 @@ from __future__ import annotations
 import struct
 from typing import Any
 
-import _kiln
-
+from . import _host
 from ._objects import Blob, Object, Tree
 
 MARKERS = ("$blob", "$tree", "$task", "$some", "$int", "$map")
+# MessagePack never uses this byte. Only a request to `_runner` has it.
+MOUNTED = 0xC1
 NIL, FALSE, TRUE, FLOAT64, UINT64 = 0xC0, 0xC2, 0xC3, 0xCB, 0xCF
 # For each type, the layout of the number or the length that follows each first byte, shortest first.
 UNSIGNED = {0xCC: "B", 0xCD: "H", 0xCE: "I", UINT64: "Q"}
@@ -43,15 +44,37 @@ class HandleText:
         self.handle = handle
 
 
-def encode(plain: Any, last: int | None = None) -> _kiln.Sent:
+class Mounted:
+    """An input of a native task. `name` is a `File`'s path, and `path` is where the task finds it."""
+
+    def __init__(self, object: Object, name: str | None, path: str = "") -> None:
+        self.object = object
+        self.name = name
+        self.path = path
+
+    def open(self, root: str, working_folder: str) -> None:
+        """Readies it in the native task, where `root` stands for `/`."""
+        from ._outside import OnDisk
+
+        self.object._id = OnDisk(root + self.path, isinstance(self.object, Tree))
+        self.path = (root + self.path).removeprefix(working_folder + "/")
+
+
+def mounted_in(plain: Any) -> list[Mounted]:
+    if isinstance(plain, list | tuple):
+        return [it for part in plain for it in mounted_in(part)]
+    return [plain] if isinstance(plain, Mounted) else []
+
+
+def encode(plain: Any, last: _host.Id | None = None) -> _host.Sent:
     """`last` is one more object for the end of the table, to which the value does not refer."""
     writer = Writer()
     writer.write(plain)
     ids = [*writer.indexes] if last is None else [*writer.indexes, last]
-    return bytes(writer.out), struct.pack(f"<{len(ids)}I", *ids), b""
+    return bytes(writer.out), _host.pack(ids), b""
 
 
-def decode(received: _kiln.Received) -> Any:
+def decode(received: _host.Received) -> Any:
     reader = Reader(received)
     plain = reader.read()
     if reader.at < len(reader.data):
@@ -62,7 +85,7 @@ def decode(received: _kiln.Received) -> Any:
 class Writer:
     def __init__(self) -> None:
         self.out = bytearray()
-        self.indexes: dict[int, int] = {}
+        self.indexes: dict[_host.Id, int] = {}
 
     def write(self, plain: Any) -> None:
         match plain:
@@ -88,6 +111,9 @@ class Writer:
             case Object():
                 index = self.indexes.setdefault(plain._id, len(self.indexes))
                 self.marked("$blob" if isinstance(plain, Blob) else "$tree", index)
+            case Mounted():
+                self.out.append(MOUNTED)
+                self.write([isinstance(plain.object, Tree), plain.name, plain.path])
             case Map():
                 if len(plain) == 1 and plain[0][0] in MARKERS:
                     self.marker("$map")
@@ -122,7 +148,7 @@ class Writer:
 
 
 class Reader:
-    def __init__(self, received: _kiln.Received) -> None:
+    def __init__(self, received: _host.Received) -> None:
         self.data, self.objects, _ = received
         self.at = 0
 
@@ -138,6 +164,9 @@ class Reader:
             return first if first < SHORT_MAP else first - 0x100
         if first in (NIL, FALSE, TRUE):
             return None if first == NIL else first == TRUE
+        if first == MOUNTED:
+            is_tree, name, path = self.read()
+            return Mounted((Blob, Tree)[is_tree]._held(None), name, path)
         if first < NIL:
             number = first & (0x0F if first < SHORT_TEXT else 0x1F)
         elif first in LAYOUTS:

@@ -148,13 +148,16 @@ impl ClusterCommand {
     }
 }
 
-/// Makes sure that the user's own local cluster is running.
-pub async fn start_local(context: &Context) -> Result<()> {
+/// Makes sure that the user's own local cluster is running. If it has to be made, and is for native
+/// Python tasks, it is made with `--native`.
+pub async fn start_local(context: &Context, is_for_native: bool) -> Result<()> {
     let folder = ClusterFolder::create(&context.cluster_dir()?)?;
     if !up::is_running(&folder) {
         let dir = folder.path().display();
         note(format!("starting a local cluster in {dir}; `kiln cluster down` stops it"));
-        up::bring_up(context, &folder, &up::UpArgs::default()).await?;
+        let mut args = up::UpArgs::default();
+        args.shape.native = is_for_native && !folder.has_cluster();
+        up::bring_up(context, &folder, &args).await?;
     }
     Ok(())
 }

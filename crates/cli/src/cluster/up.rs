@@ -67,7 +67,7 @@ pub struct UpArgs {
     #[arg(long, value_parser = units::bytes, value_name = "SIZE")]
     memory: Option<u64>,
     #[command(flatten)]
-    shape: ClusterShape,
+    pub(super) shape: ClusterShape,
 }
 
 pub async fn run(context: &Context, folder: &ClusterFolder, args: &UpArgs) -> Result<()> {

@@ -10,13 +10,14 @@ use std::{
 
 use anyhow::Result;
 use kiln_client::{Client, Error, JobRequest, json};
+use kiln_python::Project;
 use kiln_types::{BYTE_ORDER_MARK, Handle, Object, ObjectKind, Param};
 use serde_json::Value;
 
-use super::python::Script;
 use crate::{
     module::{CargoArgs, ModuleFile},
     objects::upload,
+    python::Script,
 };
 
 #[derive(clap::Args)]
@@ -81,7 +82,7 @@ impl CallArgs {
         let path = Path::new(&self.project);
         if path.extension() == Some("py".as_ref()) && !path.is_dir() {
             self.cargo.check_unused(&self.project)?;
-            let source = ModuleSource::Python(Script::read(path)?);
+            let source = ModuleSource::Python(Script::of(Project::read(path)?)?);
             return Ok(PreparedCall { words: self, source });
         }
         let module = ModuleFile::at(self.project.as_ref(), &self.cargo)?;
@@ -106,9 +107,9 @@ impl CallArgs {
         // path checks then, so that the count is what gets reported.
         let checked = if values.len() == params.len() { params } else { &[] };
         for (param, value) in checked.iter().zip(&mut values) {
-            for (kind, path) in paths_in(&param.shape, value) {
-                check_path(param, kind, path.as_ref())?;
-                *path = Handle { kind, len_bytes: 1, hash: [0; 32] }.to_string();
+            for (wanted, path, place) in paths_in(&param.shape, value) {
+                let kind = check_path(param, wanted, &path)?;
+                *place = Handle { kind, len_bytes: 1, hash: [0; 32] }.to_string().into();
             }
         }
         json::encode_args(params, &values).map(drop)
@@ -126,6 +127,11 @@ impl CallArgs {
 }
 
 impl PreparedCall {
+    /// Whether it is a Python script that has native tasks.
+    pub fn has_images(&self) -> bool {
+        matches!(&self.source, ModuleSource::Python(script) if script.has_images())
+    }
+
     /// Stores the module, and each file or folder that is named as an argument. Also gives those.
     pub async fn store(self, client: &Client) -> Result<(JobRequest, Vec<(PathBuf, Object)>)> {
         let Self { mut words, source } = self;
@@ -164,12 +170,22 @@ impl CallArgs {
         let (mut values, mut names, mut inputs) =
             (self.values(params)?, BTreeMap::new(), Vec::new());
         for (param, value) in params.iter().zip(&mut values) {
-            for (_, path) in paths_in(&param.shape, value) {
-                let object = upload(client, path.as_ref()).await?.object;
-                let handle = object.handle;
-                inputs.push((PathBuf::from(&*path), object));
-                names.insert(handle, shown_name(path.as_ref()));
-                *path = handle.to_string();
+            for (wanted, path, place) in paths_in(&param.shape, value) {
+                let handle = if wanted == Wanted::Script {
+                    let script = Script::of(Project::read(&path)?)?.store(client).await?;
+                    script.bundle(client).await?.handle
+                } else {
+                    let object = upload(client, &path).await?.object;
+                    inputs.push((path.clone(), object.clone()));
+                    object.handle
+                };
+                names.insert(handle, shown_name(&path));
+                *place = match (wanted, handle.kind) {
+                    (Wanted::File | Wanted::FileOrTree, ObjectKind::Blob) => {
+                        serde_json::json!({ "path": shown_name(&path), "blob": handle.to_string() })
+                    }
+                    _ => handle.to_string().into(),
+                };
             }
         }
         let args = json::encode_args(params, &values)?;
@@ -191,7 +207,7 @@ fn value(shape: &str, word: &str) -> Result<Value, Error> {
     Ok(match (json::split_shape(shape), serde_json::from_str::<Value>(unmarked)) {
         (("Option", inner), _) if unmarked != "null" => value(inner, word)?,
         _ if json::is_text(shape) => word.into(),
-        (("Blob" | "Tree", ""), _) => word.into(),
+        _ if Wanted::by(shape).is_some() => word.into(),
         // JSON would round an integer of over 64 bits.
         (("u128" | "i128", _), Ok(parsed)) if parsed.is_f64() => unmarked.into(),
         (_, Ok(parsed)) => parsed,
@@ -208,19 +224,43 @@ fn not_json(word: &str, error: &serde_json::Error) -> Error {
     ))
 }
 
+/// What a path is stored as.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Wanted {
+    Blob,
+    Tree,
+    /// A blob with its name, which is `kiln.File` in Python.
+    File,
+    FileOrTree,
+    /// The Rust SDK's `PythonScript`.
+    Script,
+}
+
+impl Wanted {
+    fn by(shape: &str) -> Option<Self> {
+        match json::split_shape(shape) {
+            ("Blob", "") => Some(Self::Blob),
+            ("Tree", "") => Some(Self::Tree),
+            ("kiln.File", "") => Some(Self::File),
+            ("kiln.Path", "") => Some(Self::FileOrTree),
+            ("PythonScript", "") => Some(Self::Script),
+            _ => None,
+        }
+    }
+}
+
 /// Finds the strings in `value` that are paths: those where `shape` expects a handle, and that do
 /// not parse as one.
-fn paths_in<'a>(shape: &str, value: &'a mut Value) -> Vec<(ObjectKind, &'a mut String)> {
+fn paths_in<'a>(shape: &str, value: &'a mut Value) -> Vec<(Wanted, PathBuf, &'a mut Value)> {
     let (outer, inner) = json::split_shape(shape);
     if outer == "Option" {
         return paths_in(inner, value);
     }
     match value {
-        Value::String(path) if path.parse::<Handle>().is_err() => match (outer, inner) {
-            ("Blob", "") => vec![(ObjectKind::Blob, path)],
-            ("Tree", "") => vec![(ObjectKind::Tree, path)],
-            _ => Vec::new(),
-        },
+        Value::String(path) if path.parse::<Handle>().is_err() => {
+            let path = PathBuf::from(&path);
+            Vec::from_iter(Wanted::by(shape).map(|wanted| (wanted, path, value)))
+        }
         Value::Array(all) if outer == "Vec" => {
             all.iter_mut().flat_map(|one| paths_in(inner, one)).collect()
         }
@@ -228,15 +268,18 @@ fn paths_in<'a>(shape: &str, value: &'a mut Value) -> Vec<(ObjectKind, &'a mut S
     }
 }
 
-fn check_path(param: &Param, kind: ObjectKind, path: &Path) -> Result<(), Error> {
-    let wanted = if kind == ObjectKind::Tree { "a folder" } else { "a file" };
+fn check_path(param: &Param, wanted: Wanted, path: &Path) -> Result<ObjectKind, Error> {
     let shown = path.display();
     let problem = match path.metadata().map(|metadata| metadata.is_dir()) {
-        Ok(is_folder) if is_folder == (kind == ObjectKind::Tree) => return Ok(()),
+        Ok(true) if matches!(wanted, Wanted::Tree | Wanted::FileOrTree) => {
+            return Ok(ObjectKind::Tree);
+        }
+        Ok(false) if wanted != Wanted::Tree => return Ok(ObjectKind::Blob),
         Ok(true) => format!("{shown} is a folder"),
         Ok(false) => format!("{shown} is a file"),
         Err(error) => format!("{shown} cannot be read: {error}"),
     };
+    let wanted = if wanted == Wanted::Tree { "a folder" } else { "a file" };
     Err(Error::BadArguments(format!("`{param}` needs {wanted} or a handle, and {problem}")))
 }
 

@@ -106,7 +106,7 @@ async fn run_and_deliver(context: &Context, mut args: ExecArgs) -> Result<ExitCo
     let name = args.name()?;
     let env = args.env()?;
     if context.cluster.is_none() {
-        cluster::start_local(context).await?;
+        cluster::start_local(context, false).await?;
     }
     let client = context.connect().await?;
     args.recover()?;

@@ -9,7 +9,6 @@ mod modes;
 pub mod options;
 pub mod outputs;
 mod overlaps;
-mod python;
 pub mod rerun;
 pub mod run;
 mod stdin;

@@ -38,7 +38,7 @@ pub async fn run(context: &Context, RunArgs { submit, outputs, detach }: RunArgs
     outputs.check()?;
     let call = submit.call.prepare()?;
     if context.cluster.is_none() {
-        cluster::start_local(context).await?;
+        cluster::start_local(context, call.has_images()).await?;
     }
     let client = context.connect().await?;
     let (job, inputs) = call.store(&client).await?;

@@ -13,7 +13,7 @@ use kiln_image::{ImportLimits, Imported};
 use kiln_store::Stored;
 
 use super::{print_stored, upload_progress};
-use crate::{Context, output, signals::Signals};
+use crate::{Context, output, python, signals::Signals};
 
 #[derive(clap::Subcommand)]
 pub enum ImageCommand {
@@ -29,6 +29,9 @@ pub enum ImageCommand {
         /// An OCI archive or the output of `docker save`, or `-` for standard input.
         file: PathBuf,
     },
+    /// Stores a Python with the packages of a lock file or a virtual environment, and prints the
+    /// image's handle.
+    Python(python::image::PythonImageArgs),
 }
 
 impl ImageCommand {
@@ -39,6 +42,7 @@ impl ImageCommand {
                 let captured = client.capture_image_at(&root, upload_progress()).await;
                 captured.context("cannot capture an image")?
             }
+            Self::Python(args) => python::image::run(&client, args).await?,
             Self::Import { file } => {
                 let imported = import(&client, &file).await;
                 imported.with_context(|| format!("cannot import {}", file.display()))?

@@ -4,6 +4,7 @@ use kiln_types::{Failure, FailureKind};
 use wasmtime::{Error, Mutability, Store, Trap, WasmCoreDump};
 
 use super::{
+    Guest,
     backtrace::{self, MAX_FRAME_BYTES, MAX_FRAMES},
     wit,
 };
@@ -16,6 +17,29 @@ use crate::{
 const WRAPPED: u64 = 0xf000_0000;
 /// A function that calls no other may use this much stack without moving the stack pointer.
 const RED_ZONE_BYTES: u64 = 128;
+const MAX_OWN_BACKTRACE_BYTES: usize = 4 << 10;
+
+/// Where an interpreter last said that its user's code was.
+#[derive(Debug)]
+pub(super) struct OwnBacktrace(String);
+
+impl std::fmt::Display for OwnBacktrace {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl Guest {
+    pub(super) async fn set_backtrace(&mut self, lines: Vec<u8>) -> Result<(), Error> {
+        let kept = &lines[..lines.len().min(MAX_OWN_BACKTRACE_BYTES)];
+        self.backtrace = Some(OwnBacktrace(String::from_utf8_lossy(kept).into()));
+        Ok(())
+    }
+
+    pub(super) fn with_own_backtrace(&mut self, error: Error) -> Error {
+        self.backtrace.take().into_iter().fold(error, Error::context)
+    }
+}
 
 pub(super) fn misuse(message: impl Into<String>) -> Failure {
     Failure::new(FailureKind::Misuse, message)
@@ -23,9 +47,12 @@ pub(super) fn misuse(message: impl Into<String>) -> Failure {
 
 /// The failure of a guest that returned an error.
 pub(super) fn returned(error: wit::Error) -> Failure {
-    let backtrace = error.backtrace.into_iter().take(MAX_FRAMES);
-    let backtrace = backtrace.map(|frame| truncate_middle(frame, MAX_FRAME_BYTES)).collect();
+    let backtrace = bounded(error.backtrace.into_iter());
     Failure { kind: FailureKind::Error, message: shorten(error.message), backtrace }
+}
+
+fn bounded(frames: impl Iterator<Item = String>) -> Vec<String> {
+    frames.take(MAX_FRAMES).map(|frame| truncate_middle(frame, MAX_FRAME_BYTES)).collect()
 }
 
 /// Whether the guest, and not its node, is to blame for failing to start.
@@ -35,7 +62,8 @@ pub(super) fn is_guests_fault(error: &Error) -> bool {
 
 /// The failure of a guest that never returned.
 pub(super) fn trapped(error: &Error, lines: &LineTable) -> Failure {
-    let backtrace = error.downcast_ref().map(|frames| backtrace::describe(frames, lines));
+    let own = error.downcast_ref().map(|OwnBacktrace(text)| bounded(text.lines().map(Into::into)));
+    let backtrace = own.or_else(|| Some(backtrace::describe(error.downcast_ref()?, lines)));
     Failure { backtrace: backtrace.unwrap_or_default(), ..cause(error) }
 }
 

@@ -85,6 +85,7 @@ fn define(linker: &mut LinkerInstance<Guest>) -> Result<()> {
         Some(Clock) => sleep(duration_ns: u64) waits;
         None => forbid_reuse();
         None => seed_hash_tables();
+        None => set_backtrace(lines: Vec<u8>);
         None => panic(message: String);
     }
     files::link(linker)

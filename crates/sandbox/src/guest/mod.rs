@@ -86,6 +86,7 @@ struct Guest {
     randomness: random::Randomness,
     wasi: wasi::Wasi,
     written_bytes: u64,
+    backtrace: Option<failure::OwnBacktrace>,
 }
 
 impl Guest {

@@ -117,6 +117,7 @@ impl GuestRun {
         let called = called.map_err(|error| failure::noting_overflow(store, error));
         // Flush even if the task crashed, since it may have printed why.
         let flushed = store.data_mut().flush_streams().await;
+        let called = called.map_err(|error| store.data_mut().with_own_backtrace(error));
         let (returned,): (Result<wit::Sent, wit::Error>,) = called?;
         flushed?;
         Ok(match returned {
@@ -145,6 +146,7 @@ impl GuestRun {
             randomness: Default::default(),
             wasi: Default::default(),
             written_bytes: 0,
+            backtrace: None,
         }
     }
 }

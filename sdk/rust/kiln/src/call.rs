@@ -14,6 +14,8 @@ pub struct Call<T> {
     /// The crate of the task whose generated function made this call, and whether that is the
     /// caller's own module.
     pub(crate) home: Option<(&'static str, bool)>,
+    /// What errors call it, if its entrypoint is a whole declaration.
+    pub(crate) shown_name: Option<String>,
     returns: PhantomData<fn() -> T>,
 }
 
@@ -42,7 +44,7 @@ impl<T> Call<T> {
                 reads: Vec::new(),
             }),
         };
-        Self { child, home: None, returns: PhantomData }
+        Self { child, home: None, shown_name: None, returns: PhantomData }
     }
 
     /// Makes the call that a task's generated function returns.

@@ -28,6 +28,7 @@ pub mod fs;
 mod overlap;
 mod payload;
 pub mod process;
+mod python;
 mod races;
 mod shape;
 mod sys;
@@ -57,6 +58,7 @@ pub use kiln_sdk_macros::task;
 /// Makes an `async fn` a test that can spawn tasks, and make and read objects. See [`testing`].
 pub use kiln_sdk_macros::test;
 pub use payload::Object;
+pub use python::PythonScript;
 pub use task::{Task, spawn};
 pub use tree::{Content, Entry, Tree};
 

@@ -31,7 +31,7 @@ pub fn spawn<T>(call: Call<T>) -> Task<T> {
         let spawned = sys::spawn(&child);
         // Remove the crate prefix, so that errors name the task as the cluster's own reports do.
         child.entrypoint.drain(..prefix.len());
-        let name = child.entrypoint;
+        let name = call.shown_name.unwrap_or(child.entrypoint);
         match spawned {
             Ok(id) => Ok(executor::spawned(id, name)),
             Err(refusal) => Err(Error::failed(refusal).context(format_args!("`{name}`"))),

@@ -80,6 +80,15 @@ async fn parse(text: String) -> Result<u32> {
     Ok(text.parse().context("not a number")?)
 }
 
+#[kiln::task(caps(spawn, read, write))]
+async fn call_python(
+    script: kiln::PythonScript,
+    task: String,
+    text: Blob,
+) -> Result<(String, Blob)> {
+    script.call(&task, &(Some(text), [(1, "one")])).await?.await
+}
+
 /// Runs the tool once for each script, and gives what each printed and the tree that it wrote.
 #[kiln::task(caps(spawn, read, write))]
 async fn run_all(

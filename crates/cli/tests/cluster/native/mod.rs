@@ -8,6 +8,7 @@ mod modes;
 mod open;
 mod overlaps;
 mod promises;
+mod python;
 mod reuse;
 mod running;
 mod scratch;

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use kiln_test_modules::{FILES_TASKS, FILES_TOOL};
 use serde_json::{Value, json};
 
 use crate::{
@@ -23,7 +24,7 @@ fn result(cluster: &Cluster, call: &str) -> Value {
 }
 
 #[track_caller]
-fn assert_says(said: &Value, parts: &[&str]) {
+pub fn assert_says(said: &Value, parts: &[&str]) {
     let said = said.to_string();
     parts.iter().for_each(|part| assert!(said.contains(part), "no `{part}` in {said}"));
 }
@@ -116,6 +117,37 @@ fn a_failure_shows_the_users_lines_and_says_what_to_do() {
         let script = cluster.write("bad/job.py", source);
         assert_says(&run(&cluster, &script, "f").fails("error"), &parts);
     }
+}
+
+#[test]
+fn a_task_that_the_host_stops_shows_the_users_lines_too() {
+    let cluster = Cluster::start();
+    for (call, code, frame) in [
+        ("stopped write", "denied", "in überschreiten"),
+        ("stopped memory --memory 64MiB", "memory_limit", "in hoard"),
+        ("stopped time --time-limit 2s", "time_limit", "in spin"),
+    ] {
+        let backtrace = run(&cluster, PROBES, call).fails(code)["error"]["backtrace"].take();
+        assert_says(&backtrace[0], &["probes.py:", frame]);
+        assert_says(&backtrace[1], &["in stopped"]);
+    }
+}
+
+#[test]
+fn python_and_rust_call_each_other_and_python_runs_wasi_programs() {
+    let (cluster, text) = (Cluster::start(), "quiet");
+    let file = cluster.write("a.txt", text);
+    assert_eq!(
+        result(&cluster, &format!("call_rust {FILES_TASKS} {FILES_TOOL} {file}")),
+        json!([text, text, text])
+    );
+    let from_rust = |task| {
+        cluster.kiln(&["run", "--no-fetch", FILES_TASKS, "call_python", PROBES, task, &file])
+    };
+    let result = from_rust("for_rust").ok()["result"].take();
+    assert_eq!((&result[0], cluster.get(&result[1])), (&json!("one"), b"QUIET".into()));
+    assert_says(&from_rust("nothing").fails("error"), &["no task called `nothing`"]);
+    assert_says(&from_rust("add").fails("error"), &["`add`", "a must be int"]);
 }
 
 #[test]

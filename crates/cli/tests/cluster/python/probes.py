@@ -139,7 +139,49 @@ async def objects():
     tree = kiln.Tree.from_paths({"run": kiln.Executable(blob), "link": kiln.Symlink("run"), **many})
     assert await tree.files() == {**many, "run": blob} and await tree.file("run") == blob
     assert await tree.get("link") == kiln.Symlink("run") and await tree.get("none") is None
-    return list(await tree.entries())
+    assert [it.path for it in tree.glob("**/r?n") + tree.glob("many/000[01]")] == ["run", "many/0000", "many/0001"]
+    both = kiln.Tree.merge([tree, kiln.Tree.from_paths({"many/new": blob, "run": kiln.Executable(blob)})])
+    assert len(both.glob("many/*")) == 2049
+    try:
+        kiln.Tree.merge([tree, kiln.Tree.from_paths({"many/0007": blob})])
+    except ValueError as error:
+        assert "many/0007" in str(error)
+        small.download("/tmp/small")
+        assert kiln.Blob.from_path("/tmp/small") == small
+        return list(await tree.entries())
+
+
+@kiln.task
+async def stopped(by: str):
+    def überschreiten():
+        kiln.Blob.from_bytes(b"")
+
+    def hoard():
+        bytes(1 << 30)
+
+    def spin():
+        while True:
+            pass
+
+    {"write": überschreiten, "memory": hoard, "time": spin}[by]()
+
+
+@kiln.task(caps=["spawn", "read", "write"])
+async def call_rust(module: kiln.Blob, tool: kiln.Blob, text: kiln.Blob):
+    tree = kiln.Tree.from_paths({"a": text})
+    assert await kiln.call(module, "parse", "12") == 12
+    try:
+        await kiln.call(module, "parse", "twelve")
+    except kiln.TaskError as error:
+        assert "not a number" in str(error)
+    picked = await kiln.call(module, "pick_file", tree, "a", returns=kiln.Blob)
+    printed = await kiln.command(tool, ["tool", "cat /src/a"], mounts={"/src": tree}, cache="shared")
+    return [(await it.read()).decode().strip() for it in (text, picked, printed.check().stdout)]
+
+
+@kiln.task(caps=["read", "write"])
+async def for_rust(text: kiln.Blob | None, names: list[tuple[int, str]], at: int = 0) -> tuple[str, kiln.Blob]:
+    return names[at][1], kiln.Blob.from_bytes((await text.read()).upper())
 
 
 @kiln.task
@@ -149,7 +191,7 @@ async def peek(secret: kiln.Blob):
 
 @kiln.task(caps=["spawn"])
 async def pass_as_code(secret: kiln.Tree):
-    importlib.import_module("_kiln").spawn(add.declaration, (b"\x91\x01", secret._id.to_bytes(4, "little"), b""))
+    importlib.import_module("_kiln").spawn(json.dumps(add.declaration), (b"\x91\x01", secret._id.to_bytes(4, "little"), b""))
 
 
 @kiln.task(caps=["log"])

@@ -1,0 +1,172 @@
+//! `kiln python-client`: the requests of `sdk/python/kiln/_client.py`.
+//!
+//! Values pass still encoded, in hexadecimal, since JSON would not keep their types.
+
+use std::{fs, io, path::PathBuf};
+
+use anyhow::{Context as _, Result};
+use kiln_client::{Client, Error, JobRequest, Joined};
+use kiln_python::Project;
+use kiln_types::{Item, Object, Outcome, Payload, TreeEntry};
+use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::{Value, json};
+
+use super::Script;
+use crate::{
+    Context, cluster,
+    jobs::submit::{JobArgs, submit_job},
+    objects::upload,
+    output,
+    watch::TaskSelector,
+};
+
+const PAGE_LEN: usize = 4096;
+
+/// `submit` reads a [`Call`] from standard input. `list`, `read` and `get` read a [`Source`].
+#[derive(clap::Subcommand)]
+pub enum Request {
+    Submit(Box<JobArgs>),
+    Join {
+        task: TaskSelector,
+    },
+    List,
+    Read {
+        start: u64,
+        end: u64,
+    },
+    Get {
+        output: PathBuf,
+    },
+    /// Copies the interpreter to where the `kiln` in PREFIX/bin will find it. `cargo xtask dist` does this.
+    Install {
+        prefix: PathBuf,
+    },
+}
+
+#[derive(Deserialize)]
+struct Call {
+    folder: PathBuf,
+    script: PathBuf,
+    declaration: String,
+    value: String,
+    objects: Vec<Source>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum Source {
+    Here(PathBuf),
+    Stored { root: String, path: String },
+}
+
+pub async fn run(context: &Context, request: Request) -> Result<()> {
+    let reply = match request {
+        Request::Submit(options) => submit(context, *options, input()?).await?,
+        Request::Join { task } => {
+            let client = context.connect().await?;
+            ending(&client.join(task.resolve(&client).await?).await?)
+        }
+        Request::Install { prefix } => {
+            let path = prefix.join(kiln_python::installed_path());
+            fs::create_dir_all(path.with_file_name(""))?;
+            return Ok(fs::copy(kiln_python::interpreter()?, path).map(drop)?);
+        }
+        Request::List => {
+            let (client, tree) = given_object(context).await?;
+            list(&client, &tree).await?
+        }
+        Request::Read { start, end } => {
+            let (client, blob) = given_object(context).await?;
+            hex::encode(client.store().read(&blob, start..end).await.map_err(Error::from)?).into()
+        }
+        Request::Get { output } => {
+            let (client, object) = given_object(context).await?;
+            client.get(&object, &output).await?;
+            json!({})
+        }
+    };
+    output::line(reply)
+}
+
+fn input<T: DeserializeOwned>() -> Result<T> {
+    Ok(serde_json::from_reader(io::stdin().lock())?)
+}
+
+async fn given_object(context: &Context) -> Result<(Client, Object)> {
+    let client = context.connect().await?;
+    let object = input::<Source>()?.object(&client).await?;
+    Ok((client, object))
+}
+
+impl Source {
+    async fn object(&self, client: &Client) -> Result<Object> {
+        let (root, path) = match self {
+            Self::Here(path) => return Ok(upload(client, path).await?.object),
+            Self::Stored { root, path } => (client.resolve(root.parse()?).await?, path),
+        };
+        if path.is_empty() {
+            return Ok(root);
+        }
+        let found = client.store().lookup(&root, path).await.map_err(Error::from)?;
+        match found.map(|entry| entry.item) {
+            Some(Item::File { object, .. } | Item::Folder(object)) => Some(object),
+            _ => None,
+        }
+        .with_context(|| format!("{} has nothing at {path}", root.handle))
+    }
+}
+
+async fn submit(context: &Context, options: JobArgs, call: Call) -> Result<Value> {
+    let script = Script::of(Project::read_in(&call.folder, &call.script)?)?;
+    if context.cluster.is_none() {
+        cluster::start_local(context, script.has_images()).await?;
+    }
+    let client = context.connect().await?;
+    let script = script.store(&client).await?;
+    let mut args = Payload { value: hex::decode(call.value)?.into(), ..Payload::default() };
+    for source in &call.objects {
+        args.objects.push(source.object(&client).await?);
+    }
+    let job = JobRequest::with_payload(script.interpreter(), &call.declaration, args);
+    let task = submit_job(&client, &options.apply(script.with_code(job))).await?;
+    Ok(json!({ "job": task.to_string() }))
+}
+
+fn ending(joined: &Joined) -> Value {
+    let handle = |object: &Object| object.handle.to_string();
+    match &joined.outcome {
+        Outcome::Succeeded(result) => json!({
+            "state": "succeeded",
+            "value": hex::encode(&result.value),
+            "objects": Value::from_iter(result.objects.iter().map(handle)),
+            "published": Value::from_iter(joined.published.iter().map(|(name, it)| (name, handle(it)))),
+        }),
+        Outcome::Failed(it) => {
+            json!({ "state": "failed", "failure": [it.kind.code(), it.message, it.backtrace] })
+        }
+        Outcome::Cancelled => {
+            json!({ "state": "cancelled", "failure": ["cancelled", "it was cancelled", []] })
+        }
+    }
+}
+
+/// Each entry is its name, the number of its case of `content` in `kiln.wit`, and its handle or target.
+async fn list(client: &Client, tree: &Object) -> Result<Value> {
+    let mut entries = Vec::<TreeEntry>::new();
+    loop {
+        let after = entries.last().map(|it| it.name.as_str());
+        let page = client.store().list(tree, after, PAGE_LEN).await.map_err(Error::from)?;
+        if page.is_empty() {
+            break;
+        }
+        entries.extend(page);
+    }
+    let row = |TreeEntry { name, item }| match item {
+        Item::File { object, executable } => {
+            json!([name, u8::from(executable), object.handle.to_string()])
+        }
+        Item::Folder(object) => json!([name, 2, object.handle.to_string()]),
+        Item::Symlink(target) => json!([name, 3, target]),
+    };
+    Ok(entries.into_iter().map(row).collect())
+}

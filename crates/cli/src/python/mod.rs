@@ -1,0 +1,174 @@
+//! `kiln run FILE.py`: stores the interpreter and a script's files, and asks them about a task.
+//!
+//! Every Python task is given the script's files as one tree. That also has a folder `.kiln`, in
+//! which `sdk` is what a native task's Python runs, and `images/NAME` is each image.
+
+pub mod client;
+pub mod image;
+pub mod new;
+
+use std::{
+    collections::BTreeMap,
+    io::Cursor,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context as _, Result, anyhow};
+use futures::future::try_join_all;
+use kiln_client::{Client, Error, JobRequest};
+use kiln_files::{LocalFiles, LocalPath};
+use kiln_python::Project;
+use kiln_store::{Piece, Stored};
+use kiln_types::{Handle, Object, Outcome, Param};
+use serde::Deserialize;
+
+use crate::{errors::DetailedError, objects::upload_progress};
+
+/// The task in `sdk/python/kiln/_main.py` that answers with [`PythonTask`]s. It has no capability.
+const DECLARE: &str = r#"{"name": "kiln._main.declare", "time_ms": 30000}"#;
+
+const START_BATCH: &str = "from kiln._runner import main\nmain()\n";
+
+/// A script that has been read, and the interpreter that will run it.
+pub struct Script {
+    project: Project,
+    interpreter: PathBuf,
+}
+
+/// A script that the cluster holds.
+pub struct StoredScript {
+    module: String,
+    interpreter: Object,
+    code: Object,
+}
+
+/// How to call one of a script's tasks.
+#[derive(Deserialize)]
+pub struct PythonTask {
+    pub declaration: String,
+    pub params: Vec<Param>,
+    /// The parameters after these have defaults.
+    pub required_count: usize,
+}
+
+enum Part {
+    Bytes(Vec<u8>),
+    Stored(Object),
+}
+
+impl Script {
+    /// Builds the interpreter first, if this machine has none.
+    pub fn of(project: Project) -> Result<Self> {
+        Ok(Self { project, interpreter: kiln_python::interpreter()? })
+    }
+
+    pub fn has_images(&self) -> bool {
+        !self.project.images.is_empty()
+    }
+
+    pub async fn store(self, client: &Client) -> Result<StoredScript> {
+        let Self { project: Project { module, files, images }, interpreter } = self;
+        let code = async {
+            let images = try_join_all(images.into_iter().map(async |(name, image)| {
+                let stored = image::object(client, image).await;
+                let stored = stored.with_context(|| format!("cannot make the image `{name}`"))?;
+                anyhow::Ok((Path::new(".kiln/images").join(name), Part::Stored(stored)))
+            }));
+            let sdk = kiln_python::sdk_files()
+                .map(|(name, contents)| (Path::new(".kiln/sdk/kiln").join(name), contents.into()));
+            let start = (".kiln/sdk/__main__.py".into(), START_BATCH.into());
+            let files = files
+                .into_iter()
+                .chain(sdk)
+                .chain([start])
+                .map(|(path, it)| (path, Part::Bytes(it)));
+            store_tree(client, &format!("code of {module}.py"), files.chain(images.await?)).await
+        };
+        let interpreter = store_installed(client, "Python's interpreter", &interpreter);
+        let (interpreter, code) = tokio::try_join!(interpreter, code)?;
+        Ok(StoredScript { module, interpreter: interpreter.object, code })
+    }
+}
+
+impl StoredScript {
+    pub fn interpreter(&self) -> Handle {
+        self.interpreter.handle
+    }
+
+    pub async fn task(&self, client: &Client, name: &str) -> Result<PythonTask> {
+        let mut tasks = self.tasks(client, Some(name)).await?;
+        tasks.remove(name).with_context(|| format!("the script did not declare `{name}`"))
+    }
+
+    /// Imports the script in a job of its own, since this machine may have no Python, and only
+    /// running a script tells what its decorators declare.
+    async fn tasks(
+        &self,
+        client: &Client,
+        only: Option<&str>,
+    ) -> Result<BTreeMap<String, PythonTask>> {
+        let job = JobRequest::new(self.interpreter(), DECLARE, &(&self.module, only))?;
+        let id = client.submit(&self.with_code(job)).await?;
+        let joined = client.join(id.root()).await?;
+        // It is of no use in the list of jobs, but does no harm there either.
+        _ = client.delete(id).await;
+        let Outcome::Failed(failure) = &joined.outcome else { return Ok(joined.value()?) };
+        let frames = failure.backtrace.iter().map(|frame| format!("\n    at {frame}"));
+        let details = Some(frames.collect::<String>()).filter(|it| !it.is_empty());
+        let error = joined.payload().expect_err("it failed");
+        let fields = serde_json::json!({ "backtrace": failure.backtrace });
+        Err(anyhow!(DetailedError { error, fields, details }))
+    }
+
+    /// Adds the script's files to a job, where an interpreter expects them.
+    pub fn with_code(&self, mut job: JobRequest) -> JobRequest {
+        job.args.objects.push(self.code.handle.into());
+        job
+    }
+
+    /// Stores the tree that `PythonScript` in `sdk/python.rs` reads, for a Rust task to call.
+    pub async fn bundle(self, client: &Client) -> Result<Object> {
+        let tasks = self.tasks(client, None).await?.into_iter();
+        let tasks =
+            tasks.map(|(name, it)| (format!("tasks/{name}"), Part::Bytes(it.declaration.into())));
+        let parts = [("interpreter", self.interpreter), ("code", self.code)];
+        let parts = parts.map(|(name, object)| (name.into(), Part::Stored(object)));
+        let parts = tasks.chain(parts).map(|(path, part)| (path.into(), part));
+        store_tree(client, &format!("{}.py", self.module), parts).await
+    }
+}
+
+/// Stores what is in Kiln's own cache, which no `.kilnignore` above it is about.
+async fn store_installed(client: &Client, label: &str, path: &Path) -> Result<Stored> {
+    let local =
+        LocalPath { honours_ignore_files: false, is_installed: true, ..client.local_path(path) };
+    let files = LocalFiles::new(&client.store().labelled(label));
+    Ok(files.put_path(local, upload_progress()).await.map_err(Error::from)?)
+}
+
+async fn store_tree(
+    client: &Client,
+    label: &str,
+    parts: impl Iterator<Item = (PathBuf, Part)>,
+) -> Result<Object> {
+    let start = |name: String| Piece::StartFolder { name };
+    let (mut pieces, mut open) = (vec![start(String::new())], Vec::<String>::new());
+    // Paths are ordered by their names, and not by their text, which is the order that a tree has.
+    for (path, part) in BTreeMap::from_iter(parts) {
+        let mut folders = Vec::from_iter(path.iter().map(|it| it.to_string_lossy().into_owned()));
+        let name = folders.pop().expect("each path has a name");
+        let shared_count = open.iter().zip(&folders).take_while(|(a, b)| a == b).count();
+        pieces.extend((shared_count..open.len()).map(|_| Piece::EndFolder));
+        pieces.extend(folders[shared_count..].iter().cloned().map(start));
+        open = folders;
+        pieces.push(match part {
+            Part::Bytes(it) => {
+                Piece::File { name, executable: false, bytes: Box::new(Cursor::new(it)) }
+            }
+            Part::Stored(object) => Piece::Stored { name, executable: false, object },
+        });
+    }
+    pieces.extend((0..=open.len()).map(|_| Piece::EndFolder));
+    let store = client.store().labelled(label);
+    Ok(store.put_items(pieces.into_iter().map(Ok), |_| ()).await.map_err(Error::from)?.object)
+}

@@ -1,0 +1,141 @@
+//! The images in which native tasks run: what `pyproject.toml` says of them, and making their folders.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+};
+
+use anyhow::{Context as _, Result, bail, ensure};
+use serde::Deserialize;
+
+const SCRIPT: &str = include_str!("../image.py");
+const SETTINGS_FILE: &str = "pyproject.toml";
+
+/// One table `[tool.kiln.images.NAME]`. It has one of `lock`, `venv` and `handle`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Image {
+    /// A `uv.lock`, or a file of requirements for pip.
+    pub lock: Option<PathBuf>,
+    /// A virtual environment.
+    pub venv: Option<PathBuf>,
+    /// A stored image that has `python3` on its `PATH`.
+    pub handle: Option<String>,
+    /// The Python that a lock file's packages are installed for. Default: `python3`.
+    pub python: Option<PathBuf>,
+    /// Other programs of this machine to put on the image's `PATH`.
+    #[serde(default)]
+    pub programs: Vec<String>,
+    /// The folder at which its relative paths start.
+    #[serde(skip)]
+    pub folder: PathBuf,
+}
+
+#[derive(Default, Deserialize)]
+struct Settings {
+    #[serde(default)]
+    tool: Tools,
+}
+
+#[derive(Default, Deserialize)]
+struct Tools {
+    kiln: Option<KilnSettings>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct KilnSettings {
+    #[serde(default)]
+    images: BTreeMap<String, Image>,
+}
+
+/// The images of the nearest `pyproject.toml` that has a `[tool.kiln]`, in `folder` or above it.
+pub(crate) fn declared(folder: &Path) -> Result<BTreeMap<String, Image>> {
+    for folder in folder.ancestors() {
+        let path = folder.join(SETTINGS_FILE);
+        if !path.is_file() {
+            continue;
+        }
+        let read = || anyhow::Ok(toml::from_str::<Settings>(&fs::read_to_string(&path)?)?);
+        let settings = read().with_context(|| format!("cannot read {}", path.display()))?;
+        let Some(KilnSettings { mut images }) = settings.tool.kiln else { continue };
+        for (name, image) in &mut images {
+            image.folder = folder.into();
+            image
+                .check(name)
+                .with_context(|| format!("the image `{name}` in {}", path.display()))?;
+        }
+        return Ok(images);
+    }
+    Ok(BTreeMap::new())
+}
+
+impl Image {
+    fn check(&self, name: &str) -> Result<()> {
+        let is_plain = |it: char| it.is_alphanumeric() || "-_".contains(it);
+        ensure!(
+            !name.is_empty() && name.chars().all(is_plain),
+            "name it with letters, digits, - and _"
+        );
+        let sources = [self.lock.is_some(), self.venv.is_some(), self.handle.is_some()];
+        ensure!(
+            sources.iter().filter(|it| **it).count() == 1,
+            "give it one of `lock`, `venv` and `handle`"
+        );
+        ensure!(self.python.is_none() || self.lock.is_some(), "`python` goes only with `lock`");
+        ensure!(
+            self.programs.is_empty() || self.handle.is_none(),
+            "`programs` cannot add to a `handle`"
+        );
+        Ok(())
+    }
+
+    /// Its root file system, which is made only if something has changed since the last time.
+    pub fn make(&self) -> Result<PathBuf> {
+        let python = match (&self.venv, &self.python) {
+            (Some(venv), _) => {
+                let venv = self.folder.join(venv);
+                let is_venv = venv.join("pyvenv.cfg").is_file();
+                ensure!(is_venv, "{} is not a virtual environment", venv.display());
+                venv.join("bin/python")
+            }
+            (_, Some(path)) if path.components().count() > 1 => self.folder.join(path),
+            (_, name) => name.clone().unwrap_or("python3".into()),
+        };
+        let mut command = Command::new(&python);
+        command.current_dir(&self.folder).stdin(Stdio::null()).stderr(Stdio::inherit());
+        command.args(["-I", "-c", "import sys; exec(RECIPE := sys.argv.pop(1))", SCRIPT]);
+        command.arg(kiln_toolchain::steps::cache_folder("python-images")?);
+        if let Some(lock) = self.lock.as_ref().map(|it| self.folder.join(it)) {
+            ensure!(lock.is_file(), "there is no file {}", lock.display());
+            command.arg("--lock").arg(lock);
+        }
+        command.args(self.programs.iter().flat_map(|it| ["--program", it]));
+        let ended = command.output().with_context(|| format!("cannot run {}", python.display()))?;
+        let printed = String::from_utf8_lossy(&ended.stdout);
+        match (ended.status.success(), printed.trim_end()) {
+            (true, printed) => Ok(printed.lines().last().unwrap_or_default().into()),
+            (false, "") => bail!("{} ended with {}", python.display(), ended.status),
+            (false, why) => bail!("{why}"),
+        }
+    }
+}
+
+#[test]
+fn settings_are_found_above_the_script_and_a_slip_in_them_is_named() {
+    let top = tempfile::tempdir().unwrap();
+    let folder = top.path().join("tools");
+    fs::create_dir(&folder).unwrap();
+    fs::write(folder.join(SETTINGS_FILE), "[tool.ruff]\n").unwrap();
+    let read = |table: &str| {
+        let text = format!("\u{feff}[tool.kiln.images.art]\r\n{table}\r\n");
+        fs::write(top.path().join(SETTINGS_FILE), text).unwrap();
+        declared(&folder).map_err(|error| format!("{error:#}"))
+    };
+    let art = Image { venv: Some(".venv".into()), folder: top.path().into(), ..Image::default() };
+    assert_eq!(read("venv = '.venv'").unwrap(), [("art".into(), art)].into());
+    assert!(read("lokc = 'a'").unwrap_err().contains("unknown field `lokc`"));
+    assert!(read("lock = 'a'\nvenv = 'b'").unwrap_err().contains("one of `lock`"));
+}

@@ -1,0 +1,194 @@
+"""Calls a native task: gathers items into batches, and starts a command for each. `_runner` is the other end.
+
+A batch succeeds even if some of its items fail, so that the others' results are reused. But a failure
+may be bad luck, and is never reused. So the failed items run again in a *strict* batch, which fails if
+any of them does. A batch that crashes is halved until the item that crashed it is alone.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import hashlib
+import sys
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from typing import Any
+
+from . import _project, _values, _wire
+from ._calls import Call
+from ._commands import Output, command_call, ending_of, image_named
+from ._errors import TaskError
+from ._objects import Blob, File, Object, Tree, kind_of
+from ._tasks import NativeFunction
+
+# This puts only the SDK's folder on `sys.path`, and runs its `__main__.py`.
+PYTHON = ["python3", "-Bs", f"{_project.MOUNT}/.kiln/sdk"]
+# With a fixed seed, a set has the same order in each run.
+ENV = {"HOME": "/tmp", "USER": "kiln", "PYTHONHASHSEED": "0", "PYTHONUTF8": "1"}
+# One item may be to blame for these, or fewer items may avoid them.
+CRASHES = ("memory_limit", "time_limit", "write_limit", "misuse", "oversized_arguments")
+NAMED_FAILURES = 10
+FORWARDED_BYTES = 4 << 10
+
+
+@dataclass(eq=False)
+class Item:
+    name: str | None
+    # The arguments, as `_values.send_native` gave them.
+    plain: list[Any]
+    result: Any = None
+    error: TaskError | None = None
+
+
+class Crash(TaskError):
+    """Python ended while it was working on an item."""
+
+
+def call_once(function: NativeFunction[Any], arguments: dict[str, Any]) -> Call[Any]:
+    plain = [_values.send_native(function.place(name), it, function.hint(name)) for name, it in arguments.items()]
+    first = next(iter(arguments.values()), None)
+    item = Item(first.path if isinstance(first, File) else None, plain)
+
+    def finish(output: Output) -> Any:
+        read_results(function, [item], output)
+        if item.error:
+            raise item.error
+        return item.result
+
+    return batch_call(function, [item], True, finish)
+
+
+async def call_for_each(
+    function: NativeFunction[Any],
+    values: Iterable[Any],
+    args: tuple[Any, ...],
+    keywords: dict[str, Any],
+    return_exceptions: bool,
+) -> list[Any]:
+    if isinstance(values, str | bytes | Object | File):
+        raise TypeError(f"`map` takes a list, such as `tree.glob('**/*.png')`, not one {type(values).__name__}")
+    if isinstance(values, Mapping):
+        if not all(isinstance(it, Blob) for it in values.values()):
+            raise TypeError("a dict for `map` has blobs by their paths, as `tree.files()` gives; otherwise pass a list")
+        values = [File(path, blob) for path, blob in values.items()]
+    (first, _), *others = function.bind((None, *args), keywords).items()
+    shared = [_values.send_native(function.place(name), it, function.hint(name)) for name, it in others]
+    place, hint = function.place(first), function.hint(first)
+    items, keyed = [], []
+    for index, value in enumerate(values):
+        plain = _values.send_native(place, value, hint)
+        items.append(Item(name_of(value, index), [plain, *shared]))
+        keyed.append((key_of(plain), items[-1]))
+    is_strict = function.settings["cache"] is False
+    async with asyncio.TaskGroup() as group:
+        for batch in batches(keyed, function.settings["batch"], 0):
+            group.create_task(settle(function, batch, is_strict))
+    errors = [it.error for it in items if it.error]
+    if errors and not return_exceptions:
+        raise summary(function, errors, len(items))
+    return [it.error or it.result for it in items]
+
+
+def name_of(value: Any, index: int) -> str:
+    if isinstance(value, File):
+        return value.path
+    return f"item {index}" if isinstance(value, Object) else f"item {index}, {value!r:.80}"
+
+
+def key_of(plain: Any) -> int:
+    """A number for an item that stays the same when a file in it is edited."""
+
+    def steady(it: Any) -> Any:
+        if isinstance(it, _wire.Mounted):
+            return it.name or str(it.object)
+        return [steady(part) for part in it] if isinstance(it, list | tuple) else it
+
+    return int.from_bytes(hashlib.sha1(repr(steady(plain)).encode()).digest()[:8])
+
+
+def batches(keyed: list[tuple[int, Item]], size: int, bit: int) -> list[list[Item]]:
+    """Halves the items by their keys' bits until each part is small enough. So a new item disturbs only its own part."""
+    if len(keyed) <= size or bit == 64:
+        items = [item for _, item in sorted(keyed, key=lambda it: it[0])]
+        return [items[at : at + size] for at in range(0, len(items), size)]
+    halves = [[it for it in keyed if it[0] >> bit & 1 == side] for side in (0, 1)]
+    return [batch for half in halves for batch in batches(half, size, bit + 1)]
+
+
+async def settle(function: NativeFunction[Any], items: list[Item], is_strict: bool) -> None:
+    """Gives each item its result or its error."""
+    is_strict = is_strict or len(items) == 1
+    try:
+        await batch_call(function, items, is_strict, lambda output: read_results(function, items, output))
+    except TaskError as error:
+        if len(items) > 1 and (isinstance(error, Crash) or error.code in CRASHES):
+            middle = len(items) // 2
+            await asyncio.gather(*(settle(function, it, is_strict) for it in (items[:middle], items[middle:])))
+        else:
+            for item in items:
+                item.error = TaskError(function.name, error.code, error.message, error.backtrace, item.name)
+        return
+    if not is_strict and (failed := [it for it in items if it.error]):
+        await settle(function, failed, True)
+
+
+def batch_call(function: NativeFunction[Any], items: list[Item], is_strict: bool, finish: Any) -> Call[Any]:
+    mounts: dict[str, Object] = {}
+    numbers: dict[Any, int] = {}
+
+    def placed(plain: Any, index: int) -> Any:
+        """A file goes at its own path in the item's folder, unless another has that path."""
+        if isinstance(plain, _wire.Mounted):
+            path = f"/in/{index}/{plain.name}"
+            if plain.name is None or mounts.get(path, plain.object)._id != plain.object._id:
+                path = f"/in/with/{numbers.setdefault((plain.object._id, plain.name), len(numbers))}"
+                path += f"/{plain.name}" if plain.name else ""
+            mounts[path] = plain.object
+            return _wire.Mounted(plain.object, plain.name, path)
+        return type(plain)(placed(it, index) for it in plain) if isinstance(plain, list | tuple) else plain
+
+    request = [function.name, is_strict, [placed(item.plain, index) for index, item in enumerate(items)]]
+    stdin = Blob.from_bytes(_wire.encode(request)[0])
+    if _project.code is not None:
+        mounts[_project.MOUNT] = Tree._held(_project.code)
+    image, item = image_named(function.settings["image"]), items[0].name if len(items) == 1 else None
+    # These are only for lists of tasks. An item's index is not among them, since it may change.
+    names = [it.name for it in _wire.mounted_in(items[0].plain) if it.name][:1]
+    words = [*PYTHON, *names, f"({len(items)} items)"] if len(items) > 1 else [*PYTHON, *names]
+    return command_call(function.name, image, words, ENV, stdin, mounts, function.settings, finish, item)
+
+
+def read_results(function: NativeFunction[Any], items: list[Item], output: Output) -> None:
+    out = output.files.find("out")
+    made = dict(out._entries()) if isinstance(out, Tree) else None
+    results = (made or {}).get("results")
+    if made is None or not isinstance(results, Blob):
+        # The runner makes `out` only once it has imported the task.
+        kind = TaskError if made is None else Crash
+        raise kind(function.name, "error", ending_of(output), [], items[0].name if len(items) == 1 else None)
+    forward(output)
+    place, hint = function.place("return"), function.hint_for_caller("return")
+    failure, outcomes = _wire.decode((results.read_bytes(), [], []))
+    if failure:
+        raise TaskError(function.name, "error", failure[0], failure[1:])
+    for item, (lines, value, names) in zip(items, outcomes, strict=True):
+        item.error = TaskError(function.name, "error", lines[0], lines[1:], item.name) if lines else None
+        if not lines:
+            objects = [kind_of(made[name]) for name in names]
+            item.result = _values.receive(place, _wire.decode((value, objects, [])), hint)
+
+
+def forward(output: Output) -> None:
+    """Copies the start of what a batch printed to the caller's log."""
+    for stream in (output.stdout, output.stderr):
+        if text := stream.read_bytes(0, FORWARDED_BYTES):
+            print(text.decode(errors="replace").rstrip("\n"), file=sys.stderr)
+
+
+def summary(function: NativeFunction[Any], errors: list[TaskError], total: int) -> TaskError:
+    first, *rest = errors
+    if not rest:
+        return first
+    names = ", ".join(str(it.item) for it in rest[:NAMED_FAILURES]) + (", ..." if rest[NAMED_FAILURES:] else "")
+    message = f"{first.message}\n{len(errors)} of {total} items failed; the others are {names}"
+    return TaskError(function.name, first.code, message, first.backtrace, first.item)

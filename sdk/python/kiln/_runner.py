@@ -1,0 +1,96 @@
+"""Runs one batch of a native task, in the user's own Python. `_native` is the other end.
+
+The request is on standard input, and the inputs are under `/in`. It leaves the objects in each item's
+result under `/out`, and the values and errors in `/out/results`.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import faulthandler
+import os
+import sys
+from pathlib import Path
+from typing import Any
+
+from . import _project, _values, _wire
+from ._errors import report
+from ._objects import Object, Tree
+from ._tasks import NativeFunction
+
+
+def main() -> None:
+    # A crash in a package then shows the Python lines that led to it.
+    faulthandler.enable()
+    _project.install()
+    del sys.argv[1:]
+    sys.exit(run_batch(sys.stdin.buffer.read(), ""))
+
+
+def run_batch(request: bytes, root: str) -> int:
+    """Gives the exit code. `root` is a folder that stands for `/`, or is empty."""
+    name, is_strict, items = _wire.decode((request, [], []))
+    failure, outcomes = None, []
+    try:
+        function = _project.defined(name)
+        if not isinstance(function, NativeFunction):
+            raise LookupError(f"`{name}` is not a function under `@kiln.task(image=...)`")
+    except BaseException as error:
+        failure = report(error)
+    os.mkdir(f"{root}/out")
+    if failure is None:
+        assert isinstance(function, NativeFunction)
+        outcomes = [run_item(function, index, plain, root) for index, plain in enumerate(items)]
+    Path(f"{root}/out/results").write_bytes(_wire.encode([failure, outcomes])[0])
+    return int(bool(failure or is_strict and any(lines for lines, *_ in outcomes)))
+
+
+def run_item(function: NativeFunction[Any], index: int, plain: list[Any], root: str) -> list[Any]:
+    """Gives the lines of its error, or else its encoded result and the names of the objects in that."""
+    folder, out = f"{root}/in/{index}", f"{root}/out/{index}"
+    try:
+        mounted = _wire.mounted_in(plain)
+        for it in mounted:
+            it.open(root, folder)
+        os.chdir(folder if mounted and os.path.isdir(folder) else root or "/tmp")
+        bound = function.whole_signature.bind_partial()
+        for name, it in zip(function.signature.parameters, plain, strict=True):
+            bound.arguments[name] = _values.receive(function.place(name), it, function.hint(name))
+        # So `out / png.with_suffix(".dds")` can be written at once.
+        prepared = {os.path.dirname(it.name) for it in mounted if it.name and function.out} - {""}
+        if function.out:
+            bound.arguments[function.out] = Path(out)
+            os.mkdir(out)
+            for path in prepared:
+                os.makedirs(f"{out}/{path}", exist_ok=True)
+        result = function.function(*bound.args, **bound.kwargs)
+        remove_if_empty(out, prepared)
+        return [None, *store(function, result, out)]
+    except KeyboardInterrupt:
+        raise
+    except BaseException as error:
+        return [report(error), None, None]
+
+
+def remove_if_empty(out: str, folders: set[str]) -> None:
+    for path in sorted(folders, reverse=True):
+        with contextlib.suppress(OSError):
+            while path:
+                os.rmdir(f"{out}/{path}")
+                path = os.path.dirname(path)
+
+
+def store(function: NativeFunction[Any], result: Any, out: str) -> tuple[bytes, list[str]]:
+    if function.gives_out:
+        if result is not None:
+            raise TypeError(
+                f"`{function.name}` returned a value, and its callers get its `kiln.Out` folder; to give them both, "
+                "add a type hint such as `-> tuple[int, kiln.Tree]`, and return `kiln.Tree.from_path(out)` too"
+            )
+        return _wire.encode(Tree._held(out))[0], [os.path.basename(out)]
+    plain = _values.send(function.place("return"), result, function.hint("return"))
+    value, ids, _ = _wire.encode(plain)
+    names = [f"{os.path.basename(out)}.{number}" for number in range(len(ids))]
+    for name, id in zip(names, ids, strict=True):
+        Object._held(id).download(f"{os.path.dirname(out)}/{name}")
+    return value, names

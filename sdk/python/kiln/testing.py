@@ -1,0 +1,229 @@
+"""Runs a pipeline in this process, as under pytest, with no cluster.
+
+    def test_build():
+        assert "stone.dds" in kiln.testing.run(build, Path("tests/art"))
+
+Values are encoded and capabilities are checked as on a cluster. Native tasks run here too, in the same
+batches, so the packages that they import must be installed. Time passes only when all tasks are waiting,
+so an hour's timeout takes no time. Nothing is reused, and no limit on memory or time applies.
+"""
+
+from __future__ import annotations
+
+import asyncio
+import contextvars
+import itertools
+import json
+import os
+import tempfile
+from dataclasses import dataclass, field
+from typing import Any, TypeVar
+
+from . import _host, _outside, _project, _wire
+from ._client import arguments_from_outside, project_of
+from ._errors import TaskError, report
+from ._loop import new_loop
+from ._native import PYTHON
+from ._objects import Blob, Tree
+from ._runner import run_batch
+from ._tasks import CAPS, Function
+
+__all__ = ["run"]
+
+T = TypeVar("T")
+MAX_PAYLOAD_BYTES = 64 << 10
+HANDLE_BYTES = 48
+
+
+def run(function: Function[T], /, *args: Any, published: dict[str, Blob | Tree] | None = None, **keywords: Any) -> T:
+    """Runs a task and all below it, and gives its result or raises `TaskError`.
+
+    Give a `Path` for a parameter that is a `Blob` or a `Tree`. What the job publishes is put in `published`.
+    """
+    if not isinstance(function, Function):
+        raise TypeError("`run` takes a function under `@kiln.task`, and then its arguments, as in `run(build, art)`")
+    sent = function.encode(arguments_from_outside(function, args, keywords))
+    job = Job()
+
+    async def submit() -> T:
+        from ._calls import Call
+
+        return await Call(function.name, (json.dumps(function.declaration), sent), function.decode)
+
+    context = contextvars.copy_context()
+    context.run(_outside.attempt.set, Attempt(job, "the test", set(CAPS), set(CAPS)))
+    former_root, _project.root = _project.root, os.path.dirname(function.function.__code__.co_filename)
+    if function.file_version:
+        _project.root = str(project_of(function)[0])
+    # A notebook's own loop is running already.
+    outer_loop = asyncio._get_running_loop()
+    asyncio._set_running_loop(None)
+    try:
+        result: T = context.run(new_loop().run_until_complete, submit())
+    except TaskError as error:
+        raise error.with_traceback(None) from None
+    finally:
+        asyncio._set_running_loop(outer_loop)
+        _project.root = former_root
+    if published is not None:
+        published.update(job.published)
+    return result
+
+
+@dataclass
+class Job:
+    """All tasks share one event loop. So these are the ends and the timers of all of them."""
+
+    now_ns: int = 0
+    ids: itertools.count[int] = field(default_factory=itertools.count)
+    ends: list[tuple[int, _host.Received | None, _host.Failure | None]] = field(default_factory=list)
+    timers: dict[int, int] = field(default_factory=dict)
+    running: dict[int, asyncio.Task[_host.Received]] = field(default_factory=dict)
+    published: dict[str, Blob | Tree] = field(default_factory=dict)
+
+
+class Failed(BaseException):
+    """Ends a task, which cannot catch it on a cluster. Its arguments are a code and a message."""
+
+
+@dataclass
+class Attempt:
+    """What `_outside` asks for the calls that only a task can make."""
+
+    job: Job
+    name: str
+    caps: set[str]
+    grantable: set[str]
+    children: list[int] = field(default_factory=list)
+    published: dict[str, Blob | Tree] = field(default_factory=dict)
+
+    def need(self, cap: str, call: str) -> None:
+        if cap not in self.caps:
+            raise Failed(
+                "denied",
+                f"`{self.name}` called `{call}`, which needs the `{cap}` capability; add it to the task's `caps`",
+            )
+
+    def spawn(self, entrypoint: str, args: _host.Sent, module: _host.Id | None = None, *options: Any) -> int:
+        self.need("spawn", "spawn")
+        if (size := size_of(args)) > MAX_PAYLOAD_BYTES:
+            raise _host.Refused(
+                "oversized_arguments", f"the arguments take {size} bytes, and the limit is {MAX_PAYLOAD_BYTES}", []
+            )
+        if module is None:
+            declared = json.loads(entrypoint)
+        elif _wire.decode(received(args))[0][: len(PYTHON)] == PYTHON:
+            declared = {"name": entrypoint, "caps": ["read", "write", "native"], "retries": options[3]}
+        else:
+            raise _host.Refused(
+                "bad_module", "`kiln.testing` runs only Python tasks; replace this call in the test", []
+            )
+        grantable = {*declared["caps"], *declared.get("grants", [])}
+        for cap in sorted(grantable - self.grantable):
+            raise _host.Refused(
+                "missing_capability",
+                f"`{declared['name']}` needs the `{cap}` capability; add it to the `grants` of `{self.name}`",
+                [],
+            )
+        if declared.get("cache") and "publish" in grantable:
+            raise _host.Refused("cached_publisher", f"`{declared['name']}` may publish, so it cannot be cached", [])
+        id = next(self.job.ids)
+        child = Attempt(self.job, declared["name"], set(declared["caps"]), grantable)
+        steps = child.run(received(args), module is not None, declared.get("retries", 0))
+        self.job.running[id] = asyncio.create_task(steps)
+        self.job.running[id].add_done_callback(lambda task: self.on_end(id, task))
+        self.children.append(id)
+        return id
+
+    async def run(self, args: _host.Received, is_native: bool, retries: int) -> _host.Received:
+        _outside.attempt.set(self)
+        while True:
+            try:
+                if is_native:
+                    return received(contextvars.Context().run(run_command, args))
+                function = _project.defined(self.name)
+                assert isinstance(function, Function)
+                result = await function.run(_wire.decode(args))
+                if (size := size_of(result)) > MAX_PAYLOAD_BYTES:
+                    raise Failed(
+                        "misuse",
+                        f"the result takes {size} bytes and the limit is {MAX_PAYLOAD_BYTES}; write it to a blob",
+                    )
+                self.job.published |= self.published
+                return received(result)
+            except (Exception, Failed, SystemExit) as error:
+                if (retries := retries - 1) < 0:
+                    message, *frames = report(error)
+                    raise _host.Refused(
+                        *(error.args if isinstance(error, Failed) else ("error", message)), frames
+                    ) from None
+            finally:
+                while self.children:
+                    self.stop(self.children.pop())
+
+    def on_end(self, id: int, task: asyncio.Task[_host.Received]) -> None:
+        del self.job.running[id]
+        if task.cancelled():
+            self.job.ends.append((id, None, ("cancelled", "cancelled", [])))
+        elif error := task.exception():
+            self.job.ends.append((id, None, error.args))
+        else:
+            self.job.ends.append((id, task.result(), None))
+
+    def stop(self, id: int) -> None:
+        if id in self.job.running:
+            self.job.running[id].cancel()
+
+    def cancel(self, id: int) -> None:
+        self.job.timers.pop(id, None)
+        self.stop(id)
+
+    def wait(self, timeout_ns: int | None) -> list[tuple[int, _host.Received | None, _host.Failure | None]]:
+        job = self.job
+        if job.ends:
+            return [job.ends.pop(0)]
+        if timeout_ns is not None:
+            return []
+        if not job.timers:
+            raise RuntimeError("a task would wait for ever: it awaits no child and no timer")
+        id = min(job.timers, key=job.timers.__getitem__)
+        job.now_ns = job.timers.pop(id)
+        return [(id, None, None)]
+
+    def start_timer(self, duration_ns: int) -> int:
+        self.need("clock", "start_timer")
+        id = next(self.job.ids)
+        self.job.timers[id] = self.job.now_ns + duration_ns
+        return id
+
+    def monotonic_ns(self) -> int:
+        self.need("clock", "monotonic_ns")
+        return self.job.now_ns
+
+    def publish(self, name: str, held: _host.Id) -> None:
+        self.need("publish", "publish")
+        self.published[name] = (Blob, Tree)[held.is_tree]._held(held)
+
+
+def size_of(sent: _host.Sent) -> int:
+    return len(sent[0]) + HANDLE_BYTES * len(sent[1])
+
+
+def received(sent: _host.Sent) -> _host.Received:
+    return sent[0], [(it, it.is_tree) for it in sent[1]], []
+
+
+def run_command(args: _host.Received) -> _host.Sent:
+    """Runs a batch of a native task, in a temporary folder that stands for its root."""
+    _, _, stdin, mounts, *_ = _wire.decode(args)
+    former_folder = os.getcwd()
+    with tempfile.TemporaryDirectory() as root:
+        for path, it in mounts:
+            os.makedirs(os.path.dirname(root + path), exist_ok=True)
+            it.download(root + path)
+        try:
+            code = run_batch(stdin.read_bytes(), root)
+        finally:
+            os.chdir(former_folder)
+        files, empty = Tree.from_paths({"out": Tree.from_path(f"{root}/out")}), Blob.from_bytes(b"")
+    return _wire.encode(_wire.Map([("code", code), ("stdout", empty), ("stderr", empty), ("files", files)]))
