@@ -1,8 +1,17 @@
-//! `cargo xtask dist`: an archive of all that a node or a client needs.
+//! `cargo xtask dist`: an archive of all that a node or a client needs, and a wheel of the same for Python.
 
-use std::{env::consts, fs, io, path::Path, process::Command};
+use std::{
+    env::consts,
+    fs,
+    io::{self, Write},
+    path::Path,
+    process::Command,
+};
 
-use crate::{Result, build, root, step::run};
+use crate::{Result, build, root, step::run, tools};
+
+/// The wheel's name. Another project has `kiln` on PyPI.
+const DISTRIBUTION: &str = "kiln-farm";
 
 /// Where each shell looks for completions, below a prefix such as `/usr/local`.
 const COMPLETIONS: [(&str, &str); 3] = [
@@ -34,10 +43,49 @@ pub fn dist() -> Result {
         let file = create(&prefix.join(path))?;
         run(Command::new(prefix.join("bin/kiln")).args(["completions", shell]).stdout(file))?;
     }
+    run(Command::new(prefix.join("bin/kiln")).args(["python-client", "install"]).arg(&prefix))?;
     let flags = ["--create", "--gzip", "--owner=0", "--group=0", "--mode=a+rX,go-w", &name];
-    run(Command::new("tar").current_dir(staging).args(flags).stdout(create(&archive)?))?;
+    run(Command::new("tar").current_dir(&staging).args(flags).stdout(create(&archive)?))?;
     println!("{}", archive.display());
-    Ok(())
+    wheel(&prefix, &staging.join("wheel"))
+}
+
+/// pip puts the wheel's program and interpreter where the archive has them in `prefix`.
+fn wheel(prefix: &Path, folder: &Path) -> Result {
+    let version = env!("CARGO_PKG_VERSION");
+    let inside = |ending: &str| {
+        folder.join(format!("{}-{version}.{ending}", DISTRIBUTION.replace('-', "_")))
+    };
+    run(Command::new("rm").arg("-rf").arg(folder))?;
+    let copy = |source: &Path, to: &Path| {
+        fs::create_dir_all(to).map_err(about(to))?;
+        run(Command::new("cp").arg("-r").arg(source).arg(to))
+    };
+    copy(&root().join("sdk/python/kiln"), folder)?;
+    run(Command::new("rm").arg("-rf").arg(folder.join("kiln/__pycache__")))?;
+    copy(&prefix.join("bin/kiln"), &inside("data/scripts"))?;
+    copy(&prefix.join("share/kiln"), &inside("data/data/share"))?;
+
+    // The program needs no newer C library than the one that it was built with.
+    let libc = Command::new("getconf")
+        .arg("GNU_LIBC_VERSION")
+        .output()
+        .map_err(about("getconf".as_ref()))?;
+    let libc = String::from_utf8_lossy(&libc.stdout).trim().replace("glibc ", "").replace('.', "_");
+    let guide = root().join("docs/python-guide.md");
+    let guide = fs::read_to_string(&guide).map_err(about(&guide))?;
+    let metadata = format!(
+        "Metadata-Version: 2.1\nName: {DISTRIBUTION}\nVersion: {version}\n\
+         Summary: Runs Python pipelines across a build farm\nRequires-Python: >=3.11\n\
+         Classifier: Typing :: Typed\nDescription-Content-Type: text/markdown\n\n{guide}"
+    );
+    let tag = format!("py3-none-manylinux_{libc}_{}", consts::ARCH);
+    let wheel =
+        format!("Wheel-Version: 1.0\nGenerator: xtask\nRoot-Is-Purelib: false\nTag: {tag}\n");
+    for (name, text) in [("dist-info/METADATA", metadata), ("dist-info/WHEEL", wheel)] {
+        create(&inside(name))?.write_all(text.as_bytes()).map_err(about(&inside(name)))?;
+    }
+    run(tools::wheel()?.args(["pack", "--dest-dir", "target/dist"]).arg(folder))
 }
 
 fn create(path: &Path) -> std::result::Result<fs::File, String> {

@@ -21,7 +21,7 @@ use step::run;
 
 const USAGE: &str = "usage: cargo xtask COMMAND
   build   leaves target/release/kiln ready to use
-  dist    leaves an archive of it, with the service file and completions, in target/dist
+  dist    leaves an archive of it, with the service file and completions, and a wheel in target/dist
   test    runs every lint and every test
   quick   runs each crate's own tests, which start no cluster; further flags go to nextest
   repeat  COUNT [nextest's flags]: runs the chosen tests COUNT times, and counts the failures of each

@@ -21,6 +21,7 @@ const NEXTEST: &str = "0.9.143";
 const DENY: &str = "0.22.3";
 const RUFF: &str = "0.17.5";
 const MYPY: &str = "2.5.0";
+const WHEEL: &str = "0.45.1";
 const GENERATORS: [&str; 3] = ["cmake==4.5.2", "meson==1.13.1", "ninja==1.13.2"];
 
 /// Fails unless this is the pinned compiler, since another has other lints.
@@ -67,6 +68,11 @@ pub fn ruff() -> std::result::Result<Command, String> {
 /// Gives the command that checks the Python's types.
 pub fn mypy() -> std::result::Result<Command, String> {
     python_tool("mypy", MYPY)
+}
+
+/// Gives the command that packs a wheel.
+pub fn wheel() -> std::result::Result<Command, String> {
+    python_tool("wheel", WHEEL)
 }
 
 fn python_tool(name: &str, version: &str) -> std::result::Result<Command, String> {
