@@ -10,6 +10,7 @@ mod lasting;
 mod lateness;
 mod ledger;
 mod pools;
+mod python;
 mod quotas;
 mod racks;
 mod relays;
@@ -104,6 +105,7 @@ pub fn all() -> Vec<Scenario> {
         quotas::all,
         cancel::all,
         crashes::all,
+        python::all,
     ]
     .iter()
     .flat_map(|all| all())
