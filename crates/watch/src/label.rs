@@ -18,12 +18,12 @@ pub fn label(call: &CallView) -> String {
     label.trim_end().replace(char::is_control, " ")
 }
 
-/// Formats the command line of a WASI command, or returns `None` if `bytes` are not a command's
-/// arguments. Those are an array of four or five values that begins with the command line and the
+/// Formats the command line of a command, or returns `None` if `bytes` are not a command's
+/// arguments. Those are an array of four to seven values that begins with the command line and the
 /// environment. A long command line loses its flags and then its start, since the end usually names
 /// the files.
 fn command_line(mut bytes: &[u8]) -> Option<String> {
-    decode::read_array_len(&mut bytes).ok().filter(|count| (4..=5).contains(count))?;
+    decode::read_array_len(&mut bytes).ok().filter(|count| (4..=7).contains(count))?;
     let mut words = Vec::new();
     for _ in 0..decode::read_array_len(&mut bytes).ok()? {
         if bytes.is_empty() {
