@@ -133,6 +133,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [box](box.md) | 8 nodes on one machine |
 | [thousand](thousand.md) | 1,000 nodes, and 10,000 on paper |
 | [format-9-timings](format-9-timings.md) | `kiln ninja`, native commands and the main job, timed in turn |
+| [crowding](crowding.md) | Handing back and moving attempts that wait for a slot |
 | [offers](offers.md) | Offering each free slot to one shard at a time |
 | [resting](resting.md) | Idle sessions rest |
 | [spawn-credit](spawn-credit.md) | Credit for spawns |

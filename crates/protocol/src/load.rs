@@ -15,7 +15,7 @@ pub struct FairShareRank {
     pub user: u64,
     /// Whether the job may take a slot from a heavier one: chiefly, if it is within its fair share.
     pub entitled: bool,
-    /// Whether its user is within their share, and has only a small part of the farm.
+    /// Whether all that its user has and waits for is within their share, and a small part of the farm.
     pub is_modest: bool,
 }
 

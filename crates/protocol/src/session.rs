@@ -84,6 +84,9 @@ pub enum NodeRequest {
     Load(LoadReport),
     /// All of the node's current problems. It is sent whenever they change.
     Problems(Vec<String>),
+    /// These attempts have begun, and have since waited for a slot for so long that they should move.
+    /// It is repeated with each renewal.
+    Stranded(Vec<AttemptId>),
 }
 
 /// A node's load, with a sequence number. Reports travel on both of a session's connections, so one
@@ -282,6 +285,9 @@ pub struct Start {
     /// Whether it has waited so long that it was sent whether or not the node has room. The node must
     /// not hand it back for want of a slot.
     pub is_overdue: bool,
+    /// Whether the leader knew that it would take a [modest](FairShareRank::is_modest) user's slot, and had
+    /// no better place for it.
+    pub may_suspend_modest: bool,
     /// How many attempts in a row have been evicted or handed back, since a child last ended.
     pub times_put_out: u8,
     /// How many turns at a node's memory have been too short for it.

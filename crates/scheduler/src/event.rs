@@ -48,7 +48,7 @@ pub enum SchedulerEvent<'a> {
     Recall { user: &'a str, tasks: &'a [TaskId] },
 
     /// A node has opened a session. `uptime` is how long its process has run. This event and the next
-    /// four come from `shard/leader/on_node.rs`.
+    /// six come from `shard/leader/on_node.rs`.
     NodeConnected { member: &'a RosterMember, uptime: Duration },
     /// A node's session has ended.
     NodeDisconnected(NodeId),
@@ -58,6 +58,8 @@ pub enum SchedulerEvent<'a> {
     Load { node: NodeId, load: NodeLoad },
     /// A node has listed all its parent tasks that are computing, and not just waiting for children.
     Computing { node: NodeId, parents: Vec<AttemptId> },
+    /// These attempts have waited long for a slot on the node, and should move if they can.
+    Stranded { node: NodeId, attempts: Vec<AttemptId> },
     /// A node has listed all the health checks that it now fails.
     FailedChecks { node: NodeId, failed: Vec<HealthCheck> },
     /// These nodes are about to be sent grants.

@@ -56,6 +56,8 @@ struct FarmNode {
     starts_sent: u64,
     /// The commands of several cores among the tasks that are on their way.
     wide: Vec<WideTask>,
+    /// Whether the last task that was placed here is meant to take a modest user's slot.
+    is_suspending_modest: bool,
 }
 
 struct WideTask {
@@ -107,8 +109,8 @@ impl Farm {
     pub(crate) fn add(&mut self, info: NodeInfo) {
         self.remove(info.node.id);
         self.slots += u64::from(info.slots);
-        let (load, wide) = Default::default();
-        let node = FarmNode { info, load, reserved: 0, starts_sent: 0, wide };
+        let (load, wide, is_suspending_modest) = Default::default();
+        let node = FarmNode { info, load, reserved: 0, starts_sent: 0, wide, is_suspending_modest };
         self.nodes.insert(node.info.node.id, node);
     }
 
@@ -269,6 +271,33 @@ impl Farm {
         self.hold(id)
     }
 
+    /// Holds a slot for a task that is stranded on `from`, until [`Self::release_reservation`]. It is a free
+    /// one, or else a modest user takes one from a user who is not. So one move cannot lead to many.
+    pub(crate) fn reserve_elsewhere(
+        &mut self,
+        waiting: &WaitingTask,
+        share_rank: &FairShareRank,
+        from: NodeId,
+    ) -> Option<NodeRef> {
+        let fits = |node: &FarmNode| {
+            let id = node.info.node.id;
+            let is_wanted = id != from && !waiting.avoided.contains(&id);
+            is_wanted && self.is_healthy(id) && node.suits(&waiting.needs)
+        };
+        let has_cores = |it: &FarmNode| it.free() >= waiting.cores.min(it.info.slots).max(1).into();
+        if let Some(id) = self.best(waiting, &self.by_free, |it| has_cores(it) && fits(it)) {
+            return self.hold(id);
+        }
+        let has_heavy = |it: &FarmNode| it.load.heaviest.is_some_and(|(job, _)| !job.is_modest);
+        let victim = || self.preemptible(share_rank, |it| has_heavy(it) && fits(it));
+        self.last_preempted = share_rank.is_modest.then(victim)??;
+        self.hold(self.last_preempted)
+    }
+
+    pub(crate) fn is_suspending_modest(&self, id: NodeId) -> bool {
+        self.nodes.get(&id).is_some_and(|node| node.is_suspending_modest)
+    }
+
     /// Reserves a place even if every node is full, until [`Self::release_reservation`]. Among those that
     /// are preferred, it takes the one with the shortest queue.
     pub(crate) fn reserve_busy(
@@ -346,7 +375,11 @@ impl Farm {
     }
 
     fn hold(&mut self, id: NodeId) -> Option<NodeRef> {
-        self.update(id, |node| node.reserved += 1);
+        self.update(id, |node| {
+            let is_modest = node.load.heaviest.is_some_and(|(job, _)| job.is_modest);
+            node.is_suspending_modest = node.free() <= 0 && is_modest;
+            node.reserved += 1;
+        });
         Some(self.nodes.get(&id)?.info.node)
     }
 

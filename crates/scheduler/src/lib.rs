@@ -12,7 +12,8 @@
 //!
 //! Start with `tasks`, which moves tasks through those stages. The one exception is in `early_assignment`,
 //! where a lone task is assigned while it is still in the first. `quarantine`, `stragglers` and
-//! `speculation` keep work away from sick and slow nodes, and `gossip` makes fair shares span all shards.
+//! `speculation` keep work away from sick and slow nodes, `moves` takes it off crowded ones, and `gossip`
+//! makes fair shares span all shards.
 //! `tests/scenarios.rs` shows which decisions follow from which events.
 
 mod adoption;
@@ -24,6 +25,7 @@ mod fairness;
 mod farm;
 mod gossip;
 mod length;
+mod moves;
 mod overdue;
 mod parents;
 mod pending_reason;
@@ -48,7 +50,7 @@ use std::{
 
 use kiln_ledger::Ledger;
 use kiln_protocol::session::FairShareRank;
-use kiln_types::{JobId, NodeId, ShardId, TaskId};
+use kiln_types::{AttemptId, JobId, NodeId, ShardId, TaskId};
 
 use crate::{
     adoption::Adoption,
@@ -86,6 +88,8 @@ pub struct Scheduler {
     assigning: HashSet<TaskId>,
     bids: Bids,
     overdue: Overdue,
+    /// The attempts that nodes have reported as stranded in this round.
+    stranded: Vec<(NodeId, AttemptId)>,
     parents: Parents,
     stragglers: Stragglers,
     quarantine: Quarantine,
@@ -114,6 +118,7 @@ impl Scheduler {
             assigning: HashSet::new(),
             bids: Bids::default(),
             overdue: Overdue::default(),
+            stranded: Vec::new(),
             parents: Parents::default(),
             stragglers: Stragglers::default(),
             quarantine: Quarantine::new(shard),
@@ -133,11 +138,7 @@ impl Scheduler {
         let Placement { farm, shares, .. } = &mut self.placement;
         match event {
             SchedulerEvent::Adopt => self.adopt_some(ledger, now, out),
-            SchedulerEvent::Schedule => {
-                self.assign(now, out);
-                self.assign_early(ledger, now, out);
-                self.reuse.start_searches(out);
-            }
+            SchedulerEvent::Schedule => self.schedule(ledger, now, out),
             SchedulerEvent::Tick { node_count } => {
                 self.quarantine.review_all(ledger, farm, now, out);
                 self.reuse.tick(now);
@@ -196,6 +197,9 @@ impl Scheduler {
             SchedulerEvent::Computing { node, parents } => {
                 self.parents.charge(ledger, shares, node, parents)
             }
+            SchedulerEvent::Stranded { node, attempts } => {
+                self.stranded.extend(attempts.into_iter().map(|attempt| (node, attempt)))
+            }
             SchedulerEvent::FailedChecks { node, failed } => {
                 self.quarantine.on_failed_checks(node, failed, now);
                 self.quarantine.review(ledger, farm, node, now, out);
@@ -203,6 +207,14 @@ impl Scheduler {
             SchedulerEvent::Granted(nodes) => self.bids.renew(&self.placement, nodes, now, out),
             SchedulerEvent::Gossip(gossip) => self.gossip.receive(shares, gossip, now),
         }
+    }
+
+    /// Ends a round of events. Waiting tasks get nodes first, and stranded ones get what is left.
+    fn schedule(&mut self, ledger: &Ledger, now: Instant, out: &mut Vec<Decision>) {
+        self.assign(now, out);
+        self.move_stranded(ledger, out);
+        self.assign_early(ledger, now, out);
+        self.reuse.start_searches(out);
     }
 
     /// Whether the task is in any of the three stages. It may not be in the ledger yet.

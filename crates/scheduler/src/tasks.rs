@@ -112,7 +112,11 @@ impl Scheduler {
         }
     }
 
-    fn begin_assigning(&mut self, placed: Vec<(TaskId, NodeRef)>, out: &mut Vec<Decision>) {
+    pub(crate) fn begin_assigning(
+        &mut self,
+        placed: Vec<(TaskId, NodeRef)>,
+        out: &mut Vec<Decision>,
+    ) {
         for &(task, _) in &placed {
             debug_assert!(!self.is_pending(task), "{task} is in two stages at once");
             self.assigning.insert(task);
@@ -152,6 +156,7 @@ impl Scheduler {
             suspicion: task.suspicion(),
             has_open_children: task.has_open_children(),
             is_overdue: self.overdue.placed.contains(&attempt.task),
+            may_suspend_modest: self.placement.farm.is_suspending_modest(node.id),
             times_put_out: task.times_put_out(),
             turns_outlasted: task.turns_outlasted(),
             displacement: task.displacement(),

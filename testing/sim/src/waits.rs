@@ -1,6 +1,7 @@
 //! On a healthy farm, no task waits where it need not. There are two invariants:
 //!
-//! - A task that is within its user's share runs promptly, whatever else is waiting.
+//! - A task that is within its user's share starts promptly, whatever else is waiting, and nearly always
+//!   keeps its slot. On a full farm, a few share one in time slices with another modest user.
 //! - No task waits while a slot is idle. One that has begun may wait for as long again as it has run,
 //!   since it would lose that work by moving.
 
@@ -23,8 +24,10 @@ use crate::{
     workload::{client, guest::SimRunner, studio::Demand},
 };
 
-/// The most that an everyday job's compile may wait, in all, from its spawn to its end.
-const MAX_EVERYDAY_WAIT: Duration = Duration::from_millis(1_000);
+/// Each compile of an everyday job has a slot within this long of its spawn, besides its own fetching.
+const EVERYDAY_STARTS_WITHIN: Duration = Duration::from_millis(1_000);
+/// Nine in ten of them wait for no longer than this in all, from their spawn to their end.
+const USUAL_EVERYDAY_WAIT: Duration = Duration::from_millis(400);
 /// The most that a task may wait beside one idle slot. A leader that has no backlog hears of a free slot
 /// only with its node's next renewal, which may take a second.
 const MAX_WAIT_BESIDE_IDLE_SLOT: Duration = Duration::from_millis(1_500);
@@ -39,7 +42,9 @@ pub(crate) struct Waits {
     /// How many attempts are fetching or computing on each machine.
     busy: BTreeMap<Machine, u32>,
     /// How long each compile of an everyday job has waited.
-    everyday_waits: Vec<(Duration, TaskId)>,
+    everyday_waits: Vec<Duration>,
+    /// The longest that one of them has waited to start.
+    slowest_start: Option<(Duration, TaskId)>,
 }
 
 #[derive(Default)]
@@ -48,20 +53,37 @@ struct Compile {
     /// When it was last at work.
     stopped_at: Duration,
     working_count: u32,
+    has_started: bool,
     /// The number of the attempt that was last at work, and for how long that one has been in all.
     latest: (u32, Duration),
 }
 
+impl Compile {
+    fn wait(&self) -> Duration {
+        now().saturating_sub(self.spawned_at + self.latest.1)
+    }
+}
+
 impl Waits {
     pub fn on_spawn(&mut self, task: TaskId) {
+        tracing::debug!(%task, "spawned");
         let compile = Compile { spawned_at: now(), stopped_at: now(), ..Compile::default() };
         self.open.entry(task).or_insert(compile);
+    }
+
+    pub fn on_start(&mut self, task: TaskId) {
+        if let Some(it) = self.open.get_mut(&task).filter(|it| !it.has_started)
+            && self.everyday_jobs.contains(&task.job)
+        {
+            it.has_started = true;
+            self.slowest_start = self.slowest_start.max(Some((it.wait(), task)));
+        }
     }
 
     pub fn on_end(&mut self, task: TaskId) {
         if let Some(it) = self.open.remove(&task).filter(|_| self.everyday_jobs.contains(&task.job))
         {
-            self.everyday_waits.push((now().saturating_sub(it.spawned_at + it.latest.1), task));
+            self.everyday_waits.push(it.wait());
         }
     }
 
@@ -71,6 +93,23 @@ impl Waits {
         let excess =
             |it: &Compile| now().saturating_sub(idle_since.max(it.stopped_at + it.latest.1));
         waiting.map(|(&task, it)| (excess(it), task)).max()
+    }
+
+    fn check(&mut self, beside_idle: Option<(Duration, TaskId)>) -> Result<(), String> {
+        self.everyday_waits.sort();
+        let (waits, start) = (&self.everyday_waits, self.slowest_start);
+        let usual = waits[waits.len() * 9 / 10];
+        tracing::info!(target: "waits", ?usual, longest = ?waits.last(), ?start, ?beside_idle);
+        if let Some((wait, task)) = start.filter(|it| it.0 > EVERYDAY_STARTS_WITHIN) {
+            return Err(format!("{task} waited {wait:?} to start, though it was within its share"));
+        }
+        if let Some((wait, task)) = beside_idle.filter(|it| it.0 > MAX_WAIT_BESIDE_IDLE_SLOT) {
+            return Err(format!("{task} waited {wait:?} beside an idle slot"));
+        }
+        match usual <= USUAL_EVERYDAY_WAIT {
+            true => Ok(()),
+            false => Err(format!("a tenth of the everyday compiles waited {usual:?} or more")),
+        }
     }
 }
 
@@ -84,7 +123,7 @@ pub(crate) struct Activity {
 
 impl Activity {
     pub fn begin(host: &SimRunner, attempt: AttemptId) -> Self {
-        tracing::debug!(%attempt, "at work");
+        tracing::debug!(%attempt, host.machine, "at work");
         let waits = &mut host.history.lock().waits;
         *waits.busy.entry(host.machine).or_default() += 1;
         waits.open.entry(attempt.task).and_modify(|it| it.working_count += 1);
@@ -94,7 +133,7 @@ impl Activity {
 
 impl Drop for Activity {
     fn drop(&mut self) {
-        tracing::debug!(attempt = %self.attempt, "stops work");
+        tracing::debug!(attempt = %self.attempt, self.machine, "stops work");
         let waits = &mut self.history.lock().waits;
         waits.busy.entry(self.machine).and_modify(|count| *count -= 1);
         if let Some(it) = waits.open.get_mut(&self.attempt.task) {
@@ -142,21 +181,10 @@ pub(crate) fn run(seed: u64) -> Result<Passed, String> {
     })?;
 
     let mut record = cluster.history.lock();
-    let mut everyday_waits = std::mem::take(&mut record.waits.everyday_waits);
-    everyday_waits.sort();
-    let (median, slowest) = (everyday_waits[everyday_waits.len() / 2].0, everyday_waits.last());
-    let (took, attempts) = (now() - began, record.received.len());
-    tracing::info!(target: "waits", slots, ?took, attempts, ?median, slowest = ?slowest.map(|it| it.0), beside_idle = ?beside_idle.map(|it| it.0));
-    if let Some(violation) = record.violations.first() {
-        return Err(violation.clone());
-    }
-    if let Some((wait, task)) = slowest.filter(|it| it.0 > MAX_EVERYDAY_WAIT) {
-        return Err(format!("{task} waited {wait:?}, though it was within its share"));
-    }
-    if let Some((wait, task)) = beside_idle.filter(|it| it.0 > MAX_WAIT_BESIDE_IDLE_SLOT) {
-        return Err(format!("{task} waited {wait:?} beside an idle slot"));
-    }
+    tracing::info!(target: "waits", slots, took = ?now() - began, attempts = record.received.len());
+    record.violations.first().cloned().map_or(Ok(()), Err)?;
+    record.waits.check(beside_idle)?;
     let mut totals = record.take_totals();
-    totals.add("everyday compiles", everyday_waits.len());
+    totals.add("everyday compiles", record.waits.everyday_waits.len());
     Ok(Passed { digest: cluster.network.digest(), totals })
 }

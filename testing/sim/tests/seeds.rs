@@ -50,6 +50,12 @@ fn a_job_with_restarts_gives_what_some_run_without_them_could() {
 }
 
 #[test]
+fn no_task_waits_beside_an_idle_slot_or_long_within_its_share() {
+    let totals = check(Scenario::Waits, &Vec::from_iter(0..12));
+    assert_met(&totals, 500, &["everyday compiles"]);
+}
+
+#[test]
 fn no_commit_is_lost_while_members_change() {
     let totals = check(Scenario::Consensus, &Vec::from_iter(0..120));
     let changes =

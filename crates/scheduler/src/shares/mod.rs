@@ -43,7 +43,7 @@ pub(crate) const MAX_LEAD_PER_SLOT: u64 = 24;
 /// A node claims at most this many tasks for each of its slots, besides those that it can start now.
 const MAX_CLAIMS_PER_SLOT: usize = 3;
 
-/// A user counts as modest only while they have at most this fraction of the slots: one in six.
+/// A user counts as modest only while they want at most this fraction of the slots: one in six.
 const MODEST_PART: u64 = 6;
 
 /// A job with more waiting tasks than this goes behind its equals whenever it is given a slot. A smaller
@@ -538,6 +538,9 @@ impl Shares {
     fn share_rank_with(&self, name: &str, job: JobId, more: u32) -> FairShareRank {
         let (share, user) = (self.share(name), self.users.get(name));
         let user_slots = self.slots_of(name) + u64::from(more);
+        let waiting_elsewhere: u64 = self.in_other_shards(name).map(|usage| usage.waiting).sum();
+        let waiting = user.map_or(0, |user| user.waiting) + waiting_elsewhere;
+        let wanted_slots = user_slots + waiting.saturating_sub(more.into());
         let job_load =
             user.and_then(|user| user.jobs.get(&job)).map_or(0, |job| job.running) + more;
         let fair_slots = self.level.slots_for(share);
@@ -548,7 +551,7 @@ impl Shares {
             user_load: share.load(user_slots),
             job_load,
             user: user_id(name),
-            is_modest: user_slots <= fair_slots.min(self.slots / MODEST_PART),
+            is_modest: wanted_slots <= fair_slots.min(self.slots / MODEST_PART),
             // A job is entitled in three cases. Its user is within their share. Or a user of lower
             // priority is active, and may hold slots while this user's tasks are only queued. Or
             // the job has less than its part of its own user's slots.

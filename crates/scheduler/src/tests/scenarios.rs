@@ -90,6 +90,30 @@ fn a_task_whose_assignment_the_ledger_refuses_is_placed_again() {
 }
 
 #[test]
+fn a_stranded_attempt_moves_only_to_a_slot_that_no_waiting_task_wants() {
+    check(&[
+        (Connect("a", 1), &[]),
+        (Submit("root"), &[]),
+        (Schedule, &["assign root to a"]),
+        (Commit, &["start root#1 on a"]),
+        (Stranded("root", "a"), &[]),
+        (Schedule, &[]),
+        (Connect("b", 1), &[]),
+        (Submit("other"), &[]),
+        (Stranded("root", "a"), &[]),
+        (Schedule, &["assign other to b"]),
+        (Commit, &["start other#1 on b"]),
+        (Connect("c", 2), &[]),
+        (Stranded("root", "a"), &[]),
+        (Stranded("root", "a"), &[]),
+        (Schedule, &["release root#1", "assign root to c"]),
+        (Commit, &["start root#2 on c"]),
+        (Stranded("root", "a"), &[]),
+        (Schedule, &[]),
+    ]);
+}
+
+#[test]
 fn a_cancelled_task_is_never_placed() {
     check(&[(Connect("a", 1), &[]), (Submit("root"), &[]), (Cancel("root"), &[]), (Schedule, &[])]);
 }
@@ -199,6 +223,8 @@ enum Step {
     /// The node keeps this many free slots for this shard alone.
     Offer(&'static str, i32),
     Grant(&'static str),
+    /// The task's first attempt has waited long for a slot on the node.
+    Stranded(&'static str, &'static str),
     /// A node's session ends, and its loss commits.
     Lose(&'static str),
     /// A job with this root commits.
@@ -274,6 +300,10 @@ impl Shard {
                 self.handle(SchedulerEvent::Load { node: NodeId::from_name(name), load });
             }
             Grant(name) => self.handle(SchedulerEvent::Granted(vec![NodeId::from_name(name)])),
+            Stranded(task, node) => {
+                let attempts = vec![AttemptId { task: self.tasks[task], number: 1 }];
+                self.handle(SchedulerEvent::Stranded { node: NodeId::from_name(node), attempts });
+            }
             Lose(name) => {
                 let node = node(name).node;
                 self.handle(SchedulerEvent::NodeDisconnected(node.id));
@@ -361,6 +391,12 @@ impl Shard {
                 }
                 self.handle(SchedulerEvent::ReuseCommitted(tasks));
             }
+            Decision::Release { attempts, .. } => {
+                for attempt in attempts {
+                    let action = Action::Release;
+                    self.apply(LedgerCommand::Attempt(AttemptEvent { attempt, action }));
+                }
+            }
             _ => {}
         }
     }
@@ -400,6 +436,10 @@ impl Shard {
             Decision::Reuse(hits) => {
                 hits.iter().map(|(id, ..)| format!("reuse for {}", task(*id))).collect()
             }
+            Decision::Release { attempts, .. } => attempts
+                .iter()
+                .map(|it| format!("release {}#{}", task(it.task), it.number))
+                .collect(),
             Decision::Claim(claim) => vec![format!("claim for {}", task(claim.task))],
             Decision::Bid { node: on, rank: Some(_) } => vec![format!("bid on {}", node(*on))],
             Decision::Bid { node: on, rank: None } => vec![format!("no bid on {}", node(*on))],

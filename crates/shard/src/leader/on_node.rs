@@ -192,6 +192,9 @@ impl Leader {
                 NodeRequest::Computing(parents) => {
                     self.tell_scheduler(state, SchedulerEvent::Computing { node, parents })
                 }
+                NodeRequest::Stranded(attempts) => {
+                    self.tell_scheduler(state, SchedulerEvent::Stranded { node, attempts })
+                }
                 NodeRequest::FailedChecks(_) if has_checks_by_control => {}
                 NodeRequest::FailedChecks(failed) => {
                     self.tell_scheduler(state, SchedulerEvent::FailedChecks { node, failed });

@@ -379,6 +379,10 @@ impl<'a> OpenSession<'a> {
             self.had_computing = has_computing;
             self.unsent.push(NodeRequest::Computing(computing));
         }
+        let stranded = state.stranded(self.shard);
+        if !stranded.is_empty() {
+            self.unsent.push(NodeRequest::Stranded(stranded));
+        }
         let is_sending_work = self.starts_seen > self.starts_at_renewal;
         self.starts_at_renewal = self.starts_seen;
         state.outbox(self.shard).is_sending_work = is_sending_work;
@@ -476,7 +480,7 @@ impl<'a> OpenSession<'a> {
         }
     }
 
-    /// Returns the attempt, with any suspicion against it, unless it has been stopped already.
+    /// Returns the attempt, with any suspicion against it, unless it has been stopped already or handed back.
     fn admit(
         &mut self,
         start: Start,
@@ -487,7 +491,7 @@ impl<'a> OpenSession<'a> {
         state.offers.on_start(shard, start.share_rank);
         state.outbox(shard).is_sending_work = true;
         state.outbox(shard).believed_free -= 1;
-        if self.control.was_stopped(start.attempt) {
+        if self.control.was_stopped(start.attempt) || state.hand_back_if_full(&start) {
             return None;
         }
         let signal = state.admit(&start);

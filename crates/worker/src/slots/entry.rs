@@ -48,6 +48,14 @@ pub(super) struct SlotEntry {
     pub(super) fetching_since: Option<Instant>,
 }
 
+impl SlotEntry {
+    /// All the time that it has spent in `phase`, until now.
+    pub(super) fn time_in(&self, phase: Phase) -> Duration {
+        let is_current = self.status.phase() == phase;
+        self.spent[phase] + if is_current { self.since.elapsed() } else { Duration::ZERO }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum SlotStatus {
     Away(AwayReason),

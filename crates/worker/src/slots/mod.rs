@@ -1,6 +1,7 @@
 //! Decides which attempts may compute. A free slot goes to the job with the best fair-share rank,
 //! and a job that is within its share may preempt one with a worse rank.
 
+mod crowding;
 mod entry;
 mod preemption;
 mod queue_depth;
@@ -79,7 +80,7 @@ impl Slots {
             known_heaviest: OnceCell::new(),
             peak: 0,
             turns: Turns::default(),
-            queue_depth: QueueDepth::new(),
+            queue_depth: QueueDepth::new(count),
             is_closed: false,
         }
     }
@@ -368,6 +369,9 @@ impl Slots {
         }
         match to {
             SlotStatus::Away(AwayReason::Fetching) => drop(self.fetching.insert(id)),
+            SlotStatus::Away(AwayReason::Storing) => {
+                self.queue_depth.record_slot_time(entry.spent[Phase::Computing])
+            }
             SlotStatus::Away(_) => {}
             SlotStatus::Queued(key) => drop(job.queue.insert(key, (id, now))),
             SlotStatus::Holding => {

@@ -12,7 +12,7 @@ use kiln_types::AttemptId;
 use super::{FairShareRank, Slots, entry::QueueReason};
 use crate::signal::SlotHold;
 
-const TIME_SLICE: Duration = Duration::from_millis(40);
+pub(super) const TIME_SLICE: Duration = Duration::from_millis(40);
 
 impl Slots {
     /// Asks the holders whose time slice is over to yield.

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use kiln_types::{AttemptId, JobId};
+use kiln_types::{AttemptId, JobId, Phase};
 use tokio::time::Instant;
 
 use super::{
@@ -21,6 +21,9 @@ const REST_FACTOR: u32 = 9;
 /// How long a parent or a woken attempt waits for a turn. It may need only a moment.
 const URGENT_WAITS: Duration = Duration::from_millis(500);
 const PREEMPTED_WAITS: Duration = Duration::from_secs(2);
+/// A large job's suspended leaf takes no turns from a modest user until it has waited this long in all.
+/// Most tasks end sooner, and so run at full speed.
+const WAITS_BEHIND_MODEST: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct Turns {
@@ -73,7 +76,14 @@ impl Slots {
     }
 
     fn next_in_turn(&self) -> Option<AttemptId> {
-        let due = |job: &JobId| Some((&self.jobs[job], self.jobs[job].next_in_turn()?));
+        let is_lender_modest = self.victim().is_some_and(|it| self.share_rank(it).is_modest);
+        let holds_back = |key: &QueueKey, id: AttemptId| {
+            is_lender_modest
+                && key.level == LEAF
+                && !self.share_rank(id).is_modest
+                && self.entries[&id].time_in(Phase::Queueing) < WAITS_BEHIND_MODEST
+        };
+        let due = |job: &JobId| Some((&self.jobs[job], self.jobs[job].next_in_turn(holds_back)?));
         let due = Vec::from_iter(self.queued_jobs.iter().filter_map(due));
         let mut latest_by_user = BTreeMap::new();
         for job in self.jobs.values().filter(|_| !due.is_empty()) {
@@ -88,8 +98,9 @@ impl Slots {
 impl JobQueue {
     /// Every other turn goes to the first in the queue, so that a parent need not wait for all its
     /// children to have theirs. The rest go to whichever has waited longest, so that none is left out.
-    fn next_in_turn(&self) -> Option<AttemptId> {
-        let mut due = self.queue.iter().filter(|(key, (_, since))| is_due(key, since.elapsed()));
+    fn next_in_turn(&self, holds_back: impl Fn(&QueueKey, AttemptId) -> bool) -> Option<AttemptId> {
+        let mut due = (self.queue.iter())
+            .filter(|(key, (id, since))| is_due(key, since.elapsed()) && !holds_back(key, *id));
         match self.turns.goes_to_oldest {
             true => due.min_by_key(|(key, _)| key.number),
             false => due.next(),

@@ -187,6 +187,24 @@ impl WorkerState {
         self.offers.as_seen_by(shard, self.slots.load(starts_seen))
     }
 
+    /// Releases an attempt that has just arrived, if it could start sooner elsewhere. Says whether it has.
+    pub(crate) fn hand_back_if_full(&mut self, start: &Start) -> bool {
+        let must_stay = start.has_open_children || start.is_overdue;
+        if must_stay || self.slots.has_place_for(&start.share_rank, start.may_suspend_modest) {
+            return false;
+        }
+        tracing::debug!(attempt = %start.attempt, "handing back an attempt for want of a slot");
+        self.outbox_of(start.attempt).push(start.attempt, start.share_rank.user, Action::Release);
+        self.load_changed();
+        true
+    }
+
+    /// The shard's leaves that should move, if there is a better place for them.
+    pub(crate) fn stranded(&self, shard: ShardId) -> Vec<AttemptId> {
+        let is_leaf = |id: &AttemptId| self.attempts.get(id).is_some_and(|it| !it.is_parent);
+        self.slots.stranded().filter(|&id| self.shard_of(id) == shard).filter(is_leaf).collect()
+    }
+
     /// Registers an attempt that a leader has assigned to this node.
     pub(crate) fn admit(&mut self, start: &Start) -> Arc<AttemptSignal> {
         let (id, signal) = (start.attempt, Arc::<AttemptSignal>::default());

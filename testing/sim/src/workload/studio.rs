@@ -114,6 +114,7 @@ impl Guest {
             _ => {
                 self.fetch(&mut rng).await;
                 attempt.start().await?;
+                self.host.history.lock().waits.on_start(attempt.id().task);
                 attempt.without_slot(self.fetch(&mut rng)).await?;
                 return self.compute(compile).await;
             }
