@@ -373,6 +373,9 @@ fn jobs_under_load_end_rightly_while_two_disks_at_a_time_are_wiped() {
             cluster.put(&PROBES);
             let begun = job_count.load(Relaxed);
             wait_until("jobs go on", || job_count.load(Relaxed) >= begun + 3);
+            // The jobs keep in step, and those that have just begun have nothing to lose yet.
+            let written = starts(&cluster, "write_noise");
+            wait_until("they have written", || starts(&cluster, "write_noise") >= written + 200);
             pair.iter().for_each(|name| cluster.kill(name));
             pair.iter().for_each(|name| erase_store(&cluster, name));
             cluster.up();
