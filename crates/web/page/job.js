@@ -12,7 +12,7 @@ const SHOWN_ROWS = 10;
 const SHOWN_FAILURES = 100;
 const HINT = "Scroll to zoom, drag to move, click for a task, double-click to see all.";
 
-export function showJob(view, { id: startOfId, index }) {
+export function showJob(view, { id: idOrName, index }) {
   const [top, summary, failure, key, path, picked, lists] = Array.from({ length: 7 }, () => element("div"));
   const tasks = [];
   const timeline = new Timeline(choose);
@@ -43,7 +43,7 @@ export function showJob(view, { id: startOfId, index }) {
 
   let [id, version] = [null, 0];
   keepFresh(view, 1000, async () => {
-    id ??= await ask("id", { job: startOfId });
+    id ??= await ask("id", { job: decodeURIComponent(idOrName) });
     const first = await ask("tasks", { job: id, since: version, from: 0 });
     let page = first;
     for (;;) {
@@ -82,7 +82,7 @@ export function showJob(view, { id: startOfId, index }) {
 
 function heading(job) {
   const about = element("span.faint", `${job.user} · ${submitted(job)} · `, element("span.mono", job.job));
-  return element("div.title", element("h1.mono", job.label), pill(job.state), about);
+  return element("div.title", job.name && element("h1", job.name), element("h1.mono", job.label), pill(job.state), about);
 }
 
 function totals(job) {

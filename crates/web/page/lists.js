@@ -1,6 +1,6 @@
 // The views of all jobs, of the nodes, of storage, of pins and of the audit log.
 
-import { ask, bar, card, count, element, legend, pill, size, sum, table, tiles, time } from "./common.js";
+import { ask, bar, button, card, count, element, legend, pill, showTrouble, size, sum, table, tiles, time } from "./common.js";
 import { keepFresh, show } from "./refresh.js";
 
 /** How much of a job has ended, and how. */
@@ -14,10 +14,27 @@ const date = (unixMs) => new Date(unixMs).toLocaleString(undefined, { dateStyle:
 
 export const submitted = (job) => date(job.submitted_unix_ms);
 
-export function showJobs(view) {
+const FIRST_JOBS = 100;
+
+/** The fields of a search, each of which calls `change` with its name and its new value. */
+function searchFields(query, change) {
+  const hints = { name: "Name", tag: "Tag", user: "User" };
+  const fields = Object.entries(hints).map(([name, hint]) =>
+    Object.assign(element("input"), { name, type: "search", placeholder: hint, ariaLabel: hint, value: query.get(name) }));
+  const state = Object.assign(element("select", new Option("Any state", "")), { name: "state", ariaLabel: "State" });
+  const made = element("search.title", fields, state);
+  made.oninput = ({ target }) => change(target.name, target.value);
+  made.offer = (states) => {
+    if (state.length === 1) state.append(...states.map((word) => new Option(word, word, false, word === query.get("state"))));
+  };
+  return made;
+}
+
+export function showJobs(view, { query }) {
   const address = (job) => `#/job/${job.job}`;
   const columns = {
     Call: (job) => Object.assign(element("a.mono", job.label), { href: address(job) }),
+    Name: (job) => element("span", job.name ?? "", " ", element("span.faint", job.tags.join(" "))),
     State: (job) => pill(job.state),
     Progress: progress,
     Tasks: (job) => count(job.tasks),
@@ -27,9 +44,24 @@ export function showJobs(view) {
     Submitted: submitted,
     Job: (job) => element("span.mono.faint", job.job.slice(0, 8)),
   };
-  keepFresh(view, 2000, async () => {
-    const { jobs, live, running, queued, is_cut } = await ask("jobs");
-    show(view,
+  const [fields, found] = [searchFields(query, change), element("div.found")];
+  view.append(fields, found);
+
+  /** The address keeps the search, for going back and for sending. */
+  function change(name, value) {
+    if (value) query.set(name, value);
+    else query.delete(name);
+    history.replaceState(history.state, "", `#/jobs?${query}`);
+    update().then(() => showTrouble(null), showTrouble);
+  }
+
+  async function update() {
+    const [asked, wanted] = [`${query}`, Number(query.get("count")) || FIRST_JOBS];
+    const { jobs, live, running, queued, is_cut, states } = await ask("jobs", { ...Object.fromEntries(query), count: wanted });
+    if (asked !== `${query}`) return;
+    const more = jobs.length < wanted ? " `kiln jobs -n` shows more." : button("Show more", () => change("count", 2 * wanted));
+    fields.offer(states);
+    show(found,
       tiles([
         ["Live jobs", count(live)],
         ["Their tasks running", count(running)],
@@ -38,11 +70,13 @@ export function showJobs(view) {
       card(
         "Live jobs, then the latest",
         jobs.length ? table(columns, jobs, { open: (job) => (location.hash = address(job)), key: address }) : null,
-        is_cut ? element("p.faint", `This list stops at ${count(jobs.length)}. \`kiln jobs -n\` shows more.`) : null,
-        is_cut || jobs.length ? null : element("p.faint", "There are none yet. `kiln run` starts one."),
+        is_cut ? element("p.faint", `This list stops at ${count(jobs.length)}. `, more) : null,
+        is_cut || jobs.length ? null : element("p.faint", asked ? "No job matches." : "There are none yet. `kiln run` starts one."),
       ),
     );
-  });
+  }
+
+  keepFresh(view, 2000, update);
 }
 
 export function showNodes(view) {

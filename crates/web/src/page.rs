@@ -10,16 +10,14 @@ use axum::{
 use kiln_client::{Client, Error};
 use kiln_types::{JobId, Outcome, ParseError, TaskId};
 use kiln_watch::{
-    JobView, LogTail, Select, SlotUse, TaskStatus, Tasks, TimeSplit, critical_path, failure_path,
-    is_failed_command, json as describe,
+    JobFilter, JobState, JobView, LogTail, Misses, Pattern, Select, SlotUse, TaskSelector,
+    TaskStatus, Tasks, TimeSplit, critical_path, failure_path, is_failed_command, json as describe,
 };
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-const LISTED_JOBS: usize = 100;
-/// How many pages of finished jobs are read from each shard. Every open browser tab polls this, so it does
-/// not look as far back as `kiln jobs`.
-const JOB_PAGES: usize = 4;
+/// Every open browser tab polls the list, so it has a bound. `kiln jobs` has none.
+const MAX_LISTED_JOBS: usize = 5000;
 const LOG_BYTES: usize = 128 << 10;
 
 /// The routes of the page, which shows what `client` may see. The caller adds the routes that share
@@ -43,7 +41,7 @@ type ApiResult = Result<Json<Value>, ApiError>;
 impl From<Error> for ApiError {
     fn from(error: Error) -> Self {
         let status = match error {
-            Error::UnknownTask(_) | Error::Gone(_) => StatusCode::NOT_FOUND,
+            Error::UnknownTask(_) | Error::UnknownName(_) | Error::Gone(_) => StatusCode::NOT_FOUND,
             Error::NotOwner => StatusCode::FORBIDDEN,
             _ => StatusCode::BAD_GATEWAY,
         };
@@ -73,37 +71,47 @@ struct ApiQuery {
     from: u32,
 }
 
-async fn jobs(State(client): State<Client>) -> ApiResult {
-    let is_enough =
-        |jobs: &[JobView], pages| pages > 0 && jobs.len() >= LISTED_JOBS || pages == JOB_PAGES;
-    let list = kiln_watch::jobs(&client, None, is_enough).await?;
+/// A search of the jobs. An empty field matches every job.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Search {
+    name: String,
+    tag: String,
+    user: String,
+    state: String,
+    count: usize,
+}
+
+async fn jobs(State(client): State<Client>, Query(search): Query<Search>) -> ApiResult {
+    let given = |text: &str| Some(text.trim().to_owned()).filter(|it| !it.is_empty());
+    // Plain text finds the names that contain it.
+    let glob =
+        |text: String| if text.contains(['*', '?', '[']) { text } else { format!("*{text}*") };
+    let filter = JobFilter {
+        name: given(&search.name).map(glob).map(Pattern::Glob),
+        tags: Vec::from_iter(given(&search.tag).map(Pattern::Glob)),
+        user: given(&search.user),
+        states: Vec::from_iter(JobState::from_word(&search.state)),
+        ..JobFilter::default()
+    };
+    let count = search.count.clamp(1, MAX_LISTED_JOBS);
+    let list = kiln_watch::search(&client, &filter, count).await?;
     let live = || list.jobs.iter().filter(|job| job.counts.ended < job.counts.tasks);
     Ok(Json(json!({
-        "jobs": Vec::from_iter(list.jobs.iter().take(LISTED_JOBS).map(describe::job)),
-        "is_cut": list.is_cut || list.jobs.len() > LISTED_JOBS || list.may_lack_any_of(LISTED_JOBS),
+        "jobs": Vec::from_iter(list.jobs.iter().take(count).map(describe::job)),
+        "is_cut": list.is_cut || list.jobs.len() > count || list.may_lack_any_of(count),
+        "states": JobState::ALL.map(JobState::word),
         "live": live().count(),
         "running": live().map(|job| job.running).sum::<u64>(),
         "queued": live().map(JobView::queued).sum::<u64>(),
     })))
 }
 
-/// The id of the job whose id begins with these digits.
+/// The id of the job that has this name, or whose id begins with these digits.
 async fn whole_id(State(client): State<Client>, Query(query): Query<ApiQuery>) -> ApiResult {
-    let found = match query.job.parse() {
-        Ok(whole) => vec![whole],
-        Err(_) => {
-            let [first, last] = kiln_watch::ids_beginning_with(&query.job)?;
-            kiln_watch::jobs_between(&client, first, last).await?
-        }
-    };
-    match found[..] {
-        [job] => Ok(Json(job.to_string().into())),
-        _ => {
-            let how_many = if found.is_empty() { "No job" } else { "More than one job" };
-            let message = format!("{how_many} that you can see begins with {}.", query.job);
-            Err(ApiError(StatusCode::NOT_FOUND, message))
-        }
-    }
+    let selector: TaskSelector =
+        query.job.parse().map_err(|message| ApiError(StatusCode::BAD_REQUEST, message))?;
+    Ok(Json(selector.resolve(&client).await?.job.to_string().into()))
 }
 
 async fn tasks(State(client): State<Client>, Query(query): Query<ApiQuery>) -> ApiResult {
@@ -144,7 +152,12 @@ async fn task(State(client): State<Client>, Query(query): Query<ApiQuery>) -> Ap
 /// Why the job's cached tasks ran.
 async fn misses(State(client): State<Client>, Query(query): Query<ApiQuery>) -> ApiResult {
     let job: JobId = query.job.parse()?;
-    Ok(Json(kiln_watch::misses_json(&kiln_watch::misses(&client, job.root()).await?)))
+    let misses = match kiln_watch::misses(&client, job.root()).await {
+        // They come from the owner's other jobs, which a public job does not show.
+        Err(Error::NotOwner) => Misses::default(),
+        found => found?,
+    };
+    Ok(Json(kiln_watch::misses_json(&misses)))
 }
 
 /// Waits for the job to end, and returns its critical path, its use of slots and the path of its

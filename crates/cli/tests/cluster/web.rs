@@ -271,6 +271,32 @@ fn the_list_counts_every_live_job_and_says_where_it_stops() {
     assert_eq!(browser.errors, [""; 0]);
 }
 
+#[test]
+fn a_search_finds_a_job_that_the_list_has_no_room_for() {
+    let (cluster, mut browser) = (Cluster::start(), Browser::start());
+    let link = submit_for_link(&cluster, &["echo", "old", "--name", "nightly-7"]);
+    let page = link.split('#').next().unwrap();
+    cluster.kiln(&["join", "nightly-7"]).ok();
+    for word in ["second", "third"] {
+        cluster.run(&format!("echo {word}")).ok();
+    }
+    browser.open(&format!("{page}#/jobs?count=1"));
+    browser.wait_for("main", "This list stops at 1.");
+    browser.click("main button", [0.5; 2]);
+    browser.wait_for("main", "This list stops at 2.");
+    assert!(!browser.text("tbody").contains("nightly-7"));
+
+    browser.click("input[name=name]", [0.5; 2]);
+    browser.call("Input.insertText", json!({ "text": "night" }));
+    browser.wait_for("tbody", "nightly-7");
+    assert!(!browser.text("tbody").contains("third"));
+    browser.open(&format!("{page}#/jobs?name=night&state=failed"));
+    browser.wait_for("main", "No job matches.");
+    browser.open(&format!("{page}#/job/nightly-7"));
+    browser.wait_for("h1.mono", "old");
+    assert_eq!(browser.errors, [""; 0]);
+}
+
 /// Refreshes are counted by their requests, since a page that holds still shows none.
 fn wait_for_a_refresh(browser: &mut Browser) {
     const ASKED: &str = "performance.getEntriesByType('resource').filter((it) => it.name.includes('/jobs?')).length";
