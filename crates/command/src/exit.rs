@@ -1,5 +1,6 @@
-//! Tells a command that failed from any other task that returned a value.
+//! Tells a command from any other task, and finds its exit code and its streams in its result.
 
+use kiln_types::{Object, Payload};
 use serde::{Deserialize, de::IgnoredAny};
 
 use crate::{HandleIndex, invocation::Encoded};
@@ -10,7 +11,7 @@ const FIRST_KEY: &[u8] = b"\xa4code";
 const MAX_RESULT_BYTES: usize = 8 << 10;
 
 #[derive(Deserialize)]
-#[expect(dead_code, reason = "the other fields only have to be there")]
+#[expect(dead_code, reason = "the files only have to be there")]
 struct Exit {
     code: u32,
     stdout: HandleIndex,
@@ -18,15 +19,39 @@ struct Exit {
     files: IgnoredAny,
 }
 
+/// A successful command's standard output and standard error count as its log up to these sizes. More
+/// is taken to be data.
+pub const LOGGED_BYTES: [u64; 2] = [64 << 10, 1 << 20];
+
+/// Whether these are the encoded arguments of a command.
+pub fn is_invocation(args: &[u8]) -> bool {
+    rmp_serde::from_slice::<Encoded>(args).is_ok()
+}
+
 /// The exit code, if these are the encoded arguments and result of a command, and it is not 0.
 pub fn failing_code(args: &[u8], result: &[u8]) -> Option<u32> {
-    let ([0xde, _, _, fields @ ..] | [_, fields @ ..]) = result else { return None };
-    if result.len() > MAX_RESULT_BYTES || fields.strip_prefix(FIRST_KEY)?.starts_with(&[0]) {
+    // A function may return what a command gave it.
+    if from_code(result)?.starts_with(&[0]) || !is_invocation(args) {
         return None;
     }
-    // A function may return what a command gave it.
-    rmp_serde::from_slice::<Encoded>(args).ok()?;
     Some(rmp_serde::from_slice::<Exit>(result).ok()?.code)
+}
+
+/// Standard output and standard error, if `result` is what a command gave.
+pub fn streams_in(result: &Payload) -> Option<[&Object; 2]> {
+    from_code(&result.value)?;
+    let Exit { stdout, stderr, .. } = rmp_serde::from_slice(&result.value).ok()?;
+    let blob = |index| match index {
+        HandleIndex::Blob(at) => result.objects.get(at as usize),
+        HandleIndex::Tree(_) => None,
+    };
+    Some([blob(stdout)?, blob(stderr)?])
+}
+
+/// A result from its exit code on, unless it cannot be a command's. This is far quicker than decoding.
+fn from_code(result: &[u8]) -> Option<&[u8]> {
+    let ([0xde, _, _, fields @ ..] | [_, fields @ ..]) = result else { return None };
+    fields.strip_prefix(FIRST_KEY).filter(|_| result.len() <= MAX_RESULT_BYTES)
 }
 
 #[test]

@@ -7,11 +7,14 @@ use tokio::sync::watch;
 
 use crate::Usage;
 
+type OnPrint = dyn Fn(usize, u64, &[u8]) + Send + Sync;
+
 /// Steers one command, from before it starts until it ends. Its clones steer the same command.
 #[derive(Clone)]
 pub struct Control {
     wishes: watch::Sender<Wishes>,
     usage: Arc<Mutex<Usage>>,
+    on_print: Arc<OnPrint>,
 }
 
 #[derive(Clone, Copy)]
@@ -26,7 +29,17 @@ impl Control {
     /// time since the machine booted, by `CLOCK_BOOTTIME`.
     pub fn new(lease_end: Duration) -> Self {
         let wishes = Wishes { lease_end, is_frozen: false, is_cancelled: false };
-        Self { wishes: watch::Sender::new(wishes), usage: Arc::default() }
+        Self {
+            wishes: watch::Sender::new(wishes),
+            usage: Arc::default(),
+            on_print: Arc::new(|_, _, _| ()),
+        }
+    }
+
+    /// Has `on_print` called as the command writes to standard output (0) or error (1), with the offset
+    /// in that stream. If the command is started again, so are the offsets.
+    pub fn watched_by(self, on_print: impl Fn(usize, u64, &[u8]) + Send + Sync + 'static) -> Self {
+        Self { on_print: Arc::new(on_print), ..self }
     }
 
     /// Extends the lease, unless it has ended already. It is never shortened.
@@ -52,6 +65,10 @@ impl Control {
 
     pub(crate) fn subscribe(&self) -> watch::Receiver<Wishes> {
         self.wishes.subscribe()
+    }
+
+    pub(crate) fn printed(&self, stream: usize, offset: u64, bytes: &[u8]) {
+        (self.on_print)(stream, offset, bytes);
     }
 
     pub(crate) fn report(&self, usage: Usage) {

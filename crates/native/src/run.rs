@@ -184,8 +184,8 @@ impl<'a> Run<'a> {
                     Some(stop) => return Ok(stop),
                     None => None,
                 },
-                read = stdout.read(), if stdout.is_open => read.map(|()| self.check_streams())?,
-                read = stderr.read(), if stderr.is_open => read.map(|()| self.check_streams())?,
+                read = stdout.read(), if stdout.is_open => self.on_read(0, read?),
+                read = stderr.read(), if stderr.is_open => self.on_read(1, read?),
                 _ = checks.tick() => self.check_limits()?.or(self.check_inputs()),
             };
             if let Some(limit) = exceeded {
@@ -256,6 +256,15 @@ impl<'a> Run<'a> {
 
     fn stream_bytes(&self) -> u64 {
         self.streams.iter().map(|it| it.bytes.len() as u64).sum()
+    }
+
+    fn on_read(&self, stream: usize, len_bytes: usize) -> Option<Limit> {
+        let bytes = &self.streams[stream].bytes;
+        let offset = bytes.len() - len_bytes;
+        if len_bytes > 0 {
+            self.control.printed(stream, offset as u64, &bytes[offset..]);
+        }
+        self.check_streams()
     }
 
     fn check_streams(&self) -> Option<Limit> {
@@ -493,9 +502,10 @@ impl Stream {
         Ok((Self { pipe, bytes: Vec::new(), is_open: true }, (reader.into(), writer.into())))
     }
 
-    async fn read(&mut self) -> io::Result<()> {
+    async fn read(&mut self) -> io::Result<usize> {
         self.bytes.reserve(READ_BYTES);
-        self.is_open = self.pipe.read_buf(&mut self.bytes).await? > 0;
-        Ok(())
+        let len_bytes = self.pipe.read_buf(&mut self.bytes).await?;
+        self.is_open = len_bytes > 0;
+        Ok(len_bytes)
     }
 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use kiln_net::{Access, Call, Lane};
 use kiln_types::{
-    AttemptId, Handle, JobId, JobOptions, NodeId, Phase, Phases, ShardId, Span, TaskId,
+    AttemptId, Handle, JobId, JobOptions, NodeId, Object, Phase, Phases, ShardId, Span, TaskId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -101,6 +101,10 @@ pub struct TaskView {
     pub call: CallView,
     /// Whether it has the capability to log.
     pub may_log: bool,
+    /// Whether it is a command. Unless it has failed, this is set only if logs were asked for.
+    pub is_command: bool,
+    /// Its standard output and standard error, if it is a command that has a result and logs were asked for.
+    pub streams: Option<Box<[Object; 2]>>,
     /// Whether it is suspected of killing nodes, and its node has yet to try it.
     pub is_standing_by: bool,
     /// The start of its failure's message, if it has failed. A command that exited with a code other
@@ -152,7 +156,7 @@ pub enum Select {
     All,
     /// All, with where their logs are.
     WithLogs,
-    /// Those that have failed, and parents.
+    /// Those that have failed or exited with an error, and parents.
     Failures,
     /// The few that have been running for longest, in that order and on one page.
     Slowest,
@@ -284,10 +288,26 @@ shard_call!(
     |this, n| this.job.shard(n)
 );
 
-/// Asks a node for the state and log of some attempts. Each comes with how many bytes of its log
-/// the caller already has.
+/// Asks a node for the state and log of some attempts. Each comes with which of its logs is
+/// meant, and how many bytes of that the caller already has.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Peek(pub Vec<(AttemptId, u64)>);
+pub struct Peek(pub Vec<(AttemptId, LogStream, u64)>);
+
+/// One of the things that an attempt writes for people to read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum LogStream {
+    /// Its log.
+    Log,
+    /// A command's standard output. Its node has the end of this until it is in a result.
+    Stdout,
+    /// The same, for standard error.
+    Stderr,
+}
+
+impl LogStream {
+    /// A command's streams, in the order in which they are always listed.
+    pub const PRINTED: [Self; 2] = [Self::Stdout, Self::Stderr];
+}
 
 impl Call for Peek {
     const METHOD: &'static str = "node.peek";
@@ -338,7 +358,7 @@ pub enum Naming {
     /// The object can now be found by its handle.
     Named,
     /// It is small, and there is no room to store it under its handle. So here it is.
-    Inline(kiln_types::Object),
+    Inline(Object),
     /// The job does not have it, or no longer has all of it.
     Absent,
     /// The tasks before this index do not have it.

@@ -184,6 +184,9 @@ pub trait Host: Send + Sync + 'static {
     /// Records a line of the attempt's log.
     fn log(&self, line: String);
 
+    /// Shows those who watch what a command has written at `offset` of standard output (0) or error (1).
+    fn printed(&self, _stream: usize, _offset: u64, _bytes: &[u8]) {}
+
     /// Keeps the output of a command that is about to fail as a task.
     fn keep_streams(&self, _streams: KeptStreams) {}
 

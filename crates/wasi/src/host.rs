@@ -95,6 +95,9 @@ pub trait WasiHost: Send {
     /// Fills `buffer`, which is at most 1 MiB long, with the next of the attempt's random bytes.
     fn random(&mut self, buffer: &mut [u8]);
 
+    /// Says that a command has written `bytes` at `offset` of standard output (0) or error (1).
+    fn printed(&mut self, _stream: usize, _offset: u64, _bytes: &[u8]) {}
+
     /// Says that the line which standard output (0) or error (1) has begun now ends with `text`, from
     /// byte `at`. A process that is stopped has no chance to log it.
     fn unfinished_line(&mut self, _stream: usize, _at: usize, _text: &[u8]) {}

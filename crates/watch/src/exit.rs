@@ -2,10 +2,9 @@
 //!
 //! To the ledger and to its parent, such a task has returned a value. People are shown it as failed.
 
-use kiln_client::{Blob, Client, Error, Joined};
+use kiln_client::{Client, Error};
 use kiln_protocol::watch::{TaskStatus, TaskView};
 use kiln_types::Object;
-use serde::Deserialize;
 
 use crate::LogTail;
 
@@ -15,26 +14,14 @@ pub fn is_failed_command(task: &TaskView) -> bool {
         && matches!(task.history.status, TaskStatus::Succeeded | TaskStatus::Reused)
 }
 
-#[derive(Deserialize)]
-struct Streams {
-    stdout: Blob,
-    stderr: Blob,
-}
-
-/// A command's standard output and standard error.
-pub(crate) fn streams(joined: &Joined) -> Result<[Object; 2], Error> {
-    let Streams { stdout, stderr } = joined.value()?;
-    Ok([stdout, stderr].map(|it| it.object().clone()))
-}
-
-/// The end of a command's standard output and then of its standard error, in at most `most_bytes`.
-pub async fn output_tail(
+/// The end of each of a command's `streams` in turn, in at most `most_bytes`.
+pub(crate) async fn output_tail(
     client: &Client,
-    joined: &Joined,
+    streams: &[Object],
     most_bytes: usize,
 ) -> Result<LogTail, Error> {
     let mut tail = LogTail::default();
-    for stream in streams(joined)?.iter().filter(|it| it.handle.len_bytes > 0) {
+    for stream in streams.iter().filter(|it| it.handle.len_bytes > 0) {
         let len_bytes = stream.handle.len_bytes;
         let from = len_bytes.saturating_sub(most_bytes as u64 / 2);
         tail.text += &String::from_utf8_lossy(&client.store().read(stream, from..len_bytes).await?);

@@ -2,10 +2,12 @@
 
 use std::cmp::Reverse;
 
+use futures::{StreamExt, stream};
+use kiln_client::{Client, Error};
 use kiln_protocol::watch::TaskView;
 use kiln_types::Failure;
 
-use crate::{Tasks, is_failed_command};
+use crate::{Tasks, exit::output_tail, is_failed_command, one_task};
 
 /// The path from the root down to the task that caused `failed` to fail with `message`.
 ///
@@ -26,6 +28,55 @@ pub fn failure_path<'a>(
         origin = cause.2;
     }
     tasks.path_to(origin)
+}
+
+/// Like [`failure_path`], but it goes on to a command that exited with an error, if `message` quotes the end
+/// of its standard error. One that printed nothing there is known by its exit code.
+pub async fn path_to_cause<'a>(
+    client: &Client,
+    tasks: &'a Tasks,
+    failed: &'a TaskView,
+    message: &str,
+) -> Vec<&'a TaskView> {
+    let path = failure_path(tasks, failed, message);
+    let origin = path.last().unwrap_or(&failed).index;
+    let mut commands = tasks.awaited().remove(&origin).unwrap_or_default();
+    commands.retain(|task| is_failed_command(task));
+    commands.sort_by_key(|task| task.history.ended);
+    commands.truncate(COMMANDS_COMPARED);
+    let parts = Vec::from_iter(commands.iter().map(|task| quoted_part(client, task, message)));
+    let parts: Vec<_> = stream::iter(parts).buffered(COMMANDS_AT_ONCE).collect().await;
+    let quoted =
+        commands.into_iter().zip(parts).filter_map(|(task, part)| Some((task, part.ok()??)));
+    let cause = quoted.min_by_key(|&(_, part)| Reverse(part));
+    cause.map_or(path, |(command, _)| tasks.path_to(command))
+}
+
+/// Of the commands that failed under one parent, the first this many are compared with its message.
+const COMMANDS_COMPARED: usize = 256;
+const COMMANDS_AT_ONCE: usize = 16;
+/// Twice what is compared, since [`output_tail`] shares it between two streams.
+const COMPARED_BYTES: usize = 2048;
+
+/// How many bytes of the end of a command's standard error are in `message`, if it is meant at all.
+async fn quoted_part(
+    client: &Client,
+    task: &TaskView,
+    message: &str,
+) -> Result<Option<usize>, Error> {
+    let (task, _) = one_task(client, task.id).await?;
+    let stderr = task.streams.as_ref().map_or(&[][..], |both| &both[1..]);
+    let tail = output_tail(client, stderr, COMPARED_BYTES).await?.text;
+    let tail = tail.trim_end();
+    if tail.is_empty() {
+        let code = task.error.as_deref().and_then(|error| error.rsplit(' ').next()).unwrap_or("");
+        let words = Vec::from_iter(message.split(|it: char| !it.is_alphanumeric()));
+        let is_named =
+            words.windows(2).any(|it| matches!(it[0], "code" | "status") && it[1] == code);
+        return Ok(is_named.then_some(0));
+    }
+    let line_starts = [0].into_iter().chain(tail.match_indices('\n').map(|(at, _)| at + 1));
+    Ok(line_starts.map(|at| &tail[at..]).find(|end| message.contains(end)).map(str::len))
 }
 
 /// What a long message has in place of its middle. See `truncate_middle` in `sandbox/text.rs`.

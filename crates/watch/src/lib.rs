@@ -10,6 +10,7 @@ mod exit;
 mod failure;
 pub mod json;
 mod label;
+mod log_tail;
 mod logs;
 mod misses;
 mod queries;
@@ -23,17 +24,18 @@ mod why;
 mod testing;
 
 pub use critical::{PathStep, TimeSplit, critical_path};
-pub use exit::{is_failed_command, output_tail};
-pub use failure::failure_path;
+pub use exit::is_failed_command;
+pub use failure::{failure_path, path_to_cause};
 pub use kiln_protocol::watch::{
-    AttemptRecord, Fate, JobView, PEEK_BYTES, Select, TaskStatus, TaskView, TasksPage,
+    AttemptRecord, Fate, JobView, LogStream, PEEK_BYTES, Select, TaskStatus, TaskView, TasksPage,
 };
 pub use kiln_protocol::{
     CauseTotal, MissCause, Misses,
     search::{JobFilter, JobState, Pattern},
 };
 pub use label::{fate_word, job_word, label, task_word, time};
-pub use logs::{LogFollower, LogLine, LogTail, log_tail};
+pub use log_tail::{LogTail, log_tail};
+pub use logs::{LogFollower, LogLine};
 pub use misses::{cause_text, misses, misses_json};
 pub use queries::{
     JobList, ids_beginning_with, jobs, jobs_between, latest_job, latest_named, one_task, page,

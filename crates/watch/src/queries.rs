@@ -6,8 +6,8 @@ use futures::future::try_join_all;
 use kiln_client::{Client, Error};
 use kiln_protocol::search::{JobFilter, PAGE_JOBS, Pattern, SearchJobs};
 use kiln_protocol::watch::{
-    AttemptSnapshot, FindJobs, GetTasks, JobLookupError, JobView, JobsCursor, Peek, PeekVia, Rerun,
-    Select, TaskView, TasksPage,
+    AttemptSnapshot, FindJobs, GetTasks, JobLookupError, JobView, JobsCursor, LogStream, Peek,
+    PeekVia, Rerun, Select, TaskView, TasksPage,
 };
 use kiln_types::{AttemptId, JobId, NodeId, ParseError, ShardId, Span, TaskId};
 
@@ -173,7 +173,7 @@ pub async fn peek(
     client: &Client,
     job: JobId,
     node: NodeId,
-    attempts: Vec<(AttemptId, u64)>,
+    attempts: Vec<(AttemptId, LogStream, u64)>,
 ) -> Result<Option<Vec<AttemptSnapshot>>, Error> {
     or_client_error(
         client.leaders().call(&PeekVia { job, node, peek: Peek(attempts) }).await?,

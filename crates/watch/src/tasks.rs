@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use futures::{StreamExt, stream};
 use kiln_client::{Client, Error};
-use kiln_protocol::watch::{Fate, JobView, PEEK_ATTEMPTS, Select, TaskStatus, TaskView, TasksPage};
+use kiln_protocol::watch::{
+    Fate, JobView, LogStream, PEEK_ATTEMPTS, Select, TaskStatus, TaskView, TasksPage,
+};
 use kiln_types::{AttemptId, JobId, NodeId, TaskId};
 
 use crate::{critical_path, is_failed_command, page, queries::peek};
@@ -86,7 +88,7 @@ impl Tasks {
             if task_indices.insert(attempt, task.index).is_none() {
                 let order = by_node.len();
                 let (_, attempts) = by_node.entry(record.node).or_insert((order, Vec::new()));
-                attempts.push((attempt, u64::MAX));
+                attempts.push((attempt, LogStream::Log, u64::MAX));
             }
         }
         let mut calls = Vec::new();

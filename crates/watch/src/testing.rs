@@ -28,6 +28,8 @@ pub(crate) fn task(index: u32, parent: Option<u32>, times_ms: [u64; 3]) -> TaskV
         given: Vec::new(),
         call: CallView { entrypoint: "step".into(), args: vec![0x90].into(), objects: Vec::new() },
         may_log: false,
+        is_command: false,
+        streams: None,
         is_standing_by: false,
         error: None,
         long_error: None,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use kiln_client::{Client, Error};
 use kiln_protocol::{
     GetRoster,
-    watch::{Fate, PendingReason, TaskStatus, TaskView, WhyQueued},
+    watch::{Fate, LogStream, PendingReason, TaskStatus, TaskView, WhyQueued},
 };
 use kiln_types::{AttemptId, NodeId, Phase, Span};
 
@@ -78,7 +78,9 @@ async fn present_reason(
         }
         (_, Some(live)) => {
             let attempt = AttemptId { task: task.id, number: live.number };
-            let glimpses = peek(client, task.id.job, live.node, vec![(attempt, u64::MAX)]).await?;
+            let glimpses =
+                peek(client, task.id.job, live.node, vec![(attempt, LogStream::Log, u64::MAX)])
+                    .await?;
             let node = nodes.get(&live.node).map_or("a node", String::as_str);
             match glimpses.map(|mut all| all.pop().and_then(|it| Some((it.phase?, it)))) {
                 Some(Some(((phase, _), it)))

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, anyhow};
 use kiln_types::TaskId;
-use kiln_watch::{one_task, output_tail};
+use kiln_watch::{log_tail, one_task};
 
 use super::{
     join::{JoinReport, wait},
@@ -26,13 +26,14 @@ pub async fn rerun(context: &Context, task: TaskSelector) -> Result<()> {
         web::print_link(context, &client, root.job);
     };
     let wait = async |root| wait(context, &client, root).await;
-    let (root, (joined, JoinReport { mut json, text })) =
+    let (root, (_, JoinReport { mut json, text })) =
         until_interrupted(&client, submit, false, announce, wait).await?;
     // It has a value, so it has an error only if it is a command that exited with one.
-    let Some(exit) = one_task(&client, root).await?.0.error else {
+    let (view, _) = one_task(&client, root).await?;
+    let Some(exit) = view.error.clone() else {
         return context.print(json, text);
     };
-    match output_tail(&client, &joined, SHOWN_BYTES).await {
+    match log_tail(&client, &view, SHOWN_BYTES).await {
         Ok(tail) if tail.is_cut => note(printable(&format!(
             "the end of its output follows; `kiln logs` has all of it\n{}",
             tail.text.trim_end()

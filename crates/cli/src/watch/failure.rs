@@ -3,8 +3,10 @@
 use std::{env, path::absolute};
 
 use kiln_client::{Client, Error};
-use kiln_types::{Failure, Outcome, TaskId};
-use kiln_watch::{Select, TaskView, Tasks, failure_path, label, log_tail, one_task};
+use kiln_types::{Failure, FailureKind, Outcome, TaskId};
+use kiln_watch::{
+    Select, TaskView, Tasks, is_failed_command, label, log_tail, one_task, path_to_cause,
+};
 use serde_json::{Value, json};
 
 use crate::Context;
@@ -29,12 +31,14 @@ pub async fn report(
     failure: &Failure,
 ) -> Result<FailureReport, Error> {
     let tasks = Tasks::fetch(client, task.job, Select::Failures).await?;
-    let path = failure_path(&tasks, tasks.find(task)?, &failure.message);
+    let path = path_to_cause(client, &tasks, tasks.find(task)?, &failure.message).await;
     let origin = path.last().map_or(task, |origin| origin.id);
-    let Outcome::Failed(first) = client.join(origin).await?.outcome else {
-        return Err(Error::UnknownTask(origin));
-    };
     let (view, _) = one_task(client, origin).await?;
+    let first = match (client.join(origin).await?.outcome, &view.error) {
+        (Outcome::Failed(first), _) => first,
+        (_, Some(exit)) => Failure::new(FailureKind::Error, exit).into(),
+        (_, None) => return Err(Error::UnknownTask(origin)),
+    };
     let tail = log_tail(client, &view, LOG_BYTES).await.unwrap_or_default().text;
     let skipped = tail.lines().count().saturating_sub(LOG_LINES);
     let log = Vec::from_iter(tail.lines().skip(skipped).map(String::from));
@@ -44,7 +48,7 @@ pub async fn report(
     lines.extend(draw(&tasks, &path));
     lines.extend(inputs(&view));
     // The error that this report follows has usually said it already.
-    if !failure.message.contains(&first.message) {
+    if !failure.message.contains(&first.message) && !is_failed_command(&view) {
         lines.push(format!("\n{first}"));
     }
     if !first.backtrace.is_empty() {
@@ -55,6 +59,11 @@ pub async fn report(
         lines.push("\nThe end of its log:".into());
     }
     lines.extend(log.iter().map(|line| format!("  | {line}")));
+    let others = tasks.iter().filter(|it| is_failed_command(it) && it.id != origin).count();
+    if others > 0 {
+        let advice = format!("`kiln tasks {} --state failed` lists them", task.job);
+        lines.push(format!("\nOther commands that exited with an error: {others} ({advice})"));
+    }
     lines.push(format!("\nTo run it again alone:\n  {rerun}"));
     let step =
         |task: &&TaskView| json!({ "task": task.id.to_string(), "label": label(&task.call) });

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, ensure};
-use kiln_watch::{LogFollower, LogLine, Select, Tasks, fate_word};
+use kiln_watch::{LogFollower, LogLine, LogStream, Select, Tasks, fate_word};
 use serde_json::json;
 use tokio::time::sleep;
 
@@ -74,7 +74,8 @@ pub async fn show(
     }
 }
 
-fn print(&LogLine { task, attempt, text, is_remark }: &LogLine, as_json: bool) -> io::Result<()> {
+fn print(line: &LogLine, as_json: bool) -> io::Result<()> {
+    let &LogLine { task, attempt, stream, text, is_remark } = line;
     let source = format!("[{} {}#{}]", task.call.entrypoint, task.index, attempt.number);
     if is_remark {
         note(printable(&format!("{source} ({text})")));
@@ -86,6 +87,11 @@ fn print(&LogLine { task, attempt, text, is_remark }: &LogLine, as_json: bool) -
             "entrypoint": task.call.entrypoint,
             "attempt": attempt.number,
             "fate": fate_word(attempt.fate),
+            "stream": match stream {
+                LogStream::Log => "log",
+                LogStream::Stdout => "stdout",
+                LogStream::Stderr => "stderr",
+            },
             "line": text,
         })
         .to_string()

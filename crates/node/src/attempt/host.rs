@@ -467,6 +467,10 @@ impl kiln_sandbox::Host for AttemptHost {
         self.log.add(&line);
     }
 
+    fn printed(&self, stream: usize, offset: u64, bytes: &[u8]) {
+        self.log.print(stream, offset, bytes);
+    }
+
     fn keep_streams(&self, streams: KeptStreams) {
         streams.to_log().inspect(|log| self.log.add(log));
     }

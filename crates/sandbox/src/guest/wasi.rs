@@ -165,6 +165,10 @@ impl kiln_wasi::WasiHost for Guest {
         self.draw(buffer);
     }
 
+    fn printed(&mut self, stream: usize, offset: u64, bytes: &[u8]) {
+        self.host.printed(stream, offset, bytes);
+    }
+
     fn unfinished_line(&mut self, stream: usize, at: usize, text: &[u8]) {
         if self.spec.caps.allows(Cap::Log) {
             let none = || UnfinishedLines { host: self.host.clone(), lines: Default::default() };

@@ -11,7 +11,8 @@ use kiln_protocol::NotLeader;
 use tokio::time::{Instant, timeout_at};
 
 use super::{
-    BlobError, HistorySettings, StoredBlob, format, off_thread, references::failing_code,
+    BlobError, HistorySettings, StoredBlob, format, off_thread,
+    references::{failing_code, logged_streams},
     summaries::SegmentSummary,
 };
 use crate::{
@@ -137,7 +138,9 @@ impl ArchiveWriter {
         let encode = move || {
             if drops_blobs {
                 for (_, job) in &mut jobs {
-                    Arc::make_mut(job).drop_inner_blobs(|task| failing_code(task).is_some());
+                    Arc::make_mut(job).drop_inner_blobs(|task| {
+                        failing_code(task).is_some() || logged_streams(task).next().is_some()
+                    });
                 }
             }
             format::encode(&jobs)

@@ -114,6 +114,9 @@ impl<H: WasiHost> WasiCall<'_, H> {
             let bytes = self.memory.bytes(span)?;
             if !is_dropped {
                 self.process.fs.write(self.host, node, offset, bytes).await?;
+                if let Some(stream) = self.process.streams.iter().position(|&it| it == node) {
+                    self.host.printed(stream, offset, bytes);
+                }
             }
             done += span.1;
         }

@@ -121,7 +121,10 @@ async fn run(
 ) -> Result<Output, NoResult> {
     host.start().await?;
     let attempt = &*host.attempt;
-    let (control, source) = (Control::new(attempt.lease_end()), Arc::new(StoreSource::new(host)));
+    let (watcher, source) = (Arc::downgrade(host), Arc::new(StoreSource::new(host)));
+    let control = Control::new(attempt.lease_end()).watched_by(move |stream, offset, bytes| {
+        watcher.upgrade().inspect(|host| host.printed(stream, offset, bytes));
+    });
     let ended = tokio::select! {
         ended = runner.run(command, recorder, source.clone(), &control) => ended,
         never = source.ahead.follow_record(host) => match never {},

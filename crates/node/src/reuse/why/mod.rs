@@ -237,6 +237,8 @@ fn compare(job: &CachedCalls, (call, baseline): &Compared) -> Comparison {
         Similarity::Same if earlier.is_reusable => Comparison::Cause(MissCause::NotKept),
         Similarity::Same => Comparison::Cause(MissCause::NotReusable),
         Similarity::ButValueOf(position) => Comparison::Arguments(vec![position]),
+        // It left no result to reuse, so no change to its inputs is why this one ran.
+        _ if *is_same_task && !earlier.is_reusable => Comparison::Cause(MissCause::NotReusable),
         _ if *is_same_task => Comparison::Objects { earlier: earlier.record_key, positions },
         _ => Comparison::Arguments(positions),
     }

@@ -108,7 +108,7 @@ async fn peek(
         other => return Ok(other.map(|_| None)),
     };
     peek.0.truncate(PEEK_ATTEMPTS);
-    peek.0.retain(|(attempt, _)| attempt.task.job == job);
+    peek.0.retain(|(attempt, ..)| attempt.task.job == job);
     let snapshots = timeout(PEEK_WITHIN, leaders.network().call(address, &peek)).await;
     Ok(Ok(snapshots.ok().and_then(Result::ok)))
 }

@@ -6,9 +6,9 @@ use kiln_protocol::{
     session::fit_in_frame,
     watch::{CallView, Fate, GetTasks, JobView, LongError, Select, TaskView, TasksPage},
 };
-use kiln_types::{Cap, Failure, JobId, NAMED_OBJECTS, NodeId, Outcome, Spec};
+use kiln_types::{Cap, Failure, JobId, NAMED_OBJECTS, NodeId, ObjectKind, Outcome, Spec};
 
-use crate::archive::references::failing_code;
+use crate::archive::references::{failing_code, streams_of};
 
 /// A page ends after this many tasks have been looked at, whether or not they were wanted.
 /// That keeps the leader's pause to a millisecond or two.
@@ -61,7 +61,10 @@ fn scan(
         }
         let task = &job.tasks[position];
         let has_failed = matches!(task.outcome(), Some(Outcome::Failed(_)));
-        let is_selected = select != Select::Failures || has_failed || task.has_children();
+        let is_selected = select != Select::Failures
+            || has_failed
+            || task.has_children()
+            || failing_code(task).is_some();
         if task.history.version > since && is_selected {
             handles += task.spec.args.tasks.len();
             views.extend(task_view(job, position, select == Select::WithLogs));
@@ -106,6 +109,8 @@ fn task_view(job: &Job, position: usize, with_logs: bool) -> Option<TaskView> {
         _ => None,
     };
     let exit = failing_code(task).map(|code| format!("it exited with code {code}"));
+    let is_command = exit.is_some() || with_logs && is_command(&task.spec);
+    let streams = streams_of(task).filter(|_| is_command && with_logs);
     Some(TaskView {
         id,
         index: position as u32,
@@ -113,11 +118,17 @@ fn task_view(job: &Job, position: usize, with_logs: bool) -> Option<TaskView> {
         given: task.spec.args.tasks.iter().filter_map(place).collect(),
         call: call_view(&task.spec),
         may_log: task.spec.caps.allows(Cap::Log),
+        is_command,
+        streams: streams.map(|both| both.map(Clone::clone).into()),
         is_standing_by: task.live().iter().any(|it| task.is_standing_by(it.number)),
         error: message.map(start_of).or(exit),
         long_error: message.and_then(long_error),
         history,
     })
+}
+
+fn is_command(spec: &Spec) -> bool {
+    spec.module.handle.kind == ObjectKind::Tree || kiln_command::is_invocation(&spec.args.value)
 }
 
 fn call_view(spec: &Spec) -> CallView {
