@@ -885,8 +885,6 @@ if __name__ == "__main__":
     try:
         if is_own:
             kiln("cluster", "up", "--native", "--nodes", "1", "--slots", "6", "--memory", "16GiB", "--disk-budget", "12GiB")
-        if "KILN_NINJA_IMAGE" not in ENV:
-            kiln("image", "capture")  # So that no case waits for it.
         code = main(sys.argv[2:] or list(CASES))
     except Trouble as error:
         print(f"could not try: {error}")

@@ -1,13 +1,14 @@
 //! A build folder, and what its build file says.
 
 use std::{
+    ffi::OsStr,
     fs, io,
-    os::unix::fs::MetadataExt,
+    os::unix::{ffi::OsStrExt, fs::MetadataExt},
     path::{Path, PathBuf},
 };
 
 use ahash::AHashSet;
-use kiln_ninja::{Command, Depfile, Edge, EdgeId, Manifest, PathId};
+use kiln_ninja::{Command, Depfile, Edge, EdgeId, Manifest, PathId, path_to_bytes};
 use rayon::prelude::*;
 
 use crate::error::{At, Error, Result};
@@ -105,7 +106,10 @@ impl Project {
 
     /// `None` if there is no such file.
     pub fn modified_ns(&self, path: &str) -> Option<i64> {
-        fs::metadata(self.absolute(path)).ok().as_ref().map(modified_ns)
+        fs::metadata(OsStr::from_bytes(&path_to_bytes(&self.absolute(path))))
+            .ok()
+            .as_ref()
+            .map(modified_ns)
     }
 
     /// The top of the sources, if CMake or Meson writes `build_file`.

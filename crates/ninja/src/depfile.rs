@@ -66,8 +66,7 @@ fn line(text: &mut &[u8]) -> Vec<String> {
         };
         *text = &text[len_bytes..];
         if !word.is_empty() {
-            // A name that is not UTF-8 then looks missing, so its step always runs, which is safe.
-            words.push(String::from_utf8_lossy(&mem::take(&mut word)).into());
+            words.push(crate::path_from_bytes(&mem::take(&mut word)).into());
         }
         if ends_line {
             return words;

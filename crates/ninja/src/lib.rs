@@ -22,6 +22,6 @@ pub use depfile::Depfile;
 pub use dyndep::Dyndep;
 pub use error::{Error, Result};
 pub use manifest::{CONSOLE_POOL, Edge, EdgeId, Manifest, PathId, Pool};
-pub use path::canonical;
+pub use path::{canonical, path_from_bytes, path_to_bytes};
 
 type Hasher = foldhash::fast::RandomState;

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use ahash::{AHashMap, RandomState};
 use indexmap::IndexSet;
-use kiln_ninja::{Manifest, PathId};
+use kiln_ninja::{Manifest, PathId, path_from_bytes, path_to_bytes};
 
 use super::LogFile;
 use crate::error::Result;
@@ -56,7 +56,7 @@ impl DepsLog {
 
     pub fn inputs(&self, output: &str) -> Vec<String> {
         let ids = self.get(output).into_iter().flat_map(|it| &it.inputs);
-        ids.map(|&it| String::from_utf8_lossy(&self.table.paths[it as usize]).into()).collect()
+        ids.map(|&it| path_from_bytes(&self.table.paths[it as usize]).into()).collect()
     }
 
     /// The inputs of an output that has this time. `None` if they are unknown, or are an older output's.
@@ -71,14 +71,14 @@ impl DepsLog {
         let deps = deps.get(&(output as u32)).filter(|it| time_ns <= it.time_ns)?;
         self.path_ids.resize(paths.len(), None);
         let ids = deps.inputs.iter().map(|&it| {
-            let intern = || manifest.intern(&String::from_utf8_lossy(&paths[it as usize]));
+            let intern = || manifest.intern(&path_from_bytes(&paths[it as usize]));
             *self.path_ids[it as usize].get_or_insert_with(intern)
         });
         Some(ids.collect())
     }
 
     pub fn paths(&self) -> Vec<String> {
-        self.table.paths.iter().map(|it| String::from_utf8_lossy(it).into()).collect()
+        self.table.paths.iter().map(|it| path_from_bytes(it).into()).collect()
     }
 
     pub fn add(&mut self, output: &str, time_ns: i64, inputs: &[String]) -> Result<()> {
@@ -87,7 +87,8 @@ impl DepsLog {
             *self = Self::load(self.file.path.clone())?;
         }
         let mut bytes = Vec::new();
-        self.table.add(output.as_bytes(), time_ns, inputs.iter().map(String::as_bytes), &mut bytes);
+        let inputs = Vec::from_iter(inputs.iter().map(|it| path_to_bytes(it)));
+        self.table.add(output.as_bytes(), time_ns, inputs.iter().map(|it| &**it), &mut bytes);
         self.file.append(file, HEADER, &bytes)
     }
 
@@ -96,7 +97,7 @@ impl DepsLog {
         let (mut bytes, mut new, old) = (HEADER.to_vec(), Table::default(), self.table);
         for (id, output) in old.paths.iter().enumerate() {
             if let Some(Deps { time_ns, inputs }) = old.deps.get(&(id as u32))
-                && is_live(&String::from_utf8_lossy(output))
+                && is_live(&path_from_bytes(output))
             {
                 let inputs = inputs.iter().map(|&it| &*old.paths[it as usize]);
                 new.add(output, *time_ns, inputs, &mut bytes);

@@ -40,3 +40,20 @@ fn ninja_accepts_the_log_for_commands_of_every_length() {
     site.kiln(&[]);
     site.assert_settled();
 }
+
+#[test]
+fn a_depfile_may_name_a_path_that_is_not_utf8() {
+    let site = Site::start();
+    site.write("src/a", "");
+    let touch = || assert!(site.run("sh", &["-c", r"touch src/caf$(printf '\351\377').h"]).0);
+    touch();
+    site.describe(
+        "build out: do\n  line = echo out: ../src/caf*.h >out.d; touch out\n  depfile = out.d\n  deps = gcc",
+    );
+    for _ in 0..2 {
+        assert_eq!(site.kiln(&[]), (1, 1));
+        assert_eq!((site.kiln(&[]), site.work_left().len()), ((0, 1), 0));
+        site.let_the_clock_tick();
+        touch();
+    }
+}
