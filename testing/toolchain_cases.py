@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Compares `kiln ninja` with Ninja on compiles and links that have gone wrong in other build caches.
 
-usage: toolchain_cases.py KILN [NAME...]      (--list prints the names)
+usage: toolchain_cases.py KILN [NAME...|--gcc]      (--list prints the names)
 
 A case is a list of builds, each after some edits. The list runs under Ninja, and then under Kiln at the same
 path. Each build must give the same exit code, the same files in the whole project, and the same output from
@@ -10,15 +10,16 @@ Kiln is given `--strategy remote`. Unless a case says otherwise, no step may fal
 build in a new build folder must give the same files again, and run only the steps that are not allowed on the cluster.
 Those checks read the output of --explain and --json.
 
-If KILN_CLUSTER is set, it must run native programs. If not, the script starts one node, which stores /usr.
-It takes several minutes and 5 GB, so CI does not run it.
-Needs ninja, cmake, gcc, g++, binutils, clang with its sanitizers, lld, LLVM's tools, make, ccache and distcc.
+If KILN_CLUSTER is set, it must run native programs. If not, the script starts one node.
+Needs ninja, cmake, gcc, g++, binutils, clang with its sanitizers, lld, LLVM's tools, make, ccache, distcc and nasm.
+--gcc runs the cases that need only Ninja, GCC and binutils, as CI does.
 Exit 0: all hold. 1: some do not. 2: could not try.
 """
 
 import concurrent.futures
 import fnmatch
 import hashlib
+import inspect
 import json
 import os
 import re
@@ -38,6 +39,7 @@ BOOKKEEPING = ("*/.ninja_*", "*/.kiln*")
 UNSTABLE = ("*.gch", "*.pch", "*/CMakeFiles/CMake*.log", "*/CMakeConfigureLog.yaml")
 # How `--explain` says that a step did not stay on the cluster.
 FELL_BACK = re.compile(r".* runs here: .*")
+OTHER_TOOLS = re.compile(r"cmake|clang|lld|llvm|ccache|distcc|nasm|precompiled")
 CASES = {}
 
 
@@ -735,6 +737,36 @@ def ccache_under_the_compilers_name(p):
     edit_and_undo(p)
 
 
+@case()
+def ccache_under_a_bare_name(p):
+    p.sh(f"ln -s /usr/bin/ccache {p.outside}/gcc")
+    p.env.update(PATH=f"{p.outside}:{p.env['PATH']}", CCACHE_DIR=str(p.outside / "ccache"))
+    two_files(p)
+    edit_and_undo(p)
+
+
+NASM_VALUE = '%include "../v.inc"\nsection .note.GNU-stack\nsection .text\nglobal value\nvalue: mov eax, V\nret\n'
+
+
+def assembled(p, value):
+    p.write({"main.c": main_c(), "value.asm": NASM_VALUE, "v.inc": f"%define V {value}\n"})
+    p.ninja(sh("value.o", "../value.asm ../v.inc", "nasm -f elf64 -g ../value.asm -o value.o"), edge("link", "app", "../main.c value.o"))
+
+
+@case()
+def nasm_source(p):
+    assembled(p, 1)
+    p.build(gives=1)
+    p.build({"v.inc": "%define V 2\n"}, gives=2)
+
+
+@case(stays=False, reused=False)
+def nasm_source_with_the_time_zone(p):
+    p.env["TZ"] = "UTC-5"
+    assembled(p, "(__?TIME_NUM?__ / 10000 - __?UTC_TIME_NUM?__ / 10000 + 24) % 24")
+    p.build(gives=5)
+
+
 @case(stays=False)
 def launchers_for_compiles_and_links(p):
     """sccache 550"""
@@ -853,7 +885,14 @@ def verdict(name):
     return failure
 
 
+def needs_only_gcc(name):
+    function = CASES[name][0]
+    return not OTHER_TOOLS.search(inspect.getsource(function).replace(function.__doc__ or "", ""))
+
+
 def main(names):
+    if names == ["--gcc"]:
+        names = list(filter(needs_only_gcc, CASES))
     unknown = [it for it in names if it not in CASES]
     if unknown:
         raise Trouble(f"no such case: {', '.join(unknown)}")
@@ -880,6 +919,8 @@ if __name__ == "__main__":
     home, is_own = tempfile.mkdtemp(prefix="kiln-cases-"), "KILN_CLUSTER" not in os.environ
     ENV = {"PATH": "/usr/local/bin:/usr/bin:/bin", "LANG": "C.UTF-8", "HOME": f"{home}/home", "KILN_CLUSTER": f"{home}/cluster"}
     ENV.update({name: value for name, value in os.environ.items() if name.startswith("KILN_")})
+    # `cargo xtask test` installs Ninja there.
+    ENV["PATH"] += f":{Path(__file__).resolve().parent.parent}/target/tools/generators/bin"
     os.mkdir(ENV["HOME"])
     os.umask(0o022)
     try:

@@ -106,10 +106,7 @@ impl Project {
 
     /// `None` if there is no such file.
     pub fn modified_ns(&self, path: &str) -> Option<i64> {
-        fs::metadata(OsStr::from_bytes(&path_to_bytes(&self.absolute(path))))
-            .ok()
-            .as_ref()
-            .map(modified_ns)
+        fs::metadata(real_path(&self.absolute(path))).ok().as_ref().map(modified_ns)
     }
 
     /// The top of the sources, if CMake or Meson writes `build_file`.
@@ -180,6 +177,11 @@ impl<'a> Step<'a> {
     pub fn rule(self) -> &'a str {
         self.manifest.rule_name(self.id)
     }
+}
+
+/// The path that a depfile's text stands for, which need not be UTF-8.
+pub fn real_path(path: &str) -> PathBuf {
+    OsStr::from_bytes(&path_to_bytes(path)).into()
 }
 
 fn join(folder: &str, path: &str) -> String {

@@ -119,6 +119,8 @@ pub enum Sought {
     UnnamedVariable,
     /// `#pragma GCC dependency`, which compares two files' times.
     Dependency,
+    /// One of nasm's macros for the date or the time.
+    NasmClock,
 }
 
 /// The letters with which the sandbox says what a step found.
@@ -163,7 +165,8 @@ impl Terms {
     /// Whether a compile that writes `place` is known to make it anew, whatever was there.
     fn replaces(&self, place: &str) -> bool {
         let is_output = self.outputs.iter().any(|it| it == place);
-        !self.updates_outputs
+        // An assembler never adds to an object.
+        (!self.updates_outputs || place.ends_with(".o"))
             && (is_output || has(SIDE_ENDINGS, paths::ending(place)) && self.may_write(place))
     }
 }
@@ -217,6 +220,7 @@ impl View {
             Sought::Variable => self.variables.withheld_in(bytes).map(String::from),
             Sought::UnnamedVariable => self.variables.unnamed_in(bytes),
             Sought::Dependency => has_dependency_pragma(bytes).then(String::new),
+            Sought::NasmClock => has_nasm_clock(bytes).then(String::new),
         };
         let found = File::open(place).and_then(|mut it| search(&mut it, find));
         let found = found.map_err(|error| format!("{place}: {error}"))?;
@@ -244,7 +248,7 @@ impl View {
 
     /// Returns all the files that the step read.
     fn check_sights(&self, terms: &Terms, effects: &Effects) -> Result<Vec<String>, Objection> {
-        let (mut read, mut differences, mut objection) = (Vec::new(), Vec::new(), None);
+        let (mut read, mut differences, mut reads_clock) = (Vec::new(), Vec::new(), false);
         let is_clang = memchr::memmem::find(&effects.observed, b"/clang").is_some();
         for row in effects.observed.split(|&it| it == 0) {
             let Some((&letter, path)) = row.split_first().filter(|it| *it.0 != LeftTime::LETTER)
@@ -255,7 +259,7 @@ impl View {
             if let Some(reason) = objection_to_path(terms.kind, &path) {
                 return Err(Objection::Final(reason));
             } else if path == CLOCK_MARKER {
-                objection = Some(Objection::Clock);
+                reads_clock = true;
                 continue;
             } else if let Some(name) = path.strip_prefix(SEARCH_MARKER) {
                 if name.strip_prefix('/').is_some_and(|it| !is_found_as_usual(it)) {
@@ -303,11 +307,27 @@ impl View {
             self.compare(letter, row, &place, &mut differences);
             read.extend((letter == FILE).then_some(place));
         }
-        match objection {
-            Some(objection) => Err(objection),
-            None if differences.is_empty() => Ok(read),
-            None => Err(Objection::Differs(differences)),
+        if reads_clock && !self.is_dateless_nasm(terms, &read) {
+            return Err(Objection::Clock);
+        } else if terms.kind == Kind::Compile && read.iter().any(|it| it.ends_with("ld.gold")) {
+            keep_what_gold_minds(&mut differences, &read);
         }
+        if differences.is_empty() { Ok(read) } else { Err(Objection::Differs(differences)) }
+    }
+
+    /// nasm asks for the date as it starts. That reaches an ELF object only through a macro.
+    fn is_dateless_nasm(&self, terms: &Terms, read: &[String]) -> bool {
+        let is_nasm = |it: &&String| paths::split(it).1 == "nasm";
+        let is_dateless = |it: &String| {
+            is_library(it) || self.search_file(it, Sought::NasmClock).is_ok_and(|it| it.is_none())
+        };
+        let mut words = terms.line.split_whitespace();
+        words.next().is_some_and(|it| paths::split(it).1 == "nasm")
+            && words.any(|it| it.trim_start_matches("-f").starts_with("elf"))
+            && !terms.line.contains(['&', ';', '|'])
+            && !has_nasm_clock(terms.line.as_bytes())
+            && !self.territory.is_given
+            && read.iter().filter(|it| !is_nasm(it)).all(is_dateless)
     }
 
     /// Adds to `differences` unless this machine has what a step found at `place`.
@@ -414,6 +434,27 @@ fn objection_to_path(kind: Kind, path: &str) -> Option<String> {
         path.contains(char::REPLACEMENT_CHARACTER)
             .then(|| format!("it looked for {path}, which is not UTF-8"))
     }
+}
+
+/// gold lists each folder of libraries, in place of looking for names in them. A file that it was not shown
+/// matters only if it could have stood for one that gold read.
+fn keep_what_gold_minds(differences: &mut Vec<Difference>, read: &[String]) {
+    fn stem(place: &str) -> &str {
+        paths::split(place).1.split('.').next().unwrap_or_default()
+    }
+    let stems = AHashSet::<_>::from_iter(read.iter().map(|it| stem(it)));
+    differences.retain(|Difference { place, is_only_listed }| {
+        // Clang lists folders too, in search of the newest version of GCC.
+        !is_only_listed
+            || stems.contains(stem(place))
+            || stem(place).starts_with(|it: char| it.is_ascii_digit())
+    });
+}
+
+/// Such as `__DATE__`, `__?UTC_TIME?__` and `__POSIX_TIME__`.
+fn has_nasm_clock(source: &[u8]) -> bool {
+    let starts = ["__DATE", "?DATE", "__TIME", "?TIME", "UTC_DATE", "UTC_TIME", "POSIX_TIME"];
+    starts.iter().any(|it| memchr::memmem::find(source, it.as_bytes()).is_some())
 }
 
 fn has_dependency_pragma(source: &[u8]) -> bool {

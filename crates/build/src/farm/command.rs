@@ -1,8 +1,13 @@
 //! What a step's command says: whether the step may go to the farm, and which files and folders it names.
 
-use std::{collections::BTreeSet, fs, io::Read};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    io::Read,
+};
 
 use kiln_command::{Known, commands_in};
+use parking_lot::Mutex;
 
 use super::{
     paths::{self, HOME, has},
@@ -40,6 +45,9 @@ const KEEPS_PATHS: [&str; 6] =
 const ONLY_OPENS: &str = "-I -MF -MQ -MT -idirafter -imacros -include -iquote -isystem -o";
 /// The sources of these can read any variable.
 const READ_VARIABLES: &str = "nasm rustc yasm";
+
+/// What [`behind_ccache`] has said of each program. Thousands of steps name the same few.
+static BEHIND_CCACHE: Mutex<BTreeMap<String, Option<String>>> = Mutex::new(BTreeMap::new());
 
 /// How far a step is trusted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -351,7 +359,11 @@ fn without_launcher(line: &str) -> String {
         Some((program, rest)) if is_launcher(program) && Known::line(rest).is_some() => {
             [start, rest].concat()
         }
-        Some((program, rest)) => match behind_ccache(program) {
+        Some((program, rest)) => match BEHIND_CCACHE
+            .lock()
+            .entry(program.into())
+            .or_insert_with(|| behind_ccache(program))
+        {
             Some(compiler) => format!("{start}{compiler} {rest}"),
             None => line.into(),
         },
@@ -359,12 +371,14 @@ fn without_launcher(line: &str) -> String {
     }
 }
 
-/// The compiler that ccache would start, if `program` is the path of a symlink to ccache.
+/// The compiler that ccache would start, if `program` leads to a symlink to ccache.
 fn behind_ccache(program: &str) -> Option<String> {
     let is_ccache = |path: &str| fs::canonicalize(path).is_ok_and(|it| it.ends_with("ccache"));
     let name = paths::split(program).1;
-    (program.starts_with('/') && name != "ccache" && is_ccache(program)).then_some(())?;
     let path = super::variables::search_path();
+    let is_located = program.starts_with('/') || name == program;
+    (is_located && name != "ccache" && is_ccache(&super::variables::find_program(program, &path)?))
+        .then_some(())?;
     let mut found = path.split(':').filter_map(|it| super::variables::find_program(name, it));
     found.find(|it| !is_ccache(it) && !it.contains([' ', '\'', '"', '$', '\\']))
 }

@@ -17,7 +17,7 @@ use crate::{
         list::{PYTHON_CACHE, is_broad},
         paths::{self, HOME, Resolver, is_within},
     },
-    project::Project,
+    project::{Project, real_path},
 };
 
 /// Places of private files, folders and symlinks. Nothing below a private folder is listed.
@@ -94,14 +94,15 @@ struct Walk<'a> {
 
 impl Walk<'_> {
     fn folder(&self, inside: &FolderRules, folder: &str) -> Vec<String> {
-        let entries = Vec::from_iter(fs::read_dir(folder).into_iter().flatten().flatten());
+        let entries =
+            Vec::from_iter(fs::read_dir(real_path(folder)).into_iter().flatten().flatten());
         entries.into_par_iter().flat_map_iter(|it| self.entry(inside, folder, &it)).collect()
     }
 
     fn entry(&self, around: &FolderRules, folder: &str, entry: &fs::DirEntry) -> Vec<String> {
-        let (Ok(name), Ok(metadata)) = (entry.file_name().into_string(), entry.metadata()) else {
-            return Vec::new();
-        };
+        let Ok(metadata) = entry.metadata() else { return Vec::new() };
+        let name = entry.file_name();
+        let name = kiln_ninja::path_from_bytes(name.as_encoded_bytes());
         let (place, mode) = (paths::join(folder, &name), metadata.mode());
         // Kiln reads the first itself, and Python's caches hold nothing that its sources do not.
         if [IGNORE_FILE, PYTHON_CACHE].contains(&&*name)
@@ -125,7 +126,7 @@ impl Walk<'_> {
         } else if self.rules.check_in(around, &place, shown_mode).is_err() {
             vec![place]
         } else if metadata.is_symlink() {
-            let target = fs::canonicalize(&place).ok();
+            let target = fs::canonicalize(entry.path()).ok();
             let name = target.as_deref().and_then(|it| it.file_name()?.to_str());
             let is_key = name.is_some_and(|it| is_named_like_a_secret(it, entry.path().is_dir()));
             Vec::from_iter(is_key.then_some(place))

@@ -31,7 +31,7 @@ use super::{Why, rules::Rules, survey::Survey};
 use crate::{
     Options,
     farm::{image::Territory, mirror::Stamp, outputs::time_in, paths},
-    project::{Project, Step},
+    project::{Project, Step, real_path},
 };
 
 /// A longer record loses its older half, which leaves the outputs of those builds unaccounted for.
@@ -259,7 +259,7 @@ impl Drop for State {
 impl Watches {
     /// Watches a file, or all that is below a folder.
     fn add_tree(&mut self, top: &str) {
-        let mut unwatched = vec![PathBuf::from(top)];
+        let mut unwatched = vec![real_path(top)];
         while let Some(path) = unwatched.pop().filter(|_| !matches!(self, Self::Refused)) {
             self.add(&path, WatchFlags::OPEN);
             let entries = fs::read_dir(&path).into_iter().flatten().flatten();
