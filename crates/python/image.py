@@ -1,6 +1,7 @@
 """Makes a root file system out of the Python that runs this file, and prints its folder.
 
-src/images.rs runs it, with the arguments `CACHE [--lock FILE] [--program NAME]...`. If it fails, it prints why.
+src/images.rs runs it, with the arguments `CACHE SDK [--lock FILE] [--program NAME]...`. SDK names a folder for
+Kiln's own package, whose files are on standard input: a name, a NUL, the contents, a NUL. If it fails, it prints why.
 
 It has that Python's standard library, its packages or else those of the lock file, and the shared
 libraries that they need. Nothing in it depends on where these were installed or when, so colleagues
@@ -36,15 +37,15 @@ NAMES_ANOTHER_FILE = r"-[rce]|--(requirement|constraint|editable)|[./~]|[\w.-]+(
 KEPT_S = 7 * 24 * 3600
 
 
-def main(cache: str, *options: str) -> None:
+def main(cache: str, sdk: str, *options: str) -> None:
     if sys.version_info < (3, 11):
         fail(f"a native task needs Python 3.11 or later, and {sys.executable} is {VERSION}; set `python`")
     given = list(zip(options[::2], options[1::2]))  # noqa: B905
     lock = next((Path(value) for option, value in given if option == "--lock"), None)
     programs = [program(value) for option, value in given if option == "--program"]
-    folder = Path(cache, fingerprint(lock, programs))
+    folder = Path(cache, fingerprint(sdk, lock, programs))
     if not folder.exists():
-        make_once(folder, lock, programs)
+        make_once(folder, sdk, lock, programs)
     os.utime(folder)
     print(folder / "root")
 
@@ -60,13 +61,13 @@ def program(name: str) -> Path:
     return Path(shutil.which(name) or fail(f"the program `{name}` is not on your PATH"))
 
 
-def fingerprint(lock: Path | None, programs: list[Path]) -> str:
+def fingerprint(sdk: str, lock: Path | None, programs: list[Path]) -> str:
     """A name that changes whenever the image would."""
     paths = [os.path.realpath(sys.executable), *map(str, programs)]
     if lock is None:
         paths += [it for folder in [*package_folders(), sysconfig.get_path("scripts")] for it in files_below(folder)]
     stamps = [(path, it.st_size, it.st_ctime_ns) for path in paths for it in [os.stat(path)]]
-    recipe = (RECIPE, sys.version, lock and lock.read_bytes(), stamps)  # noqa: F821
+    recipe = (RECIPE, sdk, sys.version, lock and lock.read_bytes(), stamps)  # noqa: F821
     return hashlib.sha256(repr(recipe).encode()).hexdigest()[:24]
 
 
@@ -80,7 +81,7 @@ def files_below(top: str | Path) -> Iterator[str]:
         yield from filter(os.path.isfile, (f"{folder}/{it}" for it in sorted(names)))
 
 
-def make_once(folder: Path, lock: Path | None, programs: list[Path]) -> None:
+def make_once(folder: Path, sdk: str, lock: Path | None, programs: list[Path]) -> None:
     import fcntl
     import shutil
     import time
@@ -95,11 +96,11 @@ def make_once(folder: Path, lock: Path | None, programs: list[Path]) -> None:
         for old in folder.parent.iterdir():
             if old.is_dir() and (old == work or old.stat().st_mtime < time.time() - KEPT_S):
                 shutil.rmtree(old.rename(work))
-        make(work / "root", lock, programs)
+        make(work / "root", sdk, lock, programs)
         work.rename(folder)
 
 
-def make(root: Path, lock: Path | None, programs: list[Path]) -> None:
+def make(root: Path, sdk: str, lock: Path | None, programs: list[Path]) -> None:
     stdlib = Path(sysconfig.get_path("stdlib"))
     place = root / "python" / sys.platlibdir / VERSION
     copy_all(stdlib, place, UNWANTED_STDLIB + [it.name for it in stdlib.glob("config-*")])
@@ -121,12 +122,16 @@ def make(root: Path, lock: Path | None, programs: list[Path]) -> None:
     for name, text in FILES.items():
         (root / name).parent.mkdir(exist_ok=True)
         (root / name).write_text(text)
+    (root / sdk / "kiln").mkdir(parents=True)
+    parts = sys.stdin.buffer.read().split(b"\0")
+    for name, contents in zip(map(os.fsdecode, parts[:-1:2]), parts[1::2], strict=True):
+        (root / sdk / "kiln" / name).write_bytes(contents)
     # These are asked where they were installed, since their run paths may be relative.
     copy_libraries(root, [sys.executable, *map(str, programs), *files_below(stdlib / "lib-dynload")])
     copy_libraries(
         root, [*files_below(root / "venv/bin"), *files_below(root / PACKAGES)] if lock else installed_files()
     )
-    compile_all(root, [place, *sorted((root / PACKAGES).iterdir())])
+    compile_all(root, [place, root / sdk, *sorted((root / PACKAGES).iterdir())])
 
 
 def installed_files() -> list[str]:

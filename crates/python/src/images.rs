@@ -3,12 +3,15 @@
 use std::{
     collections::BTreeMap,
     fs,
+    io::{Seek, Write},
     path::{Path, PathBuf},
     process::{Command, Stdio},
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
 use serde::Deserialize;
+
+use crate::interpreter::{cache_name, sdk_files};
 
 const SCRIPT: &str = include_str!("../image.py");
 const SETTINGS_FILE: &str = "pyproject.toml";
@@ -49,6 +52,25 @@ struct Tools {
 struct KilnSettings {
     #[serde(default)]
     images: BTreeMap<String, Image>,
+}
+
+/// The files of the folder that a native task's Python runs. Compiling them takes it 35 ms, so it uses
+/// the image's compiled copy if that is of the same SDK.
+pub fn native_sdk() -> impl Iterator<Item = (PathBuf, Vec<u8>)> {
+    let start = format!(
+        "import os, sys\n\
+         if os.path.isdir('/{0}'): sys.path[0] = '/{0}'\n\
+         from kiln._runner import main\n\
+         main()\n",
+        sdk_name()
+    );
+    let package =
+        sdk_files().map(|(name, contents)| (Path::new("kiln").join(name), contents.into()));
+    package.chain([("__main__.py".into(), start.into())])
+}
+
+fn sdk_name() -> String {
+    cache_name("kiln-sdk", sdk_files().flat_map(|(name, contents)| [name.as_bytes(), contents]))
 }
 
 /// The images of the nearest `pyproject.toml` that has a `[tool.kiln]`, in `folder` or above it.
@@ -104,10 +126,15 @@ impl Image {
             (_, Some(path)) if path.components().count() > 1 => self.folder.join(path),
             (_, name) => name.clone().unwrap_or("python3".into()),
         };
+        let mut sdk = tempfile::tempfile()?;
+        for (name, contents) in sdk_files() {
+            sdk.write_all(&[name.as_bytes(), b"\0", contents, b"\0"].concat())?;
+        }
+        sdk.rewind()?;
         let mut command = Command::new(&python);
-        command.current_dir(&self.folder).stdin(Stdio::null()).stderr(Stdio::inherit());
+        command.current_dir(&self.folder).stdin(sdk).stderr(Stdio::inherit());
         command.args(["-I", "-c", "import sys; exec(RECIPE := sys.argv.pop(1))", SCRIPT]);
-        command.arg(kiln_toolchain::steps::cache_folder("python-images")?);
+        command.arg(kiln_toolchain::steps::cache_folder("python-images")?).arg(sdk_name());
         if let Some(lock) = self.lock.as_ref().map(|it| self.folder.join(it)) {
             ensure!(lock.is_file(), "there is no file {}", lock.display());
             command.arg("--lock").arg(lock);

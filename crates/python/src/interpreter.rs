@@ -55,7 +55,7 @@ pub fn installed_path() -> PathBuf {
 }
 
 /// The name and the contents of each file of the package `kiln`.
-pub fn sdk_files() -> impl Iterator<Item = (&'static str, &'static [u8])> {
+pub(crate) fn sdk_files() -> impl Iterator<Item = (&'static str, &'static [u8])> {
     sources(&SDK)
 }
 
@@ -81,7 +81,7 @@ fn cpython_name() -> String {
     cache_name("cpython", [&CCompiler::recipe(), CPYTHON_SCRIPT].into_iter().map(str::as_bytes))
 }
 
-fn cache_name<'a>(stage: &str, recipe: impl Iterator<Item = &'a [u8]>) -> String {
+pub(crate) fn cache_name<'a>(stage: &str, recipe: impl Iterator<Item = &'a [u8]>) -> String {
     let mut hasher = blake3::Hasher::new();
     recipe.for_each(|part| _ = hasher.update(blake3::hash(part).as_bytes()));
     format!("{stage}-{}", &hasher.finalize().to_hex()[..16])

@@ -9,6 +9,6 @@ mod interpreter;
 mod project;
 mod snapshot;
 
-pub use images::Image;
-pub use interpreter::{build_interpreter, installed_path, interpreter, sdk_files};
+pub use images::{Image, native_sdk};
+pub use interpreter::{build_interpreter, installed_path, interpreter};
 pub use project::Project;

@@ -45,7 +45,7 @@ def connect(
     cluster: str | os.PathLike[str] | None = None, *, credential: str | os.PathLike[str] | None = None
 ) -> Client:
     """A client of the cluster in this folder, or else in `$KILN_CLUSTER`, or else of the one that `kiln run` starts."""
-    if _project.root == _project.MOUNT and os.path.isdir(f"{_project.MOUNT}/.kiln/sdk"):
+    if _project.is_in_task:
         raise RuntimeError(
             'each task imports this file, and cannot connect; put this under `if __name__ == "__main__":`'
         )

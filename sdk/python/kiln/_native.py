@@ -79,10 +79,7 @@ async def call_for_each(
         plain = _values.send_native(place, value, hint)
         items.append(Item(name_of(value, index), [plain, *shared]))
         keyed.append((key_of(plain), items[-1]))
-    is_strict = function.settings["cache"] is False
-    async with asyncio.TaskGroup() as group:
-        for batch in batches(keyed, function.settings["batch"], 0):
-            group.create_task(settle(function, batch, is_strict))
+    await settle_all(function, batches(keyed, function.settings["batch"], 0))
     errors = [it.error for it in items if it.error]
     if errors and not return_exceptions:
         raise summary(function, errors, len(items))
@@ -115,21 +112,38 @@ def batches(keyed: list[tuple[int, Item]], size: int, bit: int) -> list[list[Ite
     return [batch for half in halves for batch in batches(half, size, bit + 1)]
 
 
-async def settle(function: NativeFunction[Any], items: list[Item], is_strict: bool) -> None:
+async def settle_all(function: NativeFunction[Any], batches: list[list[Item]]) -> None:
     """Gives each item its result or its error."""
+    size, doubtful, turn = function.settings["batch"], list[Item](), asyncio.Lock()
+
+    async def settle_batch(items: list[Item]) -> None:
+        if failed := await settle(function, items, function.settings["cache"] is False):
+            doubtful.extend(failed)
+            # Those that fail while others are being tried again then share a Python.
+            async with turn:
+                again = [doubtful[at : at + size] for at in range(0, len(doubtful), size)]
+                doubtful.clear()
+                await asyncio.gather(*(settle(function, it, True) for it in again))
+
+    async with asyncio.TaskGroup() as group:
+        for batch in batches:
+            group.create_task(settle_batch(batch))
+
+
+async def settle(function: NativeFunction[Any], items: list[Item], is_strict: bool) -> list[Item]:
+    """Runs a batch, and gives the items whose errors may have been reused."""
     is_strict = is_strict or len(items) == 1
     try:
         await batch_call(function, items, is_strict, lambda output: read_results(function, items, output))
     except TaskError as error:
         if len(items) > 1 and (isinstance(error, Crash) or error.code in CRASHES):
             middle = len(items) // 2
-            await asyncio.gather(*(settle(function, it, is_strict) for it in (items[:middle], items[middle:])))
-        else:
-            for item in items:
-                item.error = TaskError(function.name, error.code, error.message, error.backtrace, item.name)
-        return
-    if not is_strict and (failed := [it for it in items if it.error]):
-        await settle(function, failed, True)
+            halves = await asyncio.gather(*(settle(function, it, is_strict) for it in (items[:middle], items[middle:])))
+            return halves[0] + halves[1]
+        for item in items:
+            item.error = TaskError(function.name, error.code, error.message, error.backtrace, item.name)
+        return []
+    return [it for it in items if it.error and not is_strict]
 
 
 def batch_call(function: NativeFunction[Any], items: list[Item], is_strict: bool, finish: Any) -> Call[Any]:

@@ -24,6 +24,7 @@ NATIVE_PACKAGES = "PIL cv2 matplotlib numpy pandas scipy skimage sklearn torch".
 
 # The folder whose files are the user's own. A test sets it.
 root = MOUNT
+is_in_task = False
 # The id of the project's tree, which each child is given in turn.
 code: _host.Id | None = None
 
@@ -68,6 +69,8 @@ class Finder:
 
 def install() -> None:
     """Importing the standard library never looks at the project, which hides only installed packages."""
+    global is_in_task
+    is_in_task = True
     finders: list[object] = sys.meta_path  # type: ignore[assignment]
     if IS_WASM:
         finders.remove(PathFinder)

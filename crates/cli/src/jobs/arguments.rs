@@ -17,7 +17,7 @@ use serde_json::Value;
 use crate::{
     module::{CargoArgs, ModuleFile},
     objects::upload,
-    python::Script,
+    python::{Script, with_code},
 };
 
 #[derive(clap::Args)]
@@ -146,12 +146,15 @@ impl PreparedCall {
             }
             ModuleSource::Python(script) => {
                 let script = script.store(client).await?;
-                let mut task = script.task(client, &words.entrypoint).await?;
-                task.params.truncate(words.args.len().max(task.required_count));
-                words.check(&task.params)?;
-                words.entrypoint = task.declaration;
-                let (job, inputs) = words.job(client, script.interpreter(), &task.params).await?;
-                return Ok((script.with_code(job), inputs));
+                let call = async {
+                    let mut task = script.task(client, &words.entrypoint).await?;
+                    task.params.truncate(words.args.len().max(task.required_count));
+                    words.check(&task.params)?;
+                    words.entrypoint = task.declaration;
+                    words.job(client, script.interpreter(), &task.params).await
+                };
+                let ((job, inputs), code) = tokio::try_join!(call, script.code(client))?;
+                return Ok((with_code(job, &code), inputs));
             }
         };
         let params = &manifest.entrypoint(&words.entrypoint).map_err(Error::from)?.params;

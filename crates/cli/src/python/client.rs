@@ -11,7 +11,7 @@ use kiln_types::{Item, Object, Outcome, Payload, TreeEntry};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
-use super::Script;
+use super::{Script, with_code};
 use crate::{
     Context, cluster,
     jobs::submit::{JobArgs, submit_job},
@@ -128,7 +128,8 @@ async fn submit(context: &Context, options: JobArgs, call: Call) -> Result<Value
         args.objects.push(source.object(&client).await?);
     }
     let job = JobRequest::with_payload(script.interpreter(), &call.declaration, args);
-    let task = submit_job(&client, &options.apply(script.with_code(job))).await?;
+    let task =
+        submit_job(&client, &options.apply(with_code(job, &script.code(&client).await?))).await?;
     Ok(json!({ "job": task.to_string() }))
 }
 

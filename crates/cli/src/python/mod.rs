@@ -1,7 +1,7 @@
 //! `kiln run FILE.py`: stores the interpreter and a script's files, and asks them about a task.
 //!
-//! Every Python task is given the script's files as one tree. That also has a folder `.kiln`, in
-//! which `sdk` is what a native task's Python runs, and `images/NAME` is each image.
+//! Every Python task is given the script's files as one tree. If it has images, that also has a folder
+//! `.kiln`, in which `sdk` is what a native task's Python runs, and `images/NAME` is each image.
 
 pub mod client;
 pub mod image;
@@ -27,8 +27,6 @@ use crate::{errors::DetailedError, objects::upload_progress};
 /// The task in `sdk/python/kiln/_main.py` that answers with [`PythonTask`]s. It has no capability.
 const DECLARE: &str = r#"{"name": "kiln._main.declare", "time_ms": 30000}"#;
 
-const START_BATCH: &str = "from kiln._runner import main\nmain()\n";
-
 /// A script that has been read, and the interpreter that will run it.
 pub struct Script {
     project: Project,
@@ -37,9 +35,9 @@ pub struct Script {
 
 /// A script that the cluster holds.
 pub struct StoredScript {
-    module: String,
+    project: Project,
     interpreter: Object,
-    code: Object,
+    bare_code: Object,
 }
 
 /// How to call one of a script's tasks.
@@ -66,33 +64,36 @@ impl Script {
         !self.project.images.is_empty()
     }
 
+    /// Stores all but its images, which are not needed to learn its tasks.
     pub async fn store(self, client: &Client) -> Result<StoredScript> {
-        let Self { project: Project { module, files, images }, interpreter } = self;
-        let code = async {
-            let images = try_join_all(images.into_iter().map(async |(name, image)| {
-                let stored = image::object(client, image).await;
-                let stored = stored.with_context(|| format!("cannot make the image `{name}`"))?;
-                anyhow::Ok((Path::new(".kiln/images").join(name), Part::Stored(stored)))
-            }));
-            let sdk = kiln_python::sdk_files()
-                .map(|(name, contents)| (Path::new(".kiln/sdk/kiln").join(name), contents.into()));
-            let start = (".kiln/sdk/__main__.py".into(), START_BATCH.into());
-            let files = files
-                .into_iter()
-                .chain(sdk)
-                .chain([start])
-                .map(|(path, it)| (path, Part::Bytes(it)));
-            store_tree(client, &format!("code of {module}.py"), files.chain(images.await?)).await
-        };
+        let Self { project, interpreter } = self;
         let interpreter = store_installed(client, "Python's interpreter", &interpreter);
-        let (interpreter, code) = tokio::try_join!(interpreter, code)?;
-        Ok(StoredScript { module, interpreter: interpreter.object, code })
+        let (interpreter, bare_code) =
+            tokio::try_join!(interpreter, store_code(client, &project, Vec::new()))?;
+        Ok(StoredScript { project, interpreter: interpreter.object, bare_code })
     }
 }
 
 impl StoredScript {
     pub fn interpreter(&self) -> Handle {
         self.interpreter.handle
+    }
+
+    /// The tree that its tasks are given. This makes and stores its images.
+    pub async fn code(&self, client: &Client) -> Result<Object> {
+        if self.project.images.is_empty() {
+            return Ok(self.bare_code.clone());
+        }
+        let images = try_join_all(self.project.images.iter().map(async |(name, image)| {
+            let stored = image::object(client, image.clone()).await;
+            let stored = stored.with_context(|| format!("cannot make the image `{name}`"))?;
+            anyhow::Ok((Path::new(".kiln/images").join(name), Part::Stored(stored)))
+        }));
+        let mut parts = images.await?;
+        let sdk = kiln_python::native_sdk()
+            .map(|(path, it)| (Path::new(".kiln/sdk").join(path), Part::Bytes(it)));
+        parts.extend(sdk);
+        store_code(client, &self.project, parts).await
     }
 
     pub async fn task(&self, client: &Client, name: &str) -> Result<PythonTask> {
@@ -107,8 +108,8 @@ impl StoredScript {
         client: &Client,
         only: Option<&str>,
     ) -> Result<BTreeMap<String, PythonTask>> {
-        let job = JobRequest::new(self.interpreter(), DECLARE, &(&self.module, only))?;
-        let id = client.submit(&self.with_code(job)).await?;
+        let job = JobRequest::new(self.interpreter(), DECLARE, &(&self.project.module, only))?;
+        let id = client.submit(&with_code(job, &self.bare_code)).await?;
         let joined = client.join(id.root()).await?;
         // It is of no use in the list of jobs, but does no harm there either.
         _ = client.delete(id).await;
@@ -120,22 +121,32 @@ impl StoredScript {
         Err(anyhow!(DetailedError { error, fields, details }))
     }
 
-    /// Adds the script's files to a job, where an interpreter expects them.
-    pub fn with_code(&self, mut job: JobRequest) -> JobRequest {
-        job.args.objects.push(self.code.handle.into());
-        job
-    }
-
     /// Stores the tree that `PythonScript` in `sdk/python.rs` reads, for a Rust task to call.
     pub async fn bundle(self, client: &Client) -> Result<Object> {
-        let tasks = self.tasks(client, None).await?.into_iter();
-        let tasks =
-            tasks.map(|(name, it)| (format!("tasks/{name}"), Part::Bytes(it.declaration.into())));
-        let parts = [("interpreter", self.interpreter), ("code", self.code)];
+        let (tasks, code) = tokio::try_join!(self.tasks(client, None), self.code(client))?;
+        let tasks = tasks
+            .into_iter()
+            .map(|(name, it)| (format!("tasks/{name}"), Part::Bytes(it.declaration.into())));
+        let parts = [("interpreter", self.interpreter), ("code", code)];
         let parts = parts.map(|(name, object)| (name.into(), Part::Stored(object)));
         let parts = tasks.chain(parts).map(|(path, part)| (path.into(), part));
-        store_tree(client, &format!("{}.py", self.module), parts).await
+        store_tree(client, &format!("{}.py", self.project.module), parts).await
     }
+}
+
+/// Adds a script's tree to a job, where an interpreter expects it.
+pub fn with_code(mut job: JobRequest, code: &Object) -> JobRequest {
+    job.args.objects.push(code.handle.into());
+    job
+}
+
+async fn store_code(
+    client: &Client,
+    project: &Project,
+    more: Vec<(PathBuf, Part)>,
+) -> Result<Object> {
+    let files = project.files.iter().map(|(path, it)| (path.clone(), Part::Bytes(it.clone())));
+    store_tree(client, &format!("code of {}.py", project.module), files.chain(more)).await
 }
 
 /// Stores what is in Kiln's own cache, which no `.kilnignore` above it is about.

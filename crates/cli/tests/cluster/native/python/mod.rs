@@ -248,7 +248,7 @@ fn the_example_cooks_the_same_bytes_as_one_process_though_nodes_are_killed() {
     let script = format!("{example}/pipeline.py");
     let packages = packages_in(&prepare(&script)[0].join("venv"));
     let (art, expected) = (cluster.path("art"), cluster.path("expected"));
-    python(&cluster, &example, &packages, &["paint.py", &art, "210"]);
+    python(&cluster, &example, &packages, &["paint.py", &art, "410"]);
     cluster.write("art/broken.png", "not an image");
     let cook_here = format!(
         "import kiln, pathlib, pipeline, test_pipeline\n\
@@ -258,7 +258,7 @@ fn the_example_cooks_the_same_bytes_as_one_process_though_nodes_are_killed() {
     );
     python(&cluster, &example, &packages, &["-c", &cook_here]);
 
-    assert_eq!(files_in(&expected).len(), 210 + 7);
+    assert_eq!(files_in(&expected).len(), 410 + 7);
     let contents =
         |top: &str| Vec::from_iter(files_in(top).into_iter().map(|(path, it)| (path, it.1)));
     let started = |name| match cluster.dir.join("trace").exists() {
