@@ -29,6 +29,8 @@ pub struct Options {
     pub local: Vec<String>,
     /// The same, for steps that may go to the farm although they are not compiles, links or archives.
     pub remote: Vec<String>,
+    /// Whether any run of those steps on the same files will do, so that users share their results.
+    pub declares_shared: bool,
     /// Whether to reuse no result from the farm.
     pub never_reuses: bool,
     /// A handle or a folder. The default is a capture of this machine.

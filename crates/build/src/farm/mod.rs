@@ -78,6 +78,7 @@ use crate::{
     Options,
     error::{Error, Result},
     project::{Project, Step},
+    run::patterns::Patterns,
 };
 
 /// While other steps are out, a batch waits this long after the last one, so that batches stay few.
@@ -166,6 +167,8 @@ enum Link<'a> {
 /// The farm, as one build uses it. A regenerated build file needs a new one.
 pub struct Farm<'a> {
     options: Options,
+    /// The steps that `--cache=shared` is about.
+    declared: Patterns,
     build_folder: String,
     territory: Territory,
     variables: Arc<Variables>,
@@ -208,7 +211,12 @@ pub struct Farm<'a> {
 
 impl<'a> Farm<'a> {
     /// Checks the options. It neither connects nor reads a source.
-    pub fn new(options: &Options, project: &Project, connect: Connect<'a>) -> Result<Self> {
+    pub fn new(
+        options: &Options,
+        declared: Patterns,
+        project: &Project,
+        connect: Connect<'a>,
+    ) -> Result<Self> {
         let is_image_given = options.image.is_some();
         if let Some((here, there)) = &options.mapping
             && (paths::is_within(here, there) || paths::is_within(there, here))
@@ -227,6 +235,7 @@ impl<'a> Farm<'a> {
             territory,
             variables: Variables::new(&options.variables, is_image_given, &project.folder)?.into(),
             options,
+            declared,
             scripts: AHashMap::new(),
             list: None,
             link: Link::Closed(connect),
@@ -482,6 +491,7 @@ impl<'a> Farm<'a> {
             mapping: self.options.mapping.as_ref(),
             needs_own_path: self.needs_own_path,
             may_reuse: !self.options.never_reuses,
+            declared: &self.declared,
         };
         let (mut plan, mut steps) = (Plan::default(), Vec::new());
         let mut resolver = Resolver::new(&self.build_folder);

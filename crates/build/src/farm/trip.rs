@@ -14,7 +14,7 @@ use super::{
     sharing::{PLACEHOLDER, TRIPWIRE},
     variables::Variables,
 };
-use crate::project::Step;
+use crate::{project::Step, run::patterns::Patterns};
 
 /// The longest name that a task may have.
 const MAX_NAME_BYTES: usize = 128;
@@ -69,6 +69,7 @@ pub struct Setting<'a> {
     pub mapping: Option<&'a (String, String)>,
     pub needs_own_path: bool,
     pub may_reuse: bool,
+    pub declared: &'a Patterns,
 }
 
 impl Trip {
@@ -105,8 +106,11 @@ impl Trip {
         let is_sent = |it: &&str| matches!(setting.mirror.get(it), Some(Node::Folder(_)));
         let mounts = tops.chain(SCRATCH.into_iter().filter(is_sent).map(String::from));
         let mapped = mapping.map(|(here, there)| (there.clone(), here.clone()));
-        let is_repeatable = command.known.as_ref().is_some_and(|it| it.is_repeatable())
-            && (*kind == Kind::Compile || command.is_plain());
+        let is_shared = *kind == Kind::Named && setting.declared.name(step);
+        let is_repeatable = is_shared
+            || command.known.as_ref().is_some_and(|it| it.is_repeatable())
+                && (*kind == Kind::Compile || command.is_plain());
+        env.retain(|(name, _)| !(is_shared && setting.variables.is_personal(name)));
         if *kind == Kind::Named && !is_repeatable {
             env.extend(setting.variables.of_this_user());
         }
@@ -124,6 +128,7 @@ impl Trip {
             // Plain tools go by no time, and real ones would keep their results from being reused.
             sees_times: sees_metadata && !(*kind == Kind::Named && is_repeatable),
             may_reuse: setting.may_reuse && is_repeatable && !reads_clock,
+            is_shared,
             memory_bytes: self.memory.bytes,
             cost_ms: self.cost.as_millis() as u64,
             cost_after_ms: self.cost_after.as_millis() as u64,

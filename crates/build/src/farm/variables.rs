@@ -36,6 +36,9 @@ const FOR_COMPILERS: &str = "AS_SECURE_LOG_FILE CCC_OVERRIDE_OPTIONS CC_LOG_DIAG
 const FOR_NAMED: &str = "COLORTERM COLUMNS DESTDIR DISPLAY EDITOR HOME HOSTNAME LANG LANGUAGE LINES \
     LOGNAME MAIL NO_COLOR PAGER PKG_CONFIG_PATH PYTHONHASHSEED PYTHONHOME SHELL TERM TMPDIR TZ USER \
     VIRTUAL_ENV VISUAL XDG_CACHE_HOME XDG_CONFIG_HOME XDG_DATA_DIRS XDG_DATA_HOME";
+/// Those of them that differ between users and terminals.
+const PERSONAL: &str = "COLORTERM COLUMNS DISPLAY EDITOR HOME HOSTNAME LINES LOGNAME MAIL PAGER SHELL TERM \
+    TMPDIR USER VISUAL XDG_CACHE_HOME XDG_CONFIG_HOME XDG_DATA_HOME";
 /// Each step has its own, from its shell or from [`Variables::of`].
 const ALWAYS_SET: &str = "CCACHE_DISABLE OLDPWD PATH PWD PYTHONDONTWRITEBYTECODE SHLVL _";
 /// These would lead the image's programs to this machine's libraries.
@@ -158,6 +161,11 @@ impl Variables {
             all.insert("TZ".into(), format!(":{CLOCK_MARKER}"));
         }
         all.into_iter().collect()
+    }
+
+    /// Whether a step that is declared shared goes without this variable.
+    pub fn is_personal(&self, name: &str) -> bool {
+        PERSONAL.split_whitespace().any(|it| it == name) && !self.common.contains_key(name)
     }
 
     /// What a named step gets besides, if it may be any program: the user's ids, and stand-ins. A result

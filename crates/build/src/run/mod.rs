@@ -3,7 +3,7 @@
 mod end;
 mod lists;
 mod local;
-mod patterns;
+pub(crate) mod patterns;
 mod placer;
 mod queue;
 

@@ -11,8 +11,9 @@ use crate::{
 
 /// A project commits this, with a pattern for `--remote` on each line.
 const PROJECT_FILE: &str = ".kiln-remote";
-/// The one line of it that is no pattern.
+/// The lines of it that are no patterns.
 const SHARE_LINE: &str = "--share";
+const CACHE_LINE: &str = "--cache=shared";
 /// Each of these runs the program that follows it.
 const LAUNCHERS: [&str; 6] = ["env", "exec", "ccache", "sccache", "distcc", "icecc"];
 
@@ -77,6 +78,7 @@ pub struct Committed {
     pub folder: Option<String>,
     pub remote: Vec<String>,
     pub shares: bool,
+    pub declares_shared: bool,
 }
 
 /// Reads the project's file. That is at the top of a CMake or Meson project, or else in
@@ -92,14 +94,16 @@ pub fn committed(project: &Project, build_file: &str) -> Result<Committed> {
     let lines = lines.filter(|it| !it.is_empty() && !it.starts_with('#')).map(String::from);
     let (flags, remote): (Vec<_>, Vec<_>) = lines.partition(|it| it.starts_with("--"));
     let refuse = |why: String| Error::Refused(format!("{}: {why}", path.display()));
-    if let Some(flag) = flags.iter().find(|it| *it != SHARE_LINE) {
+    if let Some(flag) = flags.iter().find(|it| ![SHARE_LINE, CACHE_LINE].contains(&it.as_str())) {
         return Err(refuse(format!(
-            "`{flag}` is no pattern, and the only option here is {SHARE_LINE}"
+            "`{flag}` is no pattern, and the only options here are {SHARE_LINE} and {CACHE_LINE}"
         )));
     }
     Patterns::new(&remote).map_err(|error| refuse(error.to_string()))?;
     let folder = path.parent().and_then(Path::to_str).map(String::from);
-    Ok(Committed { folder, remote, shares: !flags.is_empty() })
+    let [shares, declares_shared] =
+        [SHARE_LINE, CACHE_LINE].map(|line| flags.iter().any(|it| it == line));
+    Ok(Committed { folder, remote, shares, declares_shared })
 }
 
 #[test]

@@ -22,11 +22,18 @@ impl<'a> Placer<'a> {
         let (mut options, committed) =
             (options.clone(), patterns::committed(project, &options.file)?);
         let remote = Patterns::new(options.remote.iter().chain(&committed.remote))?;
+        // The project's file speaks only for its own patterns.
+        let given = options.remote.iter().filter(|_| options.declares_shared);
+        let listed = committed
+            .remote
+            .iter()
+            .filter(|_| options.declares_shared || committed.declares_shared);
+        let declared = Patterns::new(given.chain(listed))?;
         if (options.shares || committed.shares) && options.mapping.is_none() {
             let top = checkout(project, project.top_folder(&options.file).or(committed.folder));
             options.mapping = top.map(|it| (it, PLACEHOLDER.into()));
         }
-        let farm = Farm::new(&options, project, connect)?;
+        let farm = Farm::new(&options, declared, project, connect)?;
         Ok(Self { farm, local: Patterns::new(&options.local)?, remote })
     }
 

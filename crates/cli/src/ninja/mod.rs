@@ -103,6 +103,10 @@ pub struct NinjaArgs {
     /// Runs every stale step, and reuses no result from the cluster.
     #[arg(long)]
     no_cache: bool,
+    /// Declares that only their files' contents matter to the steps that --remote names. All users who
+    /// declare that share their results. A project can put this line in `.kiln-remote`.
+    #[arg(long, value_parser = ["shared"], value_name = "shared", conflicts_with = "no_cache")]
+    cache: Option<String>,
     #[command(flatten)]
     job: JobOptionArgs,
     /// Prints the release of Ninja that this can stand in for.
@@ -260,6 +264,7 @@ impl NinjaArgs {
             targets: self.targets.clone(),
             max_failures: self.max_failures.try_into().unwrap_or(0),
             is_dry_run: self.dry_run,
+            declares_shared: self.cache.is_some(),
             never_reuses: self.no_cache,
             image: self.image.clone(),
             dirs: dirs.collect::<Result<_>>()?,

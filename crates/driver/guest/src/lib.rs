@@ -37,7 +37,7 @@ async fn batch(plan: Blob, root: Tree, tables: Option<(Tree, Tree)>) -> Result<V
     for step in &plan.commands {
         let mut command = Command::native(root, "/bin/sh");
         command.arg0(&step.name).args(["-c", &step.line]).current_dir(&step.cwd).observe(true);
-        command.envs(step.env.iter().map(|(name, value)| (name, value)));
+        command.envs(step.env.iter().map(|(name, value)| (name, value))).shared(step.is_shared);
         for (at, path) in &step.mounts {
             command.mount(at, folders[path]);
         }

@@ -28,6 +28,8 @@ pub struct Command {
     pub sees_times: bool,
     /// Whether an earlier result will do.
     pub may_reuse: bool,
+    /// Whether it is declared shared between users.
+    pub is_shared: bool,
     /// Its limit on memory.
     pub memory_bytes: u64,
     /// About how long it takes.

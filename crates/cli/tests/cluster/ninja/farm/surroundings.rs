@@ -3,7 +3,7 @@
 use std::fs;
 
 use super::{RULES, Site, build, remove, site, tally};
-use crate::harness::Running;
+use crate::{harness::Running, observation::await_records};
 
 /// Builds with a variable that is not sent.
 fn build_with_variable(site: &Site) -> [u64; 3] {
@@ -28,6 +28,33 @@ fn a_step_that_computes_a_variables_name_or_lists_them_runs_here() {
         assert_eq!(site.read("build/out"), "release\n");
         remove(&site, "build/out");
     }
+}
+
+#[test]
+fn a_named_step_is_shared_between_the_users_who_declare_it() {
+    let site = site();
+    site.describe("build out: do ../src/script\n  line = sh ../src/script >out");
+    let build_as = |user: &str, flags: &[&str]| {
+        site.write("src/script", "date +%N");
+        let credential = site.cluster.path(user);
+        site.cluster.kiln(&["cluster", "add-user", user, "-o", &credential]).ok();
+        let (folder, cluster) = (site.path("build"), format!("--cluster={credential}"));
+        let args = ["ninja", "--json", "--image", &site.image, "-C", &folder, &cluster];
+        let mut command = site.cluster.command(&[&args, flags].concat());
+        site.surround(&mut command).env("USER", user).env(format!("SECRET_OF_{user}"), "1");
+        let [remote, reused, _] = tally(&Running::start(&mut command).ok());
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        runtime.block_on(async { await_records(&site.cluster.client().await).await });
+        let made = site.read("build/out");
+        remove(&site, "build/out");
+        ([remote, reused], made)
+    };
+    let (counts, first) = build_as("ada", &["--remote=do", "--cache=shared"]);
+    assert_eq!(counts, [1, 0]);
+    site.write(".kiln-remote", "--cache=shared\ndo\n");
+    assert_eq!(build_as("bob", &[]), ([1, 1], first));
+    site.write(".kiln-remote", "--cache=shared\nother\n");
+    assert_eq!(build_as("eve", &["--remote=do"]).0, [1, 0]);
 }
 
 #[test]
