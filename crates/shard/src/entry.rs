@@ -67,6 +67,12 @@ impl ShardEntry {
         Self(Logged::Current(body))
     }
 
+    /// The leadership that proposed it, and what the shard's clock said then.
+    pub fn term_and_clock(&self) -> Option<(u64, Duration)> {
+        let Logged::Current(body) = &self.0 else { return None };
+        Some((body.term, body.clock))
+    }
+
     /// What it asks of the ledger.
     pub fn commands(&self) -> &[LedgerCommand] {
         match &self.0 {

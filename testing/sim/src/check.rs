@@ -11,7 +11,7 @@ use std::{collections::BTreeMap, time::Duration};
 use kiln_types::{AttemptId, FailureKind, JobId, Outcome, TaskId};
 
 use self::tries::{DeniedTry, denied_try};
-use crate::history::{AttemptRun, CancelRecord, EventCounts, FaultKind, HistoryData};
+use crate::history::{AttemptRun, CancelRecord, EventCounts, FaultKind, HistoryData, Step};
 
 const REACHABLE_STOP: Duration = Duration::from_secs(2);
 const UNREACHABLE_STOP: Duration = Duration::from_secs(10);
@@ -169,18 +169,26 @@ fn only_wanted_cancels_show(record: &HistoryData, accepted: &AcceptedAttempts) -
         let is_its_own = record.parents.get(&task).copied() == by.map(|attempt| attempt.task);
         let mut cancels = record.cancels.iter().filter(|cancel| cancel.task == task);
         let asked = cancels.any(|cancel| cancel.by.is_none() || cancel.by == by);
+        let is_this = |it: &Step| matches!(it, Step::Heard(tasks) if tasks.contains(&task));
         ensure!(
-            !is_its_own || asked || by.is_some_and(|it| is_doomed(record, accepted, it)),
+            !is_its_own || asked || by.is_some_and(|it| is_doomed(record, accepted, it, is_this)),
             "promise 2: {by:?} saw a cancel of {task} that it did not want"
         );
     }
     Ok(())
 }
 
-/// A divergence is found only at the end of the history. Until then the guest may be told anything, and its
-/// commands do nothing.
-fn is_doomed(record: &HistoryData, accepted: &AcceptedAttempts, id: AttemptId) -> bool {
-    accepted.get(&id.task) != Some(&id) && tries::may_have_diverged(record, id)
+/// Whether the attempt first took the step only once it had departed from its history. A divergence is found
+/// only at the end of that. Until then the guest may be told anything, and its commands do nothing.
+fn is_doomed(
+    record: &HistoryData,
+    accepted: &AcceptedAttempts,
+    id: AttemptId,
+    is_the_step: impl Fn(&Step) -> bool,
+) -> bool {
+    let step = record.runs[&id].steps.iter().position(|it| is_the_step(&it.1));
+    accepted.get(&id.task) != Some(&id)
+        && tries::departure(record, id).is_some_and(|at| step >= Some(at))
 }
 
 fn restarts_leave_no_trace(record: &HistoryData, accepted: &AcceptedAttempts) -> CheckResult {
@@ -193,7 +201,11 @@ fn restarts_leave_no_trace(record: &HistoryData, accepted: &AcceptedAttempts) ->
 }
 
 fn cancels_are_bounded(record: &HistoryData, accepted: &AcceptedAttempts) -> CheckResult {
-    let counts = |it: &&CancelRecord| it.by.is_none_or(|by| !is_doomed(record, accepted, by));
+    let counts = |it: &&CancelRecord| {
+        it.by.is_none_or(|by| {
+            !is_doomed(record, accepted, by, |step| *step == Step::Cancel(it.task))
+        })
+    };
     for cancel in record.cancels.iter().filter(counts) {
         let (task, Some(at)) = (cancel.task, cancel.acknowledged) else { continue };
         let runs = record.runs.iter().filter(|(id, _)| id.task.job == task.job);

@@ -11,7 +11,7 @@ use std::{
 use kiln_types::{AttemptId, JobId, Outcome, ShardId, SpecHash, TaskId};
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::{commits::Commits, machine::network::Machine, now};
+use crate::{commits::Commits, machine::network::Machine, now, outages::Outages};
 
 #[derive(Clone, Default)]
 pub(crate) struct History(Arc<Mutex<HistoryData>>);
@@ -50,6 +50,7 @@ pub(crate) struct HistoryData {
     pub logs: BTreeMap<(ShardId, u64), u64>,
     /// The same for its state, at some lengths.
     pub states: BTreeMap<(ShardId, u64), u64>,
+    pub outages: Outages,
     /// What a simulation of [consensus alone](crate::Layers::Consensus) has committed.
     pub commits: Commits,
     /// Who is at work and who waits, in [`Scenario::Waits`](crate::Scenario::Waits).
@@ -81,6 +82,8 @@ pub(crate) struct AttemptRun {
 /// One item of a parent's event history, as the guest itself sees it.
 #[derive(Clone, PartialEq)]
 pub(crate) enum Step {
+    /// It has begun a wait with this limit, whose answer is the next step.
+    Wait(Option<Duration>),
     Heard(Vec<TaskId>),
     Read(Duration),
     Spawn(TaskId),
@@ -91,7 +94,7 @@ pub(crate) enum Step {
 
 impl Step {
     pub fn is_command(&self) -> bool {
-        !matches!(self, Self::Heard(_) | Self::Read(_))
+        !matches!(self, Self::Wait(_) | Self::Heard(_) | Self::Read(_))
     }
 }
 

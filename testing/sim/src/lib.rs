@@ -21,6 +21,7 @@ mod half_working;
 mod history;
 mod node;
 mod operator;
+mod outages;
 mod relays;
 mod seeds;
 mod tap;

@@ -277,6 +277,7 @@ impl Boot {
         shards.serve(router);
         let history = self.history.clone();
         shards.start(tap(started, history.clone()), Arc::new(AdmitAll(shape.results, shape.blobs)));
-        worker.start(Arc::new(SimRunner { machine, node, partners: worker.partners(), history }));
+        let (shard_count, partners) = (shape.shard_count, worker.partners());
+        worker.start(Arc::new(SimRunner { machine, node, shard_count, partners, history }));
     }
 }

@@ -4,6 +4,7 @@
 use std::{
     collections::BTreeMap,
     hash::{DefaultHasher, Hash, Hasher},
+    time::Duration,
 };
 
 use bytes::{Buf, Bytes};
@@ -16,6 +17,7 @@ use tokio::sync::{mpsc, oneshot};
 use crate::{
     history::{History, HistoryData},
     machine::network::machine_at,
+    outages::SeenClock,
 };
 
 /// States are compared once in this many entries.
@@ -29,7 +31,8 @@ pub(crate) fn tap(
     tokio::spawn(async move {
         while let Some(Replica { shard, events: source }) = replicas.recv().await {
             let (sink, events) = mpsc::channel(1);
-            let tap = Tap { shard, sink, history: history.clone(), length: 0, hash: 0 };
+            let clock = SeenClock::at(Duration::ZERO);
+            let tap = Tap { shard, sink, history: history.clone(), length: 0, hash: 0, clock };
             tokio::spawn(tap.run(source));
             _ = started.send(Replica { shard, events }).await;
         }
@@ -43,6 +46,7 @@ struct Tap {
     history: History,
     length: u64,
     hash: u64,
+    clock: SeenClock,
 }
 
 pub(crate) fn hash(value: impl Hash) -> u64 {
@@ -57,16 +61,19 @@ impl Tap {
             match source.recv().await? {
                 ReplicaEvent::Committed(entries) => self.commit(entries).await?,
                 ReplicaEvent::Snapshot(reply) => {
-                    let place = [self.length.to_be_bytes(), self.hash.to_be_bytes()].concat();
+                    let place = [self.length, self.hash, self.clock.latest.as_nanos() as u64];
+                    let place = place.map(u64::to_be_bytes).concat();
                     _ = reply.send([&place, &self.state().await?[..]].concat().into());
                 }
                 ReplicaEvent::Restore(mut state) => {
                     self.history.count("snapshots restored");
                     (self.length, self.hash) = (state.get_u64(), state.get_u64());
+                    self.clock = SeenClock::at(Duration::from_nanos(state.get_u64()));
                     self.sink.send(ReplicaEvent::Restore(state)).await.ok()?;
                 }
                 ReplicaEvent::Lead(leadership) => {
                     self.history.count("leaderships");
+                    self.history.lock().outages.on_leadership(self.shard, &self.clock);
                     self.sink.send(ReplicaEvent::Lead(leadership)).await.ok()?;
                 }
                 other => self.sink.send(other).await.ok()?,
@@ -78,6 +85,7 @@ impl Tap {
         let before = self.length;
         for entry in &entries {
             self.length += 1;
+            entry.term_and_clock().into_iter().for_each(|(term, it)| self.clock.on_entry(term, it));
             for command in entry.commands() {
                 if let LedgerCommand::Speculate { of, .. } = command {
                     self.history.lock().speculated.insert((*of, self.length));

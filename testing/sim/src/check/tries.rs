@@ -72,15 +72,42 @@ fn last_try(record: &HistoryData, task: TaskId) -> u32 {
     runs_of(record, task).map(|it| it.1.try_number).max().unwrap_or(0)
 }
 
-fn have_different_whims<'a>(runs: impl IntoIterator<Item = &'a AttemptRun>) -> bool {
-    let mut whims = runs.into_iter().map(|it| it.whim);
-    whims.next().is_some_and(|first| whims.any(|it| it != first))
+/// The index of the step at which the attempt may have departed from its try's history. From there on, nothing
+/// that it does counts.
+///
+/// An earlier attempt with another whim must have been told all the same, and have then done something else.
+/// It must have done so before this one started, since only then could that be in the history.
+pub(super) fn departure(record: &HistoryData, id: AttemptId) -> Option<usize> {
+    let own = &record.runs[&id];
+    let departure_from = |earlier: &AttemptRun| {
+        let recorded = earlier.steps.iter().take_while(|it| it.0 <= own.started);
+        let (at, (_, theirs)) = recorded
+            .enumerate()
+            .find(|(at, theirs)| own.steps.get(*at).is_none_or(|it| it.1 != theirs.1))?;
+        match (theirs, own.steps.get(at).map(|it| &it.1)) {
+            // The earlier answer was not recorded, and so nor was anything after it.
+            (Step::Heard(_), Some(Step::Heard(_))) | (Step::Read(_), Some(Step::Read(_))) => None,
+            (_, Some(_)) => Some(at),
+            (_, None) => own.finished.is_some().then_some(at),
+        }
+    };
+    let earlier = record.runs.range(AttemptId { number: 0, ..id }..id).map(|it| it.1);
+    let others = earlier.filter(|it| it.try_number == own.try_number && it.whim != own.whim);
+    others.filter_map(departure_from).min()
 }
 
-/// Whether the attempt may have departed from its try's history. If it has, nothing that it does counts.
-pub(super) fn may_have_diverged(record: &HistoryData, id: AttemptId) -> bool {
-    let earlier = record.runs.range(AttemptId { number: 0, ..id }..=id).map(|it| it.1);
-    have_different_whims(earlier.filter(|it| it.try_number == record.runs[&id].try_number))
+/// The attempts of a try that may have departed from its history.
+fn departed_runs(
+    record: &HistoryData,
+    task: TaskId,
+    try_number: u32,
+) -> impl Iterator<Item = &AttemptRun> {
+    let runs = runs_of(record, task).filter(move |it| it.1.try_number == try_number);
+    runs.filter(|it| departure(record, *it.0).is_some()).map(|it| it.1)
+}
+
+fn may_have_diverged(record: &HistoryData, task: TaskId, try_number: u32) -> bool {
+    departed_runs(record, task, try_number).next().is_some()
 }
 
 fn has_failed(run: &AttemptRun) -> bool {
@@ -95,7 +122,7 @@ fn tries_have_causes(record: &HistoryData, task: TaskId, outcome: &Outcome) -> C
     let (mut least_retries, mut most_retries) = (0, 0);
     for number in 0..last_try(record, task) {
         let may_be_retried = runs_in(record, task, number).any(has_failed);
-        let may_have_diverged = have_different_whims(runs_in(record, task, number));
+        let may_have_diverged = may_have_diverged(record, task, number);
         let has_cause = may_be_retried || may_have_diverged;
         ensure!(has_cause, "promise 5: try {number} of {task} was abandoned for no cause");
         least_retries += u32::from(!may_have_diverged);
@@ -125,7 +152,7 @@ fn denials_are_due(
     };
     ensure!(record.cancels.iter().any(is_below), "promise 5: {task} failed for nobody's cancel");
     let needs_a_try = denied != DeniedTry::AfterDivergence
-        || have_different_whims(runs_in(record, task, last_try(record, task)));
+        || may_have_diverged(record, task, last_try(record, task));
     ensure!(needs_a_try, "promise 5: {task} failed, though it had only been restarted");
     Ok(())
 }
@@ -136,7 +163,7 @@ fn replays_its_try(record: &HistoryData, outcomes: &Outcomes, id: AttemptId) -> 
     let own = &record.runs[&id];
     let alike = || runs_in(record, id.task, own.try_number);
     // A guest with whims may ask for other things and still make the same commands, which is all that shows.
-    let has_whims = have_different_whims(alike());
+    let has_whims = may_have_diverged(record, id.task, own.try_number);
     let steps_to = |run: &AttemptRun, child| {
         let end = run.steps.iter().position(|it| it.1 == Step::Spawn(child))?;
         let steps = run.steps[..end].iter().map(|it| it.1.clone());
@@ -202,6 +229,6 @@ fn may_be_over(
 ) -> bool {
     let runs = || runs_in(record, task, try_number).filter(move |it| it.started <= at);
     runs().any(|it| it.finished.is_some() && it.ended.is_some_and(|it| it <= at))
-        || have_different_whims(runs())
+        || departed_runs(record, task, try_number).any(|it| it.started <= at)
         || matches!(outcomes.get(&task), Some(Outcome::Failed(it)) if it.kind == FailureKind::KillsNodes)
 }

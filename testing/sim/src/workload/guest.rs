@@ -28,6 +28,7 @@ const LAST_WHIM: u32 = 4;
 pub(crate) struct SimRunner {
     pub machine: Machine,
     pub node: NodeRef,
+    pub shard_count: u16,
     pub partners: watch::Receiver<Vec<NodeInfo>>,
     pub history: History,
 }
@@ -281,6 +282,7 @@ impl SimGuest {
         &mut self,
         limit: Option<Duration>,
     ) -> Result<Vec<(TaskId, Outcome)>, Stopped> {
+        self.note_step(Step::Wait(limit));
         let ended = self.attempt.wait(limit).await?;
         self.note_step(Step::Heard(ended.iter().map(|it| it.0).collect()));
         let (history, by) = (&self.host.history, Some(self.attempt.id()));

@@ -124,11 +124,22 @@ impl<'a> Release<'a> {
         let do_joins_agree = joined.is_none_or(|it| it == self.outcomes[&helper]);
         self.check(do_joins_agree, "a sibling's join differ from its own");
         let took = self.guest.read_clock(ClockKind::Monotonic);
-        // A restart may lose the time for which the whole shard was down, and can never gain any.
-        let is_restarted = self.guest.attempt.id().number > 1;
-        self.check(took >= self.longest || is_restarted, "a child take longer than it did itself");
+        self.check(
+            took + self.most_lost() >= self.longest,
+            "a child take longer than it did itself",
+        );
         self.check(took <= now() - self.first_start(), "more time pass than has passed");
         Ok(())
+    }
+
+    /// A restart loses only the time that its shard's new leaders did not see pass.
+    fn most_lost(&self) -> Duration {
+        let (host, began) = (&self.guest.host, self.first_start());
+        let (id, record) = (self.guest.attempt.id(), host.history.lock());
+        match record.runs[&id].started == began {
+            true => Duration::ZERO,
+            false => record.outages.most_lost_since(id.task.job.shard(host.shard_count), began),
+        }
     }
 
     /// When the first attempt of its try started.
