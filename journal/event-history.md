@@ -23,7 +23,7 @@ A *try* is one run of a task's logic, and lasts through any number of attempts. 
 
 **The clock.** Each log entry carries the *shard's clock*. A leader runs it on its own monotonic clock. A follower keeps a lower bound from the entries that it applies, and goes
 on from that if it is elected. Each grant tells a node that clock, between two of the node's own instants. A parent's `monotonic` takes the upper bound when it is recorded and the
-lower when it is resumed, so it may lose a round trip at a restart and can never gain.
+lower when it is resumed, so it can never gain. It may resume a round trip behind, and [makes that up](#a-clock-that-is-never-behind-an-end) when it hears of an end.
 
 ## Options
 
@@ -46,8 +46,52 @@ alone, and a wait with no timeout reports one end. That settles a race that was 
 stay pending for one turn while an earlier end of the other sort is unseen (`sdk/races.rs`). Two tasks that have both ended still go by the order of polling, since to order those
 too would make `now_or_never` miss a finished child whenever any other was unjoined.
 
-A module of a5f5ea1a works out its own deadlines from `monotonic`, and the host cannot tell a reading that sets a timer from one that checks it. Such a module is replayed exactly, but its
-late child still wins if the parent was away. To hide ends from the poll that follows a timeout was considered. It is a guess about one SDK, and does nothing for a parent that computes.
+### Modules of a5f5ea1a keep their own rule
+
+Such a module works out its deadlines from `monotonic`. When it finds one passed, it polls the host, and lets any child that has ended go first. So a child that was late wins if its parent was down or computing.
+That release's manual says so ("One that has ended by the time the task looks wins"), and its known issues also call it a wrong result. **No rule in the host can make that child lose.**
+
+Take two parents whose child ends at 7 s, and which compute until 10 s. One has a timeout of 5 s, and the other of 8 s. Both read the clock, spawn, read the clock and poll, so the host
+sees the same calls and must give the same answers. A true clock tells both that their time is up. Then either both hear of the child or neither does, and one of them is decided wrongly.
+
+A parent that was down in a wait has at least told the host its earliest deadline. Each way to use that was worked through against the old executor, on paper:
+
+| Option | What it breaks |
+|---|---|
+| Log the wait's deadline, and hide later ends until the guest has fired its timer | The guest polls once for all its timers. With a tick of 1 s and a timeout of 15 s, a child that ended at 10 s would now lose. |
+| The same, and show the deadline as the time, so that the guest meets the missed events in order | A timeout that it sets while its clock is behind fires as soon as the clock catches up. That is [an earlier bug](bugs/restart-fires-a-new-timeout-at-once.md). |
+| The same, and shift each new child's end by the lag at its spawn | Races are right, but a parent that always has such a child never makes the lag up. Its `monotonic` loses the whole outage. |
+| Hold the clock only until that one timer has fired | It mends a race with one child, and not `timeout(join_all(..))`. It would also misdate the next deadline of a C guest. |
+| Begin a new try if a deadline and a later end both came while it was away | Each restart of a parent that ticks repeats its uncached children, and fails it after a client's cancel. |
+
+Each trades a late child's true result for a false timeout, a false clock or a failed job, and each breaks the sentence in that module's manual. So the host leaves the race to the module,
+the SDK's page states both rules, and the changelog says to build again. `a_parent_with_deadlines_of_its_own_hears_of_each_child_that_has_ended_when_it_looks` guards against the first option.
+
+## A clock that is never behind an end
+
+On a slow link, a restarted parent measured a child of 10 s as shorter. The grant that tells a node the shard's clock can take 1.5 s to arrive, and the node must assume that it took none.
+
+| Option | Why not, or why |
+|---|---|
+| Keep the best of many grants | A link that is always slow has no good one. |
+| Wait out the uncertainty at each reading, as Spanner does at a commit | A round trip for each reading. |
+| Have each child report how long it ran, and add that to the clock at its spawn | It needs a table of all open children, and misses time in queues and cancelled children. |
+| **Send the shard's clock with each end, and move the parent's up to it** | Built. It adds one duration to each end that is sent, and stores nothing more. |
+
+A clock that is behind shows only if the parent hears of something that had not yet happened by that clock, and ends are all that it hears of. This is Lamport's rule.
+The first attempt's side needed it too, since a slow request makes a node overrate the shard's clock. So the ledger also ties each batch of readings to the entry that logs it, which comes before any spawn that follows.
+
+## Recomputing a parent that was restarted
+
+A restarted parent [links to what its lost attempts stored](../crates/store/src/earlier.rs), but only the accepted attempt's packs had a task that could write them again. If all were lost, the recomputation
+found nothing to link to, wrote those bytes itself, and so made other packs. It failed three times, and a fresh start followed. The old test passed, since it asked only that the job end.
+
+| Option | Why not, or why |
+|---|---|
+| Let a restarted parent store everything again | That doubled what it took of its quota. And a child's result may lead to the first copy anyway. |
+| **Recompute each attempt's packs by themselves** | Built. A spawn logs where its attempt has sealed packs, and a replay with those cuts makes the same ones. A later attempt's recomputation first waits for those that it linked to. |
+
+If an attempt had found an earlier one's pack unreadable, its recomputation still differs, and the fresh start remains for that.
 
 ## What went wrong on the way
 
@@ -65,7 +109,6 @@ late child still wins if the parent was away. To hide ends from the poll that fo
 - A retry repeats its uncached children, and they draw other random bytes. A parent's timer takes two commits. A parent that spawns all its children before it waits records nothing.
 - Cancelled tasks are no longer forgotten, so abandoned tries keep their room in the ledger until their job ends. Only a user's own `retries` can make that large.
 - The shard's clock loses what a new leader did not see pass. That includes a stall in a term whose only entries reached it late, since it cannot tell those from a leader that had lost time.
-- A restart loses as much of `monotonic` as the latest grant took to reach its node, which a permit bounds at 1.5 s. A slow link shows that. No timer is early for it.
 - A loop that polls a stream and only computes calls no host function, so it still never sees an end.
 - Abandoning a try's children is one step, as orphaning them was.
 
@@ -84,7 +127,7 @@ late child still wins if the parent was away. To hide ends from the poll that fo
 - The second fix watches every given task when the first timer is made. But a sender decodes a copy of its own arguments, and that had entered its own children as given.
   Watching one again replaced the state that its real handle waited on. The SDK's stand-in showed it as an overflow. A copy now enters nothing.
 - Two tests restarted a parent by a retry, which used to keep its children. They now kill its node. The test of forgotten tasks is gone with them, since a job forgets none.
-- A parent that returns a blob which it had stored in an earlier attempt is not recomputed: its recomputations fail, and its parent makes a fresh start. So a client's cancel below it fails the job if that blob is lost. Why they fail was not traced.
+- A parent that returns a blob which it had stored in an earlier attempt was not recomputed. That is [traced and fixed](#recomputing-a-parent-that-was-restarted).
 
 ## What format 13's rules cost together
 
