@@ -197,9 +197,15 @@ def run(farm, control):
     if len(named("upload")) != 1:
         raise Trouble("the large upload began too soon")
     upgrade(farm, *"abc")
-    until("both cooks", 90, lambda: all(it["state"] == "succeeded" for it in named("cook")))
+    until("both cooks", 90, lambda: all(it["state"] in ("succeeded", "cancelled") for it in named("cook")))
     farm.start("d")
-    out = farm.must("join", job)
+    _, out = farm.kiln("join", job)
+    if not control and "error" in out:
+        # A job of an earlier format cannot be replayed, and a new try could repeat the cancelled step.
+        why, uploads = out["error"]["message"], [it["state"] for it in named("upload")]
+        is_right = "upgraded" in why and "a client has cancelled" in why and uploads == ["cancelled"]
+        seen = f"the job failed with {why!r}, and its uploads are {uploads}"
+        return (0, f"HELD: {seen}") if is_right else (1, f"BUG: {seen}")
     seen = f"the large and the small upload gave {out['result']}, and the job published {list(out['published'])}"
     return (0, f"HELD: {seen}") if out["result"] == ["ok", "cancelled"] else (1, f"BUG: {seen}")
 
