@@ -118,7 +118,9 @@ If an attempt had found an earlier one's pack unreadable, its recomputation stil
 |---|---|
 | `fresh-start-undoes-a-clients-cancel` | Retired. It expects the job to succeed after a fresh start above a cancelled step, and the rule now fails that job. `a_task_below_which_a_client_has_cancelled_a_step_fails_instead_of_starting_afresh` replaces it. |
 | `busy-parent-is-failed-as-stuck` | Retired. It expects a retry after a client's cancel, which the rule withdraws. |
-| `upgrade-cancels-a-step-that-nobody-cancelled`, `upgrade-swaps-two-branches-results` | Not run on format 13. |
+| `upgrade-swaps-two-branches-results` | Holds from a5f5ea1a. |
+| `upgrade-cancels-a-step-that-nobody-cancelled` | Adapted, and holds from a5f5ea1a. It waited for the job to go on, which the rule withdraws. It now expects the job to fail, to say why, and to run no upload again. |
+| `failed-steps-log-is-gone-after-a-day` | Holds with `--strategy remote --remote cook`. Without those its step stays on the user's machine, and there is no job. |
 | `upgrade-redraws-a-parents-random-id`, `upload-to-old-leaders-blames-the-store` | Retired. They need nodes of two releases at once, which now refuse each other. |
 
 ## Found afterwards
