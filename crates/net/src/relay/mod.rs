@@ -52,7 +52,7 @@ use crate::{Lane, NetError, Network, Pipe, Precedence, hello::Purpose};
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 /// When a whole farm starts at once, a handshake may wait long for its turn.
 const PASS_WITHIN: Duration = Duration::from_secs(30);
-const RETRY_PASS_AFTER: Duration = Duration::from_secs(1);
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 type PendingPass = Shared<BoxFuture<'static, Result<Arc<Pass>, NetError>>>;
 type OnNews = dyn Fn(&[u8]) + Send + Sync;
@@ -114,7 +114,7 @@ impl Relays {
         // Replicas are few, and their calls to each other should not depend on any other node.
         self.0.is_in_use.store(!ranking.is_empty() && !replicas.contains(me), Relaxed);
         self.0.is_relay.store(ranking.contains(me), Relaxed);
-        self.ways().ranking = ranking;
+        self.ways().rank(ranking);
         self.0.replicas.send_replace(replicas);
         self.0.changed.notify_one();
     }
@@ -128,10 +128,18 @@ impl Relays {
     /// in use, or it is not and they are ready to carry it.
     pub async fn until_outdated(&self, replica: SocketAddr, is_relayed: bool) {
         self.until_use_changes(is_relayed).await;
-        while !is_relayed && self.pass(replica).await.is_err() {
-            sleep(RETRY_PASS_AFTER).await;
+        while !is_relayed && !self.is_ready_for(replica).await {
+            sleep(LOOK_AGAIN_AFTER).await;
             self.until_use_changes(false).await;
         }
+    }
+
+    /// Whether a session with `replica` could be opened through a relay at once.
+    async fn is_ready_for(&self, replica: SocketAddr) -> bool {
+        let probe = |class| self.race((replica, class), Aim::Probe, Field::PreferredOnly);
+        probe(Class::Urgent).await.is_ok()
+            && probe(Class::Ordinary).await.is_ok()
+            && self.pass(replica).await.is_ok()
     }
 
     async fn until_use_changes(&self, was: bool) {
@@ -197,6 +205,10 @@ impl Relays {
         }
     }
 
+    fn has_pass(&self, replica: SocketAddr) -> bool {
+        self.0.passes.lock().get(&replica).is_some_and(|it| matches!(it.peek(), Some(Ok(_))))
+    }
+
     /// The pass for `replica`. A task of its own fetches it, so that an impatient caller wastes no handshake.
     fn pass(&self, replica: SocketAddr) -> PendingPass {
         let mut passes = self.0.passes.lock();
@@ -232,7 +244,7 @@ impl Relays {
 
         let (this, is_relays) = (self.clone(), self.0.is_relay.load(Relaxed));
         let precedence = if is_relays { Precedence::Node } else { Precedence::BusySession };
-        let network = self.0.network.with_precedence(precedence).without_slack();
+        let network = self.0.network.with_precedence(precedence);
         let on_news = move |news: &[u8]| this.0.home.get().into_iter().for_each(|it| it.1(news));
         let task = trunk.clone().dial(network, (to, Purpose::Trunk { class, is_relays }), on_news);
         let transport = &self.0.network.transport;

@@ -248,18 +248,16 @@ impl Trunk {
         async move {
             let trunk = &closing.0;
             let dial = || network.dial_directly(to, purpose.clone());
-            let carry = async {
-                match trunk.closed.run_until_cancelled(dial()).await {
-                    Some(Ok(pipe)) => trunk.carry(pipe, |frame| on_news(&frame.body)).await,
-                    Some(Err(error)) => error,
-                    None => NetError::Closed,
-                }
+            let reason = match trunk.closed.run_until_cancelled(dial()).await {
+                Some(Ok(pipe)) => tokio::select! {
+                    biased;
+                    reason = trunk.carry(pipe, |frame| on_news(&frame.body)) => reason,
+                    () = trunk.until_overtaken(dial) => NetError::Silent,
+                },
+                Some(Err(error)) => error,
+                None => NetError::Closed,
             };
-            trunk.close(tokio::select! {
-                biased;
-                reason = carry => reason,
-                () = trunk.until_overtaken(dial) => NetError::Silent,
-            });
+            trunk.close(reason);
         }
     }
 
@@ -272,14 +270,18 @@ impl Trunk {
         loop {
             self.opened.notified().await;
             let (heard_count, mut is_overtaken) = (self.heard_count(), false);
+            let mut pause = DOUBT_AFTER;
             while self.state.lock().awaits_answer {
-                sleep(DOUBT_AFTER).await;
+                sleep(pause).await;
                 if self.heard_count() > heard_count {
                     break;
                 } else if is_overtaken {
                     return;
                 }
+                let began = Instant::now();
                 is_overtaken = dial().await.is_ok();
+                // A far end that is slow to let a connection in will be slow to answer too.
+                pause = if is_overtaken { DOUBT_AFTER + began.elapsed() } else { DOUBT_AFTER };
             }
         }
     }

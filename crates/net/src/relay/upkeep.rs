@@ -6,7 +6,7 @@ use std::{
 
 use tokio::{
     runtime::Handle,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::{Class, Relays, serve::Aim, ways::Field};
@@ -16,7 +16,11 @@ const TEND_EVERY: Duration = Duration::from_secs(2);
 /// Sessions get their passes first.
 const FETCH_PASSES_AFTER: Duration = Duration::from_secs(1);
 /// A replica that is slower than this does not hold up the others' passes.
-const PASS_HOLDS_UP_FOR: Duration = Duration::from_secs(2);
+const HOLDS_UP_FOR: Duration = Duration::from_secs(2);
+const IDLE_PER_BUSY: u32 = 4;
+/// A growing farm gains relays every second, and each move breaks sessions. So a node stays with a relay that
+/// it no longer ranks first until the list has been the same for this long.
+const REBALANCE_AFTER: Duration = Duration::from_secs(5);
 
 impl Relays {
     /// Runs for ever, on the runtime that this node's sessions use. It is idle while the cluster has no relays.
@@ -40,7 +44,10 @@ impl Relays {
                 sleep(FETCH_PASSES_AFTER).await;
                 let replicas = self.0.replicas.borrow().clone();
                 for &replica in &replicas {
+                    let began = Instant::now();
                     self.tend_way_to(replica).await;
+                    // None of this is urgent, so it gives way when the farm is slow.
+                    sleep(HOLDS_UP_FOR.min(began.elapsed() * IDLE_PER_BUSY)).await;
                 }
                 self.0
                     .passes
@@ -69,7 +76,7 @@ impl Relays {
         for &(to, class) in &wanted {
             let trunk = self.dialled(to, class);
             if trunk.is_some_and(|it| it.closed_at().is_some()) && others.contains(&to) {
-                self.ways().shun(to);
+                self.ways().shun(to, false);
             }
             self.trunk(to, class);
         }
@@ -85,12 +92,14 @@ impl Relays {
         if !self.is_in_use() {
             return;
         }
-        _ = timeout(PASS_HOLDS_UP_FOR, self.pass(replica)).await;
+        // No way but a preferred one is worth a handshake that may never be needed.
+        if self.has_pass(replica)
+            || self.race((replica, Class::Bulk), Aim::Probe, Field::PreferredOnly).await.is_ok()
+        {
+            _ = timeout(HOLDS_UP_FOR, self.pass(replica)).await;
+        }
         for class in Class::ALL {
-            let taken = self.ways().taken.get(&(replica, class)).copied();
-            if taken
-                .is_some_and(|way| !self.ways().preferred(self.0.address, replica).contains(&way))
-            {
+            if self.ways().is_astray(self.0.address, (replica, class), REBALANCE_AFTER) {
                 _ = self.race((replica, class), Aim::Probe, Field::PreferredOnly).await;
             }
         }

@@ -23,9 +23,11 @@ const TICK: Duration = Duration::from_millis(100);
 const HEAD_START_TICKS: u32 = 5;
 /// The same for the urgent class, in which nothing queues.
 const URGENT_HEAD_START_TICKS: u32 = 2;
-/// The first relay of a race has this long to show that it is alive. Each that does not doubles it.
+/// A relay has this long to show that it is alive.
 const ALIVE_WITHIN_TICKS: u32 = 5;
 const RACE_TICKS: u32 = 50;
+/// A way that works is left only for one that answers within this.
+const PROMPT_TICKS: u32 = 3;
 const MAX_WAYS_IN_RACE: usize = 6;
 /// A relay that was dead or silent comes last for this long.
 const SHUN_FOR: Duration = Duration::from_secs(30);
@@ -40,16 +42,36 @@ pub(super) type Way = SocketAddr;
 #[derive(Default)]
 pub(super) struct Ways {
     /// The relays, in this node's order of preference.
-    pub ranking: Vec<SocketAddr>,
-    shunned: BTreeMap<SocketAddr, Instant>,
+    ranking: Vec<SocketAddr>,
+    ranked_at: Option<Instant>,
+    shunned: BTreeMap<SocketAddr, Shunning>,
     /// The way that each replica's circuits take, in each class.
-    pub taken: BTreeMap<(SocketAddr, Class), Way>,
+    taken: BTreeMap<(SocketAddr, Class), Way>,
     /// Since when no race to each replica has been won.
     failing: BTreeMap<SocketAddr, Instant>,
     pub invited: BTreeMap<SocketAddr, Instant>,
 }
 
+struct Shunning {
+    at: Instant,
+    /// Otherwise its connection was refused or closed.
+    was_mute: bool,
+}
+
 impl Ways {
+    pub fn rank(&mut self, ranking: Vec<SocketAddr>) {
+        if ranking != self.ranking {
+            (self.ranking, self.ranked_at) = (ranking, Some(Instant::now()));
+        }
+    }
+
+    /// Whether some circuits take a way that is no relay, or one that has not been preferred for `grace`.
+    pub fn is_astray(&self, me: SocketAddr, goal: (SocketAddr, Class), grace: Duration) -> bool {
+        let is_settled = self.ranked_at.is_some_and(|at| at.elapsed() >= grace);
+        let way = self.taken.get(&goal).filter(|way| !self.preferred(me, goal.0).contains(way));
+        way.is_some_and(|way| is_settled || !self.ranking.contains(way))
+    }
+
     /// This node's relay and its standby.
     pub fn chosen(&self) -> Vec<SocketAddr> {
         let mut relays = self.ranking.clone();
@@ -58,13 +80,20 @@ impl Ways {
         relays
     }
 
-    pub fn shun(&mut self, relay: SocketAddr) {
-        self.shunned.retain(|_, at| at.elapsed() < SHUN_FOR);
-        self.shunned.insert(relay, Instant::now());
+    pub fn shun(&mut self, relay: SocketAddr, was_mute: bool) {
+        self.shunned.retain(|_, it| it.at.elapsed() < SHUN_FOR);
+        self.shunned.insert(relay, Shunning { at: Instant::now(), was_mute });
     }
 
     pub fn shunned_at(&self, relay: SocketAddr) -> Option<Instant> {
-        self.shunned.get(&relay).copied().filter(|at| at.elapsed() < SHUN_FOR)
+        self.shunned.get(&relay).map(|it| it.at).filter(|at| at.elapsed() < SHUN_FOR)
+    }
+
+    /// What a race's times are multiplied by. If relay after relay is silent, it is likelier that this node or
+    /// the whole farm is overloaded, and each further one that it tried would cost a handshake.
+    fn patience(&self) -> u32 {
+        let mute = self.shunned.values().filter(|it| it.was_mute && it.at.elapsed() < SHUN_FOR);
+        1 << (mute.count() / 2).min(3)
     }
 
     /// The ways to `replica` that this node should settle on, for a node at `me`.
@@ -81,9 +110,9 @@ impl Ways {
     ) -> Vec<Way> {
         let mut ways = Vec::from_iter(self.taken.get(&(replica, class)).copied());
         ways.extend(self.preferred(me, replica));
-        let may_dial = self.ranking.iter().all(|&relay| self.shunned_at(relay).is_some())
-            || self.failing.get(&replica).is_some_and(|at| at.elapsed() > DIAL_AFTER + slack)
-            || self.invited.get(&replica).is_some_and(|at| at.elapsed() < INVITATION_LASTS);
+        let may_dial =
+            self.failing.get(&replica).is_some_and(|at| at.elapsed() > DIAL_AFTER + slack)
+                || self.invited.get(&replica).is_some_and(|at| at.elapsed() < INVITATION_LASTS);
         ways.extend(may_dial.then_some(replica));
         ways
     }
@@ -99,7 +128,7 @@ struct Entrant {
     is_shunned: bool,
 }
 
-/// Whether a race lets the way that is taken now defend its place.
+/// Whether a race is for any way that works, or only to move to a preferred one that is prompt.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Field {
     Any,
@@ -114,14 +143,19 @@ impl Relays {
         aim: Aim,
         field: Field,
     ) -> Result<(Circuit, u128), NetError> {
-        self.ways().failing.entry(replica).or_insert_with(Instant::now);
+        if field == Field::Any {
+            self.ways().failing.entry(replica).or_insert_with(Instant::now);
+        }
         let (mut entrants, mut running) = (Vec::<Entrant>::new(), FuturesUnordered::new());
-        let (mut tick, mut last_tick) = (0, RACE_TICKS);
+        let mut tick = 0;
+        let mut last_tick = if field == Field::Any { RACE_TICKS } else { PROMPT_TICKS };
         let head_start =
             if class == Class::Urgent { URGENT_HEAD_START_TICKS } else { HEAD_START_TICKS };
         let mut best = Err(NetError::Silent);
         while tick < last_tick {
-            let is_due = entrants.last().is_none_or(|it| it.began_tick + head_start <= tick);
+            let patience = self.ways().patience();
+            let is_due =
+                entrants.last().is_none_or(|it| it.began_tick + head_start * patience <= tick);
             if best.is_err()
                 && (is_due || running.is_empty())
                 && let Some(way) = self.next_way((replica, class), field, &entrants)
@@ -161,7 +195,11 @@ impl Relays {
                     }
                 }
             }
-            self.shun_the_dead(replica, &mut entrants, tick);
+            self.shun_the_dead(
+                replica,
+                &mut entrants,
+                tick.checked_sub(ALIVE_WITHIN_TICKS * patience),
+            );
             if best.is_ok() && !entrants[0].is_running {
                 break;
             }
@@ -189,16 +227,14 @@ impl Relays {
     }
 
     /// Lets the next relays into the race, in place of those that do not even say that they have passed
-    /// the opening on.
-    fn shun_the_dead(&self, replica: SocketAddr, entrants: &mut [Entrant], tick: u32) {
-        let shunned_count = entrants.iter().filter(|it| it.is_shunned && it.is_running).count();
-        let limit = ALIVE_WITHIN_TICKS << (shunned_count / 2);
+    /// the opening on. They are late if they began by `late_tick`.
+    fn shun_the_dead(&self, replica: SocketAddr, entrants: &mut [Entrant], late_tick: Option<u32>) {
         for entrant in entrants.iter_mut().filter(|it| it.way != replica && !it.is_shunned) {
-            if entrant.is_dead_or_mute()
-                && (!entrant.is_running || entrant.began_tick + limit <= tick)
-            {
+            let is_late =
+                Some(entrant.began_tick) <= late_tick && !self.0.network.is_busy(entrant.way);
+            if entrant.is_dead_or_mute() && (is_late || !entrant.is_running) {
                 entrant.is_shunned = true;
-                self.ways().shun(entrant.way);
+                self.ways().shun(entrant.way, entrant.is_running);
             }
         }
     }
@@ -210,7 +246,11 @@ impl Relays {
         ways.failing.remove(&replica);
         let left = ways.taken.insert((replica, class), way).filter(|&left| left != way);
         ways.taken.retain(|(replica, _), way| way == replica || !dead.contains(way));
-        dead.iter().for_each(|&relay| ways.shun(relay));
+        for &relay in &dead {
+            if ways.shunned_at(relay).is_none() {
+                ways.shun(relay, true);
+            }
+        }
         drop(ways);
         if let Some(left) = left {
             tracing::debug!(%replica, ?class, %left, %way, "changing the way to a replica");
