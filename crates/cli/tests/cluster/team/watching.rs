@@ -6,6 +6,13 @@ use serde_json::json;
 use super::{QUICK, User};
 use crate::harness::{Cluster, Running, text, wait_until};
 
+fn native_cluster() -> (Cluster, String) {
+    let cluster = Cluster::start_with(&format!("{QUICK} --native --set memory_bytes=4294967296"));
+    let image = cluster.path("image");
+    kiln_test_modules::write_image(image.as_ref(), &["sh", "sleep"]).unwrap();
+    (cluster, image)
+}
+
 /// Starts a command called `tool`, and follows its log.
 fn follow(cluster: &Cluster, exec: &[&str]) -> (Running, Running) {
     let command = Running::start(cluster.command(&["exec", "--name", "tool"]).args(exec));
@@ -21,9 +28,7 @@ fn lines(log: &str) -> Vec<&str> {
 
 #[test]
 fn a_commands_output_is_shown_as_it_comes_and_outlasts_a_cancel() {
-    let cluster = Cluster::start_with(&format!("{QUICK} --native --set memory_bytes=4294967296"));
-    let image = cluster.path("image");
-    kiln_test_modules::write_image(image.as_ref(), &["sh", "sleep"]).unwrap();
+    let (cluster, image) = native_cluster();
     let native = ["--image", &image, "sh", "-c", "echo begun; echo careful >&2; sleep 1000"];
     let wasi = [FILES_TOOL, "print begun\n", "warn careful", "forever stat /tmp"];
     for exec in [&native[..], &wasi] {
@@ -41,9 +46,7 @@ fn a_commands_output_is_shown_as_it_comes_and_outlasts_a_cancel() {
 
 #[test]
 fn a_followed_command_has_each_line_shown_once_however_it_ends() {
-    let cluster = Cluster::start_with(&format!("{QUICK} --native --set memory_bytes=4294967296"));
-    let image = cluster.path("image");
-    kiln_test_modules::write_image(image.as_ref(), &["sh", "sleep"]).unwrap();
+    let (cluster, image) = native_cluster();
     for ending in ["exit 0", "exit 3", "sleep 1000"] {
         let script =
             format!("echo a; echo b >&2; printf c; sleep 1; echo d; printf e >&2; {ending}");
@@ -86,4 +89,19 @@ fn a_failure_report_leads_to_its_command_and_the_others_warnings_are_in_the_log(
     let mut logs = ada.kiln("logs data");
     assert_eq!(logs.finish(), (true, String::new()));
     assert!(logs.stderr().contains("for all of its standard output"));
+}
+
+#[test]
+fn a_repeated_failure_is_not_blamed_on_an_edit() {
+    let (cluster, image) = native_cluster();
+    let run = |notes: String| {
+        cluster.write("src/notes", notes);
+        let dir = format!("--dir={}::/src", cluster.path("src"));
+        let exec = ["exec", "--cache", &dir, "--image", &image, "sh", "-c", "exit 3"];
+        assert!(!Running::start(&mut cluster.command(&exec)).finish().0);
+        cluster.kiln(&["why"]).ok()["misses"]["own"][0]["cause"].take()
+    };
+    // Jobs are added to their user's history in the background.
+    let mut causes = (0..).map(|edit| run(format!("edit {edit}")));
+    assert_eq!(causes.find(|cause| cause != "first_run").unwrap(), "not_reusable");
 }

@@ -218,7 +218,7 @@ enum Comparison {
 }
 
 fn compare(job: &CachedCalls, (call, baseline): &Compared) -> Comparison {
-    let Some(Baseline { earlier, similarity, is_same_task }) =
+    let Some(Baseline { earlier, similarity, is_same_task, has_failed }) =
         baseline.as_ref().filter(|_| job.reuses)
     else {
         return Comparison::Cause(if job.reuses {
@@ -238,7 +238,7 @@ fn compare(job: &CachedCalls, (call, baseline): &Compared) -> Comparison {
         Similarity::Same => Comparison::Cause(MissCause::NotReusable),
         Similarity::ButValueOf(position) => Comparison::Arguments(vec![position]),
         // It left no result to reuse, so no change to its inputs is why this one ran.
-        _ if *is_same_task && !earlier.is_reusable => Comparison::Cause(MissCause::NotReusable),
+        _ if *has_failed => Comparison::Cause(MissCause::NotReusable),
         _ if *is_same_task => Comparison::Objects { earlier: earlier.record_key, positions },
         _ => Comparison::Arguments(positions),
     }

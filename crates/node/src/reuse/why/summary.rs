@@ -133,6 +133,8 @@ pub(super) struct Baseline {
     pub similarity: Similarity,
     /// Whether it is surely the same task in an earlier build, and not one of that task's siblings.
     pub is_same_task: bool,
+    /// Whether it would be, but it left no result and so no record to compare with.
+    pub has_failed: bool,
 }
 
 /// Gives each of `calls` a closer baseline from `earlier_job`, unless it has the same task already.
@@ -156,8 +158,10 @@ pub(super) fn improve_baselines(
             let &(earlier, is_only) = by_key.get(&key)?;
             // A task that failed on other objects left nothing to compare with.
             let is_comparable = similarity == Similarity::Same || earlier.is_reusable;
-            let is_same_task = is_only && is_comparable && similarity <= Similarity::ButObjects;
-            Some(Baseline { earlier: earlier.clone(), similarity, is_same_task })
+            let is_alike = is_only && similarity <= Similarity::ButObjects;
+            let (is_same_task, has_failed) =
+                (is_alike && is_comparable, is_alike && !is_comparable);
+            Some(Baseline { earlier: earlier.clone(), similarity, is_same_task, has_failed })
         });
         *best = best
             .take()
