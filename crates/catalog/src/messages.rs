@@ -165,11 +165,12 @@ pub struct Pin {
 /// What was pinned, by whom and when. Only its user and operators see it, and it decides nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PinNote {
-    /// What its user called it, or else the first path that it was put from.
+    /// What its user called it, or else the path that it was put from.
     pub label: String,
-    /// Whether a user chose the label. No other replaces the one that a pin has.
+    /// Whether Kiln made the label up, so that it replaces none that a user gave. Formats before 13 did
+    /// not say, so their labels count as given.
     #[serde(default)]
-    pub is_label_given: bool,
+    pub is_label_automatic: bool,
     /// The name on the credential that last put or pinned the object.
     pub by: String,
     /// When that was.
@@ -183,7 +184,12 @@ impl PinNote {
     /// A longer label loses its start, since a path's end says most.
     pub fn new(label: &str, is_label_given: bool, by: &str, unix_ms: u64) -> Self {
         let start = label.ceil_char_boundary(label.len().saturating_sub(Self::MAX_LABEL_BYTES));
-        Self { label: label[start..].into(), is_label_given, by: by.into(), unix_ms }
+        Self {
+            label: label[start..].into(),
+            is_label_automatic: !is_label_given,
+            by: by.into(),
+            unix_ms,
+        }
     }
 }
 

@@ -154,8 +154,13 @@ impl Catalog {
             own.unpaid_bytes =
                 own.unpaid_bytes.saturating_sub(old_bytes).saturating_add(pinned.unpaid_bytes());
         }
-        if !note.is_label_given && !pinned.note.label.is_empty() {
-            Arc::make_mut(&mut note).label.clone_from(&pinned.note.label);
+        let (old, has_label) = (&pinned.note, !pinned.note.label.is_empty());
+        if note.is_label_automatic
+            && has_label
+            && (note.label.is_empty() || !old.is_label_automatic)
+        {
+            let note = Arc::make_mut(&mut note);
+            (note.label, note.is_label_automatic) = (old.label.clone(), old.is_label_automatic);
         }
         pinned.note = note;
     }

@@ -179,7 +179,7 @@ pub enum WritePackError {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct PinLabel {
     pub text: String,
-    /// Whether a user chose it. No other replaces an earlier label.
+    /// Whether a user chose it. No other label replaces one that a user chose.
     pub is_given: bool,
 }
 

@@ -28,7 +28,7 @@ pub struct PutArgs {
     /// Reads every file, even those whose timestamps show no change since the last put.
     #[arg(long)]
     reread: bool,
-    /// The label that `kiln pins` shows. Default: its earlier label, or else the full path.
+    /// The label that `kiln pins` shows. Default: the label that you gave it before, or else the full path.
     #[arg(long, value_name = "TEXT")]
     label: Option<String>,
 }

@@ -19,14 +19,14 @@ const END_STEP: usize = 4_096;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct JobPins {
     #[serde(deserialize_with = "kiln_types::decode_map")]
-    pins: OrdMap<JobId, Pinned>,
+    pins: OrdMap<JobId, PinnedJob>,
     #[serde(deserialize_with = "kiln_types::decode_map")]
     counts: OrdMap<Arc<str>, u32>,
     last_number: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Pinned {
+struct PinnedJob {
     owner: Arc<str>,
     number: u64,
     /// [`Duration::MAX`] if it lasts until it is ended.
@@ -36,7 +36,7 @@ struct Pinned {
 impl JobPins {
     /// A job's pin, as of `clock` on the shard's clock.
     pub fn get(&self, job: JobId, clock: Duration) -> Option<JobPin> {
-        let &Pinned { number, until, .. } = self.pins.get(&job)?;
+        let &PinnedJob { number, until, .. } = self.pins.get(&job)?;
         Some(JobPin { number, left: (until < Duration::MAX).then(|| until.saturating_sub(clock)) })
     }
 
@@ -66,7 +66,7 @@ impl JobPins {
         }
         let (owner, until) = earlier.map_or((owner, until), |it| (it.owner, it.until.max(until)));
         self.last_number += 1;
-        self.pins.insert(job, Pinned { owner, number: self.last_number, until });
+        self.pins.insert(job, PinnedJob { owner, number: self.last_number, until });
     }
 
     fn remove(&mut self, job: JobId) {

@@ -76,7 +76,7 @@ impl StoreClient {
         }
     }
 
-    /// The same client, but what it puts or pins is listed among the pins under `label`, unless it has one.
+    /// The same client, but what it puts or pins is listed among the pins under `label`, unless a user has given it one.
     pub fn labelled(&self, label: &str) -> Self {
         Self { label: PinLabel { text: label.into(), is_given: false }.into(), ..self.clone() }
     }
