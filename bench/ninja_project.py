@@ -8,9 +8,11 @@ Each ROW is CASE:TOOL, and they run in turn, at one path, so that their outputs 
 
     cold, empty   builds in a new folder; say `empty` if the tool has built the same before
     same, edit    builds again with nothing changed, or with one source edited and then put back
+    error         the same, with a mistake in --header, until the build has failed
+    clean         builds again after `ninja -t clean`
     sample        runs some of the folder's commands again on this machine, and compares their outputs
 
-The tools are kiln, kiln-no-cache, ninja, and for CMake: ccache, distcc, pump and icecream.
+The tools are kiln, kiln-no-cache, ninja, ccache, and for CMake: distcc, pump and icecream.
 `rivals.sh` starts the daemons of the last three. Given --hosts, ccache sends its misses to distcc.
 """
 
@@ -53,11 +55,11 @@ class Project:
         self.env = {**os.environ, "BUILD": str(self.build), "KILN_CLUSTER": args.cluster or str(folder / "cluster")}
         self.has_differed = False
 
-    def run(self, *command: object, tool: str = "") -> str:
+    def run(self, *command: object, tool: str = "", must_fail: bool = False) -> str:
         env = self.env | self.variables(tool)
         done = subprocess.run([*map(str, command)], env=env, capture_output=True, text=True, errors="replace")
-        if done.returncode:
-            sys.exit(f"{command} failed:\n{done.stdout[-3000:]}{done.stderr[-3000:]}")
+        if bool(done.returncode) != must_fail:
+            sys.exit(f"{command} exited with {done.returncode}:\n{done.stdout[-3000:]}{done.stderr[-3000:]}")
         # A rival that falls back to this machine says so only in passing.
         said = [line for line in done.stdout.splitlines() if line.startswith(("distcc[", "ICECC["))]
         said += [line for line in done.stderr.splitlines() if line.lower().startswith("warning")]
@@ -66,8 +68,9 @@ class Project:
         return done.stdout
 
     def variables(self, tool: str) -> dict[str, str]:
+        # Meson takes ccache by itself, unless it is told which compilers to use.
         if tool not in LAUNCHERS:
-            return {}
+            return {"CC": os.environ.get("CC", "cc"), "CXX": os.environ.get("CXX", "c++")}
         options = ",cpp,lzo" if tool == "pump" else self.args.distcc_options
         hosts = " ".join(f"{host}/{self.args.jobs_each}{options}" for host in self.args.hosts)
         variables = {f"CMAKE_{language}_COMPILER_LAUNCHER": LAUNCHERS[tool] for language in ("C", "CXX")}
@@ -91,8 +94,8 @@ class Project:
         if tool == "pump" and self.args.pump_first:
             headers = [name for name in self.outputs() if re.search(self.args.pump_first, name)]
             self.run(*self.command(case, tool), "-C", self.build, *headers, tool=tool)
-        said = self.run(*self.command(case, tool), "-C", self.build, *self.args.target, tool=tool)
-        row = {"row": f"{case}:{tool}", "s": round(time.time() - start_s, 2), "began": round(start_s)}
+        said = self.run(*self.command(case, tool), "-C", self.build, *self.args.target, tool=tool, must_fail=case == "error")
+        row = {"row": f"{case}:{tool}", "s": round(time.time() - start_s, 3), "began": round(start_s)}
         row["processor_s"] = round(busy_s() - start_busy_s, 1)
         print(json.dumps(row | (json.loads(said) if tool.startswith("kiln") else {})), flush=True)
 
@@ -143,6 +146,22 @@ class Project:
         finally:
             self.args.edit.write_bytes(original)
 
+    def error(self, tool: str) -> None:
+        original, stat = self.args.header.read_bytes(), self.args.header.stat()
+        try:
+            for turn in range(REPEATS):
+                self.args.header.write_bytes(original + f"\nmistake {turn};\n".encode())
+                self.make("error", tool)
+        finally:
+            self.args.header.write_bytes(original)
+            os.utime(self.args.header, ns=(stat.st_atime_ns, stat.st_mtime_ns))
+
+    def clean(self, tool: str) -> None:
+        for _ in range(REPEATS):
+            self.run("ninja", "-C", self.build, "-t", "clean")
+            self.make("clean", tool)
+        self.compare("unedited", tool)
+
     def sample(self, tool: str) -> None:
         made = set(self.made())
         steps = json.loads(self.run("ninja", "-C", self.build, "-t", "compdb", "-x"))
@@ -174,7 +193,6 @@ class Project:
         kiln, folder = self.args.kiln, self.env["KILN_CLUSTER"]
         self.run(kiln, "cluster", "up", "--dir", folder, "--native", "--nodes", self.args.nodes)
         try:
-            self.run(kiln, "image", "capture")
             yield
         finally:
             self.run(kiln, "cluster", "down", "--dir", folder)
@@ -185,6 +203,7 @@ def main() -> None:
     parser.add_argument("rows", nargs="*", default=USUAL_ROWS, metavar="ROW")
     parser.add_argument("--configure", required=True, help="a shell line that generates the folder $BUILD")
     parser.add_argument("--edit", required=True, type=Path, help="a C or C++ source to append to")
+    parser.add_argument("--header", type=Path, help="a header that many sources include, for `error`")
     parser.add_argument("--target", action="append", default=[])
     parser.add_argument("--folder", type=Path, help="where to keep the build and its hashes for a later call")
     parser.add_argument("--kiln", default=str(Path(__file__).resolve().parent.parent / "target/release/kiln"))
