@@ -231,7 +231,7 @@ impl Known {
 }
 
 fn has(list: &str, name: &str) -> bool {
-    list.split(' ').any(|it| it == name)
+    list.as_bytes().split(|&it| it == b' ').any(|it| it == name.as_bytes())
 }
 
 fn is_unsteady(path: &str) -> bool {

@@ -1,7 +1,5 @@
 //! Depfiles: the part of Make's syntax in which compilers list the files that they read.
 
-use std::mem;
-
 use indexmap::IndexSet;
 
 use crate::{Error, Hasher, Result};
@@ -59,14 +57,22 @@ fn line(text: &mut &[u8]) -> Vec<String> {
             [byte, ..] if ends_a_path(byte) && !text.starts_with(b"$$") => (1, false),
             [b'\\', b'\n', ..] => (2, false),
             [b'\\', b'\r', b'\n', ..] => (3, false),
-            _ => {
+            [b'\\' | b'$', ..] => {
                 *text = &text[unescape(text, &mut word)..];
+                continue;
+            }
+            _ => {
+                let end = text.iter().position(|&it| it == b'\\' || ends_a_path(it));
+                word.extend_from_slice(
+                    text.split_off(..end.unwrap_or(text.len())).unwrap_or_default(),
+                );
                 continue;
             }
         };
         *text = &text[len_bytes..];
         if !word.is_empty() {
-            words.push(crate::path_from_bytes(&mem::take(&mut word)).into());
+            words.push(crate::path_from_bytes(&word).into());
+            word.clear();
         }
         if ends_line {
             return words;
@@ -76,7 +82,8 @@ fn line(text: &mut &[u8]) -> Vec<String> {
 
 /// Ninja 1.13 takes each of these for white space, unless it is escaped.
 fn ends_a_path(byte: u8) -> bool {
-    byte.is_ascii_control() || b" #$*;<>^`|".contains(&byte)
+    byte.is_ascii_control()
+        || matches!(byte, b' ' | b'#' | b'$' | b'*' | b';' | b'<' | b'>' | b'^' | b'`' | b'|')
 }
 
 /// Adds the start of `text` to `word`, and returns how many bytes that took.

@@ -50,7 +50,8 @@ pub fn ending(path: &str) -> &str {
 
 /// Whether `word` is in a list that has spaces between its words.
 pub fn has(list: &str, word: &str) -> bool {
-    list.split(' ').any(|it| it == word)
+    // This is called for each path that each step has read, and bytes split faster than text.
+    list.as_bytes().split(|&it| it == b' ').any(|it| it == word.as_bytes())
 }
 
 /// The names in a folder that are UTF-8. There are none if it cannot be read.
