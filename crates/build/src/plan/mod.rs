@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use files::Files;
 use kiln_ninja::{EdgeId, PathId};
-use stale::Stale;
+pub use stale::Stale;
 
 use crate::{
     error::{Error, Result},
@@ -66,6 +66,8 @@ pub enum Origin {
     Disk,
     /// Its command ran, here or on the farm.
     Run,
+    /// It ran here only because its outputs were missing, so they are likely to be as they were.
+    Remade,
     /// The farm had an earlier result.
     Reuse,
 }
@@ -97,6 +99,7 @@ pub struct Plan {
     woken: Vec<EdgeId>,
     /// How many steps have run or are expected to.
     expected_count: usize,
+    missing_cost: (Duration, Duration),
     /// A dry run makes no dyndep file, and so has to do without those that are missing.
     is_dry_run: bool,
 }
@@ -115,6 +118,7 @@ impl Plan {
             files: Files::default(),
             woken: Vec::new(),
             expected_count: 0,
+            missing_cost: Default::default(),
             is_dry_run,
         };
         for &target in targets {
@@ -135,6 +139,12 @@ impl Plan {
 
     pub fn expected_count(&self) -> usize {
         self.expected_count
+    }
+
+    /// What the scan found of steps whose outputs are missing, as after a cleaning: their total cost, and
+    /// the greatest.
+    pub fn missing_cost(&self) -> (Duration, Duration) {
+        self.missing_cost
     }
 
     pub fn distance(&self, id: EdgeId) -> Distance {
@@ -161,6 +171,13 @@ impl Plan {
     pub fn follows_only_reuse(&self, project: &Project, id: EdgeId) -> bool {
         let follows = |origin| project.before(id).any(|it| self.state(it) == State::Done(origin));
         follows(Origin::Reuse) && !follows(Origin::Run)
+    }
+
+    /// Whether this build has run a step that makes one of this one's explicit inputs.
+    pub fn follows_a_run(&self, project: &Project, id: EdgeId) -> bool {
+        let inputs = project.manifest.edge(id).explicit_inputs().iter();
+        let mut makers = inputs.filter_map(|&it| project.manifest.producer(it));
+        makers.any(|it| self.state(it) == State::Done(Origin::Run))
     }
 
     /// Gives a step that has become [`State::Ready`], and why it is stale.

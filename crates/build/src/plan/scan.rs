@@ -151,7 +151,11 @@ impl Plan {
         for &id in waiting.iter().rev() {
             let Distance { mut steps, mut time } = self.distance(id);
             if let Some(step) = project.step(id) {
-                (steps, time) = (steps + 1, time.saturating_add(logs.commands.cost(step)));
+                let (cost, (total, longest)) = (logs.commands.cost(step), self.missing_cost);
+                (steps, time) = (steps + 1, time.saturating_add(cost));
+                if !self.files.get(project, step.edge.outputs()[0]).exists {
+                    self.missing_cost = (total + cost, longest.max(cost));
+                }
             }
             let makers = self.inputs(project, id, 0).filter_map(|it| project.manifest.producer(it));
             for maker in Vec::from_iter(makers) {

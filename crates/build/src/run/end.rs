@@ -69,12 +69,14 @@ impl Run<'_, '_, '_> {
                 self.build.counts.ran_here += 1;
                 let (duration, failure) =
                     (self.began.elapsed() - start.elapsed, Failure::of(status));
+                let old_ns = self.plan.scanned_ns(project, project.manifest.edge(id).outputs()[0]);
+                let is_remade = old_ns == 0 && !self.plan.follows_a_run(project, id);
                 self.end(
                     id,
                     End {
                         start,
                         duration,
-                        origin: Origin::Run,
+                        origin: if is_remade { Origin::Remade } else { Origin::Run },
                         is_remote: false,
                         messages,
                         failure,

@@ -7,22 +7,32 @@ pub(crate) mod patterns;
 mod placer;
 mod queue;
 
-use std::{cmp::Reverse, io, time::Instant};
+use std::{
+    cmp::Reverse,
+    io,
+    time::{Duration, Instant},
+};
 
 use kiln_driver::Verdict;
 use kiln_ninja::{EdgeId, PathId};
 use local::{Exit, Process};
 pub use placer::Placer;
-use queue::{Queue, Route, Ticket};
-use tokio::task::JoinSet;
+use queue::{Cause, Queue, Route, Ticket};
+use tokio::{
+    task::{JoinSet, yield_now},
+    time::sleep_until,
+};
 
 use crate::{
     Build, Event, Strategy,
     error::{At, Error, Result},
     farm::{News, Placement},
     logs::Clock,
-    plan::{Origin, Plan, Start, State},
+    plan::{Origin, Plan, Stale, Start, State},
 };
+
+/// A canary that fails this soon spares the build from listing its files and connecting.
+const CANARY_TIME: Duration = Duration::from_millis(100);
 
 /// The making of some targets.
 pub struct Run<'a, 'b, 'c> {
@@ -32,6 +42,8 @@ pub struct Run<'a, 'b, 'c> {
     /// `None` if every step runs on this machine.
     placer: Option<Placer<'c>>,
     processes: JoinSet<(EdgeId, io::Result<Exit>)>,
+    /// While this step runs, and until then, nothing is sent. See [`Queue::divide`].
+    canary: Option<(EdgeId, Instant)>,
     began: Instant,
     clock: Clock,
     /// The exit code of each step that has failed.
@@ -45,6 +57,8 @@ enum Wake {
     Interrupted,
     Exited(EdgeId, io::Result<Exit>),
     Farm(News),
+    /// It is time to send more steps.
+    Turn,
 }
 
 impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
@@ -63,6 +77,7 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
             plan,
             placer,
             processes: JoinSet::new(),
+            canary: None,
             began: Instant::now(),
             failures: Vec::new(),
             error: None,
@@ -84,6 +99,7 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
                 Wake::Interrupted => Err(Error::Interrupted),
                 Wake::Exited(id, exit) => self.end_here(id, exit),
                 Wake::Farm(news) => self.hear(news),
+                Wake::Turn => Ok(()),
             };
             if let Err(error) = outcome {
                 self.error.get_or_insert(error);
@@ -115,6 +131,13 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
     }
 
     async fn wait(&mut self) -> Wake {
+        let (may_send, canary) = (self.queue.has_any_for_farm() && !self.must_stop(), self.canary);
+        let turn = async {
+            match canary {
+                Some((_, until)) => sleep_until(until.into()).await,
+                None => yield_now().await,
+            }
+        };
         let farm = self.placer.as_mut();
         let news = async { Some(farm?.farm.next(&self.build.project).await) };
         // The choice among those that are ready is random, so quick steps here cannot starve the farm.
@@ -126,13 +149,16 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
                 Wake::Exited(id, exit)
             }
             Some(news) = news => Wake::Farm(news),
+            () = turn, if may_send => Wake::Turn,
         }
     }
 
     fn start_steps(&mut self) -> Result<()> {
         while !self.must_stop() {
             self.queue_ready_steps()?;
-            self.send_steps()?;
+            if let Some(id) = self.queue.divide() {
+                self.canary = Some((id, Instant::now() + CANARY_TIME));
+            }
             if self.processes.len() >= self.build.options.local_jobs {
                 break;
             }
@@ -142,6 +168,12 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
                 None => break,
             }
         }
+        // This comes last, since listing the files to send takes a while.
+        let is_running = |id| matches!(self.plan.state(id), State::Here(_));
+        self.canary = self.canary.filter(|&(id, until)| is_running(id) && Instant::now() < until);
+        if self.canary.is_none() && !self.must_stop() {
+            self.send_steps()?;
+        }
         Ok(())
     }
 
@@ -149,7 +181,8 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
         while let Some((id, stale)) =
             self.plan.next_ready(&mut self.build.project, &mut self.build.logs)?
         {
-            let route = self.route(id);
+            let cause = self.cause(id, stale);
+            let route = self.route(id, cause);
             let Build { project, logs, tell, .. } = &*self.build;
             let step = project.ready_step(id);
             tell(Event::Stale { step: step.name, reason: &stale.explain(&project.manifest) });
@@ -159,6 +192,7 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
                 id: Reverse(id),
                 pool: step.edge.pool(),
                 route,
+                cause,
                 cost: logs.commands.cost(step),
             });
         }
@@ -166,7 +200,19 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
         Ok(())
     }
 
-    fn route(&mut self, id: EdgeId) -> Route {
+    fn cause(&mut self, id: EdgeId, stale: Stale) -> Cause {
+        let project = &self.build.project;
+        match stale {
+            _ if self.plan.follows_a_run(project, id) => Cause::NewInput,
+            _ if self.plan.scanned_ns(project, project.manifest.edge(id).outputs()[0]) == 0 => {
+                Cause::Missing
+            }
+            Stale::NewerInput(_) => Cause::Edit,
+            _ => Cause::Other,
+        }
+    }
+
+    fn route(&mut self, id: EdgeId, cause: Cause) -> Route {
         let Build { project, options, .. } = &*self.build;
         let may_send = !options.is_dry_run && options.strategy != Strategy::Local;
         let Some(placer) = self.placer.as_mut().filter(|_| may_send) else {
@@ -182,6 +228,13 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
             Placement::Anywhere if options.image.is_some() => Route::Farm,
             Placement::Anywhere if options.strategy == Strategy::Remote => Route::Farm,
             Placement::Anywhere if self.plan.follows_only_reuse(project, id) => Route::Farm,
+            // They become ready a few at a time, and each few would seem too little to send.
+            Placement::Anywhere
+                if cause == Cause::Missing
+                    && self.queue.may_gain_by_reuse(self.plan.missing_cost()) =>
+            {
+                Route::Farm
+            }
             Placement::Anywhere => Route::Either,
         }
     }

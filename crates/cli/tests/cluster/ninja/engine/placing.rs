@@ -53,6 +53,24 @@ fn much_work_is_sent_and_falls_back_but_one_edit_never_connects() {
 }
 
 #[test]
+fn after_an_edit_of_a_header_the_quickest_of_its_users_is_not_sent() {
+    let edges = (0..20).map(|it| format!("build {it}: do all.h\n  line = touch {it}\n"));
+    let folder = Folder::for_kiln(&String::from_iter(edges));
+    folder.write("all.h", "");
+    assert_eq!(count_sent(&folder, "-j 2 --remote do"), 20);
+    // Each step is to seem to have taken a second, but for one.
+    let log = folder.read(".ninja_log");
+    let lines = log.lines().map(|line| match line.splitn(3, '\t').nth(2) {
+        Some(rest) => format!("0\t{}\t{rest}\n", if rest.contains("\t7\t") { 900 } else { 1000 }),
+        None => format!("{line}\n"),
+    });
+    folder.write(".ninja_log", &String::from_iter(lines));
+    folder.write("all.h", "");
+    let said = String::from_utf8(folder.output("-j 2 --remote do --explain").stderr).unwrap();
+    assert!(said.contains("19 fell back") && !said.contains("\n7 runs here"), "{said}");
+}
+
+#[test]
 fn a_compile_for_an_image_fails_rather_than_use_this_machines_compiler() {
     let folder = Folder::for_kiln("rule cc\n  command = cc -c a.c -o a.o\nbuild a.o: cc a.c");
     folder.write("a.c", "");
