@@ -9,16 +9,19 @@ use std::{
     time::{Duration, Instant},
 };
 
-use kiln_client::{Blob, Client, Error, JobRequest, Tree, decode};
+use futures::future::try_join_all;
+use kiln_client::{Client, Error, JobRequest, Tree, decode};
+use kiln_format::blob_handle;
 use kiln_net::{NetError, Patience};
+use kiln_protocol::SubmitError;
 use kiln_protocol::open_jobs::{
     ClientTask, Ends, MAX_REPORTED_TASKS, Report, TaskEnd, Verdict, numbered_child,
 };
-use kiln_types::{FailureKind, JobId, JobOptions, Outcome, Refusal, TaskId};
+use kiln_types::{FailureKind, Handle, JobId, JobOptions, Outcome, Refusal, TaskId};
 use parking_lot::Mutex;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use crate::{Ending, Inputs};
+use crate::{Ending, GUEST, Inputs, PART_COMMANDS, StoredPlan};
 
 /// The job fails, and its commands stop, once it has had no [`Job::report`] for this long.
 pub const LEASE: Duration = Duration::from_secs(30);
@@ -40,7 +43,7 @@ pub struct Job {
     /// Its id.
     pub id: JobId,
     client: Client,
-    module: Blob,
+    module: Handle,
     child_count: AtomicU32,
     known_end_count: AtomicU64,
     /// Where to send the ends of each batch's tasks. `None` once the job has ended.
@@ -49,22 +52,26 @@ pub struct Job {
 
 /// Commands that the cluster has taken.
 pub struct Batch {
-    /// The task that starts them.
-    pub id: TaskId,
+    /// The tasks that start them, one for each part of their plan.
+    pub ids: Vec<TaskId>,
     ends: UnboundedReceiver<TaskEnd>,
 }
 
 impl Job {
     /// Submits it. People are shown `title` for it.
-    pub async fn open(
-        client: &Client,
-        module: Blob,
-        title: &str,
-        options: JobOptions,
-    ) -> Result<Self, Error> {
-        let root = JobRequest { options, ..JobRequest::new(module.handle(), "build", &(title,))? };
+    pub async fn open(client: &Client, title: &str, options: JobOptions) -> Result<Self, Error> {
+        let module = blob_handle(GUEST).expect("the module is small");
+        let root = JobRequest { options, ..JobRequest::new(module, "build", &(title,))? };
+        // Nearly always, an earlier build has stored the module.
+        let id = match client.open_job(root.clone(), LEASE).await {
+            Err(Error::Submit(SubmitError::Refused(Refusal::UnknownObject { .. }))) => {
+                client.put_bytes(GUEST).await?;
+                client.open_job(root, LEASE).await?
+            }
+            opened => opened?,
+        };
         Ok(Self {
-            id: client.open_job(root, LEASE).await?,
+            id,
             client: client.clone(),
             module,
             child_count: AtomicU32::new(0),
@@ -74,18 +81,25 @@ impl Job {
     }
 
     /// Starts the commands of a stored plan. Their ends come only while [`Self::follow`] is polled.
-    pub async fn start(&self, plan: Blob, Inputs { root, tables }: Inputs) -> Result<Batch, Error> {
+    pub async fn start(
+        &self,
+        plan: StoredPlan,
+        Inputs { root, tables }: Inputs,
+    ) -> Result<Batch, Error> {
         let tables = match tables {
             Some((times, modes)) => Some((Tree::try_from(times)?, Tree::try_from(modes)?)),
             None => None,
         };
-        let args = (plan, Tree::try_from(root)?, tables);
-        let call = JobRequest::new(self.module.handle(), "batch", &args)?;
-        let number = self.child_count.fetch_add(1, Relaxed);
-        let (id, (sender, ends)) = (numbered_child(self.id, number), unbounded_channel());
-        self.batches.lock().as_mut().map(|it| it.insert(id, sender));
-        self.client.add_task(self.id, number, &call).await?;
-        Ok(Batch { id, ends })
+        let (root, (sender, ends)) = (Tree::try_from(root)?, unbounded_channel());
+        let adds = plan.parts.iter().map(async |part| {
+            let args = (&plan.blob, (part.start, part.end), &root, &tables);
+            let call = JobRequest::new(self.module, "batch", &args)?;
+            let number = self.child_count.fetch_add(1, Relaxed);
+            let id = numbered_child(self.id, number);
+            self.batches.lock().as_mut().map(|it| it.insert(id, sender.clone()));
+            self.client.add_task(self.id, number, &call).await.map(|()| id)
+        });
+        Ok(Batch { ids: try_join_all(Vec::from_iter(adds)).await?, ends })
     }
 
     /// Passes each task's end to its batch, until the job itself has ended. After an error, it can go on
@@ -156,17 +170,17 @@ impl Batch {
     ) -> Result<(), Error> {
         let mut live: HashMap<String, usize> = names.into_iter().zip(0..).collect();
         while let Some(TaskEnd { id, entrypoint, outcome, duration, .. }) = self.ends.recv().await {
-            if id == self.id {
+            if let Some(part) = self.ids.iter().position(|it| *it == id) {
                 let refused: Vec<u32> = match outcome {
                     Outcome::Succeeded(result) => decode(&result)?,
                     Outcome::Failed(failure) => return Err(Error::Failed(failure)),
                     Outcome::Cancelled => Vec::new(),
                 };
-                for (_, index) in live.drain() {
-                    let is_refused = refused.contains(&(index as u32));
+                for (_, index) in live.extract_if(|_, index| *index / PART_COMMANDS == part) {
+                    let is_refused = refused.contains(&((index % PART_COMMANDS) as u32));
                     tell(index, if is_refused { Ending::Refused } else { Ending::Cancelled });
                 }
-                break;
+                continue;
             }
             let ending = match outcome {
                 Outcome::Succeeded(result) => {

@@ -1,10 +1,10 @@
-//! Runs a build as one [`Job`]. Each [`Plan`] becomes a task of `guest/`, which starts the plan's commands.
+//! Runs a build as one [`Job`]. Each [`Plan`] becomes a few tasks of `guest/`, which start the plan's commands.
 
 mod job;
 #[path = "../guest/src/plan.rs"]
 mod plan;
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 pub use job::{Batch, Job, LEASE, LocalStep};
 use kiln_client::{Blob, Client, Error, Tree};
@@ -13,8 +13,10 @@ use kiln_types::{Failure, Object};
 pub use plan::{Command, Plan};
 use serde::Deserialize;
 
-/// The most commands in one plan. A batch's memory and the size of its result depend on this.
+/// The most commands in one plan.
 pub const MAX_COMMANDS: usize = 4096;
+/// One task looks for its commands' earlier results on one thread, which takes a millisecond or two each.
+const PART_COMMANDS: usize = 64;
 
 const GUEST: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/driver.wasm"));
 
@@ -26,15 +28,22 @@ pub struct Inputs {
     pub tables: Option<(Object, Object)>,
 }
 
-/// Stores the module of every build's job.
-pub async fn store_module(client: &Client) -> Result<Blob, Error> {
-    client.put_bytes(GUEST).await
+/// A plan that the cluster has. It is a row of parts, each of which one task starts.
+pub struct StoredPlan {
+    blob: Blob,
+    parts: Vec<Range<u64>>,
 }
 
 /// Stores `plan`.
-pub async fn store_plan(client: &Client, plan: &Plan) -> Result<Blob, Error> {
+pub async fn store_plan(client: &Client, plan: &Plan) -> Result<StoredPlan, Error> {
     assert!(plan.commands.len() <= MAX_COMMANDS);
-    client.put_bytes(postcard::to_stdvec(plan).expect("plain data always encodes")).await
+    let (mut bytes, mut parts) = (Vec::new(), Vec::new());
+    for commands in plan.commands.chunks(PART_COMMANDS) {
+        let start = bytes.len() as u64;
+        bytes = postcard::to_extend(commands, bytes).expect("plain data always encodes");
+        parts.push(start..bytes.len() as u64);
+    }
+    Ok(StoredPlan { blob: client.put_bytes(bytes).await?, parts })
 }
 
 /// How a command ended.

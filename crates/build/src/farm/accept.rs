@@ -12,13 +12,14 @@ use std::{
     fs::{self, File},
     io::{self, Read},
     sync::Arc,
+    time::{Duration, Instant, SystemTime},
 };
 
 use ahash::{AHashMap, AHashSet};
 use kiln_command::{Known, MACHINE_MARKER, NETWORK_MARKER};
 use kiln_files::ModeTable;
 use kiln_format::times::{LIST_TIMES, LeftTime};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rustix::fs::FileType;
 
 use super::{
@@ -26,7 +27,7 @@ use super::{
     image::Territory,
     list::PYTHON_CACHE,
     mirror::{Mirror, Node, Stamp},
-    outputs::{Change, Effects},
+    outputs::{Change, Effects, time_in},
     paths::{self, has, is_within},
     sharing,
     variables::{CLOCK_MARKER, SEARCH_MARKER, STAND_IN, Variables, is_found_as_usual},
@@ -48,6 +49,7 @@ const MADE_UP_NAME: &[u8] = b"kiln";
 /// Files with these endings are scripts, even with no `#!`.
 const SCRIPT_ENDINGS: &str = "awk bash cjs cmake js lua mjs php pl pm py rb sh tcl ts zsh";
 const USES_STAND_IN: &str = "it uses a variable that is not sent; `--env NAME` sends one";
+const ROUND_TIME: Duration = Duration::from_millis(250);
 const SEARCH_BYTES: u64 = 4 << 20;
 /// No name that is searched for is longer.
 const OVERLAP_BYTES: usize = 256;
@@ -103,9 +105,19 @@ pub struct View {
     pub mirror: Mirror,
     pub territory: Territory,
     pub variables: Arc<Variables>,
-    /// The rows in the system's folders that have been found right. Most are common to all steps.
-    pub checked: Mutex<AHashSet<Vec<u8>>>,
     pub searched: Searched,
+    pub round: Mutex<Option<Arc<Round>>>,
+}
+
+/// Checks that count as made at one moment. Compiles look at much the same paths, so those that end close
+/// together share the answers. Their outputs are all dated by that moment, so a later edit is newer.
+pub struct Round {
+    /// By the clock of the outputs' file system.
+    pub began: SystemTime,
+    ends: Instant,
+    /// The rows that hold for any compile, with the place of each that is a file. The second table is for
+    /// compiles that are mapped.
+    rows: [RwLock<AHashMap<Vec<u8>, Option<String>>>; 2],
 }
 
 /// What each search has found in each file, by its place and the time of its last change.
@@ -172,15 +184,43 @@ impl Terms {
 }
 
 impl View {
+    /// The round in which to judge a step now.
+    pub fn round(&self, terms: &Terms) -> Result<Arc<Round>, String> {
+        let folder = paths::parent(&terms.outputs[0]);
+        let begin = || {
+            let began = time_in(folder).map_err(|error| format!("{folder}: {error}"))?;
+            Ok(Arc::new(Round {
+                began,
+                ends: Instant::now() + ROUND_TIME,
+                rows: Default::default(),
+            }))
+        };
+        // Another folder may have another clock.
+        if terms.kind == Kind::Named || !is_within(folder, &terms.build_folder) {
+            return begin();
+        }
+        let mut round = self.round.lock();
+        match round.as_ref().filter(|it| Instant::now() < it.ends) {
+            Some(round) => Ok(round.clone()),
+            None => begin().inspect(|it| *round = Some(it.clone())),
+        }
+    }
+
     /// Applies the rule. Returns the files of the project that the step read.
-    pub fn judge(&self, terms: &Terms, effects: &Effects) -> Result<Vec<String>, Objection> {
+    pub fn judge(
+        &self,
+        terms: &Terms,
+        effects: &Effects,
+        round: &Round,
+    ) -> Result<Vec<String>, Objection> {
         // A step that has failed may only have lacked a file, so what it saw comes first.
-        let read = self.check_sights(terms, effects)?;
-        let dated = self.source_that_compares_times(terms, &read);
+        let read = self.check_sights(terms, effects, round)?;
+        let own = Vec::from_iter(read.iter().filter(|it| !self.territory.is_images(it)).cloned());
+        let dated = self.source_that_compares_times(terms, &own);
         // An image's files have no times of their own.
         if let Some(place) = dated.filter(|_| !self.territory.is_given) {
             return Err(Objection::Final(format!("{place} has `#pragma GCC dependency`")));
-        } else if !terms.sees_metadata && (dated.is_some() || self.has_twins(&read)) {
+        } else if !terms.sees_metadata && (dated.is_some() || self.has_twins(&own)) {
             return Err(Objection::Times);
         } else if effects.code != 0 {
             return Err(Objection::Final(format!("it exited with {}", effects.code)));
@@ -192,13 +232,12 @@ impl View {
         }
         check_changes(terms, effects, self.territory.is_given).map_err(Objection::Final)?;
         self.check_unobserved(terms, &read).map_err(Objection::Final)?;
-        Ok(read.into_iter().filter(|it| !self.territory.is_images(it)).collect())
+        Ok(own)
     }
 
     fn source_that_compares_times<'a>(&self, terms: &Terms, read: &'a [String]) -> Option<&'a str> {
         let has_pragma = |it: &&String| {
-            !self.territory.is_images(it)
-                && !is_library(it)
+            !is_library(it)
                 && !has("gch pch pcm", paths::ending(it))
                 && self.search_file(it, Sought::Dependency).is_ok_and(|it| it.is_some())
         };
@@ -232,7 +271,7 @@ impl View {
     /// them for one under `#pragma once`, which it does not with times that derive from their paths.
     fn has_twins(&self, read: &[String]) -> bool {
         let mut alike = AHashMap::<_, Vec<&String>>::new();
-        for place in read.iter().filter(|it| !is_library(it) && !self.territory.is_images(it)) {
+        for place in read.iter().filter(|it| !is_library(it)) {
             if let Some(Node::File { stamp, .. }) = self.mirror.get(place)
                 && stamp.len_bytes > 0
             {
@@ -247,10 +286,20 @@ impl View {
     }
 
     /// Returns all the files that the step read.
-    fn check_sights(&self, terms: &Terms, effects: &Effects) -> Result<Vec<String>, Objection> {
+    fn check_sights(
+        &self,
+        terms: &Terms,
+        effects: &Effects,
+        round: &Round,
+    ) -> Result<Vec<String>, Objection> {
         let (mut read, mut differences, mut reads_clock) = (Vec::new(), Vec::new(), false);
         let is_clang = memchr::memmem::find(&effects.observed, b"/clang").is_some();
-        for row in effects.observed.split(|&it| it == 0) {
+        let known = &round.rows[usize::from(terms.mapping.is_some())];
+        let mut rows = Vec::from_iter(effects.observed.split(|&it| it == 0));
+        let table = known.read();
+        rows.retain(|&row| table.get(row).map(|it| read.extend(it.clone())).is_none());
+        drop(table);
+        for row in rows {
             let Some((&letter, path)) = row.split_first().filter(|it| *it.0 != LeftTime::LETTER)
             else {
                 continue;
@@ -304,8 +353,13 @@ impl View {
             if is_harmless {
                 continue;
             }
-            self.compare(letter, row, &place, &mut differences);
-            read.extend((letter == FILE).then_some(place));
+            let earlier_count = differences.len();
+            self.compare(letter, &place, &mut differences);
+            let file = (letter == FILE).then_some(place);
+            if differences.len() == earlier_count {
+                known.write().insert(row.into(), file.clone());
+            }
+            read.extend(file);
         }
         if reads_clock && !self.is_dateless_nasm(terms, &read) {
             return Err(Objection::Clock);
@@ -331,16 +385,11 @@ impl View {
     }
 
     /// Adds to `differences` unless this machine has what a step found at `place`.
-    fn compare(&self, letter: u8, row: &[u8], place: &str, differences: &mut Vec<Difference>) {
-        let is_images = self.territory.is_images(place);
-        if is_images
-            && (self.territory.is_given
-                || self.checked.lock().contains(row)
-                || MACHINE.split(' ').any(|it| is_within(place, it)))
-        {
+    fn compare(&self, letter: u8, place: &str, differences: &mut Vec<Difference>) {
+        let is_of_machine = || MACHINE.split(' ').any(|it| is_within(place, it));
+        if self.territory.is_images(place) && (self.territory.is_given || is_of_machine()) {
             return;
         }
-        let earlier_count = differences.len();
         let is_same = match self.mirror.get(place) {
             Some(Node::File { stamp, .. } | Node::Symlink { stamp, .. }) => {
                 letter != MISSING && Stamp::at(place) == Some(*stamp)
@@ -356,12 +405,10 @@ impl View {
             Some(Node::Text(_)) => false,
             None if letter == MISSING => is_missing(place),
             // Only `--image`, or the sandbox itself, can have put it there.
-            None => self.territory.is_given || MACHINE.split(' ').any(|it| is_within(place, it)),
+            None => self.territory.is_given || is_of_machine(),
         };
         if !is_same {
             differences.push(Difference { place: place.into(), is_only_listed: false });
-        } else if is_images && differences.len() == earlier_count {
-            self.checked.lock().insert(row.into());
         }
     }
 

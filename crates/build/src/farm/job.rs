@@ -84,18 +84,16 @@ impl Keeper {
         let prepare = async {
             let checked = timeout(self.patience(FIRST_ANSWER), check_nodes(client)).await;
             checked.unwrap_or(Err("the cluster does not answer".into()))?;
-            let module =
-                async { kiln_driver::store_module(client).await.map_err(|it| it.to_string()) };
-            tokio::try_join!(image::store(client, self.image.as_deref(), progress), module)
+            image::store(client, self.image.as_deref(), progress).await
         };
-        let (image, module) = tokio::select! {
+        let image = tokio::select! {
             prepared = prepare => prepared?,
             _ = self.verdict(), if !is_sought(&self.options) => return Ok(None),
         };
         let mut options = self.options.clone();
         options.deadline = self.due.map(|it| it.saturating_duration_since(Instant::now()));
         // This is not cancelled, or a job could be left that nobody knows of.
-        let job = Job::open(client, module, &self.title, options).await;
+        let job = Job::open(client, &self.title, options).await;
         Ok(Some(Session::new(client.clone(), job.map_err(|it| it.to_string())?, image)))
     }
 

@@ -82,7 +82,7 @@ use crate::{
 };
 
 /// While other steps are out, a batch waits this long after the last one, so that batches stay few.
-const BATCH_PAUSE: Duration = Duration::from_millis(100);
+const BATCH_PAUSE: Duration = Duration::from_millis(20);
 /// How long the end of a build waits for its job to end, unless somebody will look for that.
 const CLOSING_TIME: Duration = Duration::from_secs(3);
 
@@ -174,6 +174,8 @@ pub struct Farm<'a> {
     variables: Arc<Variables>,
     /// Whether each program that a command names is a script.
     scripts: AHashMap<String, bool>,
+    /// The commands of the steps that may be sent, and have yet to be.
+    placed: AHashMap<EdgeId, Command>,
     /// This is made when the first step is sent, so a build that stays here pays nothing for it.
     list: Option<List>,
     witness: Witness,
@@ -237,6 +239,7 @@ impl<'a> Farm<'a> {
             options,
             declared,
             scripts: AHashMap::new(),
+            placed: AHashMap::new(),
             list: None,
             link: Link::Closed(connect),
             trips: AHashMap::new(),
@@ -269,6 +272,7 @@ impl<'a> Farm<'a> {
             None if is_named => None,
             None => self.obstacle(step, &command),
         };
+        self.placed.extend(obstacle.is_none().then_some((step.id, command)));
         obstacle.map_or(Placement::Anywhere, Placement::Kept)
     }
 
@@ -353,7 +357,8 @@ impl<'a> Farm<'a> {
     }
 
     fn add_to_list(&mut self, project: &Project, ready: &Ready) -> Result<(Command, Kind), String> {
-        let command = Command::of(ready.step, &self.build_folder);
+        let command = self.placed.remove(&ready.step.id);
+        let command = command.unwrap_or_else(|| Command::of(ready.step, &self.build_folder));
         let kind =
             if self.obstacle(ready.step, &command).is_none() { Kind::Compile } else { Kind::Named };
         let list = self.list.get_or_insert_with(|| {
@@ -507,7 +512,7 @@ impl<'a> Farm<'a> {
             mirror: list.mirror.clone(),
             territory: self.territory.clone(),
             variables: self.variables.clone(),
-            checked: Default::default(),
+            round: Default::default(),
             searched: self.searched.clone(),
         });
         let batch = Batch { view, plan, steps };

@@ -3,6 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use kiln_client::Client;
 use kiln_driver::{Ending, Inputs, Job, Output, Plan};
 use kiln_ninja::EdgeId;
@@ -18,10 +19,9 @@ use super::{
     accept::{Objection, Terms, View},
     outputs::{self, Effects, MAX_FILES, Staged},
     overtaken::{Clash, clashes},
-    paths,
 };
 
-const RESULTS_AT_ONCE: usize = 64;
+const RESULTS_AT_ONCE: usize = 256;
 /// A batch is recalled once this many of its steps, and most of those that have ended, have lacked a tool.
 const RECALL_AFTER: usize = 4;
 const MAX_RECALLS: usize = 4;
@@ -107,24 +107,24 @@ pub struct Batch {
 /// Notices a batch that was sent without a file which all of its steps need. Each of thousands would
 /// otherwise run to its end, only to go again.
 struct Tally {
-    batch: TaskId,
+    parts: Vec<TaskId>,
     lacking_count: usize,
     other_count: usize,
     is_recalled: bool,
 }
 
 impl Tally {
-    fn new(batch: TaskId) -> Self {
-        Self { batch, lacking_count: 0, other_count: 0, is_recalled: false }
+    fn new(parts: Vec<TaskId>) -> Self {
+        Self { parts, lacking_count: 0, other_count: 0, is_recalled: false }
     }
 
-    /// Returns the batch if it is now to be cancelled.
+    /// Returns the batch's tasks, if they are now to be cancelled.
     fn count(
         &mut self,
         outcome: &Outcome,
         view: &View,
         recalls_left: &Semaphore,
-    ) -> Option<TaskId> {
+    ) -> Option<Vec<TaskId>> {
         match outcome {
             Outcome::Rejected { objection: Objection::Differs(all), .. }
                 if all.iter().any(|it| view.territory.is_images(&it.place)) =>
@@ -136,7 +136,7 @@ impl Tally {
         let is_due = self.lacking_count >= RECALL_AFTER.max(self.other_count) && !self.is_recalled;
         is_due.then(|| recalls_left.try_acquire().ok())??.forget();
         self.is_recalled = true;
-        Some(self.batch)
+        Some(self.parts.clone())
     }
 }
 
@@ -160,7 +160,7 @@ impl Session {
             let started = self.start(&view, &plan).await?;
             _ = events.send(Event::Uploaded);
             let names = plan.commands.into_iter().map(|it| it.name).collect();
-            let tally = Arc::new(Mutex::new(Tally::new(started.id)));
+            let tally = Arc::new(Mutex::new(Tally::new(started.ids.clone())));
             let follow = started.follow(names, |index, ending| {
                 let (id, terms) = steps[index].take().expect("each command ends once");
                 let (this, view, events) = (self.clone(), view.clone(), events.clone());
@@ -172,9 +172,7 @@ impl Session {
                     };
                     let recalled = tally.lock().count(&outcome, &view, &this.recalls_left);
                     _ = events.send(Event::Ended(id, outcome));
-                    if let Some(batch) = recalled {
-                        _ = this.client.cancel(batch).await;
-                    }
+                    join_all(recalled.into_iter().flatten().map(|it| this.client.cancel(it))).await;
                 };
                 tokio::spawn(closing.clone().run_until_cancelled_owned(tell));
             });
@@ -225,13 +223,13 @@ impl Session {
         let effects = effects.map_err(|error| format!("its result could not be read: {error}"))?;
         let judging = terms.clone();
         let judge = move || {
-            let folder = paths::parent(&judging.outputs[0]);
-            let now = outputs::time_in(folder).map_err(|error| format!("{folder}: {error}"));
-            let verdict = view.judge(&judging, &effects);
-            (now, verdict.map_err(|it| (it, clashes(&judging, &effects, &view.mirror))), effects)
+            let round = view.round(&judging)?;
+            let verdict = view.judge(&judging, &effects, &round);
+            let verdict = verdict.map_err(|it| (it, clashes(&judging, &effects, &view.mirror)));
+            Ok::<_, String>((round.began, verdict, effects))
         };
         let (judged, verdict, effects) =
-            spawn_blocking(judge).await.map_err(|it| it.to_string())?;
+            spawn_blocking(judge).await.map_err(|it| it.to_string())??;
         let read = match verdict {
             Ok(read) => read,
             Err((objection, clashes)) => {
@@ -241,7 +239,7 @@ impl Session {
         };
         let room = self.open_files.clone().acquire_many_owned(effects.changes.len() as u32).await;
         let _room = room.expect("the semaphore is never closed");
-        let files = outputs::download(&self.client, &terms, &effects, judged?).await?;
+        let files = outputs::download(&self.client, &terms, &effects, judged).await?;
         Ok(Outcome::Accepted(Download { files, messages: effects.messages, read, duration, _room }))
     }
 }
