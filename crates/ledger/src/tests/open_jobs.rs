@@ -4,6 +4,8 @@ use kiln_protocol::open_jobs::{ClientTask, Report, Verdict, numbered_child};
 
 use super::*;
 
+/// Every rig has an ordinary job already.
+const JOB: JobId = JobId([2; 16]);
 const LEASE: Duration = Duration::from_secs(30);
 
 fn open() -> Rig {

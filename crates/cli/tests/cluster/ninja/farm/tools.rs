@@ -9,7 +9,10 @@ use crate::harness::Running;
 
 fn build_with_own_tools(site: &Site, folder: &str) -> Value {
     let args = ["ninja", "--json", "--explain", "--strategy", "remote", "-C", &site.path(folder)];
-    Running::start(site.surround(&mut site.cluster.command(&args))).ok()
+    let mut command = site.cluster.command(&args);
+    // Cargo puts a folder of the real home there, which would count as another user's and stay private.
+    command.env_remove("LD_LIBRARY_PATH");
+    Running::start(site.surround(&mut command)).ok()
 }
 
 #[test]
