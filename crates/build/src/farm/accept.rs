@@ -117,8 +117,10 @@ pub struct Round {
     ends: Instant,
     /// The rows that hold for any compile, with the place of each that is a file. The second table is for
     /// compiles that are mapped.
-    rows: [RwLock<AHashMap<Vec<u8>, Option<String>>>; 2],
+    rows: [RwLock<KnownRows>; 2],
 }
+
+type KnownRows = AHashMap<Vec<u8>, Option<String>>;
 
 /// What each search has found in each file, by its place and the time of its last change.
 pub type Searched = Arc<Mutex<AHashMap<(Sought, String, i64), Option<String>>>>;
@@ -295,10 +297,7 @@ impl View {
         let (mut read, mut differences, mut reads_clock) = (Vec::new(), Vec::new(), false);
         let is_clang = memchr::memmem::find(&effects.observed, b"/clang").is_some();
         let known = &round.rows[usize::from(terms.mapping.is_some())];
-        let mut rows = Vec::from_iter(effects.observed.split(|&it| it == 0));
-        let table = known.read();
-        rows.retain(|&row| table.get(row).map(|it| read.extend(it.clone())).is_none());
-        drop(table);
+        let rows = unknown_rows(&effects.observed, &known.read(), &mut read);
         for row in rows {
             let Some((&letter, path)) = row.split_first().filter(|it| *it.0 != LeftTime::LETTER)
             else {
@@ -502,6 +501,16 @@ fn keep_what_gold_minds(differences: &mut Vec<Difference>, read: &[String]) {
 fn has_nasm_clock(source: &[u8]) -> bool {
     let starts = ["__DATE", "?DATE", "__TIME", "?TIME", "UTC_DATE", "UTC_TIME", "POSIX_TIME"];
     starts.iter().any(|it| memchr::memmem::find(source, it.as_bytes()).is_some())
+}
+
+/// The rows of `observed` that have yet to be checked. The files of the others are added to `read`.
+fn unknown_rows<'a>(
+    observed: &'a [u8],
+    known: &KnownRows,
+    read: &mut Vec<String>,
+) -> Vec<&'a [u8]> {
+    let rows = observed.split(|&it| it == 0);
+    rows.filter(|&row| known.get(row).map(|it| read.extend(it.clone())).is_none()).collect()
 }
 
 fn has_dependency_pragma(source: &[u8]) -> bool {
