@@ -15,6 +15,7 @@ from __future__ import annotations
 import argparse
 import collections
 import contextlib
+import dataclasses
 import json
 import os
 import random
@@ -31,10 +32,14 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import run  # noqa: F401 (first, since it finds blake3)
+
 import check
+import generate
 
 KILL_AFTER_S = 5
 GIVE_UP_AFTER_S = 240
+BRIEF_TASK_MS, BRIEF_ARRIVALS_MS, BRIEF_DATA_PART = 3_000, 10_000, 0.1
 RUNS = ("cold", "warm", "killed", "afterwards")
 # What is counted in the logs. Lines about the killed node are left out.
 SYMPTOMS = {
@@ -45,6 +50,25 @@ SYMPTOMS = {
     "detours": "by way of another node",
     "out_of_descriptors": "Too many open files",
 }
+
+
+def shorten(jobs: list[Any]) -> list[Any]:
+    """Cuts the long tasks short, so that no delay can hide behind one, and leaves out the late jobs."""
+
+    def cut(task: Any) -> Any:
+        stages = [list(map(cut, stage)) for stage in task["stages"]]
+        return {**task, "stages": stages, "cpu_ms": min(task["cpu_ms"], BRIEF_TASK_MS)}
+
+    return [{**it, "root": cut(it["root"])} for it in jobs if it["at_ms"] < BRIEF_ARRIVALS_MS]
+
+
+def make_release(args: argparse.Namespace, salt: int) -> dict[str, Any]:
+    profile = generate.PROFILES["thousand"]
+    data = profile.data * (BRIEF_DATA_PART if args.brief else 1)
+    profile = dataclasses.replace(profile, tasks=args.nodes * 10 // 3, data=data)
+    studio = generate.Studio(profile, args.seed, (args.seed << 12) + salt)
+    generate.release(studio)
+    return {"name": "release", "objects": studio.objects, "jobs": shorten(studio.jobs) if args.brief else studio.jobs}
 
 
 class Farm:
@@ -109,9 +133,7 @@ class Farm:
     def replay(self, label: str, salt: int, kills: bool = False) -> dict[str, Any]:
         """Returns the run's record, which has `failed` or else `release_s` and `everyday_p99_s`."""
         args, workload = self.args, self.scratch / "workload.json"
-        flags = ["--profile", "thousand", "--tasks", args.nodes * 10 // 3, "--seed", args.seed, "--salt", salt]
-        generate = [sys.executable, str(Path(__file__).with_name("generate.py")), "release", *map(str, flags)]
-        workload.write_bytes(subprocess.check_output(generate))
+        workload.write_text(json.dumps(make_release(args, salt)))
         record: dict[str, Any] = {"run": label}
         command = [args.kiln, "bench", "replay", str(workload), "--compute", "sleep", "--json"]
         before = self.attempts_by_leader()
@@ -161,10 +183,12 @@ def main() -> None:
     parser.add_argument("--replica-cores", type=int, default=2, help="the cores that all nodes with replicas share")
     parser.add_argument("--descriptors", type=int, default=4_400, help="the limit of each node with replicas")
     parser.add_argument("--runs", nargs="+", choices=RUNS, default=RUNS)
+    parser.add_argument("--brief", action="store_true", help="shorter tasks, less data, and everyday jobs for 10 s")
     parser.add_argument("--disk-budget", default="25GB")
     parser.add_argument("--seed", type=int, default=random.randrange(1_000_000))
     parser.add_argument("--keep", type=Path, metavar="FOLDER", help="copies the nodes' logs there")
     args = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
     with tempfile.TemporaryDirectory() as scratch:
         farm = Farm(args, Path(scratch))
         try:

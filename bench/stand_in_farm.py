@@ -10,6 +10,8 @@ import re
 import resource
 import subprocess
 import time
+from collections.abc import Collection, Iterator
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -20,7 +22,8 @@ MACHINES = 4
 FIRST_PORT = 7000
 BASE_ADDRESS = "10.128.0.1:7000"
 DESCRIPTORS_PER_STAND_IN = 130
-SETTLE_S = 10
+PER_THREAD = 10
+SETTLE_S = 18
 
 
 class Farm:
@@ -37,21 +40,23 @@ class Farm:
         self.machines = {f"r{at}-{shard}": it for at, it in enumerate(machines) for shard in range(args.shards)}
         descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
         resource.setrlimit(resource.RLIMIT_NOFILE, (descriptors, descriptors))
-        self.per_process = min(300, descriptors // DESCRIPTORS_PER_STAND_IN)
+        self.per_process = min(15, descriptors // DESCRIPTORS_PER_STAND_IN // PER_THREAD) * PER_THREAD
         self.ready_at = 0.0
+        self.relays: list[str] = []
         self.replicas: dict[str, subprocess.Popen[str]] = {}
         # Each process of stand-ins, by the number of its first.
         self.stand_ins: dict[int, subprocess.Popen[str]] = {}
 
     def kiln(self, *words: object) -> Any:
         command = [self.args.kiln, *map(str, words), "--json"]
-        return json.loads(subprocess.run(command, env=self.env, stdout=subprocess.PIPE).stdout)
+        return json.loads(subprocess.run(command, env=self.env, capture_output=True).stdout)
 
     def create(self) -> None:
         ports = {name: FIRST_PORT + int(name.split("-")[1]) for name in self.machines}
         nodes = [f"{name}={machine.address}:{ports[name]}" for name, machine in self.machines.items()]
         shape = ["--slots", 0, "--shards", self.args.shards, "--replicas-on", ",".join(self.machines)]
         shape += ["--disk", "2GiB", "--set", f"module_cache={self.scratch / 'modules'}"]
+        shape += [f"--set={it}" for it in self.args.set]
         self.kiln("cluster", "plan", "--dir", self.cluster, *shape, *nodes)
         self.start_replicas()
         if error := self.kiln("cluster", "bootstrap", "--dir", self.cluster).get("error"):
@@ -73,7 +78,8 @@ class Farm:
             program = ["chrt", "--batch", 0, Path(self.args.kiln).with_name("kiln-stand-ins")]
             flags = ["--cluster", self.cluster, "--data", self.scratch / "data", "--base-address", BASE_ADDRESS]
             flags += ["--first", first, "--count", min(self.per_process, self.args.nodes - first)]
-            self.stand_ins[first] = self.start(f"s{first}", [*program, *flags, "--slots", self.args.slots])
+            flags += ["--per-thread", PER_THREAD, "--slots", self.args.slots]
+            self.stand_ins[first] = self.start(f"from-s{first}", [*program, *flags])
 
     def kill(self, replicas: list[str], firsts: list[int]) -> None:
         processes = [*map(self.replicas.pop, replicas), *map(self.stand_ins.pop, firsts)]
@@ -85,12 +91,13 @@ class Farm:
     def kill_all(self) -> None:
         self.kill(list(self.replicas), list(self.stand_ins))
 
-    def tell(self, verb: str, stand_in: str) -> None:
-        """Has one stand-in's process `kill` or `start` it."""
-        process = self.stand_ins[int(stand_in[1:]) // self.per_process * self.per_process]
-        print(verb, stand_in, file=process.stdin, flush=True)
+    def tell(self, verb: str, stand_in: str) -> set[str]:
+        """Has a stand-in's process `kill` or `start` its thread, and returns the names of all on that."""
+        first = int(stand_in[1:]) // PER_THREAD * PER_THREAD
+        print(verb, first, file=self.stand_ins[first - first % self.per_process].stdin, flush=True)
+        return {f"s{first + it}" for it in range(PER_THREAD)}
 
-    def make_ready(self, limit_s: float = 120) -> float | None:
+    def make_ready(self, limit_s: float = 90) -> float | None:
         """Starts every process that is down, and returns how long it took until all nodes were ready."""
         began, running_count = time.monotonic(), len(self.replicas) + len(self.stand_ins)
         self.start_replicas()
@@ -98,6 +105,7 @@ class Farm:
         while time.monotonic() < began + limit_s:
             time.sleep(0.5)
             nodes = self.kiln("status").get("nodes", [])
+            self.relays = [it["name"] for it in nodes if it.get("relay")]
             if sum(it["ready"] for it in nodes) == self.args.nodes + len(self.machines):
                 if len(self.replicas) + len(self.stand_ins) > running_count:
                     self.ready_at = time.monotonic()
@@ -120,12 +128,19 @@ class Farm:
     def log_sizes(self) -> dict[Path, int]:
         return {log: log.stat().st_size for log in self.logs.iterdir()}
 
+    def lines(self, since: dict[Path, int], struck: Collection[str] = ()) -> Iterator[str]:
+        for log in (it for it in self.logs.glob("*.log") if it.stem not in struck):
+            yield from log.read_bytes()[since.get(log, 0) :].decode(errors="replace").splitlines()
+
+    def times_of(self, since: dict[Path, int], words: str) -> list[float]:
+        stamps = (line.split()[0].replace("Z", "+00:00") for line in self.lines(since) if words in line)
+        return [datetime.fromisoformat(it).timestamp() for it in stamps]
+
     def symptoms(self, since: dict[Path, int], struck: set[str]) -> dict[str, int]:
         """Counts the logs' new lines, but for those by or about the nodes that are named in `struck`."""
         addresses = {it["address"] for it in self.kiln("status").get("nodes", []) if it["name"] in struck}
         counts: collections.Counter[str] = collections.Counter()
-        for log in (it for it in self.logs.iterdir() if it.stem not in struck):
-            for line in log.read_bytes()[since.get(log, 0) :].decode(errors="replace").splitlines():
-                if addresses.isdisjoint(re.findall(r"(?:address|leader)=(\S+)", line)):
-                    counts.update(name for name, words in failover.SYMPTOMS.items() if words in line)
+        for line in self.lines(since, struck):
+            if addresses.isdisjoint(re.findall(r"(?:address|leader)=(\S+)", line)):
+                counts.update(name for name, words in failover.SYMPTOMS.items() if words in line)
         return dict(counts)

@@ -24,13 +24,13 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
-from datetime import datetime, timezone
 from pathlib import Path
 from typing import Any
 
 import run  # noqa: F401 (first, since it finds blake3)
 
 import check
+import failover
 import idle
 import namespaces
 from stand_in_farm import Farm
@@ -39,10 +39,12 @@ Record = dict[str, Any]
 # It makes a fault, given the node that leads the release's shard, and yields the names of the nodes that it struck.
 Fault = Callable[[Farm, str], contextlib.AbstractContextManager[set[str]]]
 
-FAULT_AFTER_S = 5
+FAULT_AFTER_S, BRIEF_FAULT_AFTER_S = 5, 3
 GIVE_UP_AFTER_S = 180
 IDLE_S = 10
 OUTPUT_BYTES = 5_000
+# Seconds from the fault until the shard's new leader logs these words.
+MILESTONES = {"elected_s": "kiln_shard::leader: leading", "back_s": "most nodes are back"}
 RELEASE_TASKS = 20_000
 
 
@@ -81,6 +83,14 @@ def machine(farm: Farm, leader: str) -> Iterator[set[str]]:
 
 
 @contextlib.contextmanager
+def relay(farm: Farm, _leader: str) -> Iterator[set[str]]:
+    """one relay is killed, with the nine stand-ins that share its thread"""
+    name = farm.relays[0]
+    yield farm.tell("kill", name)
+    farm.tell("start", name)
+
+
+@contextlib.contextmanager
 def third(farm: Farm, _leader: str) -> Iterator[set[str]]:
     """a third of the stand-ins are killed"""
     firsts = sorted(farm.stand_ins)[::3]
@@ -88,7 +98,7 @@ def third(farm: Farm, _leader: str) -> Iterator[set[str]]:
     yield {f"s{first + it}" for first in firsts for it in range(farm.per_process)}
 
 
-FAULTS: dict[str, Fault] = {it.__name__: it for it in (killed, paused, cut, machine, third)}
+FAULTS: dict[str, Fault] = {it.__name__: it for it in (killed, paused, cut, machine, relay, third)}
 RUNS = {
     "idle": "what the costliest leader takes with no jobs",
     "warm": "a release with no fault",
@@ -126,7 +136,8 @@ def generate(farm: Farm, name: str, salt: int) -> Any:
     workload = json.loads(subprocess.check_output(command))
     for job in workload["jobs"]:
         lighten(job["root"])
-    return {**workload, "objects": []}
+    is_brief = farm.args.brief and name == "release"
+    return {**workload, "objects": [], "jobs": failover.shorten(workload["jobs"]) if is_brief else workload["jobs"]}
 
 
 def shard_of(farm: Farm, job: str) -> int:
@@ -143,10 +154,12 @@ def replay(farm: Farm, workload: Any, fault: Fault | None) -> Record:
         any(line.strip() == "ingested" for line in child.stderr or [])
         began, record, struck = time.monotonic(), Record(), set[str]()
         if fault:
-            time.sleep(FAULT_AFTER_S - 1)
+            after_s = BRIEF_FAULT_AFTER_S if farm.args.brief else FAULT_AFTER_S
+            time.sleep(after_s - 1)
             job = farm.kiln("jobs", "--user", "release", "--limit", 1)["jobs"][0]["job"]
-            time.sleep(max(0, began + FAULT_AFTER_S - time.monotonic()))
-            record |= {"shard": shard_of(farm, job), "fault_at": datetime.now(timezone.utc).strftime("%X.%f")}
+            time.sleep(max(0, began + after_s - time.monotonic()))
+            record["shard"] = shard_of(farm, job)
+            fault_unix_s = time.time()
             struck = stack.enter_context(fault(farm, leaders[record["shard"]]))
         try:
             errors = child.communicate(timeout=GIVE_UP_AFTER_S)[1]
@@ -155,6 +168,9 @@ def replay(farm: Farm, workload: Any, fault: Fault | None) -> Record:
         output.seek(0)
         failed = {"failed": errors.strip()[-200:]}
         record |= failed if child.poll() != 0 else judge(farm, workload, json.load(output))
+        for key, words in MILESTONES.items() if fault else ():
+            if times := farm.times_of(sizes, f"{words} shard={record['shard']}"):
+                record[key] = round(min(times) - fault_unix_s, 2)
         return record | farm.symptoms(sizes, struck)
 
 
@@ -212,8 +228,10 @@ def main() -> None:
     parser.add_argument("--slots", type=int, default=1)
     parser.add_argument("--shards", type=int, default=4)
     parser.add_argument("--tasks", type=int, help="in the release; default: 20,000, or fewer on a small farm")
+    parser.add_argument("--brief", action="store_true", help="tasks of 3 s at most, and a fault after 3 s")
     parser.add_argument("--replica-cores", type=int, default=4, help="of each of the four machines with replicas")
     parser.add_argument("--descriptors", type=int, default=20_000, help="the limit of each node with a replica")
+    parser.add_argument("--set", action="append", default=[], help="for the nodes with replicas")
     parser.add_argument("--seed", type=int, default=random.randrange(1_000_000))
     parser.add_argument("--keep", type=Path, metavar="FOLDER", help="copies the logs there")
     args = parser.parse_args()

@@ -1,6 +1,6 @@
 //! Runs many light nodes in one process, so that one machine can put a large farm's load on real leaders.
 //!
-//! A stand-in has the product's own network, worker and store, with a credential, a socket and a thread
+//! A stand-in has the product's own network, worker and store, with a credential and sockets
 //! of its own. It has no replica, no reuse store and no sandbox. It runs only the tasks of
 //! `kiln bench replay --compute sleep`, in native code. `bench/stand_ins.py` starts and measures them.
 
@@ -12,6 +12,7 @@ use std::{
     fs,
     io::stdin,
     net::{Ipv4Addr, SocketAddrV4},
+    num::NonZeroU32,
     path::PathBuf,
 };
 
@@ -21,11 +22,11 @@ use kiln_client::{AUTHORITY_FILE, ClusterFile};
 use kiln_net::{Authority, Role};
 use tracing_subscriber::{filter::Targets, prelude::*};
 
-use crate::node::{StandIn, StandInConfig};
+use crate::node::{Group, StandInConfig};
 
 /// Runs stand-in nodes until standard input closes.
 ///
-/// Each line of input is `kill NAME` or `start NAME`.
+/// Each line of input is `kill NUMBER` or `start NUMBER`, for the thread whose first stand-in has that number.
 #[derive(Parser)]
 struct Args {
     /// The cluster's folder, with its authority. Plan the cluster with `--replicas-on`.
@@ -43,6 +44,9 @@ struct Args {
     /// How many to run. Each may need 130 descriptors.
     #[arg(long)]
     count: u32,
+    /// How many share a thread.
+    #[arg(long, default_value = "10")]
+    per_thread: NonZeroU32,
     /// How many tasks each runs at once.
     #[arg(long, default_value_t = 1)]
     slots: u32,
@@ -54,17 +58,14 @@ struct Args {
 fn main() -> Result<()> {
     let args = Args::parse();
     let lines = tracing_subscriber::fmt::layer().with_writer(std::io::stderr);
-    tracing_subscriber::registry()
-        .with(lines.with_ansi(false).with_thread_names(true))
-        .with(args.log)
-        .init();
+    tracing_subscriber::registry().with(lines.with_ansi(false)).with(args.log).init();
     let cluster = ClusterFile::read(&args.cluster)?;
     let authority = Authority::from_pem(&fs::read_to_string(args.cluster.join(AUTHORITY_FILE))?)?;
     let contacts = cluster.contact_addresses();
-    let start = |number: u32| {
+    let configure = |number: u32| {
         let name = format!("s{number}");
         let ip = Ipv4Addr::from_bits(args.base_address.ip().to_bits() + number);
-        StandIn::start(StandInConfig {
+        Ok(StandInConfig {
             credential: authority.issue(&name, Role::Node)?,
             address: (ip, args.base_address.port()).into(),
             dir: args.data.join(&name),
@@ -73,19 +74,20 @@ fn main() -> Result<()> {
             slots: args.slots,
         })
     };
+    let end = args.first + args.count;
+    let start = |first: u32| {
+        let numbers = first..end.min(first + args.per_thread.get());
+        Group::start(numbers.map(configure).collect::<Result<_>>()?)
+    };
     let mut running = BTreeMap::new();
-    for number in args.first..args.first + args.count {
-        running.insert(format!("s{number}"), start(number)?);
+    for first in (args.first..end).step_by(args.per_thread.get() as usize) {
+        running.insert(first, start(first)?);
     }
     for line in stdin().lines() {
-        let line = line?;
-        let (verb, name) = line.split_once(' ').unwrap_or_default();
-        match verb {
-            "kill" => drop(running.remove(name)),
-            "start" => {
-                _ = running.insert(name.into(), start(name.trim_start_matches('s').parse()?)?)
-            }
-            _ => bail!("write `kill NAME` or `start NAME`"),
+        match line?.split_once(' ') {
+            Some(("kill", first)) => drop(running.remove(&first.parse()?)),
+            Some(("start", first)) => _ = running.insert(first.parse()?, start(first.parse()?)?),
+            _ => bail!("write `kill NUMBER` or `start NUMBER`"),
         }
     }
     std::process::exit(0)

@@ -32,28 +32,25 @@ pub struct StandInConfig {
     pub slots: u32,
 }
 
-/// Dropping it ends all its tasks and closes all its sockets at once, as a crash would.
-pub struct StandIn {
+/// A few stand-ins that share a thread. Dropping it ends all their tasks and closes all their sockets at
+/// once, as a crash would.
+pub struct Group {
     _alive: oneshot::Sender<()>,
 }
 
-impl StandIn {
-    /// Each has a thread, so that one which is busy delays no other's renewals.
-    pub fn start(config: StandInConfig) -> Result<Self> {
+impl Group {
+    pub fn start(configs: Vec<StandInConfig>) -> Result<Self> {
         let runtime = Builder::new_current_thread()
             .max_blocking_threads(1)
             .thread_keep_alive(Duration::from_secs(1))
             .enable_all()
             .build()?;
-        let (alive, killed) = oneshot::channel();
-        let name = config.credential.holder().name.clone();
-        let server = {
+        let servers = {
             let _entered = runtime.enter();
-            serve(config).with_context(|| format!("cannot start {name}"))?
+            configs.into_iter().map(serve).collect::<Result<Vec<_>>>()?
         };
-        thread::Builder::new()
-            .name(name)
-            .spawn(move || drop((runtime.block_on(killed), server)))?;
+        let (alive, killed) = oneshot::channel();
+        thread::Builder::new().spawn(move || drop((runtime.block_on(killed), servers)))?;
         Ok(Self { _alive: alive })
     }
 }
@@ -62,7 +59,8 @@ fn serve(config: StandInConfig) -> Result<kiln_net::Server> {
     let (info, runtimes) = (describe(&config), Runtimes::current());
     let StandInConfig { credential, address, dir, contacts, shard_count, .. } = config;
     let network = Tls::network(&credential, runtimes.clone());
-    let listener = Listener::bind(address)?.with_backlog(network.backlog().clone());
+    let listener =
+        Listener::bind(address).context(address)?.with_backlog(network.backlog().clone());
     let leaders = Leaders::new(network.clone(), contacts, shard_count)
         .with_backoff(info.node.incarnation.0)
         .with_address(address)

@@ -111,6 +111,10 @@ impl Reconnection {
     pub(super) fn tick(&mut self, io: &LeaderIo, sessions: &mut Sessions, now: Instant) {
         if self.awaits_many {
             let absent = absent_nodes(sessions);
+            let few = sessions.node_count() / 100;
+            if few > 0 && absent.len() <= few && few < self.absent_count {
+                tracing::info!(shard = %io.shard, absent = absent.len(), "most nodes are back");
+            }
             self.extend_if_fewer(sessions, &absent, now);
             let has_stalled = self.stirred_at + STALLED_AFTER <= now;
             if absent.len() <= WINDOW_NODES && (has_stalled || !io.leaders.has_relays()) {
