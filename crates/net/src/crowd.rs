@@ -18,6 +18,8 @@ const QUIET_FOR: Duration = Duration::from_secs(1);
 const URGENT_QUIET_FOR: Duration = Duration::from_millis(100);
 /// A shortage is taken to be over once no newcomer has met it for this long.
 const SHORTAGE_LASTS: Duration = Duration::from_secs(5);
+/// Nodes' calls yield for this long after a session has been refused, which is about when it tries again.
+const CALLS_YIELD_FOR: Duration = Duration::from_millis(500);
 
 /// The connections for calls that a node has accepted.
 pub(crate) struct Crowd {
@@ -25,11 +27,32 @@ pub(crate) struct Crowd {
     wanted: Semaphore,
     /// When the latest of those came, and how long a connection must be quiet to close for it.
     shortage: Mutex<Option<(Instant, Duration)>>,
+    /// When the first and the latest session of a shortage were refused.
+    refused_sessions: Mutex<Option<(Instant, Instant)>>,
 }
 
 impl Crowd {
     pub fn new() -> Self {
-        Self { wanted: Semaphore::new(0), shortage: Mutex::default() }
+        Self {
+            wanted: Semaphore::new(0),
+            shortage: Mutex::default(),
+            refused_sessions: None.into(),
+        }
+    }
+
+    pub fn on_session_refused(&self) {
+        let (mut refused, now) = (self.refused_sessions.lock(), Instant::now());
+        let ongoing = refused.filter(|&(_, latest)| now < latest + SHORTAGE_LASTS);
+        *refused = Some((ongoing.map_or(now, |(first, _)| first), now));
+    }
+
+    /// Whether the descriptors that idle connections give up are being left to sessions. Otherwise calls
+    /// would take them again, and a session would get in only by chance. If the sessions can never all fit,
+    /// calls yield only at the start of the shortage.
+    pub fn must_calls_yield(&self) -> bool {
+        self.refused_sessions.lock().is_some_and(|(first, latest)| {
+            Instant::now() < (latest + CALLS_YIELD_FOR).min(first + SHORTAGE_LASTS)
+        })
     }
 
     /// Has one idle connection close.
@@ -59,4 +82,26 @@ impl Crowd {
             idle_since = Instant::now();
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_yield_to_refused_sessions_but_not_for_ever() {
+    let (crowd, mut yields) = (Crowd::new(), Vec::new());
+    for (is_refused, seconds) in [
+        (false, 0.0),
+        (true, 0.4),
+        (false, 0.2),
+        (true, 4.0),
+        (true, 0.3),
+        (true, 0.3),
+        (false, 6.0),
+        (true, 0.0),
+    ] {
+        if is_refused {
+            crowd.on_session_refused();
+        }
+        tokio::time::sleep(Duration::from_secs_f64(seconds)).await;
+        yields.push(crowd.must_calls_yield());
+    }
+    assert_eq!(yields, [false, true, false, false, true, false, false, true]);
 }

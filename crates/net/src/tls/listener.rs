@@ -244,7 +244,13 @@ impl Acceptor {
         let precedence = named.unwrap_or(Precedence::Person);
         let is_session = matches!(precedence, Precedence::BusySession | Precedence::IdleSession);
         let mut waiting = is_session.then(|| self.backlog.handshakes.enter());
-        let turn = match headroom.admits(precedence) {
+        if is_session && !headroom.admits(precedence) {
+            self.crowd.on_session_refused();
+        }
+        let must_yield = precedence == Precedence::Node
+            && headroom.admits(Precedence::IdleSession)
+            && self.crowd.must_calls_yield();
+        let turn = match headroom.admits(precedence) && !must_yield {
             true => tokio::select! {
                 biased;
                 turn = self.lines.turn(start.io.socket(), named) => turn,
