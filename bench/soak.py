@@ -10,6 +10,9 @@ Every answer is checked. A job that the cluster turned away as overloaded is `re
 
     soak.py --seconds 60 --cpus 0-1      several times more than those nodes can do
     soak.py --cluster PLAN --keep DIR    on a cluster that is up already; slowest.py can read what DIR keeps
+    soak.py --compute sleep --cpu-ms 100 --tasks-per-s 3000 --calm-seconds 60    ten times what 24 slots can do
+
+With --calm-seconds, jobs then come at a fiftieth of the rate, and a line for each 5 s shows how soon latency recovers.
 """
 
 import argparse
@@ -26,15 +29,23 @@ import local
 import scale
 
 JOB_TASKS, PARTS = 5, 10
+CALM_PART, CALM_LINE_S = 50, 5
 
 
-def write_workload(path, job_count, seconds):
+def arrivals_ms(from_s: float, seconds: float, tasks_per_s: float) -> list[float]:
+    job_count = int(seconds * tasks_per_s / JOB_TASKS)
+    return [1e3 * (from_s + seconds * number / job_count) for number in range(job_count)]
+
+
+def write_workload(path, arrivals, cpu_ms=0):
     """Returns each job's digest. The jobs themselves are too many to keep."""
     digests = []
     with path.open("w") as file:
         file.write('{"name": "soak", "objects": [], "jobs": [')
-        for number in range(job_count):
-            job = scale.job(number, scale.parent(JOB_TASKS - 1), 1e3 * seconds * number / job_count)
+        for number, at_ms in enumerate(arrivals):
+            job = scale.job(number, scale.parent(JOB_TASKS - 1), at_ms)
+            for child in job["root"]["stages"][0]:
+                child["cpu_ms"] = cpu_ms
             # An oracle knows a task by its address, which a later job's may have once this one is freed.
             digests.append(check.Oracle([]).digest(job["root"]).hex())
             file.write(("," if number else "") + json.dumps(job))
@@ -78,12 +89,16 @@ def summary(jobs, digests, samples):
     }
 
 
+def sample_gap_s(seconds: float) -> float:
+    return min(2, seconds / PARTS / 2)
+
+
 def on_new_cluster(args, folder, seconds):
     with local.Cluster(args, folder / "cluster") as cluster:
 
         def sample(ended):
             nodes, samples = cluster.nodes(), []
-            while not ended.wait(min(2, seconds / PARTS / 2)):
+            while not ended.wait(sample_gap_s(seconds)):
                 samples.append(sizes(nodes))
             return samples
 
@@ -106,20 +121,29 @@ def results(words):
     )
     parser.add_argument("--seconds", type=float, default=603)
     parser.add_argument("--tasks-per-s", type=float, default=8_300)
+    parser.add_argument("--cpu-ms", type=float, default=0, help="of each of a job's four children")
+    parser.add_argument("--calm-seconds", type=int, default=0)
     parser.add_argument("--cluster", help="the folder of a cluster that is up")
     own, rest = parser.parse_known_args(words)
-    args, job_count = run.parse_args([*rest, "--replay-flag=--give-up"]), int(own.seconds * own.tasks_per_s / JOB_TASKS)
+    args = run.parse_args([*rest, "--replay-flag=--give-up"])
+    steady = arrivals_ms(0, own.seconds, own.tasks_per_s)
+    calm = arrivals_ms(own.seconds, own.calm_seconds, own.tasks_per_s / CALM_PART)
     with local.scratch(args.keep) as folder:
-        digests = write_workload(folder / "soak.json", job_count, own.seconds)
-        write_workload(folder / "compile.json", 1, 0)
+        digests = write_workload(folder / "soak.json", steady + calm, own.cpu_ms)
+        write_workload(folder / "compile.json", [0])
         if own.cluster:
             report = on_running_cluster(args, folder, own.cluster)
         else:
             report = on_new_cluster(args, folder, own.seconds)
-    columns = report["jobs"], digests, report["meanwhile"]
+    job_count, samples = len(steady), report["meanwhile"]
+    samples = samples[: round(own.seconds / sample_gap_s(own.seconds))] if calm else samples
+    columns = report["jobs"][:job_count], digests[:job_count], samples
     for part in range(PARTS):
         slices = (it[len(it) * part // PARTS : len(it) * (part + 1) // PARTS] for it in columns)
         yield {"tasks": job_count * JOB_TASKS * (part + 1) // PARTS, **summary(*slices)}
+    for from_s in range(0, own.calm_seconds, CALM_LINE_S):
+        part = slice(*(job_count + len(calm) * it // own.calm_seconds for it in (from_s, from_s + CALM_LINE_S)))
+        yield {"calm_from_s": from_s, **summary(report["jobs"][part], digests[part], [])}
     tasks = job_count * JOB_TASKS
     cpu_us = round(1e3 * report["node_cpu_ms"] / tasks)
     whole = {"cluster": own.cluster or f"{args.nodes}x{args.slots}", "tasks": tasks, **summary(*columns)}

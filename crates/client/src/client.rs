@@ -172,6 +172,7 @@ impl Client {
             // The call is boxed to keep this future small, since many may be waiting for a permit.
             let result = Box::pin(async {
                 let mut request = job.request(id);
+                request.waited = began.elapsed();
                 for object in &named {
                     let same =
                         request.args.objects.iter_mut().filter(|it| it.handle == object.handle);

@@ -65,8 +65,21 @@ impl JobRequest {
         let name = |object: &Object| names.get(&object.handle).cloned().unwrap_or_default();
         let mut paths = Vec::from_iter(args.objects.iter().take(NAMED_OBJECTS).map(name));
         while paths.pop_if(|path| path.is_empty()).is_some() {}
-        let key = Some(key);
-        Submit { job, key, user, module, entrypoint, args, paths, allow, overrides, reuse, options }
+        let (key, waited) = (Some(key), Default::default());
+        Submit {
+            job,
+            key,
+            user,
+            module,
+            entrypoint,
+            args,
+            paths,
+            allow,
+            overrides,
+            reuse,
+            options,
+            waited,
+        }
     }
 }
 

@@ -39,6 +39,8 @@ pub struct Submit {
     pub reuse: bool,
     /// Its name, who may see it, and how urgent it is.
     pub options: JobOptions,
+    /// How long the client has been trying. Under overload, a new submit may pass one that has waited long.
+    pub waited: Duration,
 }
 shard_call!(Submit, "job.submit", Anyone, Result<JobId, SubmitError>, |this, n| this.job.shard(n));
 

@@ -12,12 +12,12 @@ use kiln_protocol::{
     session::{Hello, NodeRequest, SessionId},
 };
 use kiln_scheduler::SearchResult;
-use kiln_types::{HoldEpoch, Incarnation, JobId, JobKey, NodeId, NodeInfo, NodeRef, TaskId};
+use kiln_types::{HoldEpoch, Incarnation, JobId, NodeId, NodeInfo, NodeRef, TaskId};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
     Leader,
-    admission::AdmissionTicket,
+    admission::{AdmissionTicket, Applicant},
     detector::ProbeResult,
     sessions::{ControlOrders, Orders},
 };
@@ -65,12 +65,7 @@ pub(crate) enum FromNode {
 /// recorded in the audit log just ahead of the change.
 pub(crate) enum LeaderCall {
     /// Replies with a ticket once the job may be submitted, or with none if that takes too long.
-    Admit {
-        user: Arc<str>,
-        job: JobId,
-        key: Option<JobKey>,
-        reply: ReplySender<Option<AdmissionTicket>>,
-    },
+    Admit { applicant: Applicant, reply: ReplySender<Option<AdmissionTicket>> },
     /// Replies once the job has committed, or has been refused. If the epoch in which its objects
     /// were `held` is closed there is no reply, so the client sends it again.
     Submit {

@@ -74,6 +74,7 @@ use self::{
     waiters::TaskWaiters,
 };
 pub(crate) use self::{
+    admission::Applicant,
     inbox::{Envelope, Inbox},
     invitations::Claimable,
     message::{FromNode, LeaderCall, Message, SubmitReply},

@@ -17,8 +17,8 @@ impl Leader {
     pub(super) fn on_call(&mut self, state: &ShardState, call: LeaderCall) {
         let ledger = &state.ledger;
         match call {
-            LeaderCall::Admit { user, job, key, reply } => {
-                self.admission.request(ledger, &self.scheduler, user, job, key, reply);
+            LeaderCall::Admit { applicant, reply } => {
+                self.admission.request(ledger, &self.scheduler, applicant, reply);
             }
             LeaderCall::Submit { held, .. } | LeaderCall::Feed { held: Some(held), .. }
                 if !self.proposals.is_in_time(&state.catalog, held) => {}

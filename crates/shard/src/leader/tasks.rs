@@ -107,7 +107,7 @@ impl Leader {
                 }
                 if task.is_root() {
                     self.counters.jobs_ended += 1;
-                    self.admission.on_job_ended();
+                    self.admission.on_job_ended(ledger, task.job);
                     self.results.record_job(&self.io, ledger, task);
                 }
                 let waiters = self.waiters.take(task);

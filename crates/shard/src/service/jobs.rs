@@ -25,7 +25,7 @@ use crate::{
     access::{Asker, may_act_for, may_take_id},
     archive::JobDetail,
     audit,
-    leader::{Inbox, LeaderCall, SubmitReply},
+    leader::{Applicant, Inbox, LeaderCall, SubmitReply},
 };
 
 /// Stands for a job's owner in the audit log. Nobody can have this name.
@@ -50,7 +50,8 @@ pub(super) async fn submit(
     }
     let id = submit.job;
     let key = submit.key.as_deref().map(|key| JobKey::new(&user, key));
-    let ticket = inbox.call(|reply| LeaderCall::Admit { user: user.clone(), job: id, key, reply });
+    let applicant = Applicant { user: user.clone(), job: id, key, waited: submit.waited };
+    let ticket = inbox.call(|reply| LeaderCall::Admit { applicant, reply });
     let Some(_ticket) = ticket.await? else { return Ok(Err(SubmitError::Overloaded)) };
     let _turn = shards.context().limiter.take(&peer).await;
     let owner = user.clone();

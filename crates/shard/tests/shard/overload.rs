@@ -1,10 +1,11 @@
 //! A shard that is offered more jobs than it can finish, or whose leader has fallen behind.
 
-use std::time::Duration;
+use std::{cell::Cell, time::Duration};
 
 use futures::{FutureExt, future::join_all};
 use kiln_protocol::{
-    Cancel, GetRoster, Join, JoinReply, Submit, SubmitError, session::SUSPECT_AFTER, watch::Rerun,
+    Cancel, GetRoster, JOIN_POLL, Join, JoinReply, Submit, SubmitError, session::SUSPECT_AFTER,
+    watch::Rerun,
 };
 use kiln_types::JobId;
 use tokio::time::{Instant, sleep};
@@ -128,6 +129,41 @@ async fn small_jobs_that_are_admitted_under_lasting_overload_wait_behind_few_oth
     assert!((2_000..FLOOD_JOBS).contains(&times.len()), "{} were accepted", times.len());
     let longest = times.into_iter().max().unwrap();
     assert!(longest < Duration::from_secs(2), "one took {longest:?}");
+}
+
+/// The node ends 20 jobs a second. A thousand come at once, and a hundred users then always have another.
+#[tokio::test(start_paused = true)]
+async fn a_backlog_of_short_jobs_shrinks_under_a_flood_and_a_new_submit_passes_stale_ones() {
+    let rig = Rig::start().await;
+    let sleeper: Guest = |attempt| {
+        attempt.sleep(Duration::from_millis(500)).map(|it| it.map(|()| success(0))).boxed()
+    };
+    let _node = Node::with_slots(&rig, sleeper, 10).await;
+    let accepted_counts = [(); 100].map(|()| Cell::new(0));
+    let submit_for_ever = async |user: usize| {
+        for number in 0.. {
+            let submit = Submit { waited: 10 * JOIN_POLL, ..job_of(&format!("u{user}"), number) };
+            while rig.peer.call(&submit).await.unwrap().is_err() {}
+            accepted_counts[user].set(number + 1);
+        }
+    };
+    let time_new_jobs = async {
+        sleep(Duration::from_secs(80)).await;
+        for number in 0..5 {
+            let began = Instant::now();
+            let job = rig.peer.call(&job_of("u0", 1_000 + number)).await.unwrap().unwrap();
+            rig.finish(job.root()).await;
+            assert!(began.elapsed() < Duration::from_secs(3), "it took {:?}", began.elapsed());
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = join_all((0..100).map(submit_for_ever)) => unreachable!(),
+        () = time_new_jobs => {}
+    }
+    let accepted_counts = accepted_counts.map(Cell::into_inner);
+    assert!(accepted_counts.iter().sum::<usize>() > 1_600, "the slots were not kept busy");
+    assert!(accepted_counts.iter().all(|&count| count > 12), "{accepted_counts:?}");
 }
 
 /// The longest that a small job takes while another user's tasks spawn without end on this many nodes. The

@@ -62,6 +62,7 @@ pub fn submit(job: u8, entrypoint: &str) -> Submit {
         allow: Default::default(),
         overrides: Default::default(),
         reuse: true,
+        waited: Duration::ZERO,
         options: Default::default(),
     }
 }

@@ -64,6 +64,7 @@ fn random_submit(rng: &mut Rng) -> Submit {
         allow: Caps::all(),
         overrides: Default::default(),
         reuse: rng.random_bool(0.8),
+        waited: Default::default(),
         options: Default::default(),
     }
 }

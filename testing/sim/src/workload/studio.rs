@@ -83,6 +83,7 @@ fn job(rng: &mut Rng, user: String, entrypoint: &str, child_count: u8) -> Submit
         allow: Caps::all(),
         overrides: Default::default(),
         reuse: false,
+        waited: Default::default(),
         options: Default::default(),
     }
 }

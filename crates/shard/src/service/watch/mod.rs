@@ -24,7 +24,7 @@ use crate::{
     access::{Asker, may_take_id},
     archive::JobDetail,
     audit,
-    leader::{Inbox, LeaderCall},
+    leader::{Applicant, Inbox, LeaderCall},
     registry::Registry,
     service::jobs::commit_submission,
     service::lookup::{LookupReply, find_current},
@@ -125,12 +125,9 @@ async fn rerun(
     }
     let user: Arc<str> = peer.name.as_str().into();
     let inbox = shards.inbox_for(&peer, call.shard(shards.context().leaders.shard_count()))?;
-    let ticket = inbox.call(|reply| LeaderCall::Admit {
-        user: user.clone(),
-        job: call.job,
-        key: None,
-        reply,
-    });
+    let applicant =
+        Applicant { user: user.clone(), job: call.job, key: None, waited: Default::default() };
+    let ticket = inbox.call(|reply| LeaderCall::Admit { applicant, reply });
     let Some(_ticket) = ticket.await? else { return Ok(Ok(Err(SubmitError::Overloaded))) };
     let _turn = shards.context().limiter.take(&peer).await;
     let (asker, reader) = (peer.clone(), Asker::reader(peer.clone()));
