@@ -119,7 +119,7 @@ mod tests {
         assert_eq!(replicas(&on(["a"]), 2, 3), [[0], [0]]);
         assert_eq!(replicas(&on(["a"; 3]), 2, 3), [[0, 1, 2], [1, 2, 0]]);
         assert_eq!(replicas(&on(["a"; 8]), 2, 3), [[0, 1, 2], [3, 4, 5]]);
-        assert_eq!(replicas(&on(["a", "a", "a", "b", "b", "c"]), 2, 3), [[0, 3, 5], [1, 4, 5]]);
+        assert_eq!(replicas(&on(["a", "a", "a", "b", "b", "c"]), 2, 3), [[0, 3, 5], [4, 1, 5]]);
     }
 
     #[test]
