@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use crate::{
     harness::{Cluster, Running, is_alive, noise, text, wait_until, words},
     load::Load,
+    trace::{starts, traced},
 };
 
 const QUICK_REPAIR: &str = "--set store.repair_delay_ms=1000";
@@ -229,11 +230,11 @@ fn a_node_that_is_told_to_stop_hands_over_its_shard_and_its_attempts_before_it_g
 
 #[test]
 fn a_stopping_node_takes_copies_while_it_waits_for_its_tasks() {
-    let cluster = Cluster::start_with(
+    let cluster = traced(
         r#"--nodes 4 --slots 0 --set n3:slots=1 --set n3:machine="other" --set finish_tasks_ms=100000000"#,
     );
     cluster.submit("timer 100000000");
-    wait_until("it runs", || cluster.running() == 1);
+    wait_until("the guest has started", || starts(&cluster, "timer") == 1);
     let pid = cluster.node("n3").pid.unwrap();
     kill_process(Pid::from_raw(pid as i32).unwrap(), Signal::TERM).unwrap();
     (1..=3).for_each(|it| drop(cluster.put(&cluster.write("file", noise(it * 10_000)))));
