@@ -98,6 +98,8 @@ enum ClientCommand {
         /// JOB/KEY, or JOB/NUMBER as `kiln tasks` lists it.
         task: TaskSelector,
     },
+    /// Changes a running job's rank among its user's jobs.
+    Priority(operate::settings::PriorityArgs),
     /// Deletes finished jobs, which frees their storage and their keys.
     Delete(delete::DeleteArgs),
     #[command(flatten)]
@@ -130,6 +132,10 @@ enum ClientCommand {
     Usage,
     /// Sets a user's storage quota. Needs an operator's credential.
     Quota(quota::QuotaArgs),
+    /// Shows or sets how many tasks that need a licence, or anything else by name, may be alive at once.
+    Limit(operate::settings::LimitArgs),
+    /// Shows or sets users' weights and priorities. Setting them needs an operator's credential.
+    FairShare(operate::settings::ShareArgs),
     /// Shows how full each node's store is, and whether any pack is under-replicated.
     Storage {
         /// Lists instead the pins and jobs that `cluster remove --abandon-data` has harmed. For operators.
@@ -219,6 +225,9 @@ impl ClientCommand {
             Self::Pin(args) => pins::pin(context, args).await,
             Self::Unpin { target } => pins::unpin(context, target).await,
             Self::Pins => pins::list(context).await,
+            Self::Priority(args) => operate::settings::priority(context, args).await,
+            Self::Limit(args) => operate::settings::limit(context, args).await,
+            Self::FairShare(args) => operate::settings::share(context, args).await,
             Self::Usage => quota::usage(context).await,
             Self::Quota(args) => quota::set(context, args).await,
             Self::Storage { abandoned: false } => operate::storage::show(context).await,

@@ -5,8 +5,12 @@ use std::{path::PathBuf, sync::Arc};
 use kiln_net::{CredentialError, NetError};
 use kiln_objects::StoreError;
 use kiln_protocol::{
-    JobGone, NoLeader, SubmitError, job_pins::MAX_PINNED_JOBS, search::BadFilter,
-    trust::TrustError, watch::JobLookupError,
+    JobGone, NoLeader, SubmitError,
+    job_pins::MAX_PINNED_JOBS,
+    search::BadFilter,
+    settings::{MAX_LIMITS, MAX_SHARES},
+    trust::TrustError,
+    watch::JobLookupError,
 };
 use kiln_types::{Failure, Handle, JobId, Refusal, TaskId};
 
@@ -55,6 +59,10 @@ pub enum Error {
     Gone(JobGone),
     #[error("job {0} has not finished; wait for it, or `kiln cancel` it first")]
     JobIsLive(JobId),
+    #[error("job {0} has ended")]
+    JobHasEnded(JobId),
+    #[error("a cluster can have {MAX_LIMITS} limits and {MAX_SHARES} shares; use an existing name")]
+    TooManySettings,
     #[error("job {0} is pinned; `kiln unpin` it first")]
     JobIsPinned(JobId),
     #[error("its owner has {MAX_PINNED_JOBS} pinned jobs in its shard; `kiln unpin` some")]
@@ -152,6 +160,8 @@ impl Error {
             }
             Self::AmbiguousName(_) => "ambiguous_name",
             Self::BadFilter(_) => "bad_filter",
+            Self::JobHasEnded(_) => "job_has_ended",
+            Self::TooManySettings => "too_many_settings",
             Self::JobIsPinned(_) => "job_is_pinned",
             Self::TooManyPins => "too_many_pins",
             Self::Gone(gone) | Self::Submit(SubmitError::Gone(gone)) => match gone {

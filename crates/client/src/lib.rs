@@ -27,6 +27,7 @@ mod open_jobs;
 mod pools;
 mod revoked;
 mod root;
+mod settings;
 mod status;
 mod trust;
 mod value;

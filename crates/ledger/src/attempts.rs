@@ -136,6 +136,7 @@ impl Ledger {
     pub(crate) fn assign(&mut self, task: TaskId, node: NodeRef) {
         if self.task(task).is_some_and(|task| task.state == TaskState::Waiting)
             && !self.hold_if_short(task)
+            && !self.hold_if_unseated(task)
         {
             self.begin_attempt(task, node);
         }
@@ -144,7 +145,8 @@ impl Ledger {
     pub(crate) fn speculate(&mut self, of: AttemptId, node: NodeRef) {
         // Only one attempt of a suspect can be on trial.
         let Some(task) = self.task(of.task).filter(|it| !it.is_suspect()) else { return };
-        if task.has_children() || self.jobs[&of.task.job].has_history(of.task) {
+        let needs_seat = task.spec.options.seat().is_some();
+        if needs_seat || task.has_children() || self.jobs[&of.task.job].has_history(of.task) {
             return;
         }
         if matches!(task.live(), [only] if only.number == of.number && only.node.id != node.id) {

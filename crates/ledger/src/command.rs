@@ -2,10 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use kiln_protocol::{Liveness, events::AttemptEvent, job_pins::PinChange, open_jobs::Report};
+use kiln_protocol::{
+    Liveness, events::AttemptEvent, job_pins::PinChange, open_jobs::Report, settings::SeatTally,
+};
 use kiln_types::{
     AttemptId, Incarnation, JobId, JobKey, JobOptions, JobSecret, NodeId, NodeInfo, NodeRef,
-    Payload, PoolShape, Spec, TaskId, WriterId,
+    Payload, PoolShape, Priority, Spec, TaskId, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +40,12 @@ pub enum LedgerCommand {
     Recompute { task: TaskId, writer: WriterId },
     /// A client cancels a task and all below it.
     Cancel { task: TaskId },
+    /// Changes a job's priority, unless it has ended.
+    SetPriority { job: JobId, priority: Priority },
+    /// Takes in the seats that shard 0 has granted. With no tally, there is no such limit.
+    TakeSeats { limit: String, tally: Option<SeatTally> },
+    /// These attempts, which the ledger had ended, are now known to have stopped.
+    FreeSeats(Vec<AttemptId>),
     /// Cancels the next batch of tasks in a large job, after one of their ancestors has ended.
     Sweep(JobId),
     /// Replaces some finished jobs by the segment of the store that they have been written to.
@@ -118,6 +126,8 @@ pub enum Effect {
     Retired { attempt: AttemptId, node: NodeRef },
     /// The ledger has ended the attempt, and its node must be told to stop it.
     Fenced { attempt: AttemptId, node: NodeRef },
+    /// The job is new and has an unusual priority, or its priority has changed.
+    Reprioritized(JobId),
     /// The task has its outcome.
     Ended(TaskId),
     /// The child or timer has ended, and its parent's attempt on `node` must be told, with `Order::Ended`.

@@ -9,6 +9,10 @@ impl Roster {
     /// Refuses a task that no member or pool could run. Members that are down and pools that are
     /// empty count, because the task can wait for them.
     pub fn check_eligible(&self, options: &Options) -> Result<(), Refusal> {
+        // Two tasks that each had one of two seats could wait for each other.
+        if options.seats().nth(1).is_some() {
+            return Err(Refusal::SeveralLimits);
+        }
         let (labels, memory_bytes) = (&options.labels, options.limits.memory_bytes);
         let pools = self.pools().values().filter(|it| it.suits(labels, 0));
         let members =

@@ -20,6 +20,7 @@ mod restarts;
 mod retention;
 mod room;
 mod roster;
+mod seats;
 mod sweep;
 mod task_table;
 mod timers;
@@ -32,6 +33,7 @@ mod tests;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use kiln_protocol::events::{Action, AttemptEvent};
 use kiln_types::{AttemptId, JobId, JobKey, Outcome, TaskId};
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +48,7 @@ pub use retention::{
     SegmentBlock, TaskContent,
 };
 pub use roster::{Restarts, Roster, RosterMember};
+pub use seats::Seats;
 pub use task_table::{ScannedTask, TaskTable};
 
 /// Jobs are shared between copies of the ledger, so a snapshot costs memory only for the jobs that
@@ -80,6 +83,8 @@ pub struct Ledger {
     /// The timers that are running, by when they fire on that clock.
     #[serde(default)]
     deadlines: BTreeSet<(Duration, TaskId)>,
+    #[serde(default)]
+    seats: Seats,
     /// The effects of the command that is being applied. It is empty between commands.
     #[serde(skip)]
     effects: Vec<Effect>,
@@ -90,6 +95,12 @@ impl Ledger {
     pub fn apply(&mut self, command: LedgerCommand, effects: &mut Vec<Effect>) {
         debug_assert!(self.effects.is_empty());
         let details = history::CommandDetails::of(&command);
+        let has_finished = match &command {
+            LedgerCommand::Attempt(AttemptEvent { attempt, action: Action::Finish(_) }) => {
+                Some(*attempt)
+            }
+            _ => None,
+        };
         match command {
             LedgerCommand::Join(info) => self.join(info),
             LedgerCommand::Introduce { info, outlived } => self.introduce(info, outlived),
@@ -106,6 +117,9 @@ impl Ledger {
             LedgerCommand::Cancel { task } => self.cancel(task),
             LedgerCommand::AddTask { task, spec } => self.add_task(task, spec),
             LedgerCommand::Report(report) => self.take_report(report),
+            LedgerCommand::SetPriority { job, priority } => self.set_priority(job, priority),
+            LedgerCommand::TakeSeats { limit, tally } => self.take_seats(&limit, tally),
+            LedgerCommand::FreeSeats(stopped) => self.free_seats(stopped),
             LedgerCommand::Sweep(job) => self.sweep(job),
             LedgerCommand::Archive(archival) => self.archive_jobs(*archival),
             LedgerCommand::NoteRepeat { job, key, user } => self.note_repeat(job, key, user),
@@ -126,6 +140,7 @@ impl Ledger {
             }
         }
         self.review_room();
+        self.review_seats(has_finished);
         self.update_history(details);
         effects.append(&mut self.effects);
     }

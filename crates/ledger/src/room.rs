@@ -275,6 +275,7 @@ impl Ledger {
     /// Whether the task must not be given a node yet. [`Effect::Ready`] says when it may.
     pub fn is_held(&self, id: TaskId) -> bool {
         self.room.shortages.get(&id.job).is_some_and(|it| it.held.contains(&id))
+            || self.seats.awaited_by(id).is_some()
     }
 
     /// About what an action that is no repeat would add to the ledger, if anything.

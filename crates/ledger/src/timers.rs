@@ -55,6 +55,7 @@ impl Ledger {
                 true => self.fire(id),
             }
         }
+        self.review_seats(None);
         self.update_history(CommandDetails::default());
         effects.append(&mut self.effects);
     }

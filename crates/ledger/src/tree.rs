@@ -4,7 +4,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use kiln_protocol::{Counts, events::Spawn};
 use kiln_types::{
-    AttemptId, Cap, Failure, Home, JobId, Outcome, Payload, Publication, Refusal, Rules, TaskId,
+    AttemptId, Cap, Failure, Home, JobId, Outcome, Payload, Priority, Publication, Refusal, Rules,
+    TaskId,
 };
 
 use crate::{
@@ -74,6 +75,9 @@ impl Ledger {
         job.add_weight(id.root(), labels);
         self.deadlines.extend(job.due.map(|due| (due, id.root())));
         self.effects.extend(stand_ins.into_iter().map(|stand_in| job.add_stand_in(stand_in)));
+        if job.options.priority != Priority::default() {
+            self.effects.push(Effect::Reprioritized(id));
+        }
         self.keys.extend(key.map(|key| (key, id)));
         self.quotas.open(&job);
         self.room.open(&job.user, id, job.counts.tasks * TASK_BYTES + job.size_bytes);

@@ -48,6 +48,12 @@ pub enum AuditAction {
     ReadJobs,
     /// A job is pinned.
     PinJob,
+    /// A job's priority is changed. The detail has the job and the new priority.
+    SetPriority,
+    /// The target is a user, and the detail their new weight and priority.
+    SetShare,
+    /// The target is a limit, and the detail its new number of seats.
+    SetLimit,
 }
 
 /// A group of actions. Each group has its own share of the log, so that routine events never push
@@ -92,6 +98,9 @@ impl AuditAction {
             Self::RerunTask => ("rerun_task", Intervention),
             Self::Unpin => ("unpin", Intervention),
             Self::PinJob => ("pin_job", Intervention),
+            Self::SetPriority => ("set_priority", Intervention),
+            Self::SetShare => ("set_share", Administration),
+            Self::SetLimit => ("set_limit", Administration),
             Self::SubmitAs => ("submit_as", Access),
             Self::ReadJobs => ("read_jobs", Access),
         }

@@ -271,6 +271,8 @@ pub struct UserDemand {
     pub waiting: u64,
     /// Its jobs that have such tasks.
     pub jobs: u64,
+    /// Those of them that have a low priority.
+    pub low_jobs: u64,
 }
 
 #[test]

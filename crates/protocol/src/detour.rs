@@ -29,7 +29,7 @@ const SEEK_EVERY: Duration = Duration::from_secs(1);
 const NODES_PER_SEEK: usize = 3;
 
 /// The calls that nodes make by way of each other. None depends on which node makes it.
-const FORWARDED: [&str; 17] = [
+const FORWARDED: [&str; 18] = [
     "catalog.read",
     "catalog.write",
     "leaders.who",
@@ -46,6 +46,7 @@ const FORWARDED: [&str; 17] = [
     "shard.recompute",
     "shard.revoked",
     "shard.roster",
+    "shard.seats",
     "shard.staged_names",
 ];
 

@@ -48,6 +48,7 @@ pub mod pools;
 mod reuse;
 pub mod search;
 pub mod session;
+pub mod settings;
 pub mod trust;
 pub mod watch;
 
@@ -113,6 +114,10 @@ fn fuzz_protocol_wire() {
         call::<watch::ListJobs>(),
         call::<search::SearchJobs>(),
         call::<job_pins::PinJob>(),
+        call::<settings::ChangeSetting>(),
+        call::<settings::GetSettings>(),
+        call::<settings::TradeSeats>(),
+        call::<settings::SetPriority>(),
         call::<watch::FindJobs>(),
         call::<watch::WhyQueued>(),
         call::<watch::PeekVia>(),

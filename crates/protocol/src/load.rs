@@ -1,5 +1,8 @@
 //! What a leader and a node tell each other so that they share slots the same way.
 
+use std::cmp::Reverse;
+
+use kiln_types::Priority;
 use serde::{Deserialize, Serialize};
 
 /// A job's place in the fair-share order, as its shard's leader last computed it.
@@ -9,6 +12,8 @@ pub struct FairShareRank {
     pub priority: i32,
     /// The slots that its user has in the whole cluster, in thousandths, divided by its weight.
     pub user_load: u64,
+    /// The job's own priority, which ranks it only among its user's.
+    pub job_priority: Priority,
     /// The slots that the job has.
     pub job_load: u32,
     /// A hash of its user's name.
@@ -22,14 +27,18 @@ pub struct FairShareRank {
 impl FairShareRank {
     /// Orders jobs from the first that should get a slot to the first that should lose one.
     pub fn sort_key(&self) -> impl Ord + use<> {
-        (std::cmp::Reverse(self.priority), self.user_load, self.job_load)
+        (Reverse(self.priority), self.user_load, self.among_own())
+    }
+
+    fn among_own(&self) -> (Reverse<Priority>, u32) {
+        (Reverse(self.job_priority), self.job_load)
     }
 
     /// Like [`Self::sort_key`], but loads within a factor of two compare as equal. Different nodes'
     /// figures for one job are of different ages, so finer differences mean nothing.
     pub fn rough_sort_key(&self) -> impl Ord + use<> {
         let (user_load, job_load) = (self.user_load.checked_ilog2(), self.job_load.checked_ilog2());
-        (std::cmp::Reverse(self.priority), user_load, job_load)
+        (Reverse(self.priority), user_load, Reverse(self.job_priority), job_load)
     }
 
     /// Whether the two have one priority, and loads that are within a factor of two.
@@ -38,14 +47,17 @@ impl FairShareRank {
             true => (self.job_load.into(), other.job_load.into()),
             false => (self.user_load, other.user_load),
         };
-        self.priority == other.priority && one.abs_diff(another) < one.min(another).max(1)
+        (self.priority, self.job_priority) == (other.priority, other.job_priority)
+            && one.abs_diff(another) < one.min(another).max(1)
     }
 
     /// Whether a task of this job may suspend one of `other`.
     pub fn preempts(&self, other: &Self) -> bool {
         let is_lighter = match self.user == other.user {
-            true => self.job_load < other.job_load,
-            false => self.sort_key() < other.sort_key(),
+            true => self.among_own() < other.among_own(),
+            false => {
+                Self { job_priority: other.job_priority, ..*self }.sort_key() < other.sort_key()
+            }
         };
         self.entitled && is_lighter
     }

@@ -267,6 +267,8 @@ pub enum PendingReason {
     },
     /// Other jobs have the room on the disks of the shard's replicas.
     Room,
+    /// It needs a seat of this limit.
+    Seat(String),
 }
 
 /// Asks a job's leader to pass a [`Peek`] on to a node, since only the leader knows who may see the

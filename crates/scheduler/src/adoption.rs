@@ -70,6 +70,7 @@ impl Scheduler {
     /// users' shares. This does nothing to a task that has been queued or counted already.
     pub(crate) fn adopt_some(&mut self, ledger: &Ledger, now: Instant, out: &mut Vec<Decision>) {
         for (job, indexes) in self.adoption.next_step() {
+            self.note_priority(ledger, job);
             let Some(job) = ledger.job(job) else { continue };
             for (&id, task) in job.tasks.range(indexes) {
                 self.restore_claim(id, job, task, now, out);

@@ -24,6 +24,8 @@ pub enum SchedulerEvent<'a> {
     Schedule,
     /// Some time has passed. `node_count` is how many nodes the leader knows of, connected or not.
     Tick { node_count: usize },
+    /// An operator has changed some user's share.
+    Policy(Arc<crate::Policy>),
 
     /// The leader is about to propose a new job. This event and the next two serve only the shortcut
     /// in `scheduler/early_queueing.rs`.

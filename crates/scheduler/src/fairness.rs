@@ -1,36 +1,14 @@
 //! What each user's fair share of the farm is.
 
-use std::{cmp::Reverse, collections::BTreeMap, num::NonZeroU32};
+use std::{cmp::Reverse, collections::BTreeMap};
 
-use serde::{Deserialize, Serialize};
+pub use kiln_protocol::settings::UserShare;
 
 /// Loads and levels are in thousandths of a slot for each unit of weight.
 pub(crate) const MILLI: u64 = 1_000;
 
 /// The users whose share is not the default.
 pub type Policy = BTreeMap<String, UserShare>;
-
-/// One user's claim on the farm, as an operator sets it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct UserShare {
-    /// Among users of equal priority, slots are shared in proportion to this.
-    pub weight: NonZeroU32,
-    /// A user of higher priority is served first.
-    pub priority: i32,
-}
-
-impl Default for UserShare {
-    fn default() -> Self {
-        Self { weight: NonZeroU32::MIN, priority: 0 }
-    }
-}
-
-impl UserShare {
-    pub(crate) fn load(&self, slots: u64) -> u64 {
-        slots * MILLI / u64::from(self.weight.get())
-    }
-}
 
 /// The water level of max-min fairness: each user gets the slots that they want, up to the weighted
 /// `load` at which slots run out. That limit applies to users of this `priority`. Users of a higher

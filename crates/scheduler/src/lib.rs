@@ -146,6 +146,7 @@ impl Scheduler {
                 self.speculate(ledger, now, out);
                 self.gossip.tick(&mut self.placement, &mut self.stragglers, node_count, now, out);
             }
+            SchedulerEvent::Policy(policy) => shares.set_policy(policy),
 
             SchedulerEvent::SubmitProposed(job) => self.expect_root(ledger, job, now),
             SchedulerEvent::SpawnProposed { parent, spawn } => {

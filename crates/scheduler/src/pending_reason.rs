@@ -25,6 +25,9 @@ impl Scheduler {
         if ledger.is_short_of_room(id.job) {
             return Some(PendingReason::Room);
         }
+        if let Some(name) = ledger.seats().awaited_by(id) {
+            return Some(PendingReason::Seat(name.into()));
+        }
         if self.reuse.is_pending(id) {
             return Some(PendingReason::EqualTask);
         }
@@ -64,6 +67,8 @@ impl Scheduler {
             TaskState::Ended(_) => TaskProgress::Gone,
             // Its job may be waiting for the asker's to end.
             _ if ledger.is_short_of_room(id.job) => TaskProgress::Gone,
+            // The asker may have the seat that it waits for.
+            _ if ledger.seats().awaited_by(id).is_some() => TaskProgress::Gone,
             TaskState::Waiting if self.reuse.is_making_way(id) && !is_foreign => TaskProgress::Gone,
             // It is behind nothing yet, and cannot be recalled until it is.
             TaskState::Waiting if self.reuse.is_pending(id) => queued(0, Needs::default()),

@@ -14,7 +14,8 @@ impl Scheduler {
             return;
         }
         for (of, first_node) in self.stragglers.find(now) {
-            let Some(task) = ledger.task(of.task) else { continue };
+            let task = ledger.task(of.task).filter(|it| it.spec.options.seat().is_none());
+            let Some(task) = task else { continue };
             let is_wanted = |node| node != first_node && !self.stragglers.is_slow(node);
             if let Some(node) = self.placement.farm.reserve_free(&Needs::of(&task.spec), is_wanted)
             {

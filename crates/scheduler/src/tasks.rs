@@ -9,7 +9,7 @@ use std::{
 
 use kiln_ledger::{Effect, Job, Ledger, Task, TaskState};
 use kiln_protocol::session::Start;
-use kiln_types::{AttemptId, Equivalent, NodeRef, Phase, Spec, TaskId};
+use kiln_types::{AttemptId, Equivalent, JobId, NodeRef, Phase, Priority, Spec, TaskId};
 
 use crate::{Decision, Scheduler, WaitingTask, waiting::tier};
 
@@ -44,6 +44,9 @@ impl Scheduler {
             }
             Effect::Ended(task) => {
                 self.forget(task);
+                if task.is_root() {
+                    self.note_priority(ledger, task.job);
+                }
                 ledger.task(task).inspect(|it| self.overdue.note_end(task.job, it));
                 // A parent that was put behind its children goes ahead once the last has ended.
                 if let Some(parent) = ledger.task(task).and_then(|task| task.parent)
@@ -53,8 +56,15 @@ impl Scheduler {
                     self.rerank(ledger, parent);
                 }
             }
+            Effect::Reprioritized(job) => self.note_priority(ledger, job),
             Effect::NotifyParent { .. } => {}
         }
+    }
+
+    pub(crate) fn note_priority(&mut self, ledger: &Ledger, id: JobId) {
+        let Some(job) = ledger.job(id) else { return };
+        let priority = job.outcome().map_or(job.options.priority, |_| Priority::default());
+        self.placement.shares.set_priority(&job.user, id, priority);
     }
 
     fn rerank(&mut self, ledger: &Ledger, id: TaskId) {

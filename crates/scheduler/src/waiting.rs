@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use kiln_ledger::{Job, Task};
 use kiln_protocol::watch::Fate;
-use kiln_types::{Hint, LastRun, Near, NodeId, ObjectKind, Spec, TaskId};
+use kiln_types::{Hint, LastRun, Near, NodeId, ObjectKind, SEAT_PREFIX, Spec, TaskId};
 
 use crate::PathEstimate;
 
@@ -141,7 +141,8 @@ fn node_that_keeps_releasing(task: &Task) -> Option<NodeId> {
 
 impl Needs {
     pub(crate) fn of(spec: &Spec) -> Self {
-        Self { labels: spec.options.labels.clone(), memory_bytes: spec.options.limits.memory_bytes }
+        let labels = spec.options.labels.iter().filter(|it| !it.starts_with(SEAT_PREFIX));
+        Self { labels: labels.cloned().collect(), memory_bytes: spec.options.limits.memory_bytes }
     }
 
     /// Rounds the memory down to within about an eighth, so that similar needs share a queue.

@@ -21,6 +21,7 @@ mod registry;
 mod replicated;
 mod results;
 mod service;
+mod settings;
 mod state;
 
 use std::{

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     audit::AuditLog,
     registry::{self, Registry},
+    settings::{LiveSettings, SettingsCommand},
 };
 
 // An entry of attempt events may hold a full frame plus one event of the largest size.
@@ -24,6 +25,7 @@ pub(crate) enum StateChange {
     Ledger(Vec<LedgerCommand>),
     Catalog(kiln_catalog::Command),
     Registry(registry::RegistryCommand),
+    Settings(SettingsCommand),
     Audit {
         event: AuditEvent,
         unix_us: u64,
@@ -42,6 +44,8 @@ pub(crate) struct ShardState {
     pub(crate) catalog: Catalog,
     pub(crate) registry: Registry,
     pub(crate) audit: AuditLog,
+    #[serde(default)]
+    pub(crate) settings: LiveSettings,
     /// What each node asked for when it last joined.
     retentions: BTreeMap<NodeId, Retention>,
     /// The folder of each node that has been moved, as of its latest move.
@@ -88,6 +92,10 @@ impl ShardState {
             }
             StateChange::Registry(command) => {
                 self.registry.apply(command);
+                None
+            }
+            StateChange::Settings(command) => {
+                self.settings.apply(command);
                 None
             }
             StateChange::Audit { event, unix_us } => {

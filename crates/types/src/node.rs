@@ -57,7 +57,9 @@ pub struct PoolShape {
 impl PoolShape {
     /// Whether a task that needs `labels` and `memory_bytes` could run on such a node.
     pub fn suits(&self, labels: &BTreeSet<String>, memory_bytes: u64) -> bool {
-        self.slots > 0 && self.memory_bytes >= memory_bytes && self.labels.is_superset(labels)
+        self.slots > 0
+            && self.memory_bytes >= memory_bytes
+            && crate::seats::has_labels(&self.labels, labels)
     }
 }
 
@@ -69,6 +71,8 @@ impl NodeInfo {
 
     /// Whether a task that needs `labels` and `memory_bytes` could run here.
     pub fn suits(&self, labels: &BTreeSet<String>, memory_bytes: u64) -> bool {
-        self.slots > 0 && self.memory_bytes >= memory_bytes && self.labels.is_superset(labels)
+        self.slots > 0
+            && self.memory_bytes >= memory_bytes
+            && crate::seats::has_labels(&self.labels, labels)
     }
 }

@@ -8,7 +8,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cap, Handle, MAX_PAYLOAD_BYTES, NATIVE_LABEL, Object, Payload};
+use crate::{Cap, Handle, MAX_PAYLOAD_BYTES, NATIVE_LABEL, Object, Payload, SEAT_PREFIX};
 
 /// The attempt is over and has no outcome: it was fenced or evicted, or its lease lapsed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -238,11 +238,16 @@ pub enum Refusal {
     TooManyFinishedJobs { limit: String },
     #[error("the task was given `{entrypoint}`, which has not ended; wait for that, or cancel it")]
     GivenTaskIsLive { entrypoint: String },
+    #[error("the cluster has no limit `{name}`; an operator can set it with `kiln limit {name} N`")]
+    NoSuchLimit { name: String },
+    #[error("a task can need a seat of only one limit; drop the others")]
+    SeveralLimits,
 }
 
 fn no_node_has(labels: &BTreeSet<String>) -> String {
+    let labels = BTreeSet::from_iter(labels.iter().filter(|it| !it.starts_with(SEAT_PREFIX)));
     let advice = "make the cluster with --native, or set `native = true` in a node's configuration";
-    let others = BTreeSet::from_iter(labels.iter().filter(|it| *it != NATIVE_LABEL));
+    let others = BTreeSet::from_iter(labels.iter().filter(|it| **it != NATIVE_LABEL));
     if others.len() == labels.len() {
         format!("no node with slots has the labels {labels:?}; drop a label, or start such a node")
     } else if others.is_empty() {
@@ -269,6 +274,7 @@ impl Refusal {
             Self::TooMuchLiveWork { .. } => "too_much_live_work",
             Self::TooManyFinishedJobs { .. } => "too_many_finished_jobs",
             Self::GivenTaskIsLive { .. } => "given_task_is_live",
+            Self::NoSuchLimit { .. } | Self::SeveralLimits => "bad_limit",
         }
     }
 }

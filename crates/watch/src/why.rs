@@ -119,6 +119,10 @@ fn queued(reason: PendingReason) -> WaitReason {
         PendingReason::EqualTask => {
             because("equal_task", "waits to share the result of an equal task")
         }
+        PendingReason::Seat(name) => because(
+            "seat",
+            format!("waits for a seat of `{name}`; `kiln limit` shows how many are taken"),
+        ),
         PendingReason::Room => because(
             "ledger_space",
             "waits for room on the ledger's disks, which jobs or other data have taken",

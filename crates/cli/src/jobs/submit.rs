@@ -5,12 +5,13 @@ use std::time::Duration;
 use anyhow::Result;
 use kiln_client::{Client, Error, JobRequest, Overrides};
 use kiln_sandbox::MAX_MEMORY_BYTES;
-use kiln_types::{Caps, JobId, TaskId};
+use kiln_types::{Caps, JobId, SEAT_PREFIX, TaskId};
 use serde_json::json;
 
 use super::{arguments::CallArgs, options::JobOptionArgs};
 use crate::{
     Context,
+    operate::settings::limit_name,
     output::note,
     units,
     watch::{TaskSelector, web},
@@ -37,6 +38,9 @@ pub struct JobArgs {
     /// Runs the root task only on a node with this label. May be repeated.
     #[arg(long)]
     label: Vec<String>,
+    /// Runs the root task only while it has a seat of this limit, which `kiln limit` sets.
+    #[arg(long, value_parser = limit_name, value_name = "NAME")]
+    needs: Option<String>,
     /// The root task's memory limit, such as 256MiB. Only a native program can use over 4GiB.
     #[arg(long, value_parser = units::bytes, value_name = "SIZE")]
     memory: Option<u64>,
@@ -70,7 +74,11 @@ impl JobArgs {
             note("warning: no task gets over 4GiB of memory, whatever its limit");
         }
         let overrides = Overrides {
-            labels: self.label.into_iter().collect(),
+            labels: self
+                .label
+                .into_iter()
+                .chain(self.needs.map(|it| format!("{SEAT_PREFIX}{it}")))
+                .collect(),
             memory_bytes: self.memory,
             time: self.time_limit,
             write_bytes: self.write_limit,

@@ -10,6 +10,7 @@ pub mod quorum;
 pub mod replicas;
 mod room;
 mod safety;
+pub mod settings;
 pub mod status;
 pub mod storage;
 pub mod wait;

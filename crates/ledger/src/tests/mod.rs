@@ -13,6 +13,7 @@ mod restarts;
 mod retention;
 mod room;
 mod same_result;
+mod seats;
 mod sweep;
 mod timers;
 mod tries;

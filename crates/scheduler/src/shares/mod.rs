@@ -12,7 +12,7 @@ use std::{
 };
 
 use kiln_protocol::{UserDemand, session::FairShareRank};
-use kiln_types::{JobId, NodeId, ShardId, TaskId};
+use kiln_types::{JobId, NodeId, Priority, ShardId, TaskId};
 use siphasher::sip::SipHasher13;
 
 use self::overhead::{Overhead, YOUNG_FOR};
@@ -50,12 +50,14 @@ const MODEST_PART: u64 = 6;
 /// one keeps its place, or thousands of those would all begin before any had ended.
 const FEW_WAITING_TASKS: usize = 16;
 
-/// A job's place among its user's: how many slots it has, and since when it has waited for its turn.
-type JobRank = (u32, u64, JobId);
+/// A job's place among its user's: its priority, how many slots it has, and since when it has waited for its turn.
+type JobRank = (Reverse<Priority>, u32, u64, JobId);
 
 /// The waiting tasks of every user and job, and the slots that each is using.
 pub(crate) struct Shares {
     policy: Arc<Policy>,
+    /// The live jobs whose priority is not the default.
+    priorities: HashMap<JobId, Priority>,
     users: BTreeMap<Arc<str>, UserQueues>,
     /// The users that have a waiting task.
     users_waiting: BTreeSet<Arc<str>>,
@@ -96,7 +98,9 @@ struct UserQueues {
     overhead: Overhead,
     waiting: u64,
     jobs: BTreeMap<JobId, JobQueues>,
-    /// Its jobs that have a waiting task: the one with the fewest slots first, then the oldest.
+    /// How many of them have a low priority.
+    low_jobs: u64,
+    /// Its jobs that have a waiting task: the most urgent first, then the one with the fewest slots, then the oldest.
     order: BTreeSet<JobRank>,
     /// Where in `order` the window begins, unless that is at the front.
     window_from: Option<JobRank>,
@@ -121,6 +125,7 @@ impl UserQueues {
 }
 
 struct JobQueues {
+    priority: Priority,
     arrival: u64,
     running: u32,
     waiting: usize,
@@ -129,6 +134,10 @@ struct JobQueues {
 }
 
 impl JobQueues {
+    fn rank(&self, id: JobId) -> JobRank {
+        (Reverse(self.priority), self.running, self.arrival, id)
+    }
+
     fn remove(&mut self, class: &QueueClass, place: QueuePosition) -> Option<WaitingTask> {
         let queue = self.queues.get_mut(class)?;
         let waiting = queue.remove(place)?;
@@ -185,6 +194,7 @@ impl Shares {
     pub(crate) fn new(policy: Arc<Policy>) -> Self {
         Self {
             policy,
+            priorities: HashMap::new(),
             users: BTreeMap::new(),
             users_waiting: BTreeSet::new(),
             places: HashMap::new(),
@@ -200,6 +210,25 @@ impl Shares {
             slots: 0,
             ticked_at: None,
         }
+    }
+
+    pub(crate) fn set_policy(&mut self, policy: Arc<Policy>) {
+        (self.policy, self.level_is_due) = (policy, true);
+    }
+
+    /// Call this before a job has any task here, and with the default once it has ended.
+    pub(crate) fn set_priority(&mut self, user: &Arc<str>, id: JobId, priority: Priority) {
+        let earlier = match priority {
+            Priority::Normal => self.priorities.remove(&id),
+            _ => self.priorities.insert(id, priority),
+        };
+        if earlier.unwrap_or_default() != priority {
+            self.update(user, id, (0, 0), |job| job.priority = priority);
+        }
+    }
+
+    fn priority_of(&self, job: JobId) -> Priority {
+        self.priorities.get(&job).copied().unwrap_or_default()
     }
 
     /// Makes room for this many more waiting tasks, so that none waits for a large table to grow.
@@ -383,6 +412,7 @@ impl Shares {
             slots: user.slots(),
             waiting: user.waiting,
             jobs: user.jobs.len() as u64,
+            low_jobs: user.low_jobs,
         };
         largest(self.users.iter().map(usage).collect())
     }
@@ -392,21 +422,19 @@ impl Shares {
         &self,
         shards: impl Iterator<Item = ShardId>,
     ) -> Vec<(ShardId, Vec<UserDemand>)> {
-        let (here, mut totals) = (self.usage(), BTreeMap::<_, (u64, u64, u64)>::new());
+        let counts = |it: &UserDemand| [it.slots, it.waiting, it.jobs, it.low_jobs];
+        let (here, mut totals) = (self.usage(), BTreeMap::<_, [u64; 4]>::new());
         for usage in self.other_shards.values().flat_map(BTreeMap::values).chain(&here) {
             let total = totals.entry(&usage.user).or_default();
-            *total = (total.0 + usage.slots, total.1 + usage.waiting, total.2 + usage.jobs);
+            total.iter_mut().zip(counts(usage)).for_each(|(total, count)| *total += count);
         }
         let besides = |shard| {
-            let rest = totals.iter().map(|(&user, &(slots, waiting, jobs))| {
+            let rest = totals.iter().map(|(&user, total)| {
                 let own = self.other_shards.get(&shard).and_then(|users| users.get(user));
-                let own = own.map_or((0, 0, 0), |own| (own.slots, own.waiting, own.jobs));
-                UserDemand {
-                    user: user.clone(),
-                    slots: slots - own.0,
-                    waiting: waiting - own.1,
-                    jobs: jobs - own.2,
-                }
+                let own = own.map(counts).unwrap_or_default();
+                let [slots, waiting, jobs, low_jobs] =
+                    std::array::from_fn(|at| total[at] - own[at]);
+                UserDemand { user: user.clone(), slots, waiting, jobs, low_jobs }
             });
             (shard, largest(rest.filter(|it| it.slots + it.waiting > 0).collect()))
         };
@@ -458,7 +486,7 @@ impl Shares {
 
     pub(crate) fn turn(&self, name: &Arc<str>) -> Option<Turn> {
         let user = self.users.get(name)?;
-        let &(_, first_job, _) = user.order.first()?;
+        let &(.., first_job, _) = user.order.first()?;
         let waiting_since = first_job.max(user.last_served);
         let share = self.share(name);
         let load = share.load(self.slots_of(name));
@@ -546,8 +574,18 @@ impl Shares {
         let fair_slots = self.level.slots_for(share);
         let jobs_elsewhere: u64 = self.in_other_shards(name).map(|usage| usage.jobs).sum();
         let jobs = user.map_or(1, |user| user.jobs.len().max(1)) as u64 + jobs_elsewhere;
+        let job_priority = self.priority_of(job);
+        let outranks_own = || match job_priority {
+            Priority::Low => false,
+            Priority::Normal => {
+                user.is_some_and(|it| it.low_jobs > 0)
+                    || self.in_other_shards(name).any(|it| it.low_jobs > 0)
+            }
+            Priority::High => jobs > 1,
+        };
         FairShareRank {
             priority: share.priority,
+            job_priority,
             user_load: share.load(user_slots),
             job_load,
             user: user_id(name),
@@ -555,7 +593,9 @@ impl Shares {
             // A job is entitled in three cases. Its user is within their share. Or a user of lower
             // priority is active, and may hold slots while this user's tasks are only queued. Or
             // the job has less than its part of its own user's slots.
+            // It also is if it may outrank another of that user's jobs.
             entitled: user_slots <= fair_slots
+                || outranks_own()
                 || share.priority > self.lowest_priority && fair_slots > 0
                 || u64::from(job_load) * jobs.max(2) <= fair_slots.min(user_slots),
         }
@@ -584,9 +624,12 @@ impl Shares {
         change: impl FnOnce(&mut JobQueues) -> T,
     ) -> T {
         let user = self.users.entry(name.clone()).or_default();
+        let is_low = |job: &JobQueues| u64::from(job.priority == Priority::Low);
+        user.low_jobs -= user.jobs.get(&id).filter(|_| user.low_jobs > 0).map_or(0, is_low);
         user.running = user.running.saturating_add_signed(more_running);
         user.waiting = user.waiting.saturating_add_signed(more_waiting);
         let new_job = || JobQueues {
+            priority: self.priorities.get(&id).copied().unwrap_or_default(),
             arrival: self.arrivals,
             running: 0,
             waiting: 0,
@@ -594,7 +637,7 @@ impl Shares {
             queues: BTreeMap::new(),
         };
         let job = user.jobs.entry(id).or_insert_with(new_job);
-        user.order.remove(&(job.running, job.arrival, id));
+        user.order.remove(&job.rank(id));
         job.waiting = job.waiting.saturating_add_signed(more_waiting as isize);
         let result = change(job);
         debug_assert_eq!(
@@ -603,9 +646,11 @@ impl Shares {
             "job {id} has miscounted its queue"
         );
         if !job.queues.is_empty() {
-            user.order.insert((job.running, job.arrival, id));
-        } else if job.running == 0 {
-            user.jobs.remove(&id);
+            user.order.insert(job.rank(id));
+        }
+        match job.queues.is_empty() && job.running == 0 {
+            true => _ = user.jobs.remove(&id),
+            false => user.low_jobs += is_low(job),
         }
         match user.waiting {
             0 => self.users_waiting.remove(name),

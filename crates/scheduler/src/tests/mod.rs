@@ -105,6 +105,21 @@ fn a_task_no_longer_counts_as_waiting_once_it_has_left_whatever_its_memory_limit
 }
 
 #[test]
+fn a_jobs_priority_orders_its_users_jobs_and_takes_nothing_from_others() {
+    let mut rig = Rig::new(&[12], Policy::new());
+    for (user, job, priority) in
+        [("ada", 1, Priority::Normal), ("ada", 2, Priority::High), ("bob", 3, Priority::Low)]
+    {
+        rig.enqueue(user, job, 100, |_| ());
+        rig.placement.shares.set_priority(&user.into(), JobId([job; 16]), priority);
+    }
+    assert_eq!(rig.place(), [(2, 6), (3, 6)].into());
+    let [normal, high, bobs] = [("ada", 1), ("ada", 2), ("bob", 3)]
+        .map(|(user, job)| rig.placement.shares.share_rank(user, JobId([job; 16])));
+    assert!(high.preempts(&normal) && !normal.preempts(&high) && !high.preempts(&bobs));
+}
+
+#[test]
 fn a_user_gains_nothing_by_splitting_work_into_jobs() {
     let mut rig = Rig::new(&[12], Policy::new());
     (1..4).for_each(|job| rig.enqueue("ada", job, 100, |_| ()));
@@ -163,7 +178,7 @@ fn one_users_jobs_take_turns_at_slots_that_are_too_few_to_share() {
 #[test]
 fn slots_in_other_shards_count_towards_a_share() {
     let mut rig = Rig::new(&[6], Policy::new());
-    let usage = UserDemand { user: "ada".into(), slots: 4, waiting: 0, jobs: 1 };
+    let usage = UserDemand { user: "ada".into(), slots: 4, waiting: 0, jobs: 1, low_jobs: 0 };
     rig.placement.shares.set_remote_demand(ShardId(1), vec![usage]);
     rig.enqueue("ada", 1, 100, |_| ());
     rig.enqueue("bob", 2, 100, |_| ());
@@ -345,7 +360,7 @@ fn each_shard_is_told_the_sum_of_all_the_others() {
     let mut rig = Rig::new(&[], Policy::new());
     rig.enqueue("ada", 1, 1, |_| ());
     let ada = |slots, waiting| {
-        vec![UserDemand { user: "ada".into(), slots, waiting, jobs: slots + waiting }]
+        vec![UserDemand { user: "ada".into(), slots, waiting, jobs: slots + waiting, low_jobs: 0 }]
     };
     rig.placement.shares.set_remote_demand(ShardId(1), ada(10, 0));
     rig.placement.shares.set_remote_demand(ShardId(2), ada(100, 0));

@@ -10,6 +10,7 @@ use kiln_protocol::{
     control::ControlRequest,
     open_jobs::AwaitEnds,
     session::{Hello, NodeRequest, SessionId},
+    settings::{SeatReport, SeatTally},
 };
 use kiln_scheduler::SearchResult;
 use kiln_types::{HoldEpoch, Incarnation, JobId, NodeId, NodeInfo, NodeRef, TaskId};
@@ -21,7 +22,7 @@ use super::{
     detector::ProbeResult,
     sessions::{ControlOrders, Orders},
 };
-use crate::{log_budget::Reservation, registry, state::ShardState};
+use crate::{log_budget::Reservation, registry, settings::SettingsCommand, state::ShardState};
 
 /// If the replica does not lead, or stops leading, this is dropped unanswered.
 pub(crate) type ReplySender<T> = oneshot::Sender<T>;
@@ -108,6 +109,8 @@ pub(crate) enum LeaderCall {
         event: Option<AuditEvent>,
         reply: ReplySender<()>,
     },
+    /// Replies once the command has committed.
+    WriteSettings { command: SettingsCommand, event: Option<AuditEvent>, reply: ReplySender<()> },
     /// Replies once the audit log has recorded the event.
     Audit { event: AuditEvent, reply: ReplySender<()> },
     /// Replies at once with the owner of each reuse key.
@@ -168,6 +171,8 @@ pub(crate) enum Finished {
     Recording { user: Arc<str>, tasks: Vec<TaskId> },
     /// These replicas' threads wake much sooner than the leader's, in a measurement that `began` then.
     WakeDelays { began: Instant, better_off: Vec<NodeRef> },
+    /// Shard 0 has answered these reports of seats, unless it could not be reached.
+    Seats(Vec<SeatReport>, Option<Vec<Option<SeatTally>>>),
     /// A parent's timer is due.
     Alarm,
     /// Other work has had a turn, so more of the previous leader's tasks can be adopted.

@@ -31,6 +31,7 @@ mod proposals;
 mod recompute;
 mod result_writer;
 mod search;
+mod seats;
 mod sessions;
 mod status;
 mod tasks;
@@ -53,7 +54,7 @@ use kiln_protocol::{
     meters::Meters,
     session::{Order, SharedSettings},
 };
-use kiln_scheduler::{Decision, Scheduler, SchedulerEvent};
+use kiln_scheduler::{Decision, Policy, Scheduler, SchedulerEvent};
 use kiln_types::{NodeId, NodeRef, ShardId};
 use tokio::{sync::watch, time::Instant};
 
@@ -130,6 +131,10 @@ pub(crate) struct Leader {
     cancels: Cancels,
     /// The latest deadline of a timer for which it has arranged to be woken.
     alarm: Option<Duration>,
+    /// Gets seats for the tasks that need them.
+    seats: seats::SeatTrade,
+    /// The users' shares in this node's configuration, and how many later changes the scheduler knows of.
+    configured_policy: (Arc<Policy>, u64),
     /// Who waits for each task to end.
     waiters: TaskWaiters,
     /// Sends results to the reuse store.
@@ -165,7 +170,8 @@ impl Leader {
         let (leaders, ledger, now) = (context.leaders.clone(), &state.ledger, Instant::now());
         let predecessor = leaders.watch(shard).borrow().map(|it| it.address);
         leaders.learn(shard, me);
-        let (shard_count, policy) = (leaders.shard_count(), context.policy.clone());
+        let (shard_count, policy) =
+            (leaders.shard_count(), state.settings.policy(&context.policy).into());
         let proposals = Proposals::new(leadership.clone(), services.wall_clock(), clock);
         let lost_results = LostResults::start(inbox.clone(), services.clone());
         let io = LeaderIo::new(shard, me, leadership, leaders, services, inbox);
@@ -188,6 +194,8 @@ impl Leader {
             admission: Admission::new(shard_count),
             cancels: Cancels::new(sessions.contacts().map(|it| (it.node, it.last_grant)), now),
             alarm: None,
+            seats: seats::SeatTrade::new(ledger, now),
+            configured_policy: (context.policy.clone(), state.settings.share_changes),
             waiters: TaskWaiters::new(now),
             results: ResultWriter::default(),
             lost_results,
@@ -277,10 +285,16 @@ impl Leader {
             Finished::WakeDelays { began, better_off } => {
                 self.transfer.on_measured(began, better_off)
             }
+            Finished::Seats(reports, told) => self.on_seats(reports, told),
             // The round that this begins ends by attending to the timers.
             Finished::Alarm => {}
             Finished::AdoptionPause => self.tell_scheduler(state, SchedulerEvent::Adopt),
         }
+    }
+
+    /// The users' shares, as they now stand.
+    pub(crate) fn policy(&self, state: &ShardState) -> Policy {
+        state.settings.policy(&self.configured_policy.0)
     }
 
     /// Does all that is due by the clock.
@@ -310,6 +324,11 @@ impl Leader {
         }
         self.review_bulletin(state, now);
         self.report_room();
+        self.attend_to_seats(ledger, now);
+        let changes = state.settings.share_changes;
+        if mem::replace(&mut self.configured_policy.1, changes) != changes {
+            self.tell_scheduler(state, SchedulerEvent::Policy(self.policy(state).into()));
+        }
         self.admission.tick(ledger, &self.scheduler, now);
         self.results.tick(&self.io, now);
         self.tell_scheduler(state, SchedulerEvent::Tick { node_count: self.sessions.node_count() });

@@ -63,6 +63,11 @@ impl Leader {
                 let then = AfterCommit::Registered { revoked: command.revokes(), reply };
                 self.proposals.propose_change(StateChange::Registry(*command), then);
             }
+            LeaderCall::WriteSettings { command, event, reply } => {
+                self.proposals.audit(&state.audit, event);
+                self.proposals
+                    .propose_change(StateChange::Settings(command), AfterCommit::Reply(reply));
+            }
             LeaderCall::Audit { event, reply } => {
                 self.proposals.propose_audit(event, AfterCommit::Reply(reply))
             }

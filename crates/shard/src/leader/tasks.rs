@@ -84,7 +84,7 @@ impl Leader {
         self.tell_scheduler(state, SchedulerEvent::Effect(&effect));
         match effect {
             // These concern only the scheduler.
-            Effect::Ready(_) => {}
+            Effect::Ready(_) | Effect::Reprioritized(_) => {}
             Effect::BecameParent { .. } | Effect::Retired { .. } => {}
             Effect::Assigned { .. } => self.counters.attempts_started += 1,
             Effect::Fenced { attempt, node } => {

@@ -13,6 +13,7 @@ mod lookup;
 mod open_jobs;
 mod pools;
 mod sessions;
+mod settings;
 mod trust;
 mod watch;
 
@@ -53,6 +54,7 @@ impl LocalShards {
         self.add_watch_routes(router);
         trust::add_routes(self, router);
         pools::add_routes(self, router);
+        settings::add_routes(self, router);
         open_jobs::add_routes(self, router);
         audit_log::add_routes(self, router);
         let this = self.clone();

@@ -135,6 +135,10 @@ fn kinds() -> Vec<Kind> {
         call::<Announce>(),
         call::<kiln_protocol::search::SearchJobs>(),
         call::<kiln_protocol::job_pins::PinJob>(),
+        call::<kiln_protocol::settings::ChangeSetting>(),
+        call::<kiln_protocol::settings::GetSettings>(),
+        call::<kiln_protocol::settings::TradeSeats>(),
+        call::<kiln_protocol::settings::SetPriority>(),
     ]
 }
 

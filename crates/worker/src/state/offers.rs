@@ -156,6 +156,9 @@ fn chance_to_take(rival: &FairShareRank, holder: &FairShareRank) -> f64 {
     if rival.priority != holder.priority {
         return f64::from(rival.priority > holder.priority);
     }
+    if rival.user == holder.user && rival.job_priority != holder.job_priority {
+        return f64::from(rival.job_priority > holder.job_priority);
+    }
     let slots = |rank: &FairShareRank| match rival.user == holder.user {
         true => f64::from(rank.job_load),
         false => rank.user_load as f64 / LOAD_PER_SLOT,

@@ -77,6 +77,11 @@ impl<T> Call<T> {
         self.with(|child| child.labels.push(label.into()))
     }
 
+    /// Runs it only while it has a seat of this limit, which an operator sets with `kiln limit`.
+    pub fn needs(self, limit: &str) -> Self {
+        self.label(format!("needs:{limit}"))
+    }
+
     /// Limits its memory. No task gets over 4 GiB, whatever its limit.
     pub fn memory_bytes(self, limit: u64) -> Self {
         self.with(|child| child.memory_bytes = Some(limit))

@@ -4,6 +4,7 @@ mod ci;
 mod names;
 mod outputs;
 mod sharing;
+mod urgency;
 mod watching;
 
 use serde_json::Value;

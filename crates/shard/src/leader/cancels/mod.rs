@@ -70,6 +70,11 @@ impl Cancels {
         }
     }
 
+    /// Whether `node` has yet to confirm that it has stopped `attempt`, and its lease may not have ended.
+    pub(super) fn is_unconfirmed(&self, node: NodeRef, attempt: AttemptId) -> bool {
+        self.fences.attempts_on(node).any(|it| it.is_none_or(|it| it == attempt))
+    }
+
     /// The number that a node must echo to confirm all its fences so far.
     pub(super) fn latest_fence(&self) -> u64 {
         self.fences.latest()
