@@ -40,14 +40,11 @@ struct Node {
 
 impl Node {
     fn start(credential: Credential) -> Self {
-        Self::proving(credential.clone(), Arc::new(credential))
-    }
-
-    fn proving(credential: Credential, prover: Arc<dyn Prover>) -> Self {
         let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let (address, network) =
             (listener.address(), Tls::network(&credential, Runtimes::current()));
-        let (relays, mut router) = (Relays::new(&network, prover, address, 0), Router::new());
+        let (relays, mut router) =
+            (Relays::new(&network, Arc::new(credential.clone()), address, 0), Router::new());
         router.on_call(|peer, Echo(bytes)| async move { (peer.name.clone(), bytes) });
         router.on_stream::<Double, _>(|_, sender, mut receiver| async move {
             while let Some(number) = receiver.recv().await {
@@ -55,6 +52,7 @@ impl Node {
             }
         });
         relays.serve(&mut router);
+        tokio::spawn(relays.clone().run(|_| {}));
         let server = Some(listener.serve(&credential, router, Runtimes::current()).unwrap());
         // With this much slack, it never dials the replica itself while a relay is alive.
         network.set_slack(Duration::from_secs(3_600));
@@ -72,10 +70,11 @@ impl Node {
 }
 
 /// A node, its two relays and a replica.
-fn farm(authority: &Authority) -> [Node; 4] {
+async fn farm(authority: &Authority) -> [Node; 4] {
     let start = |name| Node::start(authority.issue(name, Role::Node).unwrap());
     let nodes = ["node", "relay", "standby", "replica"].map(start);
     nodes.iter().for_each(|node| enlist(node, &nodes));
+    nodes[0].relays.until_outdated(nodes[3].address, false).await;
     nodes
 }
 
@@ -85,7 +84,7 @@ fn enlist(node: &Node, [_, relay, standby, replica]: &[Node; 4]) {
 
 #[tokio::test]
 async fn calls_of_any_size_arrive_whole_and_in_their_callers_name() {
-    let [node, _relay, _standby, replica] = &farm(&Authority::generate().unwrap());
+    let [node, _relay, _standby, replica] = &farm(&Authority::generate().unwrap()).await;
     let echo = |n: usize| async move {
         let bytes =
             Bytes::from(vec![n as u8; if n.is_multiple_of(100) { 3 << 20 } else { 40 * n }]);
@@ -97,21 +96,28 @@ async fn calls_of_any_size_arrive_whole_and_in_their_callers_name() {
 }
 
 #[tokio::test]
-async fn a_dead_relay_breaks_its_streams_and_the_standby_carries_the_next() {
-    let [node, mut relay, standby, replica] = farm(&Authority::generate().unwrap());
-    node.relays.set_plan(vec![relay.address], [replica.address].into());
+async fn dead_relays_break_their_streams_and_another_carries_the_next() {
+    let authority = Authority::generate().unwrap();
+    let [node, mut relay, mut standby, replica] = farm(&authority).await;
     let (sender, mut receiver) = node.network.open::<Double>(replica.address).await.unwrap();
     sender.send(&4).unwrap();
     assert_eq!(receiver.recv().await, Some(8));
-    node.relays.set_plan(vec![relay.address, standby.address], [replica.address].into());
-    relay.server = None;
+    // Either may carry the stream. Whichever does, the node has a third.
+    let third = Node::start(authority.issue("third", Role::Node).unwrap());
+    for it in [&node, &third] {
+        it.relays.set_plan(
+            vec![relay.address, standby.address, third.address],
+            [replica.address].into(),
+        );
+    }
+    (relay.server, standby.server) = (None, None);
     assert_eq!(receiver.recv().await, None);
     assert_eq!(node.name_at(&replica).await.unwrap(), "node");
 }
 
 #[tokio::test]
 async fn a_replica_refuses_a_revoked_node_though_its_relays_do_not_know() {
-    let [node, _relay, _standby, replica] = &farm(&Authority::generate().unwrap());
+    let [node, _relay, _standby, replica] = &farm(&Authority::generate().unwrap()).await;
     let (_sender, mut receiver) = node.network.open::<Double>(replica.address).await.unwrap();
     replica.revoke("node");
     assert_eq!(receiver.recv().await, None);
@@ -120,7 +126,7 @@ async fn a_replica_refuses_a_revoked_node_though_its_relays_do_not_know() {
 
 #[tokio::test]
 async fn a_node_leaves_a_revoked_replica_though_its_relays_do_not_know() {
-    let [node, _relay, _standby, replica] = &farm(&Authority::generate().unwrap());
+    let [node, _relay, _standby, replica] = &farm(&Authority::generate().unwrap()).await;
     let (_sender, mut receiver) = node.network.open::<Double>(replica.address).await.unwrap();
     node.revoke("replica");
     assert_eq!(receiver.recv().await, None);
@@ -129,24 +135,15 @@ async fn a_node_leaves_a_revoked_replica_though_its_relays_do_not_know() {
 
 #[tokio::test]
 async fn a_revoked_relay_is_gone_round_and_its_nodes_are_not_taken_for_revoked() {
-    let [node, _relay, _standby, replica] = &farm(&Authority::generate().unwrap());
+    let [node, _relay, _standby, replica] = &farm(&Authority::generate().unwrap()).await;
     replica.revoke("relay");
     assert_eq!(node.name_at(replica).await.unwrap(), "node");
 }
 
 #[tokio::test]
-async fn a_relay_serves_only_nodes_and_leads_only_to_replicas() {
+async fn a_relay_leads_only_to_replicas() {
     let authority = Authority::generate().unwrap();
-    let nodes = farm(&authority);
-    let [node, _relay, _standby, replica] = &nodes;
+    let [node, _relay, _standby, _replica] = &farm(&authority).await;
     let other = Node::start(authority.issue("other", Role::Node).unwrap());
     assert!(matches!(node.name_at(&other).await, Err(NetError::Unreachable(_))));
-
-    let operator = authority.issue("ada", Role::Operator).unwrap();
-    let by_herself = Node::start(operator.clone());
-    enlist(&by_herself, &nodes);
-    assert_eq!(by_herself.name_at(replica).await, Err(NetError::Denied("relays".into())));
-    let by_a_node = Node::proving(node.credential.clone(), Arc::new(operator));
-    enlist(&by_a_node, &nodes);
-    assert_eq!(by_a_node.name_at(replica).await, Err(NetError::Denied("relays".into())));
 }

@@ -1,11 +1,11 @@
 //! How a large cluster's nodes learn which of them are [relays](kiln_net::Relays), and which have replicas.
 //!
 //! Each shard's leader issues a *bulletin* with its replicas, and shard 0's has the relays too. A node gets
-//! them in its sessions, or from a contact as it starts. A cluster with no relays has no bulletins.
+//! them in its sessions. A cluster with no relays has no bulletins.
 
 use std::{collections::BTreeSet, net::SocketAddr, sync::Arc};
 
-use kiln_net::{Access, Call, Lane, Prover, Relays, Router};
+use kiln_net::{Prover, Relays};
 use kiln_types::ShardId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -39,17 +39,6 @@ pub struct Relay {
     pub rack: u16,
 }
 
-/// Asks any node for the latest bulletins that it has.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct GetBulletins;
-
-impl Call for GetBulletins {
-    const METHOD: &'static str = "leaders.bulletins";
-    const LANE: Lane = Lane::Control;
-    const ACCESS: Access = Access::Node;
-    type Reply = Vec<Arc<Bulletin>>;
-}
-
 /// A node's part in all this.
 pub(crate) struct Relaying {
     pub relays: Relays,
@@ -80,6 +69,14 @@ impl Leaders {
     /// The same, whether or not they do.
     pub fn relays(&self) -> Option<&Relays> {
         self.relaying.as_ref().map(|it| &it.relays)
+    }
+
+    /// See [`Relays::until_outdated`].
+    pub async fn until_outdated(&self, replica: SocketAddr, is_relayed: bool) {
+        match self.relays() {
+            Some(relays) => relays.until_outdated(replica, is_relayed).await,
+            None => std::future::pending().await,
+        }
     }
 
     /// See [`Relays::check_way_to`].
@@ -142,15 +139,6 @@ impl Leaders {
             }
         };
         relays.run(on_news).await;
-    }
-
-    pub(crate) fn serve_relays(&self, router: &mut Router) {
-        self.relays().into_iter().for_each(|relays| relays.serve(router));
-        let this = self.clone();
-        router.on_call(move |_, GetBulletins| {
-            let shards = ShardId::all(this.shard_count());
-            std::future::ready(Vec::from_iter(shards.filter_map(|shard| this.bulletin(shard))))
-        });
     }
 }
 

@@ -22,7 +22,7 @@ use tokio::{
 
 use crate::{
     JOIN_POLL, Join, ShardCall, Submit,
-    bulletin::{GetBulletins, Relaying},
+    bulletin::Relaying,
     detour::{Detour, may_forward},
     session::{PROBE_TIMEOUT, SUSPECT_AFTER},
 };
@@ -361,7 +361,7 @@ impl Leaders {
         self.network.serve_tunnels(router, move |to| {
             known.iter().any(|leader| leader.borrow().is_some_and(|it| it.address == to))
         });
-        self.serve_relays(router);
+        self.relays().into_iter().for_each(|relays| relays.serve(router));
         let this = self.clone();
         router.on_call(move |_, Announce { shard, leader }| {
             this.learn(shard, leader);
@@ -559,25 +559,13 @@ impl Leaders {
         now < first + SUSPECT_AFTER + self.search_gap()
     }
 
-    /// Asks `contact` who leads. A node asks for its bulletins too, so that it need not dial those leaders.
-    async fn ask_who_leads(&self, contact: SocketAddr) -> Result<Vec<Option<LeaderRef>>, NetError> {
-        let is_small = |it: &Arc<Backoff>| {
-            (1..=self.relay_above_nodes()).contains(&it.roster_size.load(Relaxed))
-        };
-        let bulletins = async {
-            if self.relaying.is_some() && !self.backoff.as_ref().is_some_and(is_small) {
-                let answer = self.network.call(contact, &GetBulletins).await;
-                answer.into_iter().flatten().for_each(|bulletin| self.post(bulletin));
-            }
-        };
-        futures::future::join(self.network.call(contact, &WhoLeads), bulletins).await.0
+    fn has_searched_within(&self, time: Duration) -> bool {
+        self.search.lock().last.is_some_and(|last| last.elapsed() < time)
     }
 
     /// Asks a few nodes who leads, unless someone else is asking or has just done so.
     async fn search(&self, at_most_every: Duration) {
-        if self.puts_search_off()
-            || self.search.lock().last.is_some_and(|last| last.elapsed() < at_most_every)
-        {
+        if self.puts_search_off() || self.has_searched_within(at_most_every) {
             return;
         }
         let Some(_turn) = self.searching.try_take(2 * SEARCH_TIMEOUT) else { return };
@@ -597,7 +585,9 @@ impl Leaders {
         let (firsts, rest): (Vec<&SocketAddr>, Vec<_>) =
             in_turn.partition(|it| machines.insert(it.ip()));
 
-        let ask = |&to| async move { (to, timeout(SEARCH_TIMEOUT, self.ask_who_leads(to)).await) };
+        let ask = |&to| async move {
+            (to, timeout(SEARCH_TIMEOUT, self.network.call(to, &WhoLeads)).await)
+        };
         let mut unasked = firsts.into_iter().chain(rest);
         let mut answers: FuturesUnordered<_> =
             unasked.by_ref().take(count).chain(&last_resort).map(ask).collect();

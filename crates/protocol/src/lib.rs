@@ -104,7 +104,6 @@ fn fuzz_protocol_wire() {
         call::<Gossip>(),
         call::<CatalogWrite>(),
         call::<CatalogRead>(),
-        call::<bulletin::GetBulletins>(),
         call::<LiveObjects>(),
         call::<Recompute>(),
         call::<ClaimKeys>(),

@@ -19,6 +19,7 @@ use crate::{
 
 /// Longer than a lease, and than any deadline of a leader's.
 const FAULT_LASTS: Duration = Duration::from_secs(20);
+const RELAYS_READY_AFTER: Duration = Duration::from_secs(4);
 
 /// Each is given a relay, and returns the nodes that may be lost for it.
 type Harm = fn(&mut SimCluster, &mut Rng, Machine) -> Result<Vec<Machine>, String>;
@@ -92,6 +93,7 @@ pub(crate) fn run_failed_relay(seed: u64) -> Result<Passed, String> {
     let mut cluster = farm(&mut rng);
     cluster.run_client("the cluster is bootstrapped", client::bootstrap)?;
     cluster.run_until("every shard is at full strength", SimCluster::is_healthy)?;
+    cluster.run_for(RELAYS_READY_AFTER);
     let (jobs_seed, jobs_end) = (rng.random(), now() + FAULT_LASTS);
     let jobs = cluster.start_client(move |client| client.run_jobs(jobs_seed, 2, jobs_end));
     cluster.run_for(Duration::from_millis(rng.random_range(5_000..9_000)));

@@ -34,7 +34,7 @@ use futures::{
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{
     runtime::Handle,
-    sync::{Notify, watch},
+    sync::{Notify, oneshot, watch},
     time::{Instant, sleep, timeout},
 };
 
@@ -57,6 +57,20 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 type PendingPass = Shared<BoxFuture<'static, Result<Arc<Pass>, NetError>>>;
 type OnNews = dyn Fn(&[u8]) + Send + Sync;
 
+/// How far a node has got with using relays. It joins its cluster without them, so that a farm which grows
+/// suddenly does not pile onto the few that it had.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    /// The cluster has none, or this node has a replica.
+    #[default]
+    Unwanted,
+    /// It waits for the list of them to stop changing.
+    Waiting,
+    /// It connects to its relays, and gets its passes.
+    Preparing,
+    InUse,
+}
+
 /// One node's use of relays, and its service as one. Clones share everything.
 #[derive(Clone)]
 pub struct Relays(Arc<RelaysInner>);
@@ -68,9 +82,9 @@ struct RelaysInner {
     address: SocketAddr,
     seed: u64,
     nonce_count: AtomicU64,
-    is_in_use: AtomicBool,
+    stage: watch::Sender<Stage>,
     is_relay: AtomicBool,
-    replicas: watch::Sender<BTreeSet<SocketAddr>>,
+    replicas: Mutex<BTreeSet<SocketAddr>>,
     ways: Mutex<Ways>,
     /// The trunks that this node has dialled.
     trunks: Mutex<BTreeMap<(SocketAddr, Class), Arc<Trunk>>>,
@@ -94,7 +108,7 @@ impl Relays {
             address,
             seed,
             nonce_count: Default::default(),
-            is_in_use: Default::default(),
+            stage: Default::default(),
             is_relay: Default::default(),
             replicas: Default::default(),
             ways: Default::default(),
@@ -112,16 +126,24 @@ impl Relays {
     pub fn set_plan(&self, ranking: Vec<SocketAddr>, replicas: BTreeSet<SocketAddr>) {
         let me = &self.0.address;
         // Replicas are few, and their calls to each other should not depend on any other node.
-        self.0.is_in_use.store(!ranking.is_empty() && !replicas.contains(me), Relaxed);
+        match ranking.is_empty() || replicas.contains(me) {
+            true => self.advance(|_| true, Stage::Unwanted),
+            false => self.advance(|it| it == Stage::Unwanted, Stage::Waiting),
+        }
         self.0.is_relay.store(ranking.contains(me), Relaxed);
         self.ways().rank(ranking);
-        self.0.replicas.send_replace(replicas);
+        *self.0.replicas.lock() = replicas;
         self.0.changed.notify_one();
     }
 
     /// Whether this node's calls and streams to replicas now go through relays.
     pub fn is_in_use(&self) -> bool {
-        self.0.is_in_use.load(Relaxed)
+        *self.0.stage.borrow() == Stage::InUse
+    }
+
+    fn advance(&self, is_from: impl Fn(Stage) -> bool, to: Stage) {
+        self.0.stage.send_if_modified(|it| is_from(*it) && std::mem::replace(it, to) != to);
+        self.0.changed.notify_one();
     }
 
     /// Returns when a stream to `replica` should be opened again, since it `is_relayed` and relays are no longer
@@ -143,7 +165,7 @@ impl Relays {
     }
 
     async fn until_use_changes(&self, was: bool) {
-        _ = self.0.replicas.subscribe().wait_for(|_| self.is_in_use() != was).await;
+        _ = self.0.stage.subscribe().wait_for(|&it| (it == Stage::InUse) != was).await;
     }
 
     /// Whether this node has a relay that seems to work, and so will be sent its news.
@@ -222,11 +244,13 @@ impl Relays {
             let pass = timeout(PASS_WITHIN, Pass::fetch(&*this.0.prover, circuit)).await;
             pass.unwrap_or(Err(NetError::Silent)).map(Arc::new)
         };
-        let (fetch, result) = fetch.remote_handle();
-        let pass = result.boxed().shared();
+        let (answer, result) = oneshot::channel();
+        let pass = result.map(|it| it.unwrap_or(Err(NetError::Closed))).boxed().shared();
         passes.insert(replica, pass.clone());
         drop(passes);
-        let task = futures::future::join(fetch, pass.clone()).map(drop).boxed();
+        // It is polled here too, so that its result can be peeked at.
+        let task =
+            futures::future::join(fetch.map(|it| answer.send(it)), pass.clone()).map(drop).boxed();
         self.0.network.transport.spawn(Lane::Bulk, Precedence::Node, task);
         pass
     }
@@ -262,7 +286,7 @@ impl Relays {
     }
 
     fn may_reach(&self, replica: SocketAddr) -> bool {
-        self.0.replicas.borrow().contains(&replica)
+        self.0.replicas.lock().contains(&replica)
     }
 
     fn ways(&self) -> MutexGuard<'_, Ways> {

@@ -118,3 +118,34 @@ fn keys(secret: &[u8; 32], nonces: [u128; 2]) -> [[u8; 32]; 2] {
 fn distrust(error: NetError) -> NetError {
     NetError::Untrusted(error.to_string())
 }
+
+#[tokio::test]
+async fn only_a_node_gets_a_pass_and_only_its_issuer_accepts_it() {
+    use std::sync::Arc;
+
+    use super::trunk::Trunk;
+
+    let authority = crate::Authority::generate().unwrap();
+    let [replica, other] = ["replica", "other"].map(|it| authority.issue(it, Role::Node).unwrap());
+    for role in [Role::Node, Role::Operator] {
+        let (trunks, (near, far)) = (<[Arc<Trunk>; 2]>::default(), tokio::io::duplex(1 << 16));
+        let [ours, theirs] = trunks.each_ref().map(|it| it.accept(1).unwrap());
+        let holder = authority.issue("holder", role).unwrap();
+        let shake =
+            futures::future::join(Pass::fetch(&holder, ours), Pass::issue(&replica, theirs));
+        let fetched = tokio::select! {
+            (fetched, _) = shake => fetched,
+            error = trunks[0].carry(Box::new(near), drop) => panic!("{error}"),
+            error = trunks[1].carry(Box::new(far), drop) => panic!("{error}"),
+        };
+        let name_at = |at| {
+            fetched.as_ref().map_err(NetError::clone)?.claim.examine(at).map(|it| it.0.holder.name)
+        };
+        match role {
+            Role::Node => {
+                assert!(name_at(&replica).unwrap() == "holder" && name_at(&other).is_err())
+            }
+            _ => assert_eq!(name_at(&replica), Err(NetError::Denied("relays".into()))),
+        }
+    }
+}

@@ -9,12 +9,15 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{Class, Relays, serve::Aim, ways::Field};
+use super::{Class, Relays, Stage, serve::Aim, ways::Field};
 use crate::{Lane, NetError};
 
 const TEND_EVERY: Duration = Duration::from_secs(2);
-/// Sessions get their passes first.
-const FETCH_PASSES_AFTER: Duration = Duration::from_secs(1);
+/// A farm that is growing fast gains relays every second.
+const STILL_FOR: Duration = Duration::from_secs(2);
+const MOST_WAIT_FOR_STILLNESS: Duration = Duration::from_secs(20);
+const SPREAD_PER_RELAY: Duration = Duration::from_millis(100);
+const MAX_SPREAD: Duration = Duration::from_secs(20);
 /// A replica that is slower than this does not hold up the others' passes.
 const HOLDS_UP_FOR: Duration = Duration::from_secs(2);
 const IDLE_PER_BUSY: u32 = 4;
@@ -30,7 +33,7 @@ impl Relays {
         let tend_trunks = async {
             loop {
                 self.tend_trunks();
-                let is_idle = self.0.trunks.lock().is_empty() && !self.is_in_use();
+                let is_idle = self.0.trunks.lock().is_empty() && !self.keeps_trunks();
                 tokio::select! {
                     biased;
                     () = self.0.changed.notified() => {}
@@ -38,38 +41,59 @@ impl Relays {
                 }
             }
         };
-        let tend_ways = async {
-            loop {
-                self.until_use_changes(false).await;
-                sleep(FETCH_PASSES_AFTER).await;
-                let replicas = self.0.replicas.borrow().clone();
-                for &replica in &replicas {
-                    let began = Instant::now();
-                    self.tend_way_to(replica).await;
-                    // None of this is urgent, so it gives way when the farm is slow.
-                    sleep(HOLDS_UP_FOR.min(began.elapsed() * IDLE_PER_BUSY)).await;
-                }
-                self.0
-                    .passes
-                    .lock()
-                    .retain(|it, pass| replicas.contains(it) || pass.peek().is_none());
-                // This node may have asked them who leads, before it knew of relays.
+        tokio::join!(biased; tend_trunks, self.tend_ways());
+    }
+
+    async fn tend_ways(&self) {
+        let mut stages = self.0.stage.subscribe();
+        while let Ok(stage) = stages.wait_for(|&it| it > Stage::Unwanted).await.map(|it| *it) {
+            if stage == Stage::Waiting {
+                self.wait_for_turn().await;
+                self.advance(|it| it == Stage::Waiting, Stage::Preparing);
+            }
+            let replicas = self.0.replicas.lock().clone();
+            for &replica in &replicas {
+                let began = Instant::now();
+                self.tend_way_to(replica).await;
+                // None of this is urgent, so it gives way when the farm is slow.
+                sleep(HOLDS_UP_FOR.min(began.elapsed() * IDLE_PER_BUSY)).await;
+            }
+            self.0.passes.lock().retain(|it, pass| replicas.contains(it) || pass.peek().is_none());
+            if 2 * replicas.iter().filter(|&&it| self.has_pass(it)).count() > replicas.len() {
+                self.advance(|it| it == Stage::Preparing, Stage::InUse);
+            }
+            sleep(TEND_EVERY).await;
+            if self.is_in_use() {
                 self.0
                     .network
                     .close_idle(|to, lane| lane == Lane::Control && replicas.contains(&to));
-                sleep(TEND_EVERY).await;
             }
-        };
-        tokio::join!(biased; tend_trunks, tend_ways);
+        }
+    }
+
+    /// Waits until the list of relays is still, and then for a random time, so that nodes come a few at once.
+    async fn wait_for_turn(&self) {
+        let began = Instant::now();
+        while !self.ways().has_been_still_for(STILL_FOR)
+            && began.elapsed() < MOST_WAIT_FOR_STILLNESS
+        {
+            sleep(STILL_FOR / 8).await;
+        }
+        let spread = SPREAD_PER_RELAY * self.ways().relay_count() as u32;
+        sleep(spread.min(MAX_SPREAD).mul_f64((self.0.seed % 1024) as f64 / 1024.0)).await;
+    }
+
+    fn keeps_trunks(&self) -> bool {
+        *self.0.stage.borrow() >= Stage::Preparing
     }
 
     fn tend_trunks(&self) {
         let mut wanted = BTreeSet::new();
-        let chosen = if self.is_in_use() { self.ways().chosen() } else { Vec::new() };
+        let chosen = if self.keeps_trunks() { self.ways().chosen() } else { Vec::new() };
         let others = Vec::from_iter(chosen.into_iter().filter(|&it| it != self.0.address));
         wanted.extend(others.iter().map(|&relay| (relay, Class::Urgent)));
         if self.0.is_relay.load(Relaxed) {
-            for &replica in self.0.replicas.borrow().iter() {
+            for &replica in self.0.replicas.lock().iter() {
                 wanted.extend(Class::ALL.map(|it| (replica, it)));
             }
         }
@@ -89,7 +113,7 @@ impl Relays {
 
     /// Gets a pass, and leaves a way that was only a stopgap or whose relay has been retired.
     async fn tend_way_to(&self, replica: SocketAddr) {
-        if !self.is_in_use() {
+        if !self.keeps_trunks() {
             return;
         }
         // No way but a preferred one is worth a handshake that may never be needed.

@@ -27,7 +27,7 @@ const URGENT_HEAD_START_TICKS: u32 = 2;
 const ALIVE_WITHIN_TICKS: u32 = 5;
 const RACE_TICKS: u32 = 50;
 /// A way that works is left only for one that answers within this.
-const PROMPT_TICKS: u32 = 3;
+const PROMPT_TICKS: u32 = 4;
 const MAX_WAYS_IN_RACE: usize = 6;
 /// A relay that was dead or silent comes last for this long.
 const SHUN_FOR: Duration = Duration::from_secs(30);
@@ -65,11 +65,18 @@ impl Ways {
         }
     }
 
+    pub fn relay_count(&self) -> usize {
+        self.ranking.len()
+    }
+
+    pub fn has_been_still_for(&self, time: Duration) -> bool {
+        self.ranked_at.is_some_and(|at| at.elapsed() >= time)
+    }
+
     /// Whether some circuits take a way that is no relay, or one that has not been preferred for `grace`.
     pub fn is_astray(&self, me: SocketAddr, goal: (SocketAddr, Class), grace: Duration) -> bool {
-        let is_settled = self.ranked_at.is_some_and(|at| at.elapsed() >= grace);
         let way = self.taken.get(&goal).filter(|way| !self.preferred(me, goal.0).contains(way));
-        way.is_some_and(|way| is_settled || !self.ranking.contains(way))
+        way.is_some_and(|way| self.has_been_still_for(grace) || !self.ranking.contains(way))
     }
 
     /// This node's relay and its standby.
@@ -149,8 +156,11 @@ impl Relays {
         let (mut entrants, mut running) = (Vec::<Entrant>::new(), FuturesUnordered::new());
         let mut tick = 0;
         let mut last_tick = if field == Field::Any { RACE_TICKS } else { PROMPT_TICKS };
-        let head_start =
-            if class == Class::Urgent { URGENT_HEAD_START_TICKS } else { HEAD_START_TICKS };
+        let head_start = if class == Class::Urgent || field == Field::PreferredOnly {
+            URGENT_HEAD_START_TICKS
+        } else {
+            HEAD_START_TICKS
+        };
         let mut best = Err(NetError::Silent);
         while tick < last_tick {
             let patience = self.ways().patience();

@@ -35,7 +35,7 @@ impl ReplicaDirectory {
     }
 
     async fn ask_leader(&self, shard: ShardId) -> Option<Vec<SocketAddr>> {
-        let mut hosts = match self.leaders.bulletin(shard) {
+        let mut hosts = match self.leaders.bulletin(shard).filter(|_| self.leaders.has_relays()) {
             Some(bulletin) => bulletin.replicas.clone(),
             None => {
                 let mut leaders = self.leaders.watch(shard);

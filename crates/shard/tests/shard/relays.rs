@@ -1,6 +1,7 @@
 //! A farm of hundreds of real workers, which reach their leader through relays.
 
 use std::{
+    collections::BTreeSet,
     net::SocketAddr,
     sync::{
         Arc,
@@ -72,15 +73,18 @@ impl Farm {
         self.observer.call(&GetRoster { shard: SHARD }).await.unwrap()
     }
 
-    /// For ten seconds no node is lost but `gone`, and those are within `limit`. The rest have sessions by then.
+    /// For ten seconds no node is lost but `gone`, and those are within `limit`. The rest have sessions by then,
+    /// but for a moment in which one moves to a new relay.
     async fn assert_only_lost(&self, gone: &[SocketAddr], limit: Duration) {
-        let began = Instant::now();
+        let (began, mut was_connected) = (Instant::now(), BTreeSet::new());
         while began.elapsed() < Duration::from_secs(10) {
             for node in self.roster().await.nodes {
                 let (is_late, is_up) = (began.elapsed() > limit, node.liveness == Liveness::Up);
+                let is_moving = was_connected.remove(&node.info.name);
+                was_connected.extend(node.connected.then(|| node.info.name.clone()));
                 let is_right = match gone.contains(&node.info.node.address) {
                     true => !is_up || !is_late,
-                    false => is_up && (node.connected || !is_late),
+                    false => is_up && (node.connected || is_moving || !is_late),
                 };
                 assert!(is_right, "{node:?} after {:?}", began.elapsed());
             }

@@ -57,9 +57,12 @@ pub(crate) async fn maintain(shared: Arc<WorkerShared>, shard: ShardId, runner: 
         if let Some(leader) = leader.filter(|it| lapsed.as_ref().is_none_or(|old| old.0 < it.term))
         {
             let kept = lapsed.take().map(|(_, it)| it).filter(|it| it.to == leader.address);
+            let is_relayed =
+                kept.as_ref().map_or(shared.leaders.relays_in_use().is_some(), |it| it.is_relayed);
             let ended = tokio::select! {
                 biased;
                 _ = known.changed() => None,
+                () = shared.leaders.until_outdated(leader.address, is_relayed) => None,
                 ended = serve(&shared, shard, leader, &mut route, kept, &runner) => Some(ended),
             };
             withdraw_offers(&shared, shard).await;
@@ -91,20 +94,12 @@ async fn serve(
         Some(kept) => kept,
         None => route.connect(&shared.leaders, shard, leader.address, precedence).await?,
     };
-    let is_relayed = connections.is_relayed;
-    let until_outdated = async {
-        match shared.leaders.relays() {
-            Some(relays) => relays.until_outdated(leader.address, is_relayed).await,
-            None => std::future::pending().await,
-        }
-    };
     let session = OpenSession::new(shared, shard, leader, &mut connections, route).await?;
     let term = session.term;
     tokio::select! {
         biased;
         lapsed = session.run(runner) => lapsed?,
         () = route.until_mended(&shared.leaders) => return Err(NetError::Closed),
-        () = until_outdated => return Err(NetError::Closed),
     }
     Ok((term, connections))
 }

@@ -100,9 +100,12 @@ impl FailureDetector {
 
     /// The node's connection has closed. Either its process has died, which the probe finds out at once,
     /// or it has tired of waiting for this leader, and is dialling again.
-    pub(super) fn on_hang_up(&self, io: &LeaderIo, sessions: &mut Sessions, node: NodeRef) {
+    pub(super) fn on_hang_up(&mut self, io: &LeaderIo, sessions: &mut Sessions, node: NodeRef) {
         self.excuse(sessions, [node.id].into_iter(), Instant::now());
-        probe(io, node, Instant::now());
+        match io.leaders.has_relays() {
+            true => self.second_opinion.on_hang_up(node),
+            false => probe(io, node, Instant::now()),
+        }
     }
 
     /// Keeps probing `nodes` and no others, for [`Self::is_out_of_reach`]. Call this on each tick.

@@ -4,7 +4,10 @@
 //! slow to, the leader calls a silent node itself before it gives up on it. One that answers gets more time,
 //! until its lease would end. The call also lets that node dial the leader, should no relay reach it.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
 
 use kiln_protocol::session::{PROBE_TIMEOUT, SUSPECT_AFTER};
 use kiln_types::{NodeId, NodeRef};
@@ -18,9 +21,15 @@ const CALL_BEFORE_DEADLINE: Duration = Duration::from_millis(1_250);
 /// Each costs a handshake. This is enough for all the nodes of a relay.
 const MAX_CALLS_AT_ONCE: usize = 256;
 
-/// When each node was last called, if that was recently.
+/// A node that has only changed its relay is back by then, and need not be called.
+const CALL_AFTER_HANG_UP: Duration = Duration::from_millis(400);
+
 #[derive(Default)]
-pub(super) struct SecondOpinion(BTreeMap<NodeId, Instant>);
+pub(super) struct SecondOpinion {
+    /// When each silent node was last called, if that was recently.
+    called: BTreeMap<NodeId, Instant>,
+    hung_up: VecDeque<(Instant, NodeRef)>,
+}
 
 impl SecondOpinion {
     pub(super) fn tick(
@@ -30,15 +39,26 @@ impl SecondOpinion {
         heard: &HeardUntil,
         now: Instant,
     ) {
-        self.0.retain(|_, at| now < *at + PROBE_TIMEOUT);
+        while let Some((_, node)) = self.hung_up.pop_front_if(|it| it.0 + CALL_AFTER_HANG_UP <= now)
+        {
+            if !sessions.is_connected(node.id) {
+                probe(io, node, now);
+            }
+        }
+        self.called.retain(|_, at| now < *at + PROBE_TIMEOUT);
         for contact in
             sessions.contacts().filter(|it| heard.is_due_within(it, CALL_BEFORE_DEADLINE))
         {
-            if self.0.len() < MAX_CALLS_AT_ONCE && !self.0.contains_key(&contact.node.id) {
-                self.0.insert(contact.node.id, now);
+            if self.called.len() < MAX_CALLS_AT_ONCE && !self.called.contains_key(&contact.node.id)
+            {
+                self.called.insert(contact.node.id, now);
                 probe(io, contact.node, now);
             }
         }
+    }
+
+    pub(super) fn on_hang_up(&mut self, node: NodeRef) {
+        self.hung_up.push_back((Instant::now(), node));
     }
 
     /// `node` has answered a call of the leader's.
