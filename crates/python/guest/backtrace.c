@@ -60,7 +60,8 @@ void note_backtrace(void) {
     add_name(code->co_name, 0);
     add_byte('\n');
   }
-  if (length == sent_length && !memcmp(text, sent, length)) return;
+  // The SDK's own coroutines have none of the user's frames. The last place that had is the best guess.
+  if (!length || (length == sent_length && !memcmp(text, sent, length))) return;
   memcpy(sent, text, sent_length = length);
   kiln_task_host_set_backtrace(&(module_list_u8_t){(uint8_t *)text, length});
 }

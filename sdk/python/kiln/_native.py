@@ -18,7 +18,7 @@ from . import _project, _values, _wire
 from ._calls import Call
 from ._commands import Output, command_call, ending_of, image_named
 from ._errors import TaskError
-from ._objects import Blob, File, Object, Tree, kind_of
+from ._objects import FOLDER, Blob, File, Object, Tree, entries_of, nested
 from ._tasks import NativeFunction
 
 # This puts only the SDK's folder on `sys.path`, and runs its `__main__.py`.
@@ -174,27 +174,29 @@ def batch_call(function: NativeFunction[Any], items: list[Item], is_strict: bool
 
 def read_results(function: NativeFunction[Any], items: list[Item], output: Output) -> None:
     out = output.files.find("out")
-    made = dict(out._entries()) if isinstance(out, Tree) else None
-    results = (made or {}).get("results")
-    if made is None or not isinstance(results, Blob):
+    made = dict(entries_of(out._id)) if isinstance(out, Tree) else None
+    if made is None or "results" not in made:
         # The runner makes `out` only once it has imported the task.
         kind = TaskError if made is None else Crash
         raise kind(function.name, "error", ending_of(output), [], items[0].name if len(items) == 1 else None)
     forward(output)
     place, hint = function.place("return"), function.hint_for_caller("return")
-    failure, outcomes = _wire.decode((results.read_bytes(), [], []))
+    failure, outcomes = _wire.decode((Blob._held(made["results"][1]).read_bytes(), [], []))
     if failure:
         raise TaskError(function.name, "error", failure[0], failure[1:])
-    for item, (lines, value, names) in zip(items, outcomes, strict=True):
+    for index, (item, (lines, value, names)) in enumerate(zip(items, outcomes, strict=True)):
         item.error = TaskError(function.name, "error", lines[0], lines[1:], item.name) if lines else None
-        if not lines:
-            objects = [kind_of(made[name]) for name in names]
+        if not lines and value is None:
+            item.result = Tree._unmade(nested((path, made[f"{index}.{n}"]) for n, path in enumerate(names)))
+        elif not lines:
+            objects = [(made[name][1], int(made[name][0] == FOLDER)) for name in names]
             item.result = _values.receive(place, _wire.decode((value, objects, [])), hint)
 
 
 def forward(output: Output) -> None:
     """Copies the start of what a batch printed to the caller's log."""
-    for stream in (output.stdout, output.stderr):
+    # A failed batch's standard error repeats the errors that the caller is given.
+    for stream in (output.stdout, output.stderr) if output.code == 0 else (output.stdout,):
         if text := stream.read_bytes(0, FORWARDED_BYTES):
             print(text.decode(errors="replace").rstrip("\n"), file=sys.stderr)
 

@@ -6,7 +6,7 @@ import fnmatch
 import os
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
-from typing import Any, NoReturn, Self
+from typing import TYPE_CHECKING, Any, NoReturn, Self
 
 from . import _host
 
@@ -16,6 +16,8 @@ STEP_BYTES = 4 << 20
 PAGE_LENGTH = 1024
 LARGEST = 2**64 - 1
 FILE, EXECUTABLE, FOLDER, SYMLINK = range(4)
+# A folder that the host has not been asked to make yet. Each name has a `_host.Content` or another of these.
+Folder = dict[str, Any]
 
 
 class Object:
@@ -121,23 +123,28 @@ class Symlink:
 class Tree(Object):
     """A stored folder. Looking into it needs `read`."""
 
-    __slots__ = ()
+    __slots__ = ("_folder",)
+    _folder: Folder
+
+    @classmethod
+    def _unmade(cls, folder: Folder) -> Tree:
+        """A tree that gets its id when that is first needed. Most outputs of `map` are only ever merged."""
+        tree = cls.__new__(cls)
+        tree._folder = folder
+        return tree
+
+    if not TYPE_CHECKING:
+
+        def __getattr__(self, name):
+            if name != "_id":
+                raise AttributeError(f"'Tree' object has no attribute {name!r}", name=name, obj=self)
+            self._id = make_folder(self._folder)
+            return self._id
 
     @classmethod
     def from_paths(cls, contents: Mapping[str, Content | File]) -> Tree:
         """Makes a tree, with the folders that the paths need. Needs `write`."""
-        top: dict[str, Any] = {}
-        for path, content in contents.items():
-            *folders, name = path.split("/")
-            folder = top
-            for it in folders:
-                folder = folder.setdefault(it, {})
-                if not isinstance(folder, dict):
-                    break
-            if not isinstance(folder, dict) or name in folder:
-                raise ValueError(f"of two paths in a tree, one is inside the other: see {path!r}")
-            folder[name] = to_host(content)
-        return cls._held(make_folder(top))
+        return cls._held(make_folder(nested((path, to_host(it)) for path, it in contents.items())))
 
     @classmethod
     def from_path(cls, path: str | os.PathLike[str]) -> Tree:
@@ -153,7 +160,7 @@ class Tree(Object):
                 raise it
             if not isinstance(it, Tree):
                 raise TypeError(f"`Tree.merge` takes trees, not {type(it).__name__}")
-        return cls._held(merged([it._id for it in trees], ""))
+        return cls._held(merged([getattr(it, "_folder", None) or it._id for it in trees], ""))
 
     async def get(self, path: str) -> Content | None:
         """What is at a path of names joined by `/`. It does not list the tree."""
@@ -231,11 +238,6 @@ def blob_of(content: Content | None) -> Blob | None:
     return content if isinstance(content, Blob) else None
 
 
-def kind_of(content: Content) -> tuple[_host.Id, int]:
-    """A file or a folder, as a row of a payload's table."""
-    return to_host(content)[1], isinstance(content, Tree)
-
-
 def entries_of(tree: _host.Id) -> list[tuple[str, _host.Content]]:
     page = _host.entries(tree, None)
     entries = list(page)
@@ -245,24 +247,41 @@ def entries_of(tree: _host.Id) -> list[tuple[str, _host.Content]]:
     return entries
 
 
-def merged(trees: list[_host.Id], prefix: str) -> _host.Id:
+def merged(trees: list[Any], prefix: str) -> _host.Id:
+    """Each of `trees` is an id or a `Folder`."""
     if len(trees) == 1:
-        return trees[0]
+        return make_folder(trees[0]) if isinstance(trees[0], dict) else trees[0]
     by_name: dict[str, list[_host.Content]] = {}
     for tree in trees:
-        for name, content in entries_of(tree):
-            by_name.setdefault(name, []).append(content)
+        for name, content in tree.items() if isinstance(tree, dict) else entries_of(tree):
+            by_name.setdefault(name, []).append((FOLDER, content) if isinstance(content, dict) else content)
     entries = []
-    for name, (first, *others) in by_name.items():
-        if first[0] == FOLDER and all(case == FOLDER for case, _ in others):
-            first = FOLDER, merged([it for _, it in (first, *others)], f"{prefix}{name}/")
-        elif any(from_host(it) != from_host(first) for it in others):
+    for name, contents in by_name.items():
+        first = contents[0]
+        if all(case == FOLDER for case, _ in contents):
+            first = FOLDER, merged([it for _, it in contents], f"{prefix}{name}/")
+        elif any(it[0] != first[0] or from_host(it) != from_host(first) for it in contents[1:]):
             raise ValueError(f"two of the trees to merge have different things at {prefix + name!r}")
         entries.append((name, first))
     return _host.make_tree(entries)
 
 
-def make_folder(folder: dict[str, Any]) -> _host.Id:
+def nested(contents: Iterable[tuple[str, _host.Content]]) -> Folder:
+    top: Folder = {}
+    for path, content in contents:
+        *folders, name = path.split("/")
+        folder = top
+        for it in folders:
+            folder = folder.setdefault(it, {})
+            if not isinstance(folder, dict):
+                break
+        if not isinstance(folder, dict) or name in folder:
+            raise ValueError(f"of two paths in a tree, one is inside the other: see {path!r}")
+        folder[name] = content
+    return top
+
+
+def make_folder(folder: Folder) -> _host.Id:
     return _host.make_tree(
         [(name, (FOLDER, make_folder(it)) if isinstance(it, dict) else it) for name, it in folder.items()]
     )

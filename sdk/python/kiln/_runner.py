@@ -18,6 +18,8 @@ from ._errors import report
 from ._objects import Object, Tree
 from ._tasks import NativeFunction
 
+MAX_LIFTED = 32
+
 
 def main() -> None:
     # A crash in a package then shows the Python lines that led to it.
@@ -42,11 +44,17 @@ def run_batch(request: bytes, root: str) -> int:
         assert isinstance(function, NativeFunction)
         outcomes = [run_item(function, index, plain, root) for index, plain in enumerate(items)]
     Path(f"{root}/out/results").write_bytes(_wire.encode([failure, outcomes])[0])
-    return int(bool(failure or is_strict and any(lines for lines, *_ in outcomes)))
+    errors = [failure] if failure else [lines for lines, *_ in outcomes if lines and is_strict]
+    for lines in errors:
+        print(*lines, sep="\n    at ", file=sys.stderr)
+    return int(bool(errors))
 
 
 def run_item(function: NativeFunction[Any], index: int, plain: list[Any], root: str) -> list[Any]:
-    """Gives the lines of its error, or else its encoded result and the names of the objects in that."""
+    """Gives the lines of its error, or else its encoded result and the names of the objects in that.
+
+    If its result is a folder whose files were lifted, it gives their paths and no value.
+    """
     folder, out = f"{root}/in/{index}", f"{root}/out/{index}"
     try:
         mounted = _wire.mounted_in(plain)
@@ -80,13 +88,32 @@ def remove_if_empty(out: str, folders: set[str]) -> None:
                 path = os.path.dirname(path)
 
 
-def store(function: NativeFunction[Any], result: Any, out: str) -> tuple[bytes, list[str]]:
+def lift_files(out: str) -> list[str]:
+    """Moves a few files up beside their folder, so that the caller lists one folder for the whole batch."""
+    levels = list(os.walk(out, topdown=False))
+    files = sorted(f"{folder}/{name}" for folder, _, names in levels for name in names)
+    has_other = any(
+        not folders + names or any(os.path.islink(f"{top}/{it}") for it in folders) for top, folders, names in levels
+    )
+    # A name that is not UTF-8 is left for the sandbox to refuse.
+    if has_other or len(files) > MAX_LIFTED or not all(it.isprintable() for it in files):
+        return []
+    for number, file in enumerate(files):
+        os.rename(file, f"{out}.{number}")
+    for folder, *_ in levels:
+        os.rmdir(folder)
+    return [it.removeprefix(out + "/") for it in files]
+
+
+def store(function: NativeFunction[Any], result: Any, out: str) -> tuple[bytes | None, list[str]]:
     if function.gives_out:
         if result is not None:
             raise TypeError(
                 f"`{function.name}` returned a value, and its callers get its `kiln.Out` folder; to give them both, "
                 "add a type hint such as `-> tuple[int, kiln.Tree]`, and return `kiln.Tree.from_path(out)` too"
             )
+        if paths := lift_files(out):
+            return None, paths
         return _wire.encode(Tree._held(out))[0], [os.path.basename(out)]
     plain = _values.send(function.place("return"), result, function.hint("return"))
     value, ids, _ = _wire.encode(plain)

@@ -42,6 +42,15 @@ def square(n: int) -> int:
     return len(b"x" * (1 << 30)) if n < 0 else n * n
 
 
+@kiln.task(image="plain")
+def litter(count: int, out: kiln.Out) -> None:
+    """Makes that many files, or else an empty folder."""
+    (out / "sub").mkdir()
+    for n in range(count):
+        (out / f"sub/{n}").write_text(str(n))
+        (out / f"sub/{n}").chmod(0o755)
+
+
 @kiln.task(image="nowhere")
 def lost() -> int:
     return 0

@@ -27,6 +27,9 @@ async def values() -> list[str]:
     assert (found.sizes, await found.copy.read()) == ((1, 3), b"abcabc")
     assert await (await found.notes.file("sum")).read() == b"9"
     assert await leaves.square.map([3, 3, 4] * 3) == [9, 9, 16] * 3 and await leaves.square.map([]) == []
+    empty, few, many = await leaves.litter.map([0, 2, 40])
+    assert await (await empty.get("sub")).entries() == {} and kiln.Tree.merge([few, empty, many]) == many
+    assert few == kiln.Tree.from_paths({f"sub/{n}": kiln.Executable(kiln.Blob.from_bytes(b"%d" % n)) for n in (0, 1)})
     return found.names
 
 
