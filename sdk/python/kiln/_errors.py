@@ -9,7 +9,9 @@ class TaskError(Exception):
     """A task failed, was cancelled or was refused."""
 
     def __init__(self, task: str, code: str, message: str, backtrace: list[str], item: str | None = None) -> None:
-        super().__init__(f"`{task}` failed{'' if item is None else f' on {item}'}: {message}")
+        # A client calls a native task through another of the same name.
+        is_named = message.startswith(f"`{task}` failed")
+        super().__init__(message if is_named else f"`{task}` failed{'' if item is None else f' on {item}'}: {message}")
         self.code = code
         """Why, as a word that does not change, such as `error`, `cancelled` or `time_limit`."""
         self.message = message
