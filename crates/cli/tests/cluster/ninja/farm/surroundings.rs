@@ -6,10 +6,12 @@ use super::{RULES, Site, build, remove, site, tally};
 use crate::{harness::Running, observation::await_records};
 
 /// Builds with a variable that is not sent.
-fn build_with_variable(site: &Site) -> [u64; 3] {
+fn build_with_variable(site: &Site, target: &str) -> [u64; 3] {
     let folder = site.path("build");
-    let args = ["ninja", "--json", "--remote", "do", "--image", &site.image, "-C", &folder];
+    let args = ["ninja", "--json", "--remote", "do", "--image", &site.image, "-C", &folder, target];
     let mut command = site.cluster.command(&args);
+    // A program's bytes may have so short a name by chance.
+    std::env::vars_os().filter(|it| it.0.len() < 4).for_each(|it| _ = command.env_remove(it.0));
     tally(&Running::start(site.surround(&mut command).env("GAME_MODE", "release")).ok())
 }
 
@@ -24,7 +26,7 @@ fn a_step_that_computes_a_variables_name_or_lists_them_runs_here() {
         (r#"p=GAME; sh -c "echo \$${p}_MODE""#, [0, 0, 1]),
     ] {
         site.write("src/script", script);
-        assert_eq!(build_with_variable(&site), expected, "{script}");
+        assert_eq!(build_with_variable(&site, "out"), expected, "{script}");
         assert_eq!(site.read("build/out"), "release\n");
         remove(&site, "build/out");
     }
@@ -69,7 +71,7 @@ fn a_named_step_has_the_users_ids_and_processors_and_runs_here_if_it_reads_about
         "build ids: do ../src/asks\n  line = ../src/asks >ids\n\
         build cpus: do\n  line = cat /proc/cpuinfo >cpus",
     );
-    assert_eq!([build(&site, &["ids"]), build(&site, &["cpus"])], [[1, 0, 0], [0, 0, 1]]);
+    assert_eq!(["ids", "cpus"].map(|it| build_with_variable(&site, it)), [[1, 0, 0], [0, 0, 1]]);
     assert_eq!(site.read("build/ids"), site.run(&site.path("src/asks"), &[]).1);
 }
 
