@@ -30,13 +30,19 @@ All were fixed, but the last came back once such a step's result could come from
 
 ## The toolchain cases
 
-`testing/toolchain_cases.py` has 56 small projects. With a capture of the machine it took ten minutes at a load of 180, so CI does not run it. Every comparison of files, exit codes and output stayed. These expectations changed:
+`testing/toolchain_cases.py` began with 56 small projects. With a capture of the machine it took ten minutes at a load of 180. Builds now send only the tools that they need, and CI runs the 20 cases that need only GCC. Every comparison of files, exit codes and output stayed. These expectations changed:
 
 - Kiln is given `--strategy remote`. An edit that Ninja cannot see now has the log removed for both tools.
 - In 25 more cases a step may run here. It reads a file that is not on the allow-list, writes one that is no usual side file, asks for the date, or does more than compile.
 - Four of those no longer expect a new build folder to reuse everything: both `precompiled-header-reused` cases, `cross-sysroot-with-links-and-scripts` and `ccache-under-the-compilers-name`. That is a loss of speed, and is still open.
 
-In the last run 54 of 56 held, in 90 s on a quieter machine. `linker-depfile` left Ninja 1.11 one step to run again, as above. In `depfile-that-gcc-appends-to` a compile fell back. Neither left a wrong file.
+Three more were added, for nasm and for a bare `gcc` that leads to ccache. These steps fell back at first, though none left a wrong file:
+
+| Case | Cause | Fix |
+|---|---|---|
+| `depfile-that-gcc-appends-to` | A compile that appends to one file was taken to append to all, so its old object had to be sent. | An object is always replaced. |
+| `split-dwarf-and-dwp`, `incremental-link` | gold lists `/usr/lib`, which is too large to send. | A name that it was not shown counts only if it could have stood for a file that it read. Counting every folder too, for clang's sake, failed on `/usr/lib/environment.d`. |
+| `nasm-source` | nasm asks for the date as it starts. | That counts only if a source has one of its macros for the date, or the object is not ELF. |
 
 ## Scripts of earlier bugs
 
@@ -44,7 +50,7 @@ The 45 scripts about builds ran as they are, and 43 of them again with `--strate
 
 | Script | Fate | Why |
 |---|---|---|
-| `change-by-another-target-is-never-noticed`, `k13-sdk-swapped-during-a-build-leaves-a-stale-output` | Retired | The input is undeclared, so Ninja is stale too. |
+| `change-by-another-target-is-never-noticed`, `k13-sdk-swapped-during-a-build-leaves-a-stale-output` | Retired | The input is undeclared, so Ninja is stale too. The second holds if the timing allows. |
 | `k12-steps-with-patterns-run-in-the-wrong-order` | Retired | The build file lacks the edge. |
 | `project-in-tmp-reruns-reusable-steps` | Retired | Its steps are `cat`, which now runs here. Even with `--remote` they ran again. The files are right. |
 | `file-deleted-during-a-build-comes-back`, `failed-steps-log-is-gone-after-a-day` | Given `--strategy remote --remote '*'` | They wait for a job, and otherwise there is none. |

@@ -26,3 +26,8 @@ The made-up files of `/proc` cannot be made true, so a look at one is recorded a
 `__has_include` found nothing in `/dev/shm`, because that was a compile's `TMPDIR`, where lookups are not recorded so that random names spoil no reuse. Its temporary files now have a folder that no machine has, and `/dev/shm` is recorded like any other.
 
 `#pragma GCC dependency` compares two times with `stat`, which a compiler calls on every header. So the project's sources are searched for it, once in each build.
+
+## A step that would start too late
+
+A `--remote` step fails, and does not fall back, if running it here would undo what the user has done since it was sent. Deleting that exception was weighed, since Ninja too may start a ready step at any time.
+It stays: the user has seen the step begin, and without it two scripts of earlier bugs lose a file again. Its message names the file, and says to build again.

@@ -56,6 +56,8 @@ pub fn test() -> Result {
     failures.extend(nextest::test("parts", without_what_needs_root()).err());
     failures.extend(nextest::test("cluster", without_what_needs_root()).err());
     failures.extend(in_turn([script("tools/test_carry.py")]));
+    let toolchain_cases = || run_aside(script("testing/toolchain_cases.py").arg("--gcc"));
+    failures.extend(is_root().then(toolchain_cases).and_then(Result::err));
     failures.extend(fault_tests(&apart));
     failures.extend(is_root().then(known_bugs).and_then(Result::err));
     say_what_needed_root();
