@@ -38,3 +38,31 @@ A leader also calls a silent node itself before it gives up on it, so no timing 
 
 Shard 0's leader picks one for each 128 nodes, and keeps them while they are fit. Each node ranks them by rendezvous hashing, so nobody assigns nodes, and a node needs no leader to move on to the next.
 The news of a new leader travels on the same connections: from its process to each relay, and from there to the nodes.
+
+## The first version could not start a farm
+
+It passed the simulation at once: 360 seeds of aimed faults and 200 of random ones. But with stand-ins, a new farm of 600 was not ready in 45 s on a busy machine, against 9.8 s without relays. On a quiet one, 6,000 were not ready in 90 s, against 18 s.
+The simulation has no cost for a handshake, so it cannot show this.
+
+| Cause | Fix |
+|---|---|
+| The first list has three relays, since it counts only the nodes that have joined. The rest fetched it from a contact, piled onto those three, and so could not join. | Nodes get the list only in a session. They join directly, and move once the list is still and their relay is prompt. The call that fetched it is gone. |
+| Where everybody is slow, every relay seems dead. Nodes went down the whole list and then to the replicas, with handshakes at each step. | Patience doubles with each two silent relays. Having shunned them all is no longer a reason to dial a replica. |
+| A node that had reached a replica directly moved back to any relay that answered within 5 s, and stalled again. | It moves only for an answer within 0.4 s. |
+| A trunk that was still being dialled counted as silent, and was dialled a second time. | Only an open trunk is watched. |
+| A session that moves hangs up, and a leader probed each node that hung up, with a handshake. | It waits 0.4 s for the node to be back. A killed node is found that much later in a large farm. |
+
+The middle three alone brought the 600 to ready in 2.5 s (one run, on the busy machine).
+
+**The wrong guess** was that relays should carry a farm's start too. A start is where they are weakest, since the list lags behind the farm and every pass is still to be made.
+
+## What was deleted, and what was not
+
+Relays replaced the probes through peers, the announcements that nodes passed on, and the relaying of catalog calls and of lists of replicas.
+One case is slower for it. In a large farm that does not use its relays yet, a node that was paused during a failover is given up only once most others have returned, and not within 3 s.
+
+| Kept | Why |
+|---|---|
+| Detours and tunnels (`protocol/detour.rs`, `net/tunnel.rs`, `net/forward.rs`) | They serve small clusters, which have no relays. A node that uses relays never takes one. Circuits could carry them too, which would remove the list of calls that may be forwarded. |
+| Lines, notices, the reserve of descriptors, and slack | A farm still starts with direct connections, and a relay is flooded when its neighbour dies. |
+| The reuse store's batching of writes (`kv/host/relay.rs`) | It merges many nodes' writes, which a circuit does not. |
