@@ -6,7 +6,7 @@
     strike.py kill all --cluster PLAN --data DATA      on a rack's machines, or a pool's
     strike.py pause plain --count 2 --cluster PLAN --data DATA --after-s 5 --pause-s 30
 
-`job-leader` leads the large job's shard, and a `plain` node has no replica. It prints whom it struck, and when.
+`job-leader` leads the large job's shard, and a `plain` node has no replica and is no relay. It prints whom it struck, and when.
 """
 
 import argparse
@@ -52,17 +52,19 @@ def draining_follower(args: argparse.Namespace, shard: Any, record: dict[str, An
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("fault", choices=("kill", "pause"))
-    parser.add_argument("victim", choices=("job-leader", "plain", "all"))
+    parser.add_argument("victim", choices=("job-leader", "plain", "relay", "all"))
     machine.add_arguments(parser)
-    parser.add_argument("--count", type=int, default=1, help="how many plain nodes of this machine")
+    parser.add_argument("--count", type=int, default=1, help="how many plain nodes or relays of this machine")
     parser.add_argument("--after-s", type=float, default=5, help="from the job's submit to the fault")
     parser.add_argument("--drain", action="store_true", help="first begins to drain a follower of the job's shard")
     parser.add_argument("--pause-s", type=float, default=30)
     parser.add_argument("--timeout-s", type=float, default=300, help="for the job to begin")
     args = parser.parse_args()
-    shards, pids = machine.kiln(args, "status")["shards"], machine.pids(args)
+    status, pids = machine.kiln(args, "status"), machine.pids(args)
+    shards, relays = status["shards"], {node["name"] for node in status["nodes"] if node["relay"]}
     hosts = {replica["node"] for shard in shards for replica in shard["replicas"]}
-    names = list(pids) if args.victim == "all" else [name for name in pids if name not in hosts][: args.count]
+    fit = relays if args.victim == "relay" else pids.keys() - hosts - relays
+    names = list(pids) if args.victim == "all" else [name for name in pids if name in fit][: args.count]
     if args.victim == "job-leader":
         names = [shard["leader"] for shard in shards if shard["leader"] in pids]
     if not names:
