@@ -173,6 +173,7 @@ impl Client {
             let result = Box::pin(async {
                 let mut request = job.request(id);
                 request.waited = began.elapsed();
+                request.credential_expires_unix_s = Some(self.credential.identity().expires_s);
                 for object in &named {
                     let same =
                         request.args.objects.iter_mut().filter(|it| it.handle == object.handle);

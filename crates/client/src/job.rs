@@ -79,6 +79,7 @@ impl JobRequest {
             reuse,
             options,
             waited,
+            credential_expires_unix_s: None,
         }
     }
 }

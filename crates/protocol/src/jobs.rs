@@ -41,6 +41,8 @@ pub struct Submit {
     pub options: JobOptions,
     /// How long the client has been trying. Under overload, a new submit may pass one that has waited long.
     pub waited: Duration,
+    /// When the caller's credential expires, by their own word. Only the metrics use it.
+    pub credential_expires_unix_s: Option<u64>,
 }
 shard_call!(Submit, "job.submit", Anyone, Result<JobId, SubmitError>, |this, n| this.job.shard(n));
 

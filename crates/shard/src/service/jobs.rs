@@ -48,6 +48,9 @@ pub(super) async fn submit(
     if let Err(error) = submit.options.check() {
         return Ok(Err(error.into()));
     }
+    if let Some(expiry) = submit.credential_expires_unix_s.filter(|_| peer.role != Role::Node) {
+        inbox.credential_expiries.lock().insert(peer.name.as_str().into(), expiry);
+    }
     let id = submit.job;
     let key = submit.key.as_deref().map(|key| JobKey::new(&user, key));
     let applicant = Applicant { user: user.clone(), job: id, key, waited: submit.waited };

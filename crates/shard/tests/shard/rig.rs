@@ -64,6 +64,7 @@ pub fn submit(job: u8, entrypoint: &str) -> Submit {
         reuse: true,
         waited: Duration::ZERO,
         options: Default::default(),
+        credential_expires_unix_s: None,
     }
 }
 

@@ -66,6 +66,7 @@ fn random_submit(rng: &mut Rng) -> Submit {
         reuse: rng.random_bool(0.8),
         waited: Default::default(),
         options: Default::default(),
+        credential_expires_unix_s: None,
     }
 }
 

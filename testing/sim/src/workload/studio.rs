@@ -73,6 +73,7 @@ impl SimClient {
 /// The plan's height is the number of children.
 fn job(rng: &mut Rng, user: String, entrypoint: &str, child_count: u8) -> Submit {
     Submit {
+        credential_expires_unix_s: None,
         job: JobId(rng.random()),
         key: None,
         user: Some(user),

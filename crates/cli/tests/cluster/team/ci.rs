@@ -28,9 +28,9 @@ fn each_way_to_end_has_its_own_exit_code_and_is_counted() {
         assert_eq!(sum(&format!("kiln_user_jobs_total{{user=\"ci\",outcome=\"{outcome}\"")), 1);
     }
     assert_eq!(sum("kiln_user_quota_bytes{user=\"ci\"}"), 1_000_000_000);
-    let users = sum("kiln_user_credential_expiry_timestamp_seconds{user=\"operator\"}");
+    let users = sum("kiln_user_credential_expiry_timestamp_seconds{user=\"ci\"}");
     let nodes = sum("kiln_node_credential_expiry_timestamp_seconds{node=\"n0\"}");
-    assert!(0 < users && 0 < nodes, "{page}");
+    assert!(0 < users && users < nodes, "{page}");
     let eves = User::add(&cluster, "eve").kiln("metrics").finish().1;
     assert!(!eves.contains("\"ci\""), "{eves}");
 
