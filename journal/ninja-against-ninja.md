@@ -63,3 +63,16 @@ These were deleted from `testing/known-bugs/`, after a last run in which none sh
 | The ten `recheck-*` | They need a rebuild that Ninja would not do. |
 | `leftover-scratch-file-sends-a-generator-home` | It expects a script on the farm by default. |
 | `ctrl-c-kills-a-wrapped-step-as-it-tidies`, `ctrl-c-waits-for-a-job-in-another-group`, `ctrl-c-waits-for-a-background-job`, `download-with-backoff-stalls-the-build`, `distant-build-folders-refuse-a-shared-generated-file` | They hold. |
+
+## Three real projects
+
+Debian 12's sources, configured as in `bench/real_projects.sh`, were built cold by Ninja and then on a new local cluster of one node.
+
+| Project | Steps | On the farm | Fell back | Files that differ from Ninja's |
+|---|---|---|---|---|
+| GLib 2.74 | 1,321 | 1,285 | 0 | 0 of 1,330 |
+| OpenTTD 13 | 767 | 404 | 3, not traced | 0 of 1,578 |
+| LLVM 15's `llvm-as`, unoptimised | 810 | 767 | 0 | 0 of 831 |
+
+The machine's load was from 100 to 600 and Kiln was unoptimised, so the times say nothing, and they have not been compared with a5f5ea1a's.
+In an earlier try at a load of 1,200, a store did not answer an upload. The build gave up on the farm, ran its last 705 steps here, and left the same files.
