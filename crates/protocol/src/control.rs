@@ -82,6 +82,9 @@ pub enum ControlOrder {
     /// The shard has no use for the rest of the room that it was offered, nor for more until it bids
     /// again. `starts_promised` counts this session's starts, with those that have yet to commit.
     Decline { starts_promised: u64 },
+    /// The data connection has had something to move since the last renewal, and has not. If it goes through a
+    /// relay, the node should find out whether another does better.
+    CheckWay,
     /// The session's last order here. See [`Order::Lapsed`](crate::session::Order::Lapsed).
     Lapsed,
 }

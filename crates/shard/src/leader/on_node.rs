@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use kiln_ledger::LedgerCommand;
 use kiln_protocol::{
     Liveness,
-    control::ControlRequest,
+    control::{ControlOrder, ControlRequest},
     session::{Hello, LoadReport, NodeRequest, Order, SessionId},
     trust::REGISTRY_SHARD,
 };
@@ -228,7 +228,10 @@ impl Leader {
                 ControlRequest::Renew { sent, frames, received_bytes } => {
                     let channels = self.sessions.channels(node, session);
                     let flow = channels.map_or(Flow::Moving, |it| it.flow(frames, received_bytes));
-                    if flow != Flow::Moving {
+                    if flow != Flow::Moving && self.io.leaders.has_relays() {
+                        self.sessions.order_control(node, ControlOrder::CheckWay);
+                    }
+                    if matches!(flow, Flow::Stalled | Flow::Stuck) {
                         let stall = Stall { node, is_stuck: flow == Flow::Stuck };
                         self.tell_scheduler(state, SchedulerEvent::SessionStalled(stall));
                     }

@@ -60,6 +60,10 @@ impl<'a> ControlChannel<'a> {
                 ControlOrder::Confirm(number) => {
                     self.unsent.push(ControlRequest::Confirmed(number))
                 }
+                ControlOrder::CheckWay => {
+                    let leader = *shared.leaders.watch(shard).borrow();
+                    leader.into_iter().for_each(|it| shared.leaders.check_way_to(it.address));
+                }
                 ControlOrder::Lapsed => self.has_lapsed = true,
                 ControlOrder::ShareRank(..)
                 | ControlOrder::Bid(_)
@@ -75,7 +79,7 @@ impl<'a> ControlChannel<'a> {
                 ControlOrder::Grant { window_halvings, .. } => {
                     state.outbox(shard).set_window_halvings(window_halvings)
                 }
-                ControlOrder::Confirm(_) | ControlOrder::Lapsed => {}
+                ControlOrder::Confirm(_) | ControlOrder::CheckWay | ControlOrder::Lapsed => {}
                 ControlOrder::Stop { attempt, .. } => state.stop(attempt),
                 ControlOrder::ShareRank(job, rank) => state.slots.set_share_rank(job, rank),
                 ControlOrder::Bid(bid) => {

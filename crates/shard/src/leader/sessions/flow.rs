@@ -21,6 +21,8 @@ const LONGEST_GAP: Duration = RENEW_EVERY.saturating_mul(2);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Flow {
     Moving,
+    /// It has bytes to move, and has moved none since the last renewal. They may only just have been sent.
+    Still,
     /// It has had bytes to move for some seconds, and has moved none.
     Stalled,
     /// That has lasted for so long that the connection has failed.
@@ -69,7 +71,8 @@ impl FlowMeter {
         match inbound.max(outbound) {
             still_for if still_for > STUCK_AFTER => Flow::Stuck,
             still_for if still_for > STALLED_AFTER => Flow::Stalled,
-            _ => Flow::Moving,
+            Duration::ZERO => Flow::Moving,
+            _ => Flow::Still,
         }
     }
 }
