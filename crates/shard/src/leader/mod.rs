@@ -247,7 +247,9 @@ impl Leader {
         match work {
             Finished::NodeProbe { node, began, result } => {
                 self.detector.on_node_probed(&self.io, &mut self.sessions, node, began, result);
-                if result == ProbeResult::Refused && !self.sessions.is_connected(node.id) {
+                if result == ProbeResult::Refused
+                    && self.detector.is_absent(&self.sessions, node.id)
+                {
                     self.suspect(state, node, Liveness::Crashed);
                 }
             }

@@ -46,12 +46,15 @@ const FRAME_BURST: u32 = 6;
 /// A grant that takes longer than this may be held up by a relay. It is a few of the leader's ticks, and
 /// leaves time to open a session through another before the leader would give up.
 const GRANT_IS_LATE_AFTER: Duration = Duration::from_millis(400);
+/// A session through a relay is opened again at once, but only twice in a row, or once in this time.
+const QUICK_TRY_GAP: Duration = Duration::from_secs(1);
 
 /// Keeps a session open with whoever leads `shard`, for ever.
 pub(crate) async fn maintain(shared: Arc<WorkerShared>, shard: ShardId, runner: Arc<dyn Runner>) {
     let (mut known, mut route) = (shared.leaders.watch(shard), Route::default());
     // The term that has ended, and the connections that its leader has left open.
     let mut lapsed: Option<(u64, Connections)> = None;
+    let mut quick_tries_end = Instant::now();
     loop {
         let leader = *known.borrow_and_update();
         if let Some(leader) = leader.filter(|it| lapsed.as_ref().is_none_or(|old| old.0 < it.term))
@@ -69,6 +72,13 @@ pub(crate) async fn maintain(shared: Arc<WorkerShared>, shard: ShardId, runner: 
             match ended {
                 None => continue,
                 Some(Ok(left_open)) => lapsed = Some(left_open),
+                // A change of relay breaks the session's two circuits, one after the other.
+                Some(Err(NetError::Closed))
+                    if is_relayed && quick_tries_end <= Instant::now() + QUICK_TRY_GAP =>
+                {
+                    quick_tries_end = quick_tries_end.max(Instant::now()) + QUICK_TRY_GAP;
+                    continue;
+                }
                 Some(Err(error)) => tracing::debug!(%shard, %error, "session ended"),
             }
         }

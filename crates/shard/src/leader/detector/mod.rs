@@ -138,6 +138,11 @@ impl FailureDetector {
         self.watchlist.on_probed(node, began, result);
     }
 
+    /// Whether nothing shows that the node is alive. A relay that is paused keeps a dead node's session open.
+    pub(super) fn is_absent(&self, sessions: &Sessions, node: NodeId) -> bool {
+        !sessions.is_connected(node) || self.second_opinion.finds_silent(sessions, node)
+    }
+
     /// Whether the node is watched and failed its latest probe, or a later incarnation has replaced it.
     pub(super) fn is_out_of_reach(&self, sessions: &Sessions, node: NodeRef) -> bool {
         sessions.contact(node.id).is_none_or(|contact| contact.node != node)

@@ -61,6 +61,15 @@ impl SecondOpinion {
         self.hung_up.push_back((Instant::now(), node));
     }
 
+    /// Whether `node` has been called for its silence, and has not spoken since.
+    pub(super) fn finds_silent(&self, sessions: &Sessions, node: NodeId) -> bool {
+        let deadline = sessions.contact(node).and_then(|it| it.deadline);
+        self.called
+            .get(&node)
+            .zip(deadline)
+            .is_some_and(|(&at, deadline)| deadline <= at + CALL_BEFORE_DEADLINE)
+    }
+
     /// `node` has answered a call of the leader's.
     pub(super) fn on_answered(sessions: &mut Sessions, node: NodeRef) {
         let Some(contact) = sessions.contact(node.id).filter(|it| it.node == node) else { return };
