@@ -56,6 +56,17 @@ The middle three alone brought the 600 to ready in 2.5 s (one run, on the busy m
 
 **The wrong guess** was that relays should carry a farm's start too. A start is where they are weakest, since the list lags behind the farm and every pass is still to be made.
 
+## Tested independently
+
+On 14 to 16 real nodes, killing, pausing, cutting off, starving, draining or revoking one relay or all three lost no healthy node, also with a leader killed. That was before nodes joined directly. Two things were slow.
+
+| Finding | Cause | Now |
+|---|---|---|
+| A relay that lost large packets stalled its nodes' jobs for 9 s. | Only a late grant started a race, and grants are small and have their own trunk. The simulation had this fault, but checked only that no node was blamed. | A leader that sees no progress on a session's data between two renewals has the node check its way. The worst job took 2.0 s (one run). |
+| A node that was killed while its relay was paused was given up after 3 s, and not 2. | Its session still seemed open, so its refusal of the leader's call was ignored. | A refusal counts if the node was called for its silence. |
+
+**Still open.** A node that is cut off from the replicas now keeps its sessions, through a relay, and is not quarantined as one with a tunnel is. In a farm of nine, one of its tasks waited a minute for a pack that only those nodes held.
+
 ## What was deleted, and what was not
 
 Relays replaced the probes through peers, the announcements that nodes passed on, and the relaying of catalog calls and of lists of replicas.
