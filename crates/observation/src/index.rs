@@ -74,6 +74,13 @@ pub struct Match {
 }
 
 impl Match {
+    /// What to put in the index for the spec with this reuse key, as if its task had run. Its result must be
+    /// stored under that key too.
+    pub fn entry_for(&self, own: SpecHash) -> Option<RecordIndexEntry> {
+        let run = RunRecord { result: self.equivalent.result, record: self.record.as_ref()? };
+        Some(IndexKey::Record(own).entry(0, &run))
+    }
+
     /// Says where to learn what the spec's task observed, once it has ended with `result`. It may
     /// have run after all, or have taken another result. It then has a record under its `own` key.
     pub fn record_for(found: Option<Self>, own: SpecHash, result: ResultDigest) -> ChildRecord {

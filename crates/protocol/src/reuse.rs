@@ -18,7 +18,7 @@ shard_call!(ClaimKeys, "reuse.claim", Node, Vec<TaskId>, |this, _| this.shard);
 /// A task's request to be the one that computes the result for a reuse key.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct KeyClaim {
-    /// From [`Spec::reuse_key`](kiln_types::Spec::reuse_key).
+    /// From [`Spec::reuse_key`](kiln_types::Spec::reuse_key), or a similarity key.
     pub key: SpecHash,
     /// The task.
     pub task: TaskId,
@@ -58,7 +58,7 @@ pub enum TaskProgress {
         /// Whether it is another user's than the asker's.
         is_foreign: bool,
     },
-    /// It is under way, or its result is on its way to the result store.
+    /// It is under way.
     Running {
         /// Whether it may be waiting for other tasks, and so for the asker.
         may_wait: bool,
@@ -67,4 +67,6 @@ pub enum TaskProgress {
     },
     /// It has ended, or been forgotten or recalled. If it left a result to reuse, that has been stored.
     Gone,
+    /// It has ended, and its result is on its way to the result store.
+    Recording,
 }

@@ -141,7 +141,7 @@ impl Scheduler {
             SchedulerEvent::Schedule => self.schedule(ledger, now, out),
             SchedulerEvent::Tick { node_count } => {
                 self.quarantine.review_all(ledger, farm, now, out);
-                self.reuse.tick(now);
+                self.reuse.tick(farm.slots() - farm.slots_in_use(), now);
                 self.place_overdue(ledger, now, out);
                 self.speculate(ledger, now, out);
                 self.gossip.tick(&mut self.placement, &mut self.stragglers, node_count, now, out);

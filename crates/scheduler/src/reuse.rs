@@ -7,6 +7,10 @@
 //!
 //! It also takes the key from an owner that is queued, and would start much later than it could. First
 //! it *recalls* the owner from the queue, to wait for its result instead, so that they still run only once.
+//!
+//! A large job's task may then wait in the same way for one that is only `similar`.
+
+mod similar;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
@@ -18,6 +22,7 @@ use kiln_ledger::{Ledger, Task};
 use kiln_protocol::{KeyClaim, TaskProgress, session::next_frame};
 use kiln_types::{Equivalent, JobId, Payload, Spec, SpecHash, TaskId};
 
+use self::similar::{SimilarLookup, SimilarTasks};
 use crate::{Decision, Shares, WaitingTask, tasks::find};
 
 /// The most tasks in one search.
@@ -57,6 +62,8 @@ pub struct ReuseRequest {
     pub key: SpecHash,
     /// Another task whose result is as good, if its parent's node found one.
     pub equivalent: Option<Equivalent>,
+    /// Whether to look for such a task again, since one may have ended meanwhile.
+    pub seeks_equivalent: bool,
     /// What it would run.
     pub spec: Arc<Spec>,
 }
@@ -91,6 +98,9 @@ pub(crate) struct ReuseLookups {
     /// When each task that waits for an owner checks on it next.
     next_checks: BTreeSet<(Instant, TaskId)>,
     foreign_waits: HashMap<JobId, ForeignWaits>,
+    similar: HashMap<JobId, SimilarTasks>,
+    /// The farm's, at the last tick.
+    free_slots: u64,
 }
 
 /// What one job's waits for other users' tasks have cost it.
@@ -132,6 +142,8 @@ pub(crate) struct PendingLookup {
     may_recall: bool,
     /// Whether it has been recalled, and has yet to check who has its key.
     is_making_way: bool,
+    /// Set once it has found neither a result nor an equal task.
+    similar: Option<SimilarLookup>,
 }
 
 /// What a lookup does next.
@@ -140,6 +152,8 @@ enum LookupStep {
     LookUp { displaces: Option<TaskId> },
     /// It only asks how far the key's owner has got.
     CheckOnOwner { recalls: Option<TaskId> },
+    /// It only takes the key from an owner that has ended.
+    TakeKey { from: TaskId },
 }
 
 /// What a task does about the owner of its key.
@@ -157,16 +171,22 @@ impl PendingLookup {
         waiting: WaitingTask,
         now: Instant,
     ) -> Self {
-        let task = waiting.task;
+        let (task, key, spec) = (waiting.task, spec.reuse_key(), spec.clone());
         Self {
-            wanted: ReuseRequest { task, key: spec.reuse_key(), equivalent, spec: spec.clone() },
+            wanted: ReuseRequest { task, key, equivalent, seeks_equivalent: false, spec },
             waiting,
             since: now,
             awaited: Vec::new(),
             has_answer: false,
             may_recall: true,
             is_making_way: false,
+            similar: None,
         }
+    }
+
+    /// The key that it claims.
+    fn key(&self) -> SpecHash {
+        self.similar.as_ref().map_or(self.wanted.key, |it| it.key)
     }
 
     /// Notes that `owner` has the key and has got as far as `progress`, and decides what to do.
@@ -182,6 +202,7 @@ impl PendingLookup {
         let foreign = |least| MAX_WAIT.min(least + WAIT_FOR_FOREIGN_PER_TASK * own_tasks as u32);
         let has_waited_enough = match progress {
             TaskProgress::Gone => true,
+            TaskProgress::Recording => waited >= MAX_WAIT,
             TaskProgress::Queued { job_tasks, labels, memory_bytes, is_foreign } => {
                 let needs = &self.waiting.needs;
                 let is_harder =
@@ -282,10 +303,12 @@ impl ReuseLookups {
 
     pub(crate) fn forget_job(&mut self, job: JobId) {
         self.foreign_waits.remove(&job);
+        self.similar.remove(&job);
     }
 
     /// Queues the checks on owners that are due.
-    pub(crate) fn tick(&mut self, now: Instant) {
+    pub(crate) fn tick(&mut self, free_slots: u64, now: Instant) {
+        self.free_slots = free_slots;
         while let Some(&(_, task)) = self.next_checks.first().filter(|(at, _)| *at <= now) {
             self.next_checks.pop_first();
             self.queue(task, LookupStep::CheckOnOwner { recalls: None });
@@ -298,9 +321,10 @@ impl ReuseLookups {
         let (wanted, displaces, recalls) = match step {
             LookupStep::LookUp { displaces } => (Some(lookup.wanted.clone()), displaces, None),
             LookupStep::CheckOnOwner { recalls } => (None, None, recalls),
+            LookupStep::TakeKey { from } => (None, Some(from), None),
         };
         let awaited = lookup.awaited.last().copied();
-        let claim = KeyClaim { key: lookup.wanted.key, task, displaces, awaited };
+        let claim = KeyClaim { key: lookup.key(), task, displaces, awaited };
         let queue = self.queues.entry(lookup.waiting.user.clone()).or_default();
         queue.unsent.push_back(SearchQuery { claim, wanted, recalls });
     }
@@ -336,12 +360,15 @@ impl ReuseLookups {
         out: &mut Vec<Decision>,
     ) {
         let mut hits = VecDeque::new();
-        for (KeyClaim { task, key, displaces, .. }, found) in found {
+        for (claim @ KeyClaim { task, key, displaces, .. }, found) in found {
             // The search may have been for a submit that was refused, whose id another has taken.
-            let lookup = self.lookups.get_mut(&task).filter(|lookup| lookup.wanted.key == key);
+            let lookup = self.lookups.get_mut(&task).filter(|lookup| lookup.key() == key);
             let Some(lookup) = lookup else { continue };
             lookup.has_answer = true;
             match found {
+                found if lookup.similar.is_some() => {
+                    self.on_similar_found(ledger, shares, (claim, found), now, &mut hits)
+                }
                 SearchResult::Result(result, is_private) => {
                     hits.push_back((task, result, is_private))
                 }
@@ -365,7 +392,7 @@ impl ReuseLookups {
                         Verdict::TakeOver | Verdict::Run => self.run(shares, task),
                     }
                 }
-                SearchResult::Nothing => self.run(shares, task),
+                SearchResult::Nothing => self.run_unless_similar(ledger, shares, task, now),
             }
         }
         out.extend(std::iter::from_fn(|| next_frame(&mut hits)).map(Decision::Reuse));

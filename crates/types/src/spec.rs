@@ -213,6 +213,20 @@ impl Spec {
         self.key("kiln 2027-01 identity", encoded)
     }
 
+    /// Like [`Self::identity`], but small blobs count too, since they are usually read whole. Tasks of two
+    /// builds with the same key are likely to be equivalent. It is `None` if there are no other objects.
+    pub fn similarity_key(&self) -> Option<SpecHash> {
+        const SMALL_BLOB_BYTES: u64 = 1 << 20;
+        let is_small = |it: &Handle| it.kind == ObjectKind::Blob && it.len_bytes < SMALL_BLOB_BYTES;
+        let handles = self.args.objects.iter().map(|it| Some(it.handle).filter(is_small));
+        let handles = Vec::from_iter(handles);
+        handles.contains(&None).then(|| {
+            let encoded = postcard::to_stdvec(&(self.identity(), handles));
+            let encoded = encoded.expect("plain data always encodes");
+            SpecHash(blake3::derive_key("kiln 2027-01 similarity", &encoded))
+        })
+    }
+
     fn key(&self, context: &str, mut encoded: Vec<u8>) -> SpecHash {
         if self.grantable().allows(Cap::Native) {
             // A command's labels may choose among the platforms, and it is told of its memory.

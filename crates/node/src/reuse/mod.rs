@@ -5,10 +5,11 @@ mod entry;
 mod mend;
 mod why;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
 use kiln_kv::{Key, Kv, KvEntry, Lookup};
+use kiln_observation::Match;
 use kiln_sandbox::UserKey;
 use kiln_scheduler::user_id;
 use kiln_shard::{AcceptedResult, LOOKUP_BYTES, ResultStore, ReuseRequest, StoredResult};
@@ -101,11 +102,13 @@ impl ReusableResults {
         let specs = Vec::from_iter(wanted.iter().map(|it| &*it.spec));
         let mut stored =
             self.look_up(user, &Vec::from_iter(wanted.iter().map(first)), &specs).await;
-        let (indices, seconds) = self.second_choices(user, wanted, &stored).await;
+        let matches = self.find_equivalents(user, wanted, &stored).await;
+        let (indices, seconds) = second_choices(wanted, &stored, &matches);
         let specs = Vec::from_iter(indices.iter().map(|&index| specs[index]));
         for (index, found) in indices.into_iter().zip(self.look_up(user, &seconds, &specs).await) {
             stored[index] = found;
         }
+        self.keep_as_own(user, wanted, &stored, matches);
         let roots = wanted.iter().zip(&mut stored).filter(|(wanted, _)| wanted.task.is_root());
         join_all(Vec::from_iter(roots.map(|(_, stored)| self.make_outputs(user, stored, held))))
             .await;
@@ -148,26 +151,47 @@ impl ReusableResults {
         }
     }
 
-    /// Returns the indices of the misses that have a second key to try, and those keys. A child has
-    /// tried an equivalent task's key, and now tries its own. A root has tried its own key, and an
-    /// equivalent is looked for here, because it has no parent to do that.
-    async fn second_choices(
+    /// Looks for equivalents of the misses that have not been checked by a parent's node: a root has no parent,
+    /// and a child may have waited since for a similar task. Each is returned under its index.
+    async fn find_equivalents(
         &self,
         user: &str,
         wanted: &[ReuseRequest],
         stored: &[StoredResult],
-    ) -> (Vec<usize>, Vec<Candidate>) {
-        let misses =
-            wanted.iter().enumerate().filter(|it| matches!(stored[it.0], StoredResult::Miss));
-        let (roots, children): (Vec<_>, Vec<_>) = misses.partition(|it| it.1.task.is_root());
-        let specs = Vec::from_iter(roots.iter().map(|(_, root)| &*root.spec));
-        let matches = roots.iter().zip(self.observations.find(user, &specs).await);
-        let of_roots = matches.filter_map(|(&(index, root), found)| {
-            Some((index, Candidate::other(root, found.map(|found| found.equivalent))?))
-        });
-        let children =
-            children.iter().filter(|(_, it)| Candidate::other(it, it.equivalent).is_some());
-        of_roots.chain(children.map(|&(index, child)| (index, Candidate::own(child)))).unzip()
+    ) -> BTreeMap<usize, Match> {
+        let seekers =
+            misses(wanted, stored).filter(|(_, it)| it.task.is_root() || it.seeks_equivalent);
+        let (indices, specs): (Vec<_>, Vec<_>) = seekers.map(|(at, it)| (at, &*it.spec)).unzip();
+        let matches = indices.into_iter().zip(self.observations.find(user, &specs).await);
+        matches.filter_map(|(index, found)| Some((index, found?))).collect()
+    }
+
+    /// Stores each child that has hit through one of `matches` as if it had run. Its parent's node knows of no
+    /// equivalent, and will look for the child's record under the child's own key.
+    fn keep_as_own(
+        &self,
+        user: &str,
+        wanted: &[ReuseRequest],
+        stored: &[StoredResult],
+        matches: BTreeMap<usize, Match>,
+    ) {
+        let entries_for = |(index, found): (usize, Match)| {
+            let (wanted, StoredResult::Hit(result, is_private)) = (&wanted[index], &stored[index])
+            else {
+                return None;
+            };
+            let is_new = !wanted.task.is_root() && found.equivalent.key != wanted.key;
+            let is_its_result = is_new && result.digest() == found.equivalent.result;
+            let record = found.entry_for(wanted.key).filter(|_| is_its_result)?;
+            let (spec, result, is_private) = (wanted.spec.clone(), result.clone(), *is_private);
+            let record = KvEntry { key: Key(record.key), id: record.id, value: record.value };
+            Some([entry(user, &AcceptedResult { spec, result, is_private }), record])
+        };
+        let entries = Vec::from_iter(matches.into_iter().filter_map(entries_for).flatten());
+        if !entries.is_empty() {
+            let (kv, user) = (self.kv.clone(), user.to_owned());
+            self.bulk.spawn(async move { kv.put(&user, entries).await });
+        }
     }
 
     /// Promise 1 holds for a hit too: a result whose bytes are not on two nodes now is a miss.
@@ -211,6 +235,28 @@ impl ReusableResults {
         let objects = timeout(MAKE_OUTPUTS_WITHIN, make).await.ok().and_then(Result::ok);
         *stored = with_objects(result, *is_private, objects);
     }
+}
+
+fn misses<'a>(
+    wanted: &'a [ReuseRequest],
+    stored: &[StoredResult],
+) -> impl Iterator<Item = (usize, &'a ReuseRequest)> {
+    wanted.iter().enumerate().filter(|&(index, _)| matches!(stored[index], StoredResult::Miss))
+}
+
+/// Returns the indices of the misses that have a second key to try, and those keys. It is that of an equivalent
+/// which has just been found, or else the task's own, if it has so far tried only an equivalent's.
+fn second_choices(
+    wanted: &[ReuseRequest],
+    stored: &[StoredResult],
+    matches: &BTreeMap<usize, Match>,
+) -> (Vec<usize>, Vec<Candidate>) {
+    let choose = |(index, it): (usize, &ReuseRequest)| {
+        let found = Candidate::other(it, matches.get(&index).map(|found| found.equivalent));
+        let own = || Candidate::other(it, it.equivalent).map(|_| Candidate::own(it));
+        Some((index, found.or_else(own)?))
+    };
+    misses(wanted, stored).filter_map(choose).unzip()
 }
 
 fn with_objects(

@@ -194,7 +194,8 @@ mod tests {
         let spec = Arc::new(entrypoint.spec(module.into(), Payload::default()));
         let (task, key) = (JobId([1; 16]).root(), spec.reuse_key());
         async move || {
-            let wanted = Some(ReuseRequest { task, key, equivalent: None, spec: spec.clone() });
+            let (equivalent, seeks_equivalent, spec) = (None, false, spec.clone());
+            let wanted = Some(ReuseRequest { task, key, equivalent, seeks_equivalent, spec });
             let claim = KeyClaim { key, task, displaces: None, awaited: None };
             let queries = vec![SearchQuery { claim, wanted, recalls: None }];
             let found = search(&leaders, &batchers, &results, "ada", queries).await;

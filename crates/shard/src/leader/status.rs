@@ -73,7 +73,7 @@ impl Leader {
     fn progress(&self, state: &ShardState, user: &str, task: TaskId) -> TaskProgress {
         // Its owner can no longer hold such a task up, so it does not matter whose it is.
         if self.results.is_pending(task) {
-            return TaskProgress::Running { may_wait: true, is_foreign: false };
+            return TaskProgress::Recording;
         }
         self.scheduler.progress(&state.ledger, user, task)
     }

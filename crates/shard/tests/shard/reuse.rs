@@ -46,7 +46,13 @@ async fn a_result_is_stored_by_the_time_its_job_is_joined_and_is_computed_again_
         let task = rig.submit(job, "cached").await;
         tokio::join!(rig.join(task), worker.run_next(value("once")));
         let spec = Arc::new(spec("cached"));
-        let wanted = ReuseRequest { task, key: spec.reuse_key(), equivalent: None, spec };
+        let wanted = ReuseRequest {
+            task,
+            key: spec.reuse_key(),
+            equivalent: None,
+            seeks_equivalent: false,
+            spec,
+        };
         assert!(matches!(rig.results.find("ada", vec![wanted]).await[..], [StoredResult::Hit(..)]));
         rig.results.clear();
     }
