@@ -18,7 +18,7 @@ import run  # first, since it finds blake3
 
 import check
 
-PARTS = "outside", "queueing", "fetching", "compute", "storing", "restarts", "other"
+PARTS = "outside", "queueing", "fetching", "compute", "storing", "restarts", "commits", "other"
 UNLIMITED_SLOTS = 1 << 30
 
 
@@ -49,7 +49,7 @@ def explain(kiln, job):
 
 
 def print_row(name, row):
-    print(f"{name:>9}", *(f"{row[key]:9.0f}" for key in ("over_ms", *PARTS)), row.get("job", "")[:8])
+    print(f"{name:>9}", *(f"{row.get(key, 0):9.0f}" for key in ("over_ms", *PARTS)), row.get("job", "")[:8])
 
 
 def print_path(kiln, job):
@@ -79,7 +79,7 @@ def main():
             for row in sorted(rows, key=lambda row: row["at_ms"]) if name == "slowest" else ():
                 print_row(round(row["at_ms"]), row)
             if rows:
-                print_row(name, {key: statistics.mean(row[key] for row in rows) for key in ("over_ms", *PARTS)})
+                print_row(name, {key: statistics.mean(row.get(key, 0) for row in rows) for key in ("over_ms", *PARTS)})
     if large:
         print_path(args.kiln, max(large, key=lambda job: job["at_ms"] + job["latency_ms"]))
 

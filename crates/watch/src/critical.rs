@@ -25,19 +25,22 @@ pub struct TimeSplit {
     pub storing: Span,
     /// Running in attempts other than the last.
     pub restarts: Span,
-    /// The ledger's commits and messages, timers, and waiting for an equal task.
+    /// Committing its assignment, and the messages between its node and its leader.
+    pub commits: Span,
+    /// A parent's wait to be woken, by a timer or once its child's end has committed, and waiting for an equal task.
     pub other: Span,
 }
 
 impl TimeSplit {
     /// Each part, with its name.
-    pub fn parts(&self) -> [(&'static str, Span); 6] {
+    pub fn parts(&self) -> [(&'static str, Span); 7] {
         [
             ("queueing", self.queueing),
             ("fetching", self.fetching),
             ("compute", self.compute),
             ("storing", self.storing),
             ("restarts", self.restarts),
+            ("commits", self.commits),
             ("other", self.other),
         ]
     }
@@ -56,6 +59,7 @@ impl TimeSplit {
             compute: sum(|it| it.compute),
             storing: sum(|it| it.storing),
             restarts: sum(|it| it.restarts),
+            commits: sum(|it| it.commits),
             other: sum(|it| it.other),
         }
     }
@@ -78,6 +82,8 @@ struct Stretch {
     until: Span,
     /// What its attempt did meanwhile.
     phases: Phases,
+    /// Whether it begins with the end of a task that woke this one.
+    is_woken: bool,
 }
 
 /// The critical path of `top`, which has ended, in the order that its tasks came onto it. The steps
@@ -93,7 +99,7 @@ pub fn critical_path<'a>(tasks: &'a Tasks, top: &'a TaskView) -> Vec<PathStep<'a
         let from = waker.map_or(task.history.spawned, |it| it.history.ended).max(start).min(until);
         let before = waker.map_or(Phases::default(), |_| marks.at_wake);
         let phases = Phases(std::array::from_fn(|at| marks.total.0[at] - before.0[at]));
-        let stretch = Stretch { from, until, phases };
+        let stretch = Stretch { from, until, phases, is_woken: waker.is_some() };
         stretches.entry(task.index).or_insert((task, Vec::new())).1.push(stretch);
         let parent = task.parent.filter(|&it| it < task.index).and_then(|it| tasks.at(it));
         next = match waker {
@@ -160,7 +166,7 @@ fn split(task: &TaskView, stretches: &[Stretch]) -> TimeSplit {
     }
     let on_node = within(last.began, Span::MAX);
     // The phases are timed on the node and the stretch by the leader, so they may not quite fit.
-    let share_of = |Stretch { from, until, phases }: &Stretch, phase| {
+    let share_of = |Stretch { from, until, phases, .. }: &Stretch, phase| {
         let busy = phases.0.into_iter().sum::<Span>() - phases[Phase::Waiting];
         phases[phase].times(*until - last.began.max(*from), busy)
     };
@@ -174,6 +180,10 @@ fn split(task: &TaskView, stretches: &[Stretch]) -> TimeSplit {
     split.fetching = share(Phase::Fetching);
     split.compute = share(Phase::Computing);
     split.storing = share(Phase::Storing);
+    // From an attempt's assignment on, whatever its node has not timed was spent on the way there and back.
+    let untimed = |it: &Stretch| it.until - last.began.max(it.from) - it.phases.0.into_iter().sum();
+    let from_start = stretches.iter().filter(|it| !it.is_woken && it.phases != Phases::default());
+    split.commits = from_start.map(untimed).sum::<Span>().min(total - split.total());
     split.other = total - split.total();
     split
 }
@@ -235,6 +245,15 @@ mod tests {
         root.history.attempts.insert(0, lost);
         let split = check(vec![root], &[(0, 100)]);
         assert_eq!((split.queueing, split.restarts, split.compute), (ms(15), ms(45), ms(40)));
+    }
+
+    #[test]
+    fn time_that_an_attempts_node_has_not_counted_is_spent_on_commits() {
+        let mut root = task(0, None, [0, 10, 100]);
+        root.history.attempts[0].phases = phases(5, 40);
+        root.history.attempts[0].phases[Phase::Waiting] = ms(15);
+        let split = check(vec![root], &[(0, 100)]);
+        assert_eq!([split.queueing, split.commits, split.other], [15, 30, 15].map(ms));
     }
 
     fn phases(queueing_ms: u64, computing_ms: u64) -> Phases {

@@ -7,7 +7,7 @@ import { keepFresh, show } from "./refresh.js";
 import { call, showTask } from "./task.js";
 import { Timeline } from "./timeline.js";
 
-const PARTS = ["queueing", "fetching", "compute", "storing", "restarts", "other"];
+const PARTS = ["queueing", "fetching", "compute", "storing", "restarts", "commits", "other"];
 const SHOWN_ROWS = 10;
 const SHOWN_FAILURES = 100;
 const HINT = "Scroll to zoom, drag to move, click for a task, double-click to see all.";
