@@ -12,7 +12,7 @@ use std::{
 
 use kiln_ledger::{Ledger, LedgerCommand, Submission};
 use kiln_protocol::{
-    KeyClaim, Liveness,
+    KeyClaim, Liveness, TaskProgress,
     events::{Action, AttemptEvent, Spawn},
     session::NodeLoad,
 };
@@ -143,6 +143,47 @@ fn a_cached_task_is_placed_once_its_search_has_missed() {
     ]);
 }
 
+/// A job of 40 children that are each given a tree. Their searches miss, and they claim their similarity keys.
+fn large_build() -> Shard {
+    let mut shard = Shard::new();
+    let children = (0..40).map(|number| &*format!("cached in a tree {number}").leak());
+    let spawns = children.map(|child| CommitSpawn("root", child));
+    let steps = [Connect("a", 1), Submit("root"), Schedule, Commit].into_iter().chain(spawns);
+    steps.chain([Schedule, Miss, Schedule]).for_each(|step| shard.take(step));
+    assert_eq!((shard.searched_for.len(), shard.scheduler.waiting()), (40, 0));
+    shard
+}
+
+#[test]
+fn a_large_builds_tasks_wait_for_similar_ones_and_then_take_their_results() {
+    let mut shard = large_build();
+    let steps =
+        [Owner(COMPUTING), Wait, Schedule, Owner(|| TaskProgress::Recording), Wait, Schedule];
+    // The first look comes before the owner's record has been stored.
+    let looks = [Owner(GONE), Schedule, Owner(GONE), Wait, Schedule, Owner(GONE), Schedule, Hit];
+    steps.into_iter().chain(looks).for_each(|step| shard.take(step));
+    assert_eq!(shard.decided.iter().filter(|it| it.starts_with("reuse")).count(), 40);
+    assert_eq!(shard.scheduler.waiting(), 0);
+}
+
+#[test]
+fn they_run_if_nothing_comes_of_waiting_or_it_is_not_worthwhile() {
+    let look = [Owner(GONE), Schedule, Owner(GONE), Wait, Schedule];
+    let in_vain = [&[Owner(COMPUTING), Wait, Schedule][..], &look, &look, &look[..2], &[Miss]];
+    let parent = || TaskProgress::Running { may_wait: true, is_foreign: false };
+    let plenty = [Owner(COMPUTING), FreeSlots("a", 50), Wait, Schedule, Owner(COMPUTING)];
+    let ended_before = [Owner(GONE), Schedule, Miss];
+    for steps in [&in_vain.concat()[..], &[Owner(parent)], &plenty, &ended_before, &[Miss]] {
+        let mut shard = large_build();
+        steps.iter().for_each(|&step| shard.take(step));
+        assert_eq!(shard.scheduler.waiting(), 40, "after {steps:?}");
+    }
+}
+
+const COMPUTING: fn() -> TaskProgress =
+    || TaskProgress::Running { may_wait: false, is_foreign: true };
+const GONE: fn() -> TaskProgress = || TaskProgress::Gone;
+
 #[test]
 fn a_child_that_is_assigned_before_its_spawn_commits_is_assigned_only_once() {
     check(&[
@@ -245,6 +286,10 @@ enum Step {
     /// The search that is under way finds a result.
     Hit,
     Miss,
+    /// It finds that another job's task has the key, and has got this far.
+    Owner(fn() -> TaskProgress),
+    /// A second passes.
+    Wait,
     NewLeader,
 }
 
@@ -340,6 +385,13 @@ impl Shard {
             Commit => mem::take(&mut self.uncommitted).into_iter().for_each(|it| self.commit(it)),
             Hit => self.end_search(|| SearchResult::Result(Arc::default(), false)),
             Miss => self.end_search(|| SearchResult::Nothing),
+            Owner(progress) => {
+                self.end_search(|| SearchResult::Owner(JobId([99; 16]).root(), progress()))
+            }
+            Wait => {
+                self.now += Duration::from_secs(1);
+                self.handle(SchedulerEvent::Tick { node_count: 1 });
+            }
             NewLeader => {
                 self.scheduler = scheduler(&self.ledger, self.now);
                 self.handle(SchedulerEvent::Adopt);
@@ -465,7 +517,7 @@ fn node(name: &str) -> NodeInfo {
         machine: name.into(),
         rack: None,
         is_transient: false,
-        slots: 4,
+        slots: 64,
         memory_bytes: 16 << 30,
         disk_bytes: 0,
         labels: BTreeSet::new(),
@@ -481,5 +533,7 @@ fn spec(name: &str) -> Arc<Spec> {
         options: Options { cache: name.starts_with("cached"), ..Options::default() },
     };
     let module = Handle { kind: ObjectKind::Blob, len_bytes: 1, hash: [0; 32] };
-    Arc::new(entrypoint.spec(module.into(), Payload::default()))
+    let tree = name.contains("tree").then(|| Handle { kind: ObjectKind::Tree, ..module }.into());
+    let args = Payload { objects: Vec::from_iter(tree), ..Payload::default() };
+    Arc::new(entrypoint.spec(module.into(), args))
 }
