@@ -134,6 +134,8 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [thousand](thousand.md) | 1,000 nodes, and 10,000 on paper |
 | [format-9-timings](format-9-timings.md) | `kiln ninja`, native commands and the main job, timed in turn |
 | [crowding](crowding.md) | Handing back and moving attempts that wait for a slot |
+| [first-wave](first-wave.md) | Pacing and limiting a release's first wave, which gained nothing |
+| [similar-tasks](similar-tasks.md) | Sharing running tasks between builds of nearly equal snapshots |
 | [offers](offers.md) | Offering each free slot to one shard at a time |
 | [resting](resting.md) | Idle sessions rest |
 | [spawn-credit](spawn-credit.md) | Credit for spawns |
