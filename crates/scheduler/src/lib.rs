@@ -27,6 +27,7 @@ mod gossip;
 mod length;
 mod moves;
 mod overdue;
+mod pacing;
 mod parents;
 mod pending_reason;
 mod placement;

@@ -2,6 +2,7 @@
 
 mod children;
 mod memory;
+mod pacing;
 mod replay;
 mod trial;
 mod waiting;
@@ -32,7 +33,10 @@ use tokio::{
 };
 
 use self::memory::MemoryClaim;
-pub(crate) use self::trial::{Presence, Solitude};
+pub(crate) use self::{
+    pacing::PacedJobs,
+    trial::{Presence, Solitude},
+};
 use crate::{
     WorkerShared,
     history::EventHistory,
