@@ -229,8 +229,6 @@ pub enum Order {
     /// The ledger has accepted this attempt's result. It is sent only if the report asked, and
     /// before the [`Order::Applied`] that covers the report.
     Accepted(AttemptId),
-    /// Whether the job's parents should spawn slowly. It comes before the [`Order::Applied`] for some spawns.
-    Pace { job: kiln_types::JobId, is_paced: bool },
     /// This attempt's cancel of its child is acknowledged.
     Cancelled { parent: AttemptId, child: TaskId },
     /// Live nodes to keep second copies on. Only shard 0 sends these.

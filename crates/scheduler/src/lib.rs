@@ -27,7 +27,6 @@ mod gossip;
 mod length;
 mod moves;
 mod overdue;
-mod pacing;
 mod parents;
 mod pending_reason;
 mod placement;

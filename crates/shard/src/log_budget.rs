@@ -4,16 +4,12 @@
 //! same again. So whoever has something large to propose first waits for room, outside the actor.
 //! Room is given in order of asking, and each source asks for one proposal's worth at a time, so
 //! sources take turns. Cancels, assignments and other small proposals never wait.
-//!
-//! Many spawns cost the leader far more than their bytes suggest. So frames that carry many have a window of
-//! their own, and a small job's commit is never behind more of them than that.
 
 use std::sync::{
     Arc,
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
-use kiln_protocol::{events::Action, session::NodeRequest};
 use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -22,21 +18,16 @@ const BUDGET_BYTES: usize = 16 << 20;
 const _: () = assert!(kiln_consensus::MAX_COMMAND_BYTES < BUDGET_BYTES);
 /// Proposals up to this size are bounded by how many each source may have under way.
 const SMALL_BYTES: usize = 8 << 10;
-/// The window for frames of [`MANY_SPAWNS`] or more. It keeps a leader busy for a few tens of milliseconds.
-const WINDOW_SPAWNS: usize = 1_024;
-const MANY_SPAWNS: usize = 16;
 
 #[derive(Clone)]
 pub(crate) struct LogBudget {
     room: Arc<Semaphore>,
-    spawn_window: Arc<Semaphore>,
     event_bytes: Arc<AtomicUsize>,
 }
 
 /// Room in the log. The leader keeps it until the proposal has committed.
 pub(crate) struct Reservation {
     permit: Option<OwnedSemaphorePermit>,
-    spawn_permit: Option<OwnedSemaphorePermit>,
     /// Its part of `event_bytes`.
     counted_bytes: usize,
     event_bytes: Arc<AtomicUsize>,
@@ -50,8 +41,7 @@ impl Drop for Reservation {
 
 impl Default for LogBudget {
     fn default() -> Self {
-        let [room, spawn_window] = [BUDGET_BYTES, WINDOW_SPAWNS].map(Semaphore::new).map(Arc::new);
-        Self { room, spawn_window, event_bytes: Arc::default() }
+        Self { room: Arc::new(Semaphore::new(BUDGET_BYTES)), event_bytes: Arc::default() }
     }
 }
 
@@ -65,20 +55,11 @@ impl LogBudget {
     }
 
     /// The same, for what a node's session has sent.
-    pub(crate) async fn reserve_for_events(&self, requests: &[NodeRequest]) -> Reservation {
-        let events = requests.iter().flat_map(|request| match request {
-            NodeRequest::Events { events, .. } => &events[..],
-            _ => &[],
-        });
-        let spawn_count = events.filter(|it| matches!(it.action, Action::Spawn(_))).count();
-        let mut spawn_permit = None;
-        if spawn_count >= MANY_SPAWNS && !({ static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("KX").is_ok_and(|it| it.contains("nowindow"))); *X }) {
-            let count = spawn_count.min(WINDOW_SPAWNS) as u32;
-            spawn_permit = self.spawn_window.clone().acquire_many_owned(count).await.ok();
-        }
-        let mut reservation = self.reserve_for(&requests, true).await;
-        reservation.spawn_permit = spawn_permit;
-        reservation
+    pub(crate) fn reserve_for_events<P: Serialize>(
+        &self,
+        events: &P,
+    ) -> impl Future<Output = Reservation> + use<P> {
+        self.reserve_for(events, true)
     }
 
     fn reserve_for<P: Serialize>(
@@ -87,12 +68,11 @@ impl LogBudget {
         is_from_session: bool,
     ) -> impl Future<Output = Reservation> + use<P> {
         let size_bytes = postcard::experimental::serialized_size(proposal).unwrap_or(BUDGET_BYTES);
-        let Self { room, event_bytes, .. } = self.clone();
+        let Self { room, event_bytes } = self.clone();
         async move {
             let counted_bytes = if is_from_session { size_bytes } else { 0 };
             event_bytes.fetch_add(counted_bytes, Relaxed);
-            let mut reservation =
-                Reservation { permit: None, spawn_permit: None, counted_bytes, event_bytes };
+            let mut reservation = Reservation { permit: None, counted_bytes, event_bytes };
             if size_bytes > SMALL_BYTES {
                 let permit = room.acquire_many_owned(size_bytes.min(BUDGET_BYTES) as u32).await;
                 reservation.permit = permit.ok();

@@ -112,12 +112,7 @@ async fn prepare(host: Arc<AttemptHost>, inputs: Vec<(Object, Range<u64>)>) {
     {
         throttle.await_room(host.attempt.job_attempts()).await;
     }
-    static PREPARING: tokio::sync::Semaphore = tokio::sync::Semaphore::const_new(2);
-    let is_large = !inputs.is_empty() && host.attempt.job_attempts() >= 256 && ({ static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("KX").is_ok_and(|it| it.contains("prepare"))); *X });
-    let prefetch = timeout(PREFETCH_WAIT, async {
-        let _turn = if is_large { PREPARING.acquire().await.ok() } else { None };
-        host.ahead.start(&inputs).await
-    });
+    let prefetch = timeout(PREFETCH_WAIT, host.ahead.start(&inputs));
     let load = || node.store.test_disk_during(node.modules.load(&host.attempt));
     let load = outwait_loss(&node.store, &host.attempt, load, ModuleError::is_loss);
     let (module, spec, _) = tokio::join!(load, with_readable_arguments(&host), prefetch);

@@ -257,11 +257,7 @@ impl Shares {
 
     /// How many tasks wait in the same job as `task`.
     pub(crate) fn waiting_in(&self, task: &WaitingTask) -> usize {
-        self.waiting_in_job(&task.user, task.task.job)
-    }
-
-    pub(crate) fn waiting_in_job(&self, user: &str, job: JobId) -> usize {
-        self.users.get(user).and_then(|user| user.jobs.get(&job)).map_or(0, |job| job.waiting)
+        self.job_of(task).map_or(0, |job| job.waiting)
     }
 
     fn job_of(&self, task: &WaitingTask) -> Option<&JobQueues> {

@@ -174,11 +174,6 @@ impl Leader {
         let (accepted, refused): (Vec<_>, Vec<_>) =
             offers.into_iter().partition(|&attempt| state.ledger.is_accepted(attempt));
         accepted.into_iter().for_each(|it| self.sessions.order(node, Order::Accepted(it)));
-        for job in BTreeSet::from_iter(children.iter().map(|child| child.job)) {
-            if let Some(is_paced) = self.scheduler.should_pace(&state.ledger, job) {
-                self.sessions.order(node, Order::Pace { job, is_paced });
-            }
-        }
         // While there is a backlog, the node sizes its queue by how soon this answer comes.
         let is_urgent = is_awaited || !refused.is_empty() || self.scheduler.has_backlog_for(node);
         self.sessions.tell_applied(node, session, through, is_urgent);

@@ -41,7 +41,6 @@ impl Attempt {
     /// other nodes were idle.
     pub async fn await_room_to_spawn(&self) -> Result<(), Stopped> {
         let child_count = self.child_count.fetch_add(1, Relaxed);
-        self.keep_pace(child_count).await?;
         if self.has_room_in_outbox(child_count) {
             return self.check_live();
         }

@@ -2,7 +2,6 @@
 
 mod children;
 mod memory;
-mod pacing;
 mod replay;
 mod trial;
 mod waiting;
@@ -33,10 +32,7 @@ use tokio::{
 };
 
 use self::memory::MemoryClaim;
-pub(crate) use self::{
-    pacing::PacedJobs,
-    trial::{Presence, Solitude},
-};
+pub(crate) use self::trial::{Presence, Solitude};
 use crate::{
     WorkerShared,
     history::EventHistory,

@@ -461,7 +461,6 @@ impl<'a> OpenSession<'a> {
                     let senders = state.outbox(shard).offered.remove(&attempt);
                     senders.into_iter().flatten().for_each(|it| _ = it.send(()));
                 }
-                Order::Pace { job, is_paced } => state.outbox(shard).paced.set(job, is_paced),
                 Order::Cancelled { parent, child } => state.on_cancelled(parent, child),
                 Order::Revoked(revoked) => {
                     shared.revoked.send_modify(|all| all.add(shard, revoked))

@@ -18,7 +18,6 @@ use tokio::{
 };
 
 use super::bulk_window::{BulkWindow, ORDINARY_BYTES};
-use crate::attempt::PacedJobs;
 
 /// The window of bytes in flight to the ledger, which is divided equally among users. A spawn or a
 /// large result waits while its own user's part is full, and never because of other users.
@@ -56,7 +55,6 @@ pub(crate) struct ShardOutbox {
     bulk_window: BulkWindow,
     /// How many times the leader wants each user's part of the window halved.
     window_halvings: u8,
-    pub(crate) paced: PacedJobs,
     pub(crate) applied: u64,
     sent: usize,
     /// The event whose round trip is being timed, and when it was queued.
