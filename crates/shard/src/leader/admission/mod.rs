@@ -147,16 +147,20 @@ impl Admission {
     }
 
     fn has_room(&self, ledger: &Ledger, scheduler: &Scheduler) -> bool {
-        let (slots, more_jobs) = if self.is_turning_over() && scheduler.waiting() > 0 {
-            let queued = self.turnover.len() as u64 / TURNOVER_QUEUED_PART;
-            (scheduler.slots_in_use(), queued.clamp(FEW_JOBS, QUICK_JOBS))
-        } else if self.ends.len() == QUICK_ENDS {
-            (scheduler.slots_in_use(), QUICK_JOBS)
-        } else {
-            (scheduler.slots(), AMPLE_JOBS)
-        };
         let tickets_out = Arc::strong_count(&self.ticket.0) as u64 - 1;
-        ledger.live_job_count() + tickets_out < slots / u64::from(self.shard_count) + more_jobs
+        let is_within = |slots, more_jobs| {
+            ledger.live_job_count() + tickets_out < slots / u64::from(self.shard_count) + more_jobs
+        };
+        let queued_jobs = (self.turnover.len() as u64 / TURNOVER_QUEUED_PART).max(FEW_JOBS);
+        // While no task waits, the slots may be able to take more. A few jobs at a time find that out.
+        let is_wanted = !self.is_turning_over()
+            || is_within(scheduler.slots_in_use(), queued_jobs)
+            || scheduler.waiting() == 0 && tickets_out < queued_jobs;
+        is_wanted
+            && match self.ends.len() {
+                QUICK_ENDS => is_within(scheduler.slots_in_use(), QUICK_JOBS),
+                _ => is_within(scheduler.slots(), AMPLE_JOBS),
+            }
     }
 }
 
