@@ -222,7 +222,7 @@ impl Privacy {
                 // This also ends a cycle through depfiles.
                 self.steps.insert(id, Ok(()));
                 unjudged.push((id, true));
-                let inputs = timed_inputs(project.manifest.edge(id));
+                let inputs = project.manifest.edge(id).inputs().iter().copied();
                 let before = inputs.filter_map(|it| project.manifest.producer(it));
                 unjudged.extend(before.map(|it| (it, false)));
             }
@@ -232,7 +232,7 @@ impl Privacy {
 
     fn judge(&mut self, project: &Project, id: EdgeId) -> Result<(), Why> {
         let Some(step) = project.step(id) else {
-            return self.check_inputs(project, timed_inputs(project.manifest.edge(id)));
+            return self.check_inputs(project, project.manifest.edge(id).inputs().iter().copied());
         };
         let mut deps = self.logged.as_ref().map(|it| it.inputs(step.name)).unwrap_or_default();
         let depfile =
@@ -263,6 +263,8 @@ impl Privacy {
             }
             named.files
         } else {
+            // A script may read whatever the steps before it have left, declared or not.
+            self.check_inputs(project, step.edge.inputs().iter().copied())?;
             command.possible_paths().into_iter().collect()
         };
         let own = AHashSet::<_>::from_iter(step.files().map(|it| self.resolver.place(it)));
@@ -274,10 +276,11 @@ impl Privacy {
         let outputs = Vec::from_iter(step.outputs().map(|it| self.resolver.place(it)));
         outputs.iter().try_for_each(|it| self.witness.check(it, Some(step.name)))?;
         // What a generator writes is judged as a source is, like the rest of a configured folder.
-        let unseen =
-            outputs.iter().find(|it| !step.command.generator && !self.witness.saw_made(it));
+        let unseen = outputs
+            .iter()
+            .find(|it| !step.command.generator && !self.witness.saw_made(project, it));
         let Some((output, private)) =
-            unseen.and_then(|it| Some((it, self.witness.any_private_file(project)?)))
+            unseen.and_then(|it| Some((it, self.witness.within_reach(project, step)?)))
         else {
             return Ok(());
         };

@@ -9,6 +9,7 @@
 //! killed, and nobody knows what went into it.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io::Write,
     mem::MaybeUninit,
@@ -38,13 +39,24 @@ use crate::{
 const MAX_RECORD_BYTES: usize = 1 << 20;
 /// A step opens its old output to replace it, so only reading one counts.
 const READING: WatchFlags = WatchFlags::ACCESS.union(WatchFlags::CLOSE_NOWRITE);
+/// A file can also be given another name without being opened.
+const TAKING: WatchFlags = WatchFlags::OPEN
+    .union(WatchFlags::ATTRIB)
+    .union(WatchFlags::MOVE_SELF)
+    .union(WatchFlags::MOVED_FROM);
 
 /// One build's part of the record, which is a line of JSON. Times are by the build folder's clock.
 #[derive(Serialize, Deserialize)]
 struct Entry {
     /// When it ran steps, unless it could not watch those here.
     watched_ns: Option<RangeInclusive<i64>>,
+    /// The [`digest`] of each of the project's files that was private then, if a step ran here.
+    watched_files: Option<BTreeSet<u64>>,
     exposures: Vec<Exposure>,
+}
+
+fn digest(place: &str) -> u64 {
+    u64::from_le_bytes(*blake3::hash(place.as_bytes()).as_bytes().first_chunk().expect("it has 32"))
 }
 
 /// A step that was running when a private file was opened.
@@ -156,18 +168,33 @@ impl Witness {
         })
     }
 
-    /// Whether all that is at `place` was written under watch, or came from the farm.
-    pub fn saw_made(&self, place: &str) -> bool {
+    /// Whether all that is at `place` came from the farm, or was written under a watch on each file that
+    /// is private now.
+    pub fn saw_made(&self, project: &Project, place: &str) -> bool {
         let Some(Stamp { changed_ns, .. }) = Stamp::at(place) else { return true };
         let mut state = self.0.lock();
-        let own = state.watched_ns(i64::MAX);
-        let earlier = state.earlier().iter().rev().filter_map(|it| it.watched_ns.as_ref());
-        own.iter().chain(earlier).any(|it| it.contains(&changed_ns))
+        let covers = |time: &Option<RangeInclusive<i64>>| {
+            time.as_ref().is_some_and(|it| it.contains(&changed_ns))
+        };
+        if covers(&state.watched_ns(i64::MAX)) {
+            return true;
+        }
+        let Some(index) = state.earlier().iter().rposition(|it| covers(&it.watched_ns)) else {
+            return false;
+        };
+        state.survey(project);
+        let (Some(earlier), Some(survey)) = (&state.earlier, &state.survey) else { return false };
+        let were_watched =
+            |files: &BTreeSet<u64>| survey.in_project.iter().all(|it| files.contains(&digest(it)));
+        earlier[index].watched_files.as_ref().is_none_or(were_watched)
     }
 
-    /// The place of one of the project's private files, if it has any.
-    pub fn any_private_file(&self, project: &Project) -> Option<String> {
-        self.0.lock().survey(project).in_project.first().cloned()
+    /// A private file that `step` may have read unwatched: one that it has read before, or the project's.
+    pub fn within_reach(&self, project: &Project, step: Step) -> Option<String> {
+        let mut state = self.0.lock();
+        let read = state.all_exposures().find(|it| it.step == step.name);
+        let read = read.map(|it| it.private.clone());
+        read.or_else(|| state.survey(project).in_project.first().cloned())
     }
 }
 
@@ -204,6 +231,11 @@ impl State {
         let mut watches = Watches::Needless;
         let Survey { in_project, around } = self.survey(project);
         in_project.iter().chain(around).for_each(|it| watches.add_tree(it));
+        // A folder's watch follows no symlink. Those of an ignored folder often lead to common programs.
+        let keys = around.iter().flat_map(|it| fs::read_dir(real_path(it))).flatten().flatten();
+        keys.map(|it| it.path())
+            .filter(|it| it.is_symlink())
+            .for_each(|it| watches.add(&it, TAKING));
         for exposure in self.all_exposures() {
             let maker =
                 project.manifest.find(&exposure.step).and_then(|it| project.manifest.producer(it));
@@ -237,7 +269,9 @@ impl State {
         for Exposure { time_ns, .. } in &mut exposures {
             *time_ns = *time_ns.start()..=end_ns.min(*time_ns.end());
         }
-        let entry = Entry { watched_ns: self.watched_ns(end_ns), exposures };
+        let survey = self.survey.as_ref().filter(|_| !matches!(self.watches, Watches::Unset));
+        let watched_files = survey.map(|it| it.in_project.iter().map(|it| digest(it)).collect());
+        let entry = Entry { watched_ns: self.watched_ns(end_ns), watched_files, exposures };
         let (path, line) = (self.record_file.as_ref()?, serde_json::to_string(&entry).ok()?);
         fs::create_dir_all(path.parent()?).ok()?;
         let mut file = File::options().append(true).create(true).open(path).ok()?;
@@ -261,7 +295,7 @@ impl Watches {
     fn add_tree(&mut self, top: &str) {
         let mut unwatched = vec![real_path(top)];
         while let Some(path) = unwatched.pop().filter(|_| !matches!(self, Self::Refused)) {
-            self.add(&path, WatchFlags::OPEN);
+            self.add(&path, TAKING);
             let entries = fs::read_dir(&path).into_iter().flatten().flatten();
             let folders = entries.filter(|it| it.file_type().is_ok_and(|it| it.is_dir()));
             unwatched.extend(folders.map(|it| it.path()));

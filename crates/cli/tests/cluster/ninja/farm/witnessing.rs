@@ -56,6 +56,51 @@ fn it_spreads_to_undeclared_files_and_to_their_readers_until_they_are_made_anew(
 }
 
 #[test]
+fn a_key_is_followed_through_links() {
+    let site = site();
+    let marks = mark(&site, &["src/a.key", "../dotfiles/one"]);
+    fs::create_dir_all(site.path("../.ssh")).unwrap();
+    std::os::unix::fs::symlink("../dotfiles/one", site.path("../.ssh/id_rsa")).unwrap();
+    for (name, script) in [("a", "ln ../src/a.key a.h"), ("b", "cat ../../.ssh/id_rsa >b.h")] {
+        describe(&site, name, script);
+        assert_eq!(build(&site, &[]), [0, 0, 1], "{script}");
+    }
+    assert!(stored(&site, &marks).is_empty());
+}
+
+#[test]
+fn a_script_that_only_follows_a_private_step_is_private() {
+    let site = site();
+    let marks = mark(&site, &["src/a.key"]);
+    site.write("src/a.sh", "mkdir t; cat ../src/a.key >t/scratch; touch stamp");
+    site.write("src/b.sh", "cat t/scratch >b.h");
+    site.describe(
+        "rule here\n  command = sh $in\nbuild stamp: here ../src/a.sh\n\
+        build b.h: here ../src/b.sh || stamp\nbuild b.copy: do b.h\n  line = cat b.h >b.copy",
+    );
+    assert_eq!(build(&site, &[]), [0, 0, 1]);
+    assert!(stored(&site, &marks).is_empty());
+}
+
+#[test]
+fn an_output_stays_here_after_a_touch_or_once_its_source_is_ignored() {
+    let site = site();
+    let marks = mark(&site, &["../.ssh/id_rsa", "src/notes"]);
+    describe(&site, "a", "cat ../../.ssh/id_rsa >a.h");
+    assert!(site.start_kiln(&["a.h"]).finish().0);
+    site.let_the_clock_tick();
+    let made = fs::read(site.path("build/a.h")).unwrap();
+    fs::write(site.path("build/a.h"), made).unwrap();
+    assert_eq!(build(&site, &[]), [0, 0, 1]);
+
+    describe(&site, "b", "cat ../src/notes >b.h");
+    assert!(site.start_kiln(&["b.h"]).finish().0);
+    site.write(".kilnignore", "notes");
+    assert_eq!(build(&site, &[]), [0, 0, 1]);
+    assert!(stored(&site, &marks).is_empty());
+}
+
+#[test]
 fn what_ninja_made_is_sent_only_if_the_project_has_nothing_private() {
     let site = site();
     describe(&site, "a", "cat ../src/a.key >a.h || echo plain >a.h");
@@ -69,6 +114,21 @@ fn what_ninja_made_is_sent_only_if_the_project_has_nothing_private() {
     let mut running = site.start_kiln(&[]);
     assert!(running.finish().0 && running.stderr().contains("while Kiln was not watching"));
     assert!(stored(&site, &marks).is_empty());
+}
+
+#[test]
+#[should_panic = "the key was stored"]
+fn an_undeclared_file_that_ninja_made_from_a_key_stays_here() {
+    let site = site();
+    let marks = mark(&site, &["src/a.key"]);
+    site.write("src/a.sh", "mkdir inc; cat ../src/a.key >inc/a.h; touch stamp");
+    site.describe(
+        "rule here\n  command = sh $in\nbuild stamp: here ../src/a.sh\n\
+        build a.copy: do\n  line = cat inc/a.h >a.copy",
+    );
+    assert!(site.ninja(&["stamp"]).0);
+    build(&site, &["--dir", &site.path("build")]);
+    assert!(stored(&site, &marks).is_empty(), "the key was stored");
 }
 
 #[test]
