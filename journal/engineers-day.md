@@ -37,6 +37,21 @@ Hundreds of compiles go to the farm, one fails, and it runs again here, since on
 | Race, and kill the local step if a result comes | Not built. It would serve both cases, at the cost of stopping a compiler halfway through its output. |
 | **Run the quickest of the edited steps here first** | Chosen. It costs a build that is otherwise reused at most 1.5 s. A mistake that this one step does not meet is still compiled twice. |
 
+## Figures
+
+GLib 2.74 in memory, by a development build at `opt-level = 1`, with `-j8` and one node of 8 slots on the same machine. The tools ran in turn, three times each. **The machine's load was 300 to 385 on 32 cores,**
+so the seconds say little. The processor times are the client's, with the steps that it ran. The changes were not timed one by one, or in turn with the code before them.
+
+| | Rival's seconds | Kiln's | Rival's processor time | Kiln's |
+|---|---|---|---|---|
+| Nothing changed, beside Ninja | 0.08, 0.07, 0.05 | 0.13, 0.12, 0.21 | 0.05, 0.05, 0.04 | 0.07, 0.07, 0.08 |
+| One edit, beside Ninja | 3.6, 3.2, 2.9 | 3.6, 6.1, 2.7 | 2.75, 2.62, 2.58 | 2.83, 3.19, 2.62 |
+| A mistake in `gtypes.h`, beside Ninja | 0.23, 0.21, 0.16 | 0.39, 0.21, 0.44 | 0.52, 0.52, 0.50 | 0.25, 0.20, 0.25 |
+| Cleaned, beside ccache | 17.0, 12.1, 11.4 | 9.3, 14.0, 12.5 | 38.4, 33.4, 29.2 | 11.4, 9.3, 9.4 |
+
+A cleaned build took the client 13.7 s of processor time before, with every step sent. The first build ever had 291 MB on the cluster's disk after 15 s, and 504 MB with all its outputs at the end.
+Its first compile began after 6.6 s, at a load above 200.
+
 ## Not done
 
 While steps are on the farm, the client's cores are idle, so a small or busy farm can be slower than Ninja. A step that the client took back would be missing from the farm's results,

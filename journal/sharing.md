@@ -33,3 +33,11 @@ To share the `.gch` itself was rejected: the next edit compiles on the client, a
 The first version kept any compile with the path in a `-D` flag at its real path. A colleague's GLib then reused 644 of 883 compiles, since 237 of its tests get `-DGLIB_COMPILE_SCHEMAS=` and a path, which few use.
 To search the sources for the macro's name would miss a pasted token. Instead the macro is defined again as `__TIMESTAMP__@`. Any expansion makes the compiler look for its time zone, which the sandbox
 already reports, and the `@` ends the compile before code is generated. Such a compile goes again at its real path.
+The colleague then reused 879 of 883 compiles.
+
+## What independent testing found
+
+A user's own `-ffile-prefix-map` was taken to cover the checkout if it merely began with its path, so a map of the build folder alone left the placeholder in `__FILE__`.
+A map of a folder above the checkout no longer matched at all. GCC's `-flto` without `-g` was thought harmless, but a link with `-g` then wrote the placeholder into the program.
+All three now keep a compile at its real path. Clang 14 also puts a path in a lambda's type, which no flag maps.
+That string is caught in an object, but a length that has been folded from it is not.

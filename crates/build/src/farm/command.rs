@@ -391,10 +391,10 @@ fn is_launcher(program: &str) -> bool {
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use super::*;
 
-    fn command(line: &str) -> Command {
+    pub fn command(line: &str) -> Command {
         let commands = commands_in(line).unwrap().into_iter().map(|it| ("/p/b".into(), it));
         Command { line: line.into(), known: Known::line(line), commands: commands.collect() }
     }

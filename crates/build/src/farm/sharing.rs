@@ -62,9 +62,7 @@ pub fn line(
     let words = Vec::from_iter(command.words());
     let any = |start: &str| words.iter().any(|it| it.starts_with(start));
     // With these, paths are compressed, or are in the program's data.
-    let hides_paths = any("-gz")
-        || any("-fsanitize")
-        || any("-flto") && (any("-g") || words.first()?.contains("clang"));
+    let hides_paths = ["-flto", "-fsanitize", "-gz"].into_iter().any(any);
     if !command.is_simple() || !is_driver(words.first()?) || !words.contains(&"-c") || hides_paths {
         return None;
     }
@@ -92,14 +90,31 @@ pub fn line(
             line.extend((is_plain && is_alone).then(|| format!(" -U{name} -D{name}={TRIPWIRE}")));
         }
     }
-    let own_maps = [format!("-ffile-prefix-map={top}"), format!("-fmacro-prefix-map={top}")];
+    let mut has_macro_map = false;
+    for (flag, from) in words.iter().filter_map(|it| prefix_map(it)) {
+        let is_whole = from.strip_prefix(top).is_some_and(|it| matches!(it, "" | "/"));
+        // The user's map must do with the placeholder just what it does with the real path.
+        if is_whole && line.contains(COPIES)
+            || !is_whole && (top.starts_with(from) || from.starts_with(top))
+        {
+            return None;
+        }
+        has_macro_map |= is_whole && matches!(flag, "-ffile" | "-fmacro");
+    }
     let names_sources = words.iter().any(|it| it.contains(top) && !it.starts_with("-D"));
-    if (names_sources || line.contains(COPIES)) && !own_maps.iter().any(|it| any(it)) {
+    if (names_sources || line.contains(COPIES)) && !has_macro_map {
         let depth = build_folder[top.len()..].matches('/').count();
         let way_up = if depth == 0 { ".".into() } else { vec![".."; depth].join("/") };
         line.extend(aliases(PLACEHOLDER).map(|it| format!(" -fmacro-prefix-map={it}={way_up}")));
     }
     Some(line)
+}
+
+/// The start of a flag such as `-ffile-prefix-map=FROM=TO`, and its `FROM`.
+fn prefix_map(word: &str) -> Option<(&str, &str)> {
+    let (flag, map) = word.split_once("-prefix-map")?;
+    // Given as a word of its own, the map is unknown here. An empty start matches every path.
+    Some((flag, map.trim_start_matches(['=', ',']).split('=').next().unwrap_or_default()))
 }
 
 impl List {
@@ -180,6 +195,24 @@ fn debug_sections(object: &[u8]) -> object::Result<Sections> {
         }
     }
     Ok(Some(found))
+}
+
+#[test]
+fn a_compile_is_not_shared_if_it_hides_its_paths_or_maps_a_part_or_a_parent_of_the_checkout() {
+    let shared = |flag: &str| {
+        let command = super::command::tests::command(&format!("cc {flag} -c /u/p/a.c"));
+        line(&command, ("/u/p", "/u/p/b"), |_| false).map(|it| it.contains(PLACEHOLDER))
+    };
+    let cases = [
+        ("-ffile-prefix-map=/u/p=.", Some(false)),
+        ("-fdebug-prefix-map=/u/p=.", Some(true)),
+        ("-ffile-prefix-map=/opt=.", Some(true)),
+        ("-flto", None),
+        ("-ffile-prefix-map=/u=/x", None),
+        ("-ffile-prefix-map=/u/p/b=.", None),
+        ("-Wa,--debug-prefix-map,/u=/x", None),
+    ];
+    cases.into_iter().for_each(|(flag, expected)| assert_eq!(shared(flag), expected, "{flag}"));
 }
 
 #[test]

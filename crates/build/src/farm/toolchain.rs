@@ -15,7 +15,7 @@ use ahash::AHashSet;
 use memchr::memmem;
 use object::{
     Endianness, ReadCache,
-    elf::{DT_NEEDED, DT_RPATH, DT_RUNPATH, FileHeader64},
+    elf::{DT_NEEDED, DT_RPATH, DT_RUNPATH, DT_SONAME, FileHeader64},
     read::elf::{Dyn, FileHeader},
 };
 
@@ -236,7 +236,8 @@ impl Toolchain {
         for entry in entries.iter().filter(|it| it.is_string(endian)) {
             let text = String::from_utf8_lossy(entry.string(endian, strings)?);
             match entry.tag(endian) {
-                DT_NEEDED => self.add_name(Sought::Library, &text),
+                // What is linked to a library finds it by that name.
+                DT_NEEDED | DT_SONAME => self.add_name(Sought::Library, &text),
                 DT_RPATH | DT_RUNPATH => {
                     let list = text.replace("$ORIGIN", folder);
                     list.split(':').for_each(|it| self.add_folder(Sought::Library, it));
