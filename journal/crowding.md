@@ -44,4 +44,5 @@ The three changes of the third row were not measured apart. The jobs' total time
 - **Attempts that shared a slot were never reported.** Slices alternate every 50 ms and renewals come every 500, so the same one held the slot at each report.
 - **The first check was stricter than the design.** It allowed no everyday compile a second of waiting in all, and 6 of 200 new seeds still failed. In the four that were traced, a release near its end had become modest
   while the farm was still full, and shared a slot with the task that had suspended it. The worst wait was 3.4 s. **That is not fixed.** The check now asks that each compile starts within a second, and that nine in ten wait under 400 ms in all.
+  A test of the slots keeps the limit of a second, and is expected to fail. It is not one of those seeds, since any change to a message gives a seed another history.
 - Parents never move, since a restart would replay them. A parent that wakes on a full node still takes its slot from a neighbour.

@@ -187,6 +187,28 @@ async fn modest_users_share_time_slices_if_one_slot_is_lacking_but_not_if_many_a
     assert_eq!(time_for_modest(5).await[..2], [3 * SECOND; 2]);
 }
 
+/// Expected to fail: see `journal/crowding.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic = "it waits for over a second"]
+async fn a_small_job_keeps_its_slot_when_the_release_that_it_suspended_becomes_modest() {
+    let slots = &mut Slots::new(1);
+    let [suspended, newcomer] = [large(slots), small(slots)];
+    yield_all(slots);
+    for id in [suspended, newcomer] {
+        slots
+            .set_share_rank(id.task.job, FairShareRank { is_modest: true, ..slots.share_rank(id) });
+    }
+    for _ in 0..100 {
+        advance(SECOND / 20).await;
+        slots.end_time_slices();
+        yield_all(slots);
+    }
+    assert!(
+        slots.entries[&newcomer].time_in(Phase::Queueing) <= SECOND,
+        "it waits for over a second"
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_queued_attempt_is_overtaken_only_by_one_whose_path_is_much_longer() {
     let slots = &mut Slots::new(1);
