@@ -61,8 +61,6 @@ Type hints restore tuples, sets and dataclasses, so a tuple with no hint would a
 it will send and compares, by type as well as by value, and refuses with the place and the hint to add. That does the work twice, on at
 most 64 KiB. The codec is pure Python, so that a client and a test host can share it.
 
-## What to do next
+## What came next
 
-A Rust task or a client can already call a Python one, by passing a declaration and the code tree last, but no SDK offers that and no test
-does it. `_kiln.spawn` needs a `module` argument before Python can call Rust or a native leaf. `kiln why` names a Python task's arguments by number.
-The `kiln` package imports `_kiln`, so it cannot be imported outside a task until there is a test host with that name.
+[python-native](python-native.md) has native tasks, the client and the test host. `kiln why` still names a Python task's arguments by number, since a spec does not keep its declaration.

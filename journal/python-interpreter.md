@@ -27,7 +27,7 @@ It has two stages, each cached under a hash of all that goes into it, so an edit
 
 The source is the upstream tarballs of CPython and zlib as Debian keeps them, checked by SHA-256. **That pin will break** when Debian's
 stable release moves to another upstream version of either, which it seldom does. The build then fails on the missing file.
-A wheel with the interpreter in it would spare users that.
+The wheel has the interpreter in it, so that affects only those who build Kiln.
 
 A build with an empty cache in another folder, whose first try was killed with SIGKILL and which two processes then asked for at once,
 gave the same module as the usual one, byte for byte. So did the first stage alone, in two more folders. That rests on `env -i`, relative
@@ -72,12 +72,13 @@ Three earlier runs of the second kind, at a busier moment, took 3.9-4.3 ms. The 
 
 The target was 4 ms and 25 MB. A task runs in a limit of 22 MiB, and asks for 22.4 MB. The module has 19.9 MB, and a node compiled it in 1.2 s of wall time.
 
+## Replay
+
+asyncio keeps tasks in sets, whose order follows addresses, which follow how ends were batched. So a `TaskGroup` cancels in the same order only if the host
+repeats its reports exactly. The scenario `a_python_parent_replays_exactly` puts that order, the order of ends, random numbers and races with timers into each child's
+arguments, and kills and pauses the parent's node. Every attempt spawned the same children.
+
 ## What to do next
 
-1. Use the host's timers in `_loop.py`, in place of `wait` with a timeout, so that the log decides a race while the parent is down.
-2. Put a Python parent in the fault harness. One test kills a parent's node, and that is all. asyncio keeps tasks in sets, whose order follows
-   addresses, which follow how ends were batched. So a `TaskGroup` cancels in the same order only if the host repeats its batches exactly.
-3. A missing capability or an exceeded limit shows C frames. The host could ask the interpreter for its own.
-4. Each task compiles the files that it imports. Large projects want bytecode from a cached task.
-5. `host.c` has the calls for mounting files, recalling results and joining a given task, which the SDK does not use yet, and no test calls.
-   Until it recalls, a parent keeps every result that it has not dropped.
+1. Each task compiles the files that it imports. Large projects want bytecode from a cached task.
+2. The SDK does not recall results, so a parent keeps every result that it has not dropped. Nor can it join a task that it was given.
