@@ -61,11 +61,26 @@ impl Node {
 
     async fn name_at(&self, replica: &Node) -> Result<String, NetError> {
         let network = self.network.with_own_connections();
-        network.call(replica.address, &Echo(Bytes::new())).await.map(|it| it.0)
+        let call = Echo(Bytes::new());
+        patiently(|| network.call(replica.address, &call)).await.map(|it| it.0)
     }
 
     fn revoke(&self, name: &str) {
         self.credential.revocations().merge(&[(Principal::Node(name.into()), 1)].into());
+    }
+}
+
+/// Tries again after any timeout, so that no result depends on the machine's speed.
+async fn patiently<T, F: Future<Output = Result<T, NetError>>>(
+    attempt: impl Fn() -> F,
+) -> Result<T, NetError> {
+    loop {
+        match attempt().await {
+            Err(error) if error.is_transient() => {
+                tokio::time::sleep(Duration::from_millis(100)).await
+            }
+            result => return result,
+        }
     }
 }
 
@@ -88,7 +103,8 @@ async fn calls_of_any_size_arrive_whole_and_in_their_callers_name() {
     let echo = |n: usize| async move {
         let bytes =
             Bytes::from(vec![n as u8; if n.is_multiple_of(100) { 3 << 20 } else { 40 * n }]);
-        let reply = node.network.call(replica.address, &Echo(bytes.clone())).await;
+        let call = Echo(bytes.clone());
+        let reply = patiently(|| node.network.call(replica.address, &call)).await;
         reply.map(|(name, echoed)| assert!(name == "node" && echoed == bytes))
     };
     node.name_at(replica).await.unwrap();
@@ -99,7 +115,8 @@ async fn calls_of_any_size_arrive_whole_and_in_their_callers_name() {
 async fn dead_relays_break_their_streams_and_another_carries_the_next() {
     let authority = Authority::generate().unwrap();
     let [node, mut relay, mut standby, replica] = farm(&authority).await;
-    let (sender, mut receiver) = node.network.open::<Double>(replica.address).await.unwrap();
+    let (sender, mut receiver) =
+        patiently(|| node.network.open::<Double>(replica.address)).await.unwrap();
     sender.send(&4).unwrap();
     assert_eq!(receiver.recv().await, Some(8));
     // Either may carry the stream. Whichever does, the node has a third.
@@ -118,7 +135,8 @@ async fn dead_relays_break_their_streams_and_another_carries_the_next() {
 #[tokio::test]
 async fn a_replica_refuses_a_revoked_node_though_its_relays_do_not_know() {
     let [node, _relay, _standby, replica] = &farm(&Authority::generate().unwrap()).await;
-    let (_sender, mut receiver) = node.network.open::<Double>(replica.address).await.unwrap();
+    let (_sender, mut receiver) =
+        patiently(|| node.network.open::<Double>(replica.address)).await.unwrap();
     replica.revoke("node");
     assert_eq!(receiver.recv().await, None);
     assert_eq!(node.name_at(replica).await, Err(NetError::Revoked("node".into())));
@@ -127,7 +145,8 @@ async fn a_replica_refuses_a_revoked_node_though_its_relays_do_not_know() {
 #[tokio::test]
 async fn a_node_leaves_a_revoked_replica_though_its_relays_do_not_know() {
     let [node, _relay, _standby, replica] = &farm(&Authority::generate().unwrap()).await;
-    let (_sender, mut receiver) = node.network.open::<Double>(replica.address).await.unwrap();
+    let (_sender, mut receiver) =
+        patiently(|| node.network.open::<Double>(replica.address)).await.unwrap();
     node.revoke("replica");
     assert_eq!(receiver.recv().await, None);
     assert!(matches!(node.name_at(replica).await, Err(NetError::Untrusted(_))));
@@ -135,9 +154,11 @@ async fn a_node_leaves_a_revoked_replica_though_its_relays_do_not_know() {
 
 #[tokio::test]
 async fn a_revoked_relay_is_gone_round_and_its_nodes_are_not_taken_for_revoked() {
-    let [node, _relay, _standby, replica] = &farm(&Authority::generate().unwrap()).await;
-    replica.revoke("relay");
-    assert_eq!(node.name_at(replica).await.unwrap(), "node");
+    for revoked in ["relay", "standby"] {
+        let [node, _relay, _standby, replica] = &farm(&Authority::generate().unwrap()).await;
+        replica.revoke(revoked);
+        assert_eq!(node.name_at(replica).await.unwrap(), "node");
+    }
 }
 
 #[tokio::test]
@@ -145,5 +166,11 @@ async fn a_relay_leads_only_to_replicas() {
     let authority = Authority::generate().unwrap();
     let [node, _relay, _standby, _replica] = &farm(&authority).await;
     let other = Node::start(authority.issue("other", Role::Node).unwrap());
-    assert!(matches!(node.name_at(&other).await, Err(NetError::Unreachable(_))));
+    let call = Echo(Bytes::new());
+    loop {
+        match node.network.call(other.address, &call).await.unwrap_err() {
+            NetError::Unreachable(why) if why.contains("knows no such replica") => return,
+            error => assert!(error.is_transient(), "{error}"),
+        }
+    }
 }

@@ -142,3 +142,23 @@ fn a_node_that_is_moved_before_it_has_joined_keeps_its_new_replica() {
 fn a_parents_clock_counts_a_stall_of_its_shard() {
     check(Scenario::Restarts, &[13_100_349]);
 }
+
+#[test]
+fn the_promises_hold_under_faults_in_a_farm_with_relays() {
+    let totals = check(Scenario::Relays, &Vec::from_iter(0..24));
+    for (what, least) in [("jobs", 300), ("cancels acknowledged", 100), ("leaderships", 50)] {
+        assert!(totals.get(what) >= least, "too few {what}:\n{totals}");
+    }
+}
+
+#[test]
+fn a_failed_relay_has_no_other_node_lost_or_quarantined() {
+    let totals = check(Scenario::FailedRelay, &Vec::from_iter(0..18));
+    assert!(totals.get("jobs") >= 100, "{totals}");
+}
+
+#[test]
+fn a_seed_with_relays_replays_exactly() {
+    let other = std::thread::spawn(|| Scenario::Relays.run(0));
+    assert_eq!(Scenario::Relays.run(0), other.join().unwrap());
+}

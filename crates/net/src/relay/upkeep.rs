@@ -59,7 +59,9 @@ impl Relays {
                 sleep(HOLDS_UP_FOR.min(began.elapsed() * IDLE_PER_BUSY)).await;
             }
             self.0.passes.lock().retain(|it, pass| replicas.contains(it) || pass.peek().is_none());
-            if 2 * replicas.iter().filter(|&&it| self.has_pass(it)).count() > replicas.len() {
+            let pass_count = replicas.iter().filter(|&&it| self.has_pass(it)).count();
+            if *stages.borrow() == Stage::Preparing && 2 * pass_count > replicas.len() {
+                tracing::info!("moving to relays");
                 self.advance(|it| it == Stage::Preparing, Stage::InUse);
             }
             sleep(TEND_EVERY).await;

@@ -129,22 +129,38 @@ impl Runner for NoGuests {
 
 #[tokio::test(start_paused = true)]
 async fn a_leader_too_busy_to_accept_its_nodes_loses_only_the_one_that_is_paused() {
-    const NODES: usize = 500;
-    let rig = Rig::with_relays(&["a", "b"]).await;
+    let node_count = kiln_protocol::RELAY_ABOVE_NODES as usize;
+    lose_a_busy_leader(Rig::with_relays(&["a", "b"]).await, node_count, Duration::ZERO).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_leader_whose_nodes_use_relays_loses_only_the_one_that_is_paused() {
+    lose_a_busy_leader(Rig::with_relays(&["a", "b"]).await, 500, Duration::from_secs(5)).await;
+}
+
+/// This shows an open bug, which `docs/known-issues.md` describes.
+#[tokio::test(start_paused = true)]
+#[should_panic = "[] after 4"]
+async fn a_busy_leader_whose_nodes_have_yet_to_use_relays_finds_the_paused_one_in_time() {
+    lose_a_busy_leader(Rig::with_relays(&["a", "b"]).await, 500, Duration::ZERO).await;
+}
+
+/// The leader dies, and a node is paused, `delay` after all have joined.
+async fn lose_a_busy_leader(rig: Rig, node_count: usize, delay: Duration) {
     let followers = Vec::from_iter(rig.followers.iter().map(Endpoint::address));
     let busy = Arc::<[_]>::from_iter(followers.iter().map(|&it| (it, Default::default())));
-    let endpoints = Vec::from_iter((0..NODES).map(|number| rig.new_node(&format!("n{number}"))));
+    let endpoints =
+        Vec::from_iter((0..node_count).map(|number| rig.new_node(&format!("n{number}"))));
     for (number, endpoint) in endpoints.iter().cloned().enumerate() {
         let contacts = [&[rig.host.address()][..], &followers].concat();
         let seed = (number as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         let congested = Congested { endpoint: endpoint.clone(), busy: busy.clone() };
         start_worker(&format!("n{number}"), &endpoint, congested, contacts, seed);
     }
-    while rig.call(&GetRoster { shard: SHARD }).await.nodes.len() < NODES {
+    while rig.call(&GetRoster { shard: SHARD }).await.nodes.len() < node_count {
         sleep(Duration::from_millis(50)).await;
     }
-    // The farm gets its relays.
-    sleep(Duration::from_secs(5)).await;
+    sleep(delay).await;
     let observer = Leaders::new(rig.worker.network(), followers, 1);
 
     endpoints[0].stall();

@@ -48,6 +48,7 @@ struct Farm {
     rig: Rig,
     nodes: Vec<Endpoint>,
     observer: Leaders,
+    first_relays: Vec<SocketAddr>,
     dial_count: Arc<AtomicUsize>,
     dead: Addresses,
 }
@@ -75,26 +76,29 @@ impl Farm {
         sleep(Duration::from_secs(8)).await;
         let observer =
             Leaders::new(rig.worker.network(), [&[rig.host.address()][..], &followers].concat(), 1);
+        let first_relays = rig.call(&GetRoster { shard: SHARD }).await.relays;
         count.store(0, Relaxed);
-        Self { rig, nodes, observer, dial_count: count, dead }
+        Self { rig, nodes, observer, first_relays, dial_count: count, dead }
     }
 
     async fn roster(&self) -> RosterView {
         self.observer.call(&GetRoster { shard: SHARD }).await.unwrap()
     }
 
-    /// For ten seconds no node is lost but `gone`, and those are within `limit`. The rest have sessions by then,
-    /// but for a moment in which one moves to a new relay.
+    /// For ten seconds no node is lost but `gone`, and those are within `limit`. The rest have sessions by then.
+    /// If the relays have changed, each node may be seen once without, since it moves once.
     async fn assert_only_lost(&self, gone: &[SocketAddr], limit: Duration) {
-        let (began, mut was_connected) = (Instant::now(), BTreeSet::new());
+        let (began, relays) = (Instant::now(), &self.first_relays);
+        let mut have_moved = BTreeSet::new();
         while began.elapsed() < Duration::from_secs(10) {
-            for node in self.roster().await.nodes {
+            let roster = self.roster().await;
+            for node in roster.nodes {
+                let mut is_moving =
+                    || roster.relays != *relays && have_moved.insert(node.info.node.id);
                 let (is_late, is_up) = (began.elapsed() > limit, node.liveness == Liveness::Up);
-                let is_moving = was_connected.remove(&node.info.name);
-                was_connected.extend(node.connected.then(|| node.info.name.clone()));
                 let is_right = match gone.contains(&node.info.node.address) {
                     true => !is_up || !is_late,
-                    false => is_up && (node.connected || is_moving || !is_late),
+                    false => is_up && (node.connected || !is_late || is_moving()),
                 };
                 assert!(is_right, "{node:?} after {:?}", began.elapsed());
             }

@@ -129,7 +129,7 @@ impl FailureDetector {
         result: ProbeResult,
     ) {
         match result {
-            ProbeResult::Answered if io.leaders.has_relays() => {
+            ProbeResult::Answered if wants_second_opinion(io, sessions) => {
                 SecondOpinion::on_answered(sessions, node)
             }
             ProbeResult::Refused => self.reconnection.make_room(io, sessions, node.id),
@@ -165,7 +165,7 @@ impl FailureDetector {
         }
         self.reconnection.tick(io, sessions, now);
         let heard = self.lag.measure(io.leaders.network().backlog(), now);
-        if io.leaders.has_relays() {
+        if wants_second_opinion(io, sessions) {
             self.second_opinion.tick(io, sessions, &heard, now);
         }
         let silent = sessions.contacts().filter(|it| heard.is_due_within(it, Duration::ZERO));
@@ -190,4 +190,9 @@ impl FailureDetector {
         }
         nodes
     }
+}
+
+/// Whether a healthy node may be silent because of a relay, or of the crowd ahead of it.
+fn wants_second_opinion(io: &LeaderIo, sessions: &Sessions) -> bool {
+    io.leaders.has_relays() || sessions.node_count() > reconnection::WINDOW_NODES
 }

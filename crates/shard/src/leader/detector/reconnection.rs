@@ -25,7 +25,7 @@ use super::probe;
 use crate::leader::{LeaderIo, Sessions};
 
 /// How many nodes are on their way to the leader at once.
-const WINDOW_NODES: usize = 128;
+pub(super) const WINDOW_NODES: usize = 128;
 /// A new leader waits this long for its last nodes, once it has room for them all. That is less than
 /// the usual wait, because the election has used up part of it.
 const RECONNECT_WITHIN: Duration = Duration::from_secs(2);
@@ -85,7 +85,8 @@ impl Reconnection {
         if io.leaders.has_relays() {
             absent.into_iter().filter(|&it| is_predecessor(it)).for_each(|it| probe(io, it, now));
             return this;
-        } else if absent.len() <= WINDOW_NODES {
+        } else if absent.len() <= 2 * WINDOW_NODES {
+            // That is every farm without relays. Those that answer get more time if they need it.
             this.await_last_nodes(io, sessions, absent, now);
         }
         this.probe_next_window(io, sessions, now);
