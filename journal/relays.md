@@ -71,6 +71,7 @@ On 14 to 16 real nodes, killing, pausing, cutting off, starving, draining or rev
 
 Relays replaced the probes through peers, the announcements that nodes passed on, and the relaying of catalog calls and of lists of replicas.
 One case is slower for it. In a large farm that does not use its relays yet, a node that was paused during a failover is given up only once most others have returned, and not within 3 s.
+Farms of 129 to 250 nodes, which never have relays, had that fault too, until an independent review found it. There a new leader now calls every node at once, and gives more time to those that answer.
 
 | Kept | Why |
 |---|---|
