@@ -111,6 +111,22 @@ Those 78 were lost in groups of 20 to 30, 7 to 10 s after the election. That fit
 
     bench/failover.py target/debug/kiln --nodes 150 --shards 4 --replica-cores 1 --descriptors 640 --runs killed --seed 67
 
+### That test, tried again
+
+With `--brief` it takes 31 s, and a5f5ea1a fails it by far: 11 new leaderships, 453 nodes lost and 5,698 times out of descriptors. These runs were on a machine that others kept busy.
+
+| Code | Load average | Result |
+|---|---|---|
+| 5f83415f | About 130 to 700 | One run passed. In the other, the new leader lost its own node. |
+| With c078320b | 100 to 200 | 5 of 8 passed. In the other three the new leader's node was quarantined, and nothing else went wrong. |
+| The same | 250 to 400 | None of 4 passed. Two had only that quarantine, and two had more elections. |
+
+**The lost node.** At the limit, calls took each descriptor that an idle connection gave up, so a refused session got in only by chance. A leader's session with itself needs four at once. Calls now yield those descriptors for half a second (`net/crowd.rs`).
+With one failure before it, these runs do not prove its gain.
+
+**The quarantine** comes about 10 s after the election, for "many other nodes do not answer it". Probably the leader's own pings time out while it shares one core with 15 other replicas. `worker/peer_check.rs` excuses that only if its reads are behind, which only the overflow threads measure.
+It is not fixed, so **the test is still not in CI.** It also depends on having that one core to itself.
+
 ## What it costs
 
 - Two more threads in each node, and two more hops between threads in each commit. Their cost in latency was not measured.

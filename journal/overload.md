@@ -24,7 +24,7 @@ The log's watchdog, snapshots and the depth of the actor's inbox were suspects. 
 | Refuse when the leader's ticks are late | It outranks guests, so they starve while it is still on time. |
 | **Past 1,000 live jobs more than the slots, let one in as one ends, and otherwise only 100 a second** | It needs no verdict on why the shard is full. The studio's whole load is 83 tasks a second. |
 
-Those were weighed by argument, and only the last was built (`shard/leader/admission.rs`). Users take turns, so one's flood costs another a
+Those were weighed by argument, and only the last was built (`shard/leader/admission/`). Users take turns, so one's flood costs another a
 tick. A client keeps at most 256 submits on their way to a shard (`client/window.rs`), and the rest wait where they cost the
 cluster nothing. The newest of those goes first: in order of arrival, every submit would wait for nearly the whole timeout.
 
@@ -37,9 +37,38 @@ cluster nothing. The newest of those goes first: in order of arrival, every subm
 After 20 s of that flood, the same client went on at 50 jobs a second. Those took a median of 1.3 to 1.7 s while its waiting submits
 were worked off, which took 47 s, and 11 to 41 ms from then on. None of them was refused.
 
-**Left.** A shard that finishes under 100 jobs a second still gains jobs, up to 50,000. Jobs that are in already may grow to each
+**Left.** A shard that finished under 100 jobs a second still gained jobs, until [the next change](#a-backlog-that-outlasts-the-flood). Jobs that are in already may grow to each
 user's limit. A burst of thousands of long jobs at once, which used to be accepted, now goes in at 100 a second, and what is left at the
 timeout is refused. The replay submits those again. Overload by a slow disk was not tried.
+
+## A backlog that outlasts the flood
+
+**Problem.** A shard always admitted 100 jobs a second, even if it ended 30. So a flood of short jobs left minutes of backlog. But a farm that is full of long tasks must go on queueing them.
+
+| Option | |
+|---|---|
+| Stop the trickle whenever jobs end | A batch of long jobs would be refused because other users' small jobs end. |
+| **Stop it while the jobs of the users who wait keep ending** | Those users get in soon by waiting. Past its limit the shard admits one job for four that end, and its limit is half a second's work. |
+| Admit the newest submit first | A flood would starve a modest user. |
+| **Alternate between the newest and each user's turn** | Clients try for a minute after a flood, so a submit says how long it has waited. |
+
+    bench/soak.py --nodes 4 --slots 6 --compute sleep --cpu-ms 100 --tasks-per-s 3000 --seconds 600 --calm-seconds 40
+
+That is ten times what the slots can do. Each row is one run, at a load average of 150 to 270, in which the farm ended only 13 to 75 jobs a second. Every answer was right.
+
+| | The flood, s | Largest node, MB | p99 of jobs that came 10 to 15 s after it; 35 to 40 s after, s |
+|---|---|---|---|
+| Before | 100 | 365, still rising when admissions ended | 561; 535 |
+| 000afa55 | 600 | Level at 300 to 333 | **49; 25** |
+
+**The second row still misses the 10 s.** Its latency rose again after the flood. By the code, the limit went back to 1,000 jobs whenever no task was waiting, and every waiting submit came in at once. Since f1a6beb7 only a few are let in at such a moment.
+
+**The one run of f1a6beb7 was far worse, so the target is missed.** It was an unoptimised build, at a load average of 150 to 390, with tasks of 200 ms and half the rate, for 240 s. It admitted 11,964 jobs and ended about 12 a second. Memory rose from 253 to 398 MB, and later jobs' p99 was 11 minutes.
+The likely cause is that a thousand live jobs share the slots evenly, so for long stretches hardly any *job* ends, though tasks do. The shard is then not turning over, and admits 100 a second again. Next to try: count the waiting users' *tasks* that end, and finish older jobs first.
+
+On a simulated clock, with jobs of one task, a new job takes under 3 s while a hundred users' stale submits wait (`crates/shard/tests/shard/overload.rs`).
+
+**Left.** The first 1,000 jobs of a flood are admitted as before, so a short flood leaves that backlog. A shard whose waiting users end under one job a second still gains jobs, up to 50,000.
 
 ## Healthy nodes taken for lost
 
