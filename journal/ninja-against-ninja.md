@@ -62,7 +62,6 @@ These were deleted from `testing/known-bugs/`, after a last run in which none sh
 |---|---|
 | The ten `recheck-*` | They need a rebuild that Ninja would not do. |
 | `leftover-scratch-file-sends-a-generator-home` | It expects a script on the farm by default. |
-| `ctrl-c-kills-a-wrapped-step-as-it-tidies`, `ctrl-c-waits-for-a-job-in-another-group`, `ctrl-c-waits-for-a-background-job`, `download-with-backoff-stalls-the-build`, `distant-build-folders-refuse-a-shared-generated-file` | They hold. |
 
 ## Three real projects
 
