@@ -1,6 +1,6 @@
 //! Python tasks, run with `kiln run FILE.py`.
 
-use std::fs;
+use std::{collections::BTreeSet, fs};
 
 use kiln_test_modules::{FILES_TASKS, FILES_TOOL};
 use serde_json::{Value, json};
@@ -33,7 +33,9 @@ pub fn assert_says(said: &Value, parts: &[&str]) {
 fn children_are_joined_and_cancelled_through_asyncio() {
     let cluster = traced(NODES);
     assert_eq!(result(&cluster, "joins 100"), json!([5050, 5150, 5250, 5]));
-    assert_eq!(starts(&cluster, "probes.add"), 301);
+    // A straggler may get a second attempt, so tasks are counted and not starts.
+    let begun = events(&cluster, "start", "probes.add");
+    assert_eq!(BTreeSet::from_iter(begun.iter().map(|it| it["task"].to_string())).len(), 301);
     assert_eq!(result(&cluster, "cancels"), json!([true, true, "error", 2]));
 }
 

@@ -97,7 +97,8 @@ fn an_attempt_on_a_node_that_is_out_of_reach_keeps_its_seat_until_its_lease_has_
     wait_until("it runs elsewhere", || starts(&cluster, "sleep") > 1);
     // The lease may have been renewed a while before the pause, but two more seconds are allowed after it.
     let waited = paused_at.elapsed();
-    assert!(waited > kiln_protocol::session::RUN_LEASE / 2, "it began again after {waited:?}");
+    let least = kiln_protocol::session::RUN_LEASE - 2 * kiln_protocol::session::RENEW_EVERY;
+    assert!(waited > least, "it began again after {waited:?}");
 }
 
 /// Resumes a paused node, so that the cluster can be stopped.
