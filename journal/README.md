@@ -38,6 +38,9 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [final-check](final-check.md) | The check of d39fd43a |
 | [checks](checks.md) | Making the whole suite short and steady |
 | [same-verdict](same-verdict.md) | Six tests that came and went, and why weights did not hold across shards |
+| [relays](relays.md) | Reaching replicas through other nodes, so that a failover needs no handshakes |
+| [relays-tested](relays-tested.md) | An independent attempt on relays and on the rule for restarts |
+| [tests-reviewed](tests-reviewed.md) | Which changed checks an independent reader found weaker |
 
 | Data | |
 |---|---|
@@ -122,6 +125,14 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [leaders](leaders.md) | Slow nodes, and where leaders are |
 | [large-cancels](large-cancels.md) | Why a large job is cancelled, and adopted by a new leader, in steps |
 | [sick-nodes](sick-nodes.md) | Crash loops, half-connected nodes, late hellos, and users who frame a node |
+| [one-job](one-job.md) | One build is one job, which its client feeds |
+| [tools-allow-list](tools-allow-list.md) | Sending only the tools that a build needs |
+| [sharing](sharing.md) | Sharing compiles between checkouts at different paths |
+| [ninja-undeclared-reads](ninja-undeclared-reads.md) | What a local step makes from a private file, and the holes in that watch |
+| [ninja-surroundings](ninja-surroundings.md) | What a step on the farm can learn of its surroundings |
+| [ninja-against-ninja](ninja-against-ninja.md) | Testing `kiln ninja` against Ninja, and the scripts that were retired |
+| [ninja-tested](ninja-tested.md) | An independent attempt on `kiln ninja` |
+| [python-native](python-native.md) | Native Python tasks: batches, images, placeholders and the figures against Ray |
 
 | Speed | |
 |---|---|
@@ -160,6 +171,8 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [shapes](shapes.md) | Builds of other shapes than the release |
 | [game](game.md) | A real game's build, and the read-ahead that it needed |
 | [separate-machines](separate-machines.md) | Power loss, full-size data and the farm, on separate machines |
+| [stand-in-nodes](stand-in-nodes.md) | Thousands of light nodes on one machine, and failovers with and without relays |
+| [engineers-day](engineers-day.md) | Where an engineer's day with `kiln ninja` spends its time |
 
 | Using it | |
 |---|---|
@@ -177,6 +190,10 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [retention](retention.md) | Keeping a week of finished jobs in the store, what that costs, and a compressed month |
 | [quotas](quotas.md) | Storage quotas, and what else one user could take |
 | [quotas-at-the-door](quotas-at-the-door.md) | Checking quotas when data is kept, and not at each write |
+| [job-search](job-search.md) | Searching a million jobs, and names, public jobs and pins |
+| [seats](seats.md) | Seats, priorities and shares that change live |
+| [team-tested](team-tested.md) | An independent trial of those features |
+| [page-address](page-address.md) | Where the page keeps its token, and when its server leaves |
 
 ## Bugs
 
@@ -906,6 +923,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [valid-arguments-refused](bugs/valid-arguments-refused.md) | `kiln run` refused four kinds of argument that the documents allow (*partly*) |
 | [wait-says-ready-beside-a-replica-that-cannot-catch-up](bugs/wait-says-ready-beside-a-replica-that-cannot-catch-up.md) | `cluster wait` said ready beside a replica that was far behind on a slow link |
 | [why-blames-a-task-that-has-ended](bugs/why-blames-a-task-that-has-ended.md) | `kiln why` said that a task waited for other tasks, when they had ended and it waited for a timer |
+| [wipe-test-lost-nothing](bugs/wipe-test-lost-nothing.md) | The test that wipes two disks at a time sometimes lost nothing |
 | [woken-task-crawls-behind-a-parent](bugs/woken-task-crawls-behind-a-parent.md) | A task that woke behind a sibling that had once had a child ran at a twentieth of its speed |
 | [working-parent-hides-a-stuck-session](bugs/working-parent-hides-a-stuck-session.md) | While a parent computes on a node, large orders that do not reach it are not noticed |
 | [write-in-place-splits-a-hard-link](bugs/write-in-place-splits-a-hard-link.md) | A write in place parted a file from its other names |

@@ -36,3 +36,21 @@ Real compiles are excused unless a source has `.incbin` or `.include`, since the
 
 Private files are watched in the project, and keys by their names in the folders above it and in the home folder. A secret that a step takes from anywhere else, such as a variable or a server, is like a password in a source: Kiln cannot know of it.
 The same holds for what the generator writes as it configures.
+
+## Seven holes
+
+[An independent test](ninja-tested.md) found seven ways round the watch within minutes. Four changes close the scripts of six:
+
+| Change | Closes |
+|---|---|
+| A script is private if any step before it is, also by an order-only edge | The scratch file, and the key that the build makes |
+| The watch also takes links and renames, and follows the symlinks in a folder of keys | The hard link, and the key among dotfiles |
+| A step that has once opened a key is suspect whenever its output was not seen made | The touched header |
+| Each build records which files were private, and vouches only against those | The file that was ignored later |
+
+Watching every file that an exposed step had written was rejected on paper. Kiln itself reads depfiles and logs from that time, and each such reading would expose all running steps.
+
+**The design is still a guess,** and the known issues list what gets past it. It tries to learn what an untraced program has read, and each fix adds a case. Two designs would hold by construction, and neither has been tried:
+
+- Send a file that a script made only if the project names it as public. That is exact, but generated headers then keep most compiles here until a team writes that line.
+- Promise only what the build file declares, as for staleness, and delete the watch. That is honest and short, but gives up what the watch does catch.

@@ -1,0 +1,43 @@
+# The changed tests, reviewed independently
+
+The changes from 5f83415f to 50fad702 were read. Nothing was run.
+
+## Weaker checks
+
+| Check | What it lets through | Repair |
+|---|---|---|
+| `testing/faults/src/scenarios/relays.rs`, its excuse for a stall | One stall of 0.3 s, at any time, excuses every wrongly lost node, though a loss takes 3 s of silence. `record.rs` says that a stall never excuses. | Delete the excuse, and set `alone: true`. |
+| The same scenario's faults | The cut was dropped. The pause comes once a relay is listed, but nodes move to it 2 s later or more, so it may hit an unused relay. | Restore the cut. Wait until nodes use the relay. |
+| `a_leader_too_busy_to_accept_its_nodes_loses_only_the_one_that_is_paused` | It failed, and was given relays and 5 s more. Without relays a paused node is now found late, which can break promise 5's limit of 5 s. Farms of 129 to 250 nodes never have relays, and also lost the probes through peers. | Fix the detector. Until then, keep the old test as an open one, add a case of 250 nodes, and list it in the known issues. |
+| `testing/sim/src/waits.rs` | It was loosened after 6 of 200 seeds failed. On a full farm, one compile in ten may wait without limit once it has started. | Keep the limit of 1 s as an open test on a failing seed, and list the wait of 3.4 s in the known issues. |
+| `crates/shard/tests/shard/relays.rs` | It was loosened after a failure. Any node may lack a session in every second sample, whether it moves or not. Losses are still caught. | Remove the allowance, since 50fad702 reopens moved sessions at once. If that fails, allow one gap for each move. |
+| `testing/faults/src/check/one_attempt.rs` | It is stricter than at 5f83415f, but not as strict as at a5f5ea1a. A zombie's accepted result passes if its node never hears so, and its replacement also offered one. | Take the accepted attempt from the ledger. |
+| `testing/sim/src/workload/pipelines.rs` | a5f5ea1a allowed a clock no loss. The new allowance is narrow and reasoned, but no seed caught a lost stall. | Run the directed test with its fix taken out. |
+| `project-in-tmp-reruns-reusable-steps`, retired | Its steps run again even with `--remote`, and no issue withdraws their reuse. | Adapt it with `--remote` and `--cache`, or reopen the bug. |
+| Five scripts that were deleted because "they hold" | Their bugs may return unseen. | Keep them in `fixed/`, or name the tests that replace them. |
+| `an_attempt_on_a_node_that_is_out_of_reach_keeps_its_seat_until_its_lease_has_ended`, new | It asks for 4 s of a lease of 8 s. A restart that ignores the seat may take 5 s. | Ask for the lease, less two renewals. |
+
+The checks of divergence, `deal_noise`, both changes to `borrowing.rs`, `maintenance.rs`, the tests of private files and reuse, the upgrade's script, the other retired or adapted scripts and the unlisted edits to tests are sound.
+
+## Tests that may depend on chance or speed
+
+| Test | Why | Repair |
+|---|---|---|
+| `a_task_that_the_host_stops_shows_the_users_lines_too` | Python must start and reach `spin` within a time limit of 2 s. | Double the limit until the task has reached `spin`. |
+| `testing/sim/tests/relays.rs` | Its 44 runs fall in the profile `parts`, with a limit of 240 s, beside tests on the real clock. | Move them to `seeds.rs`. |
+| `crates/net/tests/relays.rs` | Its calls are tried once, against the relays' real timeouts. Random ports decide whether the revoked relay is the one in use. | Revoke each relay in turn, and run these without heavy neighbours. |
+| `jobs_under_load_end_rightly_while_two_disks_at_a_time_are_wiped` | A loss within five rounds is now likelier, but is still chance. | Wipe the two holders of a known pack. |
+| `a_python_parent_replays_exactly` | The fault must land in the last 3 s or so of a parent's run, or no restart comes. | Hold the parent at a gate. |
+
+## What became of them
+
+These repairs have had no second reader.
+
+- The relays' scenario has lost its excuse, runs alone, waits until relays are in use, and has its cut again. It joins its jobs only once that cut has healed, which the known issues explain.
+- The detector meets the old limits at 250 nodes. The old test of 500 is kept, and is expected to fail.
+- The test of sessions failed with no allowance. It now allows each node one sample without a session, and only if the list of relays has changed.
+- The limit of a second's wait is a test of the slots, which is expected to fail.
+- The seat's test asks for the lease less two renewals, and the five scripts are back in `fixed/`.
+- The simulation's runs of relays are in `seeds.rs`, and the tests of `net` revoke each relay in turn.
+
+**Still open:** the rows of `one_attempt.rs`, `pipelines.rs` and `project-in-tmp-reruns-reusable-steps`, and the chance in the test of two disks.
