@@ -67,6 +67,19 @@ On 14 to 16 real nodes, killing, pausing, cutting off, starving, draining or rev
 
 **Still open.** A node that is cut off from the replicas now keeps its sessions, through a relay, and is not quarantined as one with a tunnel is. In a farm of nine, one of its tasks waited a minute for a pack that only those nodes held.
 
+## At 6,000 stand-ins, a failover is slower than without relays
+
+These are single runs on one 32-core machine, with four shards. [The stand-ins' journal](stand-in-nodes.md) has the method.
+
+| | With relays | Without |
+|---|---|---|
+| An idle leader: cores; MB; descriptors | 0.52; 345; 780 | 0.62; 650; 14,300 |
+| A killed relay adds to a release | 0.1 s, and no node is lost | |
+| A killed leader adds | **15.3 s, and thousands of healthy nodes are lost** | 4.9 s, and none |
+
+The stand-ins' cores were saturated, and a relay there has a tenth of a thread, where a real one has a machine. But other shards lost nodes too, so relays that are all slow at once do make their nodes look dead.
+A relay's backlog is not counted in the leader's lag, and the leader calls only 256 silent nodes in 2 s. The next step is for each relay to say up to when it has read, as [the advice](collapse.md#advice-for-relays) was. Relays do not batch renewals either, which is the likely reason why an idle leader gains so little.
+
 ## What was deleted, and what was not
 
 Relays replaced the probes through peers, the announcements that nodes passed on, and the relaying of catalog calls and of lists of replicas.
