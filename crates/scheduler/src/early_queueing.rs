@@ -13,7 +13,8 @@ use kiln_types::{AttemptId, Hint, TaskId};
 use crate::{Scheduler, WaitingTask, waiting::MANY_PARENTS};
 
 impl Scheduler {
-    /// A child is queued early only if nothing else waits.
+    /// A child is queued early only if nothing else waits. That includes its job's earlier children that
+    /// are waiting for their commit, which it would otherwise overtake.
     pub(crate) fn expect_child(
         &mut self,
         ledger: &Ledger,
@@ -22,9 +23,13 @@ impl Scheduler {
         now: Instant,
     ) {
         let Some(job) = ledger.job(parent.task.job) else { return };
-        if self.placement.shares.waiting() == 0
-            && job.counts.parents <= MANY_PARENTS
-            && ledger.task(spawn.child).is_none()
+        if ledger.task(spawn.child).is_some() {
+            return;
+        }
+        if self.placement.shares.waiting() > 0 || self.last_unqueued.contains_key(&parent.task.job)
+        {
+            self.last_unqueued.insert(parent.task.job, spawn.child);
+        } else if job.counts.parents <= MANY_PARENTS
             && ledger.roster().check_eligible(&spawn.spec.options).is_ok()
         {
             let waiting =
@@ -49,6 +54,9 @@ impl Scheduler {
 
     /// Drops a task that was queued when it was proposed, if the ledger has not made it after all.
     pub(crate) fn on_creation_committed(&mut self, ledger: &Ledger, task: TaskId) {
+        if self.last_unqueued.get(&task.job) == Some(&task) {
+            self.last_unqueued.remove(&task.job);
+        }
         if let Some(submits @ 2..) = self.uncommitted_submits.remove(&task) {
             self.uncommitted_submits.insert(task, submits - 1);
         }

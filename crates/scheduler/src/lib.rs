@@ -83,6 +83,8 @@ pub struct Scheduler {
     early: Option<EarlyAssignment>,
     /// For each root, how many submits have been proposed and have yet to commit.
     uncommitted_submits: HashMap<TaskId, u32>,
+    /// Each job's latest child that was not queued when it was proposed, until its spawn has committed.
+    last_unqueued: HashMap<JobId, TaskId>,
     placement: Placement,
     /// The tasks whose assignment has been decided, and has not yet committed.
     assigning: HashSet<TaskId>,
@@ -114,6 +116,7 @@ impl Scheduler {
             reuse: ReuseLookups::default(),
             early: None,
             uncommitted_submits: HashMap::new(),
+            last_unqueued: HashMap::new(),
             placement,
             assigning: HashSet::new(),
             bids: Bids::default(),

@@ -200,6 +200,28 @@ fn a_child_that_is_assigned_before_its_spawn_commits_is_assigned_only_once() {
 }
 
 #[test]
+fn a_child_does_not_overtake_a_sibling_whose_spawn_has_yet_to_commit() {
+    check(&[
+        (Connect("a", 5), &[]),
+        (Submit("root"), &[]),
+        (Schedule, &["assign root to a"]),
+        (Commit, &["start root#1 on a"]),
+        (ProposeSpawn("root", "first"), &[]),
+        (ProposeSpawn("root", "second"), &[]),
+        (Schedule, &["assign first to a"]),
+        (ProposeSpawn("root", "third"), &[]),
+        (Schedule, &[]),
+        (CommitSpawn("root", "first"), &[]),
+        (CommitSpawn("root", "second"), &[]),
+        (Schedule, &["assign second to a"]),
+        (CommitSpawn("root", "third"), &[]),
+        (Schedule, &["assign third to a"]),
+        (ProposeSpawn("root", "fourth"), &[]),
+        (Schedule, &["assign fourth to a"]),
+    ]);
+}
+
+#[test]
 fn a_new_leader_places_the_waiting_tasks_and_leaves_the_running_ones() {
     check(&[
         (Connect("a", 1), &[]),
