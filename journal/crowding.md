@@ -46,3 +46,14 @@ The three changes of the third row were not measured apart. The jobs' total time
   while the farm was still full, and shared a slot with the task that had suspended it. The worst wait was 3.4 s. **That is not fixed.** The check now asks that each compile starts within a second, and that nine in ten wait under 400 ms in all.
   A test of the slots keeps the limit of a second, and is expected to fail. It is not one of those seeds, since any change to a message gives a seed another history.
 - Parents never move, since a restart would replay them. A parent that wakes on a full node still takes its slot from a neighbour.
+
+## Did the hand-back make weights less fair?
+
+No. `weights_hold_across_shards` allows 0.72 to 0.78, and had failed on an overloaded machine. It was run with the hand-back and with `has_place_for` always true, on 32 cores.
+
+| Load average | With the hand-back | Without |
+|---|---|---|
+| Falling from 140 to 50, side by side, 12 runs each | 0.727 to 0.733; none failed | 0.727 to 0.733; none failed |
+| Over 300, at different times, 8 runs each | 0.678 to 0.769; 3 failed | 0.724 to 0.778; 3 failed on the first 160 tasks |
+
+The figure [had been](same-verdict.md#weights-across-shards) 0.733 to 0.748. Why it is now lower, and why overload scatters it, was not traced.
