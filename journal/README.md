@@ -334,6 +334,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [drain-waits-for-an-overpruned-copy](bugs/drain-waits-for-an-overpruned-copy.md) | `cluster drain` never returned for a node whose copy of a pack had been pruned before the pack came back whole |
 | [drained-nodes-result-is-lost-with-one-rack](bugs/drained-nodes-result-is-lost-with-one-rack.md) | A draining node's result is joined with every copy in one rack |
 | [dyndep-build-fails-unless-every-step-is-sent](bugs/dyndep-build-fails-unless-every-step-is-sent.md) | A dyndep file failed the build unless all its steps were sent |
+| [early-child-overtakes-siblings](bugs/early-child-overtakes-siblings.md) | A child that was queued early overtook its siblings |
 | [each-publisher-pays-for-the-same-data](bugs/each-publisher-pays-for-the-same-data.md) | Each task that published a part of one free result was charged for all of it |
 | [each-read-waits-for-dead-holders](bugs/each-read-waits-for-dead-holders.md) | After a lost input had been stored again, each read of it still waited for its dead holders |
 | [early-failures-fill-a-parents-memory](bugs/early-failures-fill-a-parents-memory.md) | One late child still filled the memory of a parent that joins in order, if the others failed |
