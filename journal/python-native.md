@@ -102,7 +102,7 @@ before each host call, write and growth of memory, and every 131,072 steps. It s
 
 `bench/python_cook.py` cooks 2,100 new textures and five corrupt files (165 MB in, 406 MB out) on Ray 2.61 and on one node of Kiln, in turn on the same four cores,
 and checks that the bytes agree. Ray's start and Kiln's first job are left out. These are medians of three runs of an optimised debug build. **Other work kept the 32 cores
-at a load of 80-230, so the times say little, and even processor time is inflated.** A quiet machine has not been measured.
+at a load of 80-230, so the times say little, and even processor time is inflated.** [A quiet machine's figures](#on-a-quiet-machine) follow.
 
 | | Seconds | Processor seconds | Target |
 |---|---|---|---|
@@ -124,3 +124,19 @@ Apart from the conversion that they share, Ray's cook has 15 lines and the examp
 - **The small job** had been measured at 0.35-0.5 s. Each run then read and hashed the 20 MB interpreter. It now goes through the index of unchanged files.
 - **A tiny task** still runs in a limit of 22 MiB, against a target of 25 MB. It took 3.2-3.5 ms [before](python-interpreter.md#what-a-tiny-task-costs), on three nodes. It has the same 324 page faults now. Over half of the profile is the kernel, mostly
   in interrupts that flush other cores' TLBs, which are slow on an overloaded virtual machine. That suggests the load and not a regression, but does not prove it.
+
+### On a quiet machine
+
+These are release builds on four cores of an idle machine, three runs in turn: the median, and the range. 13a08163 ran from its wheel, in a new virtual environment. The bytes equalled Ray's each time.
+
+| | e48540d4, s | 13a08163, s | Processor seconds of each |
+|---|---|---|---|
+| Ray, cold | 3.42 (3.34-3.49) | 3.44 (3.37-3.61) | 12.8; 12.9 |
+| Kiln, cold | 8.93 (8.44-9.03) | 6.38 (6.13-6.80) | 26.7; 18.8 |
+| After one edit | 1.41 (1.33-1.43) | 1.37 (1.33-1.65) | 3.3; 2.2 |
+| A colleague | 1.18 (1.17-1.27) | 1.04 (1.03-1.11) | 2.3; 1.2 |
+| From an edit to a small job's result | 0.07 | 0.06 | 0.10; 0.08 |
+| 2,000 tiny tasks | 5.59 (5.53-6.01) | 5.28 (5.10-5.60) | 21.5; 20.4 |
+
+**The guess about the load was wrong:** a tiny task takes 10 ms on a quiet machine too. The earlier 3.5 ms was measured another way, on three nodes, so either the code or the method differs. That has not been traced.
+Both commits already have `crates/python/guest/backtrace.c`, which is one suspect. The script's `--memory=512MiB` is another.
