@@ -439,6 +439,7 @@ The scripts of open bugs are in [testing/known-bugs](../testing/known-bugs).
 | [interrupted-build-leaves-stale-code](bugs/interrupted-build-leaves-stale-code.md) | After a build was interrupted, the next could keep the code of a folder that had been replaced |
 | [interrupted-generator-leaves-half-an-output](bugs/interrupted-generator-leaves-half-an-output.md) | An interrupted generator left half an output |
 | [interrupted-remove-cannot-be-finished](bugs/interrupted-remove-cannot-be-finished.md) | A `cluster remove` that was interrupted near its end could never be finished |
+| [introduction-hides-a-restart](bugs/introduction-hides-a-restart.md) | A restart went uncounted if a receipt told of it first |
 | [joined-small-blobs-fail-a-parents-log](bugs/joined-small-blobs-fail-a-parents-log.md) | A task that held many small blobs failed with `over_quota` for a log of 6 KB |
 | [joint-swap-cannot-be-forced](bugs/joint-swap-cannot-be-forced.md) | A shard that loses its newcomer and one other voter during a drain cannot be forced to recover |
 | [k1-stalled-commit](bugs/k1-stalled-commit.md) | A job was accepted after its argument had been collected |

@@ -59,8 +59,12 @@ impl Leader {
     ) {
         self.asked_after.remove(&node);
         if let Some(info) = info {
-            let command = LedgerCommand::Introduce { info: *info, outlived };
-            self.proposals.propose(vec![command], AfterCommit::Nothing);
+            let mut commands = vec![LedgerCommand::Introduce { info: *info, outlived }];
+            // Its hello will find this incarnation on the roster, and so will not count the restart.
+            if outlived != Some(node.incarnation) && self.scheduler.has_seen(node.id) {
+                commands.push(LedgerCommand::CountRestart(node));
+            }
+            self.proposals.propose(commands, AfterCommit::Nothing);
         }
     }
 }

@@ -100,6 +100,37 @@ async fn a_live_holder_that_has_no_session_with_the_leader_counts_and_a_dead_one
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_restart_counts_though_a_receipt_tells_of_it_before_the_nodes_hello() {
+    let rig = Rig::start().await;
+    let (mut worker, endpoint) = (rig.worker().await, rig.new_node("holder"));
+    let run = |incarnation| {
+        let mut info = info("holder", &endpoint);
+        info.node.incarnation = Incarnation(incarnation);
+        info
+    };
+    let connect = async |incarnation| {
+        let mut holder =
+            Worker::connect(run(incarnation), &endpoint, rig.host.address(), &[]).await;
+        holder.attach().await;
+        holder
+    };
+    drop(connect(1).await);
+    worker.stay_up(Duration::from_secs(10)).await;
+    for job in 2..=4 {
+        let (mut router, holder) = (Router::new(), run(job.into()));
+        let answer = holder.clone();
+        router.on_call(move |_, GetNodeInfo| ready(answer.clone()));
+        endpoint.stop();
+        endpoint.serve(router);
+        assert!(is_accepted_with(&rig, &mut worker, job, &holder).await);
+    }
+    let _holder = connect(4).await;
+    let nodes = rig.call(&GetRoster { shard: SHARD }).await.nodes;
+    let holder = nodes.iter().find(|it| it.info.name == "holder").unwrap();
+    assert!(holder.problems.concat().contains("restarted 3 times"), "{holder:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_client_that_was_stopped_for_longer_than_its_patience_goes_on() {
     let rig = Rig::start().await;
     let _worker = rig.worker().await;
