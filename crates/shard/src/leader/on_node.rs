@@ -42,7 +42,7 @@ impl Leader {
             FromNode::HangUp { node, session } => {
                 if let Some(node) = self.sessions.node_of(node, session) {
                     self.close_session(state, node.id);
-                    self.detector.on_hang_up(&self.io, &mut self.sessions, node);
+                    self.detector.on_hang_up(&self.io, node);
                 }
             }
         }

@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
+use kiln_net::Router;
 use kiln_protocol::{
-    GetRoster,
+    GetRoster, Liveness,
     control::{ControlOrder, Frames},
     events::Action,
     session::{FolderStamp, Order, RENEW_EVERY, RUN_LEASE, SUSPECT_AFTER},
     watch::{self, GetTasks, Select},
 };
 use kiln_types::{Incarnation, NodeInfo, Outcome};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::rig::{Rig, SHARD, Worker, info};
 
@@ -161,6 +162,23 @@ async fn a_nodes_own_frames_do_not_hide_that_its_orders_are_stuck() {
         worker.offer_slots(0);
         sleep(RENEW_EVERY).await;
     }
+}
+
+/// A node that cannot hear its leader hangs up at about this time, and its tasks must restart within 5 s.
+#[tokio::test(start_paused = true)]
+async fn a_silent_node_gains_no_time_by_hanging_up() {
+    let rig = Rig::start().await;
+    let (mut worker, last_word) = (rig.worker().await, Instant::now());
+    rig.worker.serve(Router::new());
+    assert!(worker.is_granted().await);
+    sleep(SUSPECT_AFTER - RENEW_EVERY).await;
+    drop(worker);
+
+    let liveness = async || rig.call(&GetRoster { shard: SHARD }).await.nodes[0].liveness;
+    sleep_until(last_word + SUSPECT_AFTER - RENEW_EVERY / 2).await;
+    assert_eq!(liveness().await, Liveness::Up);
+    sleep(RENEW_EVERY).await;
+    assert_eq!(liveness().await, Liveness::Silent);
 }
 
 #[tokio::test(start_paused = true)]

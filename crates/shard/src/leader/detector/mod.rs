@@ -100,8 +100,10 @@ impl FailureDetector {
 
     /// The node's connection has closed. Either its process has died, which the probe finds out at once,
     /// or it has tired of waiting for this leader, and is dialling again.
-    pub(super) fn on_hang_up(&mut self, io: &LeaderIo, sessions: &mut Sessions, node: NodeRef) {
-        self.excuse(sessions, [node.id].into_iter(), Instant::now());
+    ///
+    /// That earns it no time. If the leader kept it waiting, [`Self::excuse`] has allowed for that.
+    /// Otherwise it cannot hear the leader, and it hangs up just before it would be suspected.
+    pub(super) fn on_hang_up(&mut self, io: &LeaderIo, node: NodeRef) {
         match io.leaders.has_relays() {
             true => self.second_opinion.on_hang_up(node),
             false => probe(io, node, Instant::now()),
