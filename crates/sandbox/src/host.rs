@@ -124,8 +124,11 @@ pub trait Host: Send + Sync + 'static {
     /// again and is not the same, the attempt is stopped, and its task restarts.
     async fn recall(&self, task: TaskId, is_same: SameOutcome<'_>) -> Result<Outcome, Stopped>;
 
-    /// Cancels a child, and returns once that is acknowledged. `wait` still reports its outcome.
-    async fn cancel(&self, child: TaskId) -> Result<(), Stopped>;
+    /// Begins to cancel a child. `wait` still reports its outcome.
+    async fn begin_cancel(&self, child: TaskId) -> Result<(), Stopped>;
+
+    /// Returns once the cancels of these children are acknowledged.
+    async fn await_cancels(&self, children: &[TaskId]) -> Result<(), Stopped>;
 
     /// The entrypoints of another module, to spawn one of them.
     async fn manifest(&self, module: &Object) -> Result<Result<Arc<Manifest>, Refusal>, Stopped>;

@@ -349,10 +349,14 @@ impl kiln_sandbox::Host for AttemptHost {
         }
     }
 
-    async fn cancel(&self, child: TaskId) -> Result<(), Stopped> {
+    async fn begin_cancel(&self, child: TaskId) -> Result<(), Stopped> {
         self.spawns.await_sent().await?;
-        self.attempt.cancel(child).await?;
-        self.node.trace.cancelled(&self.attempt, child);
+        self.attempt.begin_cancel(child)
+    }
+
+    async fn await_cancels(&self, children: &[TaskId]) -> Result<(), Stopped> {
+        self.attempt.await_cancels(children).await?;
+        children.iter().for_each(|&child| self.node.trace.cancelled(&self.attempt, child));
         Ok(())
     }
 

@@ -147,7 +147,11 @@ impl Host for DryHost {
         Err(Stopped)
     }
 
-    async fn cancel(&self, _: TaskId) -> Result<(), Stopped> {
+    async fn begin_cancel(&self, _: TaskId) -> Result<(), Stopped> {
+        Err(Stopped)
+    }
+
+    async fn await_cancels(&self, _: &[TaskId]) -> Result<(), Stopped> {
         Err(Stopped)
     }
 

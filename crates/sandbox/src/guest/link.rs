@@ -43,6 +43,9 @@ macro_rules! calls {
             |mut store: StoreContextMut<Guest>, ($($arg,)*): ($($type,)*)| Box::new(async move {
                 let guest = store.data_mut();
                 guest.handles.memory.charge_arguments(0 $(+ $arg.heap_bytes())*)?;
+                if stringify!($call) != "cancel" {
+                    guest.await_cancels().await?;
+                }
                 guest.checkpoint.pass().await?;
                 guest.require($cap, stringify!($call))?;
                 $(let $reply =)? guest.$call($($arg),*).await?;

@@ -37,7 +37,7 @@ use std::{
 
 pub use dry_run::FirstStep;
 pub(crate) use dry_run::first_step;
-use kiln_types::{ClockKind, Failure, FailureKind, Manifest, Outcome, Spec};
+use kiln_types::{ClockKind, Failure, FailureKind, Manifest, Outcome, Spec, TaskId};
 pub(crate) use link::{HOST_INTERFACE, LinkedModule};
 pub use module::Module;
 pub(crate) use run::GuestRun;
@@ -77,6 +77,8 @@ struct Guest {
     /// Outcomes that the host has reported and the guest has yet to collect.
     ended: VecDeque<(u32, Outcome)>,
     ended_bytes: usize,
+    /// The children whose cancels may not be acknowledged yet. See [`Guest::await_cancels`].
+    cancelling: Vec<TaskId>,
     timers: timers::Timers,
     writers: [Option<Box<dyn BlobSink>>; MAX_WRITERS],
     published: HashSet<String>,

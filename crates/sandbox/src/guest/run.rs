@@ -115,6 +115,7 @@ impl GuestRun {
         let run = instance.get_typed_func(&mut *store, run)?;
         let called = run.call_async(&mut *store, (self.spec.entrypoint.as_str(), &args)).await;
         let called = called.map_err(|error| failure::noting_overflow(store, error));
+        store.data_mut().await_cancels().await?;
         // Flush even if the task crashed, since it may have printed why.
         let flushed = store.data_mut().flush_streams().await;
         let called = called.map_err(|error| store.data_mut().with_own_backtrace(error));
@@ -138,6 +139,7 @@ impl GuestRun {
             handles: Handles::new(objects, memory),
             ended: Default::default(),
             ended_bytes: 0,
+            cancelling: Vec::new(),
             timers: Default::default(),
             writers: Default::default(),
             published: Default::default(),

@@ -25,6 +25,8 @@ const MAX_READ_HINTS: usize = 1024;
 /// One `wait` returns about this many bytes, so that a parent with many children takes their
 /// results in batches.
 const BATCH_BYTES: usize = 256 << 10;
+/// The most cancels of one guest that wait to be acknowledged.
+const CANCELS_AT_ONCE: usize = 256;
 const ENDED_BYTES: usize = 64;
 /// Only a result whose value is larger can be recalled.
 const RECALL_OVER_BYTES: usize = 256;
@@ -205,7 +207,19 @@ impl Guest {
             return self.remove_timer(task);
         }
         self.require(Some(Cap::Spawn), "cancel")?;
-        Ok(self.host.cancel(self.handles.child(task)?).await?)
+        let child = self.handles.child(task)?;
+        self.host.begin_cancel(child).await?;
+        self.cancelling.push(child);
+        if self.cancelling.len() < CANCELS_AT_ONCE { Ok(()) } else { self.await_cancels().await }
+    }
+
+    /// Promise 4, for a parent. Its cancel returns at once, so that many in a row share their commits. It
+    /// cannot tell, because each of its other host calls and its end first wait here.
+    pub(super) async fn await_cancels(&mut self) -> Result<()> {
+        if !self.cancelling.is_empty() {
+            self.host.await_cancels(&std::mem::take(&mut self.cancelling)).await?;
+        }
+        Ok(())
     }
 
     /// Returns the next ends, in the log's order. They come from `AttemptHost::wait` in `node/attempt/host.rs`,

@@ -62,6 +62,7 @@ impl Guest {
         function: u32,
         args: [u64; MAX_PARAMS],
     ) -> Result<u32> {
+        self.await_cancels().await?;
         self.checkpoint.pass().await?;
         let mut process = self.take_process().await?;
         let errno = process.call(self, memory, function, args).await;

@@ -44,6 +44,15 @@ async fn select_takes_whichever_child_or_timer_is_first() {
 }
 
 #[tokio::test]
+async fn cancels_in_a_row_are_awaited_together_before_anything_else_that_the_guest_does() {
+    let farm = Farm::new();
+    let host = farm.host();
+    value::<()>(host.run(farm.spec("cancel_in_rows", (3,), &[]).await).await.unwrap());
+    let row = "3 cancels acknowledged";
+    assert_eq!(host.record.lock().lines, [row, "logged", row, "printed", row]);
+}
+
+#[tokio::test]
 async fn a_task_handle_can_be_joined_by_its_parent_and_by_a_sibling() {
     let both: [String; 2] = value(Farm::new().run("pass_handle", ("hello",)).await);
     assert_eq!(both, ["hello", "hello"]);

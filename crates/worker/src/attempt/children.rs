@@ -157,14 +157,24 @@ impl Attempt {
         }
     }
 
-    /// Cancels a child, and returns once that is acknowledged. Each child that it has named must have been
-    /// given to [`Self::spawn`].
+    /// Cancels a child, and returns once that is acknowledged.
     pub async fn cancel(&self, child: TaskId) -> Result<(), Stopped> {
+        self.begin_cancel(child)?;
+        self.await_cancels(&[child]).await
+    }
+
+    /// Queues the cancel of a child. Each child that it has named must have been given to [`Self::spawn`].
+    pub fn begin_cancel(&self, child: TaskId) -> Result<(), Stopped> {
         let event = |commands| Unsent::Event(Action::Cancel { child, commands });
-        self.command(Command::Cancel(child), event)?;
+        self.command(Command::Cancel(child), event).map(drop)
+    }
+
+    /// Returns once the cancels of these children are acknowledged.
+    pub async fn await_cancels(&self, children: &[TaskId]) -> Result<(), Stopped> {
         let is_pending = || {
             let mut state = self.shared.state.lock();
-            state.outbox(self.shard).cancelling.contains_key(&(self.id, child))
+            let cancelling = &state.outbox(self.shard).cancelling;
+            children.iter().rev().any(|&child| cancelling.contains_key(&(self.id, child)))
         };
         let acknowledged = || self.signal.until(|| (!is_pending()).then_some(()));
         // If it gave up its slot at once, a child that it is about to cancel would take that, and it would wait

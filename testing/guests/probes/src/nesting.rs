@@ -103,6 +103,20 @@ async fn cancel_child() -> String {
     child.await.map_or_else(|error| error.kind().code(), |()| "finished").into()
 }
 
+/// Cancels `count` children before it logs, as many before it prints, and as many before it ends.
+#[kiln::task(caps(spawn, log))]
+async fn cancel_in_rows(count: u32) {
+    let cancel_a_row = || {
+        let children = Vec::from_iter((0..count).map(|_| kiln::spawn(spin())));
+        children.iter().for_each(kiln::Task::cancel);
+    };
+    cancel_a_row();
+    kiln::log!("logged");
+    cancel_a_row();
+    println!("printed");
+    cancel_a_row();
+}
+
 /// Ends while its children still spin.
 #[kiln::task(caps(spawn))]
 async fn abandon(count: u32) {

@@ -236,9 +236,14 @@ impl Host for FakeHost {
         }
     }
 
-    async fn cancel(&self, child: TaskId) -> Result<(), Stopped> {
+    async fn begin_cancel(&self, child: TaskId) -> Result<(), Stopped> {
         self.children.lock().1[&child].abort();
         settle(&Self::end(&self.farm, child), Outcome::Cancelled);
+        Ok(())
+    }
+
+    async fn await_cancels(&self, children: &[TaskId]) -> Result<(), Stopped> {
+        self.log(format!("{} cancels acknowledged", children.len()));
         Ok(())
     }
 
