@@ -77,6 +77,7 @@ pub struct Disk {
     copies: Mutex<HashMap<PackId, Arc<PackCopy>>>,
     unscanned: Mutex<recover::UnscannedSegments>,
     durable_bytes: AtomicU64,
+    loss_count: Arc<AtomicU64>,
     writers: Writers,
     /// The queue of the commit thread, which the first write starts.
     committer: OnceLock<Option<commit::CommitQueue>>,
@@ -128,6 +129,7 @@ impl Disk {
             copies: Mutex::default(),
             unscanned: Mutex::default(),
             durable_bytes: AtomicU64::new(0),
+            loss_count: Arc::default(),
             writers: Writers::default(),
             committer: OnceLock::new(),
             cache_writer: Mutex::default(),
@@ -148,6 +150,9 @@ impl Disk {
         self.durable_bytes.fetch_add(copy.size_bytes(), Relaxed);
         let (pack, copy, mut copies) = (copy.manifest.id, Arc::new(copy), self.copies.lock());
         let stays = is_wanted(&copy, copies.get(&pack));
+        if stays {
+            copy.loss_count.get_or_init(|| self.loss_count.clone());
+        }
         let left_over = if stays { copies.insert(pack, copy) } else { Some(copy) };
         drop(copies);
         left_over.inspect(|it| self.erase(it));
@@ -172,6 +177,13 @@ impl Disk {
     /// This node's copy of a pack, in whatever condition.
     pub fn copy(&self, pack: PackId) -> Option<Arc<PackCopy>> {
         self.copies.lock().get(&pack).cloned()
+    }
+
+    /// How often a copy has been damaged, pruned, replaced or given up since the disk was opened. While
+    /// this stays the same, every copy that was sound still is. It is `None` while the disk has failed.
+    pub fn loss_count(&self) -> Option<u64> {
+        (!self.health.has_failed())
+            .then(|| self.loss_count.load(std::sync::atomic::Ordering::SeqCst))
     }
 
     /// The packs that it has a copy of.

@@ -14,7 +14,10 @@ use std::{
     num::NonZeroU64,
     os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
 };
 
 use bytes::Bytes;
@@ -167,6 +170,8 @@ pub struct PackCopy {
     condition: Mutex<Condition>,
     /// The records that the catalog has ordered this copy to drop.
     to_drop: Mutex<RecordSet>,
+    /// Its disk's [count of losses](crate::Disk::loss_count), once it is that disk's copy.
+    pub(super) loss_count: OnceLock<Arc<AtomicU64>>,
 }
 
 impl PackCopy {
@@ -176,8 +181,14 @@ impl PackCopy {
         (manifest, data_offset): (PackManifest, u64),
     ) -> Self {
         *segment.ref_count.lock() += 1;
-        let (condition, to_drop) = (Mutex::new(Condition::Unchecked), Mutex::default());
-        Self { manifest, segment: segment.clone(), offset, data_offset, condition, to_drop }
+        let (segment, condition) = (segment.clone(), Mutex::new(Condition::Unchecked));
+        let (to_drop, loss_count) = Default::default();
+        Self { manifest, segment, offset, data_offset, condition, to_drop, loss_count }
+    }
+
+    /// Call this after any change that makes the copy worth less.
+    fn count_loss(&self) {
+        self.loss_count.get().inspect(|it| _ = it.fetch_add(1, SeqCst));
     }
 
     /// What is known of its bytes.
@@ -198,6 +209,7 @@ impl PackCopy {
         let is_news = matches!(*condition, Condition::Unchecked | Condition::Sound);
         if is_news {
             *condition = Condition::Damaged;
+            self.count_loss();
         }
         is_news
     }
@@ -205,12 +217,14 @@ impl PackCopy {
     /// From now on it never counts as a copy.
     pub fn retire(&self) {
         *self.condition.lock() = Condition::Retired;
+        self.count_loss();
     }
 
     /// From now on the copy is taken to lack these records, although it has yet to be rewritten.
     pub fn order_to_drop(&self, records: &RecordSet) {
         let mut to_drop = self.to_drop.lock();
         *to_drop = to_drop.union(records);
+        self.count_loss();
     }
 
     /// The records that it lacks, or has been ordered to drop.
@@ -264,6 +278,7 @@ impl PackCopy {
     /// Frees the copy's space. This is not fsynced: if the pack reappears after a crash, it is
     /// collected again.
     pub(super) fn erase(&self) {
+        self.count_loss();
         let punch = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         if fallocate(&self.segment.file, punch, self.offset, self.size_bytes()).is_err() {
             _ = self.segment.file.write_all_at(&[0; PREFIX_BYTES], self.offset);

@@ -59,6 +59,24 @@ fn a_failed_fsync_of_a_segment_or_its_folder_is_never_a_copy() {
 }
 
 #[test]
+fn whatever_makes_a_copy_worth_less_is_counted_as_a_loss() {
+    let changes: [fn(&Disk, &Arc<PackCopy>); 4] = [
+        |disk, copy| disk.found_damage(copy),
+        |_, copy| copy.order_to_drop(&kiln_types::RecordSet::default()),
+        |_, copy| copy.retire(),
+        |disk, copy| disk.remove(copy),
+    ];
+    for change in changes {
+        run(tempfile::tempdir().unwrap().path(), &[], async |disk| {
+            disk.write_pack(pack()).await.unwrap();
+            assert_eq!(disk.loss_count(), Some(0));
+            change(&disk, &disk.copy(PACK).unwrap());
+            assert_eq!(disk.loss_count(), Some(1));
+        });
+    }
+}
+
+#[test]
 fn what_an_earlier_run_wrote_counts_only_once_this_one_has_fsynced_it() {
     let dir = tempfile::tempdir().unwrap();
     run(dir.path(), &[], async |disk| disk.write_pack(pack()).await.unwrap());
