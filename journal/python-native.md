@@ -65,12 +65,21 @@ The parent must import `cook` to call it, and cannot import numpy.
 | Skip each top-level statement that fails | A table that is filled in a loop is left half full, with no error. |
 | Ask the real Python, in a command | An import cannot await. Classes cannot cross. |
 | Placeholders for every package of the images | `try: import numpy` then takes the wrong branch in a pure task. An image that is only a handle has no list. |
-| **Run the file. If a package is missing, run it again with a placeholder for it.** | |
+| Run the file. If a package is missing, run it again with a placeholder for it (ab9847f9). | It gave wrong values, which are listed below. |
+| Let async tasks use only a file's constants | It is sound, but breaks `@kiln.task(**SETTINGS)` and any list of sizes beside `import numpy`. |
+| Walk the heap from a skipped call's arguments | It misses what libraries and running frames hold, and costs a walk of every table for each skipped line. |
+| **Run each statement once. Skip those that need the package, and remove every name that they could have reached.** | |
 
-The second run counts only if the file turns out to define a native task. Otherwise the first error stands, so `import numpy` in a file of async tasks still fails with advice.
-Whatever the top level computes from a placeholder is one too, since real files begin with tables such as `np.arange(256) ** 2.2`. Whatever would reveal a value raises.
-One hole remained: `np.random.shuffle(ORDER)` would leave a real list unshuffled. So a global list, dict or set that is passed to a placeholder becomes one.
-A list that is reached some other way, as in `shuffle(TABLE["a"])`, is not caught.
+Placeholders guessed. The known hole was `np.random.shuffle(TABLE["a"])`, which left a real list unshuffled. Writing its test showed others of the same kind:
+a callback that was never called, `X is None` and `isinstance` on a placeholder, a class that lost its base, and another file's list that was appended to twice, since the top level ran twice.
+
+Now nothing stands in for a value. `_reach.py` rests on one fact: two names can share an object only if some statement mentioned both, or ran code that does. So each statement
+joins the names that it mentions into a group, apart from constants, and a skipped statement removes its groups' names from the module. If a group has met another file's mutable object,
+or a library with state such as `os` or `random`, its aliases are unknown and the import fails. The read of a removed name is noticed through the file's `__builtins__`, and is
+remembered, so `except Exception` cannot turn it into a default. It also keeps `from numpy import round` from falling back to Python's own.
+
+The price is refusing some harmless files. A decorator from a missing package could call its function, so `@click.command()` on a `main` that mentions the tasks loses them.
+It assumes that a package changes only what it is given, and `vars(module)` simply lacks the removed names.
 
 ## Images
 

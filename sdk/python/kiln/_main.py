@@ -9,9 +9,10 @@ import json
 import sys
 import typing
 from pathlib import PurePath
+from types import ModuleType
 from typing import Any
 
-from . import _host, _project, _values, _wire
+from . import _host, _project, _skipping, _values, _wire
 from ._errors import report
 from ._loop import new_loop
 from ._objects import Blob, File, Tree
@@ -28,9 +29,12 @@ def run(entrypoint: str, args: _host.Received) -> tuple[_host.Sent, None] | tupl
         function = _project.defined(entrypoint)
         if not isinstance(function, Function):
             raise LookupError(f"`{entrypoint}` is not a function under `@kiln.task`")
-        return new_loop().run_until_complete(function.run(_wire.decode(args))), None
+        result = new_loop().run_until_complete(function.run(_wire.decode(args)))
+        if _skipping.raised:
+            raise _skipping.raised[0]
+        return result, None
     except BaseException as error:
-        return None, [line.encode() for line in report(error)]
+        return None, [line.encode() for line in report(next(iter(_skipping.raised), error))]
     finally:
         sys.stdout.flush()
         sys.stderr.flush()
@@ -41,6 +45,8 @@ async def declare(module: str, name: str | None) -> dict[str, Any]:
     """Says how to call the task `name` of a script, or all of them. The client has no Python to ask."""
     _project.check_names()
     members = vars(importlib.import_module(module))
+    # This says why, if the task is lost.
+    _project.defined(f"{module}.{name}")
     tasks = {key: it for key, it in members.items() if isinstance(it, Function)}
     if name is not None and name not in tasks:
         known = f"its tasks are {', '.join(tasks)}" if tasks else "put `@kiln.task` on an `async def`"
@@ -76,10 +82,9 @@ def shape(hint: Any) -> str:
 
 def warm_up() -> None:
     """Does before the snapshot what would otherwise be slow the first time in each task."""
-    for name in ("_native", "_placeholders"):
-        importlib.import_module(f"kiln.{name}")
+    importlib.import_module("kiln._native")
     _project.install()
-    compile("import kiln", "warm_up", "exec")
+    _skipping.execute(b"import kiln\ndef f(): pass", "warm_up", ModuleType("warm_up"))
     inspect.signature(warm_up)
     json.dumps(_values.receive("", _wire.decode((b"\x91\x01", [], [])), list[int]))
     new_loop().run_until_complete(asyncio.sleep(0))

@@ -36,9 +36,9 @@ class Loader(SourceFileLoader):
 
     def exec_module(self, module: ModuleType) -> None:
         if IS_WASM:
-            from ._placeholders import execute
+            from ._skipping import execute
 
-            execute(self.get_code(None), module)
+            execute(self.get_data(self.path), self.path, module)
         else:
             exec(self.get_code(None), vars(module))
 

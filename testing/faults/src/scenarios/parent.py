@@ -16,6 +16,8 @@ async def nap(seconds: float, seen: int) -> None:
 @kiln.task
 async def rounds(audit: kiln.Blob, plan: Any, input: Any, count: int) -> Any:
     """Gives one report for all its steps, as a step does for its children."""
+    # The scenario cancels this child, so the parent cannot end before its fault.
+    gate = kiln.spawn(nap(3600, 0))
     seen: list[object] = []
     report: dict[str, Any] = {"outputs": [], "bundle": None, "failures": [], "complaints": []}
 
@@ -54,4 +56,5 @@ async def rounds(audit: kiln.Blob, plan: Any, input: Any, count: int) -> Any:
 
     for index in range(count):
         await asyncio.gather(race(), abandon(), *(step(f"r{index}{it}") for it in "abc"))
+    await asyncio.gather(gate, return_exceptions=True)
     return report

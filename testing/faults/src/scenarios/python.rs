@@ -47,7 +47,7 @@ async fn replays(trial: &mut Trial) -> Result<()> {
     };
     // A restart's deadline does not allow for a node's first sight of a module.
     for node in WORKERS {
-        trial.join_all(&[submit(&name(node), 1).await?]).await?;
+        finish(trial, &[submit(&name(node), 1).await?]).await?;
     }
 
     for kind in [Kind::Kill, Kind::Pause] {
@@ -65,11 +65,21 @@ async fn replays(trial: &mut Trial) -> Result<()> {
         trial.until("it to start again", has_restarted).await?;
         cluster.heal(fault).await?;
         cluster.until_well().await?;
-        trial.join_all(&tops).await?;
+        finish(trial, &tops).await?;
         let history = trial.history()?;
         tops.iter().try_for_each(|&top| ensure_one_course(&history, top))?;
     }
     Ok(())
+}
+
+/// Each parent waits at last for its first child, which never ends by itself.
+async fn finish(trial: &Trial, tops: &[TaskId]) -> Result<()> {
+    for top in tops.iter().map(ToString::to_string) {
+        let gate = |it: &History| it.attempts_of(&top).find_map(|it| it.spawns.first().cloned());
+        let (_, gate) = trial.until("a parent's first child", gate).await?;
+        trial.load.caller.cancel(gate.parse()?).await;
+    }
+    trial.join_all(tops).await.map(drop)
 }
 
 /// Each attempt spawned the same children in the same order, as far as it got.
@@ -80,6 +90,6 @@ fn ensure_one_course(history: &History, top: TaskId) -> Result<()> {
     let longest = courses.iter().max_by_key(|it| it.len()).context("it never ran")?;
     ensure!(courses.iter().all(|it| longest.starts_with(it)), "the attempts of {top} diverged");
     let count = BTreeSet::from_iter(longest).len();
-    ensure!(count == ROUND_COUNT * CHILDREN_PER_ROUND, "{top} had {count} children");
+    ensure!(count == 1 + ROUND_COUNT * CHILDREN_PER_ROUND, "{top} had {count} children");
     Ok(())
 }

@@ -1,12 +1,15 @@
 //! Python tasks, run with `kiln run FILE.py`.
 
-use std::{collections::BTreeSet, fs};
+mod skipping;
+
+use std::fs;
 
 use kiln_test_modules::{FILES_TASKS, FILES_TOOL};
 use serde_json::{Value, json};
 
 use crate::{
     harness::{Cluster, Running, text, wait_until, words},
+    observation::await_records,
     trace::{events, starts, traced},
 };
 
@@ -23,6 +26,12 @@ fn result(cluster: &Cluster, call: &str) -> Value {
     run(cluster, PROBES, call).ok()["result"].take()
 }
 
+/// Returns once the results so far can be reused.
+pub fn settle(cluster: &Cluster) {
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(async { await_records(&cluster.client().await).await });
+}
+
 #[track_caller]
 pub fn assert_says(said: &Value, parts: &[&str]) {
     let said = said.to_string();
@@ -31,11 +40,10 @@ pub fn assert_says(said: &Value, parts: &[&str]) {
 
 #[test]
 fn children_are_joined_and_cancelled_through_asyncio() {
-    let cluster = traced(NODES);
+    // With a second node, a straggler might get a second attempt.
+    let cluster = traced("--nodes 1 --slots 6");
     assert_eq!(result(&cluster, "joins 100"), json!([5050, 5150, 5250, 5]));
-    // A straggler may get a second attempt, so tasks are counted and not starts.
-    let begun = events(&cluster, "start", "probes.add");
-    assert_eq!(BTreeSet::from_iter(begun.iter().map(|it| it["task"].to_string())).len(), 301);
+    assert_eq!(starts(&cluster, "probes.add"), 301);
     assert_eq!(result(&cluster, "cancels"), json!([true, true, "error", 2]));
 }
 
@@ -92,6 +100,7 @@ fn an_edit_runs_again_only_the_tasks_that_imported_the_file() {
     ] {
         cluster.write(&format!("project/{file}"), source);
         assert_eq!(run(&cluster, &script, "both").ok()["result"], json!(wanted));
+        settle(&cluster);
         let now = ["my-job.both", "left.f", "art.right.f"].map(|it| starts(&cluster, it));
         assert_eq!([0, 1, 2].map(|it| now[it] - before[it]), ran, "after an edit to {file}");
         before = now;
@@ -124,12 +133,16 @@ fn a_failure_shows_the_users_lines_and_says_what_to_do() {
 #[test]
 fn a_task_that_the_host_stops_shows_the_users_lines_too() {
     let cluster = Cluster::start();
-    for (call, code, frame) in [
-        ("stopped write", "denied", "in überschreiten"),
-        ("stopped memory --memory 64MiB", "memory_limit", "in hoard"),
-        ("stopped time --time-limit 2s", "time_limit", "in spin"),
+    let stopped =
+        |call: &str, code| run(&cluster, PROBES, call).fails(code)["error"]["backtrace"].take();
+    // On a slow machine, a short limit can pass before the task has reached its loop.
+    let mut spun =
+        (0..6).map(|it| stopped(&format!("stopped time --time-limit {}s", 1 << it), "time_limit"));
+    for (backtrace, frame) in [
+        (stopped("stopped write", "denied"), "in überschreiten"),
+        (stopped("stopped memory --memory 64MiB", "memory_limit"), "in hoard"),
+        (spun.find(|it| it.to_string().contains("in spin")).unwrap_or_default(), "in spin"),
     ] {
-        let backtrace = run(&cluster, PROBES, call).fails(code)["error"]["backtrace"].take();
         assert_says(&backtrace[0], &["probes.py:", frame]);
         assert_says(&backtrace[1], &["in stopped"]);
     }
@@ -180,7 +193,10 @@ fn jobs_draw_their_own_numbers_and_importing_random_costs_no_sharing() {
     let (first, second) = (&first["result"], &second["result"]);
     assert!(first[0][0] != second[0][0] && first[0][1] != second[0][1], "{first} {second}");
     assert_eq!(first[1], second[1], "a set's order");
-    let reused = |user| run(&cluster, PROBES, &format!("no_draw --user {user}")).ok();
+    let reused = |user| {
+        settle(&cluster);
+        run(&cluster, PROBES, &format!("no_draw --user {user}")).ok()
+    };
     assert_eq!(["ada", "bob"].map(|user| reused(user)["tasks_reused"].take()), [0, 1]);
 }
 
@@ -211,7 +227,8 @@ fn a_parent_whose_node_is_killed_finds_the_children_that_it_had_started() {
     let is_traced = || cluster.dir.join("trace").exists();
     wait_until("the last child runs", || is_traced() && starts(&cluster, "probes.nap") > 0);
     cluster.kill(&text(&events(&cluster, "start", "probes.race")[0]["node"]));
+    wait_until("it starts again", || starts(&cluster, "probes.race") > 1);
+    cluster.kiln(&["cancel", &text(&events(&cluster, "start", "probes.nap")[0]["task"])]).ok();
     let report = job.ok();
     assert_eq!((&report["result"], &report["tasks"]), (&json!(Vec::from_iter(0..20)), &json!(42)));
-    assert!(starts(&cluster, "probes.race") > 1);
 }

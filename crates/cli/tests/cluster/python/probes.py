@@ -251,5 +251,6 @@ async def race(count: int):
         await add(n, len(order) + 1000)
 
     await asyncio.gather(*map(one, range(count)))
-    await nap(3)
+    # The test cancels this child.
+    await asyncio.gather(nap(3600), return_exceptions=True)
     return sorted(order)

@@ -12,8 +12,7 @@ use serde_json::json;
 use super::files_in;
 use crate::{
     harness::{Cluster, Running, text, wait_until, words},
-    observation::await_records,
-    python::assert_says,
+    python::{assert_says, settle},
     trace::{events, starts, traced},
 };
 
@@ -51,11 +50,6 @@ fn python(cluster: &Cluster, folder: &str, packages: &Path, args: &[&str]) {
     command.env("PYTHONPATH", format!("{ROOT}/sdk/python:{}", packages.display()));
     let mut running = Running::start(&mut command);
     assert!(running.finish().0, "{}", running.stderr());
-}
-
-fn settle(cluster: &Cluster) {
-    let runtime = tokio::runtime::Runtime::new().unwrap();
-    runtime.block_on(async { await_records(&cluster.client().await).await });
 }
 
 #[test]
@@ -132,18 +126,16 @@ fn a_command_line_calls_a_native_task_and_mistakes_get_advice() {
 
     let said = parent(&cluster, "misuses").ok()["result"].take();
     assert_says(&said[0], &["no image called 'nowhere'", "[tool.kiln.images.nowhere]"]);
-    assert_says(&said[1], &["`sqlite3` exists only in native tasks"]);
-    assert_says(&said[2], &["`leaves.square`, n must be int"]);
+    assert_says(&said[1], &["`leaves.square`, n must be int"]);
+    let failed = parent(&cluster, "database").fails("error");
+    assert_says(&failed, &["`sqlite3` exists only in native tasks", "in database"]);
 
     fs::copy(format!("{HERE}/pyproject.toml"), cluster.path("pyproject.toml")).unwrap();
     fs::copy(format!("{HERE}/requirements.txt"), cluster.path("requirements.txt")).unwrap();
     let leaf = "import kiln\n@kiln.task(image='plain')\ndef f() -> int: return 1\n";
     for (top, parts) in [
         ("import nopy", ["No module named 'nopy'", "lock file"]),
-        (
-            "import nopy\nif nopy.FAST: pass",
-            ["`nopy.FAST` exists only in native tasks", "job.py:2"],
-        ),
+        ("import nopy, os\nif nopy.FAST: os.chdir('/')", ["needs nopy", "job.py:2"]),
     ] {
         let script = cluster.write("job.py", format!("{top}\n{leaf}"));
         assert_says(&run(&cluster, &script, "f").fails("error"), &parts);

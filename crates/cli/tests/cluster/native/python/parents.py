@@ -43,13 +43,15 @@ async def misuses() -> list[str]:
     async def lost():
         await leaves.lost()
 
-    async def placeholder():
-        leaves.sqlite3.connect(":memory:")
-
     async def wrong_type():
         await leaves.square.map(["3"])
 
-    return [str(it) for it in await asyncio.gather(lost(), placeholder(), wrong_type(), return_exceptions=True)]
+    return [str(it) for it in await asyncio.gather(lost(), wrong_type(), return_exceptions=True)]
+
+
+@kiln.task
+async def database() -> None:
+    leaves.sqlite3.connect(":memory:")
 
 
 @kiln.task(**PARENT)

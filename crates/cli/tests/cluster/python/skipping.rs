@@ -1,0 +1,96 @@
+//! What an async task sees of a file whose top level needs a package that only native tasks have.
+
+use serde_json::{Value, json};
+
+use super::{assert_says, run};
+use crate::harness::{Cluster, Running};
+
+const CONFIG: &str = "SIZE = 4\nORDER = [1, 2]\n\
+    def double(n): return 2 * n\n\
+    def order(): return ORDER\n";
+const TABLES: &str = "import numpy as np\nSEEN = []\nSIDE = 8\nLUT = np.arange(SIDE)\n\
+    def ramp(n): return np.arange(n)\n\
+    def note(it: np.ndarray): SEEN.append(it)\n";
+
+/// Runs an async task that gives `expression`, in a file that begins with `top` and has a native task.
+fn probe(cluster: &Cluster, top: &str, expression: &str) -> Running {
+    cluster.write("project/config.py", CONFIG);
+    cluster.write("project/tables.py", TABLES);
+    cluster.write("project/circle.py", "from job import A\n");
+    let source = format!(
+        "import kiln, numpy as np\n{top}\n\
+         @kiln.task(image='art')\ndef leaf() -> None: np.zeros(1)\n\
+         @kiln.task\nasync def probe():\n \
+           try: return {expression}\n \
+           except Exception: return 'a guess'\n"
+    );
+    run(cluster, &cluster.write("project/job.py", source), "probe")
+}
+
+#[test]
+fn what_no_skipped_statement_could_change_keeps_its_value() {
+    let cluster = Cluster::start();
+    let cases: &[(&str, &str, Value)] = &[
+        ("N = 3\nA = [N]\nT = np.arange(N)\ndel np", "[N, A]", json!([3, [3]])),
+        ("import math\nA = [1]\ndef f(): return np.pi * math.e\nT = f()", "A", json!([1])),
+        ("import config\nT = np.ones(config.double(config.SIZE))", "config.ORDER", json!([1, 2])),
+        ("from tables import SIDE, LUT, ramp\nT = ramp(SIDE) - LUT", "SIDE", json!(8)),
+        ("from tables import *", "SIDE", json!(8)),
+        ("import os\nclass S: n = 1\ndef f(a: np.ndarray, s: S): os.abort()", "S.n", json!(1)),
+        ("import config\nconfig.ORDER.append(3)\nimport scipy", "config.ORDER", json!([1, 2, 3])),
+        ("N = np.pi\nN = 2", "N", json!(2)),
+        ("A = [1]\n@np.vectorize\ndef f(n): return n\nclass B(np.ndarray): pass", "A", json!([1])),
+    ];
+    for (top, expression, wanted) in cases {
+        assert_eq!(&probe(&cluster, top, expression).ok()["result"], wanted, "{top}");
+    }
+}
+
+#[test]
+fn what_a_skipped_statement_could_change_fails_the_task_even_if_it_catches_the_error() {
+    let cluster = Cluster::start();
+    for (top, expression) in [
+        ("A = {'a': [1, 2]}\nnp.random.shuffle(A['a'])", "A"),
+        ("B = [1, 2]\nA = {'a': B}\nnp.random.shuffle(B)", "A"),
+        ("A = [1, 2]\nB = (A,)\nif not B: A = []\nnp.random.shuffle(B[0])", "A"),
+        ("A = []\ndef fill(): A.append(1); A.append(np.pi)\nfill()", "A"),
+        ("A = 0\ndef bump(n):\n global A; A += 1\nnp.vectorize(bump)([1])", "A"),
+        ("def f(n): A.append(n)\nV = np.vectorize(f)\nA = []\nV([1])", "A"),
+        ("def f(a: np.ndarray): A.append(a)\nA = []\nf(1)", "A"),
+        ("class A: order = [1, 2]\nnp.random.shuffle(A().order)", "A.order"),
+        ("B = [1, 2]\ndef A(it=B): return it\nnp.random.shuffle(B)", "A()"),
+        ("A = 1\nif np.pi > 3: A = 2", "A"),
+        ("try: A = np.pi\nexcept: A = 3", "A"),
+        ("B = np.ndarray\nA = B is None", "A"),
+        ("A = np.pi", "globals().get('A')"),
+        ("A = np.pi", "hasattr(__import__('job'), 'A')"),
+    ] {
+        let failed = probe(&cluster, top, expression).fails("error");
+        assert_says(&failed, &["cannot use `A`", "job.py:", "needs numpy", "into a function"]);
+    }
+    let hidden = probe(&cluster, "from numpy import round", "round(2.5)").fails("error");
+    assert_says(&hidden, &["`round` exists only in native tasks"]);
+    let starred = probe(&cluster, "LUT = 1\nfrom tables import *", "LUT").fails("error");
+    assert_says(&starred, &["cannot use `LUT`", "tables.py:4"]);
+}
+
+#[test]
+fn a_skipped_statement_that_could_change_anything_outside_its_file_is_refused() {
+    let cluster = Cluster::start();
+    for top in [
+        "import config\nnp.random.shuffle(config.ORDER)",
+        "from config import ORDER\nA = [ORDER]\nnp.random.shuffle(A[0])",
+        "from config import order\nnp.random.shuffle(order())",
+        "import config\nconfig.SIZE = np.pi",
+        "from tables import note\nnote(1)",
+        "A = [1, 2]\nimport circle\nnp.random.shuffle(A)",
+        "import os\nos.environ['PI'] = str(np.pi)",
+        "import random\nrandom.seed(np.pi)",
+        "globals()['A'] = np.pi",
+        "if np.pi: import config",
+    ] {
+        assert_says(&probe(&cluster, top, "1").fails("error"), &["job.py:", "outside its file"]);
+    }
+    let starred = probe(&cluster, "from numpy import *", "1").fails("error");
+    assert_says(&starred, &["import each name instead"]);
+}
