@@ -9,12 +9,18 @@ use tokio::{
     time::{Instant, sleep_until, timeout_at},
 };
 
+use crate::express::PerClass;
+
 /// Requests that come one after another are each sent at once. Once they overlap, batches are sent
 /// a fixed gap apart, until one holds only a single request again.
 ///
 /// No request waits for longer than that gap, however slow the previous batch is.
 pub struct Batcher<Request, Reply> {
     gap: Duration,
+    queues: PerClass<Queue<Request, Reply>>,
+}
+
+struct Queue<Request, Reply> {
     waiting: Mutex<Vec<(Request, oneshot::Sender<Reply>)>>,
     /// Held by the latest batch until the next may be sent.
     turn: tokio::sync::Mutex<()>,
@@ -23,7 +29,8 @@ pub struct Batcher<Request, Reply> {
 impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
     /// A batcher whose batches are at most `gap` apart.
     pub fn new(gap: Duration) -> Arc<Self> {
-        Arc::new(Self { gap, waiting: Mutex::default(), turn: tokio::sync::Mutex::default() })
+        let queue = || Queue { waiting: Mutex::default(), turn: tokio::sync::Mutex::default() };
+        Arc::new(Self { gap, queues: PerClass::new(queue) })
     }
 
     /// Adds `request` to the next batch. If it is that batch's first, `send` is given the whole
@@ -35,7 +42,7 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
     ) -> Option<Reply> {
         let (answer, reply) = oneshot::channel();
         let is_first = {
-            let mut waiting = self.waiting.lock();
+            let mut waiting = self.queues.current().waiting.lock();
             waiting.push((request, answer));
             waiting.len() == 1
         };
@@ -49,8 +56,9 @@ impl<Request: Send + 'static, Reply: Send + 'static> Batcher<Request, Reply> {
         self: Arc<Self>,
         send: impl FnOnce(Vec<Request>) -> F,
     ) {
-        let turn = self.turn.lock().await;
-        let batch = mem::take(&mut *self.waiting.lock());
+        let queue = self.queues.current();
+        let turn = queue.turn.lock().await;
+        let batch = mem::take(&mut *queue.waiting.lock());
         let (is_alone, gap_ends) = (batch.len() == 1, Instant::now() + self.gap);
         let (requests, answers): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
         let mut sending = pin!(async {

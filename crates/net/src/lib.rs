@@ -12,6 +12,7 @@ mod caller;
 mod canary;
 mod crowd;
 mod error;
+pub mod express;
 mod forward;
 mod frame;
 mod hello;
@@ -75,6 +76,8 @@ pub enum Precedence {
     Person,
     /// A node's calls.
     Node,
+    /// A node's bulk calls for [`express`] work.
+    Express,
     /// The session of a node whose tasks will stop unless its lease is renewed.
     BusySession,
     /// Any other session.

@@ -19,6 +19,7 @@ use crate::{
     Backlog, Call, Lane, NetError, Patience, Pipe, Precedence, Problems, Receiver, Relays, Sender,
     Stream, Transport,
     caller::Caller,
+    express,
     frame::{EncodedFrame, FrameKind},
     hello::{self, Purpose},
     links::Links,
@@ -36,8 +37,15 @@ const POOLED_CONNECTIONS: usize = 512;
 
 type Dial = Shared<oneshot::Receiver<Result<Arc<Caller>, NetError>>>;
 type Pool = Mutex<BTreeMap<PoolKey, Pooled>>;
-/// The last part says whether the connection goes through a relay.
-type PoolKey = (SocketAddr, Lane, bool);
+type PoolKey = (SocketAddr, Lane, Route);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Route {
+    Direct,
+    /// Direct too, and between the two nodes' [`express`] threads.
+    Express,
+    Relayed,
+}
 
 enum Pooled {
     /// It keeps the connection that has gone silent, if any. A peer that is only slow will answer on
@@ -125,14 +133,19 @@ impl Network {
     }
 
     fn key(&self, to: SocketAddr, lane: Lane) -> PoolKey {
-        (to, lane, self.relays().is_some())
+        let route = match self.relays() {
+            Some(_) => Route::Relayed,
+            None if lane == Lane::Bulk && express::current().is_some() => Route::Express,
+            None => Route::Direct,
+        };
+        (to, lane, route)
     }
 
     /// Closes the pooled connections that are idle, go through no relay, and lead to a peer that `is_unwanted`.
     pub(crate) fn close_idle(&self, is_unwanted: impl Fn(SocketAddr, Lane) -> bool) {
         let mut pool = self.pool.lock();
-        pool.retain(|&(to, lane, is_relayed), it| {
-            is_relayed || !is_unwanted(to, lane) || !it.is_idle()
+        pool.retain(|&(to, lane, route), it| {
+            route == Route::Relayed || !is_unwanted(to, lane) || !it.is_idle()
         });
     }
 
@@ -294,8 +307,14 @@ impl Network {
         let dial = dial.shared();
         pool.insert(key, Pooled::Dialling(dial.clone(), silent.clone()));
         drop(pool);
-        let task = connect(self.dialler(), Arc::downgrade(&self.pool), key, answer);
-        self.transport.spawn(lane, self.precedence, task.boxed());
+        let express = express::current().filter(|_| key.2 == Route::Express);
+        let precedence = express.map_or(self.precedence, |_| Precedence::Express);
+        let dialler = self.dialler().with_precedence(precedence);
+        let task = connect(dialler, Arc::downgrade(&self.pool), key, answer).boxed();
+        match express {
+            Some(express) => drop(express.spawn(task)),
+            None => self.transport.spawn(lane, precedence, task),
+        }
         Pooled::Dialling(dial, silent)
     }
 

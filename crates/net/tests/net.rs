@@ -196,6 +196,32 @@ async fn control_calls_are_answered_while_the_bulk_runtime_is_stuck() {
     bulk.shutdown_background();
 }
 
+#[tokio::test]
+async fn an_express_call_is_dialled_and_answered_while_both_bulk_runtimes_are_stuck() {
+    let express = tokio::runtime::Runtime::new().unwrap();
+    kiln_net::express::install(express.handle().clone());
+    // Nothing ever drives it.
+    let bulk = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let runtimes = Runtimes { bulk: bulk.handle().clone(), ..Runtimes::current() };
+    let mut router = Router::new();
+    router.on_call(|_, Block(())| async { assert!(kiln_net::express::current().is_some()) });
+    let authority = Authority::generate().unwrap();
+    let [holder, reader] = ["n0", "n1"].map(|name| authority.issue(name, Role::Node).unwrap());
+    let (_server, to) = listen(&holder, router, runtimes.clone());
+    let network = Tls::network(&reader, runtimes);
+    let ordinary = Block(());
+    let same_network = network.clone();
+    tokio::select! {
+        biased;
+        _ = network.call(to, &ordinary) => panic!("the bulk runtime is stuck"),
+        reply = express.spawn(async move { same_network.call(to, &Block(())).await }) => {
+            reply.unwrap().unwrap()
+        }
+    }
+    bulk.shutdown_background();
+    express.shutdown_background();
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_handler_is_dropped_when_its_caller_hangs_up() {
     let node = Hub::new().endpoint("n0", Role::Node);

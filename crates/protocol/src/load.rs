@@ -22,6 +22,8 @@ pub struct FairShareRank {
     pub entitled: bool,
     /// Whether all that its user has and waits for is within their share, and a small part of the farm.
     pub is_modest: bool,
+    /// Whether the job has few tasks, and its user not many more. Its data then goes ahead of other jobs'.
+    pub is_small: bool,
 }
 
 impl FairShareRank {

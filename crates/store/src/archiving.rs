@@ -151,7 +151,10 @@ impl StoreNode {
         let task = hand_over.get_or_insert_with(|| {
             let (mut task, packs) = (JoinSet::new(), self.disk.archived_ids());
             if !packs.is_empty() {
-                task.spawn_on(self.clone().hand_over_archive(packs), &self.cluster.runtime);
+                task.spawn_on(
+                    self.clone().hand_over_archive(packs),
+                    &self.cluster.ordinary_runtime,
+                );
             }
             task
         });

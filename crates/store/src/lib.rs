@@ -57,7 +57,7 @@ pub use epochs::HoldDate;
 pub use kiln_catalog::TaskTag;
 pub use kiln_collector::INHERITED_SUFFIX;
 use kiln_disk::{Disk, Usage, Writers};
-use kiln_net::Router;
+use kiln_net::{Router, express::PerClass};
 pub use kiln_objects::{
     FlushReports, GetStats, IsSettled, Item, MAX_WAITING_HINTS, Piece, Pin, PinNote, Progress,
     ReadAhead, ReadThrough, Reader, Shards, ShortCounts, ShortPack, Statement, Stats, StoreClient,
@@ -107,7 +107,8 @@ struct StoreNode {
     allowances: quota::NodeAllowances,
     default_quotas: quota::DefaultQuotas,
     proxy_cache: LazyLock<proxy::ProxyCache>,
-    spread: spread::Spread,
+    /// An express reader is referred only to another, since it may have to wait for that one's fetch.
+    spread: PerClass<spread::Spread>,
     location_hints: location_hints::LocationHints,
     waiting_writes: waiting::WaitingWrites,
     full_disk_retry: disk_space::RetryTurn,
@@ -161,7 +162,7 @@ impl Store {
             full_disk_retry: disk_space::RetryTurn::default(),
             verify_limits: verify_links::VerifyLimits::default(),
             proxy_cache: LazyLock::default(),
-            spread: spread::Spread::new(tuning.spread_fan_out),
+            spread: PerClass::new(|| spread::Spread::new(tuning.spread_fan_out)),
         });
         let mut upkeep = JoinSet::new();
         upkeep.spawn_on(node.clone().run_inventory(disk_events), &runtime);

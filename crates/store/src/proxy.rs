@@ -13,7 +13,7 @@ use futures::{
     future::{BoxFuture, Shared, join_all},
 };
 use kiln_format::{MAX_CHUNK_BYTES, RecordKind};
-use kiln_net::Role;
+use kiln_net::{Role, express::Class};
 use kiln_objects::{
     cluster::Preference,
     wire::{
@@ -37,8 +37,10 @@ const FRESH_FOR: Duration = Duration::from_secs(60);
 type ProxyKey = (PackId, ProxyItem);
 type InFlightItem = Shared<BoxFuture<'static, Option<Proxied>>>;
 
-/// Finished and in-flight fetches, each with the time at which it began.
-pub(super) struct ProxyCache(Mutex<Cache<ProxyKey, (Instant, InFlightItem), ProxiedWeigher>>);
+/// A fetch, which may have finished, with the time at which it began.
+type ProxyFetch = (Instant, Class, InFlightItem);
+
+pub(super) struct ProxyCache(Mutex<Cache<ProxyKey, ProxyFetch, ProxiedWeigher>>);
 
 #[derive(Clone)]
 struct ProxiedWeigher;
@@ -78,17 +80,19 @@ impl StoreNode {
         ProxyRequest { pack, holders, piece }: ProxyRequest,
     ) -> InFlightItem {
         let (mut cache, key) = (self.proxy_cache.0.lock(), (pack, piece));
-        let is_usable = |(asked, flight): &&(Instant, InFlightItem)| {
-            asked.elapsed() < FRESH_FOR && !matches!(flight.peek(), Some(None))
+        let class = Class::current();
+        let is_usable = |(asked, its_class, flight): &&ProxyFetch| {
+            asked.elapsed() < FRESH_FOR
+                && flight.peek().map_or(*its_class >= class, Option::is_some)
         };
-        if let Some((_, flight)) = cache.get(&key).filter(is_usable) {
+        if let Some((.., flight)) = cache.get(&key).filter(is_usable) {
             return flight.clone();
         }
         self.cluster.learn(pack, holders);
         // This is spawned, so that the fetch finishes even if all its waiters hang up.
         let task = tokio::spawn(self.clone().fetch_piece(pack, key.1.clone()));
         let flight = task.map(|answer| answer.ok().flatten()).boxed().shared();
-        cache.insert(key, (Instant::now(), flight.clone()));
+        cache.insert(key, (Instant::now(), class, flight.clone()));
         flight
     }
 

@@ -160,7 +160,7 @@ impl StoreNode {
 
     fn read_default_quota(&self, user: Arc<str>, last_bytes: u64) -> QuotaRead {
         let cluster = self.cluster.clone();
-        let read = self.cluster.runtime.spawn(async move {
+        let read = self.cluster.runtime().spawn(async move {
             let statement = timeout(DEFAULT_QUOTA_WAIT, cluster.catalog.statement(&user)).await;
             statement.ok()?.ok().map(|it| if it.is_default { it.quota_bytes } else { 0 })
         });

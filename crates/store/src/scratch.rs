@@ -400,7 +400,7 @@ impl StoreNode {
         owner: Weak<WriteOwner>,
     ) -> Receipts {
         let this = self.clone();
-        let task = self.cluster.runtime.spawn(async move {
+        let task = self.cluster.runtime().spawn(async move {
             let mut has_asked = false;
             if let Some(user) = &facts.writer {
                 has_asked = this.admit(user, (purpose, facts.size_bytes.into()), &owner).await?;
@@ -422,7 +422,7 @@ impl StoreNode {
     pub(super) fn ship(self: &Arc<Self>, pack: Pack, owner: Weak<WriteOwner>) -> Receipts {
         let this = self.clone();
         let ship = async move { this.ship_when_there_is_room(pack, owner).await };
-        self.cluster.runtime.spawn(ship).map(|outcome| outcome?).boxed().shared()
+        self.cluster.runtime().spawn(ship).map(|outcome| outcome?).boxed().shared()
     }
 
     /// Keeps what long attempts have written or found from being collected or pruned. If a renewal fails,

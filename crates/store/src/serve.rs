@@ -88,7 +88,7 @@ impl StoreNode {
             {
                 let len_bytes = |hash| copy.manifest.slot(hash).map_or(0, |slot| slot.len_bytes);
                 let chunks: Vec<_> = hashes.iter().map(|hash| (*hash, len_bytes(hash))).collect();
-                self.spread.route(reader, &chunks).into_iter()
+                self.spread.current().route(reader, &chunks).into_iter()
             }
             _ => Vec::new().into_iter(),
         };

@@ -58,7 +58,7 @@ impl Headroom {
         self <= match precedence {
             Precedence::Replica => Self::ForRaft,
             Precedence::Person => Self::ForOwnWork,
-            Precedence::Node => Self::ForCalls,
+            Precedence::Node | Precedence::Express => Self::ForCalls,
             Precedence::BusySession | Precedence::IdleSession => Self::Short,
         }
     }

@@ -38,6 +38,7 @@ use crate::{
     Backlog, NetError, Precedence, Role, Router, UserLimitsConfig,
     allowance::{Allowance, UserLimiters},
     crowd::Crowd,
+    express,
     hello::Purpose,
     relay::Class,
     router::Visitor,
@@ -165,7 +166,7 @@ struct AcceptedConnection {
     pipe: TlsStream<Buffered>,
     who: Identity,
     purpose: Purpose,
-    is_replicas: bool,
+    precedence: Precedence,
     permits: ConnectionPermits,
 }
 
@@ -216,18 +217,17 @@ impl Acceptor {
             Ok(accepted) => accepted,
             Err(error) => return tracing::debug!(%from, %error, "turned a connection away"),
         };
-        let (purpose, is_replicas) = (&accepted.purpose, accepted.is_replicas);
+        let (purpose, precedence) = (&accepted.purpose, accepted.precedence);
         let is_bulk =
             matches!(purpose, Purpose::BulkCalls | Purpose::Trunk { class: Class::Bulk, .. });
         let is_relays = matches!(purpose, Purpose::Trunk { is_relays: true, .. });
         let serve = self.stop.clone().run_until_cancelled_owned(self.clone().serve(accepted));
         let serve = serve.map(drop);
-        match (is_bulk, is_replicas) {
+        match (is_bulk, precedence) {
+            (true, Precedence::Express) => express::runtime_or(&self.runtimes.bulk).spawn(serve),
             (true, _) => self.runtimes.bulk.spawn(serve),
-            (false, true) => self.runtimes.raft.spawn(serve),
-            (false, false) => {
-                self.runtimes.control.spawn(self.overflow.clone().run(is_relays, serve))
-            }
+            (false, Precedence::Replica) => self.runtimes.raft.spawn(serve),
+            (false, _) => self.runtimes.control.spawn(self.overflow.clone().run(is_relays, serve)),
         };
     }
 
@@ -247,7 +247,8 @@ impl Acceptor {
         if is_session && !headroom.admits(precedence) {
             self.crowd.on_session_refused();
         }
-        let must_yield = precedence == Precedence::Node
+        let is_for_calls = matches!(precedence, Precedence::Node | Precedence::Express);
+        let must_yield = is_for_calls
             && headroom.admits(Precedence::IdleSession)
             && self.crowd.must_calls_yield();
         let turn = match headroom.admits(precedence) && !must_yield {
@@ -255,7 +256,7 @@ impl Acceptor {
                 biased;
                 turn = self.lines.turn(start.io.socket(), named) => turn,
                 // Otherwise calls that are still in line could take the descriptors that sessions need.
-                () = self.crowd.until_wanted(|| true), if precedence == Precedence::Node => {
+                () = self.crowd.until_wanted(|| true), if is_for_calls => {
                     Err(NetError::Overloaded)
                 }
             },
@@ -272,6 +273,7 @@ impl Acceptor {
         let place = self.strangers(headroom).enter().await;
         let runtime = match precedence {
             Precedence::Replica => self.runtimes.accepting.clone(),
+            Precedence::Express => express::runtime_or(&self.runtimes.bulk).clone(),
             _ => self.runtimes.bulk.clone(),
         };
         let handshake = runtime.spawn(async move {
@@ -316,8 +318,7 @@ impl Acceptor {
         };
         let verdict = permits.as_ref().map(drop).map_err(NetError::clone);
         let purpose = self.router.exchange_hello(&mut pipe, &who.holder, verdict).await?;
-        let is_replicas = precedence == Precedence::Replica;
-        Ok(AcceptedConnection { pipe, who, purpose, is_replicas, permits: permits? })
+        Ok(AcceptedConnection { pipe, who, purpose, precedence, permits: permits? })
     }
 
     fn acquire_permits(&self, who: &Identity) -> Result<ConnectionPermits, NetError> {
@@ -335,7 +336,7 @@ impl Acceptor {
 
     async fn serve(
         self: Arc<Self>,
-        AcceptedConnection { mut pipe, who, purpose, is_replicas, permits }: AcceptedConnection,
+        AcceptedConnection { mut pipe, who, purpose, precedence, permits }: AcceptedConnection,
     ) {
         let ConnectionPermits { revocation_guard, allowance, permit: _permit } = permits;
         if pipe.get_mut().0.move_to_this_runtime().is_err() {
@@ -345,7 +346,8 @@ impl Acceptor {
         // credential is renewed while its connections stay open. The guard ends a pool's node's.
         let lasts = if who.holder.role == Role::Node { Duration::MAX } else { who.time_left() };
         let pipe = revocation_guard.guard(pipe);
-        let (is_endorsed, crowd) = (who.is_endorsed, (!is_replicas).then(|| self.crowd.clone()));
+        let (is_endorsed, crowd) =
+            (who.is_endorsed, (precedence != Precedence::Replica).then(|| self.crowd.clone()));
         let visitor = Visitor { peer: who.holder.into(), is_endorsed, crowd };
         _ = timeout(lasts, self.router.serve_after_hello(pipe, visitor, purpose, allowance)).await;
     }

@@ -33,7 +33,9 @@ pub(super) async fn connect(to: SocketAddr, precedence: Precedence) -> io::Resul
 async fn connect_once(to: SocketAddr, precedence: Precedence) -> io::Result<TcpStream> {
     let socket = if to.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     // A node's own sessions take only two descriptors for each shard, and without them it is lost.
-    if matches!(precedence, Precedence::Node | Precedence::Person) && is_in_reserve(&socket) {
+    if matches!(precedence, Precedence::Node | Precedence::Express | Precedence::Person)
+        && is_in_reserve(&socket)
+    {
         return Err(Errno::MFILE.into());
     }
     socket.connect(to).await

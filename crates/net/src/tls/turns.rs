@@ -27,10 +27,11 @@ const TURNS_PER_LINE: usize = 32;
 const MAX_WAITING: usize = 32_768;
 
 /// The name that a dialler asks for, in TLS's server name indication, says which line it joins.
-const NAMES: [(Precedence, &str); 5] = [
+const NAMES: [(Precedence, &str); 6] = [
     (Precedence::Replica, "replica.node.kiln"),
     (Precedence::Person, "person.node.kiln"),
     (Precedence::Node, "call.node.kiln"),
+    (Precedence::Express, "express.node.kiln"),
     (Precedence::BusySession, "busy.node.kiln"),
     (Precedence::IdleSession, "idle.node.kiln"),
 ];
@@ -49,6 +50,7 @@ pub(super) fn precedence_of(name: Option<&str>) -> Option<Precedence> {
 pub(super) struct Lines {
     people: Arc<Semaphore>,
     nodes: Arc<Semaphore>,
+    express: Arc<Semaphore>,
     sessions: Arc<Semaphore>,
     /// Only one idle session at a time joins the sessions' line, so the busy ones pass all the rest.
     idle_sessions: Semaphore,
@@ -57,9 +59,10 @@ pub(super) struct Lines {
 
 impl Lines {
     pub(super) fn new() -> Self {
-        let [people, nodes, sessions] = [(); 3].map(|()| Semaphore::new(TURNS_PER_LINE).into());
+        let [people, nodes, express, sessions] =
+            [(); 4].map(|()| Semaphore::new(TURNS_PER_LINE).into());
         let (idle_sessions, places) = (Semaphore::new(1), Semaphore::new(MAX_WAITING));
-        Self { people, nodes, sessions, idle_sessions, places }
+        Self { people, nodes, express, sessions, idle_sessions, places }
     }
 
     /// Waits until the handshake on `socket` may begin. Hold the turn only while computing its answer,
@@ -74,6 +77,7 @@ impl Lines {
             Precedence::Replica => return Ok(None),
             Precedence::Person => &self.people,
             Precedence::Node => &self.nodes,
+            Precedence::Express => &self.express,
             Precedence::BusySession | Precedence::IdleSession => &self.sessions,
         };
         let _place = self.places.try_acquire().or(Err(NetError::Overloaded))?;

@@ -10,6 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::FutureExt;
 use kiln_command::KeptStreams;
+use kiln_net::express::{Class, Pass};
 use kiln_observation::{PAGE_LEN, Recorder};
 use kiln_sandbox::HostError;
 use kiln_store::{
@@ -47,6 +48,8 @@ const MAX_UNSENT_EVENTS: usize = 16_384;
 pub(crate) struct AttemptHost {
     pub(crate) node: Arc<NodeContext>,
     pub(crate) attempt: Arc<Attempt>,
+    /// Says on which runtime its fetching and storing is done.
+    pub(crate) pass: Pass,
     pub(crate) scratch: Scratch,
     pub(crate) spawns: Arc<Spawns>,
     published: Mutex<Vec<Publication>>,
@@ -79,14 +82,16 @@ impl AttemptHost {
         scratch.set_terms(write_terms(&attempt));
         follow_earlier_attempts(&scratch, &attempt);
         scratch.set_lender(Lender::Job(Arc::new(attempt.liveness_check())));
-        let ahead = Arc::new(node.store.read_ahead());
+        let pass = Pass::new(class_of(&attempt), node.bulk.clone());
+        let ahead = Arc::new(node.store.read_ahead_with(pass.clone()));
         Self {
-            spawns: Spawns::new(node.clone(), attempt.clone(), scratch.clone()),
+            spawns: Spawns::new(node.clone(), attempt.clone(), pass.clone(), scratch.clone()),
             _nan_mismatch_problem: node.modules.check_nans(&attempt),
             log: node.logs.open(attempt.id(), attempt.user()),
             buffers: Buffers::new(attempt.clone(), scratch.clone(), ahead.clone()),
             node,
             attempt,
+            pass,
             scratch,
             published: Mutex::default(),
             log_scratch: OnceLock::new(),
@@ -131,6 +136,7 @@ impl AttemptHost {
         blob: &Object,
         range: Range<u64>,
     ) -> Result<Bytes, StoreError> {
+        self.pass.charge(range.end - range.start);
         self.ahead.note_read(blob, &range);
         let store = &self.node.store;
         with_recovery(store, &self.attempt, || store.read(blob, range.clone())).await
@@ -187,6 +193,12 @@ impl AttemptHost {
     pub(crate) fn take_effects(&self) -> (Vec<Publication>, Vec<u8>) {
         (std::mem::take(&mut self.published.lock()), self.log.report())
     }
+}
+
+/// A native command's threads and processes would inherit the priority of the express threads.
+fn class_of(attempt: &Attempt) -> Class {
+    let is_express = attempt.is_job_small() && !attempt.spec().is_native();
+    if is_express { Class::Express } else { Class::Ordinary }
 }
 
 fn write_terms(attempt: &Attempt) -> WriteTerms {
@@ -423,6 +435,7 @@ impl kiln_sandbox::Host for AttemptHost {
         Ok(Box::new(GuestBlobWriter {
             node: self.node.clone(),
             attempt: self.attempt.clone(),
+            pass: self.pass.clone(),
             blob: self.scratch.writer(),
             open: self.buffers.open_writer(),
         }))
@@ -487,6 +500,7 @@ impl kiln_sandbox::Host for AttemptHost {
 struct GuestBlobWriter {
     node: Arc<NodeContext>,
     attempt: Arc<Attempt>,
+    pass: Pass,
     blob: BlobWriter,
     open: OpenWriter,
 }
@@ -494,6 +508,7 @@ struct GuestBlobWriter {
 #[async_trait]
 impl kiln_sandbox::BlobSink for GuestBlobWriter {
     async fn write(&mut self, bytes: Bytes) -> Result<(), HostError> {
+        self.pass.charge(bytes.len() as u64);
         let written = in_store(&self.node.store, &self.attempt, self.blob.write(&bytes)).await;
         self.open.0.charge();
         written

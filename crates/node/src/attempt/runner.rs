@@ -4,6 +4,8 @@
 //! 2. `compute` takes a slot and runs the guest, on a guest thread.
 //! 3. `report` makes the result durable, and gives it to the worker for the ledger.
 //!
+//! A small job's attempts use the express runtime in place of the bulk one (`net/express.rs`).
+//!
 //! For a native command, `native::compute` takes the place of the first two.
 
 use std::{ops::Range, sync::Arc, time::Duration};
@@ -52,7 +54,11 @@ impl kiln_worker::Runner for NodeRunner {
         match self.0.modules.sandbox.loaded(spec.module.handle) {
             _ if spec.is_native() => drop(self.0.bulk.spawn(until_stopped(host, run_native))),
             Some(module) if inputs.is_empty() && !may_wait => compute(host, module, spec),
-            _ => drop(self.0.bulk.spawn(until_stopped(host, move |host| prepare(host, inputs)))),
+            _ => {
+                let lengths = inputs.iter().map(|(_, range)| range.end.saturating_sub(range.start));
+                host.pass.charge(lengths.fold(0, u64::saturating_add));
+                host.pass.spawn(until_stopped(host.clone(), move |host| prepare(host, inputs)));
+            }
         }
     }
 
@@ -144,7 +150,7 @@ async fn with_readable_arguments(host: &AttemptHost) -> Arc<Spec> {
 }
 
 fn compute(host: Arc<AttemptHost>, module: Module, spec: Arc<Spec>) {
-    let node = host.node.clone();
+    let (node, pass) = (host.node.clone(), host.pass.clone());
     let run = until_stopped(host, async move |host| {
         let node = &host.node;
         let guest = async {
@@ -160,11 +166,11 @@ fn compute(host: Arc<AttemptHost>, module: Module, spec: Arc<Spec>) {
         };
         let mut report = Box::pin(until_stopped(host.clone(), |host| report(host, outcome)));
         if report.as_mut().now_or_never().is_none() {
-            node.bulk.spawn(report);
+            host.pass.spawn(report);
         }
         Some(())
     });
-    node.modules.sandbox.spawn(node.bulk.clone(), run).detach();
+    node.modules.sandbox.spawn(node.bulk.clone(), pass.apply_to(run)).detach();
 }
 
 /// Hands the attempt back if another user needs the memory that its module takes.

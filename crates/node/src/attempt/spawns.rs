@@ -15,6 +15,7 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
+use kiln_net::express::{PASS_BYTES, Pass};
 use kiln_protocol::events::Spawn;
 use kiln_store::{Durability, HoldDate, Scratch, StoreError};
 use kiln_types::{HoldEpoch, Receipt, Spec, Stopped, TaskId, WriterId};
@@ -42,10 +43,13 @@ const MAX_WAITING_BYTES: usize = 1 << 20;
 /// The most batches that are in flight at once. Another starts only while those in flight together
 /// weigh less than one full batch.
 const MAX_BATCHES: usize = 4;
+/// What each child takes of its parent's pass. A parent of more children than a small job has uses that up.
+const CHILD_BYTES: u64 = PASS_BYTES / 32;
 
 pub(crate) struct Spawns {
     node: Arc<NodeContext>,
     attempt: Arc<Attempt>,
+    pass: Pass,
     scratch: Scratch,
     /// Holds the inline blobs that do not fit in a child's arguments. Batches depend on timing, so
     /// writing these to the attempt's own scratch would keep a recomputation from producing the
@@ -113,6 +117,7 @@ impl Spawns {
     pub(crate) fn new(
         node: Arc<NodeContext>,
         attempt: Arc<Attempt>,
+        pass: Pass,
         scratch: Scratch,
     ) -> Arc<Self> {
         let observer = Observer::new(node.observations.clone(), attempt.clone());
@@ -120,6 +125,7 @@ impl Spawns {
         Arc::new(Self {
             node,
             attempt,
+            pass,
             scratch,
             spilled: OnceLock::new(),
             observer,
@@ -140,6 +146,7 @@ impl Spawns {
         };
         self.without_slot(room).await?;
         self.attempt.await_room_to_spawn().await?;
+        self.pass.charge(CHILD_BYTES);
         let child = self.attempt.name_child(&spec);
         self.forecaster.preview(&self.node.modules.sandbox, child, &spec);
         let is_first = self.queue.lock().push(child, spec);
@@ -148,7 +155,7 @@ impl Spawns {
             // thread.
             let mut sending = Box::pin(self.clone().send_all());
             if sending.as_mut().now_or_never().is_none() {
-                self.node.bulk.spawn(sending);
+                self.pass.spawn(sending);
             }
         }
         Ok(child)

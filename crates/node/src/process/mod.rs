@@ -34,7 +34,7 @@ use rustix::{
     time::{ClockId, clock_gettime},
 };
 use tokio::{
-    runtime::{Builder, Handle},
+    runtime::{Builder, Handle, Runtime},
     signal::unix::{SignalKind, signal},
     sync::mpsc,
 };
@@ -62,6 +62,7 @@ use crate::{
 /// On a busy machine, moving data yields to leases and consensus, and guests yield to both. The
 /// steps are small, for the reason that `sandbox/threads.rs` gives.
 const BULK_NICENESS: i32 = 3;
+const EXPRESS_NICENESS: i32 = 1;
 
 /// Runs a node, and ends the process after a SIGTERM.
 ///
@@ -73,15 +74,9 @@ pub fn run(config: NodeConfig, compiler: Compiler) -> Result<()> {
     // switches.
     set_scheduling_policy(libc::SCHED_BATCH);
     let control = Builder::new_current_thread().enable_all().build()?;
-    let bulk_priority = getpriority_process(None).unwrap_or(0) + BULK_NICENESS;
-    let bulk = Builder::new_multi_thread()
-        .worker_threads((config.slots as usize).div_ceil(4).clamp(2, 8))
-        .thread_name("bulk")
-        .on_thread_start(move || _ = setpriority_process(Some(gettid()), bulk_priority))
-        .max_blocking_threads(8)
-        .thread_keep_alive(Duration::from_secs(2))
-        .enable_all()
-        .build()?;
+    let bulk = data_runtime(&config, "bulk", BULK_NICENESS)?;
+    let express = data_runtime(&config, "express", EXPRESS_NICENESS)?;
+    kiln_net::express::install(express.handle().clone());
     let runtimes = Runtimes {
         control: control.handle().clone(),
         // On the control thread, each step of a heartbeat would wait for a round of thousands of nodes'
@@ -91,6 +86,19 @@ pub fn run(config: NodeConfig, compiler: Compiler) -> Result<()> {
         accepting: start_thread("accepting", &mut Builder::new_current_thread())?,
     };
     control.block_on(serve(config, compiler, runtimes))
+}
+
+/// A runtime for moving objects' bytes.
+fn data_runtime(config: &NodeConfig, name: &str, niceness: i32) -> std::io::Result<Runtime> {
+    let priority = getpriority_process(None).unwrap_or(0) + niceness;
+    Builder::new_multi_thread()
+        .worker_threads((config.slots as usize).div_ceil(4).clamp(2, 8))
+        .thread_name(name)
+        .on_thread_start(move || _ = setpriority_process(Some(gettid()), priority))
+        .max_blocking_threads(8)
+        .thread_keep_alive(Duration::from_secs(2))
+        .enable_all()
+        .build()
 }
 
 async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Result<()> {

@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
 use kiln_kv::{Key, Kv, KvEntry, Lookup};
+use kiln_net::express;
 use kiln_observation::Match;
 use kiln_sandbox::UserKey;
 use kiln_scheduler::user_id;
@@ -33,6 +34,9 @@ pub(crate) struct ReusableResults {
     modules: ModuleLoader,
     bulk: runtime::Handle,
 }
+
+/// A search for no more tasks than this is express work. A user's searches grow with their backlog.
+const EXPRESS_LOOKUPS: usize = 8;
 
 /// Where to look for a task's result.
 #[derive(Clone, Copy)]
@@ -69,8 +73,10 @@ impl ResultStore for ReusableResults {
             return Vec::new();
         }
         let (this, user) = (self.clone(), user.to_owned());
+        let is_express = wanted.len() <= EXPRESS_LOOKUPS;
+        let runtime = if is_express { express::runtime_or(&self.bulk) } else { &self.bulk };
         let find = async move { this.find_usable(&user, &wanted).await };
-        self.bulk.spawn(find).await.unwrap_or_default()
+        runtime.spawn(find).await.unwrap_or_default()
     }
 
     async fn record(&self, user: &str, accepted: Vec<AcceptedResult>) {

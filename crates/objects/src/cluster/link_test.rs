@@ -61,7 +61,7 @@ impl<'a> LinkTest<'a> {
         let mut addresses = untried.iter().map(|info| info.node.address);
         let Some(idle) = addresses.find(|&it| !self.cluster.is_queueing(it)) else { return };
         let (network, (done, timed)) = (self.cluster.network.clone(), oneshot::channel());
-        self.cluster.runtime.spawn(async move {
+        self.cluster.runtime().spawn(async move {
             // The first call opens the connection.
             network.call(idle, &Ballast(Default::default())).await.ok()?;
             let sent = Instant::now();

@@ -14,7 +14,7 @@ use futures::{
 };
 use kiln_catalog::{Location, PackReport};
 use kiln_format::{Fingerprints, Hash, PackManifest, RecentMap};
-use kiln_net::Call;
+use kiln_net::{Call, express::PerClass};
 use kiln_types::{Handle, HoldEpoch, Home, NodeRef, Object, PackId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -33,7 +33,7 @@ type HolderLookup = Shared<BoxFuture<'static, Result<()>>>;
 
 pub(super) struct Locations {
     holders: Mutex<RecentMap<PackId, Vec<NodeRef>>>,
-    lookups: Mutex<HashMap<PackId, HolderLookup>>,
+    lookups: PerClass<Mutex<HashMap<PackId, HolderLookup>>>,
     /// Each object's pack, the epoch of its hold, and until when that need not be renewed.
     pub roots: Mutex<RecentMap<Handle, (PackId, HoldEpoch, Instant)>>,
 }
@@ -41,7 +41,7 @@ pub(super) struct Locations {
 impl Default for Locations {
     fn default() -> Self {
         let (holders, roots) = (RecentMap::new(28_000).into(), RecentMap::new(3_500).into());
-        Self { holders, lookups: Mutex::default(), roots }
+        Self { holders, lookups: PerClass::default(), roots }
     }
 }
 
@@ -99,15 +99,15 @@ impl Cluster {
     pub fn look_up(self: &Arc<Self>, pack: PackId) -> HolderLookup {
         let start = || {
             let this = self.clone();
-            let task = self.runtime.spawn(async move {
+            let task = self.runtime().spawn(async move {
                 let found = this.catalog.locate(pack).await;
                 found.iter().flatten().for_each(|location| _ = this.learn_location(location));
-                this.locations.lookups.lock().remove(&pack);
+                this.locations.lookups.current().lock().remove(&pack);
                 found.map(drop)
             });
             task.map(|outcome| outcome?).boxed().shared()
         };
-        self.locations.lookups.lock().entry(pack).or_insert_with(start).clone()
+        self.locations.lookups.current().lock().entry(pack).or_insert_with(start).clone()
     }
 
     /// As far as this process has been told.

@@ -27,7 +27,7 @@ pub use catalog::{CatalogClient, HoldOutcome, facts};
 pub use choose::Preference;
 pub use count_copies::ReportedCopies;
 pub use fetch::{FetchFailure, WantedRecords};
-use kiln_net::{Call, NetError, Network, Patience};
+use kiln_net::{Call, NetError, Network, Patience, express};
 use kiln_protocol::RosterEntry;
 use kiln_types::{HoldEpoch, NodeId, NodeInfo, NodeRef, PackId};
 pub use machines::{confirming_nodes, needs_two_machines};
@@ -45,8 +45,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Cluster {
     /// Every shard's catalog.
     pub catalog: CatalogClient,
-    /// Where its tasks and blocking work run.
-    pub runtime: tokio::runtime::Handle,
+    /// Where its ordinary tasks and blocking work run.
+    pub ordinary_runtime: tokio::runtime::Handle,
     /// Its timings.
     pub tuning: Tuning,
     /// Where this process listens, if it is a node.
@@ -84,7 +84,7 @@ impl Cluster {
     ) -> Arc<Self> {
         Arc::new(Self {
             catalog: CatalogClient::new(shards, tuning.patience()),
-            runtime,
+            ordinary_runtime: runtime,
             tuning,
             address: me.map(|me| me.address),
             id: me.map(|me| me.id),
@@ -100,6 +100,11 @@ impl Cluster {
             last_rack: room::LastRack::default(),
             proxy: proxy::ProxyClient::new(proxy),
         })
+    }
+
+    /// Where to run work that the caller will wait for, so that it keeps the caller's [class](express::Class).
+    pub fn runtime(&self) -> &tokio::runtime::Handle {
+        express::current().unwrap_or(&self.ordinary_runtime)
     }
 
     /// Calls a node's store. One that fails or hangs becomes a suspect.
@@ -147,7 +152,7 @@ impl Cluster {
         copies: u8,
     ) -> Result<(), StoreError> {
         let (this, rest) = (self.clone(), self.catalog.raise_copies_of_layer(packs, copies).await?);
-        self.runtime.spawn(async move { this.catalog.raise_copies(rest, copies).await });
+        self.ordinary_runtime.spawn(async move { this.catalog.raise_copies(rest, copies).await });
         Ok(())
     }
 
@@ -164,7 +169,7 @@ impl Cluster {
     /// Runs `work` with a timeout. Unlike Tokio's timeout, this can be used on any thread.
     pub async fn within<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Option<T> {
         let timeout = {
-            let _context = self.runtime.enter();
+            let _context = self.runtime().enter();
             tokio::time::timeout(limit, work)
         };
         timeout.await.ok()

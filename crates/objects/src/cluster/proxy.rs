@@ -8,6 +8,7 @@
 use std::{net::SocketAddr, sync::Arc};
 
 use futures::channel::oneshot;
+use kiln_net::express::PerClass;
 use kiln_types::PackId;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -15,16 +16,18 @@ use tokio::sync::watch;
 use super::Cluster;
 use crate::wire::{FetchByProxy, MAX_RANGE_PROOFS, Proxied, ProxyItem, ProxyRequest};
 
+type UnsentRequest = (ProxyRequest, oneshot::Sender<Proxied>);
+
 pub(super) struct ProxyClient {
     /// A client has none, and nor has a node of a small cluster.
     address: watch::Receiver<Option<SocketAddr>>,
     /// The requests that the next call will carry.
-    unsent: Mutex<Vec<(ProxyRequest, oneshot::Sender<Proxied>)>>,
+    unsent: PerClass<Mutex<Vec<UnsentRequest>>>,
 }
 
 impl ProxyClient {
     pub fn new(address: watch::Receiver<Option<SocketAddr>>) -> Self {
-        Self { address, unsent: Mutex::default() }
+        Self { address, unsent: PerClass::default() }
     }
 }
 
@@ -44,9 +47,9 @@ impl Cluster {
     ) -> impl Future<Output = Option<Proxied>> + use<> {
         let request = ProxyRequest { pack, holders: self.holders(pack), piece };
         let (reply, answer) = oneshot::channel();
-        let mut unsent = self.proxy.unsent.lock();
+        let mut unsent = self.proxy.unsent.current().lock();
         if unsent.is_empty() {
-            self.runtime.spawn(self.clone().send_to_proxy(proxy));
+            self.runtime().spawn(self.clone().send_to_proxy(proxy));
         }
         unsent.push((request, reply));
         async { answer.await.ok() }
@@ -54,7 +57,7 @@ impl Cluster {
 
     async fn send_to_proxy(self: Arc<Self>, proxy: SocketAddr) {
         tokio::task::yield_now().await;
-        let mut unsent = std::mem::take(&mut *self.proxy.unsent.lock()).into_iter();
+        let mut unsent = std::mem::take(&mut *self.proxy.unsent.current().lock()).into_iter();
         let mut calls = Vec::new();
         while unsent.len() > 0 {
             calls.push(self.call_proxy(proxy, unsent.by_ref().take(MAX_RANGE_PROOFS).collect()));
@@ -62,11 +65,7 @@ impl Cluster {
         futures::future::join_all(calls).await;
     }
 
-    async fn call_proxy(
-        &self,
-        proxy: SocketAddr,
-        batch: Vec<(ProxyRequest, oneshot::Sender<Proxied>)>,
-    ) {
+    async fn call_proxy(&self, proxy: SocketAddr, batch: Vec<UnsentRequest>) {
         let (requests, replies): (_, Vec<_>) = batch.into_iter().unzip();
         let answers = self.try_shortcut(proxy, &FetchByProxy(requests)).await.unwrap_or_default();
         for (reply, answer) in replies.into_iter().zip(answers) {

@@ -95,7 +95,7 @@ impl Reader {
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        self.cluster().runtime.spawn(work(self.cluster().clone())).await?
+        self.cluster().runtime().spawn(work(self.cluster().clone())).await?
     }
 
     /// Like [`Self::on_runtime`], but `work` ends with its caller. That is a must for whatever a
@@ -106,7 +106,7 @@ impl Reader {
         F: Future<Output = Result<T>> + Send + 'static,
     {
         let mut task = JoinSet::new();
-        task.spawn_on(work(self.cluster().clone()), &self.cluster().runtime);
+        task.spawn_on(work(self.cluster().clone()), self.cluster().runtime());
         task.join_next().await.expect("it has a task")?
     }
 

@@ -22,6 +22,7 @@ use futures::{
     future::{Shared, join_all},
 };
 use kiln_format::{Hash, Link, RangeProof};
+use kiln_net::express::{Class, PerClass};
 use parking_lot::Mutex;
 
 use super::Records;
@@ -59,20 +60,35 @@ pub(super) struct RangeProofs {
     records: Arc<Records>,
     cache: Mutex<ProofCache>,
     /// What waits for the next call to each peer.
-    queues: Mutex<HashMap<ProofPeer, VecDeque<ProofRequest>>>,
+    queues: PerClass<Mutex<HashMap<ProofPeer, VecDeque<ProofRequest>>>>,
 }
 
 /// Finished and in-flight ranges, by level-1 node. Those of the oldest node are evicted first.
 #[derive(Default)]
 struct ProofCache {
-    by_node: HashMap<Hash, Vec<(Range<u64>, InFlightRange)>>,
+    by_node: HashMap<Hash, Vec<KnownRange>>,
     order: VecDeque<Hash>,
     size_bytes: u64,
 }
 
+struct KnownRange {
+    range: Range<u64>,
+    class: Class,
+    flight: InFlightRange,
+}
+
+impl KnownRange {
+    /// Whether a reader of `class` can have `range` from this, without waiting for a lower class.
+    fn serves(&self, range: &Range<u64>, class: Class) -> bool {
+        self.range.start <= range.start
+            && range.end <= self.range.end
+            && (self.class >= class || self.flight.peek().is_some())
+    }
+}
+
 impl RangeProofs {
     pub fn new(records: Arc<Records>) -> Arc<Self> {
-        Arc::new(Self { records, cache: Mutex::default(), queues: Mutex::default() })
+        Arc::new(Self { records, cache: Mutex::default(), queues: PerClass::default() })
     }
 
     pub fn suits(&self, range: &Range<u64>) -> bool {
@@ -96,9 +112,9 @@ impl RangeProofs {
     ) -> Option<(u64, InFlightRange)> {
         let mut cache = self.cache.lock();
         let known = cache.by_node.get(&node.part.hash).map_or(&[][..], Vec::as_slice);
-        let covers = |it: &&(Range<u64>, _)| it.0.start <= range.start && range.end <= it.0.end;
-        if let Some((covering, flight)) = known.iter().find(covers) {
-            return Some((covering.start, flight.clone()));
+        let class = Class::current();
+        if let Some(covering) = known.iter().find(|it| it.serves(range, class)) {
+            return Some((covering.range.start, covering.flight.clone()));
         }
         if known.len() >= MAX_PER_NODE {
             return None;
@@ -113,11 +129,16 @@ impl RangeProofs {
         };
         let (sender, flight) = oneshot::channel();
         let flight = flight.shared();
-        cache.insert(node.part.hash, range.clone(), flight.clone());
+        cache.insert(
+            node.part.hash,
+            KnownRange { range: range.clone(), class, flight: flight.clone() },
+        );
         drop(cache);
         let request = (node, range.clone(), sender);
         match source {
-            ProofSource::Disk(disk) => _ = self.records.cluster.runtime.spawn(load(disk, request)),
+            ProofSource::Disk(disk) => {
+                _ = self.records.cluster.runtime().spawn(load(disk, request))
+            }
             ProofSource::Peer(peer) => self.enqueue(peer, request),
         }
         Some((range.start, flight))
@@ -148,10 +169,10 @@ impl RangeProofs {
 
     fn enqueue(self: &Arc<Self>, peer: ProofPeer, request: ProofRequest) {
         let start = || {
-            self.records.cluster.runtime.spawn(self.clone().drain(peer));
+            self.records.cluster.runtime().spawn(self.clone().drain(peer));
             VecDeque::new()
         };
-        self.queues.lock().entry(peer).or_insert_with(start).push_back(request);
+        self.queues.current().lock().entry(peer).or_insert_with(start).push_back(request);
     }
 
     /// A holder gets one call at a time, so the slower it is, the fewer and larger its calls are.
@@ -174,13 +195,13 @@ impl RangeProofs {
             let call = FetchRangeProofs(requests.iter().map(request).collect());
             match self.records.cluster.try_shortcut(holder, &call).await {
                 Some(range_proofs) => self.deliver(holder, requests, range_proofs).await,
-                None => return drop(self.queues.lock().remove(&peer)),
+                None => return drop(self.queues.current().lock().remove(&peer)),
             }
         }
     }
 
     fn take_requests(&self, peer: ProofPeer) -> Option<Vec<ProofRequest>> {
-        let mut queues = self.queues.lock();
+        let mut queues = self.queues.current().lock();
         let queue = queues.get_mut(&peer)?;
         let requests: Vec<_> = queue.drain(..queue.len().min(MAX_RANGE_PROOFS)).collect();
         if requests.is_empty() {
@@ -229,19 +250,19 @@ fn disk_key(node: &Link, range: &Range<u64>) -> Hash {
 }
 
 impl ProofCache {
-    fn insert(&mut self, node: Hash, range: Range<u64>, flight: InFlightRange) {
+    fn insert(&mut self, node: Hash, known: KnownRange) {
         let cost_bytes = |range: &Range<u64>| ENTRY_BYTES + range.end - range.start;
-        self.size_bytes += cost_bytes(&range);
+        self.size_bytes += cost_bytes(&known.range);
         let is_new = !self.by_node.contains_key(&node);
         if is_new {
             self.order.push_back(node);
         }
-        self.by_node.entry(node).or_default().push((range, flight));
+        self.by_node.entry(node).or_default().push(known);
         while self.size_bytes > CACHED_BYTES
             && let Some(oldest) = self.order.pop_front()
         {
             let evicted = self.by_node.remove(&oldest).unwrap_or_default();
-            self.size_bytes -= evicted.iter().map(|(range, _)| cost_bytes(range)).sum::<u64>();
+            self.size_bytes -= evicted.iter().map(|it| cost_bytes(&it.range)).sum::<u64>();
         }
     }
 }

@@ -2,7 +2,7 @@
 //! share a single fetch.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, hash_map::Entry},
     mem::take,
     net::SocketAddr,
     sync::{
@@ -19,6 +19,7 @@ use futures::{
     future::{Shared, join_all},
 };
 use kiln_format::{FormatError, Hash, Link, RecentMap, RecordKind};
+use kiln_net::express::{Class, PerClass};
 use kiln_types::{ObjectKind, PackId};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -44,6 +45,8 @@ const KEPT_NODES_BELOW: usize = 1024;
 /// concurrency limit.
 const SLOW_BATCH: Duration = Duration::from_secs(2);
 
+/// What the records of one batch have in common.
+type Route = (PackId, RecordKind, Class);
 type RecordSender = oneshot::Sender<Result<Bytes, FetchFailure>>;
 /// A fetch that any number of readers can wait for.
 pub type InFlight = Shared<oneshot::Receiver<Result<Bytes, FetchFailure>>>;
@@ -69,15 +72,16 @@ pub struct Records {
     local: Option<(Arc<dyn OwnDisk>, Arc<dyn UnsavedRecords>)>,
     hot: HotChunks,
     flights: Mutex<InFlightFetches>,
-    small_permits: Semaphore,
-    large_permits: Semaphore,
+    small_permits: PerClass<Semaphore>,
+    large_permits: PerClass<Semaphore>,
 }
 
 #[derive(Default)]
 struct InFlightFetches {
-    under_way: HashMap<(PackId, RecordKind, Hash), InFlight>,
+    /// The most urgent fetch of each record. An express reader never waits for an ordinary one.
+    under_way: HashMap<(PackId, RecordKind, Hash), (Class, InFlight)>,
     /// The fetches in `under_way` that are not in a batch yet.
-    unsent: HashMap<(PackId, RecordKind), Vec<(Link, RecordSender)>>,
+    unsent: HashMap<Route, Vec<(Link, RecordSender)>>,
 }
 
 /// Why a record is wanted.
@@ -103,8 +107,8 @@ impl Records {
             local,
             hot: HotChunks::default(),
             flights: Mutex::default(),
-            small_permits: Semaphore::new(SMALL_BATCHES_AT_ONCE),
-            large_permits: Semaphore::new(large_count),
+            small_permits: PerClass::new(|| Semaphore::new(SMALL_BATCHES_AT_ONCE)),
+            large_permits: PerClass::new(|| Semaphore::new(large_count)),
         })
     }
 
@@ -169,10 +173,12 @@ impl Records {
         purpose: Purpose,
     ) -> Vec<InFlight> {
         let InFlightFetches { under_way, unsent } = &mut *self.flights.lock();
+        let class = Class::current();
         let mut enqueue = |link: &Link| {
-            let ((sender, flight), route) = (oneshot::channel(), (link.pack, link.record_kind()));
+            let ((sender, flight), route) =
+                (oneshot::channel(), (link.pack, link.record_kind(), class));
             let open = || {
-                self.cluster.runtime.spawn(self.clone().send_queued(route));
+                self.cluster.runtime().spawn(self.clone().send_queued(route));
                 Vec::new()
             };
             unsent.entry(route).or_insert_with(open).push((*link, sender));
@@ -190,13 +196,16 @@ impl Records {
                 Purpose::Prefetch if is_here_or_coming() => {}
                 Purpose::Prefetch => self.prefetch_counts.note_fetch(link),
             }
-            under_way.entry(key(link)).or_insert_with(|| enqueue(link)).clone()
+            match under_way.entry(key(link)) {
+                Entry::Occupied(fetch) if fetch.get().0 >= class => fetch.get().1.clone(),
+                entry => entry.insert_entry((class, enqueue(link))).get().1.clone(),
+            }
         };
         links.map(join_or_enqueue).collect()
     }
 
     /// Sends all the fetches that are queued for one pack, in as few calls as possible.
-    async fn send_queued(self: Arc<Self>, route: (PackId, RecordKind)) {
+    async fn send_queued(self: Arc<Self>, route: Route) {
         if route.1 == RecordKind::Node {
             // Readers that waited for the same parent are about to ask for its other children.
             tokio::task::yield_now().await;
@@ -217,8 +226,10 @@ impl Records {
     async fn run_batch(self: Arc<Self>, batch: Vec<(Link, RecordSender)>, size_bytes: u64) {
         let is_large = size_bytes >= BATCH_BYTES / 2;
         let links: Vec<_> = batch.iter().map(|(link, _)| *link).collect();
-        let permit =
-            if is_large { &self.large_permits } else { &self.small_permits }.acquire().await;
+        let permit = if is_large { &self.large_permits } else { &self.small_permits }
+            .current()
+            .acquire()
+            .await;
         let mut fetch = std::pin::pin!(self.fetch(batch));
         let fetched = tokio::time::timeout(SLOW_BATCH, &mut fetch).await;
         let chunks = match fetched {
@@ -320,7 +331,7 @@ impl Records {
 
     /// The fetch of a chunk, if one is under way.
     pub fn flight(&self, pack: PackId, hash: Hash) -> Option<InFlight> {
-        self.flights.lock().under_way.get(&(pack, RecordKind::Chunk, hash)).cloned()
+        self.flights.lock().under_way.get(&(pack, RecordKind::Chunk, hash)).map(|it| it.1.clone())
     }
 }
 

@@ -45,6 +45,8 @@ const MAX_CLAIMS_PER_SLOT: usize = 3;
 
 /// A user counts as modest only while they want at most this fraction of the slots: one in six.
 const MODEST_PART: u64 = 6;
+/// The most tasks that a [small](FairShareRank::is_small) job has running or waiting.
+const SMALL_JOB_TASKS: u64 = 32;
 
 /// A job with more waiting tasks than this goes behind its equals whenever it is given a slot. A smaller
 /// one keeps its place, or thousands of those would all begin before any had ended.
@@ -569,9 +571,11 @@ impl Shares {
         let waiting_elsewhere: u64 = self.in_other_shards(name).map(|usage| usage.waiting).sum();
         let waiting = user.map_or(0, |user| user.waiting) + waiting_elsewhere;
         let wanted_slots = user_slots + waiting.saturating_sub(more.into());
-        let job_load =
-            user.and_then(|user| user.jobs.get(&job)).map_or(0, |job| job.running) + more;
+        let queues = user.and_then(|user| user.jobs.get(&job));
+        let job_load = queues.map_or(0, |job| job.running) + more;
+        let job_tasks = queues.map_or(0, |job| u64::from(job.running) + job.waiting as u64);
         let fair_slots = self.level.slots_for(share);
+        let is_modest = wanted_slots <= fair_slots.min(self.slots / MODEST_PART);
         let jobs_elsewhere: u64 = self.in_other_shards(name).map(|usage| usage.jobs).sum();
         let jobs = user.map_or(1, |user| user.jobs.len().max(1)) as u64 + jobs_elsewhere;
         let job_priority = self.priority_of(job);
@@ -589,7 +593,9 @@ impl Shares {
             user_load: share.load(user_slots),
             job_load,
             user: user_id(name),
-            is_modest: wanted_slots <= fair_slots.min(self.slots / MODEST_PART),
+            is_modest,
+            is_small: job_tasks <= SMALL_JOB_TASKS
+                && (is_modest || wanted_slots <= SMALL_JOB_TASKS),
             // A job is entitled in three cases. Its user is within their share. Or a user of lower
             // priority is active, and may hold slots while this user's tasks are only queued. Or
             // the job has less than its part of its own user's slots.

@@ -3,6 +3,7 @@
 
 mod ahead;
 mod borrowing;
+mod express;
 mod faults;
 mod forgery;
 mod holds;

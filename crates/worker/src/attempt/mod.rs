@@ -67,6 +67,7 @@ pub struct Attempt {
     quota: QuotaTerms,
     claim: MemoryClaim,
     job_attempts: u32,
+    is_job_small: bool,
     user: u64,
     job_reuses: bool,
     job_rules: kiln_types::Rules,
@@ -109,6 +110,7 @@ impl Attempt {
             has_unanswered_replay: AtomicBool::new(start.replay.commands.count > 0),
             history: Mutex::new(EventHistory::new(start.replay, has_clocks)),
             job_attempts: start.share_rank.job_load,
+            is_job_small: start.share_rank.is_small,
             user: start.share_rank.user,
             job_reuses: start.job_reuses,
             job_rules: start.job_rules,
@@ -192,6 +194,11 @@ impl Attempt {
     /// How many attempts its job had under way in the whole cluster when this one was assigned.
     pub fn job_attempts(&self) -> u32 {
         self.job_attempts
+    }
+
+    /// Whether its job was [small](kiln_protocol::load::FairShareRank::is_small) when this one was assigned.
+    pub fn is_job_small(&self) -> bool {
+        self.is_job_small
     }
 
     /// Whether its job's tasks may reuse earlier results, and leave theirs for later ones.

@@ -67,7 +67,10 @@ impl Prefetch {
             Self::Piece(tree, _) if tree.handle.kind == ObjectKind::Tree => {
                 reader.warm_top(&tree).await
             }
-            Self::Piece(blob, range) => reader.warm(&blob, range).await,
+            Self::Piece(blob, range) => {
+                shared.pass.charge(range.end - range.start);
+                reader.warm(&blob, range).await
+            }
             Self::Path(tree, path) => _ = reader.lookup(&tree, &path).await,
             Self::Nodes(links) => _ = reader.warm_nodes(&links).await,
             Self::Walk(walk) => {

@@ -22,8 +22,12 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
-use futures::future::join_all;
+use futures::{
+    FutureExt,
+    future::{abortable, join_all},
+};
 use kiln_format::{Link, MAX_CHUNK_BYTES, RecordKind};
+use kiln_net::express::{Class, Pass};
 use kiln_types::{Ancestors, Home, Object, ObjectKind, TreeEntry};
 
 pub(super) use self::state::Totals;
@@ -54,9 +58,14 @@ const MAX_DEPTH: usize = 32;
 pub struct ReadAhead(Arc<ReadAheadShared>);
 
 impl Reader {
-    /// Read-ahead for one attempt.
+    /// Read-ahead for one ordinary reader.
     pub fn read_ahead(&self) -> ReadAhead {
-        ReadAhead(Arc::new(ReadAheadShared::new(self.clone())))
+        self.read_ahead_with(Pass::new(Class::Ordinary, self.cluster().ordinary_runtime.clone()))
+    }
+
+    /// Read-ahead for one attempt. What it fetches is charged to that attempt's `pass`.
+    pub fn read_ahead_with(&self, pass: Pass) -> ReadAhead {
+        ReadAhead(Arc::new(ReadAheadShared::new(self.clone(), pass)))
     }
 
     /// Whether an object is known to need no fetch.
@@ -283,10 +292,11 @@ impl ReadAhead {
         shared.count_ahead(&mut state);
         if state.is_ready() {
             drop(state);
-            let runtime = &shared.reader.cluster().runtime;
-            shared
-                .fetcher
-                .get_or_init(|| runtime.spawn(keep_fetching(shared.clone())).abort_handle());
+            shared.fetcher.get_or_init(|| {
+                let (fetcher, handle) = abortable(keep_fetching(shared.clone()));
+                shared.pass.spawn(fetcher.map(drop));
+                handle
+            });
             shared.changed.notify_one();
         }
         value

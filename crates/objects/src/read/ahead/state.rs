@@ -9,10 +9,12 @@ use std::{
     },
 };
 
+use futures::future::AbortHandle;
 use kiln_format::Link;
+use kiln_net::express::Pass;
 use kiln_types::{Object, ObjectKind};
 use parking_lot::Mutex;
-use tokio::{sync::Notify, task::AbortHandle};
+use tokio::sync::Notify;
 
 use super::{
     around::FolderMisses,
@@ -51,6 +53,7 @@ pub(crate) struct Totals {
 
 pub(super) struct ReadAheadShared {
     pub reader: Reader,
+    pub pass: Pass,
     pub state: Mutex<ReadAheadState>,
     pub changed: Notify,
     /// The task that does the fetching. It starts when there is first something to fetch, which
@@ -96,14 +99,14 @@ pub(super) fn guessed_range(object: &Object) -> Range<u64> {
 }
 
 impl ReadAheadShared {
-    pub fn new(reader: Reader) -> Self {
+    pub fn new(reader: Reader, pass: Pass) -> Self {
         let mut state = ReadAheadState::default();
         state.hints.add_credit(u64::MAX);
         state.ranges.add_credit(u64::MAX);
         // This list is empty until the task has read some files in order.
         state.files.add_credit(FIRST_CREDIT_BYTES);
         let (state, changed, fetcher) = (Mutex::new(state), Notify::new(), OnceLock::new());
-        Self { reader, state, changed, fetcher }
+        Self { reader, pass, state, changed, fetcher }
     }
 
     pub fn totals(&self) -> &Totals {
