@@ -61,7 +61,27 @@ def first_wave(args: argparse.Namespace) -> Workload:
     return workload | {"jobs": jobs}
 
 
-SHAPES = {shape.__name__.replace("_", "-"): shape for shape in (commits, trees, unrelated, first_wave)}
+def cold_reads(args: argparse.Namespace) -> Workload:
+    """tasks of 1 s with reads of the studio's full size, from 400 MB, beside 20 small jobs a second for 3 s"""
+    studio = generate.Studio(generate.PROFILES["farm"], args.seed, (args.seed << 12) + args.salt)
+    snapshot = studio.blob("snapshot", 400 * generate.MB)
+    headers = studio.files(snapshot, 500, 200 * generate.KB)
+
+    def units(count: int, cpu_ms: int) -> list[Workload]:
+        def reads() -> list[Any]:
+            return [*studio.files(snapshot, 1, 500 * generate.KB), *(studio.popular(headers) for _ in range(8))]
+
+        return [studio.task(0, 150 * generate.KB, reads()) | {"cpu_ms": cpu_ms} for _ in range(count)]
+
+    groups = [studio.task(stages=[units(60, 1_000)]) for _ in range(args.tasks // 60)]
+    studio.job("release", "release", studio.task(stages=[groups]))
+    for number in range(60):
+        root = studio.task(0, generate.KB, stages=[units(studio.rng.randint(1, 3), 50)])
+        studio.job(f"everyday-{number}", f"user-{number}", root, 50 * number)
+    return {"objects": studio.objects, "jobs": studio.jobs}
+
+
+SHAPES = {shape.__name__.replace("_", "-"): shape for shape in (commits, trees, unrelated, first_wave, cold_reads)}
 
 
 def main() -> None:
