@@ -119,6 +119,8 @@ fn largest_tree(spec: &Spec) -> Option<u64> {
 pub(crate) fn tier(job: &Job, task: &Task) -> i64 {
     match task.attempts {
         _ if task.recomputes.is_some() => RESTART_TIER,
+        // What a client adds only starts the real work, whose order is unknown until it has.
+        0 if job.is_open() => -i64::from(task.depth == 1),
         0 if job.counts.parents <= MANY_PARENTS => 0,
         0 => -i64::from(task.depth),
         _ if task.times_put_out() > 1 && may_wait_for_others(task) => PUT_OUT_TIER,
