@@ -89,6 +89,8 @@ struct Node {
     /// The waiting edges that have got as far as one of its outputs.
     waiters: Vec<EdgeId>,
     distance: Distance,
+    /// About how long it takes, if it may have to run.
+    cost: Duration,
 }
 
 pub struct Plan {
@@ -149,6 +151,11 @@ impl Plan {
 
     pub fn distance(&self, id: EdgeId) -> Distance {
         self.nodes[id.index()].distance
+    }
+
+    /// About how long a stale step takes.
+    pub fn cost(&self, id: EdgeId) -> Duration {
+        self.nodes[id.index()].cost
     }
 
     /// What a step's compiler named when it last ran.

@@ -1,13 +1,20 @@
 //! Finds the edges that some paths need, and judges each after those that make its inputs.
 
+use std::{fs, time::Duration};
+
 use kiln_ninja::{Deps, EdgeId, PathId, canonical};
 
 use super::{Distance, Origin, Plan, State};
 use crate::{
     error::{Error, Result},
     logs::Logs,
-    project::Project,
+    project::{Project, Step},
 };
+
+/// A compile that has never run is taken to need a millisecond more for this much of its source.
+const SOURCE_BYTES_PER_MS: u64 = 16;
+/// A larger source is mostly data.
+const MAX_SOURCE_BYTES: u64 = 1 << 20;
 
 /// An edge whose inputs are being visited. These are kept on the heap, as a graph may be very deep.
 struct Visit {
@@ -151,7 +158,8 @@ impl Plan {
         for &id in waiting.iter().rev() {
             let Distance { mut steps, mut time } = self.distance(id);
             if let Some(step) = project.step(id) {
-                let (cost, (total, longest)) = (logs.commands.cost(step), self.missing_cost);
+                let (cost, (total, longest)) = (cost_of(project, logs, step), self.missing_cost);
+                self.nodes[id.index()].cost = cost;
                 (steps, time) = (steps + 1, time.saturating_add(cost));
                 if !self.files.get(project, step.edge.outputs()[0]).exists {
                     self.missing_cost = (total + cost, longest.max(cost));
@@ -164,6 +172,16 @@ impl Plan {
             }
         }
     }
+}
+
+/// How long a step took when it last ran. Failing that, a large source is likely to take longer.
+fn cost_of(project: &Project, logs: &Logs, step: Step) -> Duration {
+    let is_new_compile = step.command.depfile.is_some() && logs.commands.get(step.name).is_none();
+    let source = step.edge.explicit_inputs().first().filter(|_| is_new_compile);
+    let found =
+        source.and_then(|&it| fs::metadata(project.absolute(project.manifest.path(it))).ok());
+    let source_bytes = found.map_or(0, |it| it.len().min(MAX_SOURCE_BYTES));
+    logs.commands.cost(step) + Duration::from_millis(source_bytes / SOURCE_BYTES_PER_MS)
 }
 
 /// The inputs in a depfile that stays on disk. `None` if it is missing or is about another output.

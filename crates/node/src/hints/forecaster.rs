@@ -137,11 +137,29 @@ impl Forecaster {
             let hint = Hint { path, job_path, largest_input_bytes, ..Hint::default() };
             Forecast { hint, likely_inputs }
         });
-        let mut forecasts = join_all(Vec::from_iter(forecasts)).await;
+        let (mut forecasts, ()) = tokio::join!(
+            join_all(Vec::from_iter(forecasts)),
+            self.raise_estimates(profiles, attempt.owner(), children),
+        );
         for ((child, _), Forecast { hint, .. }) in children.iter().zip(&mut forecasts) {
             hint.largest_input_bytes = parent.sizes.raise_to_usual(hint.largest_input_bytes);
             *hint = self.estimates.lock().remove(child).map_or(*hint, |it| hint.estimated(it));
         }
         forecasts
+    }
+
+    /// Makes each command's estimate at least as long as a step of that name has lately taken.
+    async fn raise_estimates(&self, profiles: &Profiles, user: &str, children: &[(TaskId, Spec)]) {
+        let is_estimated = |id| self.estimates.lock().contains_key(id);
+        let steps = children.iter().filter(|(id, spec)| spec.is_native() && is_estimated(id));
+        let (ids, names): (Vec<_>, Vec<_>) = steps.map(|(id, it)| (*id, &*it.entrypoint)).unzip();
+        if ids.is_empty() {
+            return;
+        }
+        let times = timeout(MEASURE_WITHIN, profiles.long_steps(user, &names)).await;
+        let mut estimates = self.estimates.lock();
+        for (id, time) in ids.into_iter().zip(times.unwrap_or_default()) {
+            estimates.entry(id).and_modify(|it| it.time = it.time.max(time));
+        }
     }
 }

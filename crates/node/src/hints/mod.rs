@@ -12,6 +12,7 @@ mod absences;
 mod dry_runs;
 mod forecaster;
 mod locality;
+mod long_steps;
 mod primary_input;
 
 use std::sync::Arc;
@@ -61,6 +62,7 @@ pub(crate) struct Profiles {
 enum ProfileKey<'a> {
     Roots { user: &'a str, entrypoint: &'a str },
     Children { user: &'a str, id: ProfileId },
+    LongStep { user: &'a str, name: &'a str },
 }
 
 impl ProfileKey<'_> {
@@ -105,7 +107,9 @@ impl Profiles {
             drop(permit);
             if let Ok(Some((profiles, root))) = entries {
                 this.kv.put(&user, profiles).await;
-                this.add_root(&user, &entrypoint, task_count, root).await;
+                if let Some(root) = root {
+                    this.add_root(&user, &entrypoint, task_count, root).await;
+                }
             }
             drop(charge);
         });
@@ -155,11 +159,14 @@ fn is_parent(run: LastRun) -> bool {
     run.children.is_some()
 }
 
-/// A job's profiles, and the root that leads to them.
-fn entries(job: &Job) -> Option<(Vec<KvEntry>, RootProfile)> {
+/// A job's profiles, and the root that leads to them. No node runs an open job's root, so that has none.
+fn entries(job: &Job) -> Option<(Vec<KvEntry>, Option<RootProfile>)> {
+    if job.is_open() {
+        return Some((long_steps::entries(job), None));
+    }
     let (JobProfile { root, profiles }, user) = (JobProfile::of(job)?, &*job.user);
     let matched = job.tasks.scan(0).filter(|task| task.hint.last_run.is_some()).count();
     tracing::info!(user, tasks = job.counts.tasks, matched, "profiled a job");
     let entry = |(id, profile)| ProfileKey::Children { user, id }.entry(0, &profile);
-    Some((profiles.into_iter().map(entry).collect(), root))
+    Some((profiles.into_iter().map(entry).collect(), Some(root)))
 }
