@@ -3,6 +3,8 @@
 //! A cold compile otherwise waits for hundreds of round trips in turn: one for each folder and header,
 //! and one each time that the compiler runs into a page of its own code.
 
+mod linked;
+
 use std::{
     convert::Infallible,
     future::pending,
@@ -94,9 +96,12 @@ impl Ahead {
         2 * self.lookups.get() >= self.long_reads.get()
     }
 
-    /// Once the node turns out to be cold, fetches what the last such command found.
+    /// Once the node turns out to be cold, fetches what a link names, or else what the last such command found.
     pub(super) async fn follow_record(&self, host: &AttemptHost) -> Infallible {
         self.is_cold.notified().await;
+        if linked::fetch_inputs(host).await.is_some() {
+            return pending().await;
+        }
         let total_bytes = AtomicU64::new(0);
         let hint = |file: &Object| {
             let len_bytes = file.handle.len_bytes;
