@@ -36,7 +36,7 @@ const LOADER_FOLDERS: &str = "/lib /lib64 /usr/lib /usr/lib64 /usr/local/lib";
 /// These compilers say where they search.
 const DRIVERS: &str = "c++ cc clang clang++ g++ gcc";
 /// Flags that begin so change where a compiler searches, or what it links.
-const TELLING_FLAGS: [&str; 12] = [
+const TELLING_FLAGS: [&str; 13] = [
     "--gcc-toolchain=",
     "--rtlib=",
     "--sysroot=",
@@ -46,6 +46,7 @@ const TELLING_FLAGS: [&str; 12] = [
     "-fsanitize=",
     "-fuse-ld=",
     "-m32",
+    "-pthread",
     "-shared",
     "-static",
     "-stdlib=",
