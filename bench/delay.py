@@ -8,17 +8,16 @@ import asyncio
 import sys
 import time
 from contextlib import suppress
+from functools import partial
 
-FROM, TO, ROUND_TRIP_MS = map(int, sys.argv[1:])
 
-
-async def relay(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+async def relay(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, round_trip_ms: int) -> None:
     queue: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue(1024)
 
     async def read() -> None:
         with suppress(OSError):
             while data := await reader.read(1 << 20):
-                await queue.put((time.monotonic() + ROUND_TRIP_MS / 2000, data))
+                await queue.put((time.monotonic() + round_trip_ms / 2000, data))
         await queue.put((0, b""))
 
     reading = asyncio.create_task(read())
@@ -31,15 +30,17 @@ async def relay(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> N
     writer.close()
 
 
-async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+async def serve(to: tuple[str, int], round_trip_ms: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
     with suppress(OSError):
-        far_reader, far_writer = await asyncio.open_connection("127.0.0.1", TO)
-        await asyncio.gather(relay(reader, far_writer), relay(far_reader, writer))
+        far_reader, far_writer = await asyncio.open_connection(*to)
+        await asyncio.gather(relay(reader, far_writer, round_trip_ms), relay(far_reader, writer, round_trip_ms))
     writer.close()
 
 
-async def main() -> None:
-    await (await asyncio.start_server(serve, "0.0.0.0", FROM)).serve_forever()
+async def main(port: int, to: int, round_trip_ms: int) -> None:
+    server = await asyncio.start_server(partial(serve, ("127.0.0.1", to), round_trip_ms), "0.0.0.0", port)
+    await server.serve_forever()
 
 
-asyncio.run(main())
+if __name__ == "__main__":
+    asyncio.run(main(*map(int, sys.argv[1:])))

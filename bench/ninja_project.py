@@ -32,8 +32,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
-REPEATS = 3
-CORES = os.cpu_count() or 1
+CORES = len(os.sched_getaffinity(0))
 USUAL_ROWS = "cold:kiln same:kiln edit:kiln empty:kiln cold:ninja same:ninja edit:ninja".split()
 LAUNCHERS = {"ccache": "ccache", "distcc": "distcc", "pump": "distcc", "icecream": "icecc"}
 Hashes = dict[str, str]
@@ -133,23 +132,24 @@ class Project:
         self.cold(tool, "empty")
 
     def same(self, tool: str) -> None:
-        for _ in range(REPEATS):
+        for _ in range(self.args.repeats):
             self.make("same", tool)
 
     def edit(self, tool: str) -> None:
         original = self.args.edit.read_bytes()
         try:
-            for turn in range(REPEATS):
+            for turn in range(self.args.repeats):
                 self.args.edit.write_bytes(original + f"\nextern int edited;\nint edited = {turn + 1};\n".encode())
                 self.make("edit", tool)
             self.compare("edited", tool)
         finally:
             self.args.edit.write_bytes(original)
+        self.run(*self.command("edit", tool), "-C", self.build, *self.args.target, tool=tool)
 
     def error(self, tool: str) -> None:
         original, stat = self.args.header.read_bytes(), self.args.header.stat()
         try:
-            for turn in range(REPEATS):
+            for turn in range(self.args.repeats):
                 self.args.header.write_bytes(original + f"\nmistake {turn};\n".encode())
                 self.make("error", tool)
         finally:
@@ -157,7 +157,7 @@ class Project:
             os.utime(self.args.header, ns=(stat.st_atime_ns, stat.st_mtime_ns))
 
     def clean(self, tool: str) -> None:
-        for _ in range(REPEATS):
+        for _ in range(self.args.repeats):
             self.run("ninja", "-C", self.build, "-t", "clean")
             self.make("clean", tool)
         self.compare("unedited", tool)
@@ -204,6 +204,7 @@ def main() -> None:
     parser.add_argument("--configure", required=True, help="a shell line that generates the folder $BUILD")
     parser.add_argument("--edit", required=True, type=Path, help="a C or C++ source to append to")
     parser.add_argument("--header", type=Path, help="a header that many sources include, for `error`")
+    parser.add_argument("--repeats", type=int, default=3, help="how often to time all cases but cold and empty")
     parser.add_argument("--target", action="append", default=[])
     parser.add_argument("--folder", type=Path, help="where to keep the build and its hashes for a later call")
     parser.add_argument("--kiln", default=str(Path(__file__).resolve().parent.parent / "target/release/kiln"))
@@ -214,7 +215,7 @@ def main() -> None:
     parser.add_argument("--distcc-options", default=",lzo", help="what follows each host")
     parser.add_argument("--pump-first", help="a pattern for the generated headers, which pump mode needs first")
     parser.add_argument("--sample-s", type=float, default=30, help="how long to sample each kind of step")
-    args = parser.parse_args()
+    args = parser.parse_intermixed_args()
     with tempfile.TemporaryDirectory() as scratch:
         project = Project(args, (args.folder or Path(scratch)).resolve())
         project.folder.mkdir(parents=True, exist_ok=True)

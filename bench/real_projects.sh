@@ -1,48 +1,62 @@
 #!/bin/bash
-# Builds Debian 12's GLib, OpenTTD and llvm-as cold, and compares the files with Ninja's.
+# Runs ninja_project.py on some of Debian 12's projects, which it first fetches into FOLDER.
 #
-#     real_projects.sh FOLDER             fetches them into FOLDER, and builds each with Ninja
-#     real_projects.sh FOLDER KILN...     then builds each with those programs in turn, on new local clusters
+#     real_projects.sh FOLDER PROJECT[,PROJECT...] [OPTION...] [ROW...]
+#     real_projects.sh /var/tmp/real glib,bullet cold:ninja cold:kiln edit:ninja edit:kiln
 #
-# It needs cmake, meson, ninja and libpcre2-dev. The last line is the total of the builds' seconds.
+# The projects are glib, openttd, bullet and llvm, of which it builds llvm-as. The options and rows are
+# ninja_project.py's. It needs cmake, meson, ninja, dpkg-dev, libffi-dev and libpcre2-dev.
 set -euo pipefail
+[ $# -ge 2 ] || { sed -n '2,8s/^# \{0,1\}//p' "$0" >&2 && exit 2; }
 bench=$(dirname "$(realpath "$0")")
 mkdir -p "$1"
-top=$(realpath "$1")
-shift
+top=$(realpath "$1") projects=$2
+shift 2
 export CC=cc CXX=c++ SOURCE_DATE_EPOCH=1700000000
 
+# fetch PACKAGE FOLDER sets $source.
 fetch() {
+    source=$top/$2
+    [ ! -d "$source" ] || return 0
     mkdir -p "$top/apt/lists/partial"
     echo "deb-src [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg] http://deb.debian.org/debian bookworm main" \
         >"$top/apt/sources.list"
     local apt=(apt-get -qq -o "Dir::Etc::SourceList=$top/apt/sources.list" -o Dir::Etc::SourceParts=none
         -o "Dir::State::Lists=$top/apt/lists" -o "Dir::Cache=$top/apt")
-    (cd "$top" && "${apt[@]}" update && "${apt[@]}" source glib2.0 openttd llvm-toolchain-15 >/dev/null)
+    (cd "$top" && "${apt[@]}" update && "${apt[@]}" source "$1" >/dev/null)
 }
 
-# The arguments are for ninja_project.py. It goes on if files differ, which that reports.
-build_all() {
-    local status=0
-    project() { "$bench/ninja_project.py" --edit none --folder "$top/$1" --configure "${@:2}" || status=1; }
-    project glib "meson setup \$BUILD $top/glib2.0-2.74.6 --wrap-mode=nodownload -Dselinux=disabled \
-        -Dlibmount=disabled -Dnls=disabled" "$@"
-    project openttd "cmake -G Ninja -S $top/openttd-13.0 -B \$BUILD -DOPTION_DEDICATED=ON -DCMAKE_BUILD_TYPE=Debug" "$@"
-    project llvm "cmake -G Ninja -S $top/llvm-toolchain-15-15.0.6/llvm -B \$BUILD -DCMAKE_BUILD_TYPE=Release \
-        -DCMAKE_CXX_FLAGS_RELEASE=-DNDEBUG -DLLVM_TARGETS_TO_BUILD= -DLLVM_INCLUDE_TESTS=OFF \
-        -DLLVM_INCLUDE_BENCHMARKS=OFF -DLLVM_INCLUDE_EXAMPLES=OFF" --target llvm-as "$@"
-    return $status
-}
-
-with_kiln() (
-    export KILN_CLUSTER=$top/run/cluster XDG_CACHE_HOME=$top/run/cache XDG_STATE_HOME=$top/run/state
-    trap '"$1" cluster down >/dev/null 2>&1; rm -rf "$top/run"' EXIT
-    "$1" cluster up --native --nodes 3 --disk-budget 60GiB >/dev/null 2>&1
-    build_all --kiln "$1" --cluster "$KILN_CLUSTER" cold:kiln
-)
-
-[ -d "$top/openttd-13.0" ] || fetch
-{
-    [ $# -gt 0 ] || build_all --cluster none cold:ninja
-    for kiln in "$@"; do with_kiln "$(realpath "$kiln")"; done
-} | awk '{ print; fflush() } $3 == "\"s\":" { total += $4 } END { print total " s in all" }'
+status=0
+for project in ${projects//,/ }; do
+    more=()
+    case $project in
+    glib)
+        fetch glib2.0 glib2.0-2.74.6
+        edit=gio/gfileicon.c header=glib/gtypes.h
+        configure="meson setup \$BUILD $source --wrap-mode=nodownload -Dselinux=disabled -Dlibmount=disabled -Dnls=disabled"
+        ;;
+    openttd)
+        fetch openttd openttd-13.0
+        edit=src/signs.cpp header=src/stdafx.h
+        configure="cmake -G Ninja -S $source -B \$BUILD -DOPTION_DEDICATED=ON -DCMAKE_BUILD_TYPE=Debug"
+        ;;
+    bullet)
+        fetch bullet bullet-3.24+dfsg
+        edit=src/BulletDynamics/Dynamics/btRigidBody.cpp header=src/LinearMath/btScalar.h
+        configure="cmake -G Ninja -S $source -B \$BUILD -DCMAKE_BUILD_TYPE=Release -DBUILD_SHARED_LIBS=ON \
+            $(printf -- '-DBUILD_%s=OFF ' EXTRAS BULLET2_DEMOS CPU_DEMOS OPENGL3_DEMOS UNIT_TESTS)"
+        ;;
+    llvm)
+        fetch llvm-toolchain-15 llvm-toolchain-15-15.0.6
+        edit=llvm/lib/Support/Path.cpp header=llvm/include/llvm/ADT/StringRef.h more=(--target llvm-as)
+        configure="cmake -G Ninja -S $source/llvm -B \$BUILD -DCMAKE_BUILD_TYPE=Release -DCMAKE_CXX_FLAGS_RELEASE=-DNDEBUG \
+            -DLLVM_TARGETS_TO_BUILD= $(printf -- '-DLLVM_INCLUDE_%s=OFF ' TESTS BENCHMARKS EXAMPLES)"
+        ;;
+    *) echo "there is no project $project" >&2 && exit 2 ;;
+    esac
+    echo "== $project"
+    # It goes on if files differ, which that reports.
+    "$bench/ninja_project.py" --folder "$top/$project" --configure "$configure" --edit "$source/$edit" \
+        --header "$source/$header" "${more[@]}" "$@" || status=1
+done
+exit $status
