@@ -1,7 +1,7 @@
 //! A build's one job, whose root is the client. Each batch of commands is a child of that root.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     sync::{
         Arc,
         atomic::{AtomicU32, AtomicU64, Ordering::Relaxed},
@@ -42,19 +42,24 @@ pub struct LocalStep {
 pub struct Job {
     /// Its id.
     pub id: JobId,
-    client: Client,
+    pub(crate) client: Client,
     module: Handle,
     child_count: AtomicU32,
     known_end_count: AtomicU64,
     /// Where to send the ends of each batch's tasks. `None` once the job has ended.
     batches: Mutex<Option<HashMap<TaskId, UnboundedSender<TaskEnd>>>>,
+    withdrawn: Withdrawn,
 }
+
+/// The commands that the client has cancelled, in order to run them itself.
+type Withdrawn = Arc<Mutex<HashSet<TaskId>>>;
 
 /// Commands that the cluster has taken.
 pub struct Batch {
     /// The tasks that start them, one for each part of their plan.
     pub ids: Vec<TaskId>,
     ends: UnboundedReceiver<TaskEnd>,
+    withdrawn: Withdrawn,
 }
 
 impl Job {
@@ -77,6 +82,7 @@ impl Job {
             child_count: AtomicU32::new(0),
             known_end_count: AtomicU64::new(0),
             batches: Mutex::new(Some(HashMap::new())),
+            withdrawn: Withdrawn::default(),
         })
     }
 
@@ -99,7 +105,14 @@ impl Job {
             self.batches.lock().as_mut().map(|it| it.insert(id, sender.clone()));
             self.client.add_task(self.id, number, &call).await.map(|()| id)
         });
-        Ok(Batch { ids: try_join_all(Vec::from_iter(adds)).await?, ends })
+        let ids = try_join_all(Vec::from_iter(adds)).await?;
+        Ok(Batch { ids, ends, withdrawn: self.withdrawn.clone() })
+    }
+
+    /// Cancels a command. It ends as [`Ending::Withdrawn`], unless it has ended already.
+    pub async fn withdraw(&self, task: TaskId) -> Result<(), Error> {
+        self.withdrawn.lock().insert(task);
+        self.client.cancel(task).await
     }
 
     /// Passes each task's end to its batch, until the job itself has ended. After an error, it can go on
@@ -190,6 +203,7 @@ impl Batch {
                     FailureKind::Refused(Refusal::NoNodeWithMemory { .. }) => Ending::Refused,
                     _ => Ending::Failed(Arc::unwrap_or_clone(failure)),
                 },
+                Outcome::Cancelled if self.withdrawn.lock().remove(&id) => Ending::Withdrawn,
                 // The batch's next try may run it again.
                 Outcome::Cancelled => continue,
             };

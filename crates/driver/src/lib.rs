@@ -1,11 +1,13 @@
 //! Runs a build as one [`Job`]. Each [`Plan`] becomes a few tasks of `guest/`, which start the plan's commands.
 
+mod backlog;
 mod job;
 #[path = "../guest/src/plan.rs"]
 mod plan;
 
 use std::{ops::Range, time::Duration};
 
+pub use backlog::Backlog;
 pub use job::{Batch, Job, LEASE, LocalStep};
 use kiln_client::{Blob, Client, Error, Tree};
 pub use kiln_protocol::open_jobs::Verdict;
@@ -61,6 +63,8 @@ pub enum Ending {
     Refused,
     /// It or its batch was cancelled.
     Cancelled,
+    /// [`Job::withdraw`] took it back.
+    Withdrawn,
     /// Its job ended first.
     JobEnded,
 }

@@ -313,6 +313,7 @@ impl View {
                 if name.strip_prefix('/').is_some_and(|it| !is_found_as_usual(it)) {
                     return Err(Objection::OtherProgram);
                 }
+                known.write().insert(row.into(), None);
                 continue;
             } else if let Some((here, there)) = &terms.mapping {
                 if is_within(&path, here) && !is_within(&path, there) {

@@ -14,6 +14,7 @@
 //! | `trip` | What each try of a step asks for. |
 //! | `job` | Opens the build's one job, keeps it alive and closes it. |
 //! | `session` | Uploads a batch, adds it to the job, and follows it. |
+//! | `shortage` | Whether the farm is so small or busy that this machine should help. |
 //! | `accept` | The one rule by which a result is used. |
 //! | `outputs` | Downloads a result, and puts it in place. |
 //! | `overtaken` | The one case in which a step that was not accepted must not run here. |
@@ -34,6 +35,7 @@ mod remembered;
 mod retry;
 mod session;
 mod sharing;
+mod shortage;
 mod system;
 mod toolchain;
 mod trip;
@@ -47,7 +49,7 @@ use kiln_client::Client;
 use kiln_command::Known;
 use kiln_driver::{LocalStep, MAX_COMMANDS, Plan, Verdict};
 use kiln_ninja::EdgeId;
-use kiln_types::{JobId, Outcome};
+use kiln_types::{JobId, Outcome, TaskId};
 use parking_lot::Mutex;
 use tokio::{
     sync::{
@@ -73,9 +75,9 @@ use self::{
     trip::{Phase, Setting, Trip},
     variables::Variables,
 };
-pub use self::{job::is_sought, sharing::PLACEHOLDER};
+pub use self::{job::is_sought, sharing::PLACEHOLDER, shortage::Shortage};
 use crate::{
-    Options,
+    Options, Strategy,
     error::{Error, Result},
     project::{Project, Step},
     run::patterns::Patterns,
@@ -121,6 +123,8 @@ pub enum News {
     Stopped(Error),
     /// A sentence for the user, such as of a missing edge.
     Warning(String),
+    /// Which steps wait for a slot, if this machine should take some back. It replaces the last such news.
+    Short(Shortage),
     /// Each step that is sent gets exactly one of these.
     Answer(EdgeId, Answer),
 }
@@ -141,6 +145,8 @@ pub enum Answer {
     /// Nothing here has changed, but to run the step now would undo what the user has done since it
     /// began. It is to fail, for this reason.
     Overtaken(String),
+    /// [`Farm::withdraw`] has taken it back, and it is to run here.
+    Withdrawn,
 }
 
 /// A result whose files have been downloaded. Dropping it deletes them.
@@ -206,6 +212,8 @@ pub struct Farm<'a> {
     unreported: Arc<Mutex<Vec<LocalStep>>>,
     verdict: watch::Sender<Option<Verdict>>,
     tasks: JoinSet<()>,
+    /// The watch for a shortage in the latest job.
+    shortage: JoinSet<()>,
     events: (UnboundedSender<Event>, UnboundedReceiver<Event>),
     /// Ends the batches that are under way.
     closing: CancellationToken,
@@ -256,6 +264,7 @@ impl<'a> Farm<'a> {
             unreported: Arc::default(),
             verdict: watch::Sender::new(None),
             tasks: JoinSet::new(),
+            shortage: JoinSet::new(),
             events: unbounded_channel(),
             closing: CancellationToken::new(),
         })
@@ -436,6 +445,7 @@ impl<'a> Farm<'a> {
             Event::Sending { read_bytes } => self.news.push_back(News::Sending { read_bytes }),
             Event::Opened(session) => {
                 self.news.push_back(News::Opened(session.job.id));
+                self.watch_for_shortage(&session);
                 self.link = Link::Open(session);
             }
             Event::Uploaded => self.submitted = Some(Instant::now()),
@@ -449,6 +459,9 @@ impl<'a> Farm<'a> {
                 }));
             }
             Event::Failed(reason) => self.fail(reason),
+            Event::Short(shortage) => self.news.push_back(News::Short(shortage)),
+            Event::Withdrawn(id) if self.trips.remove(&id).is_none() => {}
+            Event::Withdrawn(id) => self.news.push_back(News::Answer(id, Answer::Withdrawn)),
             Event::Ended(id, outcome) => self.end_try(project, id, outcome),
         }
     }
@@ -465,6 +478,27 @@ impl<'a> Farm<'a> {
         };
         self.tasks.spawn(keeper.run(client));
         self.link = Link::Opening;
+    }
+
+    /// Under an image or a mapping, a step makes other bytes here than there.
+    fn watch_for_shortage(&mut self, session: &Session) {
+        let Options { strategy, image, mapping, .. } = &self.options;
+        if *strategy == Strategy::Auto && image.is_none() && mapping.is_none() {
+            let watch = shortage::watch(session.job.clone(), self.events.0.clone());
+            self.shortage = JoinSet::from_iter([watch]);
+        }
+    }
+
+    /// Asks for a compile back, whose command is `task`. It still gets one answer, which may be a result.
+    pub fn withdraw(&mut self, id: EdgeId, task: TaskId) -> bool {
+        let is_out = |it: &Trip| it.kind == Kind::Compile && matches!(it.phase, Phase::Sent);
+        let (Link::Open(session), true) = (&self.link, self.trips.get(&id).is_some_and(is_out))
+        else {
+            return false;
+        };
+        let job = session.job.clone();
+        tokio::spawn(async move { job.withdraw(task).await });
+        true
     }
 
     /// Gives up on the farm, until the job's keeper says that it is back.

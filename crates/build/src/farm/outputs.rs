@@ -16,7 +16,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{TryStreamExt, future::try_join_all};
 use kiln_client::{Blob, Client, Error};
 use kiln_command::LeftMode;
 use kiln_driver::Output;
@@ -196,10 +196,10 @@ pub async fn download(
         _ => 0,
     };
     let last_rank = effects.changes.iter().map(|it| rank(&it.0)).max().unwrap_or(0);
-    let mut staged = Vec::new();
-    for ((place, change), found) in effects.changes.iter().zip(&effects.found) {
+    let stage = async |index: usize| {
+        let ((place, change), found) = (&effects.changes[index], effects.found[index]);
         let content = match change {
-            Change::Folder => continue,
+            Change::Folder => return Ok::<_, String>(None),
             Change::Removed => Content::Nothing,
             Change::Symlink(target) => Content::Symlink(terms.inward(target.clone())),
             Change::File { object, executable } => {
@@ -218,10 +218,11 @@ pub async fn download(
                 content
             }
         };
-        let found = (!terms.outputs.contains(place)).then_some(*found);
-        staged.push(Staged { place: place.clone(), content, found });
-    }
-    Ok(staged)
+        let found = (!terms.outputs.contains(place)).then_some(found);
+        Ok(Some(Staged { place: place.clone(), content, found }))
+    };
+    let staged = try_join_all(Vec::from_iter((0..effects.changes.len()).map(stage))).await?;
+    Ok(staged.into_iter().flatten().collect())
 }
 
 async fn download_file(

@@ -19,6 +19,7 @@ use super::{
     accept::{Objection, Terms, View},
     outputs::{self, Effects, MAX_FILES, Staged},
     overtaken::{Clash, clashes},
+    shortage::Shortage,
 };
 
 const RESULTS_AT_ONCE: usize = 256;
@@ -41,7 +42,10 @@ pub enum Event {
     Stopped(kiln_types::Outcome),
     /// The farm can no longer be used, for this reason.
     Failed(String),
+    Short(Shortage),
     Ended(EdgeId, Outcome),
+    /// The step's try was cancelled, so that it can run here.
+    Withdrawn(EdgeId),
 }
 
 /// How one try of a step ended.
@@ -167,6 +171,7 @@ impl Session {
                 let tally = tally.clone();
                 let tell = async move {
                     let outcome = match ending {
+                        Ending::Withdrawn => return drop(events.send(Event::Withdrawn(id))),
                         Ending::Cancelled if tally.lock().is_recalled => Outcome::Dropped,
                         ending => this.outcome(view.clone(), terms, ending).await,
                     };
@@ -206,7 +211,7 @@ impl Session {
             }
             Ending::Failed(failure) => Outcome::lost(kiln_command::without_quote(failure).message),
             Ending::Refused => Outcome::Refused,
-            Ending::JobEnded => Outcome::Dropped,
+            Ending::JobEnded | Ending::Withdrawn => Outcome::Dropped,
             Ending::Cancelled => Outcome::lost("it was cancelled on the cluster"),
         }
     }

@@ -103,10 +103,15 @@ impl Run<'_, '_, '_> {
                 (self.build.tell)(Event::Submitted(job));
             }
             News::Stopped(error) => return Err(error),
+            News::Short(shortage) => self.note_shortage(shortage),
             News::Answer(id, answer) => {
                 let ticket = self.queue.take_back(id);
+                self.helping.asked.remove(&id);
                 match answer {
                     Answer::Accepted(accepted) => self.accept(ticket, accepted)?,
+                    Answer::Withdrawn => {
+                        self.fall_back(ticket, Route::Here, "the cluster had no free slot", &[])
+                    }
                     Answer::Overtaken(reason) => self.fail_on_farm(ticket, &reason, &[]),
                     Answer::Discarded { reason, messages } => {
                         self.fall_back(ticket, Route::Back, &reason, &messages)

@@ -1,6 +1,7 @@
 //! The loop of a build. It starts the ready steps, here or on the farm, and waits for the next to end.
 
 mod end;
+mod helping;
 mod lists;
 mod local;
 pub(crate) mod patterns;
@@ -13,6 +14,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use helping::Helping;
 use kiln_driver::Verdict;
 use kiln_ninja::{EdgeId, PathId};
 use local::{Exit, Process};
@@ -44,6 +46,7 @@ pub struct Run<'a, 'b, 'c> {
     processes: JoinSet<(EdgeId, io::Result<Exit>)>,
     /// While this step runs, and until then, nothing is sent. See [`Queue::divide`].
     canary: Option<(EdgeId, Instant)>,
+    helping: Helping,
     began: Instant,
     clock: Clock,
     /// The exit code of each step that has failed.
@@ -78,6 +81,7 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
             placer,
             processes: JoinSet::new(),
             canary: None,
+            helping: Helping::default(),
             began: Instant::now(),
             failures: Vec::new(),
             error: None,
@@ -172,6 +176,7 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
         let is_running = |id| matches!(self.plan.state(id), State::Here(_));
         self.canary = self.canary.filter(|&(id, until)| is_running(id) && Instant::now() < until);
         if self.canary.is_none() && !self.must_stop() {
+            self.take_steps_back();
             self.send_steps()?;
         }
         Ok(())
@@ -183,7 +188,7 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
         {
             let cause = self.cause(id, stale);
             let route = self.route(id, cause);
-            let Build { project, logs, tell, .. } = &*self.build;
+            let Build { project, tell, .. } = &*self.build;
             let step = project.ready_step(id);
             tell(Event::Stale { step: step.name, reason: &stale.explain(&project.manifest) });
             self.queue.push(Ticket {
@@ -193,7 +198,7 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
                 pool: step.edge.pool(),
                 route,
                 cause,
-                cost: logs.commands.cost(step),
+                cost: self.plan.cost(id),
             });
         }
         self.queue.fill_pools();

@@ -1,11 +1,11 @@
 //! With no `--image`, steps get those of this machine's tools that they need.
 
-use std::process::Command;
+use std::{path::Path, process::Command};
 
 use serde_json::Value;
 
 use super::{Site, site, tally};
-use crate::harness::Running;
+use crate::harness::{Cluster, Running, wait_until};
 
 fn build_with_own_tools(site: &Site, folder: &str) -> Value {
     let args = ["ninja", "--json", "--explain", "--strategy", "remote", "-C", &site.path(folder)];
@@ -67,4 +67,29 @@ fn a_header_that_no_scan_finds_is_sent_once_a_compile_has_missed_it() {
     assert_eq!(Command::new(site.path("build/a")).output().unwrap().stdout, b"12");
     super::remove(&site, "build/a.o");
     assert_eq!(tally(&build_with_own_tools(&site, "build")), [2, 2, 0]);
+}
+
+#[test]
+fn a_build_takes_compiles_back_from_a_farm_that_has_no_slot_for_them() {
+    let cluster =
+        Cluster::start_with("--native --nodes 1 --slots 1 --set memory_bytes=17179869184");
+    let site =
+        Site { project: cluster.path("home/project"), image: String::new(), cluster, flags: &[] };
+    let names = Vec::from_iter((0..20).map(|it| format!("{it}.o")));
+    let edges = names
+        .iter()
+        .map(|it| format!("build {it}: do ../src/a.c\n  line = cc -c ../src/a.c -o {it}\n"));
+    site.write("src/a.c", "int a;");
+    // The longest path starts first, and then has the one slot for good.
+    site.describe(&format!(
+        "{}build hog: do\n  line = sleep 1000; while :; do :; done\nbuild after: do hog\n  line = true",
+        String::from_iter(edges)
+    ));
+    let args = ["ninja", "--explain", "-j2", "--remote", "hog", "-C", &site.path("build")];
+    let mut command = site.cluster.command(&args);
+    let running = Running::start(site.surround(command.env_remove("LD_LIBRARY_PATH")));
+    wait_until("all are compiled", || {
+        names.iter().all(|it| Path::new(&site.path("build")).join(it).exists())
+    });
+    assert!(running.stderr().contains("the cluster had no free slot"), "{}", running.stderr());
 }
