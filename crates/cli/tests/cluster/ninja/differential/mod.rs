@@ -188,15 +188,17 @@ impl<'a> History<'a> {
         let Some(index) = self.pick(|it| it.has_gate) else { return };
         self.regenerate();
         let (gate, output) = (format!("src/gate{index}"), format!("build/o{index}"));
-        let wait = format!("echo half >o{index}; rm ../stop; exec sleep 600");
-        self.save(&gate, &format!("if [ -e ../stop ]; then {wait}; fi"));
+        // The gates of earlier interruptions are still there, and their steps must not take this signal.
+        let stop = format!("stop{index}");
+        let wait = format!("echo half >o{index}; rm ../{stop}; exec sleep 600");
+        self.save(&gate, &format!("if [ -e ../{stop} ]; then {wait}; fi"));
         let words = self.words(&["--local", &format!("o{index}")], &[]);
         let left = Vec::from_iter(self.folders.iter().zip(words).map(|(folder, words)| {
-            folder.write("stop", "");
+            folder.write(&stop, "");
             let mut tool = folder.start(&words);
             wait_until("it has written half", || {
                 assert!(tool.try_wait().unwrap().is_none(), "{}{}", self.log, folder.said());
-                !fs::exists(folder.path("stop")).unwrap()
+                !fs::exists(folder.path(&stop)).unwrap()
             });
             kill_process_group(Pid::from_child(&tool), Signal::INT).unwrap();
             (folder.finish(tool) == Some(0), folder.files().remove(&output))
