@@ -67,7 +67,7 @@ impl History {
 
     pub fn new(lines: Vec<Line>, mut attempts: Vec<Attempt>) -> Self {
         let (mut this, mut attacks) = (Self::default(), BTreeSet::new());
-        let mut rebuilds = BTreeSet::new();
+        let (mut rebuilds, mut accepted) = (BTreeSet::new(), BTreeSet::new());
         for Line { from_s, until_s, event } in &lines {
             match event {
                 Event::Began { shards, .. } => (this.began_s, this.shards) = (*until_s, *shards),
@@ -75,10 +75,14 @@ impl History {
                 Event::Settled => this.settled_s = Some(*until_s),
                 Event::Attack { jobs, .. } => attacks.extend(jobs.iter().map(String::as_str)),
                 Event::Rebuild { jobs, .. } => rebuilds.extend(jobs.iter().map(String::as_str)),
+                Event::Accepted { task, number } => _ = accepted.insert((task.as_str(), *number)),
                 _ => {}
             }
         }
         attempts.retain(|it| !rebuilds.contains(it.job()));
+        for attempt in &mut attempts {
+            attempt.is_accepted |= accepted.contains(&(&*attempt.task, attempt.number));
+        }
         this.hostile_attempts = attempts.extract_if(.., |it| attacks.contains(it.job())).collect();
         for (span, fault) in &mut this.faults {
             if !fault.cut_from.is_empty()
@@ -107,6 +111,12 @@ impl History {
 
     pub fn attempts_of(&self, task: &str) -> impl Iterator<Item = &Attempt> + use<'_> {
         self.by_task.get(task).into_iter().flatten().map(|&index| &self.attempts[index])
+    }
+
+    /// The tasks of which several attempts offered a result.
+    pub fn contested_tasks(&self) -> impl Iterator<Item = &str> {
+        let offers = |task| self.attempts_of(task).filter(|it| it.offer_s.is_some()).count();
+        self.by_task.keys().map(String::as_str).filter(move |task| offers(task) > 1)
     }
 
     /// The attempts of every task of a job.

@@ -82,6 +82,11 @@ pub enum Event {
         task: String,
         answer: Answer<String>,
     },
+    /// The ledger's own answer to which of a task's attempts it accepted.
+    Accepted {
+        task: String,
+        number: u32,
+    },
     /// A shard called the node up after `from_s`, and lost before `until_s`.
     Suspected {
         shard: u16,

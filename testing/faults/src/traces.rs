@@ -38,7 +38,7 @@ pub struct Attempt {
     pub stop_s: Option<f64>,
     /// When its result was stored, and handed over for the ledger.
     pub offer_s: Option<f64>,
-    /// Whether its node heard that the ledger had accepted that result.
+    /// Whether the ledger accepted that result, as its node heard or a client was told.
     pub is_accepted: bool,
     /// When it spawned each child.
     pub spawns: Vec<(f64, String)>,

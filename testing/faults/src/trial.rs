@@ -17,7 +17,7 @@ use crate::{
     check::{self, Promise, Verdict},
     cluster::{Cluster, Kiln, Shape},
     history::History,
-    load::Load,
+    load::{Caller, Load},
     packs::Packs,
     record::{Event, Recorder, ShortPack, now_s},
 };
@@ -87,7 +87,11 @@ impl Trial {
     pub async fn judge(self, outcome: Result<()>) -> Result<(History, Verdict)> {
         let Self { cluster, load, dir, .. } = self;
         let outcome = match outcome {
-            Ok(()) => load.finish().await.and(cluster.revive_dead().await),
+            Ok(()) => {
+                let caller = load.caller.clone();
+                let finished = load.finish().await.and(cluster.revive_dead().await);
+                finished.and(settle_contests(&caller, &dir).await)
+            }
             Err(error) => Err(error),
         };
         cluster.stop().await?;
@@ -98,6 +102,15 @@ impl Trial {
         }
         Ok((history, verdict))
     }
+}
+
+/// A node that is cut off never hears what became of its offer, so the ledger itself is asked.
+async fn settle_contests(caller: &Caller, dir: &Path) -> Result<()> {
+    let history = tokio::task::block_in_place(|| History::read(dir, dir, None))?;
+    for task in history.contested_tasks() {
+        within_patience("a task's attempts", caller.ask_which_was_accepted(task.parse()?)).await?;
+    }
+    Ok(())
 }
 
 /// Notes when the machine is too busy for a deadline to mean much.

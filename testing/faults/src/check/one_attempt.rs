@@ -51,6 +51,9 @@ pub fn check(history: &History, verdict: &mut Verdict) {
             if *accepted.entry(&author.task).or_insert(nonce) != nonce || are_two {
                 verdict.broken(OneAttempt, format!("{author} was accepted, and so was another"));
             }
+            if all.iter().filter(|it| it.task == author.task && it.offer_s.is_some()).count() > 1 {
+                verdict.saw("results that the ledger could not trace to one attempt");
+            }
             if all.iter().all(|it| zombies.contains(&(&it.task, it.number))) {
                 verdict.broken(OneAttempt, format!("{author} was superseded, and then accepted"));
             }
@@ -74,7 +77,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
 }
 
 /// The attempts that may have given a result with each nonce. A restart replays the nonce of its try, so they
-/// are those that spawned a mark with it. If the node of one has heard that it was accepted, it is that one.
+/// are those that spawned a mark with it. If the ledger says that it accepted one, it is that one.
 /// Otherwise it is any that offered a result, if there are such.
 fn authors(history: &History) -> BTreeMap<u64, Vec<&Attempt>> {
     let authors = |mark: &Attempt| {

@@ -168,6 +168,21 @@ fn of_a_zombie_and_its_replacement_that_both_offer_one_nonce_only_the_replacemen
 }
 
 #[test]
+fn the_ledger_is_believed_about_two_offers_whose_nodes_heard_nothing() {
+    for (number, broken) in [(2, &[][..]), (1, &[OneAttempt])] {
+        check(broken, |lines, attempts| {
+            lines.extend([fault("isolate", 1.5, 12.0), fault("fill", 1.5, 1.6)]);
+            lines[2]["until_s"] = 14.into();
+            lines.push(at(15.0, json!({"event": "accepted", "task": JOB, "number": number})));
+            attempts[0].offer_s = Some(2.0);
+            let (node, spawns) = ("n1".into(), vec![(4.6, format!("{JOB}/mark"))]);
+            let offer_s = Some(13.0);
+            attempts.push(Attempt { node, spawns, offer_s, ..attempt("", 2, 4.5, 13.0) });
+        });
+    }
+}
+
+#[test]
 fn a_join_below_the_top_shows_its_jobs_names_or_none_yet() {
     let shows = |at_s, names: Value, broken| {
         let mut line = join(at_s, |it| it["published"] = names);

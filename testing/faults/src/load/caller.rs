@@ -6,6 +6,7 @@ use anyhow::Result;
 use futures::StreamExt;
 use kiln_audit_plan::{Content, Known, Plan, Swarm, file_name};
 use kiln_client::{Blob, Client, JobRequest, Joined, Settings, Tree};
+use kiln_protocol::watch::{Fate, GetTasks, Select};
 use kiln_store::Item;
 use kiln_types::{Handle, JobId, Object, TaskId};
 use parking_lot::Mutex;
@@ -115,6 +116,20 @@ impl Caller {
             self.recorder.note(from_s, Event::Join { task: task.to_string(), answer });
             None
         })
+    }
+
+    /// It records nothing if no attempt was accepted, or the job is no longer kept.
+    pub async fn ask_which_was_accepted(&self, task: TaskId) {
+        let request = GetTasks { job: task.job, select: Select::One(task), since: 0, from: 0 };
+        let (from_s, leaders) = (now_s(), self.client.leaders());
+        let page = through_outages(|| async { Ok(leaders.call(&request).await?) }).await;
+        let views = page.into_iter().flatten().flat_map(|page| page.tasks);
+        for attempt in views.flat_map(|view| view.history.attempts) {
+            if attempt.fate == Fate::Accepted {
+                let (task, number) = (task.to_string(), attempt.number);
+                self.recorder.note(from_s, Event::Accepted { task, number });
+            }
+        }
     }
 
     /// Gives how long it took.
