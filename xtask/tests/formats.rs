@@ -17,6 +17,7 @@ use quote::ToTokens;
 use syn::Item;
 
 const CRATES: &[&str] = &[
+    "backup",
     "catalog",
     "consensus",
     "disk",
@@ -38,7 +39,10 @@ const CRATES: &[&str] = &[
 ];
 
 /// All that is stored is one of these, or is named by one that is.
-const STORED: [&str; 11] = [
+const STORED: [&str; 14] = [
+    "backup::Label",
+    "backup::Manifest",
+    "backup::Page",
     "consensus::Header",
     "consensus::ReplicaIdentity",
     "consensus::LogRecord",

@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 
 use crate::{
     Context,
+    cluster::Incomplete,
     objects::location::NoSuchPath,
     operate::outage::Outage,
     output::{line, note, printable},
@@ -109,6 +110,8 @@ fn code_of(error: &anyhow::Error) -> &'static str {
     match client_error(error) {
         Some(error) => error.code(),
         None if error.is::<Usage>() => "usage",
+        None if error.is::<Incomplete>() => "backup_incomplete",
+        None if let Some(error) = error.downcast_ref::<kiln_backup::Error>() => error.code(),
         None if error.is::<NoSuchPath>() => "no_such_path",
         None if error.chain().any(|cause| cause.is::<io::Error>()) => "io",
         None => "other",

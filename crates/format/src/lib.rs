@@ -32,7 +32,7 @@ pub use pack::{MAX_PACK_BYTES, Pack, PackManifest, Pruned, RecordSlot};
 pub use packer::Packer;
 pub use range_proof::{ChunkProof, RangeProof};
 pub use recent::RecentMap;
-pub use record::{RecordKind, chunk_hash};
+pub use record::{RecordKind, chunk_hash, node_hash};
 pub use upload_key::UploadKey;
 
 /// A BLAKE3 hash of a chunk or a node.

@@ -159,6 +159,15 @@ impl MerkleNode {
         }
     }
 
+    /// What each of its entries or parts leads to. A symlink leads to nothing.
+    pub fn parts(&self) -> impl Iterator<Item = Option<&Part>> {
+        (0..self.fan_out()).map(move |index| match self {
+            Self::Blob { parts, .. } => Some(&parts[index]),
+            Self::Leaf(entries) => entries[index].part(),
+            Self::Branch { parts, .. } => Some(&parts[index].1),
+        })
+    }
+
     pub(crate) fn fan_out(&self) -> usize {
         match self {
             Self::Blob { parts, .. } => parts.len(),

@@ -142,13 +142,15 @@ impl Packer {
         Some(Bytes::copy_from_slice(open.data.get(open.slots.get(hash)?.range())?))
     }
 
-    pub(crate) fn add_chunk(&mut self, chunk: &Chunk) -> Link {
+    /// Adds a chunk, unless it can link to a copy.
+    pub fn add_chunk(&mut self, chunk: &Chunk) -> Link {
         let pack = self.add(false, (chunk.hash, 0), &chunk.bytes, []);
         let part = Part { hash: chunk.hash, len_bytes: chunk.bytes.len() as u64 };
         Link { part, shape: LinkShape { kind: ObjectKind::Blob, level: Some(0) }, pack }
     }
 
-    pub(crate) fn add_node(
+    /// Adds a node whose children are in `packs`, unless it can link to a copy.
+    pub fn add_node(
         &mut self,
         node: MerkleNode,
         mut packs: Vec<PackId>,

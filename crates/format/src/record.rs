@@ -94,7 +94,8 @@ impl LinkedNode {
     }
 }
 
-pub(crate) fn node_hash(node: &MerkleNode, body: &[u8]) -> Hash {
+/// The hash of a node, whose `body` is its encoding in postcard.
+pub fn node_hash(node: &MerkleNode, body: &[u8]) -> Hash {
     let key = if matches!(node, MerkleNode::Blob { .. }) { &BLOB_KEY } else { &TREE_KEY };
     blake3::keyed_hash(key, body).into()
 }

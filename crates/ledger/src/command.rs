@@ -11,7 +11,7 @@ use kiln_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Archival, StandIn};
+use crate::{Archival, Restoration, StandIn};
 
 /// One change to the ledger. A command that no longer makes sense does nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,6 +81,8 @@ pub enum LedgerCommand {
     AddTask { task: TaskId, spec: Arc<Spec> },
     /// An open job's client renews its lease, or ends the job.
     Report(Report),
+    /// Adds and pins finished jobs from a backup.
+    Restore(Box<Restoration>),
 }
 
 /// A new job.

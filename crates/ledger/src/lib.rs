@@ -44,8 +44,8 @@ pub use job::{Job, LiveAttempt, Task, TaskState};
 pub use recompute::Recomputations;
 pub use rerun::StandIn;
 pub use retention::{
-    Archival, ArchiveBatch, ArchiveSegment, JobArchive, JobContent, JobPins, SegmentBlob,
-    SegmentBlock, TaskContent,
+    Archival, ArchiveBatch, ArchiveSegment, ArchivedJob, JobArchive, JobContent, JobPins,
+    Restoration, RestoredJob, SegmentBlob, SegmentBlock, TaskContent,
 };
 pub use roster::{Restarts, Roster, RosterMember};
 pub use seats::Seats;
@@ -122,6 +122,7 @@ impl Ledger {
             LedgerCommand::FreeSeats(stopped) => self.free_seats(stopped),
             LedgerCommand::Sweep(job) => self.sweep(job),
             LedgerCommand::Archive(archival) => self.archive_jobs(*archival),
+            LedgerCommand::Restore(restoration) => self.restore(*restoration),
             LedgerCommand::NoteRepeat { job, key, user } => self.note_repeat(job, key, user),
             LedgerCommand::Delete { job, user } => self.delete(job, user),
             LedgerCommand::Pin { job, owner, change } => self.change_pin(job, owner, change),

@@ -23,7 +23,7 @@ pub mod read;
 mod tuning;
 pub mod wire;
 
-pub use client::{Piece, Progress, ShortPack, StoreClient, Stored};
+pub use client::{Piece, Progress, Record, RecordUpload, ShortPack, StoreClient, Stored};
 pub use cluster::Shards;
 pub use error::{Result, StoreError};
 pub use kiln_catalog::{Pin, PinNote, ShortCounts, Statement, UNLIMITED_BYTES};

@@ -54,6 +54,13 @@ pub enum AuditAction {
     SetShare,
     /// The target is a limit, and the detail its new number of seats.
     SetLimit,
+    /// A backup begins. The target is its folder.
+    Backup,
+    /// A restore begins, and the target is the backup's folder. Or it brings back the target's name, and
+    /// the detail is their role.
+    Restore,
+    /// A restore pins a job or an object of the target's.
+    RestorePin,
 }
 
 /// A group of actions. Each group has its own share of the log, so that routine events never push
@@ -101,6 +108,9 @@ impl AuditAction {
             Self::SetPriority => ("set_priority", Intervention),
             Self::SetShare => ("set_share", Administration),
             Self::SetLimit => ("set_limit", Administration),
+            Self::Backup => ("backup", Administration),
+            Self::Restore => ("restore", Administration),
+            Self::RestorePin => ("restore_pin", Intervention),
             Self::SubmitAs => ("submit_as", Access),
             Self::ReadJobs => ("read_jobs", Access),
         }

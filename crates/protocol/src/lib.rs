@@ -29,6 +29,7 @@ macro_rules! shard_call {
 }
 
 pub mod audit;
+pub mod backup;
 mod bulletin;
 mod cluster;
 pub mod control;

@@ -209,9 +209,9 @@ pub struct JobsPage {
     pub jobs: Vec<JobView>,
     /// Where to go on from, unless this is the last page.
     pub next: Option<JobsCursor>,
-    /// Set in a list of all users' jobs, which are not archived in the order in which they ended. No
-    /// job on a later page ended after this.
-    pub rest_ended_by_unix_us: Option<u64>,
+    /// No job on a later page ended after this. Jobs of different users, and those from a backup, are
+    /// not archived in the order in which they ended.
+    pub rest_ended_by_unix_us: u64,
     /// Set if jobs may have been left out, because their records cannot be read. None of them ended
     /// after this.
     pub unreadable_ended_by_unix_us: Option<u64>,

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kiln_net::{InvitationShare, Principal, Revoked, Role, pool_of, pool_prefix};
 use kiln_protocol::{
+    backup::Enrolment,
     pools::{InvitePool, MAX_POOL_JOINS, PoolTokenUse},
     trust::{Invite, Redeem, TrustError},
 };
@@ -81,6 +82,9 @@ pub(crate) enum RegistryCommand {
     },
     /// These processes have replicas, and have just been running at the same time.
     Witness(Vec<NodeRef>),
+    /// A name only ever goes from a generation to its enrolment, and then to the next generation. This
+    /// takes it on to where a backup has it, and never back.
+    Restore(Enrolment),
 }
 
 impl RegistryCommand {
@@ -88,6 +92,7 @@ impl RegistryCommand {
     pub(crate) fn revokes(&self) -> Option<Principal> {
         match self {
             Self::Revoke(subject) | Self::CopyRevocation(subject, _) => Some(subject.clone()),
+            Self::Restore(Enrolment { subject, generation: 1.., .. }) => Some(subject.clone()),
             _ => None,
         }
     }
@@ -113,17 +118,15 @@ impl Registry {
             }
             RegistryCommand::Revoke(subject) if self.is_revoked(&subject) => {}
             RegistryCommand::Revoke(subject) => {
-                self.enrolled.remove(&subject);
-                match &subject {
-                    Principal::Node(name) => {
-                        self.invitations.remove(name);
-                        self.pool_tokens.remove(name);
-                    }
-                    Principal::Person(name) => {
-                        self.pool_tokens.retain(|_, it| it.terms.sponsor != *name)
-                    }
+                self.revoke_before(self.generation(&subject).saturating_add(1), subject)
+            }
+            RegistryCommand::Restore(Enrolment { subject, generation, role }) => {
+                if generation > self.generation(&subject) {
+                    self.revoke_before(generation, subject.clone());
                 }
-                *self.revoked.entry(subject).or_default() += 1;
+                if let Some(role) = role.filter(|_| generation == self.generation(&subject)) {
+                    self.enrolled.entry(subject).or_insert(role);
+                }
             }
             RegistryCommand::CopyRevocation(subject, generation) => {
                 let known = self.revoked.entry(subject).or_default();
@@ -169,6 +172,18 @@ impl Registry {
                 }
             }
         }
+    }
+
+    fn revoke_before(&mut self, generation: u32, subject: Principal) {
+        self.enrolled.remove(&subject);
+        match &subject {
+            Principal::Node(name) => {
+                self.invitations.remove(name);
+                self.pool_tokens.remove(name);
+            }
+            Principal::Person(name) => self.pool_tokens.retain(|_, it| it.terms.sponsor != *name),
+        }
+        self.revoked.insert(subject, generation);
     }
 
     /// The node has joined, so it has a credential. That spends its invitation, even if the record of
@@ -275,16 +290,22 @@ impl Registry {
         Revoked::from([(subject, generation)])
     }
 
+    pub(crate) fn enrolments(&self) -> Vec<Enrolment> {
+        let describe = |subject: &Principal| Enrolment {
+            subject: subject.clone(),
+            generation: self.generation(subject),
+            role: self.enrolled.get(subject).copied(),
+        };
+        let subjects = BTreeSet::from_iter(self.revoked.keys().chain(self.enrolled.keys()));
+        subjects.into_iter().map(describe).collect()
+    }
+
     pub(crate) fn people(&self) -> Vec<(String, Option<Role>)> {
-        let revoked = self.revoked.keys().map(|subject| (subject, None));
-        let enrolled = self.enrolled.iter().map(|(subject, &role)| (subject, Some(role)));
-        let mut latest = BTreeMap::from_iter(revoked);
-        latest.extend(enrolled);
-        let person = |(subject, role): (&Principal, _)| match subject {
-            Principal::Person(name) => Some((name.clone(), role)),
+        let person = |Enrolment { subject, role, .. }| match subject {
+            Principal::Person(name) => Some((name, role)),
             Principal::Node(_) => None,
         };
-        latest.into_iter().filter_map(person).collect()
+        self.enrolments().into_iter().filter_map(person).collect()
     }
 
     fn is_revoked(&self, subject: &Principal) -> bool {

@@ -98,7 +98,7 @@ class Recording:
         os.kill(pid, how)
         wait_until(lambda: not is_alive(pid))
 
-    def pack(self, facts: Any, name: str) -> Path:
+    def pack(self, facts: Any, name: str, only: str) -> Path:
         format_ = next(self.root.glob("cluster/nodes/n0/format-v*")).name[len("format-v") :]
         released = re.search(r"FORMAT_VERSION (\d+)", (HERE / "released.txt").read_text())
         path = HERE / f"{format_}-{name}.tar.xz"
@@ -111,7 +111,7 @@ class Recording:
         # An output folder's mark and a client's indexes hold only for the very inodes that they were made for.
         for left_out in "outputs", "state", "project", "cluster/logs", "cluster/modules":
             shutil.rmtree(self.root / left_out, ignore_errors=True)
-        files = sorted(it for it in self.root.rglob("*") if it.is_file())
+        files = sorted({self.root / "facts.json", *filter(Path.is_file, (self.root / only).rglob("*"))})
         for file in files:
             for own in self.root, Path.home():
                 assert f"{own}/".encode() not in file.read_bytes(), f"{file} names {own}"
@@ -157,7 +157,9 @@ def record(recording: Recording) -> list[dict[str, Any]]:
     return facts
 
 
-def main(usage: Optional[str], source: str, write: Callable[[Recording], Any], name: str) -> None:
+def main(
+    usage: Optional[str], source: str, write: Callable[[Recording], Any], name: str, only: str = ""
+) -> None:
     if len(sys.argv) != 2:
         sys.exit(usage)
     with tempfile.TemporaryDirectory() as root:
@@ -168,7 +170,7 @@ def main(usage: Optional[str], source: str, write: Callable[[Recording], Any], n
             facts = write(recording)
         finally:
             recording.kiln("cluster", "down")
-        path = recording.pack(facts, name)
+        path = recording.pack(facts, name, only)
         print(f"wrote {path.name}, {path.stat().st_size // 1000} kB")
 
 

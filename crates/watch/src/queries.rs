@@ -38,7 +38,7 @@ impl JobList {
 }
 
 /// The jobs that the client may see: the live ones, newest first, and then the finished, the last
-/// to end first. That is also the order in which each shard lists any one user's.
+/// to end first.
 ///
 /// One user's few jobs may be spread over a hundred pages of other users' jobs. So each shard is
 /// read only until `is_enough` returns true, given the jobs found and the number of pages of
@@ -79,10 +79,8 @@ async fn search_until(
             let is_among_live = matches!(page.next, Some(JobsCursor::Live(_)));
             (call.from, pages) = (page.next, pages + usize::from(!is_among_live));
             // Only those count that no job on a later page can come before.
-            let settled_count = page.rest_ended_by_unix_us.map_or(jobs.len(), |bound| {
-                jobs.sort_by_key(|job| Reverse(end_of(job)));
-                jobs.partition_point(|job| end_of(job) >= bound)
-            });
+            jobs.sort_by_key(|job| Reverse(end_of(job)));
+            let settled_count = jobs.partition_point(|it| end_of(it) >= page.rest_ended_by_unix_us);
             if call.from.is_none() || is_enough(&jobs[..settled_count], pages) {
                 return Ok::<_, Error>((jobs, unreadable, call.from.is_some()));
             }

@@ -13,8 +13,8 @@ use kiln_client::{
     AUTHORITY_FILE, Client, ClusterFile, NodeEntry, Settings, addresses_of, resolve,
 };
 use kiln_consensus::OperatorError;
-use kiln_net::{Credential, Network, Principal, Runtimes, Tls};
-use kiln_protocol::session::PROBE_TIMEOUT;
+use kiln_net::{Credential, Network, Principal, Revoked, Runtimes, Tls};
+use kiln_protocol::{backup::AdoptRevoked, session::PROBE_TIMEOUT};
 use kiln_types::ShardId;
 use tokio::{
     net::TcpStream,
@@ -61,18 +61,13 @@ pub async fn until_ready(
     awaited: &mut String,
 ) -> Result<usize> {
     if !file.bootstrapped {
-        *awaited = "the shards to be bootstrapped".into();
+        ensure!(
+            !folder.awaits_restore(),
+            "this cluster replaces another, and would serve those whom that one had revoked; run \
+         `kiln cluster restore` instead"
+        );
         let credential = file.credential(folder.path(), credential)?;
-        let network = Tls::network(&credential, Runtimes::current());
-        while let Err(error) = bootstrap_all(&network, file).await {
-            ensure!(
-                !matches!(error.downcast_ref(), Some(OperatorError::Starting(_))),
-                "a node with no shards cannot tell whether a credential has been revoked, so only \
-                 the authority can bootstrap it; run this in the folder that has {AUTHORITY_FILE}"
-            );
-            *awaited = format!("the shards to be bootstrapped ({error:#})");
-            sleep(POLL_INTERVAL).await;
-        }
+        bootstrap_shards(&Tls::network(&credential, Runtimes::current()), file, awaited).await?;
         file.bootstrapped = true;
         folder.write(file)?;
     }
@@ -102,32 +97,133 @@ pub async fn until_ready(
     }
 }
 
-async fn bootstrap_all(network: &Network, file: &ClusterFile) -> Result<()> {
-    let shards = file.shards.iter().flatten();
-    let is_member = |node: &&NodeEntry| shards.clone().any(|name| *name == node.name);
-    let find = async |node: &NodeEntry| (node.name.clone(), listening_address(&node.address).await);
-    let listening = join_all(Vec::from_iter(file.nodes.iter().filter(is_member).map(find))).await;
-    let listening = BTreeMap::from_iter(listening);
-    let member = |name: &String| {
-        let node = file.nodes.iter().find(|node| node.name == *name);
-        let node = node.ok_or_else(|| anyhow!("cluster.json has no node `{name}`"))?;
-        anyhow::Ok(listening[name].map_or_else(|| resolve(&node.address), Ok)?)
+/// Bootstraps the shards anew if no planned node knows of any, and then waits until the nodes are ready.
+/// It does nothing to a cluster that has shards.
+///
+/// The old credentials may work in the new shards. So the nodes are first told who is `revoked`, unless
+/// `may_proceed` objects.
+pub async fn for_restore(
+    context: &Context,
+    folder: &ClusterFolder,
+    credential: &Credential,
+    revoked: Revoked,
+    may_proceed: impl Fn() -> Result<()>,
+) -> Result<()> {
+    let (mut file, network) = (folder.read()?, Tls::network(credential, Runtimes::current()));
+    let (mut awaited, adopt) = ("the nodes to answer".to_owned(), AdoptRevoked(revoked));
+    let work = async {
+        let (planned, others) = loop {
+            let members = Members::find(&file).await;
+            match kiln_consensus::is_bootstrapped(
+                &network,
+                ShardId(0),
+                &members.planned,
+                &members.others,
+            )
+            .await
+            {
+                Ok(true) if file.bootstrapped && !folder.awaits_restore() => return Ok(()),
+                Ok(_) => break (members.planned, members.others),
+                Err(error) => awaited = format!("the nodes to answer ({error})"),
+            }
+            sleep(POLL_INTERVAL).await;
+        };
+        may_proceed()?;
+        if let Some(gone) =
+            file.shards.iter().flatten().find(|&name| file.nodes.iter().all(|it| it.name != *name))
+        {
+            bail!(
+                "the shards were planned on `{gone}`, which has been removed; use `kiln cluster plan --replacing`"
+            );
+        }
+        try_join_all(planned.iter().map(|&it| network.call(it, &adopt))).await?;
+        join_all(others.iter().map(|&it| timeout(PROBE_TIMEOUT, network.call(it, &adopt)))).await;
+        note("the nodes have no shards, so they are being bootstrapped");
+        // If this is interrupted, the next restore must finish it, and nothing else may.
+        folder.await_restore()?;
+        bootstrap_shards(&network, &file, &mut awaited).await?;
+        if !std::mem::replace(&mut file.bootstrapped, true) {
+            folder.write(&file)?;
+        }
+        let names = Vec::from_iter(BTreeSet::from_iter(file.shards.concat()));
+        until_ready(folder, context.credential.as_deref(), &mut file, &names, &mut awaited)
+            .await
+            .map(drop)
     };
-    let shard_count = file.shards.len() as u16;
-    let planned = BTreeSet::from_iter(file.shards.iter().flatten()).into_iter().map(member);
-    let (planned, unresolved): (Vec<_>, Vec<_>) = planned.partition(Result::is_ok);
-    let planned = Vec::from_iter(planned.into_iter().flatten());
-    let contacts = file.contacts.iter().filter_map(|it| resolve(it).ok());
-    let others = Vec::from_iter(contacts.filter(|it| !planned.contains(it)));
+    timeout(context.timeout, work).await.map_err(|_| {
+        anyhow!("gave up waiting for {awaited}; check that the nodes run and can reach each other")
+    })??;
+    folder.end_wait_for_restore()
+}
+
+/// Where the nodes are that the shards were planned on.
+struct Members<'a> {
+    file: &'a ClusterFile,
+    listening: BTreeMap<String, Option<SocketAddr>>,
+    planned: Vec<SocketAddr>,
+    /// Why one of those is left out.
+    unresolved: Option<anyhow::Error>,
+    /// The other contacts.
+    others: Vec<SocketAddr>,
+}
+
+impl<'a> Members<'a> {
+    async fn find(file: &'a ClusterFile) -> Self {
+        let names = BTreeSet::from_iter(file.shards.iter().flatten());
+        let find =
+            async |node: &NodeEntry| (node.name.clone(), listening_address(&node.address).await);
+        let nodes = file.nodes.iter().filter(|node| names.contains(&node.name));
+        let listening = BTreeMap::from_iter(join_all(Vec::from_iter(nodes.map(find))).await);
+        let mut this =
+            Self { file, listening, planned: Vec::new(), unresolved: None, others: Vec::new() };
+        for name in names {
+            match this.address_of(name) {
+                Ok(address) => this.planned.push(address),
+                Err(error) => _ = this.unresolved.get_or_insert(error),
+            }
+        }
+        let contacts = file.contacts.iter().filter_map(|it| resolve(it).ok());
+        this.others = contacts.filter(|it| !this.planned.contains(it)).collect();
+        this
+    }
+
+    fn address_of(&self, name: &String) -> Result<SocketAddr> {
+        let node = self.file.nodes.iter().find(|node| node.name == *name);
+        let node = node.ok_or_else(|| anyhow!("cluster.json has no node `{name}`"))?;
+        Ok(self.listening[name].map_or_else(|| resolve(&node.address), Ok)?)
+    }
+}
+
+async fn bootstrap_shards(
+    network: &Network,
+    file: &ClusterFile,
+    awaited: &mut String,
+) -> Result<()> {
+    *awaited = "the shards to be bootstrapped".into();
+    while let Err(error) = bootstrap_all(network, file).await {
+        ensure!(
+            !matches!(error.downcast_ref(), Some(OperatorError::Starting(_))),
+            "a node with no shards cannot tell whether a credential has been revoked, so only \
+             the authority can bootstrap it; run this in the folder that has {AUTHORITY_FILE}"
+        );
+        *awaited = format!("the shards to be bootstrapped ({error:#})");
+        sleep(POLL_INTERVAL).await;
+    }
+    Ok(())
+}
+
+async fn bootstrap_all(network: &Network, file: &ClusterFile) -> Result<()> {
+    let (found, shard_count) = (Members::find(file).await, file.shards.len() as u16);
+    let Members { planned, unresolved, others, .. } = &found;
     let bootstrap = async |(shard, names): (ShardId, &Vec<String>)| {
         // This shard's own members may all have been wiped, so those of every shard must answer.
-        if kiln_consensus::is_bootstrapped(network, shard, &planned, &others).await? {
+        if kiln_consensus::is_bootstrapped(network, shard, planned, others).await? {
             return Ok(());
         }
-        if let Some(Err(error)) = unresolved.first() {
+        if let Some(error) = unresolved {
             bail!("{error:#}");
         }
-        let members = names.iter().map(member).collect::<Result<Vec<_>>>()?;
+        let members = names.iter().map(|it| found.address_of(it)).collect::<Result<Vec<_>>>()?;
         anyhow::Ok(
             timeout(
                 BOOTSTRAP_TIMEOUT,
@@ -138,7 +234,7 @@ async fn bootstrap_all(network: &Network, file: &ClusterFile) -> Result<()> {
     };
     try_join_all(ShardId::all(shard_count).zip(&file.shards).map(bootstrap)).await?;
     // A shard that loses its first replica before it has elected anyone must be bootstrapped again.
-    let nodes = [&planned[..], &others].concat();
+    let nodes = [&planned[..], others].concat();
     for shard in ShardId::all(shard_count) {
         let has_had_leader = kiln_consensus::has_had_leader(network, shard, &nodes).await;
         ensure!(has_had_leader, "shard {shard} has not elected a leader");

@@ -7,6 +7,7 @@
 //! config/NAME/node.toml        with credential.pem, all that a node needs to start
 //! first-node.toml              what new nodes start from, once the first node has been removed
 //! removed/NAME.1/              the configuration and the revoked credential of a removed node
+//! awaits-restore               only `kiln cluster restore` may bootstrap the shards
 //! unfinished-files             lists what an interrupted command may have written
 //! nodes/NAME/  logs/NAME.log   a local node's state and its log
 //! modules/                     compiled modules, which local nodes share
@@ -20,13 +21,14 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use kiln_client::{AUTHORITY_FILE, ClusterFile};
-use kiln_net::{Authority, Identity, Role};
+use kiln_net::{Authority, Credential, Identity, Role};
 use kiln_node::{NodeConfig, write_private};
 use kiln_types::FIRST_OPERATOR;
 
 pub const OPERATOR_FILE: &str = "operator.pem";
 pub const CREDENTIAL_FILE: &str = "credential.pem";
 const FIRST_NODE_FILE: &str = "first-node.toml";
+const AWAITS_RESTORE_FILE: &str = "awaits-restore";
 const UNFINISHED_FILE: &str = "unfinished-files";
 
 /// Whether anything is at `path`, even a symlink that leads nowhere.
@@ -115,8 +117,25 @@ impl ClusterFolder {
         write_private(&ClusterFile::path(&self.path), &serde_json::to_string_pretty(file)?)
     }
 
-    /// The authority for a new cluster. It refuses a folder that has one, which nothing could replace.
-    pub fn new_authority(&self) -> Result<Authority> {
+    pub fn awaits_restore(&self) -> bool {
+        self.path.join(AWAITS_RESTORE_FILE).exists()
+    }
+
+    pub fn await_restore(&self) -> Result<()> {
+        write_private(&self.path.join(AWAITS_RESTORE_FILE), "")
+    }
+
+    pub fn end_wait_for_restore(&self) -> Result<()> {
+        if self.awaits_restore() {
+            Ok(fs::remove_file(self.path.join(AWAITS_RESTORE_FILE))?)
+        } else {
+            Ok(())
+        }
+    }
+
+    /// The authority and the operator's credential for a new cluster, which are those of the one that it
+    /// `replaces`, if any. It refuses a folder that has an authority, which nothing could replace.
+    pub fn new_keys(&self, replaces: Option<&Self>) -> Result<(Authority, Credential)> {
         let path = self.path.join(AUTHORITY_FILE);
         ensure!(
             !path.exists(),
@@ -124,7 +143,16 @@ impl ClusterFolder {
              another folder, or delete the key if no node was ever started with it",
             path.display()
         );
-        Ok(Authority::generate()?)
+        if let Some(old) = replaces {
+            return Ok((
+                old.authority()?,
+                Credential::load(&old.path.join(old.read()?.credential))?,
+            ));
+        }
+        let (authority, operator) =
+            (Authority::generate()?, Identity::new(FIRST_OPERATOR, Role::Operator)?);
+        let operator = authority.issue_for(&operator.lasting(Some(Identity::NODE_LASTS)))?;
+        Ok((authority, operator))
     }
 
     /// What [`Self::write_node`] writes.
@@ -164,9 +192,7 @@ impl ClusterFolder {
     }
 
     /// Saves a new cluster's authority, and its first operator's credential.
-    pub fn write_keys(&self, authority: &Authority) -> Result<()> {
-        let operator = Identity::new(FIRST_OPERATOR, Role::Operator)?;
-        let operator = authority.issue_for(&operator.lasting(Some(Identity::NODE_LASTS)))?;
+    pub fn write_keys(&self, authority: &Authority, operator: &Credential) -> Result<()> {
         write_private(&self.path.join(OPERATOR_FILE), operator.pem())?;
         write_private(&self.path.join(AUTHORITY_FILE), &authority.to_pem())
     }

@@ -1,6 +1,7 @@
 //! `kiln cluster`: makes a cluster's keys and configurations, bootstraps its shards, and manages
 //! its processes if they are on this machine.
 
+mod backup;
 mod bootstrap;
 mod config;
 mod disk_budget;
@@ -21,6 +22,7 @@ use anyhow::Result;
 use folder::ClusterFolder;
 
 pub use self::{
+    backup::Incomplete,
     layout::{cost_of_two, two_domains},
     members::config_of_leader,
     pools::{BARRED, ensure_has_joined, ensure_node_name, pool_of_member},
@@ -55,6 +57,12 @@ pub enum ClusterCommand {
     /// If the disk of a node that is named was restored from an old copy, acknowledged jobs and results
     /// may be lost. The nodes that it leaves behind must be kept stopped.
     ForceRecover(InFolder<force_recover::ForceRecoverArgs>),
+    /// Copies users, revocations, quotas, shares, limits, pins and pinned jobs out of a running cluster.
+    Backup(InFolder<backup::BackupArgs>),
+    /// Fills a new cluster from a backup, and names anything that is missing. It is safe to run again.
+    ///
+    /// If every node has lost its disk, start them with empty folders, and run this in the cluster's folder.
+    Restore(InFolder<backup::RestoreArgs>),
     /// Writes a credential and a configuration for one more node.
     AddNode(InFolder<members::NewNodeArgs>),
     /// Writes a folder with which a user can reach the cluster.
@@ -132,6 +140,9 @@ impl ClusterCommand {
                 let folder = ClusterFolder::open_to_recover(&it.path(context)?)?;
                 force_recover::run(context, &folder, it.args).await
             }
+            Self::Backup(it) => backup::backup(&it.context(context), it.args).await,
+            Self::Restore(it) if it.args.check => backup::check(context, it.args).await,
+            Self::Restore(it) => backup::restore(context, &it.path(context)?, it.args).await,
             Self::AddNode(it) => members::add_node(context, &it.open(context)?, it.args).await,
             Self::AddUser(it) => {
                 members::add_user(context, &it.open_to_read(context)?, it.args).await

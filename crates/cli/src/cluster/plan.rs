@@ -33,6 +33,10 @@ pub struct PlanArgs {
     /// The memory that each node gives to tasks.
     #[arg(long, default_value = "4GiB", value_parser = units::bytes, value_name = "SIZE")]
     memory: u64,
+    /// The folder of a cluster that is lost. The new one takes its authority, so that users' credentials
+    /// go on working, and is started by `kiln cluster restore`.
+    #[arg(long, value_name = "DIR")]
+    replacing: Option<PathBuf>,
     #[command(flatten)]
     shape: ClusterShape,
 }
@@ -79,8 +83,9 @@ pub fn run(context: &Context, folder: &ClusterFolder, args: PlanArgs) -> Result<
         "{dir} holds a cluster already; use `kiln cluster add-node`, or another folder"
     );
     let like = template(args.slots, args.memory, args.disk)?;
+    let replaces = args.replacing.as_deref().map(ClusterFolder::open_to_read).transpose()?;
     let file = write(
-        folder,
+        (folder, replaces.as_ref()),
         args.nodes.iter().map(|node| node.config(&like)).collect(),
         &args.shape,
         layout::least_shards(args.disk),
@@ -96,10 +101,11 @@ pub fn run(context: &Context, folder: &ClusterFolder, args: PlanArgs) -> Result<
         }
         count => note(format!("its number of shards is {count}, which cannot be changed later")),
     }
+    let last_step = if replaces.is_some() { "restore BACKUP" } else { "bootstrap" };
     let steps = format!(
         "1. Copy {dir}/config/NAME to each node's machine.\n\
          2. There, run `kiln node --config NAME/node.toml`.\n\
-         3. Here, run `kiln cluster bootstrap --dir {dir}`."
+         3. Here, run `kiln cluster {last_step} --dir {dir}`."
     );
     context.print(serde_json::to_value(file)?, steps)
 }
@@ -131,7 +137,7 @@ impl ClusterShape {
 /// Writes all the files of a new cluster of `nodes`. `cluster.json` is written last, so its
 /// presence means that the rest is complete.
 pub fn write(
-    folder: &ClusterFolder,
+    (folder, replaces): (&ClusterFolder, Option<&ClusterFolder>),
     nodes: Vec<NodeConfig>,
     shape: &ClusterShape,
     least_shards: u16,
@@ -165,7 +171,7 @@ pub fn write(
     let is_short_of_machines = shape.replicas.is_none() && layout::default_replicas(&sites) == 3;
     warn_if_small(&sites);
 
-    let authority = folder.new_authority()?;
+    let (authority, operator) = folder.new_keys(replaces)?;
     let write_node = |node: &NodeConfig| {
         let contacts = if node.contacts.is_empty() { &contacts } else { &node.contacts }.clone();
         let identity = Identity::new(&node.name, Role::Node)?;
@@ -200,7 +206,8 @@ pub fn write(
     folder.write_new(&paths, || {
         in_parallel(&nodes, write_node)?;
         // Until now, a plan that has failed or was interrupted can simply be made again.
-        folder.write_keys(&authority)?;
+        if replaces.is_some() { folder.await_restore() } else { folder.end_wait_for_restore() }?;
+        folder.write_keys(&authority, &operator)?;
         folder.write(&file)
     })?;
     Ok(file)

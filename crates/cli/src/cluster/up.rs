@@ -254,7 +254,7 @@ fn create(folder: &ClusterFolder, args: &UpArgs) -> Result<ClusterFile> {
     };
     let nodes = ports::pick(count)?.into_iter().enumerate().map(node).collect();
     let local_dir = |name: &str| Some(folder.path().join("nodes").join(name));
-    plan::write(folder, nodes, &args.shape, super::layout::FEW_SHARDS, local_dir)
+    plan::write((folder, None), nodes, &args.shape, super::layout::FEW_SHARDS, local_dir)
 }
 
 fn reopen(folder: &ClusterFolder, args: &UpArgs) -> Result<ClusterFile> {

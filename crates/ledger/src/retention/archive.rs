@@ -97,6 +97,33 @@ pub struct SegmentBlock {
     pub is_spare: bool,
 }
 
+/// What the archive needs to know of a job that it takes in.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ArchivedJob {
+    /// The job.
+    pub id: JobId,
+    /// Its owner.
+    pub user: Arc<str>,
+    /// When it ended.
+    pub ended_unix_us: u64,
+    task_count: u64,
+    is_public: bool,
+}
+
+impl ArchivedJob {
+    /// Describes a finished job.
+    pub fn of(id: JobId, job: &Job) -> Self {
+        let elapsed_us = Duration::from(job.tasks[0].history.ended).as_micros() as u64;
+        Self {
+            id,
+            user: job.user.clone(),
+            ended_unix_us: job.activity.submitted_unix_us.saturating_add(elapsed_us),
+            task_count: job.counts.tasks,
+            is_public: job.options.is_public,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct Expired {
     expired_at: Duration,
@@ -190,7 +217,7 @@ impl JobArchive {
 
     pub(super) fn add(
         &mut self,
-        jobs: &[(JobId, Arc<Job>)],
+        jobs: &[ArchivedJob],
         owner: Option<Arc<str>>,
         file: SegmentBlob,
         written_at: Duration,
@@ -198,21 +225,18 @@ impl JobArchive {
         if jobs.is_empty() {
             return;
         }
-        jobs.iter().for_each(|&(id, _)| self.add_row(id));
+        jobs.iter().for_each(|job| self.add_row(job.id));
         let task_total = owner.clone().map_or(0, |owner| {
             let account = self.accounts.entry(owner).or_default();
             account.job_count += jobs.len() as u64;
-            account.task_total += jobs.iter().map(|(_, job)| job.counts.tasks).sum::<u64>();
+            account.task_total += jobs.iter().map(|job| job.task_count).sum::<u64>();
             account.task_total
         });
-        let users = BTreeSet::from_iter(jobs.iter().map(|(_, job)| &*job.user));
+        let users = BTreeSet::from_iter(jobs.iter().map(|job| &*job.user));
         let mut user_tags = Box::from_iter(users.into_iter().map(user_tag));
         user_tags.sort_unstable();
         let row_count = jobs.len() as u32;
-        let ends = jobs.iter().map(|(_, job)| {
-            let elapsed = Duration::from(job.tasks[0].history.ended);
-            job.activity.submitted_unix_us.saturating_add(elapsed.as_micros() as u64)
-        });
+        let ends = jobs.iter().map(|job| job.ended_unix_us);
         let latest_end_unix_us = ends.fold(self.latest_end_unix_us(self.next_number), u64::max);
         let segment = ArchiveSegment {
             owner,
@@ -222,7 +246,7 @@ impl JobArchive {
             user_tags,
             task_total,
             latest_end_unix_us,
-            has_public_jobs: jobs.iter().any(|(_, job)| job.options.is_public),
+            has_public_jobs: jobs.iter().any(|job| job.is_public),
             kept_for: None,
         };
         self.segments.insert(self.next_number, Arc::new(segment));

@@ -9,6 +9,7 @@ mod contents;
 mod inner_blobs;
 mod pins;
 mod recent;
+mod restore;
 mod tombstones;
 
 use std::{sync::Arc, time::Duration};
@@ -18,9 +19,10 @@ use kiln_types::{JobId, JobKey, Receipt, Refusal};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
-    archive::{ArchiveSegment, JobArchive, SegmentBlob, SegmentBlock},
+    archive::{ArchiveSegment, ArchivedJob, JobArchive, SegmentBlob, SegmentBlock},
     pins::JobPins,
     recent::ArchiveBatch,
+    restore::{Restoration, RestoredJob},
 };
 use self::{recent::RecentJobs, tombstones::Tombstones};
 use crate::{Job, Ledger};
@@ -144,7 +146,7 @@ impl Ledger {
             return;
         }
         self.retention.clock = self.retention.clock.max(now);
-        let jobs = jobs.into_iter().filter_map(|id| Some((id, self.release(id)?)));
+        let jobs = jobs.into_iter().filter_map(|id| Some(ArchivedJob::of(id, &*self.release(id)?)));
         let jobs = Vec::from_iter(jobs);
         self.retention.archive.add(&jobs, owner, file, self.retention.clock);
         self.remove_stale_entries(SWEEP_STEP_PER_JOB * jobs.len());

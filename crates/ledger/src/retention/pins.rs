@@ -3,7 +3,11 @@
 //! A pin runs on the shard's clock, so it never ends early. It changes nothing about where a job is stored:
 //! a segment that has a pinned job outlasts its time for that job alone.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    ops::Bound::{Excluded, Unbounded},
+    sync::Arc,
+    time::Duration,
+};
 
 use imbl::OrdMap;
 use kiln_protocol::job_pins::{JobPin, MAX_PINNED_JOBS, PinChange};
@@ -48,6 +52,11 @@ impl JobPins {
     /// The pinned jobs.
     pub fn jobs(&self) -> impl Iterator<Item = JobId> {
         self.pins.keys().copied()
+    }
+
+    /// The pinned jobs whose ids come after `after`, in order.
+    pub fn jobs_after(&self, after: Option<JobId>) -> impl Iterator<Item = JobId> {
+        self.pins.range((after.map_or(Unbounded, Excluded), Unbounded)).map(|(&job, _)| job)
     }
 
     /// Whether the job is pinned.

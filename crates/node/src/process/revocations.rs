@@ -19,6 +19,7 @@ use futures::FutureExt;
 use kiln_net::{Principal, Revocations, Revoked, Router, pool_of};
 use kiln_protocol::{
     Leaders,
+    backup::AdoptRevoked,
     trust::{
         CompareRevoked, DOUBT_AFTER_PAUSE, GetRevokedNodes, KeepsRevocation, ListRevoked,
         PeersRevoked,
@@ -141,6 +142,11 @@ impl RevocationList {
         let this = self.clone();
         router.on_call(move |_, KeepsRevocation { subject, generation }| {
             std::future::ready(!this.is_sure() || this.revocations.has(&subject, generation))
+        });
+        let this = self.clone();
+        router.on_call(move |_, AdoptRevoked(revoked)| {
+            // Until it is sure, the gate lets only the authority's holder make this call.
+            std::future::ready((!this.is_sure()).then(|| this.merge(&revoked)).is_some())
         });
         let this = self.clone();
         router.on_call(move |_, GetRevokedNodes| {

@@ -3,6 +3,7 @@
 mod layout;
 mod put;
 mod read_buffer;
+mod records;
 mod source;
 mod under_replicated;
 mod upload;
@@ -16,6 +17,7 @@ use kiln_format::Link;
 use kiln_net::Network;
 use kiln_types::{Handle, ShardId};
 pub use put::{Progress, Stored};
+pub use records::{Record, RecordUpload};
 pub use source::Piece;
 use tokio::{sync::Semaphore, time::Instant};
 pub use under_replicated::ShortPack;
@@ -109,7 +111,7 @@ impl StoreClient {
             |seen_version| PinObject { handle, pack, left_ms, label: label.clone(), seen_version };
         let nodes = candidates(pack, &roster);
         let node_for = |turn: usize| Some(nodes.get(turn % nodes.len().max(1))?.node.address);
-        let pack_count = (handle.len_bytes / TYPICAL_PACK_BYTES).min(MAX_EXPECTED_PACKS) as usize;
+        let pack_count = expected_pack_count(handle);
         let if_missing = deadline.min(Instant::now() + REPORTED_WITHIN);
         let deadlines = verify_links::Deadlines { if_missing, otherwise: deadline };
         match verify_links::call_to_pin(cluster, node_for, (handle, request), pack_count, deadlines)
@@ -153,6 +155,10 @@ impl StoreClient {
         let catalog = &self.cluster().catalog;
         Ok(try_join_all(catalog.shards().map(|shard| catalog.pins(shard, None))).await?.concat())
     }
+}
+
+fn expected_pack_count(handle: Handle) -> usize {
+    (handle.len_bytes / TYPICAL_PACK_BYTES).min(MAX_EXPECTED_PACKS) as usize
 }
 
 impl Deref for StoreClient {

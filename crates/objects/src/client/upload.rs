@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
+    net::SocketAddr,
     sync::Arc,
     time::Duration,
 };
@@ -334,6 +335,11 @@ impl Upload {
         Ok(committed.ok().map(|()| root))
     }
 
+    /// The node to ask on this try of a commit.
+    pub fn any_node(&self, turn: usize) -> Option<SocketAddr> {
+        self.layout.lock().any_node(turn)
+    }
+
     /// Has a node check the object, pin it and make it findable.
     pub async fn commit(&self, root: Link, label: &PinLabel, patience: Duration) -> Result<()> {
         let deadline = Instant::now() + patience;
@@ -344,8 +350,7 @@ impl Upload {
             pin: Some((PINNED_MS, seen_version)),
             label: label.clone(),
         };
-        let (node_for, pack_count) =
-            (|turn| self.layout.lock().any_node(turn), self.used.lock().len());
+        let (node_for, pack_count) = (|turn| self.any_node(turn), self.used.lock().len());
         let request = (root.handle(), request);
         let deadlines = verify_links::Deadlines { if_missing: deadline, otherwise: deadline };
         Ok(verify_links::call_to_pin(&self.cluster, node_for, request, pack_count, deadlines)

@@ -64,7 +64,7 @@ pub(crate) struct JobReferences {
 }
 
 /// Where the parts of a segment are, before it has been stored.
-pub(super) struct SegmentLayout {
+pub(crate) struct SegmentLayout {
     index: Range<u64>,
     blocks: Vec<SegmentBlock>,
     needed: RootTags,
@@ -72,13 +72,13 @@ pub(super) struct SegmentLayout {
 }
 
 impl SegmentLayout {
-    pub(super) fn in_blob(self, object: Object) -> SegmentBlob {
+    pub(crate) fn in_blob(self, object: Object) -> SegmentBlob {
         let Self { index, blocks, needed, spare } = self;
         SegmentBlob { object, index, blocks: blocks.into(), needed, spare }
     }
 }
 
-pub(super) fn encode(jobs: &[(JobId, Arc<Job>)]) -> (Bytes, SegmentLayout, SegmentSummary) {
+pub(crate) fn encode(jobs: &[(JobId, Arc<Job>)]) -> (Bytes, SegmentLayout, SegmentSummary) {
     let mut out = Vec::new();
     let mut index = Vec::new();
     let mut needed = Vec::new();
@@ -123,7 +123,7 @@ pub(super) fn fill_outline(outline: Job, mut sections: &[u8]) -> Result<Job, Rea
     Ok(outline.with_contents(contents).ok_or(postcard::Error::DeserializeBadEncoding)?)
 }
 
-fn append<T>(out: &mut Vec<u8>, kind: &Stored<T>, value: &T) -> Range<u64>
+pub(super) fn append<T>(out: &mut Vec<u8>, kind: &Stored<T>, value: &T) -> Range<u64>
 where
     T: Serialize + DeserializeOwned,
 {

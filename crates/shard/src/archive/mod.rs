@@ -9,6 +9,7 @@ pub(crate) mod format;
 mod reader;
 pub(crate) mod references;
 pub(crate) mod summaries;
+pub(crate) mod transfer;
 pub(crate) mod writer;
 
 use std::{sync::Arc, time::Duration};

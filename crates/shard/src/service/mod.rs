@@ -4,6 +4,7 @@
 //! themselves, so that the leader never blocks.
 
 mod audit_log;
+mod backup;
 mod catalog;
 mod drain;
 mod job_pins;
@@ -53,6 +54,7 @@ impl LocalShards {
         });
         self.add_watch_routes(router);
         trust::add_routes(self, router);
+        backup::add_routes(self, router);
         pools::add_routes(self, router);
         settings::add_routes(self, router);
         open_jobs::add_routes(self, router);

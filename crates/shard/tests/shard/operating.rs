@@ -59,7 +59,7 @@ async fn no_job_on_a_later_page_ended_after_the_time_that_a_page_gives() {
         loop {
             let page = rig.peer.call(&call).await.unwrap();
             assert!(page.jobs.iter().all(|job| job.ended_unix_us().unwrap() <= bound));
-            (call.from, bound) = (page.next, page.rest_ended_by_unix_us.unwrap());
+            (call.from, bound) = (page.next, page.rest_ended_by_unix_us);
             if call.from.is_none() {
                 break;
             }

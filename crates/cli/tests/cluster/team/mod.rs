@@ -1,5 +1,6 @@
 //! What a team does with its builds: names, finds, shares, fetches and keeps them, and drives them from CI.
 
+mod backup;
 mod ci;
 mod names;
 mod outputs;

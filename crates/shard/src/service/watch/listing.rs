@@ -87,8 +87,7 @@ async fn page(
         search.in_archive(&inbox, &mut page, newest, jobs_done).await.map_err(|_| NotLeader)?;
     }
     page.jobs.iter_mut().for_each(|job| job.pin = search.pins.get(job.id, search.clock));
-    let is_of_all_users = search.matcher.filter.user.is_none();
-    page.rest_ended_by_unix_us = is_of_all_users.then(|| rest_ended_by(&page, &search.archive));
+    page.rest_ended_by_unix_us = rest_ended_by(&page, &search.archive);
     Ok(page)
 }
 

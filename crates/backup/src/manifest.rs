@@ -1,0 +1,208 @@
+//! The list of all that a backup has. It is a line with the format and a checksum, and then JSON.
+//!
+//! These types are the backup's own, so that no change elsewhere alters them. A new field needs
+//! `#[serde(default)]`.
+
+use std::{collections::BTreeMap, fs, io, num::NonZeroU32};
+
+use kiln_net::{Principal, Role};
+use kiln_protocol::backup::Enrolment;
+use kiln_types::{FIRST_OPERATOR, Handle, JobId};
+use kiln_upgrade::FORMAT_VERSION;
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Missing, Result, Summary, folder::Folder};
+
+const MAGIC: &str = "kiln-backup";
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub taken_unix_ms: u64,
+    /// Tells the cluster's authority from others. It is no secret.
+    pub authority: u64,
+    /// Tells the cluster from others that have the same authority.
+    pub origin: u64,
+    pub names: Vec<SavedName>,
+    pub quotas: BTreeMap<String, u64>,
+    pub shares: BTreeMap<String, SavedShare>,
+    pub limits: BTreeMap<String, Option<u32>>,
+    pub pins: Vec<SavedPin>,
+    pub jobs: Vec<SavedJob>,
+    pub live_jobs: usize,
+    /// The files in `data` that it needs.
+    pub files: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SavedName {
+    name: String,
+    is_node: bool,
+    generation: u32,
+    standing: Standing,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Standing {
+    Revoked,
+    Enrolled,
+    Operator,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SavedShare {
+    pub weight: NonZeroU32,
+    pub priority: i32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SavedPin {
+    #[serde(with = "as_text")]
+    pub handle: Handle,
+    /// `None` is the operators.
+    pub user: Option<String>,
+    pub left_ms: Option<u64>,
+    pub label: String,
+    pub is_label_automatic: bool,
+    pub by: String,
+    pub pinned_unix_ms: u64,
+    /// Whether the cluster could not give all of it.
+    pub is_lost: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SavedJob {
+    #[serde(with = "as_text")]
+    pub job: JobId,
+    pub user: String,
+    pub left_ms: Option<u64>,
+    /// `None` if the cluster had lost its record.
+    pub record: Option<SavedRecord>,
+    pub is_lost: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SavedRecord {
+    pub name: Option<String>,
+    pub ended_unix_us: u64,
+    pub pages: Vec<PageHash>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct PageHash(#[serde(with = "as_text")] pub blake3::Hash);
+
+impl Manifest {
+    pub fn read(folder: &Folder) -> Result<Self> {
+        let path = folder.manifest();
+        let bytes = fs::read(&path).map_err(|error| match error.kind() {
+            io::ErrorKind::NotFound => Error::NoManifest(folder.path.clone()),
+            _ => Error::Io(path.clone(), error),
+        })?;
+        let split = || {
+            let (head, body) = str::from_utf8(&bytes).ok()?.split_once('\n')?;
+            let format = head.split(' ').nth(1)?.parse().ok()?;
+            (head == first_line(format, body)).then_some((format, body))
+        };
+        match split() {
+            Some((format, _)) if format > FORMAT_VERSION => {
+                Err(Error::LaterFormat { path, format })
+            }
+            split => (split.and_then(|(_, body)| serde_json::from_str(body).ok()))
+                .ok_or(Error::DamagedManifest(path)),
+        }
+    }
+
+    pub fn write(&self, folder: &Folder) -> Result<()> {
+        let body = serde_json::to_string(self).expect("plain data always encodes") + "\n";
+        let text = format!("{}\n{body}", first_line(FORMAT_VERSION, &body));
+        folder.write(&folder.manifest(), text.as_bytes())
+    }
+
+    /// Counts all that it lists, but for what is `missing`.
+    pub fn summary(&self, missing: Vec<Missing>) -> Summary {
+        let people = self.names.iter().filter(|it| !it.is_node);
+        let (revoked, users): (Vec<_>, _) = people.partition(|it| it.standing == Standing::Revoked);
+        let missing_pins = missing.iter().filter(|it| it.what.parse::<Handle>().is_ok()).count();
+        Summary {
+            taken_unix_ms: self.taken_unix_ms,
+            users: users.len(),
+            revoked: revoked.len(),
+            pins: self.pins.len() - missing_pins,
+            jobs: self.jobs.len() - (missing.len() - missing_pins),
+            live_jobs: self.live_jobs,
+            missing,
+            ..Summary::default()
+        }
+    }
+}
+
+pub(crate) fn first_line(format: u32, body: &str) -> String {
+    let checksum = blake3::Hasher::new()
+        .update(format!("{format}\n").as_bytes())
+        .update(body.as_bytes())
+        .finalize();
+    format!("{MAGIC} {format} {checksum}")
+}
+
+impl From<Enrolment> for SavedName {
+    fn from(Enrolment { subject, generation, role }: Enrolment) -> Self {
+        let standing = match role {
+            None => Standing::Revoked,
+            Some(Role::Operator) => Standing::Operator,
+            Some(_) => Standing::Enrolled,
+        };
+        match subject {
+            Principal::Person(name) => Self { name, is_node: false, generation, standing },
+            Principal::Node(name) => Self { name, is_node: true, generation, standing },
+        }
+    }
+}
+
+impl From<&SavedName> for Enrolment {
+    fn from(&SavedName { ref name, is_node, generation, standing }: &SavedName) -> Self {
+        let role = match standing {
+            Standing::Revoked => None,
+            Standing::Operator => Some(Role::Operator),
+            Standing::Enrolled => Some(if is_node { Role::Node } else { Role::User }),
+        };
+        let subject = if is_node { Principal::Node } else { Principal::Person }(name.clone());
+        Self { subject, generation, role }
+    }
+}
+
+impl SavedPin {
+    pub fn missing(&self, reason: &str) -> Missing {
+        let user = self.user.as_deref().unwrap_or(FIRST_OPERATOR).into();
+        Missing {
+            what: self.handle.to_string(),
+            user,
+            name: self.label.clone(),
+            reason: reason.into(),
+        }
+    }
+}
+
+impl SavedJob {
+    pub fn missing(&self, reason: &str) -> Missing {
+        let name = self.record.as_ref().and_then(|it| it.name.clone()).unwrap_or_default();
+        Missing { what: self.job.to_string(), user: self.user.clone(), name, reason: reason.into() }
+    }
+}
+
+mod as_text {
+    use std::{fmt::Display, str::FromStr};
+
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(value: &impl Display, to: S) -> Result<S::Ok, S::Error> {
+        to.collect_str(value)
+    }
+
+    pub fn deserialize<'de, D, T>(from: D) -> Result<T, D::Error>
+    where
+        D: Deserializer<'de>,
+        T: FromStr<Err: Display>,
+    {
+        String::deserialize(from)?.parse().map_err(D::Error::custom)
+    }
+}
