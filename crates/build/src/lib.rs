@@ -1,6 +1,6 @@
 //! Runs the commands that Ninja would, some of them on a farm.
 //!
-//! Only Ninja's rules make a step stale, and Ninja's two logs are the only state. A result from the
+//! Only Ninja's rules make a step stale, by Ninja's two logs. A result from the
 //! farm is either taken in as if the step had run here, or thrown away, and then the step does run here.
 //!
 //! | Module | Its job |

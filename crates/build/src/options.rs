@@ -37,6 +37,8 @@ pub struct Options {
     pub image: Option<String>,
     /// The absolute paths of more files and folders to send.
     pub dirs: Vec<String>,
+    /// Globs for the files that may be uploaded although a step made them on this machine.
+    pub uploads: Vec<String>,
     /// More environment variables for steps on the farm, each as `NAME` or `NAME=VALUE`.
     pub variables: Vec<String>,
     /// An absolute path of this machine, and the one at which steps on the farm see that folder.

@@ -33,6 +33,10 @@ pub const OWN_SCRATCH: &str = "/.kiln-scratch";
 /// A native command that has this variable is ended once it has been refused that many sockets.
 pub const MAX_SOCKETS: &str = "KILN_MAX_SOCKETS";
 
+/// In what a native command with this variable observed, a file that it found by name and did not read has
+/// the letter `n`, if its reads are noted.
+pub const LIST_UNREAD: &str = "KILN_LIST_UNREAD";
+
 /// An index into a payload's objects.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum HandleIndex {

@@ -354,11 +354,13 @@ impl<'a> Run<'a> {
         let (spoiled, time) = (std::mem::take(&mut self.spoiled), self.running_time());
         let room_bytes = self.limits.memory_bytes;
         let lists_observed = self.view.view.lists_observed;
+        let lists_unread = self.view.view.lists_unread;
         let read = move || {
             let changes = upper.map(|it| Changes::read(it, &found, room_bytes)).transpose();
             let listed = changes.iter().flatten().next();
             let dated = listed.map_or(&[][..], |it| &it.dated);
-            let observed = lists_observed.then(|| found.observed(dated, room_bytes)).transpose();
+            let observed =
+                lists_observed.then(|| found.observed(dated, lists_unread, room_bytes)).transpose();
             (
                 spoiled.finish(&found.fragile, listed),
                 changes.and_then(|it| Ok((it, observed?))),

@@ -30,7 +30,7 @@ use super::{
     outputs::{Change, Effects, time_in},
     paths::{self, has, is_within},
     sharing,
-    variables::{CLOCK_MARKER, SEARCH_MARKER, STAND_IN, Variables, is_found_as_usual},
+    variables::{CLOCK_MARKER, SEARCH_MARKER, Variables, is_found_as_usual},
 };
 
 /// These describe a machine. Programs read them as they start, and make the same files without them.
@@ -48,7 +48,6 @@ const ASK_THE_MACHINE: &str = "arch df du hostid hostname id nproc printenv stat
 const MADE_UP_NAME: &[u8] = b"kiln";
 /// Files with these endings are scripts, even with no `#!`.
 const SCRIPT_ENDINGS: &str = "awk bash cjs cmake js lua mjs php pl pm py rb sh tcl ts zsh";
-const USES_STAND_IN: &str = "it uses a variable that is not sent; `--env NAME` sends one";
 const ROUND_TIME: Duration = Duration::from_millis(250);
 const SEARCH_BYTES: u64 = 4 << 20;
 /// No name that is searched for is longer.
@@ -76,6 +75,10 @@ pub struct Terms {
     pub updates_outputs: bool,
     /// Whether its sources may read any variable.
     pub sources_read_variables: bool,
+    /// Whether `--share` has put its placeholder in the paths of its sources or headers.
+    pub shares_paths: bool,
+    /// Whether its files are only to be compared with this machine's.
+    pub is_replay: bool,
 }
 
 /// Why a result is not used.
@@ -139,6 +142,8 @@ pub enum Sought {
 
 /// The letters with which the sandbox says what a step found.
 const FILE: u8 = b'f';
+const UNREAD: u8 = b'n';
+const UNREAD_IN_LISTING: u8 = b'u';
 const LISTED: u8 = b'l';
 const MISSING: u8 = b'm';
 
@@ -227,14 +232,20 @@ impl View {
         } else if effects.code != 0 {
             return Err(Objection::Final(format!("it exited with {}", effects.code)));
         }
-        if terms.kind == Kind::Named
-            && memchr::memmem::find(&effects.messages, STAND_IN.as_bytes()).is_some()
-        {
-            return Err(Objection::Final(USES_STAND_IN.into()));
-        }
         check_changes(terms, effects, self.territory.is_given).map_err(Objection::Final)?;
         self.check_unobserved(terms, &read).map_err(Objection::Final)?;
         Ok(own)
+    }
+
+    /// The places that are not as a script's replay saw them, whether that mattered or not.
+    pub fn differences(&self, terms: &Terms, effects: &Effects) -> Vec<Difference> {
+        let mut differences = Vec::new();
+        let rows = effects.observed.split(|&it| it == 0).filter_map(<[u8]>::split_first);
+        for (&letter, path) in rows.filter(|it| *it.0 != LeftTime::LETTER) {
+            self.compare(letter, &format!("/{}", String::from_utf8_lossy(path)), &mut differences);
+        }
+        differences.retain(|it| !terms.outputs.contains(&it.place));
+        differences
     }
 
     fn source_that_compares_times<'a>(&self, terms: &Terms, read: &'a [String]) -> Option<&'a str> {
@@ -316,7 +327,9 @@ impl View {
                 known.write().insert(row.into(), None);
                 continue;
             } else if let Some((here, there)) = &terms.mapping {
-                if is_within(&path, here) && !is_within(&path, there) {
+                if is_within(&path, here) && !is_within(&path, there)
+                    || terms.shares_paths && sharing::is_clangs(&path)
+                {
                     return Err(Objection::RealPath);
                 } else if is_within(there, &path) && path != *there
                     || sharing::is_hidden_header(&path)
@@ -355,7 +368,7 @@ impl View {
             }
             let earlier_count = differences.len();
             self.compare(letter, &place, &mut differences);
-            let file = (letter == FILE).then_some(place);
+            let file = matches!(letter, FILE | UNREAD).then_some(place);
             if differences.len() == earlier_count {
                 known.write().insert(row.into(), file.clone());
             }
@@ -393,6 +406,9 @@ impl View {
         let is_same = match self.mirror.get(place) {
             Some(Node::File { stamp, .. } | Node::Symlink { stamp, .. }) => {
                 letter != MISSING && Stamp::at(place) == Some(*stamp)
+            }
+            Some(Node::Blank { stamp, .. }) => {
+                matches!(letter, UNREAD | UNREAD_IN_LISTING) && Stamp::at(place) == Some(*stamp)
             }
             Some(Node::Folder(sent)) if letter == LISTED => names_in(place).is_ok_and(|names| {
                 let sent = BTreeSet::from_iter(sent.entries.keys().cloned());
@@ -475,8 +491,6 @@ fn objection_to_path(kind: Kind, path: &str) -> Option<String> {
         Some("it uses the network".into())
     } else if path == MACHINE_MARKER && kind == Kind::Named {
         Some("it reads about the machine in /proc".into())
-    } else if path.contains(STAND_IN) {
-        Some(USES_STAND_IN.into())
     } else {
         path.contains(char::REPLACEMENT_CHARACTER)
             .then(|| format!("it looked for {path}, which is not UTF-8"))
@@ -606,7 +620,7 @@ fn check_changes(terms: &Terms, effects: &Effects, is_image_given: bool) -> Resu
 }
 
 /// Checks that a named step has not written what only the sandbox would tell it: the name of its user
-/// or machine, all of its variables, or the stand-in for one, which has that name in it.
+/// or machine, or all of its variables.
 pub fn check_bytes(place: &str, file: &mut File) -> Result<(), String> {
     let is_in_word = |it: &u8| it.is_ascii_alphanumeric() || b"/_".contains(it);
     let has_trace = |bytes: &[u8]| {

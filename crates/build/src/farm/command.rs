@@ -204,11 +204,6 @@ impl Command {
         self.words().any(|it| it.ends_with(".pch") || is_clang && it.ends_with(".gch"))
     }
 
-    /// Whether its depfile leaves out the headers of `-isystem` folders.
-    pub fn omits_system_headers(&self) -> bool {
-        self.commands.iter().flat_map(|it| Self::flags(&it.1)).any(|it| has("-MM -MMD", it))
-    }
-
     pub fn sources_read_variables(&self) -> bool {
         self.programs().any(|it| has(READ_VARIABLES, paths::split(it).1))
     }
@@ -351,6 +346,15 @@ pub fn begins_with(path: &str, bytes: &[u8]) -> Option<bool> {
     let mut start = Vec::new();
     fs::File::open(path).ok()?.take(bytes.len() as u64).read_to_end(&mut start).ok()?;
     Some(start == bytes)
+}
+
+/// Whether a command's program is a script. `None` if there is no such program yet.
+pub fn is_script(program: &str) -> Option<bool> {
+    let path = match program.contains('/') {
+        true => program.into(),
+        false => super::variables::find_program(program, &super::variables::search_path())?,
+    };
+    Some(!begins_with(&path, Known::PROGRAM_START)?)
 }
 
 fn without_launcher(line: &str) -> String {

@@ -4,33 +4,37 @@
 //! - What depfiles have named.
 //! - The libraries, linker scripts and response files that a compile's flags name.
 //! - Sources and headers, by their endings, below the folders of those steps' sources and `-I` flags.
+//! - The scripts that a replay's command names, and the modules of Python, Perl and CMake that it asks for.
 //! - What `--dir` names.
 //! - Without `--image`, the tools, headers and libraries of this machine that steps need: see `system`.
 //! - Under `--image`, where no depfile can come from a local run: the project's files that a compile asks for.
 //!
-//! Nothing that is private is sent. Folders and symlinks on the way to those files are, and the names of
+//! Nothing that is private is sent, nor what a step made here. Folders and symlinks on the way to those files are, and the names of
 //! the other folders that were searched. A list that lacks a file is never wrong: the step that missed
 //! the file is not accepted.
 
 use std::fs;
 
 use ahash::{AHashMap, AHashSet};
+use globset::GlobSet;
 use kiln_ninja::{EdgeId, PathId};
 use kiln_types::Object;
 use rustix::fs::{Access, FileType};
 
 use super::{
+    accept::Difference,
     command::{Command, Kind, begins_with, is_library},
     image::{TIME_ZONE, Territory},
     mirror::{Mirror, Node, Stamp, now_ns},
     paths::{self, HOME, Resolver, has, is_within, names_in},
-    private::{Privacy, Rules, Why, Witness},
+    private::{Privacy, Rules, Spans, Why},
     remembered::{Remembered, SentFile},
     toolchain::Toolchain,
     variables::{self, HEADER_PATHS, OTHER_PATHS, SEARCH_MARKER, Variables},
 };
 use crate::{
     Options,
+    logs::DepsLog,
     project::{Project, Step, timed_inputs},
 };
 
@@ -39,6 +43,8 @@ const SOURCE_ENDINGS: &str = "C F F90 H S asm c c++ cc ccm cpp cppm cu cuh cxx d
 /// These hold more than one project, so the folders in them are not searched.
 const BROAD: &str = "/ /dev/shm /home /media /mnt /opt /root /srv /tmp /usr/local/src /usr/src /var \
     /var/tmp";
+const SCRIPT_ENDINGS: &str = "awk bash cmake js lua pl py rb sh tcl";
+const MODULE_ENDINGS: &str = "cmake pm py";
 const THIN_ARCHIVE: &[u8] = b"!<thin>\n";
 /// Python does without its caches, and they are rewritten all the time.
 pub const PYTHON_CACHE: &str = "__pycache__";
@@ -46,6 +52,8 @@ pub const PYTHON_CACHE: &str = "__pycache__";
 /// Why a path is not sent.
 pub enum Withheld {
     Private(Why),
+    /// A step has made it here, and the farm has yet to make the same.
+    Made,
     /// It is not on the list, or is something that no tree can hold.
     Unlisted,
 }
@@ -69,6 +77,16 @@ pub struct List {
     added: AHashSet<String>,
     /// The places that depfiles have named.
     learnt: AHashSet<String>,
+    /// The places of the made files that would be on the list.
+    wanted: AHashSet<String>,
+    /// The paths that depfiles have named, and that are outputs.
+    wanted_deps: AHashSet<String>,
+    /// Whether it is only to be printed.
+    pub is_forecast: bool,
+    /// What the depfiles of this build's steps here have named.
+    fresh_deps: AHashMap<EdgeId, Vec<String>>,
+    /// What depfiles named in earlier builds. It is read for the first replay that has one.
+    logged: Option<DepsLog>,
     /// The phony edges whose inputs, and the links whose libraries, have been added.
     expanded: AHashSet<EdgeId>,
     /// The places that the build has written since the last batch.
@@ -90,7 +108,7 @@ impl List {
         options: &Options,
         territory: &Territory,
         variables: &Variables,
-        witness: Witness,
+        (uploads, spans): (GlobSet, Spans),
     ) -> Self {
         let rules = Rules::new(options, &project.folder);
         let requested = rules.requested.clone();
@@ -100,13 +118,18 @@ impl List {
         };
         let mut list = Self {
             mirror: Mirror::default(),
-            privacy: Privacy::new(project, rules, witness, territory.clone()),
+            privacy: Privacy::new(project, options, (rules, uploads), spans, territory.clone()),
             territory: territory.clone(),
             resolver: Resolver::new(&project.folder),
             build_folder: project.folder.clone(),
             searched: AHashMap::new(),
             added: AHashSet::new(),
             learnt: AHashSet::new(),
+            wanted: AHashSet::new(),
+            wanted_deps: AHashSet::new(),
+            is_forecast: false,
+            fresh_deps: AHashMap::new(),
+            logged: None,
             expanded: AHashSet::new(),
             written: Vec::new(),
             stored,
@@ -119,11 +142,11 @@ impl List {
             list.mirror.set(place, Some(Node::folder()));
         }
         for place in remembered.tools.iter().filter(|it| territory.is_images(it)) {
-            _ = list.update(project, place);
+            _ = list.update(place);
         }
         for (path, place) in options.dirs.iter().zip(requested) {
-            _ = list.add(project, path);
-            list.search(project, place, Search::Everything);
+            _ = list.add(path);
+            list.search(place, Search::Everything);
         }
         variables.folders(HEADER_PATHS).for_each(|it| list.add_sources(project, it));
         // A step looks in these, and must find that they exist. Clang looks in `/opt`.
@@ -138,7 +161,7 @@ impl List {
         &mut self,
         project: &Project,
         step: Step,
-        (command, kind): (&Command, Kind),
+        (command, kind, is_replay): (&Command, Kind, bool),
         deps: &[&str],
     ) -> Result<(), Why> {
         let inputs = match kind {
@@ -146,7 +169,7 @@ impl List {
             Kind::Named => step.edge.inputs().into(),
         };
         self.add_inputs(project, step, inputs)?;
-        self.learn(project, deps);
+        self.learn(deps);
         let named = command.named();
         named.folders.iter().for_each(|it| self.add_folder(project, it));
         for path in step.files() {
@@ -156,11 +179,18 @@ impl List {
                 || command.updates_archive()
                 || Some(path) == step.response_file()
             {
-                _ = self.add(project, path);
+                let added = self.add(path);
+                if kind == Kind::Named && !is_replay && matches!(added, Err(Withheld::Made)) {
+                    let place = self.resolver.route(path).end;
+                    self.add_blank(&place);
+                }
             }
         }
         if kind == Kind::Named {
-            _ = self.add(project, TIME_ZONE);
+            _ = self.add(TIME_ZONE);
+        }
+        if kind == Kind::Named && is_replay {
+            self.add_scripts(command);
         }
         for program in command.program_paths() {
             self.add_program(project, &program);
@@ -171,6 +201,62 @@ impl List {
         }
         self.toolchain.iter_mut().for_each(|it| it.add_command(command, kind == Kind::Compile));
         Ok(())
+    }
+
+    /// Shows steps that the made file at `place` exists. Returns whether that is news.
+    pub fn add_blank(&mut self, place: &str) -> bool {
+        let is_news = !matches!(self.mirror.get(place), Some(Node::Blank { .. }));
+        if is_news {
+            let blank =
+                Stamp::at(place).map(|stamp| Node::Blank { stamp, stored: Default::default() });
+            self.mirror.set(place, blank);
+        }
+        is_news
+    }
+
+    /// Adds the scripts that the command of a replay names.
+    fn add_scripts(&mut self, command: &Command) {
+        for path in
+            command.possible_paths().iter().filter(|it| has(SCRIPT_ENDINGS, paths::ending(it)))
+        {
+            _ = self.add(path);
+        }
+    }
+
+    /// What a step's depfile named when it last ran.
+    pub fn logged_deps(&mut self, project: &Project, step: Step) -> Vec<String> {
+        let Some(depfile) = &step.command.depfile else { return Vec::new() };
+        if let Ok(Some(depfile)) = project.read_depfile(depfile) {
+            return depfile.inputs;
+        } else if let Some(deps) = self.fresh_deps.get(&step.id) {
+            return deps.clone();
+        }
+        if self.logged.is_none() {
+            self.logged = DepsLog::load(project.log_folder().join(".ninja_deps")).ok();
+        }
+        self.logged.as_ref().map(|it| it.inputs(step.name)).unwrap_or_default()
+    }
+
+    /// Notes that a step has succeeded here, and what its depfile named.
+    pub fn ran_here(&mut self, step: Step, deps: &[&str]) {
+        self.privacy.note_outputs(step);
+        self.fresh_deps.insert(step.id, deps.iter().map(|&it| it.into()).collect());
+    }
+
+    /// The place of the made file that `path` leads to, unless the farm may have it. An output that has yet
+    /// to be made counts too, for the sake of `--list-files`.
+    pub fn withheld(&mut self, path: &str) -> Option<String> {
+        let place = self.resolver.route(path).end;
+        let is_withheld = match Stamp::at(&place) {
+            Some(stamp) => matches!(self.privacy.check(&place, stamp), Err(Withheld::Made)),
+            None => self.is_forecast && !self.privacy.is_released(&place),
+        };
+        is_withheld.then_some(place)
+    }
+
+    /// The same for a path that a depfile has named. Nearly all of those are sources, and cost no look.
+    pub fn withheld_dep(&mut self, path: &str) -> Option<String> {
+        self.wanted_deps.contains(path).then(|| self.withheld(path))?
     }
 
     fn add_inputs(
@@ -188,9 +274,9 @@ impl List {
             {
                 inputs.extend(timed_inputs(project.manifest.edge(id)));
             }
-            match self.add(project, path) {
+            match self.add(path) {
                 Err(Withheld::Private(why)) if declared.contains(&input) => return Err(why),
-                Ok(()) if is_source(path) => {
+                Ok(()) | Err(Withheld::Made) if is_source(path) => {
                     self.add_sources(project, paths::parent(&project.absolute(path)));
                 }
                 _ => {}
@@ -211,14 +297,14 @@ impl List {
             false => Some(program.into()),
         };
         let Some(path) = found else { return };
-        _ = self.add(project, &path);
+        _ = self.add(&path);
         // CMake looks for its modules and its manual as it starts, even to remove a file.
         let place = self.resolver.route(&path).end;
         if paths::split(&place).1 == "cmake" {
             let prefix = paths::parent(paths::parent(&place));
             let shared = paths::join(prefix, "share");
             for name in names_in(&shared).filter(|it| it.starts_with("cmake")) {
-                _ = self.add(project, &format!("{shared}/{name}/Modules/CMake.cmake"));
+                _ = self.add(&format!("{shared}/{name}/Modules/CMake.cmake"));
                 for above in [prefix, &shared] {
                     self.add_folder(project, &format!("{above}/doc/{name}"));
                 }
@@ -233,13 +319,14 @@ impl List {
             .extend(timed_inputs(step.edge).map(|it| project.absolute(project.manifest.path(it))));
         while let Some(path) = unread.pop() {
             let place = self.resolver.route(&path).end;
-            if self.add(project, &path).is_err() || !is_library(&place) || place.ends_with(".o") {
+            let is_wanted = matches!(self.add(&path), Ok(()) | Err(Withheld::Made));
+            if !is_wanted || !is_library(&place) || place.ends_with(".o") {
                 continue;
             }
             // A library is found by its shorter names too.
             let mut name = &*place;
             while let Some((shorter, _)) = name.rsplit_once('.').filter(|it| is_library(it.0)) {
-                _ = self.add(project, shorter);
+                _ = self.add(shorter);
                 name = shorter;
             }
             // A thin archive only names its objects, and a shared library names those that it needs.
@@ -266,34 +353,40 @@ impl List {
     }
 
     /// Adds what a depfile names.
-    pub fn learn(&mut self, project: &Project, deps: &[&str]) {
+    pub fn learn(&mut self, deps: &[&str]) {
         for &path in deps {
             if !self.added.contains(path) {
                 self.added.insert(path.into());
-                if self.add(project, path).is_ok() {
-                    self.learnt.insert(self.resolver.route(path).end);
+                let place = self.resolver.route(path).end;
+                self.wanted_deps.extend(self.privacy.producer(&place).map(|_| path.into()));
+                if self.add(path).is_ok() {
+                    self.learnt.insert(place);
                 }
             }
         }
     }
 
-    /// Notes that the build has written `path`. `object` has its bytes, if they came from the farm.
-    pub fn written(&mut self, path: &str, object: Option<(Stamp, Object)>) {
+    /// Notes that the build has written `path`. If the farm has made its bytes, it comes with its stamp, and
+    /// with the blob that has just those bytes if there is one.
+    pub fn written(&mut self, path: &str, from_farm: Option<(Stamp, Option<Object>)>) {
         let place = self.resolver.place(path);
-        let sent = object.map(|(stamp, object)| SentFile { stamp, object, sent_ns: now_ns() });
-        self.stored.extend(sent.map(|it| (place.clone(), it)));
+        if let Some((stamp, object)) = from_farm {
+            self.privacy.proven.add(&place, stamp);
+            let sent = object.map(|object| SentFile { stamp, object, sent_ns: now_ns() });
+            self.stored.extend(sent.map(|it| (place.clone(), it)));
+        }
         self.written.push(place);
     }
 
     /// Brings the mirror up to date with what the build has written, as far as that is on the list, and
     /// with the tools that its new files call for.
-    pub fn absorb(&mut self, project: &Project) {
+    pub fn absorb(&mut self) {
         for place in std::mem::take(&mut self.written) {
             if self.is_listed(&place) && !self.territory.is_images(&place) {
-                _ = self.update(project, &place);
+                _ = self.update(&place);
             }
         }
-        self.add_predicted(project);
+        self.add_predicted();
     }
 
     /// Brings `place` up to date, which a step has missed or found changed. `is_followed` says whether
@@ -301,14 +394,15 @@ impl List {
     /// project will do.
     pub fn mend(
         &mut self,
-        project: &Project,
         place: &str,
         is_wanted: bool,
         is_followed: impl Fn(EdgeId) -> bool,
     ) -> Result<(), Withheld> {
-        let Some(stamp) = Stamp::at(place) else { return self.update(project, place) };
+        let Some(stamp) = Stamp::at(place) else { return self.update(place) };
         let is_folder = FileType::from_raw_mode(stamp.mode).is_dir();
-        self.privacy.check(project, place, stamp.mode).map_err(Withheld::Private)?;
+        if self.privacy.check(place, stamp).is_err() {
+            return self.update(place);
+        }
         // The step has the folder's name already.
         let is_near = || {
             let project_folder = paths::parent(&self.build_folder);
@@ -323,15 +417,15 @@ impl List {
             return Err(Withheld::Unlisted);
         }
         let is_new = self.mirror.get(place).is_none();
-        self.update(project, place)?;
-        self.add(project, place)?;
+        self.update(place)?;
+        self.add(place)?;
         // A compile stops at the first header that it lacks, and generated ones come in dozens.
         if is_new && !is_folder {
             let folder = paths::parent(place);
             for name in names_in(folder).filter(|it| paths::ending(it) == paths::ending(place)) {
                 let other = paths::join(folder, &name);
                 if self.privacy.producer(&other).is_some_and(&is_followed) {
-                    _ = self.add(project, &other);
+                    _ = self.add(&other);
                 }
             }
         }
@@ -339,9 +433,60 @@ impl List {
         let folder = if is_folder { place } else { paths::parent(place) };
         if is_new && let Some(search) = self.search_of(folder) {
             self.searched.remove(folder);
-            self.search(project, folder.into(), search);
+            self.search(folder.into(), search);
         }
         Ok(())
+    }
+
+    /// Adds what a script's replay has missed, as far as it may be sent. Returns whether the list now has any
+    /// of these places as they are, and the made files among the others.
+    pub fn mend_replay(&mut self, all: Vec<Difference>, is_wanted: bool) -> (bool, Vec<String>) {
+        let places = Vec::from_iter(all.iter().map(|it| it.place.clone()));
+        let (tools, own): (Vec<_>, Vec<_>) =
+            all.into_iter().partition(|it| self.territory.is_images(&it.place));
+        let (listed, sought): (Vec<_>, Vec<_>) =
+            tools.into_iter().partition(|it| it.is_only_listed);
+        _ = self.mend_tools(&sought);
+        for folder in listed.chunk_by(|a, b| paths::parent(&a.place) == paths::parent(&b.place)) {
+            _ = self.mend_tools(folder);
+        }
+        let mut made = Vec::new();
+        for Difference { place, is_only_listed } in own {
+            match self.mend(&place, is_wanted && !is_only_listed, |_| !is_only_listed) {
+                Err(Withheld::Made) if !is_only_listed => made.push(place),
+                Err(Withheld::Unlisted) if has(MODULE_ENDINGS, paths::ending(&place)) => {
+                    self.add_module(place);
+                }
+                _ => {}
+            }
+        }
+        let is_mended = |place: &String| match (self.mirror.get(place), Stamp::at(place)) {
+            (Some(Node::File { stamp, .. } | Node::Symlink { stamp, .. }), now) => {
+                Some(*stamp) == now
+            }
+            (Some(Node::Folder(_)), now) => now.is_some(),
+            _ => false,
+        };
+        (places.iter().any(is_mended), made)
+    }
+
+    /// A module of a package of Python's brings the rest of that package.
+    fn add_module(&mut self, place: String) {
+        let is_package = |it: &str| Stamp::at(&paths::join(it, "__init__.py")).is_some();
+        let top = paths::ancestors(paths::parent(&place)).take_while(|it| is_package(it)).last();
+        let mut unlisted = Vec::from_iter(top.map(String::from));
+        _ = self.add(&place);
+        while let Some(folder) = unlisted.pop().filter(|it| self.added.insert(format!("{it}/*.py")))
+        {
+            for entry in fs::read_dir(&folder).into_iter().flatten().flatten() {
+                let place = entry.path().to_string_lossy().into_owned();
+                if entry.file_type().is_ok_and(|it| it.is_dir()) {
+                    unlisted.extend(self.is_entered(&place, Search::Sources).then_some(place));
+                } else if paths::ending(&place) == "py" {
+                    _ = self.add(&place);
+                }
+            }
+        }
     }
 
     /// How `folder` is searched, by itself or as part of one above it.
@@ -356,6 +501,7 @@ impl List {
     fn is_listed(&self, place: &str) -> bool {
         self.mirror.get(place).is_some()
             || self.learnt.contains(place)
+            || self.wanted.contains(place)
             || match self.search_of(paths::parent(place)) {
                 Some(search) => search == Search::Everything || is_source(place),
                 None => false,
@@ -363,14 +509,14 @@ impl List {
     }
 
     /// Adds what `path` leads to, and the symlinks on the way.
-    pub(super) fn add(&mut self, project: &Project, path: &str) -> Result<(), Withheld> {
+    pub(super) fn add(&mut self, path: &str) -> Result<(), Withheld> {
         let route = self.resolver.route(path);
         for place in route.left.iter().chain(&route.links).chain([&route.end]) {
             match self.territory.is_images(place) {
                 // Another image's symlinks lead elsewhere than this machine's.
                 true if self.territory.is_given => break,
-                true => _ = self.update(project, place),
-                false => self.update(project, place)?,
+                true => _ = self.update(place),
+                false => self.update(place)?,
             }
         }
         Ok(())
@@ -382,22 +528,22 @@ impl List {
             && fs::metadata(project.absolute(path)).is_ok_and(|it| it.is_dir())
         {
             self.added.insert(path.into());
-            _ = self.add(project, path);
+            _ = self.add(path);
         }
     }
 
     fn add_sources(&mut self, project: &Project, folder: &str) {
         let place = self.resolver.route(folder).end;
         // A private symlink keeps back the folder that it leads to.
-        if !self.searched.contains_key(&place) && self.add(project, folder).is_err() {
+        if !self.searched.contains_key(&place) && self.add(folder).is_err() {
             return;
         }
         self.add_folder(project, folder);
-        self.search(project, place, Search::Sources);
+        self.search(place, Search::Sources);
     }
 
     /// Makes the mirror have what is at `place` now, unless that is private.
-    pub(super) fn update(&mut self, project: &Project, place: &str) -> Result<(), Withheld> {
+    pub(super) fn update(&mut self, place: &str) -> Result<(), Withheld> {
         let Some(stamp) = Stamp::at(place) else {
             self.mirror.set(place, None);
             self.update_copy(place);
@@ -415,8 +561,15 @@ impl List {
         }
         let allowed = match self.territory.is_images(place) && !self.may_be_in_image(place, stamp) {
             true => Err(Withheld::Unlisted),
-            false => self.privacy.check(project, place, stamp.mode).map_err(Withheld::Private),
+            false => self.privacy.check(place, stamp),
         };
+        if let Err(Withheld::Made) = allowed {
+            self.wanted.insert(place.into());
+            if matches!(self.mirror.get(place), Some(Node::Blank { stamp: shown, .. }) if *shown == stamp)
+            {
+                return allowed;
+            }
+        }
         let node = allowed.and_then(|()| match kind {
             FileType::Directory => Ok(Node::folder()),
             FileType::RegularFile if rustix::fs::access(place, Access::READ_OK).is_ok() => {
@@ -449,12 +602,12 @@ impl List {
                 || !is_broad(above) && !name.starts_with('.') && !is_another_build())
     }
 
-    fn search(&mut self, project: &Project, top: String, search: Search) {
+    fn search(&mut self, top: String, search: Search) {
         let mut unlisted = vec![top];
         while let Some(folder) = unlisted.pop() {
             if self.searched.get(&folder) >= Some(&search)
                 || self.territory.is_images(&folder)
-                || self.update(project, &folder).is_err()
+                || self.update(&folder).is_err()
             {
                 continue;
             }
@@ -470,11 +623,7 @@ impl List {
                 if kind.is_dir() {
                     unlisted.extend(self.is_entered(&place, search).then_some(place));
                 } else if search == Search::Everything || is_source(&name) {
-                    _ = if kind.is_symlink() {
-                        self.add(project, &place)
-                    } else {
-                        self.update(project, &place)
-                    };
+                    _ = if kind.is_symlink() { self.add(&place) } else { self.update(&place) };
                 } else if kind.is_symlink() && self.is_entered(&place, search) {
                     // Projects link their folders of headers into one. A link may also lead far away.
                     let target = self.resolver.route(&place).end;
@@ -484,7 +633,7 @@ impl List {
                         && paths::ancestors(&target)
                             .take_while(|it| *it != project_folder)
                             .all(|it| self.is_entered(it, search))
-                        && self.add(project, &place).is_ok()
+                        && self.add(&place).is_ok()
                     {
                         unlisted.push(target);
                     }

@@ -88,6 +88,12 @@ pub enum Node {
         stamp: Stamp,
         target: String,
     },
+    /// A made file, of which steps see the length, the mode and the time, but only zeros. That is enough for
+    /// a step that replaces it unread.
+    Blank {
+        stamp: Stamp,
+        stored: Stored,
+    },
     /// A file that this machine does not have.
     Text(Arc<str>),
     Folder(Arc<Folder>),
@@ -183,7 +189,7 @@ impl Mirror {
             Ok(root) => return Ok(root),
             // The farm may have lost something that it had, and the files are all still here.
             Err(_) => self.walk(|_, node| match node {
-                Node::File { stored, .. } => *stored.lock() = None,
+                Node::File { stored, .. } | Node::Blank { stored, .. } => *stored.lock() = None,
                 Node::Folder(folder) => *folder.stored.lock() = None,
                 Node::Symlink { .. } | Node::Text(_) => {}
             }),
@@ -217,7 +223,9 @@ impl Mirror {
         let (mut times, mut modes) = (Vec::new(), ModeTable::default());
         self.walk(|place, node| {
             let stamp = match node {
-                Node::File { stamp, .. } | Node::Symlink { stamp, .. } => Some(*stamp),
+                Node::File { stamp, .. }
+                | Node::Symlink { stamp, .. }
+                | Node::Blank { stamp, .. } => Some(*stamp),
                 Node::Folder(_) | Node::Text(_) => Stamp::at(place),
             };
             let Some(stamp) = stamp else { return };
@@ -258,10 +266,14 @@ impl Upload {
                     self.pieces.push(Piece::File { name, executable: false, bytes });
                     self.cells.push(Stored::default());
                 }
-                Node::File { stamp, stored } => {
+                Node::File { stamp, stored } | Node::Blank { stamp, stored } => {
                     let executable = stamp.mode & 0o100 != 0;
                     self.pieces.push(match stored.lock().clone() {
                         Some(object) => Piece::Stored { name, executable, object },
+                        None if matches!(node, Node::Blank { .. }) => {
+                            let bytes = Box::new(io::repeat(0).take(stamp.len_bytes as u64));
+                            Piece::File { name, executable, bytes }
+                        }
                         None => {
                             let bytes = Box::new(Source::Unopened(place, *stamp));
                             Piece::File { name, executable, bytes }
@@ -320,11 +332,11 @@ impl Upload {
 
 /// A file that is opened only when its turn comes.
 ///
-/// One that no longer has its stamp is sent empty, since it may have become private. No result that
+/// One that no longer has its stamp is cut short, since a step may have written it. No result that
 /// has seen it will be accepted, and the other steps need not suffer.
 enum Source {
     Unopened(String, Stamp),
-    Open(File),
+    Open(File, Stamp),
     Changed,
 }
 
@@ -335,7 +347,7 @@ impl Read for Source {
             let flags = OFlags::CLOEXEC | OFlags::NOFOLLOW | OFlags::NONBLOCK;
             *self = match rustix::fs::open(&**place, flags, Mode::empty()) {
                 Ok(file) if Stamp::of(&rustix::fs::fstat(&file)?) == *stamp => {
-                    Self::Open(file.into())
+                    Self::Open(file.into(), *stamp)
                 }
                 Err(error) if Stamp::at(place) == Some(*stamp) => {
                     return Err(io::Error::other(format!("{place}: {error}")));
@@ -343,10 +355,14 @@ impl Read for Source {
                 _ => Self::Changed,
             };
         }
-        match self {
-            Self::Open(file) => file.read(buffer),
-            _ => Ok(0),
+        let Self::Open(file, stamp) = self else { return Ok(0) };
+        let len_bytes = file.read(buffer)?;
+        // A write changes the stamp before it changes the bytes.
+        if Stamp::of(&rustix::fs::fstat(file)?) == *stamp {
+            return Ok(len_bytes);
         }
+        *self = Self::Changed;
+        Ok(0)
     }
 }
 

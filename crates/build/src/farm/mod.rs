@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `command` | Whether a step may go, and what its words name. |
 //! | `list`, `private` | Which files are sent, and which never are. |
+//! | `replay` | How the farm gets what a step has made here. |
 //! | `system`, `toolchain` | Which of this machine's tools, headers and libraries steps are likely to need. |
 //! | `remembered` | What the last build in this folder sent. |
 //! | `variables`, `image`, `mirror` | What steps see: variables, the system's files and the project's. |
@@ -32,6 +33,7 @@ mod overtaken;
 mod paths;
 mod private;
 mod remembered;
+mod replay;
 mod retry;
 mod session;
 mod sharing;
@@ -45,11 +47,11 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use ahash::{AHashMap, AHashSet};
 use futures::future::LocalBoxFuture;
+use globset::GlobSet;
 use kiln_client::Client;
-use kiln_command::Known;
 use kiln_driver::{LocalStep, MAX_COMMANDS, Plan, Verdict};
 use kiln_ninja::EdgeId;
-use kiln_types::{JobId, Outcome, TaskId};
+use kiln_types::{JobId, Object, Outcome, TaskId};
 use parking_lot::Mutex;
 use tokio::{
     sync::{
@@ -63,19 +65,19 @@ use tokio_util::sync::CancellationToken;
 
 use self::{
     accept::{Searched, View},
-    command::{Command, Kind, begins_with},
+    command::{Command, Kind},
     image::Territory,
     job::Keeper,
     list::List,
     memory::MemorySearch,
-    mirror::Node,
+    mirror::{Node, Stamp},
     paths::Resolver,
-    private::Witness,
+    replay::Replays,
     session::{Batch, Download, Event, Session},
     trip::{Phase, Setting, Trip},
     variables::Variables,
 };
-pub use self::{job::is_sought, sharing::PLACEHOLDER, shortage::Shortage};
+pub use self::{job::is_sought, private::Spans, sharing::PLACEHOLDER, shortage::Shortage};
 use crate::{
     Options, Strategy,
     error::{Error, Result},
@@ -85,6 +87,7 @@ use crate::{
 
 /// While other steps are out, a batch waits this long after the last one, so that batches stay few.
 const BATCH_PAUSE: Duration = Duration::from_millis(20);
+const REPLAY_URGENCY: Duration = Duration::from_secs(600);
 /// How long the end of a build waits for its job to end, unless somebody will look for that.
 const CLOSING_TIME: Duration = Duration::from_secs(3);
 
@@ -140,6 +143,8 @@ pub enum Answer {
         /// What it printed, if it failed.
         messages: Vec<u8>,
     },
+    /// The same, because that is quicker. It has not been sent.
+    Kept(String),
     /// The same, because the farm cannot be used for now.
     Unsent(String),
     /// Nothing here has changed, but to run the step now would undo what the user has done since it
@@ -175,6 +180,9 @@ pub struct Farm<'a> {
     options: Options,
     /// The steps that `--cache=shared` is about.
     declared: Patterns,
+    /// Those that `--local` names, and the files that `--upload` does.
+    kept: Patterns,
+    uploads: GlobSet,
     build_folder: String,
     territory: Territory,
     variables: Arc<Variables>,
@@ -184,7 +192,9 @@ pub struct Farm<'a> {
     placed: AHashMap<EdgeId, Command>,
     /// This is made when the first step is sent, so a build that stays here pays nothing for it.
     list: Option<List>,
-    witness: Witness,
+    /// Under `--image`, another for the replays that need this machine's tools, and their variables.
+    own_tools: Option<(List, Arc<Variables>)>,
+    spans: Spans,
     link: Link<'a>,
 
     /// The steps that have been sent, and not yet answered.
@@ -192,6 +202,9 @@ pub struct Farm<'a> {
     /// Those of them that are queued, and those that are held, in order.
     queued: Vec<EdgeId>,
     held: Vec<EdgeId>,
+    replays: Replays,
+    /// Those whose replays have just ended.
+    resumable: VecDeque<EdgeId>,
     /// When the last batch was added to the job. `None` while one is being uploaded.
     submitted: Option<Instant>,
     news: VecDeque<News>,
@@ -223,8 +236,9 @@ impl<'a> Farm<'a> {
     /// Checks the options. It neither connects nor reads a source.
     pub fn new(
         options: &Options,
-        declared: Patterns,
+        (declared, kept): (Patterns, Patterns),
         project: &Project,
+        spans: &Spans,
         connect: Connect<'a>,
     ) -> Result<Self> {
         let is_image_given = options.image.is_some();
@@ -241,7 +255,9 @@ impl<'a> Farm<'a> {
         let territory = Territory::new(is_image_given, &project.folder, &options.dirs);
         Ok(Self {
             build_folder: project.folder.clone(),
-            witness: Witness::new(&options, project, territory.clone()),
+            spans: spans.clone(),
+            kept,
+            uploads: private::uploads(&options, &project.folder)?,
             territory,
             variables: Variables::new(&options.variables, is_image_given, &project.folder)?.into(),
             options,
@@ -249,10 +265,13 @@ impl<'a> Farm<'a> {
             scripts: AHashMap::new(),
             placed: AHashMap::new(),
             list: None,
+            own_tools: None,
             link: Link::Closed(connect),
             trips: AHashMap::new(),
             queued: Vec::new(),
             held: Vec::new(),
+            replays: Replays::default(),
+            resumable: VecDeque::new(),
             submitted: Some(Instant::now()),
             news: VecDeque::new(),
             local_count: 0,
@@ -309,40 +328,64 @@ impl<'a> Farm<'a> {
         if self.territory.is_given && (is_searched || self.territory.is_images(program)) {
             return false;
         }
-        let path = variables::find_program(program, &variables::search_path());
         // A program that the build has yet to make is looked at again.
-        let Some(is_program) = path.and_then(|it| begins_with(&it, Known::PROGRAM_START)) else {
-            return false;
-        };
-        self.scripts.insert(program.into(), !is_program);
-        !is_program
+        let Some(is_script) = command::is_script(program) else { return false };
+        self.scripts.insert(program.into(), is_script);
+        is_script
     }
 
     /// Takes a step whose placement is [`Placement::Anywhere`], and returns at once. Steps that are
     /// sent close together become one batch.
     pub fn send(&mut self, project: &Project, ready: Ready) {
         let Ready { step, cost, cost_after, .. } = ready;
-        self.witness.note_work();
         if let Link::Down(reason) = &self.link {
             return self.hand_back(step.id, reason.clone());
+        } else if self.replays.is_out(step.id) {
+            // Another step has read its old output, and does not follow it.
+            let answer =
+                Answer::Discarded { reason: "it is being replayed".into(), messages: Vec::new() };
+            return self.news.push_back(News::Answer(step.id, answer));
         }
-        let (command, kind) = match self.add_to_list(project, &ready) {
-            Ok(added) => added,
-            Err(reason) => return self.discard(step.id, reason, Vec::new()),
-        };
+        match self.new_trip(project, step, &ready.deps, false) {
+            Ok(trip) => {
+                let trip = Trip { cost, cost_after, ..trip };
+                assert!(self.trips.insert(step.id, trip).is_none(), "a step is out only once");
+                self.depart(project, step, &ready.deps);
+            }
+            Err(reason) => self.discard(step.id, reason, Vec::new()),
+        }
+    }
+
+    /// Whether steps go to the farm even if that takes longer.
+    fn sends_all(&self) -> bool {
+        self.territory.is_given || self.options.strategy == Strategy::Remote
+    }
+
+    /// Also adds the step's files to the list.
+    fn new_trip(
+        &mut self,
+        project: &Project,
+        step: Step,
+        deps: &[&str],
+        is_replay: bool,
+    ) -> Result<Trip, String> {
+        let (command, kind) = self.add_to_list(project, step, deps, is_replay)?;
         // This spares most of the steps that would learn it from a try.
         self.needs_own_path |= self.trips.is_empty()
             && command
                 .program_paths()
                 .iter()
                 .any(|it| !it.contains('/') && !variables::is_found_as_usual(it));
-        let trip = Trip {
+        Ok(Trip {
             phase: Phase::Queued,
             kind,
-            shared: self.shared(project, step, &command).filter(|_| kind == Kind::Compile),
+            is_replay,
+            has_own_tools: false,
+            shared: self.shared(step, &command).filter(|_| kind == Kind::Compile),
             command,
-            cost,
-            cost_after,
+            cost: Duration::ZERO,
+            // Other steps wait for a replay.
+            cost_after: REPLAY_URGENCY,
             memory: MemorySearch::new(self.usual_memory_bytes),
             began_ns: mirror::now_ns(),
             local_count: self.local_count,
@@ -352,34 +395,38 @@ impl<'a> Farm<'a> {
             may_map: true,
             needs_times: false,
             reads_clock: false,
-        };
-        assert!(self.trips.insert(step.id, trip).is_none(), "a step is out only once");
-        self.queued.push(step.id);
+        })
     }
 
-    fn shared(&mut self, project: &Project, step: Step, command: &Command) -> Option<Command> {
+    fn shared(&mut self, step: Step, command: &Command) -> Option<Command> {
         let (top, _) = self.options.mapping.as_ref().filter(|it| it.1 == PLACEHOLDER)?;
         let list = self.list.as_mut()?;
-        let has_copy = |place: &str| list.add_copy(project, top, place);
+        let has_copy = |place: &str| list.add_copy(top, place);
         let line = sharing::line(command, (top, &self.build_folder), has_copy)?;
         Some(Command::of_line(line, step, &self.build_folder))
     }
 
-    fn add_to_list(&mut self, project: &Project, ready: &Ready) -> Result<(Command, Kind), String> {
-        let command = self.placed.remove(&ready.step.id);
-        let command = command.unwrap_or_else(|| Command::of(ready.step, &self.build_folder));
+    fn add_to_list(
+        &mut self,
+        project: &Project,
+        step: Step,
+        deps: &[&str],
+        is_replay: bool,
+    ) -> Result<(Command, Kind), String> {
+        let command = self.placed.remove(&step.id);
+        let command = command.unwrap_or_else(|| Command::of(step, &self.build_folder));
         let kind =
-            if self.obstacle(ready.step, &command).is_none() { Kind::Compile } else { Kind::Named };
+            if self.obstacle(step, &command).is_none() { Kind::Compile } else { Kind::Named };
         let list = self.list.get_or_insert_with(|| {
             List::new(
                 project,
                 &self.options,
                 &self.territory,
                 &self.variables,
-                self.witness.clone(),
+                (self.uploads.clone(), self.spans.clone()),
             )
         });
-        match list.add_step(project, ready.step, (&command, kind), &ready.deps) {
+        match list.add_step(project, step, (&command, kind, is_replay), deps) {
             Ok(()) => Ok((command, kind)),
             Err(why) => Err(format!("it needs what stays on this machine: {why}")),
         }
@@ -389,6 +436,7 @@ impl<'a> Farm<'a> {
     /// steps are out. A farm that is down or stalls gives [`Answer::Unsent`].
     pub async fn next(&mut self, project: &Project) -> News {
         loop {
+            self.attend_to_replays(project);
             if let Some(news) = self.news.pop_front() {
                 return news;
             }
@@ -436,7 +484,7 @@ impl<'a> Farm<'a> {
     fn hold_time(&self) -> Option<Instant> {
         match self.trips.get(self.held.first()?)?.phase {
             Phase::Held { until, .. } => Some(until),
-            Phase::Queued | Phase::Sent => unreachable!("only held steps are in that list"),
+            _ => unreachable!("only held steps are in that list"),
         }
     }
 
@@ -512,6 +560,9 @@ impl<'a> Farm<'a> {
         self.submitted = Some(Instant::now());
         self.queued.clear();
         self.held.clear();
+        self.resumable.clear();
+        self.replays.abandon();
+        self.trips.retain(|_, it| !it.is_replay);
         let mut out = Vec::from_iter(self.trips.keys().copied());
         out.sort_unstable();
         out.into_iter().for_each(|id| self.hand_back(id, reason.clone()));
@@ -519,14 +570,20 @@ impl<'a> Farm<'a> {
     }
 
     fn start_batch(&mut self, project: &Project) {
-        let (Link::Open(session), Some(list)) = (&self.link, &mut self.list) else {
-            unreachable!("steps are queued, and the link is open")
+        // The steps of a batch have one root file system.
+        let has_own_tools = self.trips[&self.queued[0]].has_own_tools;
+        let is_alike = |it: &mut EdgeId| self.trips[it].has_own_tools == has_own_tools;
+        let ids = Vec::from_iter(self.queued.extract_if(.., is_alike).take(MAX_COMMANDS));
+        let (list, variables) = match (&mut self.list, &mut self.own_tools) {
+            (_, Some((list, variables))) if has_own_tools => (list, &*variables),
+            (list, _) => (list.as_mut().expect("steps are queued"), &self.variables),
         };
-        list.absorb(project);
+        let Link::Open(session) = &self.link else { unreachable!("a batch waits for the link") };
+        list.absorb();
         let setting = Setting {
             build_folder: &self.build_folder,
             mirror: &list.mirror,
-            variables: &self.variables,
+            variables,
             mapping: self.options.mapping.as_ref(),
             needs_own_path: self.needs_own_path,
             may_reuse: !self.options.never_reuses,
@@ -534,7 +591,7 @@ impl<'a> Farm<'a> {
         };
         let (mut plan, mut steps) = (Plan::default(), Vec::new());
         let mut resolver = Resolver::new(&self.build_folder);
-        for id in self.queued.drain(..self.queued.len().min(MAX_COMMANDS)) {
+        for id in ids {
             let trip = self.trips.get_mut(&id).expect("a queued step is out");
             let step = project.step(id).expect("only steps are sent");
             let (command, terms) = trip.order(step, &setting, &mut resolver);
@@ -544,8 +601,8 @@ impl<'a> Farm<'a> {
         }
         let view = Arc::new(View {
             mirror: list.mirror.clone(),
-            territory: self.territory.clone(),
-            variables: self.variables.clone(),
+            territory: list.territory.clone(),
+            variables: variables.clone(),
             round: Default::default(),
             searched: self.searched.clone(),
         });
@@ -562,12 +619,27 @@ impl<'a> Farm<'a> {
         self.trips.get_mut(&id).expect("the step is out")
     }
 
+    fn list_for(&mut self, has_own_tools: bool) -> &mut List {
+        let own = self.own_tools.as_mut().filter(|_| has_own_tools).map(|it| &mut it.0);
+        own.or(self.list.as_mut()).expect("a step has been sent")
+    }
+
+    /// See [`List::written`].
+    fn written(&mut self, path: &str, from_farm: Option<(Stamp, Option<Object>)>) {
+        for list in self.list.iter_mut().chain(self.own_tools.as_mut().map(|it| &mut it.0)) {
+            list.written(path, from_farm.clone());
+        }
+    }
+
     fn queue(&mut self, id: EdgeId) {
         self.trip(id).phase = Phase::Queued;
         self.queued.push(id);
     }
 
     fn discard(&mut self, id: EdgeId, reason: String, messages: Vec<u8>) {
+        if self.trips.get(&id).is_some_and(|it| it.is_replay) {
+            return self.fail_replay(id, reason);
+        }
         self.trips.remove(&id);
         self.local_count += 1;
         self.news.push_back(News::Answer(id, Answer::Discarded { reason, messages }));
@@ -589,37 +661,27 @@ impl<'a> Farm<'a> {
     /// Renames a step's outputs, depfile and side files into place. The caller then goes on as after
     /// a step that ran here. After an error, which is a reason as for `Discarded`, it is to run here.
     pub fn install(&mut self, accepted: &mut Accepted) -> Result<(), String> {
-        let list = self.list.as_mut().expect("a step has been sent");
         if let Some(file) = accepted.download.files.iter().find(|it| it.is_overtaken()) {
             return Err(format!("{} was written here meanwhile", file.place));
         }
         for file in accepted.download.files.drain(..) {
             let place = file.place.clone();
             let stored = file.install().map_err(|error| format!("{place}: {error}"))?;
-            list.written(&place, stored);
+            self.written(&place, stored);
         }
         Ok(())
     }
 
-    /// To be called before a step's command starts on this machine, at `time_ns` by the build folder's clock.
-    pub fn starts_here(&mut self, project: &Project, step: Step, time_ns: i64) {
-        self.witness.step_starts(project, step, time_ns);
-    }
-
-    /// To be called once that command has ended, however it did.
-    pub fn stopped_here(&mut self, project: &Project, step: Step) {
-        self.witness.step_stopped(project, step);
-    }
-
     /// Notes that a step of any kind has succeeded here, and what its depfile named.
-    pub fn ran_here(&mut self, project: &Project, step: Step, deps: &[&str]) {
+    pub fn ran_here(&mut self, step: Step, deps: &[&str]) {
         self.local_count += 1;
+        step.outputs().for_each(|it| self.written(it, None));
         // A list that is made later reads all this from the disk.
         let Some(list) = &mut self.list else { return };
-        list.privacy.ran(project, step, deps);
-        step.outputs().for_each(|it| list.written(it, None));
+        list.ran_here(step, deps);
+        self.replays.forget(step.id);
         if self.scouts.values().any(|it| *it == Some(step.id)) {
-            list.learn(project, deps);
+            list.learn(deps);
             self.release(Some(step.id));
         }
     }
@@ -636,13 +698,20 @@ impl<'a> Farm<'a> {
         self.queued.clear();
         self.held.clear();
         self.trips.clear();
+        self.resumable.clear();
+        self.replays.abandon();
         let is_sought = job::is_sought(&self.options.job);
         let mut news = Vec::new();
         while is_sought && matches!(self.link, Link::Closed(_) | Link::Opening) {
             news.push(self.next(project).await);
         }
         self.verdict.send_replace(Some(verdict));
-        self.list.take().into_iter().for_each(List::remember);
+        self.own_tools
+            .take()
+            .map(|it| it.0)
+            .into_iter()
+            .chain(self.list.take())
+            .for_each(List::remember);
         // The job of a farm that is down ends by itself.
         let patience = match self.link {
             Link::Down(_) => CLOSING_TIME / 10,
@@ -662,13 +731,18 @@ impl<'a> Farm<'a> {
 
     /// The absolute paths of the user's files that would be sent for these steps, in order. It does not connect.
     pub fn would_send(&mut self, project: &Project, steps: &[Ready]) -> Vec<String> {
-        for ready in steps {
-            _ = self.add_to_list(project, ready);
+        let mut makers = Vec::new();
+        for Ready { step, deps, .. } in steps {
+            if self.add_to_list(project, *step, deps, false).is_ok() {
+                self.list.iter_mut().for_each(|it| it.is_forecast = true);
+                makers.extend(self.makers_of_inputs(project, *step, deps));
+            }
         }
+        self.list_replays(project, makers);
         let mut places = Vec::new();
         if let Some(list) = &self.list {
             list.mirror.walk(|place, node| {
-                let is_own = !matches!(node, Node::Folder(_) | Node::Text(_))
+                let is_own = !matches!(node, Node::Folder(_) | Node::Text(_) | Node::Blank { .. })
                     && !self.territory.is_images(place);
                 places.extend(is_own.then(|| place.to_owned()));
             });

@@ -39,6 +39,8 @@ use super::{
 
 /// Each file is open until it is put in place. A step that writes more runs here.
 pub const MAX_FILES: usize = 128;
+/// A replay's files are only compared.
+const MAX_REPLAYED_FILES: usize = 1 << 14;
 const TOO_MANY: &str = "it changed too many files";
 const MAX_PATH_BYTES: usize = 4095;
 
@@ -115,9 +117,13 @@ async fn flatten(
 ) -> Result<(Vec<(String, Change)>, Option<String>), Error> {
     let (mut unlisted, mut changes) = (vec![("/".to_owned(), root.clone())], Vec::new());
     while let Some((folder, tree)) = unlisted.pop() {
-        if changes.len() > MAX_FILES || folder.len() > MAX_PATH_BYTES {
+        let max_count = if terms.is_replay { MAX_REPLAYED_FILES } else { MAX_FILES };
+        if changes.len() > max_count || folder.len() > MAX_PATH_BYTES {
             return Ok((changes, Some(TOO_MANY.into())));
-        } else if terms.kind == Kind::Named && !client.files().hard_links(&tree).await?.is_empty() {
+        } else if terms.kind == Kind::Named
+            && !terms.is_replay
+            && !client.files().hard_links(&tree).await?.is_empty()
+        {
             return Ok((changes, Some("it made a hard link".into())));
         }
         let entries = list(client, &tree).await?;
@@ -298,8 +304,13 @@ impl Staged {
         self.found.is_some_and(|it| it != Stamp::at(&self.place))
     }
 
-    /// Replaces what is at its place, in one step. Returns the new file's stamp and its stored bytes.
-    pub fn install(self) -> io::Result<Option<(Stamp, Object)>> {
+    pub fn set_modified(&self, time: SystemTime) -> io::Result<()> {
+        let Content::File { file, .. } = &self.content else { return Ok(()) };
+        file.set_modified(time)
+    }
+
+    /// Replaces what is at its place, in one step. Returns the new file's stamp, and its stored bytes.
+    pub fn install(self) -> io::Result<Option<(Stamp, Option<Object>)>> {
         let put = |make: &dyn Fn(&Path) -> io::Result<()>| match make(self.place.as_ref()) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
                 let named = temporary().make_in(paths::parent(&self.place), make)?;
@@ -320,7 +331,7 @@ impl Staged {
                     })?,
                 }
                 let stamp = Stamp::of(&rustix::fs::fstat(file)?);
-                Ok(object.clone().map(|it| (stamp, it)))
+                Ok(Some((stamp, object.clone())))
             }
         }
     }

@@ -28,7 +28,7 @@ pub fn clashes(terms: &Terms, effects: &Effects, mirror: &Mirror) -> Vec<Clash> 
     let written = effects.changes.iter().filter(|it| !matches!(it.1, Change::Removed));
     for place in written.map(|it| &it.0).filter(is_users) {
         let now = Stamp::at(place);
-        if matches!(mirror.get(place), Some(Node::File { stamp, .. }) if now != Some(*stamp))
+        if matches!(mirror.get(place), Some(Node::File { stamp, .. } | Node::Blank { stamp, .. }) if now != Some(*stamp))
             && now.is_none_or(|it| it.changed_ns >= terms.began_ns)
         {
             clashes.push(Clash { place: place.clone(), is_edit: now.is_some() });

@@ -3,7 +3,12 @@
 //! It spares a build from finding this machine's tools again, and from reading files that have not changed.
 //! An entry counts only while its file has the same [`Stamp`], so to lose all this costs only time.
 
-use std::{fs, path::PathBuf, time::Duration};
+use std::{
+    fs,
+    io::Write,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use ahash::AHashMap;
 use kiln_types::Object;
@@ -56,19 +61,69 @@ impl Remembered {
     ) -> Option<()> {
         let this = Self { boot_id: boot_id()?, tools, answers, files: files.into_iter().collect() };
         let (path, body) = (path(build_folder)?, postcard::to_stdvec(&this).ok()?);
-        let folder = path.parent()?;
-        fs::create_dir_all(folder).ok()?;
-        let file = tempfile::NamedTempFile::new_in(folder).ok()?;
-        fs::write(&file, [blake3::hash(&body).as_bytes(), &body[..]].concat()).ok()?;
-        file.persist(&path).ok()?;
-        for entry in fs::read_dir(folder).ok()?.flatten() {
-            let age = entry.metadata().and_then(|it| it.modified()).map(|it| it.elapsed());
-            if matches!(age, Ok(Ok(age)) if age > KEEP_FILE) {
-                _ = fs::remove_file(entry.path());
-            }
-        }
-        Some(())
+        write(&path, &[blake3::hash(&body).as_bytes(), &body[..]].concat())
     }
+}
+
+/// The made files whose bytes the farm has made too, by their places. Each is written down at once, so a
+/// build that is killed loses none. A damaged entry has no file's stamp.
+pub struct Proven {
+    stamps: AHashMap<String, Stamp>,
+    file: Option<fs::File>,
+}
+
+impl Proven {
+    pub fn load(build_folder: &str) -> Self {
+        let path = path(build_folder).map(|it| it.with_extension("proven"));
+        let bytes = path.as_ref().and_then(|it| fs::read(it).ok()).unwrap_or_default();
+        let (mut stamps, mut rest, mut count) = (AHashMap::new(), &bytes[..], 0);
+        while let Ok(((place, stamp), later)) = postcard::take_from_bytes::<(String, Stamp)>(rest) {
+            stamps.insert(place, stamp);
+            (rest, count) = (later, count + 1);
+        }
+        let open = |path: PathBuf| {
+            if !path.exists() || !rest.is_empty() || count > 2 * stamps.len() {
+                let entries = stamps.iter().filter_map(|it| postcard::to_stdvec(&it).ok());
+                write(&path, &Vec::from_iter(entries.flatten()))?;
+            }
+            fs::File::options().append(true).open(path).ok()
+        };
+        Self { file: path.and_then(open), stamps }
+    }
+
+    pub fn has(&self, place: &str, stamp: Stamp) -> bool {
+        self.stamps.get(place) == Some(&stamp)
+    }
+
+    /// If it cannot be written down, the next build has the farm make the file again.
+    pub fn add(&mut self, place: &str, stamp: Stamp) {
+        self.stamps.insert(place.into(), stamp);
+        if let (Some(file), Ok(entry)) = (&mut self.file, postcard::to_stdvec(&(place, stamp))) {
+            _ = file.write_all(&entry);
+        }
+    }
+
+    /// Takes over all that `other` has.
+    pub fn inherit(&mut self, other: &Self) {
+        self.stamps.clone_from(&other.stamps);
+        self.file = None;
+    }
+}
+
+/// Replaces a file, and deletes those beside it that are long unused.
+fn write(path: &Path, bytes: &[u8]) -> Option<()> {
+    let folder = path.parent()?;
+    fs::create_dir_all(folder).ok()?;
+    let file = tempfile::NamedTempFile::new_in(folder).ok()?;
+    fs::write(&file, bytes).ok()?;
+    file.persist(path).ok()?;
+    for entry in fs::read_dir(folder).ok()?.flatten() {
+        let age = entry.metadata().and_then(|it| it.modified()).map(|it| it.elapsed());
+        if matches!(age, Ok(Ok(age)) if age > KEEP_FILE) {
+            _ = fs::remove_file(entry.path());
+        }
+    }
+    Some(())
 }
 
 /// A damaged entry could give a file another's bytes.

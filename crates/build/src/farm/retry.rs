@@ -13,7 +13,6 @@ use super::{
     command::Kind,
     list::Withheld,
     mirror::Stamp,
-    private,
     session::{Download, Outcome},
     trip::Phase,
 };
@@ -24,13 +23,21 @@ const MAX_FAILED_TRIES: u32 = 5;
 /// Under `--image` a compile has nowhere else to run. Without, what a try shows of this machine's tools
 /// serves all later steps and builds.
 const MAX_IMAGE_TRIES: u32 = 50;
+/// A script finds its interpreter's modules a few at a time.
+const MAX_REPLAY_TRIES: u32 = 20;
 /// How long a step waits for another's depfile.
 const MAX_HOLD: Duration = Duration::from_secs(60);
 
 /// What is to become of a step whose result was not used.
 enum Next {
     Retry,
-    Hold { place: String, scout: EdgeId, reason: String },
+    Hold {
+        place: String,
+        scout: EdgeId,
+        reason: String,
+    },
+    /// It has missed these made files.
+    Await(Vec<String>),
     Discard(String),
 }
 
@@ -39,6 +46,14 @@ impl Farm<'_> {
         // It has been answered already if the farm has failed meanwhile.
         let (Some(trip), Some(step)) = (self.trips.get_mut(&id), project.step(id)) else { return };
         let (next, messages) = match outcome {
+            Outcome::Accepted(download) if trip.is_replay => return self.adopt(id, download),
+            Outcome::Replayed(proofs, failure) => {
+                proofs
+                    .into_iter()
+                    .for_each(|it| self.written(&it.place, Some((it.stamp, it.object))));
+                let Some((reason, differences)) = failure else { return self.end_replay(id, None) };
+                (self.mend_replay(step, reason, differences), Vec::new())
+            }
             Outcome::Accepted(download) => return self.accept(project, step, download),
             Outcome::Dropped => (Next::Retry, Vec::new()),
             Outcome::OutOfMemory if trip.memory.exceeded() => (Next::Retry, Vec::new()),
@@ -61,7 +76,8 @@ impl Farm<'_> {
                 let is_alone = trip.local_count == self.local_count;
                 let privacy = &self.list.as_ref().expect("a step has been sent").privacy;
                 // What another step has done is no work of the user's.
-                let mut clashes = clashes.iter().filter(|it| is_alone || !it.is_edit);
+                let mut clashes =
+                    clashes.iter().filter(|it| !trip.is_replay && (is_alone || !it.is_edit));
                 if let Some(clash) = clashes.find(|it| privacy.producer(&it.place).is_none()) {
                     self.trips.remove(&id);
                     let reason = format!(
@@ -96,6 +112,11 @@ impl Farm<'_> {
                 self.trip(id).phase = Phase::Held { place, scout, until, reason };
                 self.held.push(id);
             }
+            Next::Await(places) => {
+                if let Err(reason) = self.await_missed(project, step, &places) {
+                    self.discard(id, reason, messages);
+                }
+            }
             Next::Discard(reason) => self.discard(id, reason, messages),
         }
     }
@@ -104,7 +125,8 @@ impl Farm<'_> {
         let trip = self.trips.remove(&step.id).expect("the step is out");
         let duration = download.duration.or(trip.ran_for);
         let list = self.list.as_mut().expect("a step has been sent");
-        list.privacy.ran_there(step);
+        list.privacy.note_outputs(step);
+        self.replays.forget(step.id);
         let followed = LazyCell::new(|| project.with_ancestors(step.id));
         let own_inputs = ahash::AHashSet::<_>::from_iter(project.before(step.id));
         for place in &download.read {
@@ -128,6 +150,23 @@ impl Farm<'_> {
         self.news.push_back(News::Answer(step.id, Answer::Accepted(accepted)));
     }
 
+    /// A replay's bytes decide, so it goes again if it can be given anything that it lacked.
+    fn mend_replay(&mut self, step: Step, reason: String, all: Vec<Difference>) -> Next {
+        let is_wanted = self.territory.is_given;
+        let list = self.list_for(self.trips[&step.id].has_own_tools);
+        list.absorb();
+        let (is_mended, made) = list.mend_replay(all, is_wanted);
+        let trip = self.trip(step.id);
+        trip.failed_tries += 1;
+        // The file here may be from a run at its real path.
+        let was_mapped = std::mem::take(&mut trip.may_map) && trip.kind == Kind::Compile;
+        match trip.failed_tries < MAX_REPLAY_TRIES {
+            true if is_mended || was_mapped && self.options.mapping.is_some() => Next::Retry,
+            true if !made.is_empty() => Next::Await(made),
+            _ => Next::Discard(reason),
+        }
+    }
+
     /// Removes the cause of an objection, if that can be done.
     fn answer(&mut self, project: &Project, step: Step, objection: Objection) -> Next {
         match objection {
@@ -148,37 +187,42 @@ impl Farm<'_> {
 
     fn mend(&mut self, project: &Project, step: Step, differences: Vec<Difference>) -> Next {
         let list = self.list.as_mut().expect("a step has been sent");
-        list.absorb(project);
+        list.absorb();
         let followed = LazyCell::new(|| project.with_ancestors(step.id));
         // Under `--image` a compile never runs here, so what it asks for stands for its depfile.
         let is_as_a_depfile = self.territory.is_given && self.trips[&step.id].kind == Kind::Compile;
-        let (mut private, mut unlisted) = (None, None);
+        let is_named = self.trips[&step.id].kind == Kind::Named;
+        let (mut private, mut unlisted, mut made) = (None, None, Vec::new());
         let is_tools = |it: &Difference| self.territory.is_images(&it.place);
         let (tools, differences): (Vec<_>, Vec<_>) = differences.into_iter().partition(is_tools);
-        if let Err(place) = list.mend_tools(project, &tools) {
+        if let Err(place) = list.mend_tools(&tools) {
             return Next::Discard(format!("it looked for {place}, which is not sent"));
         }
         for Difference { place, is_only_listed } in differences {
             let is_followed = |maker| maker != step.id && followed.contains(&maker);
-            match list.mend(project, &place, is_as_a_depfile && !is_only_listed, is_followed) {
+            match list.mend(&place, is_as_a_depfile && !is_only_listed, is_followed) {
                 Ok(()) => {}
-                Err(Withheld::Private(why)) => {
-                    if !is_only_listed && private::spreads(&place) {
-                        list.privacy.sought(step, why.clone());
-                    }
-                    private = Some(why);
-                }
+                Err(Withheld::Private(why)) => private = Some(why),
+                // A step often looks at a file only to replace it.
+                Err(Withheld::Made)
+                    if is_named
+                        && !list.privacy.producer(&place).is_some_and(is_followed)
+                        && list.add_blank(&place) => {}
+                Err(Withheld::Made) => made.push(place),
                 Err(Withheld::Unlisted) => unlisted = Some(place),
             }
         }
         if let Some(why) = private {
             return Next::Discard(format!("it needs what stays on this machine: {why}"));
         }
-        let Some(place) = unlisted else { return Next::Retry };
+        let Some(place) = unlisted else {
+            return if made.is_empty() { Next::Retry } else { Next::Await(made) };
+        };
         let reason = format!("it looked for {place}, which is not sent; `--dir {place}` sends it");
         let is_file =
             Stamp::at(&place).is_some_and(|it| FileType::from_raw_mode(it.mode).is_file());
         let may_be_learnt = is_file
+            && !self.trips[&step.id].is_replay
             && step.command.depfile.is_some()
             && !self.territory.is_given
             && self.trips[&step.id].kind == Kind::Compile;

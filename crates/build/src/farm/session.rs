@@ -16,9 +16,11 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    accept::{Objection, Terms, View},
+    accept::{Difference, Objection, Terms, View},
+    command::Kind,
     outputs::{self, Effects, MAX_FILES, Staged},
     overtaken::{Clash, clashes},
+    replay::{self, Proof},
     shortage::Shortage,
 };
 
@@ -58,6 +60,9 @@ pub enum Outcome {
         duration: Option<Duration>,
         clashes: Vec<Clash>,
     },
+    /// It was a replay, which made the same bytes as these files have. If that is not all of its files, the
+    /// reason comes with what the replay saw otherwise than it is here.
+    Replayed(Vec<Proof>, Option<(String, Vec<Difference>)>),
     OutOfMemory,
     /// No node has the memory that it asked for.
     Refused,
@@ -195,7 +200,9 @@ impl Session {
                 false => Ok(None),
             }
         };
-        let root = view.mirror.store(&self.client, self.image.as_ref());
+        let root = view
+            .mirror
+            .store(&self.client, self.image.as_ref().filter(|_| view.territory.is_given));
         let stored = tokio::try_join!(root, tables, kiln_driver::store_plan(&self.client, plan));
         let (root, tables, plan) = stored.map_err(|error| format!("the upload failed: {error}"))?;
         self.job.start(plan, Inputs { root, tables }).await.map_err(|it| it.to_string())
@@ -226,6 +233,23 @@ impl Session {
         let _turn = self.results.acquire().await;
         let effects = Effects::fetch(&self.client, output, &terms).await;
         let effects = effects.map_err(|error| format!("its result could not be read: {error}"))?;
+        let mut replayed = None;
+        if terms.is_replay {
+            let (proofs, differing) = replay::compare(&self.client, &terms, &effects).await;
+            let reason = match differing {
+                _ if effects.code != 0 => format!("it exited with {} there", effects.code),
+                Some(place) => format!("{place} came out otherwise there"),
+                None => return Ok(Outcome::Replayed(proofs, None)),
+            };
+            if terms.kind == Kind::Named {
+                let differences = spawn_blocking(move || view.differences(&terms, &effects)).await;
+                return Ok(Outcome::Replayed(
+                    proofs,
+                    Some((reason, differences.map_err(|it| it.to_string())?)),
+                ));
+            }
+            replayed = Some(Outcome::Replayed(proofs, Some((reason, Vec::new()))));
+        }
         let judging = terms.clone();
         let judge = move || {
             let round = view.round(&judging)?;
@@ -242,6 +266,9 @@ impl Session {
                 return Ok(Outcome::Rejected { objection, messages, duration, clashes });
             }
         };
+        if let Some(outcome) = replayed.filter(|_| !replay::is_adopted(&terms.outputs[0])) {
+            return Ok(outcome);
+        }
         let room = self.open_files.clone().acquire_many_owned(effects.changes.len() as u32).await;
         let _room = room.expect("the semaphore is never closed");
         let files = outputs::download(&self.client, &terms, &effects, judged).await?;

@@ -6,6 +6,9 @@
 //!   folder, so it is the same in every checkout.
 //! - Debug information, where the real path is written over the placeholder once the object is downloaded.
 //!
+//! Clang also puts it in the names of types that have none, such as a lambda's. No flag maps those, and a length or
+//! a hash of one leaves no trace. So clang's compiles are shared only if they name the checkout by relative paths.
+//!
 //! A macro whose value has the path is given another, whose use shows. Most sources never use it, and the rest run
 //! at the real path. An object that has the placeholder anywhere else is not used. Links run at their real paths, so
 //! run paths are true.
@@ -26,7 +29,6 @@ use super::{
     paths::{self, has, is_within},
     toolchain::is_driver,
 };
-use crate::project::Project;
 
 /// Where compiles see the checkout. A real path must be no longer.
 pub const PLACEHOLDER: &str = "/kiln-checkout-0________________________________________________\
@@ -51,6 +53,17 @@ pub fn aliases(there: &str) -> impl Iterator<Item = &str> {
 /// Whether a compile looked at `path` for a precompiled header, of which a copy has none on purpose.
 pub fn is_hidden_header(path: &str) -> bool {
     is_within(path, COPIES) && has("gch pch", paths::ending(path))
+}
+
+/// Whether `path` is one that only clang looks for: its own folder, such as `lib/clang/14`.
+pub fn is_clangs(path: &str) -> bool {
+    let (folder, version) = paths::split(path);
+    folder.ends_with("/clang") && version.starts_with(|it: char| it.is_ascii_digit())
+}
+
+/// Whether a compile's sources or headers may have the placeholder in their paths.
+pub fn has_paths(command: &Command, top: &str) -> bool {
+    command.words().any(|it| it.contains(top) && !it.starts_with("-D") || it.contains(COPIES))
 }
 
 /// What a compile runs to be shared, with the paths of this machine but for those of copies.
@@ -101,8 +114,11 @@ pub fn line(
         }
         has_macro_map |= is_whole && matches!(flag, "-ffile" | "-fmacro");
     }
-    let names_sources = words.iter().any(|it| it.contains(top) && !it.starts_with("-D"));
-    if (names_sources || line.contains(COPIES)) && !has_macro_map {
+    let names_sources = has_paths(command, top) || line.contains(COPIES);
+    // Under any other name, clang shows itself by what it looks for.
+    if names_sources && paths::split(words[0]).1.contains("clang") {
+        return None;
+    } else if names_sources && !has_macro_map {
         let depth = build_folder[top.len()..].matches('/').count();
         let way_up = if depth == 0 { ".".into() } else { vec![".."; depth].join("/") };
         line.extend(aliases(PLACEHOLDER).map(|it| format!(" -fmacro-prefix-map={it}={way_up}")));
@@ -120,9 +136,9 @@ fn prefix_map(word: &str) -> Option<(&str, &str)> {
 impl List {
     /// Keeps a copy of the file at `place`, if that includes others by their real paths, as CMake's unity
     /// sources and precompiled headers do. Returns whether there is one.
-    pub fn add_copy(&mut self, project: &Project, top: &str, place: &str) -> bool {
+    pub fn add_copy(&mut self, top: &str, place: &str) -> bool {
         let copy = [COPIES, &place[top.len()..]].concat();
-        if copy.contains("/.") || self.update(project, place).is_err() {
+        if copy.contains("/.") || self.update(place).is_err() {
             return false;
         } else if self.copied.insert(place.into(), (top.into(), copy.clone())).is_none() {
             self.update_copy(place);

@@ -15,7 +15,6 @@ use super::{
     paths::{self, names_in},
     remembered::{Remembered, SentFile},
 };
-use crate::project::Project;
 
 /// A step that misses one of a package's files will want others. So a folder of this size goes whole.
 const SMALL_FOLDER_BYTES: u64 = 16 << 20;
@@ -25,19 +24,19 @@ const MAX_LISTED_BYTES: i64 = 64 << 20;
 
 impl List {
     /// Adds all that the toolchain predicts from the files that are new on the list.
-    pub(super) fn add_predicted(&mut self, project: &Project) {
+    pub(super) fn add_predicted(&mut self) {
         while let Some(toolchain) = &mut self.toolchain {
             self.unread.drain(..).for_each(|it| toolchain.add_file(&it));
             let paths = toolchain.take_paths();
             if paths.is_empty() {
                 return;
             }
-            paths.iter().for_each(|it| self.add_tool(project, it));
+            paths.iter().for_each(|it| self.add_tool(it));
         }
     }
 
     /// Adds as much of the way to `path` as exists, since a step must find that much.
-    fn add_tool(&mut self, project: &Project, path: &str) {
+    fn add_tool(&mut self, path: &str) {
         if !self.territory.is_images(path) || !self.predicted.insert(path.into()) {
             return;
         }
@@ -46,40 +45,42 @@ impl List {
             let is_there = |it: &&str| self.mirror.get(it).is_some() || Stamp::at(it).is_some();
             let found = paths::ancestors(place).find(is_there).unwrap_or("/");
             if self.mirror.get(found).is_none() && self.territory.is_images(found) {
-                _ = self.update(project, found);
+                _ = self.update(found);
             }
         }
     }
 
     /// Brings up to date the system's places that a step has missed, or found changed. It fails with one
     /// that is not sent.
-    pub fn mend_tools(&mut self, project: &Project, all: &[Difference]) -> Result<(), String> {
+    pub fn mend_tools(&mut self, all: &[Difference]) -> Result<(), String> {
         let listed = all.iter().filter(|it| it.is_only_listed);
         let sizes = listed.clone().filter_map(|it| Stamp::at(&it.place)).map(|it| it.len_bytes);
         if sizes.sum::<i64>() > MAX_LISTED_BYTES {
             let first = listed.map(|it| paths::parent(&it.place)).next();
             return Err(format!("all of {}", first.unwrap_or_default()));
         }
+        let mut outcome = Ok(());
         for Difference { place, is_only_listed } in all {
             let is_new = self.mirror.get(place).is_none();
             // A symlink or a folder on the way may be what has changed.
             self.resolver.forget();
-            self.update(project, place).map_err(|_| place.clone())?;
-            _ = self.add(project, place);
+            if self.update(place).is_err() {
+                outcome = outcome.and(Err(place.clone()));
+                continue;
+            }
+            _ = self.add(place);
             match self.mirror.get(place) {
-                Some(Node::Folder(_)) if is_new && !is_only_listed => {
-                    self.add_small(project, place)
-                }
-                Some(_) if is_new => self.add_small(project, paths::parent(place)),
+                Some(Node::Folder(_)) if is_new && !is_only_listed => self.add_small(place),
+                Some(_) if is_new => self.add_small(paths::parent(place)),
                 _ => {}
             }
         }
-        self.add_predicted(project);
-        Ok(())
+        self.add_predicted();
+        outcome
     }
 
     /// Adds all that is below `folder` if that is little, and otherwise the names of its folders.
-    fn add_small(&mut self, project: &Project, folder: &str) {
+    fn add_small(&mut self, folder: &str) {
         if !self.predicted.insert(format!("{folder}/*")) {
             return;
         }
@@ -99,7 +100,7 @@ impl List {
         }
         // What these name in turn is left until a step asks for it.
         let unread = std::mem::take(&mut self.unread);
-        places.iter().for_each(|it| _ = self.update(project, it));
+        places.iter().for_each(|it| _ = self.update(it));
         self.unread = unread;
     }
 

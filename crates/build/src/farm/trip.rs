@@ -11,13 +11,17 @@ use super::{
     memory::MemorySearch,
     mirror::{Mirror, Node},
     paths::{self, Resolver, is_within},
-    sharing::{PLACEHOLDER, TRIPWIRE},
-    variables::Variables,
+    sharing::{self, PLACEHOLDER, TRIPWIRE},
+    variables::{self, Variables},
 };
 use crate::{project::Step, run::patterns::Patterns};
 
 /// The longest name that a task may have.
 const MAX_NAME_BYTES: usize = 128;
+/// A script may wait for something that only this machine has. So its replay gets this long, and this many
+/// times what the script takes here.
+const PATIENCE: Duration = Duration::from_secs(60);
+const SLOWDOWN: u32 = 10;
 /// The sandbox keeps what is in these only if they are mounted.
 const SCRATCH: [&str; 2] = ["/tmp", "/dev/shm"];
 
@@ -25,6 +29,10 @@ pub enum Phase {
     /// It goes in the next batch.
     Queued,
     Sent,
+    /// It needs files that this many replays have yet to make.
+    Awaiting {
+        replay_count: usize,
+    },
     /// It missed `place`, as did `scout`, which now runs here. If that step's depfile names the place,
     /// this one goes again. Otherwise it runs here too, for `reason`.
     Held {
@@ -38,6 +46,10 @@ pub enum Phase {
 pub struct Trip {
     pub phase: Phase,
     pub kind: Kind,
+    /// Whether the step has run here already. See [`super::replay`].
+    pub is_replay: bool,
+    /// Whether it is a replay that has this machine's tools in place of `--image`.
+    pub has_own_tools: bool,
     pub command: Command,
     /// What it runs instead under `--share`, if it can be shared.
     pub shared: Option<Command>,
@@ -107,19 +119,23 @@ impl Trip {
         let mounts = tops.chain(SCRATCH.into_iter().filter(is_sent).map(String::from));
         let mapped = mapping.map(|(here, there)| (there.clone(), here.clone()));
         let is_shared = *kind == Kind::Named && setting.declared.name(step);
+        // A replay's files are compared, so an old result cannot mislead.
         let is_repeatable = is_shared
+            || self.is_scripts_replay()
             || command.known.as_ref().is_some_and(|it| it.is_repeatable())
                 && (*kind == Kind::Compile || command.is_plain());
         env.retain(|(name, _)| !(is_shared && setting.variables.is_personal(name)));
         if *kind == Kind::Named && !is_repeatable {
-            env.extend(setting.variables.of_this_user());
+            env.push(variables::identity());
         }
         // GCC adds to the files that these name.
         let appends = ["DEPENDENCIES_OUTPUT", "SUNPRO_DEPENDENCIES", "-fopt-info"]
             .iter()
             .any(|&name| command.line.contains(name) || env.iter().any(|it| it.0 == name));
         let order = kiln_driver::Command {
-            name: task_name(&outward(step.name)),
+            name: task_name(
+                &(outward(step.name) + if self.is_scripts_replay() { " (replay)" } else { "" }),
+            ),
             line: outward(&command.line),
             cwd: outward(setting.build_folder),
             env,
@@ -130,6 +146,9 @@ impl Trip {
             may_reuse: setting.may_reuse && is_repeatable && !reads_clock,
             is_shared,
             memory_bytes: self.memory.bytes,
+            time_limit_ms: self
+                .is_scripts_replay()
+                .then(|| (PATIENCE + self.cost * SLOWDOWN).as_millis() as u64),
             cost_ms: self.cost.as_millis() as u64,
             cost_after_ms: self.cost_after.as_millis() as u64,
         };
@@ -153,8 +172,16 @@ impl Trip {
                 .collect(),
             updates_outputs: appends || command.updates_archive(),
             sources_read_variables: command.sources_read_variables(),
+            shares_paths: mapping.is_some_and(|(top, there)| {
+                there == PLACEHOLDER && sharing::has_paths(command, top)
+            }),
+            is_replay: self.is_replay,
         };
         (order, terms)
+    }
+
+    pub fn is_scripts_replay(&self) -> bool {
+        self.is_replay && self.kind == Kind::Named
     }
 
     /// Whether it may have had a macro whose use looks like one of the date.
@@ -163,7 +190,7 @@ impl Trip {
     }
 
     fn sees_metadata(&self, command: &Command) -> bool {
-        self.kind == Kind::Named
+        self.kind == Kind::Named && !self.is_replay
             || self.reads_clock
             || self.needs_times
             || command.has_dated_header()

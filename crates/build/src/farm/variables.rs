@@ -1,14 +1,15 @@
 //! The environment of steps on the farm.
 //!
-//! Variables often hold secrets, so only those on a list are sent. The sandbox cannot see a program read
-//! one. But a compiler reads only known ones. Any other step runs here if it has read the name of a
-//! variable that it lacked, if one of its scripts has a way to reach variables without naming them, or if
-//! it passes on the stand-in that it was given for such a variable's value.
+//! Variables often hold secrets, so a step gets only those on a list, and what `--env` names. It gets their
+//! real values, and all others are unset. A compiler reads no other, and to name a step with `--remote`
+//! declares that it needs no other. The sandbox cannot see a program read a variable. But a named step that
+//! plainly breaks that word runs here: one that has read the name of a variable that it lacked, or one of
+//! whose scripts has a way to reach variables without naming them.
 
 use std::{collections::BTreeMap, env, fs, os::unix::fs::MetadataExt, sync::LazyLock};
 
 use aho_corasick::AhoCorasick;
-use kiln_command::{Identity, MAX_SOCKETS, OWN_SCRATCH};
+use kiln_command::{Identity, LIST_UNREAD, MAX_SOCKETS, OWN_SCRATCH};
 use kiln_format::times::LIST_TIMES;
 use regex_automata::meta::Regex;
 
@@ -44,8 +45,6 @@ const ALWAYS_SET: &str = "CCACHE_DISABLE OLDPWD PATH PWD PYTHONDONTWRITEBYTECODE
 /// These would lead the image's programs to this machine's libraries.
 const NOT_FOR_AN_IMAGE: &str = "LD_AUDIT LD_LIBRARY_PATH LD_PRELOAD PYTHONHOME";
 
-/// What a named step finds in place of the value of a variable that is not sent.
-pub const STAND_IN: &str = "/.kiln-withheld";
 /// An empty folder at the front of a compile's `PATH`. What is looked for there is a program's name.
 pub const SEARCH_MARKER: &str = "/.kiln-path";
 /// A compile's time zone, which no image has. Only one that formats a date looks for it.
@@ -144,7 +143,7 @@ impl Variables {
             }
             Kind::Named => {
                 // The first use of the network spoils the result, so the step need not wait for it.
-                ["PYTHONDONTWRITEBYTECODE", LIST_TIMES, MAX_SOCKETS]
+                ["PYTHONDONTWRITEBYTECODE", LIST_TIMES, LIST_UNREAD, MAX_SOCKETS]
                     .into_iter()
                     .for_each(|it| set(it, "1"));
                 // A captured image sets a locale, which the user may not have.
@@ -166,17 +165,6 @@ impl Variables {
     /// Whether a step that is declared shared goes without this variable.
     pub fn is_personal(&self, name: &str) -> bool {
         PERSONAL.split_whitespace().any(|it| it == name) && !self.common.contains_key(name)
-    }
-
-    /// What a named step gets besides, if it may be any program: the user's ids, and stand-ins. A result
-    /// that has these is of no use to anybody else.
-    pub fn of_this_user(&self) -> impl Iterator<Item = (String, String)> {
-        let identity = Identity {
-            user: rustix::process::getuid().as_raw(),
-            group: rustix::process::getgid().as_raw(),
-            cores: rustix::thread::sched_getaffinity(None).map_or(1, |it| it.count()),
-        };
-        self.withheld.iter().map(|it| (it.clone(), STAND_IN.into())).chain([identity.variable()])
     }
 
     /// The words with which a script could reach a withheld variable that it does not name.
@@ -215,10 +203,21 @@ impl Variables {
             names.filter_map(|it| it.split(|it: char| !it.is_alphanumeric() && it != '_').next());
         names.find_map(|name| {
             let lacked = self.withheld.iter().chain(self.for_named.keys()).map(String::as_str);
-            // A compile has stand-ins for these, whether the user has them or not.
+            // A compile has its own values for these, whether the user has them or not.
             lacked.chain(["HOME", "LANG", "PATH", "PWD", "TMPDIR", "TZ"]).find(|it| *it == name)
         })
     }
+}
+
+/// What a named step gets besides, if it may be any program: the user's ids and processors. A result that
+/// has these is of no use to anybody else.
+pub fn identity() -> (String, String) {
+    let identity = Identity {
+        user: rustix::process::getuid().as_raw(),
+        group: rustix::process::getgid().as_raw(),
+        cores: rustix::thread::sched_getaffinity(None).map_or(1, |it| it.count()),
+    };
+    identity.variable()
 }
 
 /// This process's `PATH`, without the folders in which ccache stands in for compilers.

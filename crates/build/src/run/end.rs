@@ -59,7 +59,7 @@ impl Run<'_, '_, '_> {
     pub(super) fn end_here(&mut self, id: EdgeId, exit: io::Result<Exit>) -> Result<()> {
         let State::Here(start) = self.plan.state(id) else { unreachable!("it had a process") };
         let project = &self.build.project;
-        self.placer.iter_mut().for_each(|it| it.farm.stopped_here(project, project.ready_step(id)));
+        self.build.spans.step_stopped(id);
         let is_stopped = |it: ExitStatus| {
             it.code() == Some(STOPPING_CODE)
                 || STOPPING_SIGNALS.iter().any(|signal| it.signal() == Some(signal.as_raw()))
@@ -116,6 +116,7 @@ impl Run<'_, '_, '_> {
                     Answer::Discarded { reason, messages } => {
                         self.fall_back(ticket, Route::Back, &reason, &messages)
                     }
+                    Answer::Kept(reason) => self.fall_back(ticket, Route::Here, &reason, &[]),
                     Answer::Unsent(reason) => self.fall_back(ticket, Route::Unsent, &reason, &[]),
                 }
             }
@@ -223,7 +224,7 @@ impl Run<'_, '_, '_> {
             lists::remove(project, path);
         }
         if let Some(placer) = self.placer.as_mut().filter(|_| !end.is_remote) {
-            placer.farm.ran_here(project, step, &Vec::from_iter(deps.iter().map(String::as_str)));
+            placer.farm.ran_here(step, &Vec::from_iter(deps.iter().map(String::as_str)));
         }
         let untouched = self.log_success(id, &end, &deps)?;
         self.plan.succeed(

@@ -261,6 +261,7 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
         }
         // The farm reads the inputs after this moment, so a save that it misses has a later time.
         let start = self.now()?;
+        self.build.spans.begin(start.time_ns);
         let (project, placer) = (&self.build.project, self.placer.as_mut());
         let farm = &mut placer.expect("only a placer routes steps to the farm").farm;
         for Ticket { id: Reverse(id), cost, .. } in tickets {
@@ -285,9 +286,7 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
             (self.build.tell)(Event::ConsoleTaken(self.report(id)));
         }
         let project = &self.build.project;
-        self.placer
-            .iter_mut()
-            .for_each(|it| it.farm.starts_here(project, project.ready_step(id), start.time_ns));
+        self.build.spans.step_starts(project.ready_step(id), start.time_ns);
         let line = &project.ready_step(id).command.line;
         let process =
             Process::start(line, &project.folder, is_console, options).at(local::SHELL)?;

@@ -14,9 +14,11 @@ const PROJECT_FILE: &str = ".kiln-remote";
 /// The lines of it that are no patterns.
 const SHARE_LINE: &str = "--share";
 const CACHE_LINE: &str = "--cache=shared";
+const UPLOAD_LINE: &str = "--upload=";
 /// Each of these runs the program that follows it.
 const LAUNCHERS: [&str; 6] = ["env", "exec", "ccache", "sccache", "distcc", "icecc"];
 
+#[derive(Clone)]
 pub struct Patterns(GlobSet);
 
 impl Patterns {
@@ -77,6 +79,7 @@ pub struct Committed {
     /// Where it is, if there is one.
     pub folder: Option<String>,
     pub remote: Vec<String>,
+    pub uploads: Vec<String>,
     pub shares: bool,
     pub declares_shared: bool,
 }
@@ -93,17 +96,20 @@ pub fn committed(project: &Project, build_file: &str) -> Result<Committed> {
     let lines = text.trim_start_matches('\u{feff}').split(['\r', '\n']).map(str::trim);
     let lines = lines.filter(|it| !it.is_empty() && !it.starts_with('#')).map(String::from);
     let (flags, remote): (Vec<_>, Vec<_>) = lines.partition(|it| it.starts_with("--"));
+    let (uploads, flags): (Vec<_>, Vec<_>) =
+        flags.into_iter().partition(|it| it.starts_with(UPLOAD_LINE));
+    let uploads = uploads.iter().map(|it| it[UPLOAD_LINE.len()..].into()).collect();
     let refuse = |why: String| Error::Refused(format!("{}: {why}", path.display()));
     if let Some(flag) = flags.iter().find(|it| ![SHARE_LINE, CACHE_LINE].contains(&it.as_str())) {
         return Err(refuse(format!(
-            "`{flag}` is no pattern, and the only options here are {SHARE_LINE} and {CACHE_LINE}"
+            "`{flag}` is no pattern, and the only options here are {SHARE_LINE}, {CACHE_LINE} and {UPLOAD_LINE}PATTERN"
         )));
     }
     Patterns::new(&remote).map_err(|error| refuse(error.to_string()))?;
     let folder = path.parent().and_then(Path::to_str).map(String::from);
     let [shares, declares_shared] =
         [SHARE_LINE, CACHE_LINE].map(|line| flags.iter().any(|it| it == line));
-    Ok(Committed { folder, remote, shares, declares_shared })
+    Ok(Committed { folder, remote, uploads, shares, declares_shared })
 }
 
 #[test]

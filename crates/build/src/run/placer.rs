@@ -6,7 +6,7 @@ use super::patterns::{self, Patterns};
 use crate::{
     Options,
     error::Result,
-    farm::{Connect, Farm, PLACEHOLDER, Placement, Ready},
+    farm::{Connect, Farm, PLACEHOLDER, Placement, Ready, Spans},
     plan::Plan,
     project::{Project, Step},
 };
@@ -18,7 +18,12 @@ pub struct Placer<'a> {
 }
 
 impl<'a> Placer<'a> {
-    pub fn new(options: &Options, project: &Project, connect: Connect<'a>) -> Result<Self> {
+    pub fn new(
+        options: &Options,
+        project: &Project,
+        spans: &Spans,
+        connect: Connect<'a>,
+    ) -> Result<Self> {
         let (mut options, committed) =
             (options.clone(), patterns::committed(project, &options.file)?);
         let remote = Patterns::new(options.remote.iter().chain(&committed.remote))?;
@@ -33,8 +38,10 @@ impl<'a> Placer<'a> {
             let top = checkout(project, project.top_folder(&options.file).or(committed.folder));
             options.mapping = top.map(|it| (it, PLACEHOLDER.into()));
         }
-        let farm = Farm::new(&options, declared, project, connect)?;
-        Ok(Self { farm, local: Patterns::new(&options.local)?, remote })
+        options.uploads.extend(committed.uploads);
+        let local = Patterns::new(&options.local)?;
+        let farm = Farm::new(&options, (declared, local.clone()), project, spans, connect)?;
+        Ok(Self { farm, local, remote })
     }
 
     pub fn placement(&mut self, step: Step) -> Placement {

@@ -73,6 +73,10 @@ pub struct NinjaArgs {
     /// Sends one more folder or file to the cluster. May be repeated.
     #[arg(long = "dir", value_name = "PATH")]
     dirs: Vec<PathBuf>,
+    /// Uploads the files that match this glob, although a step made them on this machine and may have read
+    /// a key. It counts from the build folder. May be repeated, or be a line of `.kiln-remote`.
+    #[arg(long = "upload", value_name = "PATTERN")]
+    uploads: Vec<String>,
     /// Sets a variable for steps on the cluster. With no value, passes on this shell's value. May be repeated.
     #[arg(long = "env", value_name = "NAME[=VALUE]")]
     variables: Vec<String>,
@@ -268,6 +272,7 @@ impl NinjaArgs {
             never_reuses: self.no_cache,
             image: self.image.clone(),
             dirs: dirs.collect::<Result<_>>()?,
+            uploads: self.uploads.clone(),
             variables: self.variables.clone(),
             mapping: self.map_path.as_deref().map(mapping).transpose()?,
             shares: self.share,

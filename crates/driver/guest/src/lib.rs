@@ -47,7 +47,8 @@ async fn batch(plan: Blob, part: (u64, u64), root: Tree, tables: Option<(Tree, T
                 command.times(times);
             }
         }
-        let call = command.detailed_call().memory_bytes(step.memory_bytes).time(STEP_TIME);
+        let time_limit = step.time_limit_ms.map_or(STEP_TIME, Duration::from_millis);
+        let call = command.detailed_call().memory_bytes(step.memory_bytes).time(time_limit);
         let [time, after] = [step.cost_ms, step.cost_after_ms].map(Duration::from_millis);
         tasks.push(kiln::spawn(call.cache(step.may_reuse).estimate(time, after)));
     }

@@ -32,6 +32,8 @@ pub struct Command {
     pub is_shared: bool,
     /// Its limit on memory.
     pub memory_bytes: u64,
+    /// Its limit on time, if it has one.
+    pub time_limit_ms: Option<u64>,
     /// About how long it takes.
     pub cost_ms: u64,
     /// About how long the work that waits for it takes.

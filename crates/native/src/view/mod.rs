@@ -96,6 +96,7 @@ pub(crate) struct View {
     pub(crate) proc: Proc,
     pub(crate) chance: Chance,
     pub(crate) lists_observed: bool,
+    pub(crate) lists_unread: bool,
     /// The table of the files that have names in several mounts.
     between_mounts: Option<PlacedTable>,
     /// The table of modes.
@@ -142,6 +143,7 @@ impl View {
             proc: Proc::new(processor, command.limits),
             chance: Chance::default(),
             lists_observed: command.lists_observed,
+            lists_unread: command.env.iter().any(|it| it.0 == kiln_command::LIST_UNREAD),
             between_mounts,
             modes,
             found: Mutex::new(Some(found)),

@@ -10,7 +10,12 @@ use super::{
 impl Found {
     /// A letter, a path and a NUL for each name that was looked up, as `docs/tools.md`
     /// describes, and then the times of `dated`. The list may take `room_bytes`.
-    pub(crate) fn observed(&self, dated: &[Dated], room_bytes: u64) -> Result<Bytes, Halt> {
+    pub(crate) fn observed(
+        &self,
+        dated: &[Dated],
+        lists_unread: bool,
+        room_bytes: u64,
+    ) -> Result<Bytes, Halt> {
         let (mut rows, mut size_bytes) = (Vec::new(), 0);
         let mut add = |letter: char, path: &str| {
             rows.push(format!("{letter}{path}\0"));
@@ -27,9 +32,13 @@ impl Found {
                 add('m', &format!("{prefix}{name}"))?;
             }
             for (name, &child) in node.names.iter().filter(|it| !self.is_all_scratch(*it.1)) {
-                // An overlay itself looks up every name that it lists, so that shows no interest in a file.
-                let is_unread = node.listing.is_some() && self.node(child)?.was_read == Some(false);
-                add(if is_unread { 'u' } else { self.letter(child)? }, &format!("{prefix}{name}"))?;
+                let letter = match self.node(child)?.was_read {
+                    // An overlay itself looks up every name that it lists, so that shows no interest in a file.
+                    Some(false) if node.listing.is_some() => 'u',
+                    Some(false) if lists_unread => 'n',
+                    _ => self.letter(child)?,
+                };
+                add(letter, &format!("{prefix}{name}"))?;
                 to_visit.push((child, format!("{prefix}{name}/")));
             }
         }

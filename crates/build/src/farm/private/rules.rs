@@ -27,7 +27,7 @@ pub struct Rules {
 
 /// What holds in a folder that is not private.
 #[derive(Default)]
-pub struct FolderRules {
+struct FolderRules {
     /// The ignore files in it and above it, outermost first.
     ignore_files: Vec<Arc<IgnoreFile>>,
     /// Whether it is usual there that others may read. Under a umask of 077 it is not, so a closed
@@ -60,7 +60,7 @@ impl Rules {
         self.check_in(&around, place, mode)
     }
 
-    pub fn is_kilns_own(&self, place: &str) -> bool {
+    fn is_kilns_own(&self, place: &str) -> bool {
         self.forbidden.iter().any(|it| is_within(place, it))
     }
 
@@ -70,7 +70,7 @@ impl Rules {
     }
 
     /// Judges an entry of a folder that is not private.
-    pub fn check_in(&self, around: &FolderRules, place: &str, mode: u32) -> Result<(), Why> {
+    fn check_in(&self, around: &FolderRules, place: &str, mode: u32) -> Result<(), Why> {
         let kind = FileType::from_raw_mode(mode);
         // A line such as `vendor/` is meant for a symlink to a folder too.
         let is_folder = kind.is_dir() || kind.is_symlink() && Path::new(place).is_dir();
@@ -92,7 +92,7 @@ impl Rules {
         }
     }
 
-    pub fn folder(&mut self, place: &str) -> Result<Arc<FolderRules>, Why> {
+    fn folder(&mut self, place: &str) -> Result<Arc<FolderRules>, Why> {
         if let Some(rules) = self.folders.get(place) {
             return rules.clone();
         }
@@ -108,7 +108,7 @@ impl Rules {
     }
 
     /// What holds in the folder at `place`, given what holds `above` it.
-    pub fn enter(&self, above: &FolderRules, place: &str, mode: u32) -> Result<FolderRules, Why> {
+    fn enter(&self, above: &FolderRules, place: &str, mode: u32) -> Result<FolderRules, Why> {
         let mut ignore_files = above.ignore_files.clone();
         let path = paths::join(place, IGNORE_FILE);
         let is_a_strangers = || {

@@ -5,11 +5,11 @@
 
 mod accepting;
 mod failing;
+mod made_here;
 mod one_job;
 mod sending;
 mod surroundings;
 mod tools;
-mod witnessing;
 
 use std::fs;
 

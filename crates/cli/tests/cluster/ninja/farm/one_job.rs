@@ -24,7 +24,8 @@ fn steps_here_and_on_the_farm_are_in_one_job_which_ends_as_the_build_does() {
     let listed = site.cluster.kiln(&["tasks", &job]).ok();
     let tasks = listed["tasks"].as_array().unwrap().iter();
     let names = BTreeSet::from_iter(tasks.map(|it| text(&it["entrypoint"])));
-    assert_eq!(names, ["a.o", "b.c", "b.o", "batch", "build", "c"].map(String::from).into());
+    let expected = ["a.o", "b.c", "b.c (replay)", "b.o", "batch", "build", "c"];
+    assert_eq!(names, expected.map(String::from).into());
 
     // A named build has a job even if it sends nothing.
     site.write("build/stop", "");

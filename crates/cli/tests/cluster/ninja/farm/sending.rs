@@ -75,8 +75,7 @@ fn what_is_made_from_a_private_file_stays_here_in_later_builds_too() {
         rule far\n  command = cat $in >$out\n\
         build a2: far a\nbuild b2: far b\nbuild c2: far c\nbuild d2: far d\nbuild e2: far e",
     );
-    // A step that ran beside one of the others would be taken to have read its key.
-    assert_eq!(build(&site, &["--remote", "far", "-j1"]), [1, 0, 5]);
+    assert_eq!(build(&site, &["--remote", "far"]), [1, 0, 5]);
     ["a2", "b2", "c2", "d2"].iter().for_each(|it| super::remove(&site, &format!("build/{it}")));
     assert_eq!(build(&site, &["--remote", "far"]), [0, 0, 4]);
     assert_eq!(stored(&site, &marks), ["src/public"]);
@@ -126,7 +125,7 @@ fn generated_headers_of_any_ending_follow_the_first_that_a_compile_misses() {
 }
 
 #[test]
-fn a_private_file_is_known_however_a_step_names_it_and_so_is_what_it_leaves_undeclared() {
+fn the_list_has_no_made_file_whatever_its_step_names_and_nothing_behind_a_private_link() {
     let site = site();
     site.write("src/a.c", "");
     site.write("keys/my key", "");
@@ -136,24 +135,24 @@ fn a_private_file_is_known_however_a_step_names_it_and_so_is_what_it_leaves_unde
     symlink("sdk", site.path("vendor")).unwrap();
     symlink("src/a.c", site.path(".env")).unwrap();
     let cases = [
-        ("cat ../src/a.c", true),
-        ("cat ../keys/*", false),
-        ("cat '../keys/my key'", false),
-        ("cd .. && cat <.env", false),
-        ("cat ~/.netrc", false),
-        ("cat ../deleted.key", false),
-        ("cat ../vendor/closed.h", false),
+        "cat ../src/a.c",
+        "cat ../keys/*",
+        "cat '../keys/my key'",
+        "cd .. && cat <.env",
+        "cat ~/.netrc",
+        "cat ../deleted.key",
+        "cat ../vendor/closed.h",
     ];
-    site.describe("build made.c: do\n  line = touch made.c made.h");
+    site.describe("build made.c: do\n  line = echo >made.c; echo >made.h");
     build(&site, &["--local", "do"]);
-    for (line, is_sent) in cases {
+    for line in cases {
         site.describe(&format!(
             "{RULES}build made.c: do\n  line = {line}\nbuild objects/a.o: cc ../src/a.c || made.c\n  flags = -I. -I../vendor"
         ));
         let mut list = site.cluster.command(&["ninja", "-C", &site.path("build"), "--list-files"]);
         let printed = Running::start(site.surround(&mut list)).finish().1;
         let has = ["made.c", "made.h", "closed.h", "a.c"].map(|it| printed.contains(it));
-        assert_eq!(has, [is_sent, is_sent, false, true], "{line}");
+        assert_eq!(has, [false, false, false, true], "{line}");
     }
 }
 

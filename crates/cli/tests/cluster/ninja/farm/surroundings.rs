@@ -16,20 +16,32 @@ fn build_with_variable(site: &Site, target: &str) -> [u64; 3] {
 }
 
 #[test]
-fn a_step_that_computes_a_variables_name_or_lists_them_runs_here() {
+fn a_script_that_can_reach_any_variable_runs_here() {
     let site = site();
     site.describe("build out: do ../src/script\n  line = sh ../src/script >out");
     for (script, expected) in [
         ("echo release", [1, 0, 0]),
         (r#"p=GAME; eval "m=\$${p}_MODE"; [ $m != release ] || echo release"#, [0, 0, 1]),
-        // No word of this one gives it away, as none would in a compiled program.
-        (r#"p=GAME; sh -c "echo \$${p}_MODE""#, [0, 0, 1]),
     ] {
         site.write("src/script", script);
         assert_eq!(build_with_variable(&site, "out"), expected, "{script}");
         assert_eq!(site.read("build/out"), "release\n");
         remove(&site, "build/out");
     }
+}
+
+#[test]
+fn a_named_step_has_the_real_values_of_what_is_sent_and_no_other_variable() {
+    let site = site();
+    let lists = "#include <stdio.h>\nint main(int n, char **a, char **all) {\n\
+        for (; *all; all++) if (**all == 'G' || **all == 'H') puts(*all); }";
+    site.write("src/lists.c", lists);
+    assert!(site.run("cc", &["src/lists.c", "-o", "src/lists"]).0);
+    site.describe("build out: do ../src/lists\n  line = ../src/lists >out");
+    assert_eq!(build_with_variable(&site, "out"), [1, 0, 0]);
+    let listed = site.read("build/out");
+    assert!(listed.contains(&format!("HOME={}\n", site.cluster.path("home"))), "{listed}");
+    assert!(!listed.contains("GAME_MODE"), "{listed}");
 }
 
 #[test]

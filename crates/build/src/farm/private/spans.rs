@@ -1,0 +1,370 @@
+//! When a project's steps have run on this machine.
+//!
+//! A step may write files that it does not declare, and only their times tell them from sources. So each
+//! project has a record of the spans in which its steps ran. A span is noted before its first step
+//! starts, so a build that is killed leaves one too. Ninja's log adds the steps that Ninja ran.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use ahash::{AHashMap, AHashSet};
+use kiln_ninja::EdgeId;
+use parking_lot::Mutex;
+
+use crate::{
+    farm::{
+        command::{Command, is_script},
+        mirror::now_ns,
+        outputs::time_in,
+    },
+    logs::{CommandLog, Entry},
+    project::{Project, Step},
+};
+
+/// The file of the spans that have ended, one to a line. Each other file stands for one that has not.
+const ENDED: &str = "ended";
+/// The longest tick of the clock that dates files, and the precision of Ninja's log.
+const TICK_NS: i64 = 10_000_000;
+const MS_NS: i64 = 1_000_000;
+
+/// By the clock of the build folder's file system, in nanoseconds.
+type Span = RangeInclusive<i64>;
+
+/// What went on during a span.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Activity {
+    /// Compiles, links and archives, which write only into the build folder, and no sources.
+    Compiles,
+    /// Any other steps.
+    Scripts,
+    /// Kiln was building, so the entries of Ninja's log from then are its own.
+    Build,
+}
+
+impl Activity {
+    const ALL: [Self; 3] = [Self::Compiles, Self::Scripts, Self::Build];
+
+    fn name(self) -> &'static str {
+        ["compiles", "scripts", "build"][self as usize]
+    }
+
+    /// Reads a line such as `scripts 17 42`, or the name of an open span's file, which has no end.
+    fn parse(text: &str) -> Option<(Self, Span)> {
+        let mut words = text.split(' ');
+        let (name, start_ns) = (words.next()?, words.next()?.parse().ok()?);
+        let end_ns = words.next().map_or(Ok(i64::MAX), str::parse).ok()?;
+        Some((Self::ALL.into_iter().find(|it| it.name() == name)?, start_ns..=end_ns))
+    }
+}
+
+/// Keeps the record for one build. All copies are one, and the last to be dropped ends the open spans.
+///
+/// If the record cannot be written, later builds go by Ninja's log.
+#[derive(Clone)]
+pub struct Spans(Arc<Mutex<Recorder>>);
+
+struct Recorder {
+    build_folder: String,
+    build_file: String,
+    record: Option<PathBuf>,
+    /// When this build was asked for.
+    asked_ns: i64,
+    /// When it first started or sent a step.
+    began_ns: Option<i64>,
+    /// The start of each open span, and its file, which is locked while this process lives.
+    open: AHashMap<Activity, (i64, Option<File>)>,
+    running_scripts: AHashSet<EdgeId>,
+    /// Whether each program is a script.
+    programs: AHashMap<String, bool>,
+    /// This build's spans that have ended.
+    ended: Vec<(Activity, Span)>,
+}
+
+impl Spans {
+    pub fn new(project: &Project, build_file: &str) -> Self {
+        // A script may write among the sources, where another build folder's compiles find its work.
+        let top = project.top_folder(build_file).unwrap_or_else(|| project.folder.clone());
+        let name = blake3::hash(top.as_bytes());
+        Self(Arc::new(Mutex::new(Recorder {
+            build_folder: project.folder.clone(),
+            build_file: kiln_ninja::canonical(build_file),
+            record: kiln_client::state_dir().map(|it| it.join(format!("steps/{name}"))),
+            asked_ns: now_ns(),
+            began_ns: None,
+            open: AHashMap::new(),
+            running_scripts: AHashSet::new(),
+            programs: AHashMap::new(),
+            ended: Vec::new(),
+        })))
+    }
+
+    /// To be called before any step starts or is sent, at `time_ns` by the build folder's clock.
+    pub fn begin(&self, time_ns: i64) {
+        self.0.lock().begin(time_ns);
+    }
+
+    /// To be called before a step's command starts on this machine.
+    pub fn step_starts(&self, step: Step, time_ns: i64) {
+        let mut this = self.0.lock();
+        this.begin(time_ns);
+        match this.activity_of(step) {
+            None => this.close(Activity::Compiles),
+            Some(activity) => {
+                this.running_scripts.extend((activity == Activity::Scripts).then_some(step.id));
+                this.open(activity, time_ns);
+            }
+        }
+    }
+
+    /// To be called once that command has ended, however it did.
+    pub fn step_stopped(&self, id: EdgeId) {
+        let mut this = self.0.lock();
+        if this.running_scripts.remove(&id) && this.running_scripts.is_empty() {
+            this.close(Activity::Scripts);
+        }
+    }
+
+    /// Whether a step writes the build file. What it writes counts as sources.
+    pub fn is_generator(&self, step: Step) -> bool {
+        self.0.lock().is_generator(step)
+    }
+
+    /// Whether a step may do anything, unlike a compile, a link or an archive.
+    pub fn is_script(&self, step: Step) -> bool {
+        self.0.lock().activity_of(step) == Some(Activity::Scripts)
+    }
+
+    /// The spans from before now. `lines` are all those of Ninja's `log`, in order.
+    pub fn earlier(
+        &self,
+        project: &Project,
+        log: Option<&CommandLog>,
+        lines: &[(String, Entry)],
+    ) -> Past {
+        let mut this = self.0.lock();
+        let mut all = this.read();
+        let builds = all.iter().filter(|it| it.0 == Activity::Build).map(|it| it.1.clone());
+        let builds = Times::new(builds.chain(this.began_ns.map(|it| it..=i64::MAX)));
+        let by_ninja = lines.iter().filter(|it| !builds.has(it.1.time_ns));
+        let steps = Vec::from_iter(by_ninja.map(|(output, entry)| {
+            let maker = project.manifest.find(output).and_then(|it| project.manifest.producer(it));
+            (maker.and_then(|it| project.step(it)), *entry)
+        }));
+        // CMake and Meson have Ninja write the outputs' times over the logged ones.
+        let is_dated_by_start = |step: Option<Step>, entry: &Entry| {
+            let is_own = |it: &str| project.modified_ns(it) == Some(entry.time_ns);
+            log.is_some_and(|it| !it.is_dated_by_outputs())
+                && step.is_some_and(|it| !it.command.restat && !it.outputs().any(is_own))
+        };
+        let entries = steps.iter().map(|(step, entry)| (*entry, is_dated_by_start(*step, entry)));
+        for ((step, _), span) in steps.iter().zip(logged_spans(entries)) {
+            let activity = step.map_or(Some(Activity::Scripts), |it| this.activity_of(it));
+            all.extend(activity.map(|it| (it, span)));
+        }
+        let of = |kind| Times::new(all.iter().filter(|it| it.0 == kind).map(|it| it.1.clone()));
+        Past { compiles: of(Activity::Compiles), scripts: of(Activity::Scripts) }
+    }
+
+    /// Whether this build had a script running at that time, or any step if `counts_compiles`.
+    pub fn has(&self, time_ns: i64, counts_compiles: bool) -> bool {
+        let this = self.0.lock();
+        let open = this.open.iter().map(|(activity, it)| (*activity, it.0..=i64::MAX));
+        open.chain(this.ended.iter().cloned()).any(|(activity, span)| {
+            (counts_compiles || activity == Activity::Scripts) && span.contains(&time_ns)
+        })
+    }
+}
+
+impl Recorder {
+    fn is_generator(&self, step: Step) -> bool {
+        step.command.generator && step.outputs().any(|it| it == self.build_file)
+    }
+
+    fn activity_of(&mut self, step: Step) -> Option<Activity> {
+        if self.is_generator(step) {
+            return None;
+        }
+        let command = Command::of(step, &self.build_folder);
+        let mut is_wrapper = |program: String| {
+            *self.programs.entry(program).or_insert_with_key(|it| is_script(it) == Some(true))
+        };
+        let is_compile = command.is_compile()
+            && !command.words().any(|it| it.contains("-save-temps"))
+            && !command.program_paths().into_iter().any(&mut is_wrapper);
+        Some(if is_compile { Activity::Compiles } else { Activity::Scripts })
+    }
+
+    fn clock_ns(&self) -> i64 {
+        let time =
+            time_in(&self.build_folder).ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        time.map_or_else(now_ns, |it| it.as_nanos() as i64)
+    }
+
+    /// Ends the spans that killed builds have left open. Their steps may have run on until now.
+    fn begin(&mut self, time_ns: i64) {
+        if self.began_ns.is_some() {
+            return;
+        }
+        self.began_ns = Some(time_ns);
+        for (path, activity, span) in self.unended() {
+            if File::open(&path).is_ok_and(|it| it.try_lock().is_ok())
+                && self.append(activity, *span.start()..=time_ns).is_some()
+            {
+                _ = fs::remove_file(path);
+            }
+        }
+    }
+
+    fn open(&mut self, activity: Activity, mut start_ns: i64) {
+        if self.open.contains_key(&activity) {
+            return;
+        }
+        // A source that was saved just before the build must not have the time of its first script.
+        while activity == Activity::Scripts
+            && start_ns <= self.asked_ns
+            && now_ns().abs_diff(self.asked_ns) < 2 * TICK_NS as u64
+        {
+            std::thread::sleep(Duration::from_micros(500));
+            start_ns = self.clock_ns();
+        }
+        let create = |path: PathBuf| {
+            fs::create_dir_all(path.parent()?).ok()?;
+            File::create(path).ok().filter(|it| it.lock_shared().is_ok())
+        };
+        let file = self.path_of(activity, start_ns).and_then(create);
+        self.open.insert(activity, (start_ns, file));
+    }
+
+    fn close(&mut self, activity: Activity) {
+        let Some((start_ns, _lock)) = self.open.remove(&activity) else { return };
+        let span = start_ns..=self.clock_ns();
+        if self.append(activity, span.clone()).is_some() {
+            self.path_of(activity, start_ns).map(fs::remove_file);
+        }
+        self.ended.push((activity, span));
+    }
+
+    fn path_of(&self, activity: Activity, start_ns: i64) -> Option<PathBuf> {
+        Some(self.record.as_ref()?.join(format!("{} {start_ns}", activity.name())))
+    }
+
+    fn append(&self, activity: Activity, span: Span) -> Option<()> {
+        let folder = self.record.as_ref()?;
+        fs::create_dir_all(folder).ok()?;
+        let mut file = File::options().append(true).create(true).open(folder.join(ENDED)).ok()?;
+        // A line that was cut short spoils no other.
+        let line = format!("\n{} {} {}", activity.name(), span.start(), span.end());
+        file.write_all(line.as_bytes()).ok()
+    }
+
+    fn unended(&self) -> Vec<(PathBuf, Activity, Span)> {
+        let entries = self.record.iter().flat_map(fs::read_dir).flatten().flatten();
+        let parse = |path: &Path| Activity::parse(path.file_name()?.to_str()?);
+        let spans = entries.map(|it| it.path()).filter_map(|it| Some((parse(&it)?, it)));
+        spans.map(|((activity, span), path)| (path, activity, span)).collect()
+    }
+
+    /// All that the record has, but for this build's open spans.
+    fn read(&self) -> Vec<(Activity, Span)> {
+        let is_own = |activity, span: &Span| {
+            self.open.get(&activity).is_some_and(|it| it.0 == *span.start())
+        };
+        let open = self.unended().into_iter().filter(|it| !is_own(it.1, &it.2));
+        let open = Vec::from_iter(open.map(|it| (it.1, it.2)));
+        let bytes = self.record.as_ref().and_then(|it| fs::read(it.join(ENDED)).ok());
+        let text = String::from_utf8_lossy(&bytes.unwrap_or_default()).into_owned();
+        let ended = text.lines().filter_map(Activity::parse).filter(|it| *it.1.end() != i64::MAX);
+        ended.chain(open).collect()
+    }
+}
+
+impl Drop for Recorder {
+    fn drop(&mut self) {
+        self.close(Activity::Scripts);
+        self.close(Activity::Compiles);
+        if let Some(began_ns) = self.began_ns {
+            self.append(Activity::Build, began_ns..=self.clock_ns());
+        }
+    }
+}
+
+/// When steps ran before this build's list of files was made.
+pub struct Past {
+    pub compiles: Times,
+    pub scripts: Times,
+}
+
+/// Spans that do not overlap, in order.
+pub struct Times(Vec<Span>);
+
+impl Times {
+    fn new(spans: impl Iterator<Item = Span>) -> Self {
+        let (mut spans, mut merged) = (Vec::from_iter(spans), Vec::<Span>::new());
+        spans.sort_unstable_by_key(|it| *it.start());
+        for span in spans {
+            match merged.last_mut().filter(|it| span.start() <= it.end()) {
+                Some(last) => *last = *last.start()..=*last.end().max(span.end()),
+                None => merged.push(span),
+            }
+        }
+        Self(merged)
+    }
+
+    pub fn has(&self, time_ns: i64) -> bool {
+        let index = self.0.partition_point(|it| *it.end() < time_ns);
+        self.0.get(index).is_some_and(|it| it.contains(&time_ns))
+    }
+}
+
+/// When the steps of these entries may have run. Each comes with whether its time is its step's start,
+/// and not just some moment of it.
+///
+/// An entry counts from the start of its build, so it bounds that start. The entries of one build follow
+/// each other, and together bound it closely.
+fn logged_spans(entries: impl Iterator<Item = (Entry, bool)>) -> Vec<Span> {
+    let ns = |ms: u64| ms.min(u32::MAX.into()) as i64 * MS_NS;
+    let mut builds = Vec::<(Span, Vec<Entry>)>::new();
+    for (entry, is_start) in entries {
+        let latest = entry.time_ns.saturating_sub(ns(entry.start_ms));
+        let earliest =
+            if is_start { latest } else { entry.time_ns.saturating_sub(ns(entry.end_ms)) };
+        let bounds = earliest.saturating_sub(MS_NS)..=latest.saturating_add(TICK_NS);
+        let both = |it: &Span| *it.start().max(bounds.start())..=*it.end().min(bounds.end());
+        match builds.last_mut().filter(|it| !both(&it.0).is_empty()) {
+            Some((start, entries)) => {
+                *start = both(start);
+                entries.push(entry);
+            }
+            None => builds.push((bounds, vec![entry])),
+        }
+    }
+    let spans = builds.iter().flat_map(|(start, entries)| {
+        entries.iter().map(|it| {
+            // The file that dates a step may have been written a tick after another of its files.
+            let first = start.start().saturating_add(ns(it.start_ms)).min(it.time_ns);
+            first..=start.end().saturating_add(ns(it.end_ms) + MS_NS)
+        })
+    });
+    spans.collect()
+}
+
+#[test]
+fn an_entry_that_is_dated_by_its_start_bounds_the_others_of_its_build() {
+    let entry = |start_ms, end_ms, time_ms: i64, is_start| {
+        (Entry { start_ms, end_ms, time_ns: time_ms * MS_NS, command_hash: 0 }, is_start)
+    };
+    let in_ms = |entries: &[(Entry, bool)]| {
+        let spans = logged_spans(entries.iter().copied()).into_iter();
+        Vec::from_iter(spans.map(|it| [it.start(), it.end()].map(|it| it / MS_NS)))
+    };
+    let (script, compile) = (entry(100, 600, 5400, false), entry(600, 700, 5600, true));
+    assert_eq!(in_ms(&[script]), [[4899, 5911]]);
+    assert_eq!(in_ms(&[script, compile])[0], [5099, 5611]);
+    assert_eq!(in_ms(&[script, entry(0, 100, 9000, true)]), [[4899, 5911], [8999, 9111]]);
+}
