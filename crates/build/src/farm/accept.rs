@@ -374,6 +374,13 @@ impl View {
             }
             read.extend(file);
         }
+        // Another compile of this round may have added to the same file since the round last looked.
+        for (place, change) in effects.changes.iter().filter(|_| terms.kind == Kind::Compile) {
+            if matches!(change, Change::File { .. }) && !terms.replaces(place) {
+                let letter = if self.mirror.get(place).is_some() { FILE } else { MISSING };
+                self.compare(letter, place, &mut differences);
+            }
+        }
         if reads_clock && !self.is_dateless_nasm(terms, &read) {
             return Err(Objection::Clock);
         } else if terms.kind == Kind::Compile && read.iter().any(|it| it.ends_with("ld.gold")) {
