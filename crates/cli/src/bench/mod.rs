@@ -1,6 +1,7 @@
 //! `kiln bench`: measures a cluster.
 
 mod generated;
+mod history;
 mod objects;
 
 use anyhow::Result;
@@ -16,6 +17,8 @@ pub enum BenchCommand {
     Put(objects::BenchPutArgs),
     /// Has many nodes read all of a blob at once.
     Spread(objects::SpreadArgs),
+    /// Runs many small jobs with names and tags, as many users. It is for operators.
+    History(history::HistoryArgs),
 }
 
 impl BenchCommand {
@@ -24,6 +27,7 @@ impl BenchCommand {
             Self::Replay(args) => args,
             Self::Put(args) => return objects::put(context, args).await,
             Self::Spread(args) => return objects::spread(context, args).await,
+            Self::History(args) => return history::fill(context, args).await,
         };
         let client = context.connect().await?;
         let report = kiln_replay::replay(&client, args, || output::note("ingested")).await?;
