@@ -64,20 +64,20 @@ impl Location {
             }
             Self::InJob(readings) => readings,
         };
-        let (mut tasks, mut unknown) = (Vec::new(), None);
+        let (mut tasks, mut unknown) = (Vec::new(), Vec::new());
         for (selector, path) in readings {
             match selector.resolve(client).await {
                 Ok(task) => tasks.push((task, path)),
-                Err(error @ Error::UnknownName(_)) => _ = unknown.get_or_insert(error),
+                Err(Error::UnknownName(name)) => unknown.insert(0, name),
                 Err(error) => return Err(error.into()),
             }
         }
-        let (task, path) = match (&tasks[..], unknown) {
-            ([(own, _), (other, _)], _) => bail!(Error::AmbiguousName(format!(
+        let (task, path) = match &tasks[..] {
+            [(own, _), (other, _)] => bail!(Error::AmbiguousName(format!(
                 "that could be a path in your job {own}, or the job {other}; give the job's id"
             ))),
-            ([only], _) => only,
-            (_, unknown) => bail!(unknown.expect("there is at least one reading")),
+            [only] => only,
+            _ => bail!(Error::UnknownName(unknown.join("` or `"))),
         };
         let found = descend(client, outputs(client, *task).await?, path).await?;
         found.with_context(|| NoSuchPath::new(path, format!("{task}")))

@@ -42,6 +42,8 @@ fn part_of_a_job_or_of_a_tree_is_listed_and_fetched_by_its_path() {
     ada.kiln("get nightly -o all").ok();
     assert_eq!(fs::read_to_string(cluster.path("all/linux/x64/play")).unwrap(), "gold");
     ada.kiln("get nightly").fails("usage");
+    let unknown = ada.kiln("ls ci:nightly").fails("unknown_task")["error"]["message"].take();
+    assert!(text(&unknown).contains("called `ci:nightly` or `ci`"), "{unknown}");
 
     ada.submit("timer 10000000 --name live");
     ada.kiln("get live -o lost").fails("job_is_live");
