@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kiln_protocol::watch::{Fate, TaskView};
+use kiln_protocol::watch::{AttemptRecord, Fate, TaskView};
 use kiln_types::{Phase, Phases, Span};
 
 use crate::{Tasks, TimeSplit, label, time};
@@ -55,20 +55,18 @@ impl SlotUse {
         for task in tasks.subtree(top) {
             // A parent spends most of its time waiting, which takes no slot.
             if !parents.contains(&task.index) {
-                let stopped = task.history.attempts.iter().filter(|attempt| {
-                    attempt.fate == Fate::Cancelled && attempt.phases == Phases::default()
-                });
+                let stopped = task.history.attempts.iter().filter(|it| has_no_times(it));
                 unknown_ms += stopped.map(|it| (it.ended - it.began).ms()).sum::<f64>();
             }
             let attempts = task.history.attempts.iter();
             let compute: Span = attempts.map(|attempt| attempt.phases[Phase::Computing]).sum();
-            if compute > Span::default() {
+            if task.history.attempts.iter().any(|attempt| !has_no_times(attempt)) {
                 let entrypoint = &task.call.entrypoint;
                 let new = || EntrypointUse { entrypoint: entrypoint.clone(), ..Default::default() };
                 let total = by_name.entry(entrypoint).or_insert_with(new);
                 total.tasks += 1;
                 total.compute_ms += compute.ms();
-                if compute > total.longest {
+                if compute > total.longest || total.tasks == 1 {
                     (total.longest, total.slowest_index) = (compute, task.index);
                     total.slowest_label = label(&task.call);
                 }
@@ -133,6 +131,11 @@ impl SlotUse {
     }
 }
 
+/// Whether it was stopped before its node had said what it did.
+fn has_no_times(attempt: &AttemptRecord) -> bool {
+    attempt.fate == Fate::Cancelled && attempt.phases == Phases::default()
+}
+
 /// For how long at least `slots` of the tasks' attempts were computing. Each is taken to have computed
 /// without a break, just before it stored its result.
 fn time_with(slots: f64, tasks: &[&TaskView]) -> Span {
@@ -167,6 +170,13 @@ mod tests {
             let summary = SlotUse::of(&tasks, tasks.at(0).unwrap(), 12).summary(path);
             assert!(summary.contains(cause), "{summary}");
         }
+    }
+
+    #[test]
+    fn a_task_that_computed_for_no_measurable_time_is_counted() {
+        let tasks = job(vec![task(0, None, [0, 0, 9]), task(1, Some(0), [0, 5, 5])]);
+        let used = SlotUse::of(&tasks, tasks.at(0).unwrap(), 2);
+        assert_eq!(used.entrypoints.iter().map(|it| it.tasks).sum::<u64>(), 2);
     }
 
     #[test]
