@@ -42,7 +42,18 @@ function letGo() {
   setTimeout(() => [...postponed].forEach(([place, children]) => show(place, ...children)));
 }
 
-addEventListener("pointerdown", (event) => (pressed = event.target.closest("tr.opens")));
+/** The row that was pressed last. A finger's click comes a while after it lifts, when another row may be there. */
+let tapped = null;
+
+function keepTap(event) {
+  if (event.pointerType !== "touch" || !tapped || tapped.contains(event.target)) return;
+  event.preventDefault();
+  event.stopPropagation();
+  tapped.click();
+}
+
+addEventListener("click", keepTap, { capture: true });
+addEventListener("pointerdown", (event) => (pressed = tapped = event.target.closest("tr.opens")));
 for (const end of ["pointerup", "pointercancel", "contextmenu", "blur"]) addEventListener(end, letGo);
 
 /**

@@ -321,6 +321,26 @@ fn a_click_opens_the_job_that_was_pressed_though_another_arrives() {
 }
 
 #[test]
+fn a_tap_opens_the_job_that_was_touched_though_another_arrives_before_its_click() {
+    let (cluster, mut browser) = (Cluster::start(), Browser::start());
+    let link = submit_for_link(&cluster, &["echo", "touched"]);
+    browser.open(link.split('#').next().unwrap());
+    browser.wait_for("tbody", "succeeded");
+    let at_first_row = |kind: &str| {
+        let event = format!(
+            "new PointerEvent('{kind}', {{ pointerType: 'touch', bubbles: true, cancelable: true }})"
+        );
+        format!("document.querySelector('tbody a').dispatchEvent({event})")
+    };
+    ["pointerdown", "pointerup"].iter().for_each(|kind| _ = browser.evaluate(&at_first_row(kind)));
+    submit_for_link(&cluster, &["echo", "newcomer"]);
+    browser.wait_for("tbody a", "newcomer");
+    browser.evaluate(&at_first_row("click"));
+    browser.wait_for("h1.mono", "echo");
+    assert_eq!(browser.text("h1.mono"), r#"echo("touched")"#);
+}
+
+#[test]
 fn a_selection_stays_with_its_job_while_others_arrive_and_end() {
     const SELECT: &str = "getSelection().selectAllChildren(document.querySelector('tbody a'))";
     let (cluster, mut browser) = (Cluster::start(), Browser::start());
