@@ -4,9 +4,8 @@ use std::{thread::sleep, time::Duration};
 
 use kiln_protocol::watch::{JobsCursor, ListJobs};
 use kiln_types::JobId;
-use rustix::process::Signal;
 
-use crate::harness::{Cluster, PROBES, text, wait_until};
+use crate::harness::{Cluster, PROBES, text};
 
 #[test]
 #[should_panic = "unknown_object"]
@@ -41,17 +40,6 @@ fn soon(holds: impl Fn() -> bool) -> bool {
         sleep(Duration::from_millis(200));
         holds()
     })
-}
-
-#[test]
-#[should_panic = "it runs on"]
-fn a_job_ends_with_a_client_that_is_killed() {
-    let cluster = Cluster::start_with("--nodes 1");
-    let state = || cluster.kiln(&["jobs"]).ok()["jobs"][0]["state"].clone();
-    let client = cluster.run("spin");
-    wait_until("it runs", || state() == "running");
-    client.signal(Signal::KILL);
-    assert!(soon(|| state() == "cancelled"), "it runs on");
 }
 
 #[test]

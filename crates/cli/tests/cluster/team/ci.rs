@@ -1,5 +1,7 @@
 //! What a script sees: exit codes, deadlines and metrics.
 
+use rustix::process::Signal;
+
 use super::{QUICK, User};
 use crate::harness::{Cluster, PROBES, wait_until};
 
@@ -40,6 +42,21 @@ fn each_way_to_end_has_its_own_exit_code_and_is_counted() {
 
     operator.kiln("cluster down").ok();
     assert_eq!([run("add 1 2 --timeout 200ms"), ci.exit_code("status --timeout 200ms")], [69, 69]);
+}
+
+#[test]
+fn a_job_outlives_a_runner_that_is_killed_and_the_next_runner_joins_it() {
+    let cluster = Cluster::start_with(QUICK);
+    let (ci, line) = (User::add(&cluster, "ci"), format!("run {} timer 10000000 --key 7", *PROBES));
+    let mut runner = ci.kiln(&line);
+    wait_until("it runs", || !ci.jobs("--state running").is_empty());
+    runner.signal(Signal::KILL);
+    runner.finish();
+    let (job, next_runner) = (ci.jobs("--state running").remove(0), ci.kiln(&line));
+    wait_until("it has joined", || next_runner.stderr().contains(&job));
+    next_runner.signal(Signal::TERM);
+    next_runner.fails("cancelled");
+    assert_eq!(ci.jobs(""), [job]);
 }
 
 #[test]
