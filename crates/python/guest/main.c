@@ -35,6 +35,22 @@ static PyObject *checked(PyObject *object) {
   return object;
 }
 
+// A task that put its objects in the gaps between the snapshot's would copy a page for each gap.
+// So this takes every gap, first of C's allocator and then of Python's, which gets its arenas from C's.
+static void fill_gaps(void) {
+  char *end = sbrk(0);
+  // The compiler would drop allocations that nothing uses.
+  char *volatile taken;
+  for (size_t size = 1 << 16; size >= 8; size /= 2) {
+    while ((taken = malloc(size)) + size < end) {}
+    free(taken);
+  }
+  for (size_t size = 512; size > 0; size -= 8) {
+    while ((taken = PyObject_Malloc(size)) < end) {}
+    PyObject_Free(taken);
+  }
+}
+
 [[clang::export_name("wizer-initialize")]] void start(void) {
   PyPreConfig preconfig;
   PyPreConfig_InitIsolatedConfig(&preconfig);
@@ -68,6 +84,7 @@ static PyObject *checked(PyObject *object) {
     PyList_GET_ITEM(objects, index)->ob_refcnt = _Py_IMMORTAL_REFCNT;
   }
   Py_DECREF(objects);
+  fill_gaps();
   // The C library has found that there are no folders. It must look again in each task.
   __wasilibc_reset_preopens();
 }

@@ -58,7 +58,8 @@ struct KilnSettings {
 /// the image's compiled copy if that is of the same SDK.
 pub fn native_sdk() -> impl Iterator<Item = (PathBuf, Vec<u8>)> {
     let start = format!(
-        "import os, sys\n\
+        "import gc, os, sys\n\
+         gc.disable()\n\
          if os.path.isdir('/{0}'): sys.path[0] = '/{0}'\n\
          from kiln._runner import main\n\
          main()\n",

@@ -2,9 +2,7 @@
 
 from __future__ import annotations
 
-import asyncio
 import importlib
-import inspect
 import json
 import sys
 import typing
@@ -20,6 +18,18 @@ from ._tasks import Function, task
 
 # What the command line calls each of these types.
 SHAPES: dict[Any, str] = {Blob: "Blob", Tree: "Tree", str: "String", bool: "bool", File: "kiln.File"}
+WARM_UP_RUNS = 20
+WARM_UP = b"""
+import asyncio, kiln
+
+def double(n):
+    return 2 * n
+
+@kiln.task(caps=["spawn"])
+async def add(a: int, b: list[int]) -> int:
+    await asyncio.sleep(0)
+    return a + double(sum(b))
+"""
 
 
 def run(entrypoint: str, args: _host.Received) -> tuple[_host.Sent, None] | tuple[None, list[bytes]]:
@@ -84,7 +94,10 @@ def warm_up() -> None:
     """Does before the snapshot what would otherwise be slow the first time in each task."""
     importlib.import_module("kiln._native")
     _project.install()
-    _skipping.execute(b"import kiln\ndef f(): pass", "warm_up", ModuleType("warm_up"))
-    inspect.signature(warm_up)
-    json.dumps(_values.receive("", _wire.decode((b"\x91\x01", [], [])), list[int]))
-    new_loop().run_until_complete(asyncio.sleep(0))
+    # Python rewrites code as it learns what that does, and each page that a task rewrites is copied.
+    for _ in range(WARM_UP_RUNS):
+        module = sys.modules["warm_up"] = ModuleType("warm_up")
+        _skipping.execute(WARM_UP, "warm_up", module)
+        new_loop().run_until_complete(module.add.run(_wire.decode((b"\x92\x01\x91\x01", [], []))))
+        json.dumps(describe(module.add))
+    del sys.modules["warm_up"]

@@ -25,6 +25,9 @@ from ._tasks import NativeFunction
 PYTHON = ["python3", "-Bs", f"{_project.MOUNT}/.kiln/sdk"]
 # With a fixed seed, a set has the same order in each run.
 ENV = {"HOME": "/tmp", "USER": "kiln", "PYTHONHASHSEED": "0", "PYTHONUTF8": "1"}
+# glibc would give each item's arrays back to the kernel, and fault them in again for the next. It raises
+# these two thresholds as far by itself, but only after it has freed a block of 32 MiB.
+ENV |= {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": str(64 << 20)}
 # One item may be to blame for these, or fewer items may avoid them.
 CRASHES = ("memory_limit", "time_limit", "write_limit", "misuse", "oversized_arguments")
 NAMED_FAILURES = 10
@@ -114,16 +117,17 @@ def batches(keyed: list[tuple[int, Item]], size: int, bit: int) -> list[list[Ite
 
 async def settle_all(function: NativeFunction[Any], batches: list[list[Item]]) -> None:
     """Gives each item its result or its error."""
-    size, doubtful, turn = function.settings["batch"], list[Item](), asyncio.Lock()
+    size, doubtful, unsettled_count = function.settings["batch"], list[Item](), len(batches)
 
     async def settle_batch(items: list[Item]) -> None:
-        if failed := await settle(function, items, function.settings["cache"] is False):
-            doubtful.extend(failed)
-            # Those that fail while others are being tried again then share a Python.
-            async with turn:
-                again = [doubtful[at : at + size] for at in range(0, len(doubtful), size)]
-                doubtful.clear()
-                await asyncio.gather(*(settle(function, it, True) for it in again))
+        nonlocal unsettled_count
+        failed = await settle(function, items, function.settings["cache"] is False)
+        doubtful.extend(failed)
+        unsettled_count -= 1
+        # Failed items share a Python, which runs beside the last batch. After an edit, that is the edited one.
+        while len(doubtful) >= size or (doubtful and unsettled_count <= 1):
+            group.create_task(settle(function, doubtful[:size], True))
+            del doubtful[:size]
 
     async with asyncio.TaskGroup() as group:
         for batch in batches:

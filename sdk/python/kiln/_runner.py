@@ -8,8 +8,10 @@ from __future__ import annotations
 
 import contextlib
 import faulthandler
+import gc
 import os
 import sys
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
@@ -26,10 +28,16 @@ def main() -> None:
     faulthandler.enable()
     _project.install()
     del sys.argv[1:]
-    sys.exit(run_batch(sys.stdin.buffer.read(), ""))
+    sys.exit(run_batch(sys.stdin.buffer.read(), "", start_collecting))
 
 
-def run_batch(request: bytes, root: str) -> int:
+def start_collecting() -> None:
+    """`native_sdk` in crates/python/src/images.rs turns the collector off, since imports leave little garbage."""
+    gc.freeze()
+    gc.enable()
+
+
+def run_batch(request: bytes, root: str, on_imported: Callable[[], None] = lambda: None) -> int:
     """Gives the exit code. `root` is a folder that stands for `/`, or is empty."""
     name, is_strict, items = _wire.decode((request, [], []))
     failure, outcomes = None, []
@@ -39,6 +47,7 @@ def run_batch(request: bytes, root: str) -> int:
             raise LookupError(f"`{name}` is not a function under `@kiln.task(image=...)`")
     except BaseException as error:
         failure = report(error)
+    on_imported()
     os.mkdir(f"{root}/out")
     if failure is None:
         assert isinstance(function, NativeFunction)
