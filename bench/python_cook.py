@@ -9,8 +9,11 @@ It also times a small job after an edit, and a tiny Python task. It needs root, 
 
 import argparse
 import filecmp
+import functools
 import json
+import math
 import os
+import re
 import shutil
 import statistics
 import subprocess
@@ -48,6 +51,15 @@ for it in [cook.remote(png, out / png.relative_to(art).with_suffix(".dds")) for 
         print(error, file=sys.stderr)
 print(flush=True), input()
 """
+# The least that any runtime could take: the conversion alone, in a process for each core, with nothing written.
+BARE = """
+import sys
+from pathlib import Path
+from textures import texture
+
+for png in sorted(Path("art").glob("*/*.png"))[int(sys.argv[1]) :: int(sys.argv[2])]:
+    texture(png)
+"""
 SMALL = """
 import asyncio
 import kiln
@@ -64,6 +76,9 @@ TINY_COUNT = 2000
 CORRUPT_COUNT = 5
 
 figures: dict[str, list[tuple[float, float]]] = defaultdict(list)
+# For each kind of cook, the seconds at which each of its runs reached each of `MOMENTS`.
+moments: dict[str, list[list[float]]] = defaultdict(list)
+MOMENTS = "submitted, first batch began, half ended, 90% ended, last ended, job ended, fetched"
 
 
 def processor_s(tops: list[int]) -> float:
@@ -95,6 +110,22 @@ def assert_same(left: Path, right: Path) -> None:
     assert all(filecmp.cmp(left / it, right / it, shallow=False) for it in names[0])
 
 
+def on_bare_cores(project: Path, cores: int) -> None:
+    env = {**os.environ, "PYTHONPATH": f"{ROOT}/sdk/python", "OPENBLAS_NUM_THREADS": "1"}
+    commands = [[sys.executable, "-c", BARE, str(index), str(cores)] for index in range(cores)]
+    for it in [subprocess.Popen(command, cwd=project, env=env) for command in commands]:
+        assert it.wait() == 0
+
+
+def moments_of(listing: Any, began_s: float, took_s: float) -> list[float]:
+    """`listing` is from `kiln tasks`, and `began_s` is when the command began, by the wall clock."""
+    attempts = [attempt for task in listing["tasks"][1:] for attempt in task["attempts"]]
+    ends = sorted(it["ended_ms"] for it in attempts)
+    shares = [ends[math.ceil(len(ends) * share) - 1] for share in (0.5, 0.9, 1)]
+    times_ms = [0, min(it["began_ms"] for it in attempts), *shares, listing["job"]["elapsed_ms"]]
+    return [(listing["job"]["submitted_unix_ms"] + it) / 1000 - began_s for it in times_ms] + [took_s]
+
+
 def on_ray(project: Path, cores: int) -> None:
     command = ["unshare", "--net", sys.executable, "-c", ON_RAY, f"{project}/art", f"{project}/by-ray", str(cores)]
     env = {**os.environ, "PYTHONPATH": f"{project}:{ROOT}/sdk/python", "RAY_TMPDIR": str(project.parent)}
@@ -122,7 +153,10 @@ def on_kiln(args: argparse.Namespace, project: Path) -> None:
         return json.loads(ended.stdout)
 
     def cook(name: str, *flags: str) -> Any:
-        return timed(name, nodes, lambda: kiln("run", "pipeline.py", "build", "art", *flags))
+        began_s = time.time()
+        report = timed(name, nodes, lambda: kiln("run", "pipeline.py", "build", "art", *flags))
+        moments[name].append(moments_of(kiln("tasks", report["job"]), began_s, figures[name][-1][0]))
+        return report
 
     slots = str(-(-args.cores // args.nodes))
     up = kiln("cluster", "up", "--native", f"--nodes={args.nodes}", f"--slots={slots}", "--disk-budget=6GiB")
@@ -161,22 +195,29 @@ def main() -> None:
     parser.add_argument("--cores", type=int, default=4)
     parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--count", type=int, default=2100, help="how many textures")
+    parser.add_argument("--batch", type=int, default=200, help="the most textures in a batch")
     parser.add_argument("--runs", type=int, default=3)
     args = parser.parse_args()
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-args.cores :])
     for _ in range(args.runs):
         with tempfile.TemporaryDirectory() as scratch:
             project = Path(shutil.copytree(ROOT / "examples/python", f"{scratch}/project"))
+            source = project / "textures.py"
+            source.write_text(re.sub(r"batch=\d+", f"batch={args.batch}", source.read_text()))
             seed = str(time.time_ns())
             subprocess.run([sys.executable, "paint.py", "art", str(args.count), seed], cwd=project, check=True)
             for index in range(CORRUPT_COUNT):
                 (project / f"art/corrupt-{index}.png").write_text(seed)
+            timed("The conversion alone", [], functools.partial(on_bare_cores, project, args.cores))
             on_ray(project, args.cores)
             on_kiln(args, project)
     print("median (least-most) of seconds, and of processor seconds")
     for name, runs in figures.items():
         columns = [f"{statistics.median(it):6.2f} ({min(it):.2f}-{max(it):.2f})" for it in zip(*runs, strict=True)]
         print(f"{name:44}", *columns)
+    print(f"median seconds until: {MOMENTS}")
+    for name, reached in moments.items():
+        print(f"{name:24}", *(f"{statistics.median(it):5.2f}" for it in zip(*reached, strict=True)))
 
 
 if __name__ == "__main__":
