@@ -46,7 +46,7 @@ pub struct KvEntry {
 }
 
 /// What was found under one key.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Lookup {
     /// One or more values, with the latest to be put first.
     Found(Vec<Bytes>),

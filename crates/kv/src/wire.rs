@@ -5,7 +5,7 @@ use kiln_types::ShardId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Key,
+    Key, Lookup,
     set::{OnConflict, ValueSet},
 };
 
@@ -13,6 +13,8 @@ use crate::{
 pub(crate) const BATCH_BYTES: usize = 1 << 20;
 /// The most keys in one [`GetSets`] that a host looks up.
 pub(crate) const BATCH_KEYS: usize = 4096;
+/// A larger write or answer is worth its own calls, and would make a bottleneck of the relay.
+pub(crate) const RELAYED_BYTES: usize = 128 << 10;
 
 /// The host's database is being opened again, or it has more work waiting than it will take.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -52,6 +54,15 @@ host_call!(MergeSets, "kv.merge", ());
 pub(crate) struct RelaySets(pub Vec<(Key, ValueSet)>);
 host_call!(RelaySets, "kv.relay", ());
 
+/// Has a host look keys up on all their hosts. It gives [`RELAYED_BYTES`] at most, and one more key's values.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RelayKeys {
+    pub user: String,
+    pub keys: Vec<Key>,
+    pub max_bytes: usize,
+}
+host_call!(RelayKeys, "kv.relay_keys", Vec<Lookup>);
+
 /// Asks for the next of a shard's keys, in order, to fill a new host.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ScanSets {
@@ -89,6 +100,12 @@ fn fuzz_kv_wire() {
     use kiln_fuzz::call;
     kiln_fuzz::wire(
         "kv_wire",
-        &[call::<GetSets>(), call::<MergeSets>(), call::<RelaySets>(), call::<ScanSets>()],
+        &[
+            call::<GetSets>(),
+            call::<MergeSets>(),
+            call::<RelaySets>(),
+            call::<RelayKeys>(),
+            call::<ScanSets>(),
+        ],
     );
 }

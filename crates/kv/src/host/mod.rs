@@ -19,7 +19,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use self::{database::Database, relay::WriteRelay, table::Fault};
+use self::{database::Database, relay::Relay, table::Fault};
 use crate::{
     Directory, Kv,
     wire::{GetSets, HostUnavailable, MergeSets, RelaySets, ScanSets, SetPage},
@@ -89,9 +89,11 @@ impl KvHost {
             let database = host.clone().database();
             async move { database.await?.merge(sets, on_conflict).await }
         });
-        let relay =
-            WriteRelay::new(Kv::new(self.shared.network.clone(), self.shared.directory.clone()));
-        router.on_call(move |_, RelaySets(sets)| relay.clone().put(sets));
+        let kv = Kv::new(self.shared.network.clone(), self.shared.directory.clone());
+        let relay = Relay::new(kv, self.shared.directory.shard_count());
+        let writer = relay.clone();
+        router.on_call(move |_, RelaySets(sets)| writer.clone().put(sets));
+        router.on_call(move |_, call| relay.clone().get(call));
         let host = self.shared.clone();
         router.on_call(move |_, ScanSets { shard, after }| {
             let database = host.clone().database();

@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use futures::future::join_all;
+use kiln_net::Lane;
 use tokio::time::Instant;
 
-use crate::rig::{Rig, count, entries, wait_until};
+use crate::rig::{Node, Rig, count, entries, wait_until};
 
 const AMPLE_BYTES: u64 = 1 << 30;
 
@@ -86,6 +87,19 @@ async fn a_user_can_neither_write_nor_read() {
     rig.as_user().put_batched("ada", entries(10..20, 100)).await;
     assert_eq!(count(&rig.as_user(), "ada", 0..20).await, 0);
     assert_eq!(count(&rig.kv, "ada", 0..20).await, 10);
+}
+
+/// A relay that is slow is passed over, so it may take several tries on a busy machine.
+#[tokio::test]
+async fn a_node_that_is_no_host_gets_small_hits_and_misses_over_one_connection() {
+    let rig = Rig::start(3, AMPLE_BYTES);
+    rig.kv.put_with_retries("ada", entries(0..10, 100)).await;
+    wait_until("only the relay is called", async || {
+        let (kv, network) = rig.newcomer();
+        let is_called = |it: &&Node| network.is_connected(it.endpoint.address(), Lane::Bulk);
+        count(&kv, "ada", 0..40).await == 10 && rig.nodes.iter().filter(is_called).count() == 1
+    })
+    .await;
 }
 
 #[tokio::test]

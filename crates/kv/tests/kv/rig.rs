@@ -5,7 +5,7 @@ use std::{net::SocketAddr, ops::Range, path::PathBuf, sync::Arc, time::Duration}
 use bytes::Bytes;
 use kiln_kv::{Directory, Key, Kv, KvConfig, KvEntry, KvHost, Lookup};
 use kiln_net::{
-    Role, Router,
+    Network, Role, Router,
     testing::{Endpoint, Hub},
 };
 use kiln_types::ShardId;
@@ -117,9 +117,20 @@ impl Rig {
         endpoint.serve(router);
     }
 
-    /// A client that knows of one host alone.
+    /// A client that knows of one host alone. It takes itself for that host, and so uses no relay.
     pub fn only(&self, index: usize) -> Kv {
-        self.client_of(&self.client, vec![self.nodes[index].endpoint.address()])
+        let me = self.nodes[index].endpoint.address();
+        Kv::new(
+            self.client.network(),
+            Arc::new(Members { all: Arc::new(Mutex::new(vec![me])), me }),
+        )
+    }
+
+    /// A client that has no connections yet, and its network.
+    pub fn newcomer(&self) -> (Kv, Network) {
+        let directory = Members { all: self.members.clone(), me: self.client.address() };
+        let network = self.client.network();
+        (Kv::new(network.clone(), Arc::new(directory)), network)
     }
 
     /// A client that has a user's credential.

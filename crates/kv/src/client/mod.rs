@@ -6,6 +6,9 @@
 //! saves a round trip.
 //!
 //! Each call goes to several hosts, so small reads and small writes that overlap share their calls.
+//! A node that is no host has one of them do all this for it (`relayed`).
+
+mod relayed;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -30,7 +33,7 @@ use tokio::{
 use crate::{
     Directory, Key, KvEntry, Lookup, MAX_BYTES_PER_KEY,
     set::{OnConflict, SetValue, Use, ValueSet},
-    wire::{BATCH_BYTES, GetSets, MergeSets, RelaySets, next_batch},
+    wire::{BATCH_BYTES, GetSets, MergeSets, next_batch},
 };
 
 /// How long the first host has to answer before the others are asked.
@@ -56,9 +59,6 @@ const RETRY_PAUSES: [Duration; 4] = [
 /// Bounds the writes that nobody waits for: further copies, and what reads write back.
 const BACKGROUND_BYTES: usize = 64 << 20;
 
-/// A larger write is worth its own calls, and would make a bottleneck of the relay.
-const MAX_RELAYED_BYTES: usize = 128 << 10;
-
 /// A node's client of the key-value store. Its calls must be made within a Tokio runtime.
 #[derive(Clone)]
 pub struct Kv(Arc<KvInner>);
@@ -68,8 +68,7 @@ struct KvInner {
     directory: Arc<dyn Directory>,
     /// Picks the host to ask first. It moves on when that host is slow or fails.
     turn: AtomicUsize,
-    /// Picks the relay. It starts the same on every node, and moves on when that host fails.
-    relay_turn: AtomicUsize,
+    relay: relayed::RelayChoice,
     /// Whether the latest lookup found none of its keys.
     expects_misses: AtomicBool,
     /// The shards of which too few hosts answer. Lookups there wait only briefly.
@@ -113,7 +112,7 @@ impl Kv {
             network,
             directory,
             turn,
-            relay_turn: AtomicUsize::new(0),
+            relay: relayed::RelayChoice::default(),
             expects_misses: AtomicBool::new(false),
             silent: Mutex::default(),
             background,
@@ -157,36 +156,13 @@ impl Kv {
         }
     }
 
-    /// Like [`Self::put_with_retries`], for the small writes that every node makes all the time.
-    /// They go through a relay, which takes one call instead of one to each host, but may add some
-    /// tens of milliseconds.
-    pub async fn put_batched(&self, user: &str, entries: Vec<KvEntry>) {
-        let call = RelaySets(sets_of(user, entries.clone()));
-        if size_bytes(&call.0) > MAX_RELAYED_BYTES || !self.relay(&call).await {
-            self.put_with_retries(user, entries).await;
-        }
-    }
-
-    /// Says whether the relay has passed the sets on.
-    async fn relay(&self, call: &RelaySets) -> bool {
-        // Shard 0's hosts have the most other work.
-        let last_shard = ShardId(self.0.directory.shard_count().saturating_sub(1));
-        let (hosts, turn) =
-            (self.0.directory.hosts(last_shard).await, self.0.relay_turn.load(Relaxed));
-        let Some(relay) = turn.checked_rem(hosts.len()) else { return false };
-        let reply = timeout(ANSWER_WITHIN, call_host(&self.0.network, hosts[relay], call)).await;
-        let is_relayed = matches!(reply, Ok(Ok(Ok(()))));
-        if !is_relayed {
-            self.0.relay_turn.store(turn + 1, Relaxed);
-        }
-        is_relayed
-    }
-
-    /// Looks up each key, which counts as a use of its values by `user`.
-    ///
-    /// The answer holds at most `max_bytes` and one more key's values. The keys beyond that are
-    /// [`Lookup::Deferred`], but never all of them.
-    pub async fn get(&self, user: &str, keys: &[Key], max_bytes: usize) -> Vec<Lookup> {
+    /// [`Self::get`], from the hosts themselves.
+    pub(crate) async fn get_directly(
+        &self,
+        user: &str,
+        keys: &[Key],
+        max_bytes: usize,
+    ) -> Vec<Lookup> {
         let by_shard = self.by_shard(keys.iter().copied().zip(0..));
         let shard_bytes = (max_bytes / by_shard.len().max(1)).min(BATCH_BYTES);
         let searches = by_shard.into_iter().map(|(shard, wanted)| async move {
