@@ -21,6 +21,9 @@ const BATCH_BYTES: usize = 1 << 20;
 const QUEUE_BYTES: usize = 256 << 20;
 /// What a result counts for besides its size and its spec's.
 const ENTRY_BYTES: usize = 256;
+/// A batch calls the hosts of every shard. So results gather for this long for each shard beyond the first.
+const GATHER_PER_SHARD: Duration = Duration::from_millis(25);
+const GATHER_AT_MOST: Duration = Duration::from_millis(150);
 const JOIN_WAITS_AT_MOST: Duration = Duration::from_secs(1);
 /// Each write of a user's history rewrites their list of jobs. So after this many, jobs gather for longer.
 const MANY_JOBS: usize = 16;
@@ -38,6 +41,7 @@ pub(super) struct ResultWriter {
     /// The jobs that have lately ended, for explaining the misses of later ones.
     ended_jobs: Vec<CachedCalls>,
     gathers_jobs_until: Option<Instant>,
+    gathers_results_until: Option<Instant>,
 }
 
 /// One user's results. One batch of them is on its way at a time.
@@ -46,7 +50,7 @@ struct ResultQueue {
     unsent: VecDeque<(TaskId, AcceptedResult)>,
     unsent_bytes: usize,
     is_sending: bool,
-    /// Results gather until a tick, or until a job ends.
+    /// Results gather for a tick or a few, or until a job ends.
     is_due: bool,
 }
 
@@ -111,7 +115,11 @@ impl ResultWriter {
     }
 
     pub(super) fn tick(&mut self, io: &LeaderIo, now: Instant) {
-        self.queues.values_mut().for_each(|queue| queue.is_due = true);
+        if self.gathers_results_until.is_none_or(|it| it <= now) {
+            let gap = GATHER_PER_SHARD * io.leaders.shard_count().saturating_sub(1).into();
+            self.gathers_results_until = Some(now + gap.min(GATHER_AT_MOST));
+            self.queues.values_mut().for_each(|queue| queue.is_due = true);
+        }
         let late = self.joins.extract_if(.., |_, (since, _)| *since + JOIN_WAITS_AT_MOST <= now);
         late.flat_map(|(_, (_, clients))| clients).for_each(|client| _ = client.send(()));
         if !self.ended_jobs.is_empty() && self.gathers_jobs_until.is_none_or(|it| it <= now) {
