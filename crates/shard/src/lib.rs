@@ -19,6 +19,7 @@ mod leader;
 mod log_budget;
 mod registry;
 mod replicated;
+mod report_gate;
 mod results;
 mod service;
 mod settings;

@@ -7,7 +7,10 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use super::{Leader, Message};
-use crate::{archive, call_limiter::TimeBudget, log_budget::LogBudget, state::ShardState};
+use crate::{
+    archive, call_limiter::TimeBudget, log_budget::LogBudget, report_gate::ReportGate,
+    state::ShardState,
+};
 
 /// A message, and who pays for the time that the leader spends on it.
 pub(crate) struct Envelope {
@@ -21,6 +24,7 @@ pub(crate) struct Envelope {
 pub(crate) struct Inbox {
     envelopes: mpsc::Sender<Envelope>,
     pub(crate) log_budget: LogBudget,
+    pub(crate) report_gate: ReportGate,
     pub(crate) archive: archive::ArchiveReader,
     pub(crate) summaries: archive::summaries::SummaryCache,
     /// Tells the archive's writer that a user who has heavy recent jobs has submitted another.
@@ -36,6 +40,7 @@ impl Inbox {
         Self {
             envelopes,
             log_budget: LogBudget::default(),
+            report_gate: ReportGate::default(),
             archive,
             summaries: Default::default(),
             make_way: Arc::default(),

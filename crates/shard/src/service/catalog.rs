@@ -24,6 +24,7 @@ pub(crate) async fn write(
     if peer.role == Role::User {
         command.confine_to(&peer.name);
     }
+    inbox.report_gate.pass(&command).await;
     let room = inbox.log_budget.reserve(&command).await;
     let admission = match &command {
         Command::Account(AccountCommand::Admit(request)) => Some(request.clone()),
