@@ -2,7 +2,10 @@
 
 use std::{
     hash::{BuildHasher, RandomState},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use hashbrown::HashTable;
@@ -17,6 +20,18 @@ pub(super) struct Positions {
     hasher: RandomState,
     tables: Vec<Arc<HashTable<u32>>>,
     len: usize,
+    latest: LatestFinds,
+}
+
+/// Where the last two searches ended. Each command looks its task and that task's parent up many times, and
+/// the next command's task is often the next in the table. Trying those first saves a hash and its cache misses.
+#[derive(Default)]
+struct LatestFinds([AtomicUsize; 2]);
+
+impl Clone for LatestFinds {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
 }
 
 /// A table itself goes by a hash's lowest bits and its highest seven.
@@ -30,9 +45,21 @@ impl Positions {
         id: &TaskId,
         id_at: impl Fn(usize) -> &'a TaskId,
     ) -> Option<usize> {
-        let hash = self.hasher.hash_one(id);
-        let found = self.tables.get(table_of(hash))?.find(hash, |&it| id_at(it as usize) == id);
-        found.map(|&it| it as usize)
+        let [last, earlier] = self.latest.0.each_ref().map(|it| it.load(Relaxed));
+        let guesses = [last, earlier, last + 1, earlier + 1];
+        let found = match guesses.into_iter().find(|&it| it < self.len && id_at(it) == id) {
+            Some(position) => position,
+            None => {
+                let hash = self.hasher.hash_one(id);
+                let table = self.tables.get(table_of(hash))?;
+                *table.find(hash, |&it| id_at(it as usize) == id)? as usize
+            }
+        };
+        if found != last {
+            self.latest.0[0].store(found, Relaxed);
+            self.latest.0[1].store(if found == last + 1 { earlier } else { last }, Relaxed);
+        }
+        Some(found)
     }
 
     /// Adds the positions below `len` that it lacks.
