@@ -16,12 +16,14 @@ use kiln_types::ShardId;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use super::{ANSWER_WITHIN, HEDGE_AFTER, Kv, call_host, sets_of, size_bytes};
+use super::{ANSWER_WITHIN, Kv, call_host, sets_of, size_bytes};
 use crate::{
     Key, KvEntry, Lookup,
     wire::{BATCH_KEYS, HostUnavailable, RELAYED_BYTES, RelayKeys, RelaySets},
 };
 
+/// Asking the hosts takes dozens of new connections, which would only add to whatever has made the relay slow.
+const BYPASS_AFTER: Duration = Duration::from_secs(1);
 /// For how long a node reads from the hosts themselves, once it has had a reason to.
 const READS_DIRECTLY_FOR: Duration = Duration::from_secs(10);
 
@@ -50,7 +52,7 @@ impl Kv {
         }
         let turn = self.0.relay.turn.load(Relaxed);
         let mut relayed = pin!(self.get_by_relay(turn, user, keys, max_bytes));
-        match timeout(HEDGE_AFTER, &mut relayed).await {
+        match timeout(BYPASS_AFTER, &mut relayed).await {
             Ok(Some(lookups)) => return lookups,
             Ok(None) => return directly().await,
             Err(_) => {}

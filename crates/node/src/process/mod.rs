@@ -126,7 +126,7 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     contacts::follow(&config, configured, &leaders, &replicas, &worker, &runtimes.bulk);
     tokio::spawn(data_dir::mark_once_joined(config.dir.clone(), leaders.clone()));
     let results_kept_since = data_dir::results_kept_since(&config.dir);
-    let (kv, kv_host) = start_kv(&config, address, &leaders, &replicas, &runtimes);
+    let (kv, kv_host) = start_kv(&config, address, &leaders, &replicas, &worker, &runtimes);
 
     let wiring = Wiring {
         network: network.clone(),
@@ -295,9 +295,11 @@ fn start_kv(
     address: SocketAddr,
     leaders: &Leaders,
     replicas: &Replicas<ShardEntry>,
+    worker: &Worker,
     runtimes: &Runtimes,
 ) -> (Kv, KvHost) {
-    let directory = Arc::new(ReplicaDirectory::new(leaders.clone(), replicas.clone()));
+    let directory =
+        Arc::new(ReplicaDirectory::new(leaders.clone(), replicas.clone(), worker.down()));
     let (dir, budget_bytes) = (config.dir.join(data_dir::REUSE_DIR), config.reuse_bytes());
     let (config, network) = (kiln_kv::KvConfig { dir, budget_bytes, address }, leaders.network());
     let host = KvHost::start(config, network.clone(), directory.clone(), &runtimes.bulk);

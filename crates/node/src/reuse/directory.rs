@@ -1,6 +1,6 @@
 //! Tells the key-value store which nodes have a replica of each shard.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, sync::Arc, time::Duration};
 
 use kiln_consensus::{Replicas, status_at};
 use kiln_net::Turns;
@@ -8,7 +8,10 @@ use kiln_protocol::Leaders;
 use kiln_shard::ShardEntry;
 use kiln_types::ShardId;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
 
 const FRESH_FOR: Duration = Duration::from_secs(10);
 /// An older list will do if the leader is slower than this.
@@ -19,7 +22,10 @@ pub(crate) struct ReplicaDirectory {
     leaders: Leaders,
     replicas: Replicas<ShardEntry>,
     known: Vec<(Turns, Mutex<Known>)>,
+    down: DownNodes,
 }
+
+type DownNodes = watch::Receiver<Arc<BTreeSet<SocketAddr>>>;
 
 /// What a shard's leader last said, and when it was last asked.
 #[derive(Default)]
@@ -29,9 +35,9 @@ struct Known {
 }
 
 impl ReplicaDirectory {
-    pub(crate) fn new(leaders: Leaders, replicas: Replicas<ShardEntry>) -> Self {
+    pub(crate) fn new(leaders: Leaders, replicas: Replicas<ShardEntry>, down: DownNodes) -> Self {
         let known = ShardId::all(leaders.shard_count()).map(|_| Default::default()).collect();
-        Self { leaders, replicas, known }
+        Self { leaders, replicas, known, down }
     }
 
     async fn ask_leader(&self, shard: ShardId) -> Option<Vec<SocketAddr>> {
@@ -77,7 +83,10 @@ impl kiln_kv::Directory for ReplicaDirectory {
             }
             known.lock().asked = Some(Instant::now());
         }
-        known.lock().hosts.clone()
+        let (mut hosts, down) = (known.lock().hosts.clone(), self.down.borrow());
+        // The relay is among the first.
+        hosts.sort_by_key(|host| down.contains(host));
+        hosts
     }
 
     fn hosted_here(&self) -> Vec<ShardId> {
