@@ -10,7 +10,7 @@ use openraft::{
     raft::ClientWriteResult,
     type_config::alias::{CommittedLeaderIdOf, OneshotReceiverOf},
 };
-use tokio::time::sleep;
+use tokio::{task::JoinSet, time::sleep};
 
 use super::{
     ReplicaHandle, RunningReplica, event_sender::EventSender, leadership::LeaderState, membership,
@@ -46,11 +46,14 @@ pub(super) async fn run<C: LogCommand>(
         let leader = LeaderState::new(running.clone(), &handle.config, term, begun.log_id.index);
         tracing::info!(shard = %handle.shard(), term, leadership_id = leader.leadership_id, "leading");
         event_sender.lead(&leader).await;
+        // In this task, each proposal and each commit would poll all else that the replica waits for.
+        let mut forwarder = JoinSet::new();
+        forwarder.spawn(forward_until_ended(leader.clone()));
         tokio::select! {
             biased;
             () = leader.ended() => {}
             _ = until_term(running, |now| now != Some(term)) => {}
-            never = forward_proposals(&leader) => match never {},
+            _ = forwarder.join_next() => {}
             () = until_quorum_lost(running) => {}
             never = membership::run(handle, &leader) => match never {},
             never = report_majority_holder(&leader) => match never {},
@@ -105,6 +108,14 @@ async fn write(running: &RunningReplica, term: u64, proposal: Proposal) -> Writt
 async fn write_once_spread(leader: &LeaderState, proposal: Proposal) -> Written {
     leader.until_spread().await;
     write(&leader.running, leader.raft_term, proposal).await
+}
+
+async fn forward_until_ended(leader: Arc<LeaderState>) {
+    tokio::select! {
+        biased;
+        () = leader.ended() => {}
+        never = forward_proposals(&leader) => match never {},
+    }
 }
 
 async fn forward_proposals(leader: &LeaderState) -> Infallible {
