@@ -43,9 +43,9 @@ const INSTALL_TIMEOUT: Duration = Duration::from_secs(60);
 const WINDOW_APPENDS: usize = 64;
 const WINDOW_BYTES: usize = 4 * BATCH_BYTES;
 
-/// A new commit index waits this long to be sent with an append, since followers need not apply at
-/// once.
-const NOTICE_DELAY: Duration = Duration::from_millis(10);
+/// A new commit index waits this long to be sent with an append. Followers need not apply at once, and
+/// heartbeats tell them of it too. Sent by itself, it doubles the messages of a commit.
+const NOTICE_DELAY: Duration = Duration::from_millis(150);
 
 type AppendOutcome = Result<AppendResult<Types>, RPCError<Types>>;
 
