@@ -237,11 +237,11 @@ impl Acceptor {
         headroom: Headroom,
         place: Place,
     ) -> Result<AcceptedConnection, NetError> {
-        let first_packet =
-            LazyConfigAcceptor::new(Default::default(), Buffered::new(socket::tune(socket)?));
+        let first_packet = LazyConfigAcceptor::new(Default::default(), Buffered::new(socket));
         let mut start = place.wait_for(async { Ok(first_packet.await?) }).await?;
         let named = turns::precedence_of(start.client_hello().server_name());
         let precedence = named.unwrap_or(Precedence::Person);
+        socket::tune(start.io.socket(), precedence)?;
         let is_session = matches!(precedence, Precedence::BusySession | Precedence::IdleSession);
         let mut waiting = is_session.then(|| self.backlog.handshakes.enter());
         if is_session && !headroom.admits(precedence) {

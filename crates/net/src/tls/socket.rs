@@ -16,6 +16,9 @@ use crate::Precedence;
 const CONNECT_TRIES: usize = 6;
 const CONNECT_INTERVAL: Duration = Duration::from_millis(500);
 const KEEPALIVE_IDLE: Duration = Duration::from_secs(30);
+/// A node has dozens of idle connections for calls, which notice silence themselves. They need keepalives
+/// only so that a firewall remembers them.
+const KEEPALIVE_IDLE_FOR_CALLS: Duration = Duration::from_secs(200);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The kernel resends a lost SYN ever more slowly, so fresh tries race the earlier ones.
@@ -24,7 +27,7 @@ pub(super) async fn connect(to: SocketAddr, precedence: Precedence) -> io::Resul
     for _ in 0..CONNECT_TRIES {
         tries.push(connect_once(to, precedence));
         if let Ok(Some(socket)) = timeout(CONNECT_INTERVAL, tries.next()).await {
-            return socket.and_then(tune);
+            return socket.and_then(|it| tune(&it, precedence).map(|()| it));
         }
     }
     Err(io::ErrorKind::TimedOut.into())
@@ -52,9 +55,10 @@ pub(super) async fn probe_machine(to: SocketAddr) {
 }
 
 /// Turns on `TCP_NODELAY`, and keepalives, which close the streams of peers that have lost power.
-pub(super) fn tune(socket: TcpStream) -> io::Result<TcpStream> {
+pub(super) fn tune(socket: &TcpStream, precedence: Precedence) -> io::Result<()> {
     socket.set_nodelay(true)?;
-    let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_IDLE).with_interval(KEEPALIVE_INTERVAL);
-    SockRef::from(&socket).set_tcp_keepalive(&keepalive)?;
-    Ok(socket)
+    let is_for_calls = matches!(precedence, Precedence::Node | Precedence::Express);
+    let idle = if is_for_calls { KEEPALIVE_IDLE_FOR_CALLS } else { KEEPALIVE_IDLE };
+    let keepalive = TcpKeepalive::new().with_time(idle).with_interval(KEEPALIVE_INTERVAL);
+    SockRef::from(socket).set_tcp_keepalive(&keepalive)
 }
