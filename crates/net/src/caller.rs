@@ -86,6 +86,8 @@ impl Caller {
         // The guard also fires if the runtime drops the future.
         let guard = connection.closed.clone().drop_guard();
         (Self(connection.clone()), async move {
+            // The calls that have waited for it queue their requests, which then leave with its hello.
+            tokio::task::yield_now().await;
             absorb_self_wakes(connection.drive(pipe)).await;
             drop(guard);
         })

@@ -1,4 +1,5 @@
 //! Reads a busy socket in large pieces. By itself, rustls makes a system call for every 4 KiB.
+//! It also joins the small writes with which a dialler opens a connection.
 
 use std::{
     io,
@@ -7,6 +8,7 @@ use std::{
 };
 
 use bytes::{Buf, BytesMut};
+use socket2::SockRef;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf},
     net::TcpStream,
@@ -26,11 +28,25 @@ pub(super) struct Buffered {
     is_streaming: bool,
     /// Set while a dialled node has yet to answer the handshake.
     notices: Option<NoticeReader>,
+    opening: Opening,
+}
+
+/// A dialler writes the end of its handshake, its hello and its first request before it waits for an answer.
+/// The kernel is told to send those as one packet, which wakes the other end once and not three times.
+#[derive(Clone, Copy, PartialEq)]
+enum Opening {
+    /// The dialled node has answered, and nothing has been written since.
+    Answered,
+    /// Writes are held until the next read, or for the 200 ms that the kernel allows.
+    Corked,
+    /// It is too early or too late, or this side has not dialled.
+    Other,
 }
 
 impl Buffered {
     pub fn new(socket: TcpStream) -> Self {
-        Self { socket: Some(socket), unread: BytesMut::new(), is_streaming: false, notices: None }
+        let (socket, unread) = (Some(socket), BytesMut::new());
+        Self { socket, unread, is_streaming: false, notices: None, opening: Opening::Other }
     }
 
     pub fn with_notices(self, reader: NoticeReader) -> Self {
@@ -39,6 +55,14 @@ impl Buffered {
 
     pub fn socket(&mut self) -> &mut TcpStream {
         self.socket.as_mut().expect("a connection that could not be moved is dropped")
+    }
+
+    fn socket_for_write(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        if self.opening == Opening::Answered {
+            self.opening = Opening::Corked;
+            SockRef::from(&*self.socket()).set_tcp_cork(true)?;
+        }
+        Ok(Pin::new(self.socket()))
     }
 
     /// Has the current runtime watch the socket, in place of the one that accepted it. Otherwise a
@@ -52,11 +76,14 @@ impl Buffered {
 
 impl AsyncRead for Buffered {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, to: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let Self { socket, unread, is_streaming, notices } = self.get_mut();
+        let Self { socket, unread, is_streaming, notices, opening } = self.get_mut();
         let socket = socket.as_mut().ok_or(io::ErrorKind::NotConnected)?;
         if let Some(reader) = notices {
             ready!(reader.poll_skip(socket, cx))?;
-            *notices = None;
+            (*notices, *opening) = (None, Opening::Answered);
+        } else if *opening == Opening::Corked {
+            *opening = Opening::Other;
+            SockRef::from(&*socket).set_tcp_cork(false)?;
         }
         if unread.is_empty() && !*is_streaming {
             let wanted_bytes = to.remaining();
@@ -80,7 +107,7 @@ impl AsyncRead for Buffered {
 
 impl AsyncWrite for Buffered {
     fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        Pin::new(self.get_mut().socket()).poll_write(cx, bytes)
+        self.get_mut().socket_for_write()?.poll_write(cx, bytes)
     }
 
     fn poll_write_vectored(
@@ -88,7 +115,7 @@ impl AsyncWrite for Buffered {
         cx: &mut Context,
         slices: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(self.get_mut().socket()).poll_write_vectored(cx, slices)
+        self.get_mut().socket_for_write()?.poll_write_vectored(cx, slices)
     }
 
     fn is_write_vectored(&self) -> bool {

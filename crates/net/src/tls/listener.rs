@@ -177,6 +177,10 @@ struct ConnectionPermits {
     permit: OwnedSemaphorePermit,
 }
 
+fn turn_away(from: SocketAddr, error: &NetError) {
+    tracing::debug!(%from, %error, "turned a connection away");
+}
+
 impl Acceptor {
     async fn accept(self: Arc<Self>, listener: TcpListener) {
         loop {
@@ -213,10 +217,13 @@ impl Acceptor {
         headroom: Headroom,
         place: Place,
     ) {
-        let accepted = match self.clone().handshake(socket, headroom, place).await {
-            Ok(accepted) => accepted,
-            Err(error) => return tracing::debug!(%from, %error, "turned a connection away"),
-        };
+        if let Err(error) = self.handshake(socket, from, headroom, place).await {
+            turn_away(from, &error);
+        }
+    }
+
+    /// Moves a connection to its lane's runtime.
+    fn dispatch(self: Arc<Self>, accepted: AcceptedConnection) {
         let (purpose, precedence) = (&accepted.purpose, accepted.precedence);
         let is_bulk =
             matches!(purpose, Purpose::BulkCalls | Purpose::Trunk { class: Class::Bulk, .. });
@@ -231,12 +238,14 @@ impl Acceptor {
         };
     }
 
+    /// Returns once the handshake has had its turn, and is under way on its own runtime.
     async fn handshake(
         self: Arc<Self>,
         socket: TcpStream,
+        from: SocketAddr,
         headroom: Headroom,
         place: Place,
-    ) -> Result<AcceptedConnection, NetError> {
+    ) -> Result<(), NetError> {
         let first_packet = LazyConfigAcceptor::new(Default::default(), Buffered::new(socket));
         let mut start = place.wait_for(async { Ok(first_packet.await?) }).await?;
         let named = turns::precedence_of(start.client_hello().server_name());
@@ -276,13 +285,15 @@ impl Acceptor {
             Precedence::Express => express::runtime_or(&self.runtimes.bulk).clone(),
             _ => self.runtimes.bulk.clone(),
         };
-        let handshake = runtime.spawn(async move {
+        let handshake = async move {
             start.io.move_to_this_runtime()?;
             let answered = start.into_stream(self.credential.server());
             drop((turn, waiting));
-            place.wait_for(self.finish_handshake(answered, precedence)).await
-        });
-        handshake.await.unwrap_or(Err(NetError::Closed))
+            let accepted = place.wait_for(self.finish_handshake(answered, precedence)).await;
+            accepted.map(|it| self.dispatch(it))
+        };
+        runtime.spawn(handshake.map(move |it| it.inspect_err(|error| turn_away(from, error))));
+        Ok(())
     }
 
     fn log_refusal(&self) {
