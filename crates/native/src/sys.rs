@@ -16,7 +16,10 @@ use std::{
 use libc::{c_long, syscall};
 use rustix::{
     process::Pid,
-    thread::{UnshareFlags, unshare_unsafe},
+    thread::{
+        CapabilitiesSecureBits, CapabilitySet, CapabilitySets, LinkNameSpaceType, UnshareFlags,
+        move_into_link_name_space, set_capabilities, set_capabilities_secure_bits, unshare_unsafe,
+    },
 };
 
 /// As the last argument of `renameat2` or `ptrace`, which have no use for it, this keeps the filter from
@@ -43,6 +46,37 @@ pub(crate) fn fork_init(cgroup: BorrowedFd) -> io::Result<Option<OwnedFd>> {
     let pid = check(unsafe { syscall(libc::SYS_clone3, &raw const args, size_of_val(&args)) })?;
     // SAFETY: In the parent, the kernel has just opened this descriptor.
     Ok((pid != 0).then(|| unsafe { OwnedFd::from_raw_fd(pidfd) }))
+}
+
+/// Forks a process that only waits to be killed, in a new user namespace. The caller has no other thread.
+pub(crate) fn fork_into_user_namespace() -> io::Result<Pid> {
+    let flags = c_long::from(libc::CLONE_NEWUSER | libc::SIGCHLD);
+    // SAFETY: The child shares no memory, and makes only one call, which takes no pointer.
+    unsafe {
+        let pid = check(syscall(libc::SYS_clone, flags, 0usize, 0usize, 0usize, 0usize))?;
+        loop {
+            match Pid::from_raw(pid as i32) {
+                Some(pid) => return Ok(pid),
+                None => libc::pause(),
+            };
+        }
+    }
+}
+
+/// Has a program start in a user namespace, where it has no capability even as user 0.
+pub(crate) fn start_in(command: &mut Command, namespace: OwnedFd) {
+    let enter = move || {
+        move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::User))?;
+        let bits = CapabilitiesSecureBits::NO_ROOT | CapabilitiesSecureBits::NO_ROOT_LOCKED;
+        set_capabilities_secure_bits(bits)?;
+        let none = CapabilitySet::empty();
+        Ok(set_capabilities(
+            None,
+            CapabilitySets { effective: none, permitted: none, inheritable: none },
+        )?)
+    };
+    // SAFETY: The closure only makes system calls, and allocates nothing.
+    unsafe { command.pre_exec(enter) };
 }
 
 /// Moves this process to new namespaces.

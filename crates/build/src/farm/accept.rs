@@ -11,6 +11,7 @@ use std::{
     collections::BTreeSet,
     fs::{self, File},
     io::{self, Read},
+    os::unix::fs::MetadataExt,
     sync::Arc,
     time::{Duration, Instant, SystemTime},
 };
@@ -71,6 +72,8 @@ pub struct Terms {
     pub header_folders: Vec<String>,
     /// Whether it sees files' real times and modes.
     pub sees_metadata: bool,
+    /// Whether it may look at their owners, who are all its user there.
+    pub sees_owners: bool,
     /// Whether it may add to an old output, which it must then have seen.
     pub updates_outputs: bool,
     /// Whether its sources may read any variable.
@@ -244,8 +247,13 @@ impl View {
         for (&letter, path) in rows.filter(|it| *it.0 != LeftTime::LETTER) {
             self.compare(letter, &format!("/{}", String::from_utf8_lossy(path)), &mut differences);
         }
-        differences.retain(|it| !terms.outputs.contains(&it.place));
+        differences.retain(|it| !terms.outputs.contains(&it.place) && !self.is_text(&it.place));
         differences
+    }
+
+    /// A replay has its response file, which is gone from this machine.
+    fn is_text(&self, place: &str) -> bool {
+        matches!(self.mirror.get(place), Some(Node::Text(_)))
     }
 
     fn source_that_compares_times<'a>(&self, terms: &Terms, read: &'a [String]) -> Option<&'a str> {
@@ -381,6 +389,7 @@ impl View {
                 self.compare(letter, place, &mut differences);
             }
         }
+        differences.retain(|it| !terms.is_replay || !self.is_text(&it.place));
         if reads_clock && !self.is_dateless_nasm(terms, &read) {
             return Err(Objection::Clock);
         } else if terms.kind == Kind::Compile && read.iter().any(|it| it.ends_with("ld.gold")) {
@@ -471,6 +480,11 @@ impl View {
             let Ok(file) = File::open(place) else { continue };
             if !is_images && !kiln_files::tags_of(&file).is_empty() {
                 return Err(format!("{place} has extended attributes, which are not sent"));
+            }
+            if !is_images && terms.sees_owners && !file.metadata().is_ok_and(|it| is_users(&it)) {
+                return Err(format!(
+                    "{place} has another owner or group than yours, which is not sent"
+                ));
             }
             let stamp = Stamp::at(place).unwrap_or_default();
             if !is_images && !inodes.insert(stamp.inode) {
@@ -654,6 +668,11 @@ fn search<T>(file: &mut File, find: impl Fn(&[u8]) -> Option<T>) -> io::Result<O
         piece.drain(..piece.len().saturating_sub(OVERLAP_BYTES));
     }
     Ok(None)
+}
+
+fn is_users(file: &fs::Metadata) -> bool {
+    (file.uid(), file.gid())
+        == (rustix::process::getuid().as_raw(), rustix::process::getgid().as_raw())
 }
 
 /// A step here could not open what this user may not look for.

@@ -23,7 +23,7 @@ use rustix::fs::{Access, FileType};
 
 use super::{
     accept::Difference,
-    command::{Command, Kind, begins_with, is_library},
+    command::{Command, Kind, begins_with, is_library, read_if_file},
     image::{TIME_ZONE, Territory},
     mirror::{Mirror, Node, Stamp, now_ns},
     paths::{self, HOME, Resolver, has, is_within, names_in},
@@ -175,10 +175,9 @@ impl List {
         for path in step.files() {
             self.add_folder(project, paths::parent(&project.absolute(path)));
             // Only a compile is sure to replace its old outputs without a look at them.
-            if kind == Kind::Named
-                || command.updates_archive()
-                || Some(path) == step.response_file()
-            {
+            if Some(path) == step.response_file() {
+                self.add_response(path, step.response(), is_replay);
+            } else if kind == Kind::Named || command.updates_archive() {
                 let added = self.add(path);
                 if kind == Kind::Named && !is_replay && matches!(added, Err(Withheld::Made)) {
                     let place = self.resolver.route(path).end;
@@ -201,6 +200,18 @@ impl List {
         }
         self.toolchain.iter_mut().for_each(|it| it.add_command(command, kind == Kind::Compile));
         Ok(())
+    }
+
+    /// A response file has only what the build file says. That of a step which has run has been removed.
+    fn add_response(&mut self, path: &str, text: &str, is_replay: bool) {
+        let place = self.resolver.place(path);
+        if is_replay {
+            return self.mirror.set(&place, Some(Node::Text(text.into())));
+        }
+        if let Some(stamp) = Stamp::at(&place).filter(|_| read_if_file(&place) == text.as_bytes()) {
+            self.privacy.proven.add(&place, stamp);
+        }
+        _ = self.add(path);
     }
 
     /// Shows steps that the made file at `place` exists. Returns whether that is news.
@@ -454,7 +465,10 @@ impl List {
         for Difference { place, is_only_listed } in own {
             match self.mend(&place, is_wanted && !is_only_listed, |_| !is_only_listed) {
                 Err(Withheld::Made) if !is_only_listed => made.push(place),
-                Err(Withheld::Unlisted) if has(MODULE_ENDINGS, paths::ending(&place)) => {
+                Err(Withheld::Unlisted)
+                    if has(MODULE_ENDINGS, paths::ending(&place))
+                        && !(is_only_listed && is_broad(paths::parent(&place))) =>
+                {
                     self.add_module(place);
                 }
                 _ => {}

@@ -232,6 +232,15 @@ fn a_compile_is_not_shared_if_it_hides_its_paths_or_maps_a_part_or_a_parent_of_t
 }
 
 #[test]
+fn clang_shares_only_a_compile_that_names_the_checkout_by_relative_paths() {
+    let is_shared =
+        |text| line(&super::command::tests::command(text), ("/u/p", "/u/p/b"), |_| false).is_some();
+    assert!(is_shared("clang++ -I../inc -DTOP=/u/p -c ../a.cc") && is_shared("g++ -c /u/p/a.cc"));
+    assert!(!is_shared("clang++-14 -c /u/p/a.cc") && !is_shared("clang++ -I/u/p/inc -c ../a.cc"));
+    assert!(is_clangs("/usr/lib/llvm-14/lib/clang/14.0.6") && !is_clangs("/src/clang/include"));
+}
+
+#[test]
 fn an_output_that_is_no_object_must_not_have_the_placeholder() {
     assert_eq!(PLACEHOLDER.len(), COPIES.len());
     assert_eq!(restore(&mut b"plain".to_vec(), "/p"), Ok(false));

@@ -164,6 +164,7 @@ impl Trip {
             outputs,
             depfile,
             sees_metadata,
+            sees_owners: *kind == Kind::Named && !is_repeatable,
             mapping: mapping.cloned(),
             header_folders: command
                 .header_folders()

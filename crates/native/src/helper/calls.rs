@@ -105,12 +105,7 @@ pub(super) fn answer(
     };
     let rename = |from, to, flags| rename::answer(call.pid, from, to, flags, notices);
     let identity = || Identity::in_variables(&setup.env);
-    let id = |of: fn(Identity) -> u32| {
-        identity().map_or(Answer::Proceed, |it| Answer::Return(Ok(of(it).into())))
-    };
     let answer = match call.data.nr.into() {
-        libc::SYS_getuid | libc::SYS_geteuid => id(|it| it.user),
-        libc::SYS_getgid | libc::SYS_getegid => id(|it| it.group),
         libc::SYS_uname => give(a, &uname(), 0),
         libc::SYS_sysinfo => give(a, &sysinfo(setup.memory_bytes), 0),
         libc::SYS_sched_getaffinity => {

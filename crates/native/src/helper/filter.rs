@@ -63,7 +63,6 @@ const ABSENT: &[c_long] = &[
     libc::SYS_fsmount,
     libc::SYS_fspick,
     libc::SYS_mount_setattr,
-    libc::SYS_setns,
     // `quotactl_fd` and `cachestat`, which `libc` does not name for every architecture.
     443,
     451,
@@ -95,11 +94,8 @@ const ANSWERED: &[c_long] = &[
     libc::SYS_rename,
 ];
 
-/// It answers these for a command that has an [`Identity`], whose attempts to take those ids succeed.
-const GET_IDS: &[c_long] =
-    &[libc::SYS_getuid, libc::SYS_geteuid, libc::SYS_getgid, libc::SYS_getegid];
-const SET_IDS: &[c_long] =
-    &[libc::SYS_setuid, libc::SYS_setgid, libc::SYS_setresuid, libc::SYS_setresgid];
+/// Only the start of a command that has an [`Identity`] needs this, which refuses a caller without capabilities.
+const FOR_IDS: &[c_long] = &[libc::SYS_setns];
 
 const NAMESPACES: i32 = libc::CLONE_NEWUSER
     | libc::CLONE_NEWNS
@@ -129,7 +125,6 @@ pub(super) fn may_be_answered(call: c_long, second: u64) -> bool {
         libc::SYS_ptrace,
     ];
     ANSWERED.contains(&call)
-        || GET_IDS.contains(&call)
         || others.contains(&call)
         || call == libc::SYS_ioctl && second as u32 == libc::FIONREAD as u32
 }
@@ -145,8 +140,8 @@ pub(super) fn program(setup: &Setup, withholds_file: bool) -> Vec<sock_filter> {
         verdict(fail(libc::ENOSYS)),
     ];
     let mut lists = vec![(ABSENT, fail(libc::ENOSYS)), (IGNORED, fail(0)), (ANSWERED, ANSWER)];
-    if Identity::in_variables(&setup.env).is_some() {
-        lists.extend([(GET_IDS, ANSWER), (SET_IDS, fail(0))]);
+    if Identity::in_variables(&setup.env).is_none() {
+        lists.push((FOR_IDS, fail(libc::ENOSYS)));
     }
     for (calls, action) in lists {
         for (index, &call) in calls.iter().enumerate() {

@@ -13,6 +13,7 @@ use std::{
     process,
 };
 
+use kiln_command::Identity;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     fs::{AtFlags, Mode, statat},
@@ -31,7 +32,7 @@ use rustix::{
 
 use super::{
     calls::{self, Notices},
-    filter, mounts,
+    filter, ids, mounts,
     proc::Processes,
     rename, signals,
     stdin::StdinPipe,
@@ -109,6 +110,9 @@ fn supervise(
     } else {
         (outside.stdin, None)
     };
+    let ids =
+        Identity::in_variables(&setup.env).map(|it| ids::namespace(it, &outside.processes.folder));
+    let ids = ids.transpose().doing("giving it its user's ids")?;
     let listener = confine(&setup, file.is_some() && !setup.has_stdin)?;
     setup.files.iter().for_each(|paths| crate::copied_up::copy_up(paths, outside.upper.as_fd()));
     if let Err(report) = setup.folders.iter().try_for_each(|it| rename::copy_up(it)) {
@@ -116,7 +120,7 @@ fn supervise(
     }
     keep_capabilities(FOR_STARTING)?;
     umask(Mode::from(setup.umask));
-    let started = start(&setup, stdin, writers)?;
+    let started = start(&setup, stdin, writers, ids)?;
     started.map_or(Ok(()), |first| finish_start(&setup, first, outside.processes))?;
     for view in &setup.retired_views {
         // The kernel drops all of a view's names when it finds that the view is gone.
@@ -181,7 +185,12 @@ fn finish_start(setup: &Setup, first: Pid, processes: Processes) -> io::Result<(
 }
 
 /// Gives the command's first process, which is held, or the exit code with which a shell would give up.
-fn start(setup: &Setup, stdin: File, writers: [OwnedFd; 2]) -> io::Result<Result<Pid, u8>> {
+fn start(
+    setup: &Setup,
+    stdin: File,
+    writers: [OwnedFd; 2],
+    ids: Option<OwnedFd>,
+) -> io::Result<Result<Pid, u8>> {
     let [stdout, stderr] = writers;
     let mut complaints = File::from(stderr.try_clone()?);
     let (program, args) = setup.args.split_first().ok_or(io::ErrorKind::InvalidInput)?;
@@ -189,6 +198,9 @@ fn start(setup: &Setup, stdin: File, writers: [OwnedFd; 2]) -> io::Result<Result
     command.args(args).env_clear().envs(setup.env.iter().map(|(name, value)| (name, value)));
     command.stdin(stdin).stdout(stdout).stderr(stderr).process_group(0);
     sys::hold_at_start(&mut command);
+    if let Some(namespace) = ids {
+        sys::start_in(&mut command, namespace);
+    }
     let started = chdir(&setup.cwd).map_err(|error| (&setup.cwd, error.into()));
     match started.and_then(|()| command.spawn().map_err(|error| (program, error))) {
         Ok(child) => Ok(Ok(Pid::from_child(&child))),

@@ -5,10 +5,11 @@
 //!
 //! `mounts` and `proc` make the file systems, and `watchdog` is the helper's loop. `init` is process
 //! 1, which installs the `filter`, and answers some `calls`, of which `rename` is the hardest.
-//! `signals` keeps those calls from being interrupted.
+//! `signals` keeps those calls from being interrupted, and `ids` gives a command its user's ids.
 
 mod calls;
 mod filter;
+mod ids;
 mod init;
 mod mounts;
 mod proc;

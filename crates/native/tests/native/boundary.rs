@@ -23,6 +23,7 @@ tests![
     a_command_cannot_start_in_or_from_what_process_1_holds,
     a_command_cannot_have_the_hosts_handler_of_crashes_run,
     a_command_has_no_privilege_and_cannot_touch_process_1,
+    a_command_and_its_files_have_the_ids_that_it_asks_for_and_no_privilege,
 ];
 
 /// Defines `refused`, which checks that a function fails with one of some errors.
@@ -191,6 +192,29 @@ print(resource.getrlimit(resource.RLIMIT_CORE) == before, resource.getrlimit(res
         libc::SYS_setrlimit
     );
     assert_eq!(printed(python(&Job::start().await, &script)).await, "True (64, 64)\n");
+}
+
+async fn a_command_and_its_files_have_the_ids_that_it_asks_for_and_no_privilege() {
+    use libc::*;
+    let script = format!(
+        "status = dict(line.split(':\\t') for line in open('/proc/self/status').read().splitlines() if ':\\t' in line)
+assert int(status['CapPrm'], 16) == 0 and status['NoNewPrivs'] == '1' and status['Seccomp'] == '2'
+refused('EPERM', call, {SYS_unshare}, {CLONE_NEWUSER})
+for name in 'user', 'mnt', 'net', 'pid':
+    refused('EPERM EINVAL', call, {SYS_setns}, os.open('/proc/self/ns/' + name, 0), 0)
+refused('EPERM', call, {SYS_setns}, os.pidfd_open(1), {CLONE_NEWUSER})
+refused('EPERM', os.chroot, '/usr')
+refused('EPERM', call, {SYS_ptrace}, {PTRACE_ATTACH}, 1, 0, 0)
+open('/tmp/new', 'w')
+print(os.getuid(), os.getgid(), *(it for path in ('/usr', '/tmp/new') for it in os.stat(path)[4:6]))"
+    );
+    let job = Job::start().await;
+    for (ids, expected) in [("0:0:1", "0 0"), ("501:20:1", "501 20")] {
+        // A program that the first one starts gains nothing either.
+        let mut job = job.program(&["env", "python3", "-Bc", &format!("{PRELUDE}{script}")]);
+        job.command.env.push(("KILN_IDENTITY".into(), ids.into()));
+        assert_eq!(printed(job).await, format!("{expected} {expected} {expected}\n"));
+    }
 }
 
 async fn a_command_has_no_privilege_and_cannot_touch_process_1() {

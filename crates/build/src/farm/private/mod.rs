@@ -64,7 +64,7 @@ pub struct Privacy {
     build_folder: String,
     /// The step that makes each place.
     producers: AHashMap<String, EdgeId>,
-    /// The places that are written from the build file alone, or with it.
+    /// The outputs of the step that writes the build file.
     configured: AHashSet<String>,
     /// When CMake or Meson wrote the build file, if the build folder has none of the user's own files.
     generated_ns: Option<i64>,
@@ -108,7 +108,6 @@ impl Privacy {
 
     /// Call this again once a step has run, since a dyndep file may have given it more outputs.
     pub fn note_outputs(&mut self, step: Step) {
-        self.configured.extend(step.response_file().map(|it| self.resolver.place(it)));
         for place in step.outputs().map(|it| self.resolver.place(it)) {
             self.configured.extend(self.spans.is_generator(step).then(|| place.clone()));
             self.producers.insert(place, step.id);

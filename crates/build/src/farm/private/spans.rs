@@ -194,7 +194,11 @@ impl Recorder {
         let mut is_wrapper = |program: String| {
             *self.programs.entry(program).or_insert_with_key(|it| is_script(it) == Some(true))
         };
+        let is_declared = |path: &str| step.outputs().any(|it| it == kiln_ninja::canonical(path));
+        let mut pairs = command.words().zip(command.words().skip(1));
         let is_compile = command.is_compile()
+            && pairs.all(|(flag, path)| flag != "-o" || is_declared(path))
+            && !command.line.contains('>')
             && !command.words().any(|it| it.contains("-save-temps"))
             && !command.program_paths().into_iter().any(&mut is_wrapper);
         Some(if is_compile { Activity::Compiles } else { Activity::Scripts })

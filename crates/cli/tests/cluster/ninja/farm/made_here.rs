@@ -198,7 +198,7 @@ fn a_generated_header_reaches_a_compile_through_a_chain_of_replays() {
     site.describe(&format!(
         "{RULES}rule here\n  command = $line\n\
         build first: here ../src/words\n  line = tr w W <../src/words >first\n\
-        build declared.h: here first\n  line = cat first >declared.h\n\
+        build declared.h: here first\n  line = cat list >declared.h\n  rspfile = list\n  rspfile_content = Words\n\
         build stamp: here first\n  line = cat first >side.h; touch stamp\n\
         build headers: phony declared.h stamp\nbuild a.o: cc ../src/a.c || headers"
     ));

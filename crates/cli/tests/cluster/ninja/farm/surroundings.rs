@@ -75,7 +75,8 @@ fn a_named_step_is_shared_between_the_users_who_declare_it() {
 fn a_named_step_has_the_users_ids_and_processors_and_runs_here_if_it_reads_about_the_machine() {
     let site = site();
     let asks = "#define _GNU_SOURCE\n#include <sched.h>\n#include <stdio.h>\n#include <unistd.h>\n\
-        int main() { cpu_set_t set; sched_getaffinity(0, sizeof set, &set);\n\
+        #include <sys/stat.h>\nint main() { struct stat it; stat(\"../src/asks\", &it); stat(\"src/asks\", &it);\n\
+        printf(\"%d %d \", it.st_uid, it.st_gid); cpu_set_t set; sched_getaffinity(0, sizeof set, &set);\n\
         printf(\"%d %d %d %d %d\", getuid(), geteuid(), getgid(), getegid(), CPU_COUNT(&set)); }";
     site.write("src/asks.c", asks);
     assert!(site.run("cc", &["src/asks.c", "-o", "src/asks"]).0);
@@ -85,6 +86,28 @@ fn a_named_step_has_the_users_ids_and_processors_and_runs_here_if_it_reads_about
     );
     assert_eq!(["ids", "cpus"].map(|it| build_with_variable(&site, it)), [[1, 0, 0], [0, 0, 1]]);
     assert_eq!(site.read("build/ids"), site.run(&site.path("src/asks"), &[]).1);
+}
+
+#[test]
+fn a_step_of_a_project_in_tmp_is_reused_whether_or_not_it_follows_another() {
+    let folder = tempfile::tempdir_in("/tmp").unwrap();
+    let site = Site { project: format!("{}/project", folder.path().display()), ..site() };
+    site.write("words", "w");
+    site.write("source", "one");
+    site.describe(
+        "build header: do ../words\n  line = cat ../words >header\n\
+        build object: do ../source header\n  line = cat ../source header >object",
+    );
+    assert_eq!(build(&site, &[]), [2, 0, 0]);
+    site.let_the_clock_tick();
+    site.write("source", "two");
+    // A named step sees its old output, so a run that had one is not the same as a run that has none.
+    remove(&site, "build/object");
+    assert_eq!(build(&site, &[]), [1, 0, 0]);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.block_on(async { await_records(&site.cluster.client().await).await });
+    ["build/header", "build/object"].iter().for_each(|it| remove(&site, it));
+    assert_eq!(build(&site, &[]), [2, 2, 0]);
 }
 
 #[test]
