@@ -419,6 +419,19 @@ def linker_scripts_and_symbol_lists(p):
 
 
 @case()
+def length_of_a_lambdas_name_in_a_shared_clang_compile(p):
+    source = ("#include <stdio.h>\ntemplate <class T> constexpr int size(T) { return sizeof __PRETTY_FUNCTION__; }\n"
+              'int main() { auto f = [] {}; constexpr int n = size(f); printf("%d", n); }\n')
+    p.write({"main.cc": source, ".kiln-remote": "--share\n"})
+    # Under the second name, only what it looks for shows that it is clang.
+    p.sh("ln -s $(which clang++) c++")
+    for compiler in ("clang++", p.root / "c++"):
+        p.ninja(f"rule cxx\n  command = {compiler} -std=c++17 -c $in -o $out", f"build main.o: cxx {p.root}/main.cc",
+                edge("link", "app", "main.o"))
+        p.build()
+
+
+@case()
 def shared_library_newly_shadows_an_archive(p):
     p.write(TWO_FILES)
     p.sh("mkdir libs && gcc -c value.c && ar rcs libs/libvalue.a value.o && rm value.o")
