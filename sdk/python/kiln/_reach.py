@@ -8,11 +8,10 @@ here, such as `os.environ`, is *unbounded*.
 
 from __future__ import annotations
 
-import builtins
+import functools
 import re
 import sys
 import typing
-from collections.abc import Iterator
 from opcode import opname
 from pathlib import PurePosixPath
 from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
@@ -22,6 +21,8 @@ from . import _project
 
 # A module's globals.
 Names = dict[str, Any]
+# Code and its globals, by the code's id.
+Codes = dict[int, tuple[CodeType, Names]]
 
 SCALARS = (type(None), type(...), bool, int, float, complex, str, bytes, range, re.Pattern)
 # These libraries change only their arguments, files, or what is logged.
@@ -31,8 +32,13 @@ STATELESS = set(
     operator pathlib posixpath re shutil statistics string struct subprocess textwrap time typing warnings
     zlib""".split()
 )
-REFLECTIVE = (globals, locals, vars, eval, exec, __import__)
-LOADS = ("LOAD_NAME", "LOAD_GLOBAL", "LOAD_FROM_DICT_OR_GLOBALS")
+REFLECTIVE = ("globals", "locals", "vars", "eval", "exec", "__import__")
+USES = {
+    **dict.fromkeys(["LOAD_NAME", "LOAD_GLOBAL", "LOAD_FROM_DICT_OR_GLOBALS"], "read"),
+    **dict.fromkeys(["STORE_GLOBAL", "DELETE_GLOBAL"], "assign"),
+    **dict.fromkeys(["STORE_NAME", "DELETE_NAME"], "assign here"),
+    "IMPORT_NAME": "import",
+}
 ABSENT = object()
 
 
@@ -41,7 +47,7 @@ class Group:
 
     def __init__(self) -> None:
         self.members: dict[tuple[int, str], Names] = {}
-        self.codes: dict[int, tuple[CodeType, Names]] = {}
+        self.codes: Codes = {}
         self.is_unbounded = False
 
 
@@ -50,64 +56,54 @@ groups: dict[tuple[int, str], Group] = {}
 
 
 class Reach(Group):
-    """All that a statement can touch, if it starts now. `dormant` names a function that it only defines."""
+    """All that a statement can touch, if it starts now. One that only defines a function runs no code."""
 
-    def __init__(self, statement: CodeType, names: Names, dormant: str | None = None) -> None:
+    def __init__(self, statement: CodeType, names: Names, runs_code: bool) -> None:
         super().__init__()
-        self.names = names
+        self.names, self.runs_code = names, runs_code
         self.assigned: dict[tuple[int, str], Names] = {}
         self.old_values: dict[tuple[int, str], object] = {}
         self.imports: list[str] = []
         self.seen: set[int] = set()
-        self.scan(statement, names, "STORE_NAME DELETE_NAME".split())
-        for code in nested(statement):
-            if code.co_name == dormant:
-                self.codes[id(code)] = code, names
-            else:
-                self.add_code(code, names)
+        self.scan(statement, names, is_top_level=True)
 
-    def add_code(self, code: CodeType, names: Names) -> None:
-        if id(code) not in self.seen:
-            self.seen.add(id(code))
-            self.codes[id(code)] = code, names
-            self.scan(code, names, [])
-            for inner in nested(code):
-                self.add_code(inner, names)
+    def add_codes(self, codes: Codes) -> None:
+        unseen = [codes[it] for it in codes.keys() - self.codes.keys()] if self.runs_code else []
+        self.codes |= codes
+        for code, names in unseen:
+            self.scan(code, names, is_top_level=False)
 
-    def scan(self, code: CodeType, names: Names, stores: list[str]) -> None:
-        steps = list(instructions(code))
-        for at, (operation, name) in enumerate(steps):
-            if operation in ("STORE_GLOBAL", "DELETE_GLOBAL", *stores):
+    def scan(self, code: CodeType, names: Names, is_top_level: bool) -> None:
+        for use, name, *attributes in mentions(code):
+            if use == "import":
+                self.imports.append(name)
+            elif use == "assign" or (use == "assign here" and is_top_level):
                 self.assigned[id(names), name] = names
                 self.old_values[id(names), name] = names.get(name, ABSENT)
-            elif operation == "IMPORT_NAME":
-                self.imports.append(name)
-            elif operation in LOADS and name != "__annotations__":
+            elif use != "assign here":
                 # `config.SIZE` reaches one of that module's names, and not the rest.
                 holder = names
-                while isinstance(holder.get(name), ModuleType) and steps[at + 1][0] == "LOAD_ATTR":
-                    at += 1
-                    holder, name = holder[name].__dict__, steps[at][1]
-                self.add_name(holder, name, is_changed=steps[at + 1][0] in ("STORE_ATTR", "DELETE_ATTR"))
+                while attributes and isinstance(holder.get(name), ModuleType):
+                    holder, name = holder[name].__dict__, attributes.pop(0)
+                self.add_name(holder, name, is_changed=use == "change" and not attributes)
+        self.add_codes({id(it): (it, names) for it in code.co_consts if isinstance(it, CodeType)})
 
-    def add_name(self, names: Names, name: str, is_changed: bool = False) -> None:
+    def add_name(self, names: Names, name: str, is_changed: bool) -> None:
         value, group = names.get(name, ABSENT), groups.get((id(names), name))
         if value is ABSENT and group is None:
             # It is a builtin, or is not defined yet, or its module's `__getattr__` makes it.
-            is_reflective = any(vars(builtins).get(name) is it for it in REFLECTIVE)
-            self.is_unbounded |= is_reflective or ("__getattr__" in names and names["__name__"] != "kiln")
+            self.is_unbounded |= name in REFLECTIVE or ("__getattr__" in names and names["__name__"] != "kiln")
         elif is_constant(value):
             self.is_unbounded |= is_changed
         elif is_plain_function(value) and value.__globals__ is not self.names and not is_changed:
-            self.add_code(value.__code__, value.__globals__)
+            self.add_codes({id(value.__code__): (value.__code__, value.__globals__)})
         elif group is None:
             self.is_unbounded = True
         elif id(group) not in self.seen:
             self.seen.add(id(group))
             self.members |= group.members
             self.is_unbounded |= group.is_unbounded
-            for code, holder in group.codes.values():
-                self.add_code(code, holder)
+            self.add_codes(group.codes)
 
     def join(self) -> None:
         """Records that the statement has run."""
@@ -121,19 +117,24 @@ class Reach(Group):
         groups.update(dict.fromkeys(self.members, self))
 
 
-def nested(code: CodeType) -> list[CodeType]:
-    return [it for it in code.co_consts if isinstance(it, CodeType)]
-
-
-def instructions(code: CodeType) -> Iterator[tuple[str, str]]:
-    """Each one's operation, and the name that it takes, if any. `dis` is ten times slower."""
-    high = 0
+@functools.cache
+def mentions(code: CodeType) -> set[tuple[str, ...]]:
+    """Each is a use, a name, and the attributes that are then read from it. "change" sets an attribute of that."""
+    found: list[list[str]] = []
+    high, is_reading = 0, False
+    # `dis` is ten times slower.
     for number, low in zip(code.co_code[::2], code.co_code[1::2], strict=True):
         operation, argument = opname[number], high | low
         high = argument << 8 if operation == "EXTENDED_ARG" else 0
-        if operation not in ("CACHE", "EXTENDED_ARG"):
-            index = argument >> (operation in ("LOAD_GLOBAL", "LOAD_ATTR"))
-            yield operation, code.co_names[index] if index < len(code.co_names) else ""
+        if operation in USES:
+            found.append([USES[operation], code.co_names[argument >> (operation == "LOAD_GLOBAL")]])
+            is_reading = USES[operation] == "read"
+        elif is_reading and operation == "LOAD_ATTR":
+            found[-1].append(code.co_names[argument >> 1])
+        elif is_reading and operation not in ("CACHE", "EXTENDED_ARG"):
+            found[-1][0] = "change" if operation in ("STORE_ATTR", "DELETE_ATTR") else "read"
+            is_reading = False
+    return {tuple(it) for it in found if it[1] != "__annotations__"}
 
 
 def is_stateless(module: object) -> bool:
@@ -150,7 +151,7 @@ def is_constant(value: Any) -> bool:
     if kind is FunctionType:
         return is_stateless(value.__globals__.get("__name__")) and not value.__closure__
     if kind is BuiltinFunctionType or issubclass(kind, type):
-        return is_stateless(value.__module__) and not any(value is it for it in REFLECTIVE)
+        return is_stateless(value.__module__) and value.__name__ not in REFLECTIVE
     if kind.__module__ == "typing":
         return is_constant(typing.get_args(value))
     return kind in SCALARS or value is sys.version_info or (issubclass(kind, PurePosixPath) and is_constant(kind))

@@ -20,8 +20,8 @@ from types import CodeType, ModuleType
 from typing import Any, NoReturn
 
 from . import _project, _reach
-from ._reach import ABSENT, Names, Reach, is_constant
-from ._tasks import Function
+from ._reach import ABSENT, Codes, Names, Reach, is_constant
+from ._tasks import Decorator, NativeDecorator, task
 
 ADVICE = "move that statement into a function that your native tasks call, which `functools.cache` can run just once"
 
@@ -30,7 +30,7 @@ importing: list[str] = []
 # The packages that an import has failed to find.
 absent: set[str] = set()
 # The code that skipped statements could have handed to a package, which any later one could call.
-exposed: dict[int, tuple[CodeType, Names]] = {}
+exposed: Codes = {}
 # The errors that have been raised, and that skipping a statement has not dealt with. Any fails the task.
 raised: list[NativeOnlyError] = []
 
@@ -133,9 +133,8 @@ def names_for_star(node: ast.ImportFrom, module: ModuleType) -> list[str]:
 
 def run(node: ast.stmt, code: CodeType, module: ModuleType) -> None:
     names = vars(module)
-    function = node if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef) else None
-    defining = Reach(code, names, function.name if function else None)
-    reach = Reach(code, names) if function and function.decorator_list else defining
+    function = node if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef) and only_defines(node, names) else None
+    reach = Reach(code, names, runs_code=not function)
     module_count = len(sys.modules)
     package = package_needed_by(code, names)
     if any(_project.path_of(vars(it).get("__file__") or "") for it in list(sys.modules.values())[module_count:]):
@@ -143,14 +142,12 @@ def run(node: ast.stmt, code: CodeType, module: ModuleType) -> None:
         for (holder, _), group in _reach.groups.items():
             group.is_unbounded |= holder == id(names) and any(it in names for _, it in group.members)
     if package is None:
-        is_task = function and len(function.decorator_list) == 1 and isinstance(names[function.name], Function)
-        return (defining if is_task else reach).join()
+        return reach.join()
 
     place = f"{_project.path_of(code.co_filename)}:{node.lineno}"
     if isinstance(node, ast.Import | ast.ImportFrom) and reach.assigned:
         lose_import(node, reach, module, package)
-    elif function and not function.decorator_list and not has_call(function.args, function.returns):
-        # Only its hints or its defaults need the package.
+    elif function:
         lose(module, function.name, skipped(function.name, place, package), package)
         reach.members |= reach.assigned
         reach.join()
@@ -196,8 +193,7 @@ def lose_import(node: ast.Import | ast.ImportFrom, reach: Reach, module: ModuleT
 
 
 def skip(reach: Reach, module: ModuleType, place: str, package: str, has_star: bool) -> None:
-    for code, names in exposed.values():
-        reach.add_code(code, names)
+    reach.add_codes(exposed)
     exposed.update(reach.codes)
     changed = {key: it for key, it in reach.members.items() if not is_constant(it.get(key[1], ABSENT))}
     doomed = changed | reach.assigned
@@ -242,8 +238,24 @@ def is_star(node: ast.AST) -> bool:
     return isinstance(node, ast.alias) and node.name == "*"
 
 
-def has_call(*nodes: ast.AST | None) -> bool:
-    return any(isinstance(it, ast.Call | ast.NamedExpr) for node in nodes if node for it in ast.walk(node))
+def only_defines(function: ast.FunctionDef | ast.AsyncFunctionDef, names: Names) -> bool:
+    """Whether the `def` calls nothing but `kiln.task`."""
+    parts: list[ast.AST | None] = [function.args, function.returns]
+    for decorator in function.decorator_list:
+        if isinstance(decorator, ast.Call):
+            parts += [*decorator.args, *decorator.keywords]
+            decorator = decorator.func
+        value = value_of(decorator, names)
+        if not (value is task or isinstance(value, Decorator | NativeDecorator)):
+            return False
+    return not any(isinstance(it, ast.Call | ast.NamedExpr) for part in parts if part for it in ast.walk(part))
+
+
+def value_of(node: ast.expr, names: Names) -> object:
+    """What a name such as `kiln.task` stands for, or None."""
+    if isinstance(node, ast.Attribute) and isinstance(module := value_of(node.value, names), ModuleType):
+        return vars(module).get(node.attr)
+    return names.get(node.id) if isinstance(node, ast.Name) else None
 
 
 def package_behind(error: ModuleNotFoundError) -> str | None:

@@ -59,6 +59,7 @@ fn what_a_skipped_statement_could_change_fails_the_task_even_if_it_catches_the_e
         ("def f(a: np.ndarray): A.append(a)\nA = []\nf(1)", "A"),
         ("class A: order = [1, 2]\nnp.random.shuffle(A().order)", "A.order"),
         ("B = [1, 2]\ndef A(it=B): return it\nnp.random.shuffle(B)", "A()"),
+        ("A = []\nB = []\n@lambda f: f()\ndef f(): B.append(A)\nnp.random.shuffle(B[0])", "A"),
         ("A = 1\nif np.pi > 3: A = 2", "A"),
         ("try: A = np.pi\nexcept: A = 3", "A"),
         ("B = np.ndarray\nA = B is None", "A"),
