@@ -158,9 +158,8 @@ impl Network {
 
     /// What [`Self::set_slack`] has set, if it applies to this network.
     pub fn slack(&self) -> Duration {
-        // A new circuit costs its replica next to nothing.
-        if self.has_slack && self.precedence != Precedence::Replica && self.relays().is_none() {
-            *self.links.slack.lock()
+        if self.has_slack && self.precedence != Precedence::Replica {
+            self.relays().map_or_else(|| *self.links.slack.lock(), Relays::slack)
         } else {
             Duration::ZERO
         }
@@ -351,6 +350,7 @@ impl Network {
         connect: impl Future<Output = Result<Box<dyn Pipe>, NetError>>,
     ) -> Result<Box<dyn Pipe>, NetError> {
         tracing::trace!(?purpose, %to, "dialling");
+        let began = Instant::now();
         let dial = async {
             let mut pipe = connect.await?;
             hello::write(&mut pipe, &purpose).await?;
@@ -361,8 +361,10 @@ impl Network {
             }
             Ok(pipe)
         };
-        let dialled =
-            Patience::within(DIAL_TIMEOUT + self.slack(), || self.is_busy(to), dial).await;
+        // The slack may grow meanwhile. Giving up would send the same again, to the back of the same queue.
+        let is_busy =
+            || self.is_busy(to) || self.relays().is_some_and(|it| began.elapsed() < it.slack());
+        let dialled = Patience::within(DIAL_TIMEOUT + self.slack(), is_busy, dial).await;
         dialled.ok_or_else(|| NetError::Unreachable("the handshake timed out".into()))?
     }
 }

@@ -94,6 +94,15 @@ impl Leaders {
         self.bulletin(ShardId(0)).is_some_and(|it| !it.relays.is_empty())
     }
 
+    /// Whether this node uses relays, or is in a cluster that is large enough for them and has no replica that
+    /// it knows of.
+    pub fn is_bound_for_relays(&self) -> bool {
+        match self.has_relays() {
+            true => self.relays().is_some_and(Relays::is_wanted),
+            false => self.roster_size() > Some(self.relay_above_nodes().max(RELAY_ABOVE_NODES)),
+        }
+    }
+
     /// The latest bulletin of `shard` that this node has.
     pub fn bulletin(&self, shard: ShardId) -> Option<Arc<Bulletin>> {
         self.relaying.as_ref()?.bulletins.lock().get(usize::from(shard.0))?.clone()

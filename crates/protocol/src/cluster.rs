@@ -104,7 +104,7 @@ impl RosterEntry {
 }
 
 /// What a shard believes of a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Liveness {
     /// It has joined, and has not been suspected since.
     Up,

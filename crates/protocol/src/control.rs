@@ -1,7 +1,8 @@
 //! A session's second connection, which carries only what has a deadline: leases and stops.
 //!
 //! Specs and results can take megabytes, and whatever shares their connection waits behind them, in
-//! the kernel's buffers if not in ours. Nothing here is larger than a few dozen bytes.
+//! the kernel's buffers if not in ours. Nothing here is larger than a few dozen bytes, but for a relay's list of
+//! its nodes.
 //!
 //! It is ordered in both directions, and promise 4 relies on that. A [`ControlOrder::Grant`] always
 //! follows the [`ControlOrder::Stop`]s that were issued before it, so a node has seen its stops
@@ -46,6 +47,16 @@ pub enum ControlRequest {
     /// All the checks of its own health that the node now fails. They are sent here because the data
     /// connection may be stuck for the same reason.
     FailedChecks(Vec<HealthCheck>),
+    /// Follows a renewal. The node has nothing of this shard, and may not renew again for
+    /// [`LONGEST_REST`](crate::session::LONGEST_REST). It means nothing if a start is on its way. A node that has
+    /// yet to move to a relay has nobody to vouch for it meanwhile.
+    Rest { starts_seen: u64, is_vouched_for: bool },
+    /// Goes with a renewal, if nothing has come since the last. The node may be unable to hear, so this frame
+    /// does not put its suspicion off.
+    Unanswered,
+    /// From a relay, in a frame of its own: these nodes have just shown that they are alive. That is enough only
+    /// for those that rest, and it renews nothing.
+    Pulses(Vec<NodeId>),
 }
 
 /// How many frames one end has sent and received on the session's data connection. By comparing
@@ -87,6 +98,8 @@ pub enum ControlOrder {
     CheckWay,
     /// The session's last order here. See [`Order::Lapsed`](crate::session::Order::Lapsed).
     Lapsed,
+    /// The session must stop resting and renew at once, since it is about to need a permit.
+    Wake,
 }
 
 /// Repeats the stops that a node is late to confirm, outside any session. Its answer confirms nothing,

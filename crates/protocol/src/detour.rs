@@ -18,7 +18,10 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{Leaders, leaders::WhoLeads};
+use crate::{
+    Leaders,
+    leaders::{CountNodes, WhoLeads},
+};
 
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 /// A way round is looked for once the direct link has been unresponsive for this long, or longer in a
@@ -29,7 +32,7 @@ const SEEK_EVERY: Duration = Duration::from_secs(1);
 const NODES_PER_SEEK: usize = 3;
 
 /// The calls that nodes make by way of each other. None depends on which node makes it.
-const FORWARDED: [&str; 18] = [
+const FORWARDED: [&str; 19] = [
     "catalog.read",
     "catalog.write",
     "leaders.who",
@@ -42,6 +45,7 @@ const FORWARDED: [&str; 18] = [
     "shard.is_live",
     "shard.live_objects",
     "shard.markers",
+    "shard.members",
     "shard.outcomes",
     "shard.recompute",
     "shard.revoked",
@@ -158,9 +162,10 @@ impl Leaders {
     }
 
     /// The known way round. If there is none, one is looked for in the background. A leader that has
-    /// said that it is busy is in reach, and a detour would only bring it the same call twice.
+    /// said that it is busy is in reach, and a detour would only bring it the same call twice. So, most likely,
+    /// is a large farm's, and its relays will soon be the way round.
     fn way_round(&self, shard: ShardId, leader: SocketAddr) -> Option<SocketAddr> {
-        if self.network().is_busy(leader) {
+        if self.network().is_busy(leader) || self.is_bound_for_relays() {
             return None;
         }
         let detour = self.detour(shard);
@@ -182,7 +187,16 @@ impl Leaders {
         let first = detour.next_contact.fetch_add(count, Relaxed) + self.first_detour();
         let asked = nodes.iter().cycle().skip(first % nodes.len().max(1)).take(count);
         let network = self.network();
-        let ask = async |via| network.call_via(via, leader, &WhoLeads).await.map(|_| via);
+        let ask = async |via| {
+            // When a whole farm starts, no leader has told this node how large it is.
+            if self.roster_size() == Some(0) {
+                self.note_roster_size(network.call(via, &CountNodes).await.unwrap_or_default());
+            }
+            match self.is_bound_for_relays() {
+                true => Err(NetError::Overloaded),
+                false => network.call_via(via, leader, &WhoLeads).await.map(|_| via),
+            }
+        };
         let asks = Vec::from_iter(asked.map(|&via| Box::pin(ask(via))));
         if count > 0
             && let Ok(Ok((via, _))) = timeout(SEEK_EVERY, select_ok(asks)).await

@@ -21,7 +21,7 @@ use tokio::{
 };
 
 use crate::{
-    JOIN_POLL, Join, ShardCall, Submit,
+    JOIN_POLL, Join, MemberPage, ShardCall, Submit,
     bulletin::Relaying,
     detour::{Detour, may_forward},
     session::{PROBE_TIMEOUT, SUSPECT_AFTER},
@@ -90,6 +90,17 @@ impl Call for WhoLeads {
     type Reply = Vec<Option<LeaderRef>>;
 }
 
+/// Asks any node how many nodes it believes the cluster to have.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CountNodes;
+
+impl Call for CountNodes {
+    const METHOD: &'static str = "leaders.count_nodes";
+    const LANE: Lane = Lane::Control;
+    const ACCESS: Access = Access::Node;
+    type Reply = u32;
+}
+
 /// No leader of the shard answered in time. The call may or may not have taken effect.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
@@ -131,6 +142,8 @@ pub struct Leaders {
     detours: Arc<[Detour]>,
     /// Why a client's latest search was turned away for good, if no node let it in.
     rejection: watch::Sender<Option<NetError>>,
+    /// See [`Self::members`].
+    pub(crate) member_pages: Arc<Mutex<Vec<Arc<MemberPage>>>>,
     /// Where this node listens.
     address: Option<SocketAddr>,
 }
@@ -200,6 +213,7 @@ impl Leaders {
             backoff: None,
             detours: ShardId::all(shard_count.max(1)).map(|_| Detour::default()).collect(),
             rejection: watch::Sender::default(),
+            member_pages: Arc::default(),
             address: None,
         }
     }
@@ -229,7 +243,20 @@ impl Leaders {
             backoff.roster_size.store(nodes, Relaxed);
             let slack = MAX_SLACK.min(SLACK_PER_NODE * nodes.saturating_sub(SLACK_ABOVE_NODES));
             self.network.set_slack(slack.mul_f64(backoff.jitter));
+            self.relays().into_iter().for_each(|it| it.set_node_count(nodes as usize));
         }
+    }
+
+    /// The same, from a source that may know less than this node does.
+    pub(crate) fn note_roster_size(&self, nodes: u32) {
+        if Some(nodes) > self.roster_size() {
+            self.set_roster_size(nodes);
+        }
+    }
+
+    /// It is zero until this node has been told, and `None` in a client.
+    pub(crate) fn roster_size(&self) -> Option<u32> {
+        Some(self.backoff.as_ref()?.roster_size.load(Relaxed))
     }
 
     /// Whether this is not a node. A node outlasts any refusal, and a client reports it.
@@ -369,6 +396,8 @@ impl Leaders {
             this.announced.notify_waiters();
             std::future::ready(())
         });
+        let this = self.clone();
+        router.on_call(move |_, CountNodes| std::future::ready(this.roster_size().unwrap_or(0)));
         let this = self.clone();
         router.on_call(move |_, WhoLeads| std::future::ready(this.known_leaders()));
     }

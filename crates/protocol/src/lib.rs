@@ -40,6 +40,7 @@ pub mod job_pins;
 mod jobs;
 mod leaders;
 mod load;
+mod members;
 pub mod meters;
 mod misses;
 mod objects;
@@ -64,6 +65,7 @@ pub use jobs::{
     Overrides, Submit, SubmitError,
 };
 pub use leaders::{Announce, LeaderRef, Leaders, NoLeader, WhoLeads};
+pub use members::{GetMembers, MemberPage};
 pub use misses::{CauseTotal, ExplainMisses, MissCause, Misses, PathChange};
 pub use objects::{
     CatalogRead, CatalogWrite, LiveObjects, LiveObjectsCursor, LiveObjectsPage, LostJobs,
@@ -99,6 +101,7 @@ fn fuzz_protocol_wire() {
         call::<open_jobs::Report>(),
         call::<open_jobs::AwaitEnds>(),
         call::<GetRoster>(),
+        call::<GetMembers>(),
         call::<DrainNode>(),
         call::<GetNodeStats>(),
         call::<MeasureWakeDelay>(),

@@ -22,6 +22,8 @@ pub use crate::load::{FairShareRank, NodeLoad};
 /// How often a node asks for a grant. It asks half as often if the shard has no work for it, or has
 /// thousands of nodes.
 pub const RENEW_EVERY: Duration = Duration::from_millis(500);
+/// A session that [rests](crate::control::ControlRequest::Rest) asks at least this often, and so keeps its lease.
+pub const LONGEST_REST: Duration = Duration::from_secs(6);
 /// A guest may start until this long after its node *asked* for its latest grant.
 pub const START_PERMIT: Duration = Duration::from_millis(1_500);
 /// A guest may run until this long after its node *asked* for its latest grant.

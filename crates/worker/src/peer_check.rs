@@ -143,7 +143,8 @@ async fn ping_all(shared: &WorkerShared, mut peers: Vec<NodeRef>) -> Round {
     let answers = join_all(Vec::from_iter(peers.iter().map(ping))).await;
     let (count, mut answers) = (peers.len(), answers.into_iter());
     // An overload at either end says nothing about the link. A leader may be slow to hear an answer.
-    let is_behind = network.backlog().reads.served_until().elapsed() > PING_TIMEOUT / 2;
+    let is_behind = network.backlog().reads.served_until().elapsed() > PING_TIMEOUT / 2
+        || shared.leaders.relays().is_some_and(|it| it.has_seen_delay_within(CHECK_EVERY));
     peers.retain(|peer| match answers.next() {
         Some(Ok(Ok(_))) => false,
         Some(Ok(Err(error))) if error.is_for_lack_of_descriptors() => false,

@@ -24,7 +24,7 @@ const RELAYS_READY_AFTER: Duration = Duration::from_secs(4);
 /// Each is given a relay, and returns the nodes that may be lost for it.
 type Harm = fn(&mut SimCluster, &mut Rng, Machine) -> Result<Vec<Machine>, String>;
 
-const HARMS: [(&str, Harm); 9] = [
+const HARMS: [(&str, Harm); 10] = [
     ("relays: killed", |cluster, _, relay| {
         cluster.kill(relay, FAULT_LASTS);
         Ok(vec![relay])
@@ -70,6 +70,16 @@ const HARMS: [(&str, Harm); 9] = [
         let leader = *cluster.leaders().first().ok_or("nobody leads")?;
         [leader, relay].into_iter().for_each(|it| cluster.kill(it, FAULT_LASTS));
         Ok(vec![leader, relay])
+    }),
+    ("relays: all behind", |cluster, rng, _| {
+        let (relays, delay_ms) = (relays(cluster)?, pick(rng, &[1_000, 2_500, 6_000]));
+        for &relay in &relays {
+            for (from, to) in Faults::links_of(cluster, relay) {
+                cluster.network.slow(from, to, delay_ms, now() + FAULT_LASTS);
+            }
+            Faults::trouble_all(cluster, relay, FAULT_LASTS);
+        }
+        Ok(relays)
     }),
 ];
 

@@ -153,7 +153,7 @@ fn the_promises_hold_under_faults_in_a_farm_with_relays() {
 
 #[test]
 fn a_failed_relay_has_no_other_node_lost_or_quarantined() {
-    let totals = check(Scenario::FailedRelay, &Vec::from_iter(0..18));
+    let totals = check(Scenario::FailedRelay, &Vec::from_iter(0..20));
     assert!(totals.get("jobs") >= 100, "{totals}");
 }
 

@@ -11,6 +11,7 @@
 
 mod circuit;
 mod pass;
+mod pulse;
 mod serve;
 mod trunk;
 mod upkeep;
@@ -21,7 +22,7 @@ use std::{
     net::SocketAddr,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -42,6 +43,7 @@ pub use self::pass::Prover;
 pub(crate) use self::trunk::Class;
 use self::{
     pass::Pass,
+    pulse::Pulses,
     serve::Aim,
     trunk::Trunk,
     ways::{Field, Ways},
@@ -52,6 +54,7 @@ use crate::{Lane, NetError, Network, Pipe, Precedence, hello::Purpose};
 const REDIAL_AFTER: Duration = Duration::from_millis(100);
 /// When a whole farm starts at once, a handshake may wait long for its turn.
 const PASS_WITHIN: Duration = Duration::from_secs(30);
+const SLACK_PER_PATIENCE: Duration = Duration::from_secs(2);
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 type PendingPass = Shared<BoxFuture<'static, Result<Arc<Pass>, NetError>>>;
@@ -84,6 +87,7 @@ struct RelaysInner {
     nonce_count: AtomicU64,
     stage: watch::Sender<Stage>,
     is_relay: AtomicBool,
+    node_count: AtomicUsize,
     replicas: Mutex<BTreeSet<SocketAddr>>,
     ways: Mutex<Ways>,
     /// The trunks that this node has dialled.
@@ -91,7 +95,10 @@ struct RelaysInner {
     passes: Mutex<BTreeMap<SocketAddr, PendingPass>>,
     /// The replicas whose ways are being checked.
     checking: Mutex<BTreeSet<SocketAddr>>,
+    /// When one was last late.
+    late_at: Mutex<Option<Instant>>,
     own_news: watch::Sender<Bytes>,
+    pulses: Mutex<Pulses>,
     /// Where [`Relays::run`] runs, and what it was given.
     home: OnceLock<(Handle, Box<OnNews>)>,
     /// Notified when other trunks may be wanted.
@@ -110,12 +117,15 @@ impl Relays {
             nonce_count: Default::default(),
             stage: Default::default(),
             is_relay: Default::default(),
+            node_count: Default::default(),
             replicas: Default::default(),
             ways: Default::default(),
             trunks: Default::default(),
             passes: Default::default(),
             checking: Default::default(),
+            late_at: Default::default(),
             own_news: Default::default(),
+            pulses: Default::default(),
             home: Default::default(),
             changed: Default::default(),
         }))
@@ -134,6 +144,16 @@ impl Relays {
         self.ways().rank(ranking);
         *self.0.replicas.lock() = replicas;
         self.0.changed.notify_one();
+    }
+
+    /// Says how large the cluster is. This node does not begin to use relays while they are far too few for that.
+    pub fn set_node_count(&self, count: usize) {
+        self.0.node_count.store(count, Relaxed);
+    }
+
+    /// Whether this node uses relays, or is about to.
+    pub fn is_wanted(&self) -> bool {
+        *self.0.stage.borrow() > Stage::Unwanted
     }
 
     /// Whether this node's calls and streams to replicas now go through relays.
@@ -188,6 +208,9 @@ impl Relays {
     /// `replica` is late with an answer. In the background, this finds out whether another way is quicker.
     /// If so, the circuits to it break, and new ones take that way.
     pub fn check_way_to(&self, replica: SocketAddr) {
+        if self.is_wanted() {
+            *self.0.late_at.lock() = Some(Instant::now());
+        }
         if self.is_in_use() && self.0.checking.lock().insert(replica) {
             let this = self.clone();
             tokio::spawn(async move {
@@ -198,10 +221,25 @@ impl Relays {
         }
     }
 
-    /// `replica` has called this node, so it is alive and has room for a connection, should no relay reach it.
+    /// Whether a replica of a large cluster has been late within `time`. Other nodes may then be late too, for
+    /// no fault of any link.
+    pub fn has_seen_delay_within(&self, time: Duration) -> bool {
+        self.0.late_at.lock().is_some_and(|at| at.elapsed() < time)
+            || !self.0.checking.lock().is_empty()
+    }
+
+    /// How much longer than usual to wait for a replica. A new circuit costs it next to nothing, so that is no
+    /// time at all unless the farm seems overloaded.
+    pub(crate) fn slack(&self) -> Duration {
+        SLACK_PER_PATIENCE * (self.ways().patience() - 1)
+    }
+
+    /// `replica` has called this node, perhaps because it has not heard from it. So it is alive, and has room for
+    /// a connection should no relay reach it.
     pub fn note_call_from(&self, replica: SocketAddr) {
         if self.is_in_use() && self.may_reach(replica) {
             self.ways().invited.insert(replica, Instant::now());
+            self.check_way_to(replica);
         }
     }
 

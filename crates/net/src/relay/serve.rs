@@ -70,14 +70,17 @@ impl Relays {
 impl Accepted {
     async fn run(self, pipe: Box<dyn Pipe>) {
         let _closing = Closing(self.trunk.clone());
-        let on_opening = |Frame { id, body, .. }| {
-            if let Err(error) = self.open(id, &body) {
+        let on_frame = |Frame { kind, id, body }| {
+            if let (FrameKind::Ping, Some(&name)) = (kind, body.first_chunk()) {
+                self.relays.0.pulses.lock().add(name);
+                self.trunk.send(FrameKind::Pong, 0, Bytes::new());
+            } else if let Err(error) = self.open(id, &body) {
                 self.trunk.refuse(id, &error);
             }
         };
         tokio::select! {
             biased;
-            _ = self.trunk.carry(pipe, on_opening) => {}
+            _ = self.trunk.carry(pipe, on_frame) => {}
             () = self.send_news(), if self.class == Class::Urgent => {}
         }
     }

@@ -76,6 +76,8 @@ struct TrunkState {
     heard_count: u64,
     /// An opening has gone out since anything last came in.
     awaits_answer: bool,
+    /// When the last ping went, and how many frames had come by then.
+    last_ping: Option<(Instant, u64)>,
     closure: Option<(NetError, Instant)>,
 }
 
@@ -98,6 +100,23 @@ impl Trunk {
             self.closed.cancel();
         } else if !self.closed.is_cancelled() {
             self.outbox.push(EncodedFrame::of_body(kind, body).with_id(id));
+        }
+    }
+
+    /// Pings the far end, unless the last ping is younger than `patience`. Returns false if it is older and
+    /// nothing has come since.
+    pub fn ping(&self, body: impl FnOnce() -> Bytes, patience: Duration) -> bool {
+        let mut state = self.state.lock();
+        match state.last_ping {
+            _ if state.closure.is_some() => false,
+            Some((at, _)) if at.elapsed() < patience => true,
+            Some((_, heard_count)) if heard_count == state.heard_count => false,
+            _ => {
+                state.last_ping = Some((Instant::now(), state.heard_count));
+                drop(state);
+                self.send(FrameKind::Ping, 0, body());
+                true
+            }
         }
     }
 
@@ -192,7 +211,7 @@ impl Trunk {
         }
     }
 
-    /// Moves frames until the connection ends. `on_other` is given openings and news.
+    /// Moves frames until the connection ends. `on_other` is given openings, pings and news.
     pub async fn carry(&self, pipe: Box<dyn Pipe>, mut on_other: impl FnMut(Frame)) -> NetError {
         let (reader, writer) = tokio::io::split(pipe);
         let read = async {
@@ -221,7 +240,7 @@ impl Trunk {
         let mut state = self.state.lock();
         (state.heard_count, state.awaits_answer) = (state.heard_count + 1, false);
         let end = match frame.kind {
-            FrameKind::Open | FrameKind::News => return Some(frame),
+            FrameKind::Open | FrameKind::Ping | FrameKind::News => return Some(frame),
             FrameKind::Pong => None,
             FrameKind::HangUp => state.ends.remove(&frame.id),
             _ => state.ends.get(&frame.id).cloned(),

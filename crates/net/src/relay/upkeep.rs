@@ -13,9 +13,13 @@ use super::{Class, Relays, Stage, serve::Aim, ways::Field};
 use crate::{Lane, NetError};
 
 const TEND_EVERY: Duration = Duration::from_secs(2);
+/// The same while all is in place. Waking is most of what an idle node costs.
+const TEND_WHEN_READY_EVERY: Duration = Duration::from_secs(10);
 /// A farm that is growing fast gains relays every second.
 const STILL_FOR: Duration = Duration::from_secs(2);
 const MOST_WAIT_FOR_STILLNESS: Duration = Duration::from_secs(20);
+/// A list with more than this for each relay is out of date, and the farm would pile onto those few.
+const MOST_NODES_PER_RELAY: usize = 256;
 const SPREAD_PER_RELAY: Duration = Duration::from_millis(100);
 const MAX_SPREAD: Duration = Duration::from_secs(20);
 /// A replica that is slower than this does not hold up the others' passes.
@@ -32,12 +36,12 @@ impl Relays {
         _ = self.0.home.set((Handle::current(), Box::new(on_news)));
         let tend_trunks = async {
             loop {
-                self.tend_trunks();
+                let pause = if self.tend_trunks() { TEND_WHEN_READY_EVERY } else { TEND_EVERY };
                 let is_idle = self.0.trunks.lock().is_empty() && !self.keeps_trunks();
                 tokio::select! {
                     biased;
                     () = self.0.changed.notified() => {}
-                    () = sleep(TEND_EVERY), if !is_idle => {}
+                    () = sleep(pause), if !is_idle => {}
                 }
             }
         };
@@ -56,7 +60,9 @@ impl Relays {
                 let began = Instant::now();
                 self.tend_way_to(replica).await;
                 // None of this is urgent, so it gives way when the farm is slow.
-                sleep(HOLDS_UP_FOR.min(began.elapsed() * IDLE_PER_BUSY)).await;
+                if began.elapsed() >= Duration::from_millis(1) {
+                    sleep(HOLDS_UP_FOR.min(began.elapsed() * IDLE_PER_BUSY)).await;
+                }
             }
             self.0.passes.lock().retain(|it, pass| replicas.contains(it) || pass.peek().is_none());
             let pass_count = replicas.iter().filter(|&&it| self.has_pass(it)).count();
@@ -73,11 +79,12 @@ impl Relays {
         }
     }
 
-    /// Waits until the list of relays is still, and then for a random time, so that nodes come a few at once.
+    /// Waits until the list of relays is long enough and still, and then for a random time, so that nodes come a few at once.
     async fn wait_for_turn(&self) {
         let began = Instant::now();
-        while !self.ways().has_been_still_for(STILL_FOR)
-            && began.elapsed() < MOST_WAIT_FOR_STILLNESS
+        let is_still = || self.ways().has_been_still_for(STILL_FOR);
+        while !is_still() && began.elapsed() < MOST_WAIT_FOR_STILLNESS
+            || self.ways().relay_count() * MOST_NODES_PER_RELAY < self.0.node_count.load(Relaxed)
         {
             sleep(STILL_FOR / 8).await;
         }
@@ -89,7 +96,8 @@ impl Relays {
         *self.0.stage.borrow() >= Stage::Preparing
     }
 
-    fn tend_trunks(&self) {
+    /// Returns whether all that are wanted are open, and no others.
+    fn tend_trunks(&self) -> bool {
         let mut wanted = BTreeSet::new();
         let chosen = if self.keeps_trunks() { self.ways().chosen() } else { Vec::new() };
         let others = Vec::from_iter(chosen.into_iter().filter(|&it| it != self.0.address));
@@ -109,8 +117,11 @@ impl Relays {
         let mut trunks = self.0.trunks.lock();
         let is_kept = |key: &(SocketAddr, Class)| wanted.contains(key) || others.contains(&key.0);
         let unused = Vec::from_iter(trunks.extract_if(.., |key, it| !is_kept(key) && it.is_idle()));
+        let is_ready = trunks.iter().all(|(key, it)| is_kept(key) && it.closed_at().is_none())
+            && wanted.iter().all(|key| trunks.get(key).is_some_and(|it| it.heard_count() > 0));
         drop(trunks);
         unused.into_iter().for_each(|(_, trunk)| trunk.close(NetError::Closed));
+        is_ready
     }
 
     /// Gets a pass, and leaves a way that was only a stopgap or whose relay has been retired.
@@ -124,8 +135,10 @@ impl Relays {
         {
             _ = timeout(HOLDS_UP_FOR, self.pass(replica)).await;
         }
+        // A move breaks sessions, and costs handshakes. It can wait until the farm has time.
+        let is_calm = !self.has_seen_delay_within(REBALANCE_AFTER);
         for class in Class::ALL {
-            if self.ways().is_astray(self.0.address, (replica, class), REBALANCE_AFTER) {
+            if is_calm && self.ways().is_astray(self.0.address, (replica, class), REBALANCE_AFTER) {
                 _ = self.race((replica, class), Aim::Probe, Field::PreferredOnly).await;
             }
         }

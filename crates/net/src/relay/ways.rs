@@ -28,6 +28,8 @@ const ALIVE_WITHIN_TICKS: u32 = 5;
 const RACE_TICKS: u32 = 50;
 /// A way that works is left only for one that answers within this.
 const PROMPT_TICKS: u32 = 4;
+/// A lost rack may silence two or three of a node's relays. More than that means overload.
+const PATIENCE_BY_SILENCES: [u32; 6] = [1, 1, 2, 2, 8, 16];
 const MAX_WAYS_IN_RACE: usize = 6;
 /// A relay that was dead or silent comes last for this long.
 const SHUN_FOR: Duration = Duration::from_secs(30);
@@ -44,7 +46,10 @@ pub(super) struct Ways {
     /// The relays, in this node's order of preference.
     ranking: Vec<SocketAddr>,
     ranked_at: Option<Instant>,
-    shunned: BTreeMap<SocketAddr, Shunning>,
+    /// When each relay was last found dead or silent.
+    shunned: BTreeMap<SocketAddr, Instant>,
+    /// When relays were found silent, since one was last prompt.
+    silences: Vec<Instant>,
     /// The way that each replica's circuits take, in each class.
     taken: BTreeMap<(SocketAddr, Class), Way>,
     /// Since when no race to each replica has been won.
@@ -52,17 +57,15 @@ pub(super) struct Ways {
     pub invited: BTreeMap<SocketAddr, Instant>,
 }
 
-struct Shunning {
-    at: Instant,
-    /// Otherwise its connection was refused or closed.
-    was_mute: bool,
-}
-
 impl Ways {
     pub fn rank(&mut self, ranking: Vec<SocketAddr>) {
         if ranking != self.ranking {
             (self.ranking, self.ranked_at) = (ranking, Some(Instant::now()));
         }
+    }
+
+    pub fn taken(&self, goal: (SocketAddr, Class)) -> Option<Way> {
+        self.taken.get(&goal).copied()
     }
 
     pub fn relay_count(&self) -> usize {
@@ -82,25 +85,32 @@ impl Ways {
     /// This node's relay and its standby.
     pub fn chosen(&self) -> Vec<SocketAddr> {
         let mut relays = self.ranking.clone();
-        relays.sort_by_key(|&relay| self.shunned_at(relay));
+        // A key may change while this sorts, since it reads the clock.
+        relays.sort_by_cached_key(|&relay| self.shunned_at(relay));
         relays.truncate(2);
         relays
     }
 
+    /// Unless it `was_mute`, its connection was refused or closed.
     pub fn shun(&mut self, relay: SocketAddr, was_mute: bool) {
-        self.shunned.retain(|_, it| it.at.elapsed() < SHUN_FOR);
-        self.shunned.insert(relay, Shunning { at: Instant::now(), was_mute });
+        self.shunned.retain(|_, at| at.elapsed() < SHUN_FOR);
+        self.silences.retain(|at| at.elapsed() < SHUN_FOR);
+        let before = self.shunned.insert(relay, Instant::now());
+        // Several races may see the same silence.
+        let is_new =
+            before.is_none_or(|at| at.elapsed() > TICK * ALIVE_WITHIN_TICKS * self.patience());
+        self.silences.extend((was_mute && is_new).then(Instant::now));
     }
 
     pub fn shunned_at(&self, relay: SocketAddr) -> Option<Instant> {
-        self.shunned.get(&relay).map(|it| it.at).filter(|at| at.elapsed() < SHUN_FOR)
+        self.shunned.get(&relay).copied().filter(|at| at.elapsed() < SHUN_FOR)
     }
 
     /// What a race's times are multiplied by. If relay after relay is silent, it is likelier that this node or
     /// the whole farm is overloaded, and each further one that it tried would cost a handshake.
-    fn patience(&self) -> u32 {
-        let mute = self.shunned.values().filter(|it| it.was_mute && it.at.elapsed() < SHUN_FOR);
-        1 << (mute.count() / 2).min(3)
+    pub fn patience(&self) -> u32 {
+        let count = self.silences.iter().filter(|at| at.elapsed() < SHUN_FOR).count();
+        PATIENCE_BY_SILENCES[count.min(PATIENCE_BY_SILENCES.len() - 1)]
     }
 
     /// The ways to `replica` that this node should settle on, for a node at `me`.
@@ -155,14 +165,14 @@ impl Relays {
         }
         let (mut entrants, mut running) = (Vec::<Entrant>::new(), FuturesUnordered::new());
         let mut tick = 0;
-        let mut last_tick = if field == Field::Any { RACE_TICKS } else { PROMPT_TICKS };
+        let mut last_tick = (field == Field::PreferredOnly).then_some(PROMPT_TICKS);
         let head_start = if class == Class::Urgent || field == Field::PreferredOnly {
             URGENT_HEAD_START_TICKS
         } else {
             HEAD_START_TICKS
         };
         let mut best = Err(NetError::Silent);
-        while tick < last_tick {
+        while tick < last_tick.unwrap_or_else(|| RACE_TICKS * self.ways().patience()) {
             let patience = self.ways().patience();
             let is_due =
                 entrants.last().is_none_or(|it| it.began_tick + head_start * patience <= tick);
@@ -196,7 +206,7 @@ impl Relays {
                         Ok(opened) if best.is_err() || index == 0 => {
                             // A replica that is overloaded answers on both ways late, and in any order. So
                             // the first way gets as long again as this one took.
-                            last_tick = tick + (tick - entrant.began_tick);
+                            last_tick = Some(tick + (tick - entrant.began_tick));
                             best = Ok((entrant.way, opened));
                         }
                         Err(error) if is_final(&error, &entrant.trunk) => return Err(error),
@@ -215,6 +225,9 @@ impl Relays {
             }
         }
         let (way, opened) = best?;
+        if tick < URGENT_HEAD_START_TICKS {
+            self.ways().silences.clear();
+        }
         let beaten = entrants.iter().take_while(|it| it.way != way);
         let dead =
             beaten.filter(|it| class == Class::Urgent && it.way != replica && it.is_dead_or_mute());

@@ -10,7 +10,7 @@ use std::{
 
 use futures::future::join_all;
 use kiln_net::Network;
-use kiln_protocol::{GetRoster, Identify, Leaders, PingPeers, RosterEntry, session::PROBE_TIMEOUT};
+use kiln_protocol::{Identify, Leaders, PingPeers, RosterEntry, session::PROBE_TIMEOUT};
 use kiln_shard::LocalShards;
 use kiln_types::{NodeInfo, NodeRef, ShardId};
 use tokio::time::{Instant, sleep, timeout};
@@ -66,9 +66,9 @@ async fn call_back_forever(me: NodeRef, shards: &LocalShards, leaders: &Leaders)
     let mut callbacks = BTreeMap::<NodeRef, Callback>::new();
     loop {
         sleep(ROUND_GAP).await;
-        let Ok(roster) = leaders.call(&GetRoster { shard: ShardId(0) }).await else { continue };
+        let Ok(members) = leaders.members().await else { continue };
         // A session that closes for a moment must not make its node look new.
-        let present = Vec::from_iter(roster.nodes.iter().filter(|it| it.connected || it.is_up()));
+        let present = Vec::from_iter(members.iter().filter(|it| it.connected || it.is_up()));
         let others = present.iter().map(|it| it.info.node).filter(|&node| node != me);
         callbacks =
             others.map(|it| (it, callbacks.get(&it).copied().unwrap_or_default())).collect();

@@ -57,8 +57,7 @@ impl Shards for Leaders {
     }
 
     async fn roster(&self) -> Result<Vec<RosterEntry>> {
-        let view = self.call(&GetRoster { shard: ShardId(0) }).await;
-        Ok(view.map_err(|it| explain(self, it))?.nodes)
+        self.members().await.map_err(|it| explain(self, it))
     }
 
     async fn live_objects(&self, call: LiveObjects) -> Result<LiveObjectsPage> {

@@ -45,6 +45,8 @@ pub(super) struct Leases {
     waiting: Vec<Renewal>,
     /// The requests of the round that is under way, if one is.
     round: Vec<Renewal>,
+    /// Whether one of `waiting` is from a node that has no permit.
+    is_urgent: bool,
     backpressure: Backpressure,
     /// What that round's grants will say.
     window_halvings: u8,
@@ -59,18 +61,22 @@ struct Renewal {
 }
 
 impl Leases {
-    /// Most requests wait for the next tick, and share one round. A session's first does not wait,
-    /// because the node can start nothing until it is granted.
+    /// Most requests wait for the next tick, and share one round. The first of a session, or after
+    /// a rest, does not wait, because the node can start nothing until it is granted.
     pub(super) fn request(
         &mut self,
-        io: &LeaderIo,
         sessions: &Sessions,
         node: NodeId,
         session: SessionId,
         sent: Duration,
     ) {
         self.waiting.push(Renewal { node, session, sent, received: Instant::now() });
-        if sessions.awaits_first_grant(node) {
+        self.is_urgent |= sessions.lacks_permit(node);
+    }
+
+    /// Call this when a round of messages ends.
+    pub(super) fn start_urgent_round(&mut self, io: &LeaderIo) {
+        if self.is_urgent {
             self.start_round(io);
         }
     }
@@ -85,7 +91,7 @@ impl Leases {
         if !self.round.is_empty() || self.waiting.is_empty() {
             return;
         }
-        self.round = mem::take(&mut self.waiting);
+        (self.round, self.is_urgent) = (mem::take(&mut self.waiting), false);
         self.window_halvings = self.backpressure.window_halvings(io.backlog_bytes());
         let leadership = io.leadership.clone();
         io.spawn(async move {

@@ -1,6 +1,6 @@
 //! All that can be sent to a leader.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use kiln_ledger::{Archival, ArchiveSegment, Job, LedgerCommand, Submission};
 use kiln_net::Peer;
@@ -151,6 +151,8 @@ pub(crate) enum Finished {
     NodeProbe { node: NodeRef, began: Instant, result: ProbeResult },
     /// The leader has tried to connect to each of these machines, and says whether it was out of reach.
     MachineProbes(Vec<(Arc<str>, bool)>),
+    /// It has called some healthy nodes, behind the calls to silent ones that `began` then.
+    Witnesses { began: Instant, took: Duration },
     /// A holder that the ledger does not count has been asked who it is, while `outlived` was its
     /// latest incarnation there.
     Introduction { node: NodeRef, info: Option<Box<NodeInfo>>, outlived: Option<Incarnation> },

@@ -247,12 +247,11 @@ impl Leader {
         match work {
             Finished::NodeProbe { node, began, result } => {
                 self.detector.on_node_probed(&self.io, &mut self.sessions, node, began, result);
-                if result == ProbeResult::Refused
-                    && self.detector.is_absent(&self.sessions, node.id)
-                {
+                if result == ProbeResult::Refused && self.detector.is_absent(&self.sessions, node) {
                     self.suspect(state, node, Liveness::Crashed);
                 }
             }
+            Finished::Witnesses { began, took } => self.detector.on_witnesses(began, took),
             Finished::MachineProbes(probes) => {
                 for node in self.detector.on_machines_probed(&self.io, &self.sessions, probes) {
                     self.suspect(state, node, Liveness::Silent);
@@ -305,13 +304,15 @@ impl Leader {
         self.proposals.release_held();
         let unanswered = self.leases.unanswered_nodes().chain(self.proposals.unwelcomed_nodes());
         self.detector.excuse(&mut self.sessions, unanswered, now);
-        for node in self.detector.tick(&self.io, &mut self.sessions, now) {
-            self.suspect(state, node, Liveness::Silent);
-        }
+        let verdicts = self.detector.tick(&self.io, &mut self.sessions, now);
+        verdicts.lost.into_iter().for_each(|node| self.suspect(state, node, Liveness::Silent));
+        verdicts.stranded.into_iter().for_each(|node| self.take_attempts_from(state, node));
         self.detector.probe_silent_machines(&self.io, now);
         self.leases.start_round(&self.io);
         let stops = |node| self.cancels.unconfirmed_stops(&self.io, &state.ledger, node);
-        self.detector.watch(&self.io, &self.cancels.overdue_nodes(now), stops, now);
+        let (overdue, does_cancel_wait) =
+            (self.cancels.overdue_nodes(now), self.cancels.is_any_waiting());
+        self.detector.watch((&self.io, &self.sessions), &overdue, stops, does_cancel_wait, now);
         self.cancels.review_fences(now, |node| self.detector.is_out_of_reach(&self.sessions, node));
         self.forget_departed(state, now);
         self.has_roster_changed |= self.undialable.borrow_and_update().has_changed();
@@ -341,6 +342,7 @@ impl Leader {
     /// Ends a round of messages: places tasks, and sends all that the round has queued.
     pub(crate) fn flush(&mut self, state: &ShardState) {
         self.tell_scheduler(state, SchedulerEvent::Schedule);
+        self.leases.start_urgent_round(&self.io);
         self.results.send_due(&self.io);
         self.attend_to_timers(&state.ledger);
         if self.proposals.held_for().is_some_and(|task| !self.scheduler.is_awaiting_reuse(task)) {

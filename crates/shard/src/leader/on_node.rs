@@ -213,10 +213,22 @@ impl Leader {
         requests: Vec<ControlRequest>,
     ) {
         let Some(sender) = self.sessions.node_of(node, session) else { return };
-        self.detector.heard_from(&mut self.sessions, node);
+        // These come even if the node cannot hear this leader.
+        let may_be_deaf =
+            |it: &_| matches!(it, ControlRequest::Pulses(_) | ControlRequest::Unanswered);
+        if !requests.iter().any(may_be_deaf) {
+            self.detector.heard_from(&mut self.sessions, node);
+        }
         for request in requests {
             match request {
-                ControlRequest::Attach { .. } => {}
+                ControlRequest::Attach { .. } | ControlRequest::Unanswered => {}
+                ControlRequest::Pulses(nodes) => self.detector.on_pulses(&mut self.sessions, nodes),
+                ControlRequest::Rest { starts_seen, is_vouched_for } => {
+                    self.sessions.set_rest(node, Some(starts_seen));
+                    if !is_vouched_for {
+                        self.detector.on_unvouched_rest(&mut self.sessions, node);
+                    }
+                }
                 ControlRequest::Confirmed(through) => self.cancels.confirm_fences(sender, through),
                 ControlRequest::Load(report) => self.on_load(state, node, session, report),
                 ControlRequest::FailedChecks(failed) => {
@@ -239,7 +251,8 @@ impl Leader {
                         tracing::warn!(address = %sender.address, "closing a session that is stuck");
                         return self.close_session(state, node);
                     }
-                    self.leases.request(&self.io, &self.sessions, node, session, sent);
+                    self.sessions.set_rest(node, None);
+                    self.leases.request(&self.sessions, node, session, sent);
                 }
             }
         }
@@ -283,6 +296,17 @@ impl Leader {
             self.close_session(state, node.id);
             self.proposals
                 .propose(vec![LedgerCommand::Lose { node, liveness }], AfterCommit::Lost(node));
+        }
+    }
+
+    /// The node's lease has ended, so its guests have stopped. It stays on the roster, and its copies count.
+    pub(super) fn take_attempts_from(&mut self, state: &ShardState, node: NodeRef) {
+        let member = state.ledger.roster().current(node);
+        if let Some(member) = member.filter(|it| !it.attempts.is_empty()) {
+            let (shard, address) = (self.io.shard, node.address);
+            tracing::warn!(%shard, %address, "moving the tasks of a node whose lease has ended");
+            self.close_session(state, node.id);
+            self.proposals.propose_release(node, member.attempts.iter().copied().collect());
         }
     }
 

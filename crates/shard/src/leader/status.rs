@@ -3,6 +3,8 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+    iter::repeat,
     sync::Arc,
     time::Duration,
 };
@@ -10,7 +12,7 @@ use std::{
 use kiln_consensus::Leadership;
 use kiln_ledger::RosterMember;
 use kiln_protocol::{
-    GetProgress, Liveness, RosterEntry, RosterView, TaskProgress, pools::PoolView,
+    GetProgress, Liveness, MemberPage, RosterEntry, RosterView, TaskProgress, pools::PoolView,
     session::Retention,
 };
 use kiln_scheduler::Scheduler;
@@ -101,6 +103,53 @@ impl Leader {
         }
     }
 
+    /// The pages of the roster whose digests are not those in `known`.
+    pub(crate) fn changed_pages(&self, state: &ShardState, known: &[u64]) -> Vec<(u8, MemberPage)> {
+        let members = || state.ledger.roster().members();
+        let page_of = |member: &RosterMember| MemberPage::number_of(member.info.node.id);
+        let mut digests = [0_u64; MemberPage::COUNT];
+        for member in members() {
+            // The rest of what a node says of itself is the same for as long as its process lasts.
+            let (info, digest) = (&member.info, &mut digests[usize::from(page_of(member))]);
+            let entry = (*digest, info.node, info.slots, info.disk_bytes, self.standing(member));
+            *digest = BuildHasherDefault::<DefaultHasher>::new().hash_one(entry);
+        }
+        let known = known.iter().copied().chain(repeat(0));
+        let changed = (0..=u8::MAX).zip(digests).zip(known).filter(|&((_, now), then)| now != then);
+        let page = |((number, digest), _)| (number, MemberPage { digest, nodes: Vec::new() });
+        let mut pages = BTreeMap::from_iter(changed.map(page));
+        for member in members() {
+            if let Some(page) = pages.get_mut(&page_of(member)) {
+                page.nodes.push(self.bare_entry(member));
+            }
+        }
+        pages.into_iter().collect()
+    }
+
+    /// Whether the node is up, draining, quarantined and connected, as others are to see it.
+    fn standing(&self, member: &RosterMember) -> (Liveness, [bool; 3]) {
+        let (node, is_up) = (member.info.node, member.liveness == Liveness::Up);
+        let liveness =
+            if is_up && self.is_undialable(node) { Liveness::Silent } else { member.liveness };
+        let is_quarantined = self.scheduler.quarantine_reason(node.id).is_some();
+        (liveness, [member.draining, is_quarantined, is_up && self.sessions.is_connected(node.id)])
+    }
+
+    fn bare_entry(&self, member: &RosterMember) -> RosterEntry {
+        let (liveness, [draining, quarantined, connected]) = self.standing(member);
+        let (info, (wire_version, running, problems)) = (member.info.clone(), Default::default());
+        RosterEntry {
+            info,
+            liveness,
+            draining,
+            quarantined,
+            connected,
+            wire_version,
+            running,
+            problems,
+        }
+    }
+
     fn pool_views(&self, state: &ShardState) -> Vec<PoolView> {
         let views = state.ledger.roster().pools().iter().map(|(name, shape)| PoolView {
             name: name.clone(),
@@ -126,14 +175,10 @@ impl Leader {
         }));
         problems.extend_from_slice(self.sessions.problems(node));
         RosterEntry {
-            info: member.info.clone(),
-            liveness: if is_silent { Liveness::Silent } else { member.liveness },
-            draining: member.draining,
-            quarantined: quarantine.is_some(),
-            connected: member.liveness == Liveness::Up && self.sessions.is_connected(node),
             wire_version: self.settings.contains_key(&node).then_some(kiln_net::WIRE_VERSION),
             running: member.attempts.len() as u32,
             problems,
+            ..self.bare_entry(member)
         }
     }
 

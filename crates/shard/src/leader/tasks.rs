@@ -133,6 +133,7 @@ impl Leader {
     fn carry_out(&mut self, decision: Decision) {
         match decision {
             Decision::Assign(placed) => {
+                placed.iter().for_each(|(_, node)| self.sessions.wake(node.id));
                 let commands =
                     placed.iter().map(|&(task, node)| LedgerCommand::Assign { task, node });
                 self.proposals.propose(commands.collect(), AfterCommit::Assigned(placed));
@@ -153,7 +154,10 @@ impl Leader {
                 self.proposals
                     .propose(vec![LedgerCommand::ForgetRestarts(node)], AfterCommit::Nothing);
             }
-            Decision::Start { node, start } => self.sessions.order(node, Order::Start(start)),
+            Decision::Start { node, start } => {
+                self.sessions.wake(node);
+                self.sessions.order(node, Order::Start(start));
+            }
             Decision::Bid { node, rank } => {
                 self.sessions.order_control(node, ControlOrder::Bid(rank))
             }

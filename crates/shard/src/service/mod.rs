@@ -22,8 +22,8 @@ use std::sync::Arc;
 
 use kiln_net::{Peer, Role, Router};
 use kiln_protocol::{
-    Cancel, CatalogRead, CatalogWrite, ClaimKeys, Delete, GetProgress, GetRoster, Gossip,
-    NotLeader, Recompute, ShardCall,
+    Cancel, CatalogRead, CatalogWrite, ClaimKeys, Delete, GetMembers, GetProgress, GetRoster,
+    Gossip, NotLeader, Recompute, ShardCall,
     control::ControlStream,
     meters::{GetMeters, Meters},
     outcomes::{
@@ -68,6 +68,9 @@ impl LocalShards {
         self.route(router, |inbox, peer, GetRoster { .. }| async move {
             let roster = inbox.ask_confirmed(|leader, state| leader.roster_view(state)).await?;
             Ok(if peer.role == Role::User { roster.redacted() } else { roster })
+        });
+        self.route(router, |inbox, _, GetMembers { digests }| async move {
+            inbox.ask_confirmed(move |leader, state| leader.changed_pages(state, &digests)).await
         });
         self.route(router, |inbox, peer, GetMeters { .. }| meters(inbox, peer));
         self.route(router, job_pins::change);

@@ -4,13 +4,13 @@ use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use kiln_net::{NetError, Network, Pipe, Router, Transport, testing::Endpoint};
 use kiln_protocol::{GetRoster, LeaderRef, Leaders, Liveness};
-use kiln_types::ShardId;
+use kiln_types::{ShardId, Stopped};
 use kiln_worker::{Attempt, Runner};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    node::PausedClock,
+    node::{PausedClock, success},
     rig::{Rig, SHARD, Worker, info},
 };
 
@@ -118,13 +118,23 @@ pub fn start_worker(
         retention: Default::default(),
         settings: Default::default(),
     };
-    kiln_worker::Worker::new(config, leaders).start(Arc::new(NoGuests));
+    kiln_worker::Worker::new(config, leaders).start(Arc::new(Sleepers));
 }
 
-struct NoGuests;
+/// A task sleeps for as many milliseconds as its entrypoint says.
+struct Sleepers;
 
-impl Runner for NoGuests {
-    fn run(&self, _: Attempt) {}
+impl Runner for Sleepers {
+    fn run(&self, attempt: Attempt) {
+        tokio::spawn(async move {
+            attempt.start().await?;
+            let length = Duration::from_millis(attempt.spec().entrypoint.parse().unwrap());
+            attempt.unless_stopped(attempt.sleep(length)).await??;
+            attempt.done_computing();
+            attempt.finish(success(0).into());
+            Ok::<_, Stopped>(())
+        });
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,7 +1,7 @@
 //! A farm of hundreds of real workers, which reach their leader through relays.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
     sync::{
         Arc,
@@ -10,17 +10,23 @@ use std::{
     time::Duration,
 };
 
-use kiln_net::{NetError, Pipe, Transport, testing::Endpoint};
-use kiln_protocol::{GetRoster, Leaders, Liveness, RosterView};
+use futures::future::join_all;
+use kiln_net::{
+    NetError, Pipe, Precedence, Transport,
+    testing::{Costs, Endpoint, Processor},
+};
+use kiln_protocol::{GetRoster, Leaders, Liveness, RosterView, Submit};
+use kiln_types::JobId;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::{
     reconnection::start_worker,
-    rig::{Rig, SHARD},
+    rig::{Rig, SHARD, submit},
 };
 
 const NODES: usize = 500;
+const SECOND: Duration = Duration::from_secs(1);
 
 type Addresses = Arc<Mutex<BTreeSet<SocketAddr>>>;
 
@@ -47,6 +53,9 @@ impl Transport for Counted {
 struct Farm {
     rig: Rig,
     nodes: Vec<Endpoint>,
+    /// Each node's own, and the one that the replicas share. They cost nothing until a test says so.
+    processors: Vec<Processor>,
+    replicas_processor: Processor,
     observer: Leaders,
     first_relays: Vec<SocketAddr>,
     dial_count: Arc<AtomicUsize>,
@@ -55,15 +64,21 @@ struct Farm {
 
 impl Farm {
     async fn start(node_count: usize) -> Self {
-        let rig = Rig::with_relays(&["a", "b"]).await;
+        Self::start_on(Vec::from_iter((0..node_count).map(|_| Processor::default()))).await
+    }
+
+    async fn start_on(processors: Vec<Processor>) -> Self {
+        let (rig, replicas_processor) = (Rig::with_relays(&["a", "b"]).await, Processor::default());
+        rig.followers.iter().chain([&rig.host]).for_each(|it| it.run_on(&replicas_processor));
         let followers = Vec::from_iter(rig.followers.iter().map(Endpoint::address));
         let (mut nodes, count) = (Vec::new(), Arc::<AtomicUsize>::default());
         let dead = Addresses::default();
-        for number in 0..node_count {
+        for (number, processor) in processors.iter().enumerate() {
             let (name, contacts) =
                 (format!("n{number}"), [&[rig.host.address()][..], &followers].concat());
             let (endpoint, seed) =
                 (rig.new_node(&name), (number as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+            endpoint.run_on(processor);
             let counted = Counted {
                 endpoint: endpoint.clone(),
                 followers: followers.clone(),
@@ -74,15 +89,59 @@ impl Farm {
             nodes.push(endpoint);
         }
         sleep(Duration::from_secs(8)).await;
-        let observer =
-            Leaders::new(rig.worker.network(), [&[rig.host.address()][..], &followers].concat(), 1);
+        // Its calls take no processor's time.
+        let network = rig.worker.network().with_precedence(Precedence::Replica);
+        let observer = Leaders::new(network, [&[rig.host.address()][..], &followers].concat(), 1);
         let first_relays = rig.call(&GetRoster { shard: SHARD }).await.relays;
         count.store(0, Relaxed);
-        Self { rig, nodes, observer, first_relays, dial_count: count, dead }
+        Self {
+            rig,
+            nodes,
+            processors,
+            replicas_processor,
+            observer,
+            first_relays,
+            dial_count: count,
+            dead,
+        }
     }
 
     async fn roster(&self) -> RosterView {
         self.observer.call(&GetRoster { shard: SHARD }).await.unwrap()
+    }
+
+    fn relays_processors(&self) -> impl Iterator<Item = &Processor> {
+        let all = self.nodes.iter().zip(&self.processors);
+        all.filter(|it| self.first_relays.contains(&it.0.address())).map(|it| it.1)
+    }
+
+    fn ordinary_node(&self) -> &Endpoint {
+        self.nodes.iter().find(|it| !self.first_relays.contains(&it.address())).unwrap()
+    }
+
+    /// Gives each node a task that outlasts the test.
+    async fn keep_busy(&self) {
+        let job = |number: usize| Submit {
+            job: JobId::from_key("ada", &number.to_string()),
+            ..submit(0, "1000000")
+        };
+        let jobs = Vec::from_iter((0..self.nodes.len()).map(job));
+        join_all(jobs.iter().map(|job| self.rig.call(job))).await;
+        while self.roster().await.counters.attempts_started < jobs.len() as u64 {
+            sleep(SECOND).await;
+        }
+    }
+
+    /// Returns every node that is not up at some time within `span`, with when it was first seen so.
+    async fn losses_within(&self, span: Duration) -> BTreeMap<SocketAddr, Duration> {
+        let (began, mut losses) = (Instant::now(), BTreeMap::new());
+        while began.elapsed() < span {
+            for node in self.roster().await.nodes.iter().filter(|it| !it.is_up()) {
+                losses.entry(node.info.node.address).or_insert(began.elapsed());
+            }
+            sleep(SECOND / 4).await;
+        }
+        losses
     }
 
     /// For ten seconds no node is lost but `gone`, and those are within `limit`. The rest have sessions by then.
@@ -146,4 +205,89 @@ async fn a_node_that_is_killed_while_its_relays_are_paused_is_given_up_within_tw
     let nodes = farm.roster().await.nodes;
     let killed = nodes.iter().find(|it| it.info.node.address == others[0].address()).unwrap();
     assert_eq!(killed.liveness, Liveness::Crashed);
+}
+
+/// Some relays fall 2 s behind in each direction, and a node is paused. Returns when that one is lost.
+async fn lose_only_a_paused_node(is_busy: bool, late_relay_count: usize) -> Duration {
+    let farm = Farm::start(NODES).await;
+    if is_busy {
+        farm.keep_busy().await;
+    }
+    let behind = Costs { backlog: 2 * SECOND, ..Costs::default() };
+    farm.relays_processors().take(late_relay_count).for_each(|it| it.set_costs(behind));
+    farm.ordinary_node().stall();
+    let mut losses = farm.losses_within(15 * SECOND).await;
+    losses.retain(|node, _| !farm.first_relays.contains(node));
+    let paused = losses.remove(&farm.ordinary_node().address());
+    assert_eq!(losses, BTreeMap::new());
+    paused.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_relay_that_falls_behind_loses_no_node_and_hides_no_paused_one() {
+    assert!(lose_only_a_paused_node(true, 1).await < 5 * SECOND);
+}
+
+/// While most of a farm is silent, no call that fails is believed.
+#[tokio::test(start_paused = true)]
+async fn no_node_is_lost_though_every_relay_falls_behind_and_a_paused_one_is_found_later() {
+    for is_busy in [false, true] {
+        let took = lose_only_a_paused_node(is_busy, usize::MAX).await;
+        assert!(took < 10 * SECOND, "{took:?}");
+    }
+}
+
+/// The costs are about ten times the real ones, so this farm stands for one of thousands of nodes. They share
+/// processors, as they do when a few machines stand in for many.
+#[tokio::test(start_paused = true)]
+async fn a_leaders_death_does_not_collapse_a_farm_that_is_short_of_processors() {
+    let shared = Vec::from_iter((0..10).map(|_| Processor::default()));
+    let farm = Farm::start_on(shared.iter().cycle().take(NODES).cloned().collect()).await;
+    farm.keep_busy().await;
+    let (handshake, packet) = (Duration::from_millis(8), Duration::from_micros(300));
+    let costs = Costs { handshake, packet, byte: packet / 300, ..Costs::default() };
+    shared.iter().for_each(|it| it.set_costs(costs));
+    farm.replicas_processor.set_costs(Costs { packet: packet / 10, ..costs });
+    sleep(2 * SECOND).await;
+    farm.replicas_processor.take_counts();
+    // Real followers get it in their own sessions.
+    let bulletin = farm.rig.peer.bulletin(SHARD).unwrap();
+    farm.rig.follower_views.iter().for_each(|it| it.post(bulletin.clone()));
+
+    farm.rig.host.stop();
+    sleep(Duration::from_millis(1)).await;
+    farm.rig.host.cut();
+    assert_eq!(farm.losses_within(20 * SECOND).await, BTreeMap::new());
+    let (roster, (handshake_count, _)) =
+        (farm.roster().await, farm.replicas_processor.take_counts());
+    assert!(roster.nodes.iter().all(|it| it.connected));
+    assert_eq!(roster.counters.attempts_fenced, 0);
+    assert!(handshake_count < NODES, "the leader shook {handshake_count} hands");
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_nodes_cost_their_leader_a_fraction_of_what_busy_ones_do_and_start_tasks_at_once() {
+    let farm = Farm::start(NODES).await;
+    let leaders_bytes = async || {
+        farm.replicas_processor.take_counts();
+        sleep(12 * SECOND).await;
+        farm.replicas_processor.take_counts().1
+    };
+    let idle_bytes = leaders_bytes().await;
+    for job in 1..20 {
+        sleep(SECOND / 3).await;
+        let began = Instant::now();
+        farm.rig.finish(farm.rig.submit(job, "0").await).await;
+        assert!(began.elapsed() < SECOND / 50, "it took {:?}", began.elapsed());
+    }
+    farm.keep_busy().await;
+    let busy_bytes = leaders_bytes().await;
+    assert!(idle_bytes < busy_bytes / 8, "{idle_bytes} bytes against {busy_bytes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_paused_while_it_rests_is_lost_as_soon_as_any_other() {
+    let farm = Farm::start(260).await;
+    farm.ordinary_node().stall();
+    farm.assert_only_lost(&[farm.ordinary_node().address()], 4 * SECOND).await;
 }

@@ -168,6 +168,8 @@ pub struct Rig {
     pub followers: Vec<Endpoint>,
     /// How far each follower's process is behind.
     pub follower_backlogs: Vec<kiln_net::Backlog>,
+    /// What each knows of the cluster.
+    pub follower_views: Vec<Leaders>,
     _replicas: Vec<Replicas<ShardEntry>>,
 }
 
@@ -210,11 +212,12 @@ impl Rig {
         let common = Common { policy, ..Common::default() };
         let disk = MemoryDisk::default();
         let mut replicas = vec![serve("host", &host, disk.clone(), &peer, &common).await];
-        let mut follower_backlogs = Vec::new();
+        let (mut follower_backlogs, mut follower_views) = (Vec::new(), Vec::new());
         for (name, follower) in names.iter().zip(&followers) {
             let (disk, leaders) = (MemoryDisk::default(), leaders_for(follower));
             follower_backlogs.push(leaders.network().backlog().clone());
             replicas.push(serve(name, follower, disk, &leaders, &common).await);
+            follower_views.push(leaders);
         }
         worker.serve(Router::new());
         let members = Vec::from_iter([&host].into_iter().chain(&followers).map(Endpoint::address));
@@ -234,6 +237,7 @@ impl Rig {
             hub,
             followers,
             follower_backlogs,
+            follower_views,
             _replicas: replicas,
         };
         rig.call(&GetRoster { shard: SHARD }).await;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use kiln_net::{NetError, Receiver, Sender};
 use kiln_protocol::control::{ControlOrder, ControlRequest, ControlStream};
 use kiln_types::{AttemptId, ShardId};
+use tokio::time::Instant;
 
 use super::route::Ends;
 use crate::{WorkerShared, lease::ShardClockReading, state::WorkerState};
@@ -22,12 +23,27 @@ pub(super) struct ControlChannel<'a> {
     deferred: Vec<ControlOrder>,
     /// Whether the session's last order has come.
     pub(super) has_lapsed: bool,
+    /// When the next renewal is due, if the session [rests](super::rest).
+    pub(super) rests_until: Option<Instant>,
+    /// Whether the leader has woken the session since its last renewal.
+    pub(super) is_woken: bool,
 }
 
 impl<'a> ControlChannel<'a> {
     pub(super) fn new((requests, orders): &'a mut Ends<ControlStream>) -> Self {
-        let (unsent, early_stops, deferred) = Default::default();
-        Self { requests, orders, unsent, roster_size: 0, early_stops, deferred, has_lapsed: false }
+        let (unsent, roster_size, early_stops, deferred) = Default::default();
+        let (has_lapsed, rests_until, is_woken) = Default::default();
+        Self {
+            requests,
+            orders,
+            unsent,
+            roster_size,
+            early_stops,
+            deferred,
+            has_lapsed,
+            rests_until,
+            is_woken,
+        }
     }
 
     /// This never waits for the worker's lock. Call [`Self::update`] once that has been taken.
@@ -60,7 +76,9 @@ impl<'a> ControlChannel<'a> {
                 ControlOrder::Confirm(number) => {
                     self.unsent.push(ControlRequest::Confirmed(number))
                 }
+                ControlOrder::Wake => self.is_woken = true,
                 ControlOrder::CheckWay => {
+                    self.rests_until = None;
                     let leader = *shared.leaders.watch(shard).borrow();
                     leader.into_iter().for_each(|it| shared.leaders.check_way_to(it.address));
                 }
@@ -79,7 +97,10 @@ impl<'a> ControlChannel<'a> {
                 ControlOrder::Grant { window_halvings, .. } => {
                     state.outbox(shard).set_window_halvings(window_halvings)
                 }
-                ControlOrder::Confirm(_) | ControlOrder::CheckWay | ControlOrder::Lapsed => {}
+                ControlOrder::Confirm(_)
+                | ControlOrder::CheckWay
+                | ControlOrder::Lapsed
+                | ControlOrder::Wake => {}
                 ControlOrder::Stop { attempt, .. } => state.stop(attempt),
                 ControlOrder::ShareRank(job, rank) => state.slots.set_share_rank(job, rank),
                 ControlOrder::Bid(bid) => {
@@ -101,6 +122,11 @@ impl<'a> ControlChannel<'a> {
 
     pub(super) fn forget_early_stops(&mut self, starts_seen: u64) {
         self.early_stops.retain(|_, starts_sent| starts_seen < *starts_sent);
+    }
+
+    /// Sends `request` in a frame of its own. A failure closes the stream, and its reader reports that.
+    pub(super) fn send_at_once(&self, request: ControlRequest) {
+        _ = self.requests.send(&vec![request]);
     }
 
     pub(super) fn send(&mut self) -> Result<(), NetError> {

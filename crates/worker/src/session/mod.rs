@@ -5,6 +5,7 @@
 //! `control` connection, so that they never queue behind those.
 
 mod control;
+mod rest;
 mod route;
 
 use std::{pin::Pin, sync::Arc, time::Duration};
@@ -129,6 +130,7 @@ struct OpenSession<'a> {
     orders: &'a mut Receiver<Vec<Order>>,
     control: ControlChannel<'a>,
     is_detour: bool,
+    is_relayed: bool,
     /// The term of the leader that has welcomed it.
     term: u64,
     renewal: Pin<Box<Sleep>>,
@@ -155,6 +157,10 @@ struct OpenSession<'a> {
     /// Whether a renewal has gone through a relay and had no answer. It is late when `lateness` ends.
     awaits_relayed_grant: bool,
     lateness: Pin<Box<Sleep>>,
+    /// How many of the pulses that have come to this node the leader has been told of.
+    pulses_seen: u64,
+    /// Whether other nodes rest on this one's word, so that it must speak often.
+    vouches: bool,
 }
 
 impl<'a> OpenSession<'a> {
@@ -162,7 +168,7 @@ impl<'a> OpenSession<'a> {
         shared: &'a Arc<WorkerShared>,
         shard: ShardId,
         leader: LeaderRef,
-        Connections { data: (requests, orders), control, .. }: &'a mut Connections,
+        Connections { data: (requests, orders), control, is_relayed, .. }: &'a mut Connections,
         route: &Route,
     ) -> Result<Self, NetError> {
         let mut open = Self {
@@ -173,6 +179,7 @@ impl<'a> OpenSession<'a> {
             orders,
             control: ControlChannel::new(control),
             is_detour: route.is_detour(),
+            is_relayed: *is_relayed,
             term: leader.term,
             renewal: Box::pin(sleep(Duration::ZERO)),
             last_heard: Instant::now(),
@@ -192,6 +199,8 @@ impl<'a> OpenSession<'a> {
             frames_end: Instant::now(),
             awaits_relayed_grant: false,
             lateness: Box::pin(sleep(Duration::ZERO)),
+            pulses_seen: 0,
+            vouches: false,
         };
 
         open.first_orders = open.say_hello().await?;
@@ -259,10 +268,10 @@ impl<'a> OpenSession<'a> {
             tokio::select! {
                 biased;
                 () = &mut self.renewal => {
-                    self.renew()?;
                     self.report_checks(runner);
-                    let state = self.lock().await?;
-                    self.report_with_renewal(state);
+                    if !self.goes_on_resting() {
+                        self.renew_and_report().await?;
+                    }
                 }
                 orders = self.control.orders.recv() => {
                     self.handle_control_orders(orders)?;
@@ -279,6 +288,9 @@ impl<'a> OpenSession<'a> {
                 () = wake_session.notified(), if !is_rate_limited => {}
                 () = sleep(FRAME_GAP), if is_rate_limited => {}
             }
+            if self.control.is_woken && self.control.rests_until.is_some() {
+                self.renew_and_report().await?;
+            }
             if self.may_send {
                 self.control.send()?;
             }
@@ -288,6 +300,13 @@ impl<'a> OpenSession<'a> {
                 self.send().await?;
             }
         }
+        Ok(())
+    }
+
+    async fn renew_and_report(&mut self) -> Result<(), NetError> {
+        self.renew()?;
+        let state = self.lock().await?;
+        self.report_with_renewal(state);
         Ok(())
     }
 
@@ -358,12 +377,16 @@ impl<'a> OpenSession<'a> {
             leaders.search_meanwhile();
         }
         let sent = self.shared.config.clock.now();
+        (self.control.rests_until, self.vouches) = (None, self.vouch());
         let Arrivals { frames, bytes: received_bytes, is_paused } = self.requests.arrivals();
         let received = if is_paused { u64::MAX } else { frames - self.earlier_frames };
         let frames = Frames { sent: self.sent_frames, received };
         self.control.unsent.push(ControlRequest::Renew { sent, frames, received_bytes });
+        if self.unanswered_renewals > 0 && self.control.roster_size > LARGE_ROSTER {
+            self.control.unsent.push(ControlRequest::Unanswered);
+        }
         self.unanswered_renewals += 1;
-        if leaders.relays_in_use().is_some() {
+        if leaders.has_relays() {
             self.awaits_relayed_grant = true;
             self.lateness.as_mut().reset(Instant::now() + GRANT_IS_LATE_AFTER);
         }
@@ -402,12 +425,20 @@ impl<'a> OpenSession<'a> {
             let report = self.next_report(load, state.outbox(self.shard));
             self.control.unsent.extend(report.map(ControlRequest::Load));
         }
-        let is_in_use = is_sending_work
-            || state.offers.has_backlog(self.shard)
-            || state.has_attempts_in(self.shard);
-        if !is_in_use || self.control.roster_size > LARGE_ROSTER {
-            self.renewal.as_mut().reset(self.shared.next_tick(RENEW_EVERY * 2));
+        let was_woken = std::mem::take(&mut self.control.is_woken);
+        let is_in_use = is_sending_work || was_woken || self.is_in_use(&state);
+        let may_rest = !is_in_use && !self.vouches && state.attempts_in(self.shard).is_empty();
+        drop(state);
+        if !self.vouches && (!is_in_use || self.control.roster_size > LARGE_ROSTER) {
+            self.renewal.as_mut().reset(self.shared.next_tick(rest::PULSE_EVERY));
         }
+        if may_rest {
+            self.begin_rest();
+        }
+    }
+
+    fn is_in_use(&self, state: &StateGuard) -> bool {
+        state.offers.has_backlog(self.shard) || state.has_attempts_in(self.shard)
     }
 
     /// The next load report, or `None` if the leader already knows this load.
@@ -493,6 +524,8 @@ impl<'a> OpenSession<'a> {
     ) -> Option<(Option<Suspicion>, Attempt)> {
         let (shared, shard) = (self.shared.clone(), self.shard);
         self.starts_seen += 1;
+        // The leader's order to wake may be behind this, or may have come before the rest began.
+        self.control.is_woken |= self.control.rests_until.is_some();
         state.offers.on_start(shard, start.share_rank);
         state.outbox(shard).is_sending_work = true;
         state.outbox(shard).believed_free -= 1;

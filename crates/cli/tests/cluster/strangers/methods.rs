@@ -45,6 +45,7 @@ const FOR_USERS: &[&str] = &[
     "node.expiry",
     "node.revoked_nodes",
     "settings.get",
+    "shard.members",
     "shard.meters",
     "shard.roster",
     "store.ballast",

@@ -110,6 +110,10 @@ impl Fences {
         self.has_changed = true;
     }
 
+    pub(super) fn is_any_waiting(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
     pub(super) fn take_due(&mut self) -> Vec<Requester> {
         let mut due = Vec::new();
         if !mem::take(&mut self.has_changed) {

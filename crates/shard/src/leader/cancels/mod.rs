@@ -89,6 +89,10 @@ impl Cancels {
         self.fences.overdue_nodes(now)
     }
 
+    pub(super) fn is_any_waiting(&self) -> bool {
+        self.fences.is_any_waiting() || !self.waiting_for_sweep.is_empty()
+    }
+
     /// Decides afresh which fences hold cancels up. Call this on each tick.
     pub(super) fn review_fences(
         &mut self,

@@ -17,6 +17,7 @@ use crate::leader::sessions::Contact;
 pub(super) struct Lag(VecDeque<(Instant, Duration)>);
 
 /// The leader has heard all that nodes sent before these times.
+#[derive(Clone, Copy)]
 pub(super) struct HeardUntil {
     with_session: Instant,
     without_session: Instant,
@@ -34,8 +35,11 @@ impl Lag {
 }
 
 impl HeardUntil {
+    pub(super) fn until(&self, contact: &Contact) -> Instant {
+        if contact.is_connected() { self.with_session } else { self.without_session }
+    }
+
     pub(super) fn is_due_within(&self, contact: &Contact, time: Duration) -> bool {
-        let heard = if contact.is_connected() { self.with_session } else { self.without_session };
-        contact.deadline.is_some_and(|deadline| deadline <= heard + time)
+        contact.deadline.is_some_and(|deadline| deadline <= self.until(contact) + time)
     }
 }

@@ -4,13 +4,15 @@
 //! node refuses connections, its process is gone. If its machine does not answer at all, the machine
 //! is down or cut off (`reachability`). `reconnection` covers the start of a term, when no node has a
 //! session yet. `probes` also keeps track of whether the nodes that a cancel may wait for are in reach.
-//! `second_opinion` calls a node that may be silent only because of its relay.
+//! In a large farm silence is not enough, and `second_opinion` decides. `pace` keeps the leader's calls from adding
+//! to an overload.
 //!
 //! The leader's own delays are not a node's silence. A node that waits for a welcome or a grant stops
 //! sending, so it is not timed meanwhile. And no deadline has passed until this process has read all
 //! that came before it (`lag`).
 
 mod lag;
+mod pace;
 mod probes;
 mod reachability;
 mod reconnection;
@@ -19,17 +21,21 @@ mod second_opinion;
 use std::{collections::BTreeSet, mem, net::SocketAddr, sync::Arc, time::Duration};
 
 use kiln_ledger::Roster;
-use kiln_protocol::{control::StopFenced, session::SUSPECT_AFTER};
+use kiln_protocol::{
+    control::StopFenced,
+    session::{LONGEST_REST, RENEW_EVERY, SUSPECT_AFTER},
+};
 use kiln_types::{NodeId, NodeRef};
 use tokio::time::Instant;
 
 pub(super) use self::probes::ProbeResult;
 use self::{
     lag::Lag,
+    pace::Pace,
     probes::{Watchlist, probe},
     reachability::Reachability,
     reconnection::Reconnection,
-    second_opinion::SecondOpinion,
+    second_opinion::{ANSWER_WITHIN, SecondOpinion, Verdicts},
 };
 use super::{LeaderIo, Sessions};
 
@@ -43,6 +49,7 @@ pub(super) struct FailureDetector {
     reachability: Reachability,
     watchlist: Watchlist,
     second_opinion: SecondOpinion,
+    pace: Pace,
     lag: Lag,
     last_tick: Instant,
 }
@@ -68,6 +75,7 @@ impl FailureDetector {
             reachability,
             watchlist: Watchlist::default(),
             second_opinion: SecondOpinion::default(),
+            pace: Pace::default(),
             lag: Lag::default(),
             last_tick: now,
         }
@@ -77,6 +85,29 @@ impl FailureDetector {
         let now = Instant::now();
         if let Some(contact) = sessions.move_deadline(node, |_| now + SUSPECT_AFTER) {
             self.reachability.heard_from(contact, now);
+        }
+    }
+
+    /// A relay has had pulses from these nodes. That counts for those that rest.
+    pub(super) fn on_pulses(&mut self, sessions: &mut Sessions, nodes: Vec<NodeId>) {
+        let now = Instant::now();
+        for node in nodes {
+            if sessions.is_resting(node, now)
+                && let Some(contact) = sessions.move_deadline(node, |_| now + SUSPECT_AFTER)
+            {
+                // The next pulse may just miss one of the relay's lists.
+                self.reachability.heard_from(contact, now + RENEW_EVERY);
+            }
+        }
+    }
+
+    /// Nothing will be heard of the node until its rest ends, unless it is woken.
+    pub(super) fn on_unvouched_rest(&mut self, sessions: &mut Sessions, node: NodeId) {
+        let until = Instant::now() + LONGEST_REST;
+        if sessions.is_resting(node, Instant::now())
+            && let Some(contact) = sessions.move_deadline(node, |_| until + SUSPECT_AFTER)
+        {
+            self.reachability.heard_from(contact, until);
         }
     }
 
@@ -110,16 +141,25 @@ impl FailureDetector {
         }
     }
 
-    /// Keeps probing `nodes` and no others, for [`Self::is_out_of_reach`]. Call this on each tick.
+    /// Keeps probing `nodes` and no others, for [`Self::is_out_of_reach`]. Call this after each tick.
     /// Each probe goes with the node's `stops`.
     pub(super) fn watch(
         &mut self,
-        io: &LeaderIo,
+        (io, sessions): (&LeaderIo, &Sessions),
         nodes: &BTreeSet<NodeRef>,
         stops: impl Fn(NodeRef) -> StopFenced,
+        does_cancel_wait: bool,
         now: Instant,
     ) {
-        self.watchlist.watch(io, nodes, stops, now);
+        self.watchlist.watch(io, nodes, stops, does_cancel_wait.then_some(&mut self.pace), now);
+        self.pace.end_batch(io, sessions, now);
+    }
+
+    pub(super) fn on_witnesses(&mut self, began: Instant, took: Duration) {
+        self.pace.on_witnesses(took);
+        if took < pace::PROMPT_WITHIN {
+            self.second_opinion.on_prompt_witnesses(began);
+        }
     }
 
     pub(super) fn on_node_probed(
@@ -131,18 +171,17 @@ impl FailureDetector {
         result: ProbeResult,
     ) {
         match result {
-            ProbeResult::Answered if wants_second_opinion(io, sessions) => {
-                SecondOpinion::on_answered(sessions, node)
-            }
+            ProbeResult::Answered => self.pace.on_answered(),
             ProbeResult::Refused => self.reconnection.make_room(io, sessions, node.id),
             _ => {}
         }
+        self.second_opinion.on_called(node, began, result);
         self.watchlist.on_probed(node, began, result);
     }
 
     /// Whether nothing shows that the node is alive. A relay that is paused keeps a dead node's session open.
-    pub(super) fn is_absent(&self, sessions: &Sessions, node: NodeId) -> bool {
-        !sessions.is_connected(node) || self.second_opinion.finds_silent(sessions, node)
+    pub(super) fn is_absent(&self, sessions: &Sessions, node: NodeRef) -> bool {
+        !sessions.is_connected(node.id) || self.second_opinion.finds_silent(node)
     }
 
     /// Whether the node is watched and failed its latest probe, or a later incarnation has replaced it.
@@ -151,27 +190,32 @@ impl FailureDetector {
             || self.watchlist.is_out_of_reach(node)
     }
 
-    /// Returns the nodes that have been silent for too long.
+    /// Judges the nodes that have been silent for too long.
     pub(super) fn tick(
         &mut self,
         io: &LeaderIo,
         sessions: &mut Sessions,
         now: Instant,
-    ) -> Vec<NodeRef> {
+    ) -> Verdicts {
         let gap = now - mem::replace(&mut self.last_tick, now);
         if gap > STALL {
             sessions.postpone_deadlines(gap);
             self.reachability.postpone(gap);
             // What the probes found is out of date, and those under way had no chance of an answer.
             self.watchlist = Watchlist::default();
+            self.second_opinion.forget_calls();
         }
-        self.reconnection.tick(io, sessions, now);
+        self.reconnection.tick(io, sessions, &mut self.pace, now);
         let heard = self.lag.measure(io.leaders.network().backlog(), now);
+        let due_within = |time| sessions.contacts().filter(move |it| heard.is_due_within(it, time));
         if wants_second_opinion(io, sessions) {
-            self.second_opinion.tick(io, sessions, &heard, now);
+            let silent = Vec::from_iter(due_within(ANSWER_WITHIN));
+            return self.second_opinion.tick(io, &mut self.pace, (sessions, &silent), &heard, now);
         }
-        let silent = sessions.contacts().filter(|it| heard.is_due_within(it, Duration::ZERO));
-        silent.map(|contact| contact.node).collect()
+        Verdicts {
+            lost: due_within(Duration::ZERO).map(|it| it.node).collect(),
+            stranded: Vec::new(),
+        }
     }
 
     pub(super) fn probe_silent_machines(&mut self, io: &LeaderIo, now: Instant) {

@@ -11,6 +11,7 @@ use kiln_protocol::{Announce, WhoLeads, control::StopFenced, session::PROBE_TIME
 use kiln_types::NodeRef;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::pace::Pace;
 use crate::leader::{Finished, LeaderIo};
 
 /// A dying process may still accept a connection and then drop it, so such a call is made again.
@@ -78,15 +79,13 @@ fn send_stops(io: &LeaderIo, node: NodeRef, stops: StopFenced) {
 /// The nodes that are probed again and again, so that the leader knows whether each is in reach *now*.
 ///
 /// A probe that is answered costs the leader a handshake, and one that is not costs it little. A crowd
-/// may be either kind: nodes that wait for a busy leader, or machines that have gone. So it is probed
-/// twice as fast on each tick for as long as it is still, and not at all while it stirs.
+/// may be either kind: nodes that wait for a busy leader, or machines that have gone. So it is probed only
+/// while it is still and some cancel waits for it, and then at the leader's [`Pace`].
 #[derive(Default)]
 pub(super) struct Watchlist {
     nodes: BTreeMap<NodeRef, WatchedNode>,
     /// How many probes have been answered since the last tick.
     answer_count: usize,
-    /// How many of a crowd to probe on the next tick, if it is still.
-    next_batch_size: usize,
 }
 
 struct WatchedNode {
@@ -116,12 +115,13 @@ impl WatchedNode {
 }
 
 impl Watchlist {
-    /// Probes each of `nodes` that is due, and forgets all others.
+    /// Probes each of `nodes` that is due, and forgets all others. A crowd is left alone if there is no `pace`.
     pub(super) fn watch(
         &mut self,
         io: &LeaderIo,
         nodes: &BTreeSet<NodeRef>,
         stops: impl Fn(NodeRef) -> StopFenced,
+        pace: Option<&mut Pace>,
         now: Instant,
     ) {
         let left_count = self.nodes.extract_if(.., |node, _| !nodes.contains(node)).count();
@@ -141,11 +141,10 @@ impl Watchlist {
             }
         }
         let is_still = left_count + mem::take(&mut self.answer_count) <= STIRRING_ABOVE_NODES;
-        let batch_size = mem::take(&mut self.next_batch_size);
-        if is_still && !crowd.is_empty() {
-            self.next_batch_size = (2 * batch_size).max(CROWD_ABOVE_NODES).min(nodes.len());
+        if let Some(pace) = pace.filter(|_| is_still) {
             crowd.sort_unstable();
-            crowd.iter().take(batch_size).for_each(|&(_, node)| self.ping(io, node, now));
+            crowd.truncate(pace.take(crowd.len()));
+            crowd.into_iter().for_each(|(_, node)| self.ping(io, node, now));
         }
     }
 

@@ -21,7 +21,7 @@ use kiln_protocol::{
 use kiln_types::{NodeId, NodeRef};
 use tokio::time::Instant;
 
-use super::probe;
+use super::{pace::Pace, probe};
 use crate::leader::{LeaderIo, Sessions};
 
 /// How many nodes are on their way to the leader at once.
@@ -89,7 +89,7 @@ impl Reconnection {
             // That is every farm without relays. Those that answer get more time if they need it.
             this.await_last_nodes(io, sessions, absent, now);
         }
-        this.probe_next_window(io, sessions, now);
+        this.probe_next(WINDOW_NODES, io, sessions, now);
         this
     }
 
@@ -109,7 +109,13 @@ impl Reconnection {
         }
     }
 
-    pub(super) fn tick(&mut self, io: &LeaderIo, sessions: &mut Sessions, now: Instant) {
+    pub(super) fn tick(
+        &mut self,
+        io: &LeaderIo,
+        sessions: &mut Sessions,
+        pace: &mut Pace,
+        now: Instant,
+    ) {
         if self.awaits_many {
             let absent = absent_nodes(sessions);
             let few = sessions.node_count() / 100;
@@ -127,7 +133,14 @@ impl Reconnection {
         }
         // Silent nodes make no room for others.
         if self.stirred_at + STALLED_AFTER <= now {
-            self.probe_next_window(io, sessions, now);
+            self.untold.retain(|node| !sessions.is_connected(node.id));
+            let count = WINDOW_NODES.min(self.untold.len());
+            self.probe_next(
+                if io.leaders.has_relays() { pace.take(count) } else { count },
+                io,
+                sessions,
+                now,
+            );
         }
         if self.reminded_at + REMIND_CONTACTS_EVERY <= now {
             self.reminded_at = now;
@@ -172,8 +185,8 @@ impl Reconnection {
         }
     }
 
-    fn probe_next_window(&mut self, io: &LeaderIo, sessions: &Sessions, now: Instant) {
-        for _ in 0..WINDOW_NODES {
+    fn probe_next(&mut self, count: usize, io: &LeaderIo, sessions: &Sessions, now: Instant) {
+        for _ in 0..count {
             let Some(node) = self.next_to_tell(sessions) else { return };
             probe(io, node, now);
         }

@@ -107,6 +107,10 @@ impl Channels {
         self.push(Order::Stop(attempt));
     }
 
+    pub(super) fn starts_sent(&self) -> u64 {
+        self.starts_sent
+    }
+
     pub(super) fn is_flushed(&self) -> bool {
         self.unsent.is_empty() && self.unsent_control.is_empty()
     }

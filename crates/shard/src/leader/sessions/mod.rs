@@ -6,6 +6,7 @@ mod channels;
 mod down;
 pub(super) mod flow;
 mod partners;
+mod rest;
 
 use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 
@@ -55,7 +56,11 @@ struct Session {
     told_applied: u64,
     /// Whether the next flush must ask the node to confirm its fences.
     needs_confirmation: bool,
-    has_had_grant: bool,
+    /// Whether the node can start nothing until its next grant, because its session is new or has rested.
+    lacks_permit: bool,
+    woken_at: Instant,
+    /// If it rests, the time by which it must renew.
+    rests_until: Option<Instant>,
     partners: Vec<NodeRef>,
     /// `None` until the node has been told who its proxy is, or that it has none.
     proxy: Option<Option<std::net::SocketAddr>>,
@@ -165,7 +170,9 @@ impl Sessions {
             applied: 0,
             told_applied: 0,
             needs_confirmation: true,
-            has_had_grant: false,
+            lacks_permit: true,
+            woken_at: self.began,
+            rests_until: None,
             partners: Vec::new(),
             proxy: None,
             problems: Vec::new(),
@@ -198,15 +205,15 @@ impl Sessions {
         self.session_mut(node).filter(|it| it.id == id).map(|it| &mut it.channels)
     }
 
-    pub(super) fn awaits_first_grant(&self, node: NodeId) -> bool {
-        self.session(node).is_some_and(|session| !session.has_had_grant)
+    pub(super) fn lacks_permit(&self, node: NodeId) -> bool {
+        self.session(node).is_some_and(|session| session.lacks_permit)
     }
 
     /// Notes that the node is granted a permit. Returns false if the session that asked has closed.
     pub(super) fn record_grant(&mut self, node: NodeId, id: SessionId, grant: Grant) -> bool {
         let Some(contact) = self.contacts.get_mut(&node) else { return false };
         let Some(session) = contact.session.as_mut().filter(|it| it.id == id) else { return false };
-        session.has_had_grant = true;
+        session.lacks_permit &= grant.asked_by < session.woken_at;
         contact.last_grant = contact.last_grant.max(grant);
         true
     }

@@ -8,6 +8,8 @@
 //! let (network, to) = (user.network(), node.address());
 //! ```
 
+mod processor;
+
 use std::{
     collections::BTreeMap,
     net::{Ipv4Addr, SocketAddr},
@@ -17,10 +19,13 @@ use std::{
 
 use futures::future::{pending, select};
 use parking_lot::Mutex;
-use tokio::io::{copy_bidirectional, duplex};
+use tokio::io::duplex;
 use tokio_util::sync::CancellationToken;
 
-use crate::{Identity, NetError, Network, Peer, Pipe, Prover, Role, Router, Transport, hello};
+pub use self::processor::{Costs, Processor};
+use crate::{
+    Identity, NetError, Network, Peer, Pipe, Precedence, Prover, Role, Router, Transport, hello,
+};
 
 const PIPE_BYTES: usize = 256 << 10;
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
@@ -35,6 +40,7 @@ struct EndpointState {
     stopped: CancellationToken,
     cut: CancellationToken,
     is_stalled: bool,
+    processor: Option<Processor>,
 }
 
 impl Hub {
@@ -82,7 +88,12 @@ impl Endpoint {
 
     /// What it has in place of a credential.
     pub fn prover(&self) -> Arc<dyn Prover> {
-        Arc::new(Trusting(self.peer.clone()))
+        Arc::new(self.clone())
+    }
+
+    /// From now on its handshakes and its new connections' packets take `processor`'s time, except for Raft's.
+    pub fn run_on(&self, processor: &Processor) {
+        self.hub.with_host(self.address, |host| host.processor = Some(processor.clone()));
     }
 
     /// Starts to accept connections.
@@ -124,14 +135,26 @@ impl Endpoint {
 #[async_trait::async_trait]
 impl Transport for Endpoint {
     async fn connect(&self, to: SocketAddr) -> Result<Box<dyn Pipe>, NetError> {
+        self.connect_as(to, Precedence::Node).await
+    }
+
+    async fn connect_as(
+        &self,
+        to: SocketAddr,
+        precedence: Precedence,
+    ) -> Result<Box<dyn Pipe>, NetError> {
         let [from, to] = [self.address, to].map(|at| self.hub.with_host(at, |host| host.clone()));
         if from.cut.is_cancelled() || to.cut.is_cancelled() {
             tokio::time::sleep(CONNECT_TIMEOUT).await;
             return Err(NetError::Unreachable("timed out".into()));
         }
         let router = to.router.ok_or(NetError::Refused)?;
-        let ((near, mut near_relay), (far, mut far_relay)) =
-            (duplex(PIPE_BYTES), duplex(PIPE_BYTES));
+        let ends = [from.processor, to.processor]
+            .map(|it| it.filter(|_| precedence != Precedence::Replica));
+        for processor in ends.iter().flatten() {
+            processor.shake_hands().await;
+        }
+        let ((near, near_relay), (far, far_relay)) = (duplex(PIPE_BYTES), duplex(PIPE_BYTES));
         tokio::spawn(
             to.stopped.clone().run_until_cancelled_owned(router.serve(far, self.peer.clone())),
         );
@@ -140,7 +163,7 @@ impl Transport for Endpoint {
                 biased;
                 () = either(&from.cut, &to.cut) => pending().await,
                 () = either(&from.stopped, &to.stopped) => {}
-                _ = copy_bidirectional(&mut near_relay, &mut far_relay) => {}
+                () = processor::carry([near_relay, far_relay], ends) => {}
             }
         });
         Ok(Box::new(near))
@@ -155,6 +178,28 @@ impl Transport for Endpoint {
         if is_cut(self.address) || is_cut(to) {
             pending().await
         }
+    }
+}
+
+#[async_trait::async_trait]
+impl Prover for Endpoint {
+    fn secret(&self) -> [u8; 32] {
+        Trusting(self.peer.clone()).secret()
+    }
+
+    async fn shake_hands(
+        &self,
+        pipe: Box<dyn Pipe>,
+        is_dialler: bool,
+    ) -> Result<(Box<dyn Pipe>, Identity), NetError> {
+        if let Some(processor) = self.hub.with_host(self.address, |host| host.processor.clone()) {
+            processor.shake_hands().await;
+        }
+        Trusting(self.peer.clone()).shake_hands(pipe, is_dialler).await
+    }
+
+    fn guard(&self, _: &Identity, pipe: Box<dyn Pipe>) -> Result<Box<dyn Pipe>, NetError> {
+        Ok(pipe)
     }
 }
 

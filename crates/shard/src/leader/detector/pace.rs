@@ -1,0 +1,97 @@
+//! How many silent nodes the leader calls at once, and whether the lack of an answer means anything.
+//!
+//! Thousands of nodes may be silent because they have gone, or because the leader or the whole farm is
+//! overloaded. In the first case calls cost almost nothing, and all should go out at once. In the second each
+//! costs a handshake, and is answered late. So calls go in batches, and behind each the leader calls a few
+//! *witnesses*, which it knows to be alive. Only if they answer promptly does the batch count, and the next grow.
+
+use std::{cmp::Reverse, mem, net::SocketAddr, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use kiln_protocol::{
+    WhoLeads,
+    session::{PROBE_TIMEOUT, RENEW_EVERY, SUSPECT_AFTER},
+};
+use tokio::time::{Instant, sleep};
+
+use crate::leader::{Finished, LeaderIo, Sessions};
+
+/// An answer that takes longer shows that the limit for calls is not safe.
+pub(super) const PROMPT_WITHIN: Duration = Duration::from_millis(600);
+/// Witnesses that answer within this have waited behind nothing.
+const NO_QUEUE_WITHIN: Duration = Duration::from_millis(200);
+const WITNESSES: usize = 4;
+const USUAL_BATCH: usize = 64;
+const LEAST_BATCH: usize = 4;
+
+pub(super) struct Pace {
+    batch_size: usize,
+    taken_count: usize,
+    answer_count: usize,
+    awaits_witnesses: bool,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self { batch_size: USUAL_BATCH, taken_count: 0, answer_count: 0, awaits_witnesses: false }
+    }
+}
+
+impl Pace {
+    /// Returns how many of `wanted_count` calls may begin in this tick.
+    pub(super) fn take(&mut self, wanted_count: usize) -> usize {
+        let room = if self.awaits_witnesses { 0 } else { self.batch_size - self.taken_count };
+        self.taken_count += wanted_count.min(room);
+        wanted_count.min(room)
+    }
+
+    /// Calls the witnesses, if any calls have begun in this tick. The leader gets a [`Finished::Witnesses`].
+    pub(super) fn end_batch(&mut self, io: &LeaderIo, sessions: &Sessions, began: Instant) {
+        if self.taken_count == 0 || mem::replace(&mut self.awaits_witnesses, true) {
+            return;
+        }
+        // They must need a handshake, as the others do.
+        let (network, witnesses) =
+            (io.leaders.network().with_own_connections(), witnesses(io, sessions));
+        io.spawn(async move {
+            let needed_count = witnesses.len().div_ceil(2);
+            let calls = FuturesUnordered::from_iter(
+                witnesses.iter().map(|&it| network.call(it, &WhoLeads)),
+            );
+            // Even a call that fails promptly shows that this process is keeping up.
+            calls.take(needed_count).take_until(sleep(PROBE_TIMEOUT)).count().await;
+            Finished::Witnesses { began, took: began.elapsed() }
+        });
+    }
+
+    /// A silent node has answered a call.
+    pub(super) fn on_answered(&mut self) {
+        self.answer_count += 1;
+    }
+
+    pub(super) fn on_witnesses(&mut self, took: Duration) {
+        let (taken_count, answer_count) =
+            (mem::take(&mut self.taken_count), mem::take(&mut self.answer_count));
+        self.awaits_witnesses = false;
+        let usual = USUAL_BATCH.min(2 * self.batch_size);
+        self.batch_size = match took < NO_QUEUE_WITHIN {
+            false => LEAST_BATCH.max(taken_count / 2),
+            true if 2 * answer_count < taken_count => usual.max(4 * taken_count),
+            true => usual,
+        };
+    }
+}
+
+/// The nodes that have spoken most recently, or the other replicas if none has.
+fn witnesses(io: &LeaderIo, sessions: &Sessions) -> Vec<SocketAddr> {
+    let deadline = Instant::now() + SUSPECT_AFTER;
+    let has_just_spoken = |it: Instant| it <= deadline && deadline < it + RENEW_EVERY;
+    let mut heard = Vec::from_iter(
+        sessions
+            .contacts()
+            .filter(|it| it.is_connected() && it.deadline.is_some_and(has_just_spoken)),
+    );
+    heard.sort_unstable_by_key(|it| (Reverse(it.deadline), it.node.id));
+    let nodes = heard.iter().map(|it| it.node.address).chain(io.leadership.replica_addresses());
+    nodes.filter(|&it| it != io.me.address).take(WITNESSES).collect()
+}
