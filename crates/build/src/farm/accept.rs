@@ -22,6 +22,7 @@ use kiln_files::ModeTable;
 use kiln_format::times::{LIST_TIMES, LeftTime};
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::FileType;
+use tokio_util::sync::CancellationToken;
 
 use super::{
     command::{Kind, begins_with, is_library},
@@ -82,6 +83,8 @@ pub struct Terms {
     pub shares_paths: bool,
     /// Whether its files are only to be compared with this machine's.
     pub is_replay: bool,
+    /// Says when those have been made, if they had yet to be.
+    pub ended_here: Option<CancellationToken>,
 }
 
 /// Why a result is not used.
@@ -158,6 +161,23 @@ impl Terms {
             Some(alias) => [here, &path[alias.len()..]].concat(),
             None => path,
         }
+    }
+
+    /// Whether the step met `path` only because it was mapped. It fails if the mapping may have misled it.
+    fn is_only_of_mapping(&self, letter: u8, path: &str) -> Result<bool, Objection> {
+        let Some((here, there)) = &self.mapping else { return Ok(false) };
+        if is_within(path, here) && !is_within(path, there) {
+            return Err(Objection::RealPath);
+        } else if is_within(there, path) && path != there || sharing::is_hidden_header(path) {
+            return Ok(true);
+        }
+        // `..` leads out of the folder to other neighbours than it has here.
+        let (folder, name) = paths::split(path);
+        let mut above = paths::ancestors(paths::parent(here)).filter(|it| *it != folder);
+        let has_left = letter == MISSING
+            && is_within(paths::parent(there), folder)
+            && above.any(|it| !is_missing(&paths::join(it, name)));
+        if has_left { Err(Objection::RealPath) } else { Ok(false) }
     }
 
     /// Whether `place` is an output, or is named after one that it is beside, as `a.dwo` is after `a.o`.
@@ -315,6 +335,10 @@ impl View {
     ) -> Result<Vec<String>, Objection> {
         let (mut read, mut differences, mut reads_clock) = (Vec::new(), Vec::new(), false);
         let is_clang = memchr::memmem::find(&effects.observed, b"/clang").is_some();
+        let mut rows = effects.observed.split(|&it| it == 0).map(String::from_utf8_lossy);
+        if is_clang && terms.shares_paths && rows.any(|it| sharing::is_clangs(&it)) {
+            return Err(Objection::RealPath);
+        }
         let known = &round.rows[usize::from(terms.mapping.is_some())];
         let rows = unknown_rows(&effects.observed, &known.read(), &mut read);
         for row in rows {
@@ -334,25 +358,8 @@ impl View {
                 }
                 known.write().insert(row.into(), None);
                 continue;
-            } else if let Some((here, there)) = &terms.mapping {
-                if is_within(&path, here) && !is_within(&path, there)
-                    || terms.shares_paths && sharing::is_clangs(&path)
-                {
-                    return Err(Objection::RealPath);
-                } else if is_within(there, &path) && path != *there
-                    || sharing::is_hidden_header(&path)
-                {
-                    continue;
-                }
-                // `..` leads out of the folder to other neighbours than it has here.
-                let (folder, name) = paths::split(&path);
-                let mut above = paths::ancestors(paths::parent(here)).filter(|it| *it != folder);
-                if letter == MISSING
-                    && is_within(paths::parent(there), folder)
-                    && above.any(|it| !is_missing(&paths::join(it, name)))
-                {
-                    return Err(Objection::RealPath);
-                }
+            } else if terms.is_only_of_mapping(letter, &path)? {
+                continue;
             }
             let place = terms.inward(path);
             let is_of_this_machine = letter == MISSING && has(ASKED_ON_PURPOSE, &place);

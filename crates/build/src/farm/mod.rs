@@ -380,6 +380,7 @@ impl<'a> Farm<'a> {
             phase: Phase::Queued,
             kind,
             is_replay,
+            ended_here: None,
             has_own_tools: false,
             shared: self.shared(step, &command).filter(|_| kind == Kind::Compile),
             command,
@@ -538,7 +539,11 @@ impl<'a> Farm<'a> {
     }
 
     /// Asks for a compile back, whose command is `task`. It still gets one answer, which may be a result.
-    pub fn withdraw(&mut self, id: EdgeId, task: TaskId) -> bool {
+    pub fn withdraw(&mut self, project: &Project, id: EdgeId, task: TaskId) -> bool {
+        // The farm would have to replay it.
+        if self.replays.feeds_compiles(project, id) {
+            return false;
+        }
         let is_out = |it: &Trip| it.kind == Kind::Compile && matches!(it.phase, Phase::Sent);
         let (Link::Open(session), true) = (&self.link, self.trips.get(&id).is_some_and(is_out))
         else {
@@ -688,6 +693,7 @@ impl<'a> Farm<'a> {
 
     /// Notes that a step has failed here.
     pub fn failed_here(&mut self, step: Step) {
+        self.replays.forget(step.id);
         self.release(Some(step.id));
     }
 

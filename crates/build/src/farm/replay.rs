@@ -12,9 +12,10 @@ use kiln_client::Client;
 use kiln_ninja::{EdgeId, PathId};
 use kiln_types::Object;
 use tokio::task::spawn_blocking;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{
-    Answer, Farm, News,
+    Answer, Farm, Link, News,
     accept::Terms,
     command::Kind,
     image::Territory,
@@ -40,6 +41,10 @@ pub struct Proof {
 pub struct Replays {
     /// The steps that wait for each replay that is out.
     waiting: AHashMap<EdgeId, Vec<EdgeId>>,
+    /// One for each replay whose step is still running here. It is dropped when that ends.
+    running: AHashMap<EdgeId, DropGuard>,
+    /// The steps that make sources or headers, and all that go into those.
+    feeders: Option<AHashSet<EdgeId>>,
     /// Why each replay that has ended has left a file here, if it has.
     ended: AHashMap<EdgeId, Option<String>>,
     /// The makers of the files that are still here behind each phony edge: of all, or only of the sources.
@@ -61,8 +66,25 @@ impl Replays {
         found
     }
 
-    /// Call this when a step has written its outputs anew.
+    /// Whether compiles are likely to wait for this step's replay, if it runs here.
+    pub fn feeds_compiles(&mut self, project: &Project, id: EdgeId) -> bool {
+        let find = || {
+            let makers = project.steps().filter(|it| it.outputs().any(is_source));
+            let mut unvisited = Vec::from_iter(makers.map(|it| it.id));
+            let mut found = AHashSet::from_iter(unvisited.iter().copied());
+            while let Some(id) = unvisited.pop() {
+                let before = timed_inputs(project.manifest.edge(id));
+                let before = before.filter_map(|it| project.manifest.producer(it));
+                unvisited.extend(before.filter(|&it| found.insert(it)));
+            }
+            found
+        };
+        self.feeders.get_or_insert_with(find).contains(&id)
+    }
+
+    /// Call this when a step has ended, and may have written its outputs anew.
     pub fn forget(&mut self, id: EdgeId) {
+        self.running.remove(&id);
         self.ended.remove(&id);
     }
 
@@ -73,6 +95,24 @@ impl Replays {
 }
 
 impl Farm<'_> {
+    /// To be called as a step starts here. If the farm is in use and will want its files, the replay runs
+    /// beside it, and is compared once both have ended.
+    pub fn starts_here(&mut self, project: &Project, step: Step) {
+        let is_in_use = self.list.is_some() && !matches!(self.link, Link::Down(_));
+        if !is_in_use
+            || self.replays.is_out(step.id)
+            || !self.replays.feeds_compiles(project, step.id)
+        {
+            return;
+        }
+        self.replays.waiting.insert(step.id, Vec::new());
+        self.start_replays(project, vec![step.id]);
+        if let Some(trip) = self.trips.get_mut(&step.id) {
+            let ended = trip.ended_here.insert(CancellationToken::new());
+            self.replays.running.insert(step.id, ended.clone().drop_guard());
+        }
+    }
+
     /// Queues a new trip, once the made files that its step is likely to read have been replayed.
     pub(super) fn depart(&mut self, project: &Project, step: Step, deps: &[&str]) {
         // Chains of steps may be longer than the stack is deep.

@@ -105,6 +105,11 @@ impl Farm<'_> {
                 }
             }
         };
+        self.go_on(project, step, next, messages);
+    }
+
+    fn go_on(&mut self, project: &Project, step: Step, next: Next, messages: Vec<u8>) {
+        let id = step.id;
         match next {
             Next::Retry => self.queue(id),
             Next::Hold { place, scout, reason } => {

@@ -230,6 +230,9 @@ impl Session {
         output: &Output,
         duration: Option<Duration>,
     ) -> Result<Outcome, String> {
+        if let Some(ended) = &terms.ended_here {
+            ended.cancelled().await;
+        }
         let _turn = self.results.acquire().await;
         let effects = Effects::fetch(&self.client, output, &terms).await;
         let effects = effects.map_err(|error| format!("its result could not be read: {error}"))?;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kiln_ninja::EdgeId;
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use super::{
     accept::Terms,
@@ -48,6 +49,8 @@ pub struct Trip {
     pub kind: Kind,
     /// Whether the step has run here already. See [`super::replay`].
     pub is_replay: bool,
+    /// Says when the step has ended here, if its replay began before that.
+    pub ended_here: Option<CancellationToken>,
     /// Whether it is a replay that has this machine's tools in place of `--image`.
     pub has_own_tools: bool,
     pub command: Command,
@@ -97,14 +100,7 @@ impl Trip {
         let mut env =
             setting.variables.of(*kind, setting.needs_own_path, *reads_clock, reads_variables);
         let mapping = setting.mapping.filter(|_| !env.iter().any(|it| it.0 == "PWD"));
-        let mapped = mapping.and_then(|(here, there)| {
-            let command = if there == PLACEHOLDER { self.shared.as_ref()? } else { &self.command };
-            let may_map = self.may_map
-                && !self.sees_metadata(command)
-                && is_within(setting.build_folder, here)
-                && command.may_move(here, step.response());
-            (may_map && stays_inside(command, here, resolver)).then_some(command)
-        });
+        let mapped = mapping.and_then(|it| self.mapped(step, setting.build_folder, it, resolver));
         let (command, mapping) = (mapped.unwrap_or(&self.command), mapped.and(mapping));
         let sees_metadata = self.sees_metadata(command);
         let outward = |text: &str| match mapping {
@@ -132,10 +128,9 @@ impl Trip {
         let appends = ["DEPENDENCIES_OUTPUT", "SUNPRO_DEPENDENCIES", "-fopt-info"]
             .iter()
             .any(|&name| command.line.contains(name) || env.iter().any(|it| it.0 == name));
+        let label = if self.is_scripts_replay() { " (replay)" } else { "" };
         let order = kiln_driver::Command {
-            name: task_name(
-                &(outward(step.name) + if self.is_scripts_replay() { " (replay)" } else { "" }),
-            ),
+            name: task_name(&(outward(step.name) + label)),
             line: outward(&command.line),
             cwd: outward(setting.build_folder),
             env,
@@ -146,9 +141,7 @@ impl Trip {
             may_reuse: setting.may_reuse && is_repeatable && !reads_clock,
             is_shared,
             memory_bytes: self.memory.bytes,
-            time_limit_ms: self
-                .is_scripts_replay()
-                .then(|| (PATIENCE + self.cost * SLOWDOWN).as_millis() as u64),
+            time_limit_ms: self.time_limit_ms(),
             cost_ms: self.cost.as_millis() as u64,
             cost_after_ms: self.cost_after.as_millis() as u64,
         };
@@ -156,6 +149,7 @@ impl Trip {
         let depfile = step.command.depfile.as_deref().map(|it| resolver.place(it));
         let outputs =
             Vec::from_iter(step.outputs().map(|it| resolver.place(it)).chain(depfile.clone()));
+        let header_folders = command.header_folders();
         let terms = Terms {
             kind: *kind,
             build_folder: setting.build_folder.into(),
@@ -166,19 +160,36 @@ impl Trip {
             sees_metadata,
             sees_owners: *kind == Kind::Named && !is_repeatable,
             mapping: mapping.cloned(),
-            header_folders: command
-                .header_folders()
-                .iter()
-                .map(|it| resolver.route(it).end)
-                .collect(),
+            header_folders: header_folders.iter().map(|it| resolver.route(it).end).collect(),
             updates_outputs: appends || command.updates_archive(),
             sources_read_variables: command.sources_read_variables(),
             shares_paths: mapping.is_some_and(|(top, there)| {
                 there == PLACEHOLDER && sharing::has_paths(command, top)
             }),
             is_replay: self.is_replay,
+            ended_here: self.ended_here.clone(),
         };
         (order, terms)
+    }
+
+    /// What it runs if it may see the folder `here` at `there`.
+    fn mapped(
+        &self,
+        step: Step,
+        build_folder: &str,
+        (here, there): &(String, String),
+        resolver: &mut Resolver,
+    ) -> Option<&Command> {
+        let command = if there == PLACEHOLDER { self.shared.as_ref()? } else { &self.command };
+        let may_map = self.may_map
+            && !self.sees_metadata(command)
+            && is_within(build_folder, here)
+            && command.may_move(here, step.response());
+        (may_map && stays_inside(command, here, resolver)).then_some(command)
+    }
+
+    fn time_limit_ms(&self) -> Option<u64> {
+        self.is_scripts_replay().then(|| (PATIENCE + self.cost * SLOWDOWN).as_millis() as u64)
     }
 
     pub fn is_scripts_replay(&self) -> bool {

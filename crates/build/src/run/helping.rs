@@ -39,7 +39,9 @@ impl Run<'_, '_, '_> {
         while self.processes.len() + asked.len() < *core_count
             && let Some((id, task)) = waiting.pop()
         {
-            if matches!(self.plan.state(id), State::OnFarm(_)) && placer.farm.withdraw(id, task) {
+            if matches!(self.plan.state(id), State::OnFarm(_))
+                && placer.farm.withdraw(&self.build.project, id, task)
+            {
                 asked.insert(id);
             }
         }

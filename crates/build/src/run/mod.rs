@@ -292,6 +292,7 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
             Process::start(line, &project.folder, is_console, options).at(local::SHELL)?;
         self.processes.spawn(async move { (id, process.wait(interrupt).await) });
         self.plan.set_state(id, State::Here(start));
+        self.placer.iter_mut().for_each(|it| it.farm.starts_here(project, project.ready_step(id)));
         Ok(())
     }
 
@@ -308,6 +309,7 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
     }
 
     async fn close(&mut self, outcome: &Result<()>) {
+        self.build.spans.end();
         if let Some(placer) = self.placer.take() {
             let verdict = match outcome {
                 Ok(()) => Verdict::Succeeded,

@@ -43,7 +43,7 @@ enum Activity {
     Compiles,
     /// Any other steps.
     Scripts,
-    /// Kiln was building, so the entries of Ninja's log from then are its own.
+    /// Kiln was building, or nothing was written to Ninja's log. The log's entries from then are Kiln's own.
     Build,
 }
 
@@ -63,7 +63,7 @@ impl Activity {
     }
 }
 
-/// Keeps the record for one build. All copies are one, and the last to be dropped ends the open spans.
+/// Keeps the record for one build. All copies are one.
 ///
 /// If the record cannot be written, later builds go by Ninja's log.
 #[derive(Clone)]
@@ -75,7 +75,9 @@ struct Recorder {
     record: Option<PathBuf>,
     /// When this build was asked for.
     asked_ns: i64,
-    /// When it first started or sent a step.
+    /// When Ninja's log was last written before that.
+    logged_ns: Option<i64>,
+    /// The start of its [`Activity::Build`], once it has started or sent a step.
     began_ns: Option<i64>,
     /// The start of each open span, and its file, which is locked while this process lives.
     open: AHashMap<Activity, (i64, Option<File>)>,
@@ -96,6 +98,11 @@ impl Spans {
             build_file: kiln_ninja::canonical(build_file),
             record: kiln_client::state_dir().map(|it| it.join(format!("steps/{name}"))),
             asked_ns: now_ns(),
+            logged_ns: project
+                .log_folder()
+                .join(".ninja_log")
+                .to_str()
+                .and_then(|it| project.modified_ns(it)),
             began_ns: None,
             open: AHashMap::new(),
             running_scripts: AHashSet::new(),
@@ -130,6 +137,16 @@ impl Spans {
         }
     }
 
+    /// To be called when no step is running, and none is to follow soon.
+    pub fn end(&self) {
+        let mut this = self.0.lock();
+        this.close(Activity::Scripts);
+        this.close(Activity::Compiles);
+        if let Some(began_ns) = this.began_ns.take() {
+            this.append(Activity::Build, began_ns..=this.clock_ns());
+        }
+    }
+
     /// Whether a step writes the build file. What it writes counts as sources.
     pub fn is_generator(&self, step: Step) -> bool {
         self.0.lock().is_generator(step)
@@ -157,13 +174,20 @@ impl Spans {
             (maker.and_then(|it| project.step(it)), *entry)
         }));
         // CMake and Meson have Ninja write the outputs' times over the logged ones.
+        let may_be_restated = project.top_folder(&this.build_file).is_some();
         let is_dated_by_start = |step: Option<Step>, entry: &Entry| {
-            let is_own = |it: &str| project.modified_ns(it) == Some(entry.time_ns);
+            let is_own =
+                |it: &str| may_be_restated && project.modified_ns(it) == Some(entry.time_ns);
             log.is_some_and(|it| !it.is_dated_by_outputs())
                 && step.is_some_and(|it| !it.command.restat && !it.outputs().any(is_own))
         };
         let entries = steps.iter().map(|(step, entry)| (*entry, is_dated_by_start(*step, entry)));
-        for ((step, _), span) in steps.iter().zip(logged_spans(entries)) {
+        let written_ns = project.modified_ns(&this.build_file).unwrap_or(i64::MAX);
+        for ((step, entry), span) in steps.iter().zip(logged_spans(entries)) {
+            // A step ends before it is logged, and starts after the build file that it comes from is written.
+            let last = builds.next_start(entry.time_ns).map_or(i64::MAX, |it| it - 1);
+            let first = if written_ns < entry.time_ns { written_ns + 1 } else { i64::MIN };
+            let span = first.max(*span.start())..=last.min(*span.end());
             let activity = step.map_or(Some(Activity::Scripts), |it| this.activity_of(it));
             all.extend(activity.map(|it| (it, span)));
         }
@@ -215,7 +239,7 @@ impl Recorder {
         if self.began_ns.is_some() {
             return;
         }
-        self.began_ns = Some(time_ns);
+        self.began_ns = Some(self.logged_ns.map_or(time_ns, |it| time_ns.min(it + 1)));
         for (path, activity, span) in self.unended() {
             if File::open(&path).is_ok_and(|it| it.try_lock().is_ok())
                 && self.append(activity, *span.start()..=time_ns).is_some()
@@ -288,16 +312,6 @@ impl Recorder {
     }
 }
 
-impl Drop for Recorder {
-    fn drop(&mut self) {
-        self.close(Activity::Scripts);
-        self.close(Activity::Compiles);
-        if let Some(began_ns) = self.began_ns {
-            self.append(Activity::Build, began_ns..=self.clock_ns());
-        }
-    }
-}
-
 /// When steps ran before this build's list of files was made.
 pub struct Past {
     pub compiles: Times,
@@ -318,6 +332,10 @@ impl Times {
             }
         }
         Self(merged)
+    }
+
+    fn next_start(&self, time_ns: i64) -> Option<i64> {
+        self.0.get(self.0.partition_point(|it| *it.start() <= time_ns)).map(|it| *it.start())
     }
 
     pub fn has(&self, time_ns: i64) -> bool {

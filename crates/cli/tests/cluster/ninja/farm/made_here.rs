@@ -211,6 +211,27 @@ fn a_generated_header_reaches_a_compile_through_a_chain_of_replays() {
 }
 
 #[test]
+fn a_source_that_is_saved_between_two_builds_is_sent_whichever_tool_ran_the_first() {
+    let site = site();
+    site.write("src/a", "first");
+    // The log has the time of its output, which says little of when it began and ended.
+    site.describe("build out: do ../src/a\n  line = sleep 0.2; cat ../src/a >out\n  restat = 1");
+    let tools: [&dyn Fn(); 3] =
+        [&|| assert!(site.ninja(&[]).0), &|| _ = site.kiln(&["--local", "do"]), &|| {
+            _ = site.kiln(&[])
+        }];
+    for (index, tool) in tools.into_iter().enumerate() {
+        tool();
+        site.let_the_clock_tick();
+        site.write("src/a", &index.to_string());
+        for _ in 0..2 {
+            assert_eq!(build(&site, &["--no-cache"]), [1, 0, 0], "{index}");
+            remove(&site, "build/out");
+        }
+    }
+}
+
+#[test]
 fn a_step_that_is_kept_here_is_not_replayed_and_only_upload_sends_its_output() {
     let site = site();
     site.write("src/a.c", "cat a.h >$1");
