@@ -5,7 +5,7 @@ use std::num::NonZeroUsize;
 use wasmparser::WasmFeatures;
 use wasmtime::{Config, Enabled, Engine, PoolingAllocationConfig};
 
-use crate::MAX_MEMORY_BYTES;
+use crate::{MAX_MEMORY_BYTES, SandboxConfig};
 
 /// What a module may use. Threads, garbage collection, native async and the rest stay off.
 pub(crate) const FEATURES: WasmFeatures = WasmFeatures::WASM2
@@ -29,21 +29,26 @@ pub(crate) const NATIVE_STACK_BYTES: usize = STACK_BYTES + HOST_STACK_BYTES;
 /// How much of a finished guest's stack is kept in memory for the next.
 const KEPT_STACK_BYTES: usize = 32 << 10;
 
-/// How much of a finished guest's memory is reset in place, rather than given back to the kernel.
-const KEPT_MEMORY_BYTES: usize = 256 << 10;
+/// The least and the most of a finished guest's memory that is reset in place, rather than given back to
+/// the kernel. A tiny Python task changes about 800 KiB, and copying one of those pages again
+/// interrupts every core that runs a guest.
+const KEPT_MEMORY_BYTES: [u64; 2] = [256 << 10, 1 << 20];
+/// Nothing frees that memory, so more than the least may add up to only one part in this many of the node's.
+const KEPT_MEMORY_SHARE: u64 = 16;
 
 /// The engine in which a node runs guests.
-pub(crate) fn new(max_guests: u32, canonical_nans: bool) -> wasmtime::Result<Engine> {
-    Engine::new(&config(max_guests, canonical_nans))
+pub(crate) fn new(sandbox: &SandboxConfig) -> wasmtime::Result<Engine> {
+    let pool = pool(sandbox.max_guests, sandbox.memory_bytes);
+    Engine::new(&config(pool, sandbox.canonical_nans))
 }
 
 /// The engine that compiles one module. An address map tells which instruction each frame of a
 /// backtrace is at. It makes the compiled module larger, and is useless without debug information.
 pub(crate) fn for_compiling(canonical_nans: bool, address_map: bool) -> wasmtime::Result<Engine> {
-    Engine::new(config(1, canonical_nans).generate_address_map(address_map))
+    Engine::new(config(pool(1, 0), canonical_nans).generate_address_map(address_map))
 }
 
-fn config(max_guests: u32, canonical_nans: bool) -> Config {
+fn config(pool: PoolingAllocationConfig, canonical_nans: bool) -> Config {
     let mut config = Config::new();
     config
         .wasm_features(WasmFeatures::all(), false)
@@ -58,11 +63,11 @@ fn config(max_guests: u32, canonical_nans: bool) -> Config {
         .cranelift_nan_canonicalization(canonical_nans)
         .wasm_backtrace_max_frames(NonZeroUsize::new(CAPTURED_FRAMES))
         .generate_address_map(false)
-        .allocation_strategy(pool(max_guests));
+        .allocation_strategy(pool);
     config
 }
 
-fn pool(max_guests: u32) -> PoolingAllocationConfig {
+fn pool(max_guests: u32, memory_bytes: u64) -> PoolingAllocationConfig {
     let mut pool = PoolingAllocationConfig::new();
     pool.total_component_instances(max_guests)
         .total_stacks(max_guests)
@@ -82,7 +87,19 @@ fn pool(max_guests: u32) -> PoolingAllocationConfig {
         .max_unused_warm_slots(16);
     // Without the scan, resetting in place would touch pages that the guest never did.
     if PoolingAllocationConfig::is_pagemap_scan_available() {
-        pool.pagemap_scan(Enabled::Auto).linear_memory_keep_resident(KEPT_MEMORY_BYTES);
+        let kept_bytes = kept_memory_bytes(max_guests, memory_bytes);
+        pool.pagemap_scan(Enabled::Auto).linear_memory_keep_resident(kept_bytes as usize);
     }
     pool
+}
+
+fn kept_memory_bytes(max_guests: u32, memory_bytes: u64) -> u64 {
+    let [least, most] = KEPT_MEMORY_BYTES;
+    (memory_bytes / KEPT_MEMORY_SHARE / u64::from(max_guests.max(1))).clamp(least, most)
+}
+
+#[test]
+fn only_a_large_node_keeps_more_of_its_finished_guests() {
+    let kept_kib = [1, 7, 16, 32, 1024].map(|gib| kept_memory_bytes(2048, gib << 30) >> 10);
+    assert_eq!(kept_kib, [256, 256, 512, 1024, 1024]);
 }

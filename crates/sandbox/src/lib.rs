@@ -55,6 +55,8 @@ pub struct SandboxConfig {
     /// The most guests in memory at once. Further runs wait, so the node must evict waiting parents
     /// before it reaches this limit.
     pub max_guests: u32,
+    /// What the node gives to tasks. The more that is, the more finished guests leave ready for the next.
+    pub memory_bytes: u64,
 }
 
 /// Runs guests. Clones are cheap.

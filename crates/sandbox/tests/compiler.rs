@@ -78,6 +78,7 @@ async fn load(compiler: Compiler, wasm: &[u8]) -> Result<Module, ModuleLoadError
         canonical_nans: false,
         threads: 1,
         max_guests: 8,
+        memory_bytes: 1 << 30,
     };
     let handle = Handle { kind: ObjectKind::Blob, len_bytes: wasm.len() as u64, hash: [0; 32] };
     Sandbox::new(config).load(UserKey(0), handle, async { Ok(Bytes::copy_from_slice(wasm)) }).await

@@ -314,6 +314,7 @@ fn sandbox(config: &NodeConfig, compiler: Compiler, worker: Worker) -> Sandbox {
         canonical_nans: config.canonical_nans,
         threads: config.slots as usize + 1,
         max_guests: kiln_worker::max_guests(config.max_waiting_guests) as u32,
+        memory_bytes: config.memory_bytes,
     });
     sandbox.lend_to_modules(move || worker.spare_memory_bytes());
     sandbox

@@ -170,17 +170,17 @@ impl Loader {
     }
 
     async fn running_engine(&self) -> io::Result<&RunningEngine> {
-        let SandboxConfig { max_guests, canonical_nans, .. } = self.config;
         let start = async || {
-            spawn_blocking(move || RunningEngine::start(max_guests, canonical_nans)).await?
+            let config = self.config.clone();
+            spawn_blocking(move || RunningEngine::start(&config)).await?
         };
         self.running_engine.get_or_try_init(start).await
     }
 }
 
 impl RunningEngine {
-    fn start(max_guests: u32, canonical_nans: bool) -> io::Result<Self> {
-        let engine = engine::new(max_guests, canonical_nans).map_err(io::Error::other)?;
+    fn start(config: &SandboxConfig) -> io::Result<Self> {
+        let engine = engine::new(config).map_err(io::Error::other)?;
         Ok(Self { ticker: Arc::new(Ticker::start(engine.clone())?), engine })
     }
 }
@@ -219,6 +219,7 @@ fn a_nodes_session_never_waits_for_a_guest_that_is_looking_for_a_module() {
         canonical_nans: false,
         threads: 1,
         max_guests: 1,
+        memory_bytes: 0,
     });
     let handle = format!("blob-{}-3", "ab".repeat(32)).parse().unwrap();
     let (session, (tell, told)) = (sandbox.clone(), std::sync::mpsc::channel());

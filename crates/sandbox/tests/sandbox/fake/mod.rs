@@ -45,6 +45,7 @@ pub fn config() -> SandboxConfig {
         canonical_nans: false,
         threads: 2,
         max_guests: 2048,
+        memory_bytes: 64 << 30,
     }
 }
 
