@@ -73,6 +73,12 @@ impl ShardEntry {
         Some((body.term, body.clock))
     }
 
+    /// What its leader's time of day said when it was proposed.
+    pub fn stamp(&self) -> Option<Duration> {
+        let Logged::Current(body) = &self.0 else { return None };
+        Some(Duration::from_micros(body.stamp_unix_us))
+    }
+
     /// What it asks of the ledger.
     pub fn commands(&self) -> &[LedgerCommand] {
         match &self.0 {

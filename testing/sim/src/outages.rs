@@ -7,12 +7,34 @@ use std::{collections::BTreeMap, time::Duration};
 
 use kiln_types::ShardId;
 
-use crate::now;
+use crate::{now, tap};
 
 /// A follower gives up one part in this many of the time that it counts.
 const DRIFT_PARTS: u32 = 2_000;
 /// For the simulation's steps, and for the time between the tap and its shard.
 const MARGIN: Duration = Duration::from_millis(10);
+
+/// No time of day may decide anything, so it jumps back or forth by up to an hour every few seconds.
+pub(crate) fn wall_clock_error(at_secs: u64) -> Duration {
+    Duration::from_secs(tap::hash(at_secs / 3) % 3_600)
+}
+
+/// A leadership whose first entry has yet to show where it resumed its shard's clock.
+pub(crate) struct Resumption {
+    pub term: u64,
+    pub at: Duration,
+    pub most_lag: Duration,
+}
+
+impl Resumption {
+    /// Whether an entry of this leadership has a `clock` that lags by no more than is allowed. A leader reads the
+    /// time of day once, soon after it begins, so `stamp` is the true time plus the error of that reading.
+    pub fn allows(&self, stamp: Duration, clock: Duration) -> bool {
+        let errors = (self.at.as_secs()..=now().as_secs()).map(wall_clock_error);
+        let mut lags = errors.filter_map(|error| (stamp + MARGIN).checked_sub(error + clock));
+        lags.any(|lag| lag <= self.most_lag + 2 * MARGIN)
+    }
+}
 
 /// What one run of one replica has seen of its shard's clock.
 pub(crate) struct SeenClock {

@@ -17,7 +17,8 @@ use tokio::sync::{mpsc, oneshot};
 use crate::{
     history::{History, HistoryData},
     machine::network::machine_at,
-    outages::SeenClock,
+    now,
+    outages::{Resumption, SeenClock},
 };
 
 /// States are compared once in this many entries.
@@ -32,7 +33,8 @@ pub(crate) fn tap(
         while let Some(Replica { shard, events: source }) = replicas.recv().await {
             let (sink, events) = mpsc::channel(1);
             let clock = SeenClock::at(Duration::ZERO);
-            let tap = Tap { shard, sink, history: history.clone(), length: 0, hash: 0, clock };
+            let (history, resumption) = (history.clone(), None);
+            let tap = Tap { shard, sink, history, length: 0, hash: 0, clock, resumption };
             tokio::spawn(tap.run(source));
             _ = started.send(Replica { shard, events }).await;
         }
@@ -47,6 +49,7 @@ struct Tap {
     length: u64,
     hash: u64,
     clock: SeenClock,
+    resumption: Option<Resumption>,
 }
 
 pub(crate) fn hash(value: impl Hash) -> u64 {
@@ -74,6 +77,8 @@ impl Tap {
                 ReplicaEvent::Lead(leadership) => {
                     self.history.count("leaderships");
                     self.history.lock().outages.on_leadership(self.shard, &self.clock);
+                    let (term, most_lag) = (leadership.term(), self.clock.most_lag());
+                    self.resumption = Some(Resumption { term, at: now(), most_lag });
                     self.sink.send(ReplicaEvent::Lead(leadership)).await.ok()?;
                 }
                 other => self.sink.send(other).await.ok()?,
@@ -85,7 +90,7 @@ impl Tap {
         let before = self.length;
         for entry in &entries {
             self.length += 1;
-            entry.term_and_clock().into_iter().for_each(|(term, it)| self.clock.on_entry(term, it));
+            self.check_clock(entry);
             for command in entry.commands() {
                 if let LedgerCommand::Speculate { of, .. } = command {
                     self.history.lock().speculated.insert((*of, self.length));
@@ -101,6 +106,20 @@ impl Tap {
             self.state().await?;
         }
         Some(())
+    }
+
+    fn check_clock(&mut self, entry: &ShardEntry) {
+        let Some(((term, clock), stamp)) = entry.term_and_clock().zip(entry.stamp()) else {
+            return;
+        };
+        self.clock.on_entry(term, clock);
+        let Some(resumption) = self.resumption.take_if(|it| it.term == term) else { return };
+        self.history.count("clocks resumed");
+        if !resumption.allows(stamp, clock) {
+            let (shard, at) = (self.shard, resumption.at);
+            self.history
+                .report_violation(format!("shard {shard}'s clock lost or gained time at {at:?}"));
+        }
     }
 
     async fn state(&self) -> Option<Bytes> {

@@ -18,7 +18,7 @@ use kiln_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{now, tap};
+use crate::{now, outages};
 
 const COMMON_PLANS: u64 = 12;
 const ANY_HANDLE: Handle = Handle { kind: ObjectKind::Blob, len_bytes: 0, hash: [0; 32] };
@@ -112,8 +112,7 @@ impl ShardServices for AdmitAll {
         work();
     }
 
-    /// No time of day may decide anything, so this jumps back or forth by up to an hour every few seconds.
     fn wall_clock(&self) -> Duration {
-        now() + Duration::from_secs(tap::hash(now().as_secs() / 3) % 3_600)
+        now() + outages::wall_clock_error(now().as_secs())
     }
 }
