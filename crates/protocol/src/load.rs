@@ -12,6 +12,8 @@ pub struct FairShareRank {
     pub priority: i32,
     /// The slots that its user has in the whole cluster, in thousandths, divided by its weight.
     pub user_load: u64,
+    /// That weight.
+    pub user_weight: u32,
     /// The job's own priority, which ranks it only among its user's.
     pub job_priority: Priority,
     /// The slots that the job has.

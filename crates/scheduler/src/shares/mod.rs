@@ -591,6 +591,7 @@ impl Shares {
             priority: share.priority,
             job_priority,
             user_load: share.load(user_slots),
+            user_weight: share.weight.get(),
             job_load,
             user: user_id(name),
             is_modest,

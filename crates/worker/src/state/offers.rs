@@ -152,6 +152,9 @@ impl Offers {
 
 /// The chance that a shard which bids `rival` takes a place from one which bids `holder`. It is the
 /// part by which the rival is lighter, with one slot added, so that equals take turns.
+///
+/// Both are counted in the holder's slots. Users who have their shares then lose equally many places
+/// to each other, although the one with more weight frees more.
 fn chance_to_take(rival: &FairShareRank, holder: &FairShareRank) -> f64 {
     if rival.priority != holder.priority {
         return f64::from(rival.priority > holder.priority);
@@ -161,7 +164,7 @@ fn chance_to_take(rival: &FairShareRank, holder: &FairShareRank) -> f64 {
     }
     let slots = |rank: &FairShareRank| match rival.user == holder.user {
         true => f64::from(rank.job_load),
-        false => rank.user_load as f64 / LOAD_PER_SLOT,
+        false => rank.user_load as f64 * f64::from(holder.user_weight) / LOAD_PER_SLOT,
     };
     ((slots(holder) - slots(rival) + 1.0) / slots(holder).max(1.0)).clamp(0.0, 1.0)
 }
@@ -175,7 +178,7 @@ mod tests {
 
     fn rank(user: u64, slots: u32) -> FairShareRank {
         let user_load = 1_000 * u64::from(slots);
-        FairShareRank { user, user_load, job_load: slots, ..FairShareRank::default() }
+        FairShareRank { user, user_load, user_weight: 1, job_load: slots, ..Default::default() }
     }
 
     /// A full node with a light bid from A and a heavy one from B, where A has just freed a slot.
@@ -220,6 +223,12 @@ mod tests {
     fn an_offered_slot_can_be_preempted() {
         let load = offering_to_a().as_seen_by(B, NodeLoad { free: 1, ..NodeLoad::default() });
         assert_eq!(load.heaviest, Some((rank(1, 10), 1)));
+    }
+
+    #[test]
+    fn users_who_have_their_shares_lose_equally_many_places_whatever_their_weights() {
+        let (light, heavy) = (rank(1, 8), FairShareRank { user_weight: 4, ..rank(2, 8) });
+        assert_eq!(32.0 * chance_to_take(&light, &heavy), 8.0 * chance_to_take(&heavy, &light));
     }
 
     #[test]
