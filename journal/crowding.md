@@ -56,4 +56,4 @@ No. `weights_hold_across_shards` allows 0.72 to 0.78, and had failed on an overl
 | Falling from 140 to 50, side by side, 12 runs each | 0.727 to 0.733; none failed | 0.727 to 0.733; none failed |
 | Over 300, at different times, 8 runs each | 0.678 to 0.769; 3 failed | 0.724 to 0.778; 3 failed on the first 160 tasks |
 
-The figure [had been](same-verdict.md#weights-across-shards) 0.733 to 0.748. Why it is now lower, and why overload scatters it, was not traced.
+The figure [had been](same-verdict.md#weights-across-shards) 0.733 to 0.748. [Offers had lowered it](ci-failures.md#a-user-of-three-times-the-weight-got-73-of-the-slots). Why overload scatters it was not traced.

@@ -39,5 +39,6 @@ These repairs have had no second reader.
 - The limit of a second's wait is a test of the slots, which is expected to fail.
 - The seat's test asks for the lease less two renewals, and the five scripts are back in `fixed/`.
 - The simulation's runs of relays are in `seeds.rs`, and the tests of `net` revoke each relay in turn.
+- The rows of `one_attempt.rs` and `pipelines.rs` are [repaired](ci-failures.md#two-checks-that-had-become-weaker).
 
-**Still open:** the rows of `one_attempt.rs`, `pipelines.rs` and `project-in-tmp-reruns-reusable-steps`, and the chance in the test of two disks.
+**Still open:** the row of `project-in-tmp-reruns-reusable-steps`, and the chance in the test of two disks.
