@@ -117,7 +117,8 @@ impl Client {
         handle: Handle,
     ) -> Result<Option<Object>, Error> {
         let filter = JobFilter::default();
-        let mut call = SearchJobs { shard, filter, count: PAGE_JOBS, from: None };
+        let mut call =
+            SearchJobs { shard, filter, count: PAGE_JOBS, enough_since_unix_us: 0, from: None };
         loop {
             let page = self.leaders().call(&call).await??;
             for job in page.jobs.iter().filter(|job| job.user != self.user()) {

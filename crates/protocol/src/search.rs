@@ -18,6 +18,8 @@ pub struct SearchJobs {
     pub filter: JobFilter,
     /// How many would be enough for now. Each one that is archived costs a read.
     pub count: usize,
+    /// The caller has enough jobs that ended at this time or later, so earlier ones may be left out.
+    pub enough_since_unix_us: u64,
     /// What the last page ended with.
     pub from: Option<JobsCursor>,
 }

@@ -1,6 +1,6 @@
 //! Queries the shards' leaders about jobs and tasks.
 
-use std::{cmp::Reverse, collections::BTreeMap};
+use std::{cmp::Reverse, collections::BTreeMap, collections::BTreeSet};
 
 use futures::future::try_join_all;
 use kiln_client::{Client, Error};
@@ -52,24 +52,37 @@ pub async fn jobs(
         return Err(Error::NotOwner);
     }
     let filter = JobFilter { user: user.map(String::from), ..JobFilter::default() };
-    search_until(client, &filter, PAGE_JOBS, is_enough).await
+    search_until(client, &filter, Wanted::PagesOf(PAGE_JOBS), is_enough).await
 }
 
 /// At least the first `count` of the jobs that pass `filter` and that the client may see, in the order
 /// of [`jobs`].
 pub async fn search(client: &Client, filter: &JobFilter, count: usize) -> Result<JobList, Error> {
-    search_until(client, filter, count, |jobs, _| jobs.len() >= count).await
+    search_until(client, filter, Wanted::First(count), |jobs, _| jobs.len() >= count).await
+}
+
+#[derive(Clone, Copy)]
+enum Wanted {
+    PagesOf(usize),
+    /// Any others may be left out.
+    First(usize),
 }
 
 async fn search_until(
     client: &Client,
     filter: &JobFilter,
-    count: usize,
+    wanted @ (Wanted::PagesOf(count) | Wanted::First(count)): Wanted,
     is_enough: impl Fn(&[JobView], usize) -> bool,
 ) -> Result<JobList, Error> {
     let is_enough = &is_enough;
     let list = |shard| async move {
-        let mut call = SearchJobs { shard, filter: filter.clone(), count, from: None };
+        let mut call = SearchJobs {
+            shard,
+            filter: filter.clone(),
+            count,
+            enough_since_unix_us: 0,
+            from: None,
+        };
         let mut jobs = Vec::new();
         let (mut pages, mut unreadable) = (0, None);
         loop {
@@ -81,8 +94,15 @@ async fn search_until(
             // Only those count that no job on a later page can come before.
             jobs.sort_by_key(|job| Reverse(end_of(job)));
             let settled_count = jobs.partition_point(|it| end_of(it) >= page.rest_ended_by_unix_us);
+            if let Wanted::First(count @ 1..) = wanted {
+                // A job that ended between two pages is on both, and must count once.
+                let mut seen = BTreeSet::new();
+                let last = jobs.iter().filter(|job| seen.insert(job.id)).nth(count - 1);
+                call.enough_since_unix_us = last.map_or(0, end_of);
+            }
             if call.from.is_none() || is_enough(&jobs[..settled_count], pages) {
-                return Ok::<_, Error>((jobs, unreadable, call.from.is_some()));
+                let may_have_skipped = pages > 1 && call.enough_since_unix_us > 0;
+                return Ok::<_, Error>((jobs, unreadable, call.from.is_some() || may_have_skipped));
             }
         }
     };
@@ -118,7 +138,7 @@ async fn latest(client: &Client, filter: &JobFilter) -> Result<Option<JobId>, Er
         let ended = last.and_then(JobView::ended_unix_us);
         ended.is_some_and(|ended| jobs.iter().any(|job| job.submitted_unix_us > ended))
     };
-    let list = search_until(client, filter, COUNT, is_enough).await?;
+    let list = search_until(client, filter, Wanted::PagesOf(COUNT), is_enough).await?;
     let latest = list.jobs.iter().max_by_key(|job| job.submitted_unix_us);
     if list.unreadable_ended_by_unix_us > latest.map(|job| job.submitted_unix_us) {
         return Err(Error::Gone(kiln_protocol::JobGone::Unreadable));

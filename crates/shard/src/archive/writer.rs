@@ -8,10 +8,10 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use kiln_ledger::{Archival, ArchiveBatch, Ledger, LedgerCommand};
 use kiln_protocol::NotLeader;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
-    BlobError, HistorySettings, StoredBlob, format, off_thread,
+    BlobError, HOLDERS_BACK_WITHIN, HistorySettings, StoredBlob, format, off_thread,
     references::{failing_code, logged_streams},
     summaries::SegmentSummary,
 };
@@ -24,6 +24,8 @@ use crate::{
 const ROUNDS_PER_PERIOD: u32 = 12;
 /// A segment keeps this much of its jobs' small inner blobs, however full the disks are.
 const FEW_BLOB_BYTES: usize = 1 << 20;
+/// A new leader has more urgent work at first, and one that does not last should read nothing.
+const WARM_AFTER: Duration = Duration::from_secs(10);
 
 struct ArchiveWriter {
     inbox: Inbox,
@@ -39,13 +41,39 @@ pub(crate) fn spawn(inbox: Inbox, services: Arc<dyn ShardServices>, term: u64, l
     let (settings, began) = (services.history(), (Instant::now(), ledger.retention_clock()));
     let summaries = inbox.summaries.clone();
     tokio::spawn(async move {
-        _ = ArchiveWriter { inbox, services, settings, term, began }.run().await;
+        let writer = ArchiveWriter { inbox, services, settings, term, began };
+        _ = tokio::try_join!(writer.run(), writer.warm_summaries());
         summaries.clear();
     });
 }
 
 impl ArchiveWriter {
-    async fn run(self) -> Result<(), NotLeader> {
+    /// Reads the segments' indexes one at a time, newest first, so that a search need not.
+    async fn warm_summaries(&self) -> Result<(), NotLeader> {
+        sleep(WARM_AFTER).await;
+        let (reader, summaries) = (&self.inbox.archive, &self.inbox.summaries);
+        let archive = self.ask(|ledger| ledger.archive().clone()).await?;
+        for (number, segment) in archive.segments(0..u32::MAX).rev() {
+            if summaries.get(number).is_some() {
+                continue;
+            }
+            let read = reader.unless_stranded(
+                segment,
+                Instant::now() + HOLDERS_BACK_WITHIN,
+                reader.index(segment),
+            );
+            let Ok(index) = read.await else { continue };
+            let summary = off_thread(&self.services, move || SegmentSummary::of(&index)).await;
+            summaries.insert(number, summary.map_err(|_| NotLeader)?);
+            // The cache is full, and keeps the newest.
+            if summaries.get(number).is_none() {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn run(&self) -> Result<(), NotLeader> {
         // These users' jobs could not be stored, and are not encoded again until the next period.
         let mut passed_over = Vec::new();
         for round in (0..ROUNDS_PER_PERIOD).cycle() {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kiln_protocol::{DrainNode, DrainStep, GetRoster, watch::ListJobs};
+use kiln_protocol::{DrainNode, DrainStep, GetRoster, search::SearchJobs, watch::ListJobs};
 use kiln_types::NodeId;
 
 use crate::rig::{Rig, SHARD, submit, value};
@@ -65,6 +65,29 @@ async fn no_job_on_a_later_page_ended_after_the_time_that_a_page_gives() {
             }
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_search_passes_over_the_older_jobs_that_were_archived_later() {
+    let rig = Rig::start().await;
+    let mut worker = rig.worker().await;
+    worker.stay_up(Duration::from_secs(6)).await;
+    // As above, Bob's jobs are the older, and are in the newest segment.
+    for (job, user) in (0..60).map(|it| (it, "bob")).chain((60..130).map(|it| (it, "ada"))) {
+        worker.offer_slots(1_000);
+        rig.submit_as(user, job, "root").await;
+        worker.run_next(value("done")).await;
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+    worker.stay_up(Duration::from_secs(84)).await;
+    let filter = Default::default();
+    let mut call =
+        SearchJobs { shard: SHARD, filter, count: 5, enough_since_unix_us: 0, from: None };
+    let first = rig.peer.call(&call).await.unwrap().unwrap();
+    assert_eq!(Vec::from_iter(first.jobs.iter().map(|it| &*it.user)), ["bob"; 5]);
+    (call.from, call.enough_since_unix_us) = (first.next, first.jobs[4].ended_unix_us().unwrap());
+    let second = rig.peer.call(&call).await.unwrap().unwrap();
+    assert_eq!(Vec::from_iter(second.jobs.iter().map(|it| &*it.user)), ["ada"; 5]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,14 +5,14 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use kiln_ledger::{ArchiveSegment, JobArchive, JobPins, Ledger};
+use kiln_ledger::{ArchiveSegment, ArchivedJob, JobArchive, JobPins, Ledger};
 use kiln_net::{Peer, Role};
 use kiln_protocol::{
     NotLeader,
     search::{BadFilter, PAGE_JOBS, SearchJobs},
     watch::{FindJobs, JobView, JobsCursor, JobsPage, ListJobs},
 };
-use kiln_types::JobId;
+use kiln_types::{JobId, Span};
 use tokio::time::Instant;
 
 use super::{filter::Matcher, views::job_view};
@@ -44,17 +44,19 @@ pub(super) async fn list(
     call: ListJobs,
 ) -> Result<JobsPage, NotLeader> {
     let only = call.user.or_else(|| (peer.role == Role::User).then(|| peer.name.clone()));
-    page(inbox, Matcher::for_user(peer, only), PAGE_JOBS, call.from).await
+    page(inbox, Matcher::for_user(peer, only), PAGE_JOBS, 0, call.from).await
 }
 
 pub(super) async fn search(
     inbox: Inbox,
     peer: Arc<Peer>,
-    SearchJobs { filter, count, from, .. }: SearchJobs,
+    SearchJobs { filter, count, enough_since_unix_us, from, .. }: SearchJobs,
 ) -> Result<Result<JobsPage, BadFilter>, NotLeader> {
     let matcher = off_thread(inbox.archive.services(), || Matcher::new(peer, filter));
     Ok(match matcher.await.map_err(|_| NotLeader)? {
-        Ok(matcher) => Ok(page(inbox, matcher, count.clamp(1, PAGE_JOBS), from).await?),
+        Ok(matcher) => {
+            Ok(page(inbox, matcher, count.clamp(1, PAGE_JOBS), enough_since_unix_us, from).await?)
+        }
         Err(error) => Err(error),
     })
 }
@@ -63,6 +65,7 @@ pub(super) async fn search(
 struct Search {
     matcher: Matcher,
     count: usize,
+    enough_since_unix_us: u64,
     archive: JobArchive,
     pins: JobPins,
     clock: Duration,
@@ -72,12 +75,14 @@ async fn page(
     inbox: Inbox,
     matcher: Matcher,
     count: usize,
+    enough_since_unix_us: u64,
     from: Option<JobsCursor>,
 ) -> Result<JobsPage, NotLeader> {
     let begun = inbox.ask_confirmed(move |leader, state| {
         let ledger = &state.ledger;
         let (archive, pins) = (ledger.archive().clone(), ledger.pins().clone());
-        let search = Search { matcher, count, archive, pins, clock: ledger.clock() };
+        let search =
+            Search { matcher, count, enough_since_unix_us, archive, pins, clock: ledger.clock() };
         (search.in_ledger(ledger, from, leader.unix_us()), Arc::new(search))
     });
     let (mut page, search) = begun.await?;
@@ -197,10 +202,16 @@ impl Search {
         let (may_have_match, since) = (matcher.for_segments(), matcher.filter.since_unix_us);
         let (mut chosen, mut match_count, mut steps) = (Vec::new(), 0, 0);
         for (number, segment) in archive.segments(0..newest.saturating_add(1)).rev() {
-            if since.is_some_and(|since| archive.latest_end_unix_us(number + 1) < since) {
+            let ended_by_unix_us = archive.latest_end_unix_us(number + 1);
+            if since.is_some_and(|since| ended_by_unix_us < since) {
                 break;
             }
-            if steps >= SUMMARY_STEPS || chosen.len() == PAGE_READS || match_count >= self.count {
+            // A summary does not say when a job ended, and so whether it is late enough to count.
+            let has_enough = match self.enough_since_unix_us {
+                0 => match_count >= self.count,
+                since => ended_by_unix_us < since,
+            };
+            if steps >= SUMMARY_STEPS || chosen.len() == PAGE_READS || has_enough {
                 return (chosen, Some(JobsCursor::Archived(number, 0)));
             }
             steps += 1;
@@ -264,10 +275,17 @@ impl Search {
         });
         let mut jobs = jobs.buffered(READS_AT_ONCE.min(self.count - page.jobs.len()));
         while let Some((id, job, jobs_done)) = jobs.try_next().await? {
-            page.jobs.extend(self.matcher.matches(&job).then(|| job_view(id, &job, 0)));
+            // The rest of the segment ended earlier still, unless this job outlasted what a span holds.
+            let is_too_early = ArchivedJob::of(id, &job).ended_unix_us < self.enough_since_unix_us
+                && job.tasks[0].history.ended < Span::MAX;
+            let is_listed = !is_too_early && self.matcher.matches(&job);
+            page.jobs.extend(is_listed.then(|| job_view(id, &job, 0)));
             *reads_left -= 1;
             if page.jobs.len() >= self.count || *reads_left == 0 {
                 page.next = Some(JobsCursor::Archived(number, jobs_done));
+                break;
+            }
+            if is_too_early {
                 break;
             }
         }
