@@ -23,7 +23,23 @@ These were compared on paper, for a million jobs with a name and a tag of 30 byt
 The cache only chooses which segments are worth reading. Whether a job is listed is decided by the same test on the job itself, after it has been read. So a missing or stale summary can cost time, but cannot show a job to someone who may not see it.
 It also covers the jobs of formats 7 to 12, whose indexes have no summary: they are private and unnamed, and their state and time count as "may match".
 
-The archive's writer fills the cache as it stores each segment. A new leader begins with none, and its first search reads every index that could match. Warming it in the background would make each election read a week of indexes that nobody may ask for.
+The archive's writer fills the cache as it stores each segment. A new leader begins with none.
+
+## Measured
+
+`bench/search.py` ran a million jobs of 201 users on three nodes and eight shards, which made about 4,300 segments. It timed the whole `kiln jobs` command nine times for each search, with an optimised build on eight cores of a machine whose load was 70 to 160.
+
+| Search | Median | A new leader's first |
+|---|---|---|
+| Eight searches by name, glob, tag, user, state or time | 13 to 75 ms | 62 to 549 ms |
+| No filter | 418 to 1,747 ms | 439 ms |
+
+Two guesses were wrong.
+
+- **The plain listing was the slowest.** Busy users' jobs and the others' are archived separately, so the newest segments may have older jobs. The client read those, 20 to a round trip, until none could be newer than its best 20. It now sends the end of its twentieth job, and the leader leaves a segment at the first job that is older.
+- **Warming the cache had been rejected,** since it makes each election read indexes that nobody may ask for. But every use of a name is a search, and a week of quiet minutes makes twenty times as many segments as this run did. A leader now reads them one at a time, starting 10 s after its election.
+
+Neither change has been timed yet.
 
 ## Names
 

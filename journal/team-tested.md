@@ -11,7 +11,7 @@ Tested independently, from the manual, on three local nodes with two ordinary us
 No leak, loss or wrong answer was found. These smaller faults were:
 
 - A build whose local step fails has no log, and its report advises a `kiln rerun` that is always refused.
-- `kiln ls USER:NAME` names only the user when there is no such job. For a running job, `kiln ls` advises cancelling it.
+- `kiln ls USER:NAME` named only the user when there was no such job, which is fixed. For a running job, `kiln ls` advises cancelling it.
 - A named build's job opens a second or two late, so its listed time is short. Once, a successful build listed its last batch as cancelled.
 - `kiln ninja` exits with 130 on SIGTERM. With the cluster down it builds locally, exits with 0 and records no job. docs/ci.md says neither.
 - A private job's full id gives `forbidden` and an unknown id gives `unknown_task`, which shows that the job exists.
