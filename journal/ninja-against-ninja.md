@@ -52,7 +52,7 @@ The 45 scripts about builds ran as they are, and 43 of them again with `--strate
 |---|---|---|
 | `change-by-another-target-is-never-noticed`, `k13-sdk-swapped-during-a-build-leaves-a-stale-output` | Retired | The input is undeclared, so Ninja is stale too. The second holds if the timing allows. |
 | `k12-steps-with-patterns-run-in-the-wrong-order` | Retired | The build file lacks the edge. |
-| `project-in-tmp-reruns-reusable-steps` | Retired | Its steps are `cat`, which now runs here. Even with `--remote` they ran again. The files are right. |
+| `project-in-tmp-reruns-reusable-steps` | Adapted, as the test `a_step_of_a_project_in_tmp_is_reused_whether_or_not_it_follows_another` | Its steps are `cat`, so they need `--remote`. A named step sees its old output, so the run after the edit was not the same as the one after `-t clean`. With that output removed first, both steps are reused. |
 | `file-deleted-during-a-build-comes-back`, `failed-steps-log-is-gone-after-a-day` | Given `--strategy remote --remote '*'` | They wait for a job, and otherwise there is none. |
 | `k17-exec-output-keeps-removed-and-renamed-files` | Holds in its weaker form | It accepts a list of the removals. |
 

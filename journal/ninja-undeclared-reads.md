@@ -2,55 +2,81 @@
 
 ## The problem
 
-`kiln ninja` traced private files through the build file, the commands and the depfiles. A script that opened `deploy.key` by itself and wrote `key.h` showed in none of those, so `key.h` was uploaded.
-Generated headers must still reach the farm, and local steps must run just as under Ninja.
+A script that opens `deploy.key` by itself and writes `key.h` shows in no build file, command or depfile, so `key.h` was uploaded.
+Generated headers must still reach the farm with no configuration, local steps must run just as under Ninja, and a small build must pay nothing.
 
 ## The options
 
 | Option | Verdict |
 |---|---|
 | Send nothing that a local step made | Exact, but nearly every compile of a real project includes a generated header. |
-| Send only outputs that end as sources do | `key.h` is one. |
+| Send it only if the project names it as public | Exact, but most compiles stay here until a team writes that line. It remains as `--upload`. |
+| Send it if the project has no private file | Everybody has a key somewhere in the home folder. |
+| Promise only what the build file declares | That defines the leak away. |
 | Search outputs for the private files' bytes | Misses `xxd -i`, base64 and every signature. |
-| Trace steps with seccomp or `ptrace` | Says which step read which file, anywhere. But seccomp needs `no_new_privs`, which breaks `sudo`, and a server that a step leaves behind could open nothing once the build had ended. `ptrace` breaks debuggers and the leak checker. |
-| Files' access times | Under `relatime` a second read in a day leaves no trace, and overlays and NFS keep none. |
-| fanotify | Names the process, but only to root. |
-| **inotify on the private files** | Chosen. It changes nothing for steps, and sees every way to open a file. |
+| Trace steps with seccomp or `ptrace`, or confine them with Landlock | Each needs `no_new_privs` or the like, which breaks `sudo`. A refused read changes what a script does. None says anything of what Ninja has built. |
+| Run the step again here, in a sandbox | Needs user namespaces, which a container in CI seldom has. |
+| inotify on the private files | Built, and deleted in df5e178e. See below. |
+| **Have the farm make the file again** | Chosen. |
+
+## The watch, which lost
+
+inotify does not say who opened a file, so every step that was running was taken to have read it. [An independent test](ninja-tested.md) found seven ways round that within minutes: a scratch file, a hard link, a touched header, a key that the build made, and more.
+Four patches closed six, and four more cases were then listed as known. It tried to learn what an untraced program had read, so each fix added a case. With the tracing through the graph, it had 840 lines.
 
 ## The rule
 
-inotify does not say who opened a file. So every step that was running is taken to have read it, and its outputs are private, as is any undeclared file that was written meanwhile. Those outputs are then watched too.
-Excusing an opening because one running step declares that file was rejected: a second step may read the same key without declaring it.
+**No file that a step made here is uploaded. The farm has it only if it makes the same bytes.** A replay runs in the sandbox, on files that were sent, so nothing private can have gone into its output.
+It does not matter where the key is, how the script reached it, which tool ran the script, or whether any record has survived. The farm's bytes are downloaded and compared here, so not even a hash leaves.
 
-The record holds times, and not a mark on each step. An output that is made again is then clean without any code to clear it, and an undeclared file needs no known maker.
+A replay needs none of the checks of a real result. It may be reused, and may have seen anything, since only equal bytes count. If they differ, it goes again for as long as it can be given something that it lacked.
 
-The watch misses what another tool built. So the record also says when Kiln was building, and an output from any other time stays here if the project has any private file. A killed build leaves no record, and so counts as another tool.
-Real compiles are excused unless a source has `.incbin` or `.include`, since their depfiles say the rest. Otherwise no link could leave a folder that Ninja had built in.
+| Project, cold, on one node | Steps | On the farm, before | Now | Fell back | Files that differ from Ninja's |
+|---|---|---|---|---|---|
+| GLib 2.74 | 1,321 | 1,285 | 1,278 | 9, for resource bundles that read undeclared data | 0 |
+| OpenTTD 13 | 767 | 404, by the default strategy | 416 | 4 | 0 |
+| LLVM 15's `llvm-as` | 810 | 767 | 767 | 0 | 0 |
 
-## What it costs
+GLib and OpenTTD were built with `--strategy remote`. Two of OpenTTD's four were `rev.cpp` and the link, and two came from the deadline that is described below. The machine was too busy for times to mean anything.
 
-- A bystander's outputs stay here until they are made again. Under `--image`, a compile that needs one fails, and says why.
-- The project is walked once before the first local step, since a file's mode can make it private.
+## What had to be added
 
-## What it does not cover
-
-Private files are watched in the project, and keys by their names in the folders above it and in the home folder. A secret that a step takes from anywhere else, such as a variable or a server, is like a password in a source: Kiln cannot know of it.
-The same holds for what the generator writes as it configures.
-
-## Seven holes
-
-[An independent test](ninja-tested.md) found seven ways round the watch within minutes. Four changes close the scripts of six:
-
-| Change | Closes |
+| Case | Answer |
 |---|---|
-| A script is private if any step before it is, also by an order-only edge | The scratch file, and the key that the build makes |
-| The watch also takes links and renames, and follows the symlinks in a folder of keys | The hard link, and the key among dotfiles |
-| A step that has once opened a key is suspect whenever its output was not seen made | The touched header |
-| Each build records which files were private, and vouches only against those | The file that was ignored later |
+| A link of objects that were compiled here | It runs here, which is quicker than to compile them again. Under `--image` and `--strategy remote` they are replayed. |
+| GCC's precompiled header differs in every run | The farm's replaces this machine's, if it passes the rule for any result. |
+| A step that `--remote` names looks at its old output | It sees zeros of the same length, and its result counts only if the sandbox says that it did not read them. Without this, a step that had once run here stayed here, and the share of the differential test's steps on the farm fell to 21%. The length does leave the machine. |
+| `--image` lacks the script's interpreter | The replay goes again with this machine's tools. |
+| The replay lengthens the critical path | In LLVM, compiles waited for the link of `llvm-tblgen` and then for its runs, both for the second time. Once the farm is in use, such a step's replay starts with the step. |
 
-Watching every file that an exposed step had written was rejected on paper. Kiln itself reads depfiles and logs from that time, and each such reading would expose all running steps.
+**A wrong guess:** a replay first had a deadline by the client's clock. On a full farm, replays that were asked for late waited behind 400 compiles and missed it. The limit is now the task's own.
 
-**The design is still a guess,** and the known issues list what gets past it. It tries to learn what an untraced program has read, and each fix adds a case. Two designs would hold by construction, and neither has been tried:
+## Undeclared outputs
 
-- Send a file that a script made only if the project names it as public. That is exact, but generated headers then keep most compiles here until a team writes that line.
-- Promise only what the build file declares, as for staleness, and delete the watch. That is honest and short, but gives up what the watch does catch.
+Only its times tell an undeclared output from a source. Kiln records when its scripts run, before they start, and Ninja's log gives the times of Ninja's. A file that was born, written or changed in such a span counts as made.
+A mistake in that direction only keeps a source here, as when one is saved while a script runs, until it is saved again.
+
+**A bug that shipped for a quarter of an hour:** the spans were ended when the build was dropped, and the command line never drops it. Sources that were saved after a build then passed for made files.
+
+## What the rule does not cover
+
+It is about the steps of a build. What any other program puts in a source is a source, as a password in `config.h` is.
+
+- That includes the generator. To send `config.h` with no configuration is to trust what CMake wrote.
+- It includes an undeclared file of a script that Ninja itself ran, if Ninja's log no longer has that run or never did, as after a failure. In a separate build folder of CMake's or Meson's that file is still withheld, until the build file is written again. Among the sources, nothing can tell it from the user's work.
+- A replay sends the step's command, its declared inputs and the modules that it loads, unless they are private. Before, only its output went.
+
+## Variables
+
+A named step used to get a stand-in for each variable that was not sent, and fell back if that value showed. A program that only compared it went wrong unseen.
+
+| Option | Verdict |
+|---|---|
+| Send all variables | Leaks tokens. |
+| Run here whenever any is withheld | Exact, but every real shell has some, so `--remote` would do nothing. |
+| Interpose `getenv` | Shells, interpreters and static programs read the whole table. |
+| Give the step only the listed variables here too | Where it ran would not matter, but a script that spells out a name would then differ from Ninja, which it does not today. |
+| **No stand-ins: the listed variables have their real values, and all others are unset** | Chosen. To name a step declares that it needs no other. One that spells out another name still falls back. |
+
+So a named program that computes a variable's name finds it unset on the farm, by a rule that the manual states, and not by Ninja's.
+Its files used to belong to user 1000 while `getuid` gave the user's id. A user namespace of its own now maps both. The system's files have that owner too, and a step that reads a project's file of another owner falls back.

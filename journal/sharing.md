@@ -41,3 +41,5 @@ A user's own `-ffile-prefix-map` was taken to cover the checkout if it merely be
 A map of a folder above the checkout no longer matched at all. GCC's `-flto` without `-g` was thought harmless, but a link with `-g` then wrote the placeholder into the program.
 All three now keep a compile at its real path. Clang 14 also puts a path in a lambda's type, which no flag maps.
 That string is caught in an object, but a length that has been folded from it is not.
+So a compile by clang is now shared only if it names the checkout by relative paths, as Meson's do. Clang is known by its name, or by the folder of its own that it looks for.
+To give it relative paths in place of the placeholder was rejected, since the length would still not be Ninja's. `--map-path` shares those compiles, at a path that the user has chosen.

@@ -10,7 +10,7 @@ use std::{
     ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, UNIX_EPOCH},
+    time::Duration,
 };
 
 use ahash::{AHashMap, AHashSet};
@@ -21,9 +21,8 @@ use crate::{
     farm::{
         command::{Command, is_script},
         mirror::now_ns,
-        outputs::time_in,
     },
-    logs::{CommandLog, Entry},
+    logs::{Clock, CommandLog, Entry},
     project::{Project, Step},
 };
 
@@ -73,6 +72,7 @@ struct Recorder {
     build_folder: String,
     build_file: String,
     record: Option<PathBuf>,
+    clock: Clock,
     /// When this build was asked for.
     asked_ns: i64,
     /// When Ninja's log was last written before that.
@@ -97,6 +97,7 @@ impl Spans {
             build_folder: project.folder.clone(),
             build_file: kiln_ninja::canonical(build_file),
             record: kiln_client::state_dir().map(|it| it.join(format!("steps/{name}"))),
+            clock: Clock::new(project),
             asked_ns: now_ns(),
             logged_ns: project
                 .log_folder()
@@ -143,7 +144,11 @@ impl Spans {
         this.close(Activity::Scripts);
         this.close(Activity::Compiles);
         if let Some(began_ns) = this.began_ns.take() {
-            this.append(Activity::Build, began_ns..=this.clock_ns());
+            // A source that is saved just after the build must not have the time of its last script.
+            let scripts = this.ended.iter().filter(|it| it.0 == Activity::Scripts);
+            let last_ns = scripts.map(|it| *it.1.end()).max().unwrap_or(i64::MIN);
+            let end_ns = this.time_after(last_ns);
+            this.append(Activity::Build, began_ns..=end_ns);
         }
     }
 
@@ -228,10 +233,19 @@ impl Recorder {
         Some(if is_compile { Activity::Compiles } else { Activity::Scripts })
     }
 
-    fn clock_ns(&self) -> i64 {
-        let time =
-            time_in(&self.build_folder).ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-        time.map_or_else(now_ns, |it| it.as_nanos() as i64)
+    fn clock_ns(&mut self) -> i64 {
+        self.clock.now_ns().unwrap_or_else(|_| now_ns())
+    }
+
+    /// Waits until files get a later time than this, unless their clock is far from this machine's.
+    fn time_after(&mut self, time_ns: i64) -> i64 {
+        loop {
+            let clock_ns = self.clock_ns();
+            if clock_ns > time_ns || now_ns().abs_diff(time_ns) > 2 * TICK_NS as u64 {
+                return clock_ns;
+            }
+            std::thread::sleep(Duration::from_micros(100));
+        }
     }
 
     /// Ends the spans that killed builds have left open. Their steps may have run on until now.
@@ -254,12 +268,8 @@ impl Recorder {
             return;
         }
         // A source that was saved just before the build must not have the time of its first script.
-        while activity == Activity::Scripts
-            && start_ns <= self.asked_ns
-            && now_ns().abs_diff(self.asked_ns) < 2 * TICK_NS as u64
-        {
-            std::thread::sleep(Duration::from_micros(500));
-            start_ns = self.clock_ns();
+        if activity == Activity::Scripts && start_ns <= self.asked_ns {
+            start_ns = self.time_after(self.asked_ns);
         }
         let create = |path: PathBuf| {
             fs::create_dir_all(path.parent()?).ok()?;
