@@ -154,7 +154,8 @@ impl Transport for Endpoint {
         for processor in ends.iter().flatten() {
             processor.shake_hands().await;
         }
-        let ((near, near_relay), (far, far_relay)) = (duplex(PIPE_BYTES), duplex(PIPE_BYTES));
+        let ((near, mut near_relay), (far, mut far_relay)) =
+            (duplex(PIPE_BYTES), duplex(PIPE_BYTES));
         tokio::spawn(
             to.stopped.clone().run_until_cancelled_owned(router.serve(far, self.peer.clone())),
         );
@@ -163,7 +164,7 @@ impl Transport for Endpoint {
                 biased;
                 () = either(&from.cut, &to.cut) => pending().await,
                 () = either(&from.stopped, &to.stopped) => {}
-                () = processor::carry([near_relay, far_relay], ends) => {}
+                () = processor::carry([&mut near_relay, &mut far_relay], ends) => {}
             }
         });
         Ok(Box::new(near))

@@ -79,18 +79,18 @@ async fn wait(time: Duration) {
 }
 
 /// Moves bytes both ways between `pipes`, whose ends run on `processors`.
-pub(super) async fn carry(pipes: [DuplexStream; 2], processors: [Option<Processor>; 2]) {
-    let ([mut near, mut far], [ours, theirs]) = (pipes, &processors);
+pub(super) async fn carry(pipes: [&mut DuplexStream; 2], processors: [Option<Processor>; 2]) {
+    let ([near, far], [ours, theirs]) = (pipes, &processors);
     if ours.is_none() && theirs.is_none() {
-        return drop(copy_bidirectional(&mut near, &mut far).await);
+        return drop(copy_bidirectional(near, far).await);
     }
     let (near, far) = (split(near), split(far));
     _ = tokio::try_join!(biased; copy(near.0, far.1, [ours, theirs]), copy(far.0, near.1, [theirs, ours]));
 }
 
 async fn copy(
-    mut from: ReadHalf<DuplexStream>,
-    mut to: WriteHalf<DuplexStream>,
+    mut from: ReadHalf<&mut DuplexStream>,
+    mut to: WriteHalf<&mut DuplexStream>,
     processors: [&Option<Processor>; 2],
 ) -> std::io::Result<()> {
     let mut packet = Vec::with_capacity(PACKET_BYTES);
