@@ -501,6 +501,8 @@ pub struct MisreplicatedPack {
     pub location: Location,
     /// How many it should have.
     pub copies: u8,
+    /// What one takes up.
+    pub size_bytes: u32,
     /// The user who wrote it.
     pub writer: Option<Arc<str>>,
 }

@@ -172,6 +172,7 @@ impl Catalog {
                 packs.push(MisreplicatedPack {
                     location: entry.location(pack),
                     copies: entry.copies,
+                    size_bytes: entry.size_bytes,
                     writer: entry.writer.clone(),
                 });
             }

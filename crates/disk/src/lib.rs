@@ -5,6 +5,7 @@ mod cache;
 mod cache_writer;
 mod commit;
 mod health;
+mod read;
 mod recover;
 mod reserve;
 mod segment;
@@ -16,7 +17,6 @@ use std::{
     collections::HashMap,
     fs::{self, File},
     io,
-    os::{fd::AsRawFd, unix::fs::FileExt},
     path::{Path, PathBuf},
     sync::{
         Arc, OnceLock,
@@ -28,11 +28,13 @@ pub use archive::ArchiveUser;
 use bytes::Bytes;
 pub use commit::WriteError;
 pub use health::DiskHealth;
-use kiln_format::{Hash, Pack, RecordKind};
+use kiln_format::{Hash, Pack};
 use kiln_types::PackId;
 use parking_lot::Mutex;
+use read::Extent;
+pub use read::Verify;
 pub use segment::{Condition, PackCopy};
-use tokio::{runtime::Handle, sync::mpsc, task::spawn_blocking};
+use tokio::{runtime::Handle, sync::mpsc};
 pub use writers::Writers;
 
 /// The folder's name carries the version of the format.
@@ -222,82 +224,6 @@ impl Disk {
         self.copies.lock().contains_key(&pack) || self.is_cached(hash)
     }
 
-    /// A record from a pack or the cache. Promise 3, true bytes: it is verified on every read.
-    pub async fn record(&self, pack: PackId, kind: RecordKind, hash: &Hash) -> Option<Bytes> {
-        self.read_record(pack, kind, hash, true).await
-    }
-
-    /// Like [`Self::record`], but skips verification where it can. Use it only for records that are
-    /// sent to another node, which verifies them.
-    pub async fn unverified_record(
-        &self,
-        pack: PackId,
-        kind: RecordKind,
-        hash: &Hash,
-    ) -> Option<Bytes> {
-        self.read_record(pack, kind, hash, false).await
-    }
-
-    async fn read_record(
-        &self,
-        pack: PackId,
-        kind: RecordKind,
-        hash: &Hash,
-        verify: bool,
-    ) -> Option<Bytes> {
-        // If the copy is replaced during the read, its successor is read.
-        let mut tried = None;
-        while let Some(copy) =
-            self.copy(pack).filter(|it| !tried.iter().any(|old| Arc::ptr_eq(old, it)))
-            && let Some(slot) = copy.manifest.slot(hash).filter(|slot| slot.kind() == kind)
-        {
-            // Only the holder can check a node's links against the pack's manifest.
-            let verify =
-                verify || kind == RecordKind::Node || copy.condition() == Condition::Damaged;
-            match self.read(copy.extent(slot)).await {
-                Some(record) if !verify || slot.verifies(&record) => return Some(record),
-                _ => self.found_damage(&copy),
-            }
-            tried = Some(copy);
-        }
-        let accept = |chunk: Bytes| (!verify || kind.verifies(hash, &chunk)).then_some(chunk);
-        match kind {
-            RecordKind::Chunk => self.cached(hash, accept).await,
-            RecordKind::Node => None,
-        }
-    }
-
-    /// Whether the cache seems to have a value for `key`.
-    pub fn is_cached(&self, key: &Hash) -> bool {
-        self.cache.find(key).is_some()
-    }
-
-    /// Reads a value from the cache and passes it through `verify`. A value that fails verification
-    /// is removed from the cache.
-    pub async fn cached<T>(
-        &self,
-        key: &Hash,
-        verify: impl FnOnce(Bytes) -> Option<T>,
-    ) -> Option<T> {
-        let verified = self.read(self.cache.find(key)?).await.and_then(verify);
-        if verified.is_none() {
-            self.cache.forget(key);
-        }
-        verified
-    }
-
-    /// Reads on the caller's thread if the bytes are in the page cache, and on a blocking thread
-    /// otherwise.
-    async fn read(&self, extent: Extent) -> Option<Bytes> {
-        if let Some(bytes) = extent.read_without_waiting() {
-            return Some(bytes.into());
-        }
-        let health = self.health.clone();
-        // A blocking thread that a guest's thread started would inherit its low priority.
-        let read = async { spawn_blocking(move || health.watch_other(|| extent.read())).await };
-        Some(self.runtime.spawn(read).await.ok()?.ok()?.ok()?.into())
-    }
-
     /// Caches verified chunks by their hashes, or other values of no more than a chunk's size, if
     /// there is room. It blocks.
     fn cache(&self, values: &[(Hash, Bytes)]) {
@@ -427,37 +353,6 @@ impl Disk {
 /// The archive leaves a quarter of the spare room to the cache.
 fn archive_share(spare_bytes: u64) -> u64 {
     spare_bytes / 4 * 3
-}
-
-/// Some bytes of an open file.
-struct Extent {
-    file: Arc<File>,
-    offset: u64,
-    len_bytes: usize,
-}
-
-impl Extent {
-    /// `None` unless the kernel has all of the bytes in memory.
-    #[allow(unsafe_code, reason = "rustix's `preadv2` takes only a buffer that has been zeroed")]
-    fn read_without_waiting(&self) -> Option<Vec<u8>> {
-        let (mut bytes, offset) =
-            (Vec::<u8>::with_capacity(self.len_bytes), self.offset.try_into().ok()?);
-        let buffer = libc::iovec { iov_base: bytes.as_mut_ptr().cast(), iov_len: self.len_bytes };
-        // SAFETY: the file is open, and `buffer` is within the capacity of `bytes`.
-        let count =
-            unsafe { libc::preadv2(self.file.as_raw_fd(), &buffer, 1, offset, libc::RWF_NOWAIT) };
-        if usize::try_from(count) != Ok(self.len_bytes) {
-            return None;
-        }
-        // SAFETY: the kernel has just written that many.
-        unsafe { bytes.set_len(self.len_bytes) };
-        Some(bytes)
-    }
-
-    fn read(&self) -> io::Result<Vec<u8>> {
-        let mut bytes = vec![0; self.len_bytes];
-        self.file.read_exact_at(&mut bytes, self.offset).map(|()| bytes)
-    }
 }
 
 fn create_file(path: &Path) -> io::Result<Arc<File>> {

@@ -1,6 +1,8 @@
 //! Fsyncs and reads that fail, for real: the kernel is told to refuse them to one thread and those it starts.
 
-use kiln_format::{BlobBuilder, Chunk, Pack, Packer};
+use std::os::unix::fs::FileExt;
+
+use kiln_format::{BlobBuilder, Chunk, Pack, Packer, RecordKind};
 use seccompiler::{BpfProgram, SeccompAction, SeccompFilter};
 
 use super::*;
@@ -290,6 +292,41 @@ fn nothing_is_stored_below_the_mount_point_of_a_disk_that_has_gone() {
             assert!(disk.write_pack(pack()).await.is_err());
             disk.probe();
             assert!(disk.health.has_failed());
+        });
+    }
+}
+
+#[test]
+fn chunks_side_by_side_share_one_buffer_and_a_rotten_one_spoils_only_itself() {
+    let chunks = Vec::from_iter((0..8).map(|number| Chunk::new(vec![number; 20_000].into())));
+    let mut packer = Packer::new(PACK, 2);
+    chunks.iter().for_each(|it| BlobBuilder::default().push(&mut packer, it).unwrap());
+    packer.flush();
+    let (pack, hashes) =
+        (packer.take_sealed().remove(0), Vec::from_iter(chunks.iter().map(Chunk::hash)));
+    for is_cached in [false, true] {
+        let (dir, id) = (tempfile::tempdir().unwrap(), pack.manifest.id);
+        run(dir.path(), &[], async |disk| {
+            let mut expected = Vec::from_iter(chunks.iter().map(|it| Some(it.bytes().clone())));
+            let rotten = if is_cached {
+                disk.cache(&Vec::from_iter(
+                    chunks.iter().map(|it| (it.hash(), it.bytes().clone())),
+                ));
+                disk.cache.find(&hashes[3]).unwrap()
+            } else {
+                disk.write_pack(pack.clone()).await.unwrap();
+                disk.copy(id).unwrap().extent(pack.manifest.slot(&hashes[3]).unwrap())
+            };
+            let read = || disk.records(id, RecordKind::Chunk, &hashes, Verify::Always);
+            let records = read().await;
+            assert_eq!(records, expected);
+            let places = Vec::from_iter(records.iter().flatten().map(|it| it.as_ptr_range()));
+            assert!(places.windows(2).all(|pair| pair[0].end == pair[1].start));
+
+            rotten.file.write_all_at(b"rot", rotten.offset).unwrap();
+            expected[3] = None;
+            assert_eq!(read().await, expected);
+            assert!(!disk.has_sound(id) && !disk.is_cached(&hashes[3]));
         });
     }
 }

@@ -12,8 +12,8 @@ pub trait OwnDisk: Send + Sync {
     /// Whether a record seems to be here, without reading it.
     fn has(&self, pack: PackId, hash: &Hash) -> bool;
 
-    /// A record from a pack or the cache, verified.
-    async fn record(&self, pack: PackId, kind: RecordKind, hash: &Hash) -> Option<Bytes>;
+    /// Records of one pack, from that or from the cache, verified.
+    async fn records(&self, pack: PackId, kind: RecordKind, hashes: &[Hash]) -> Vec<Option<Bytes>>;
 
     /// Succeeds only once `pack` is fsynced.
     async fn write_pack(&self, pack: Pack) -> Result<(), WritePackError>;

@@ -10,6 +10,7 @@ mod adopt;
 mod archiving;
 mod config;
 mod confirm_copies;
+mod copying;
 mod deduplicate;
 mod descendants;
 mod disk_failure;

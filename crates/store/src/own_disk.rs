@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kiln_disk::{Disk, WriteError};
+use kiln_disk::{Disk, Verify, WriteError};
 use kiln_format::{Hash, Pack, RecordKind};
 use kiln_objects::{OwnDisk, wire::WritePackError};
 use kiln_types::PackId;
@@ -25,8 +25,8 @@ impl OwnDisk for StoreDisk {
         self.0.has(pack, hash)
     }
 
-    async fn record(&self, pack: PackId, kind: RecordKind, hash: &Hash) -> Option<Bytes> {
-        self.0.record(pack, kind, hash).await
+    async fn records(&self, pack: PackId, kind: RecordKind, hashes: &[Hash]) -> Vec<Option<Bytes>> {
+        self.0.records(pack, kind, hashes, Verify::Always).await
     }
 
     async fn write_pack(&self, pack: Pack) -> Result<(), WritePackError> {

@@ -5,6 +5,7 @@ use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
+use kiln_disk::Verify;
 use kiln_format::{
     ChunkProof, Fingerprints, Hash, LinkedNode, PackManifest, RangeProof, RecordKind,
 };
@@ -41,11 +42,11 @@ pub(super) fn add_routes(node: &Arc<StoreNode>, router: &mut Router) {
     route(node, router, |node, _, Describe(pack)| async move { node.on_describe(pack) });
     route(node, router, |node, _, request| async move { node.on_get_fingerprints(&request) });
     route(node, router, |node, _, ListCopies(packs)| async move { node.on_list_copies(&packs) });
-    route(node, router, |node, _, Replicate(pack)| async move {
+    route(node, router, |node, _, Replicate { pack, source }| async move {
         // Trimming sends this to the holders that are to remain. Its plan may be older than a drain
         // of this node, so a closed store refuses.
         node.check_open()?;
-        node.ensure_copy(pack).await
+        node.ensure_copy_from(pack, source).await
     });
     route(node, router, |node, _, release| node.on_release(release));
     route(node, router, |node, _, ReadThrough(blob)| node.on_read_through(blob));
@@ -81,7 +82,8 @@ impl StoreNode {
         let FetchRecords { pack, kind, hashes, mode, verify } = fetch;
         let server = self.me.node.id;
         // A damaged disk could give another user's bytes in place of those that were asked for.
-        let verify = verify || role != Role::Node;
+        let verify =
+            if verify || role != Role::Node { Verify::Always } else { Verify::LeaveToReceiver };
         let mut referrals = match (mode, self.disk.copy(pack)) {
             (FetchMode::Sharing(reader), Some(copy))
                 if role == Role::Node && kind == RecordKind::Chunk =>
@@ -94,21 +96,30 @@ impl StoreNode {
         };
         let mut answers = Vec::with_capacity(hashes.len());
         for &hash in &hashes {
-            if let Some(peer) = referrals.next().flatten() {
-                answers.push(Fetched::Ask(peer));
-                continue;
-            }
-            let record = match self.reader.records.flight(pack, hash) {
-                Some(flight) if mode == FetchMode::Referred => {
-                    flight.await.ok().and_then(Result::ok)
-                }
-                _ if verify => self.disk.record(pack, kind, &hash).await,
-                _ => self.disk.unverified_record(pack, kind, &hash).await,
-            };
-            if let (Some(record), Role::Node) = (&record, role) {
-                self.cluster.sent_bytes.fetch_add(record.len() as u64, Relaxed);
-            }
-            answers.push(record.map_or(Fetched::Missing, Fetched::Record));
+            let flight =
+                (mode == FetchMode::Referred).then(|| self.reader.records.flight(pack, hash));
+            answers.push(match (referrals.next().flatten(), flight.flatten()) {
+                (Some(peer), _) => Some(Fetched::Ask(peer)),
+                (None, Some(flight)) => Some(
+                    flight
+                        .await
+                        .ok()
+                        .and_then(Result::ok)
+                        .map_or(Fetched::Missing, Fetched::Record),
+                ),
+                (None, None) => None,
+            });
+        }
+        let on_disk = hashes.iter().zip(&answers).filter(|it| it.1.is_none()).map(|it| *it.0);
+        let on_disk = Vec::from_iter(on_disk);
+        let mut read = self.disk.records(pack, kind, &on_disk, verify).await.into_iter();
+        let or_read = |it: Option<Fetched>| {
+            it.unwrap_or_else(|| read.next().flatten().map_or(Fetched::Missing, Fetched::Record))
+        };
+        let answers = Vec::from_iter(answers.into_iter().map(or_read));
+        if role == Role::Node {
+            let len_bytes = |it: &_| if let Fetched::Record(it) = it { it.len() as u64 } else { 0 };
+            self.cluster.sent_bytes.fetch_add(answers.iter().map(len_bytes).sum(), Relaxed);
         }
         if kind == RecordKind::Chunk {
             return FetchReply { answers, directions: Vec::new(), below: Vec::new(), server };

@@ -50,7 +50,11 @@ pub(crate) struct TraceRecords {
 /// Asks a node to make sure that it has a sound copy of a pack, fetching it from other holders if
 /// need be.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Replicate(pub PackId);
+pub(crate) struct Replicate {
+    pub pack: PackId,
+    /// The holder to ask first.
+    pub source: Option<NodeId>,
+}
 
 /// Asks a node to report its copies of these packs to the catalog now. It replies once it has tried.
 #[derive(Serialize, Deserialize)]

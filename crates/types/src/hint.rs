@@ -79,6 +79,11 @@ impl Hint {
     pub fn is_urgent(&self) -> bool {
         self.last_run.is_some() && self.path.ms() * 4.0 >= self.job_path.ms()
     }
+
+    /// Whether it is among the few tasks that are likeliest to decide when the job ends.
+    pub fn is_critical(&self) -> bool {
+        self.last_run.is_some() && self.path.ms() * 4.0 >= self.job_path.ms() * 3.0
+    }
 }
 
 impl From<LastRun> for Hint {

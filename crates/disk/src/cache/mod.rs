@@ -8,14 +8,9 @@ mod file;
 #[cfg(test)]
 mod tests;
 
-use std::{
-    collections::{HashMap, VecDeque},
-    fs::File,
-    io,
-    path::PathBuf,
-    sync::Arc,
-};
+use std::{collections::VecDeque, fs::File, io, path::PathBuf, sync::Arc};
 
+use ahash::HashMap;
 use bytes::Bytes;
 use file::{CacheEntry, CacheFile};
 use kiln_format::Hash;

@@ -11,6 +11,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use futures::FutureExt;
+use kiln_net::express::{Class, Pass};
 use kiln_protocol::{events::AttemptReport, session::HealthCheck};
 use kiln_sandbox::Module;
 use kiln_store::{Durability, Scratch, StoreError, inline_log};
@@ -19,7 +20,10 @@ use kiln_types::{
     Outcome, Payload, Publication, Receipt, Spec, Stopped,
 };
 use kiln_worker::Attempt;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    time::{sleep, timeout},
+};
 
 use super::{
     MAX_RENEWALS,
@@ -31,7 +35,10 @@ use super::{
     throttle::LoadThrottle,
     waiting_writes::yield_while_writes_wait,
 };
-use crate::{inputs::inputs_to_prefetch, modules::ModuleError};
+use crate::{
+    inputs::{Inputs, inputs_to_prefetch},
+    modules::ModuleError,
+};
 
 /// A task starts after this long even if its inputs are still on their way.
 const PREFETCH_WAIT: Duration = Duration::from_secs(2);
@@ -56,8 +63,10 @@ impl kiln_worker::Runner for NodeRunner {
             Some(module) if inputs.is_empty() && !may_wait => compute(host, module, spec),
             _ => {
                 let lengths = inputs.iter().map(|(_, range)| range.end.saturating_sub(range.start));
-                host.pass.charge(lengths.fold(0, u64::saturating_add));
-                host.pass.spawn(until_stopped(host.clone(), move |host| prepare(host, inputs)));
+                let (pass, turn) = pass_to_prepare(&host, &inputs);
+                pass.charge(lengths.fold(0, u64::saturating_add));
+                let prepared = until_stopped(host, move |host| prepare(host, inputs));
+                pass.spawn(prepared.map(|()| drop(turn)));
             }
         }
     }
@@ -74,6 +83,21 @@ impl kiln_worker::Runner for NodeRunner {
         let descriptors = self.0.descriptor_check.has_failed().then_some(HealthCheck::Descriptors);
         let native = self.0.native_check.as_ref().and_then(|it| it.failed());
         [descriptors, disk, compiler, memory, native].into_iter().flatten().collect()
+    }
+}
+
+/// A large job waits for its critical path, so the inputs of a task on that are express too. In some jobs
+/// every task is, so a node does that for only one at a time.
+fn pass_to_prepare(
+    host: &AttemptHost,
+    inputs: &Inputs,
+) -> (Pass, Option<SemaphorePermit<'static>>) {
+    static TURN: Semaphore = Semaphore::const_new(1);
+    let AttemptHost { node, attempt, pass, .. } = host;
+    let is_critical = !attempt.is_job_small() && attempt.hint().is_critical() && !inputs.is_empty();
+    match is_critical.then(|| TURN.try_acquire().ok()).flatten() {
+        Some(turn) => (Pass::new(Class::Express, node.bulk.clone()), Some(turn)),
+        None => (pass.clone(), None),
     }
 }
 

@@ -5,7 +5,7 @@
 use std::{net::SocketAddr, time::Duration};
 
 use kiln_net::{Call, Lane};
-use kiln_types::{NodeRef, PackId};
+use kiln_types::{NodeId, NodeRef, PackId};
 use tokio::time::{Instant, timeout};
 
 use super::{Cluster, rank};
@@ -23,6 +23,8 @@ pub enum Preference {
     /// Holders with an open connection first. This is for the top of an object, which all of its
     /// readers need at once.
     Nearest,
+    /// This one first. Repair shares its copies out among the holders.
+    First(NodeId),
 }
 
 impl Cluster {
@@ -32,6 +34,7 @@ impl Cluster {
         match preference {
             Preference::Ranked => holders.sort_by_cached_key(|holder| rank(pack, holder.id)),
             Preference::Nearest => holders.sort_by_cached_key(|holder| self.distance(holder)),
+            Preference::First(id) => holders.sort_by_key(|holder| holder.id != id),
         }
         holders.sort_by_cached_key(|holder| self.health.is_suspect(holder.address));
         holders.iter().map(|holder| holder.address).collect()

@@ -12,6 +12,7 @@ mod prefetch_counts;
 mod range_proofs;
 mod records;
 mod tree;
+mod unread;
 
 use std::{
     collections::BTreeSet,

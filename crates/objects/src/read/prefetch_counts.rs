@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use kiln_format::{Link, RecentMap};
+use kiln_format::{Hash, Link, RecentMap};
 use parking_lot::Mutex;
 
 /// Up to twice this many prefetched chunks are tracked, in about 5 MB. A chunk that is forgotten
@@ -29,20 +29,25 @@ impl Default for PrefetchCounts {
 impl PrefetchCounts {
     /// Counts a chunk that is being fetched ahead.
     pub fn note_fetch(&self, chunk: &Link) {
-        self.chunks.lock().insert(key(chunk), ());
+        self.chunks.lock().insert(key(&chunk.part.hash), ());
         self.fetched_bytes.fetch_add(chunk.part.len_bytes, Relaxed);
+    }
+
+    /// Whether a chunk was fetched ahead, and no task has asked for it since.
+    pub fn is_unread(&self, hash: &Hash) -> bool {
+        self.chunks.lock().peek(&key(hash)).is_some()
     }
 
     /// Counts a read of a prefetched chunk. If the chunk was evicted before the read, the prefetch
     /// was still wasted, and does not count.
     pub fn note_read(&self, chunk: &Link, is_still_here: impl FnOnce() -> bool) {
-        let was_unread = self.chunks.lock().remove(&key(chunk)).is_some();
+        let was_unread = self.chunks.lock().remove(&key(&chunk.part.hash)).is_some();
         if was_unread && is_still_here() {
             self.read_bytes.fetch_add(chunk.part.len_bytes, Relaxed);
         }
     }
 }
 
-fn key(chunk: &Link) -> u64 {
-    u64::from_le_bytes(std::array::from_fn(|index| chunk.part.hash[index]))
+fn key(hash: &Hash) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|index| hash[index]))
 }

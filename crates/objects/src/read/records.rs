@@ -2,7 +2,7 @@
 //! share a single fetch.
 
 use std::{
-    collections::{BTreeMap, HashMap, hash_map::Entry},
+    collections::{BTreeMap, hash_map::Entry},
     mem::take,
     net::SocketAddr,
     sync::{
@@ -12,6 +12,7 @@ use std::{
     time::Duration,
 };
 
+use ahash::HashMap;
 use bytes::Bytes;
 use futures::{
     FutureExt,
@@ -24,7 +25,10 @@ use kiln_types::{ObjectKind, PackId};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
-use super::{blob::MIN_BLOB_BYTES_FOR_PROOFS, hot::HotChunks, prefetch_counts::PrefetchCounts};
+use super::{
+    blob::MIN_BLOB_BYTES_FOR_PROOFS, hot::HotChunks, prefetch_counts::PrefetchCounts,
+    unread::UnreadChunks,
+};
 use crate::{
     OwnDisk, StoreError,
     cluster::{Cluster, FetchFailure, Preference, WantedRecords},
@@ -71,6 +75,7 @@ pub struct Records {
     /// The node's disk, and its attempts' unsaved writes. A client has neither.
     local: Option<(Arc<dyn OwnDisk>, Arc<dyn UnsavedRecords>)>,
     hot: HotChunks,
+    unread: Arc<UnreadChunks>,
     flights: Mutex<InFlightFetches>,
     small_permits: PerClass<Semaphore>,
     large_permits: PerClass<Semaphore>,
@@ -106,6 +111,7 @@ impl Records {
             below: Mutex::new(RecentMap::new(KEPT_NODES_BELOW)),
             local,
             hot: HotChunks::default(),
+            unread: Arc::default(),
             flights: Mutex::default(),
             small_permits: PerClass::new(|| Semaphore::new(SMALL_BATCHES_AT_ONCE)),
             large_permits: PerClass::new(|| Semaphore::new(large_count)),
@@ -126,13 +132,16 @@ impl Records {
     /// `fetch` are the steps of that, in order.
     pub async fn get(self: &Arc<Self>, links: &[Link]) -> Result<Vec<Bytes>, FetchFailure> {
         let (mut records, mut missing) = (Vec::with_capacity(links.len()), Vec::new());
-        for (index, link) in links.iter().enumerate() {
-            let record = self.get_local(link).await.map(|it| admit(link, it)).transpose()?;
-            match record {
-                Some(_) => self.prefetch_counts.note_read(link, || true),
-                None => missing.push(index),
+        for batch in links.chunk_by(|a, b| (a.pack, a.record_kind()) == (b.pack, b.record_kind())) {
+            for batch in batch.chunks(MAX_FETCH_RECORDS) {
+                for (link, record) in batch.iter().zip(self.get_local(batch).await) {
+                    match record {
+                        Some(_) => self.prefetch_counts.note_read(link, || true),
+                        None => missing.push(records.len()),
+                    }
+                    records.push(record.map(|it| admit(link, it)).transpose()?.unwrap_or_default());
+                }
             }
-            records.push(record.unwrap_or_default());
         }
         let flights = self.start_fetches(missing.iter().map(|&index| &links[index]), Purpose::Read);
         for (index, flight) in missing.into_iter().zip(flights) {
@@ -143,24 +152,29 @@ impl Records {
         Ok(records)
     }
 
-    async fn get_local(&self, link: &Link) -> Option<Bytes> {
-        if link.record_kind() == RecordKind::Node
-            && let Some(record) = self.below.lock().remove(&(link.pack, link.part.hash))
-        {
-            return Some(record);
+    /// Those of `links` that are on this node. They must be of one pack and one kind.
+    async fn get_local(&self, links: &[Link]) -> Vec<Option<Bytes>> {
+        let mut records = Vec::from_iter(links.iter().map(|link| self.get_in_memory(link)));
+        let absent = links.iter().zip(&records).filter(|(_, record)| record.is_none());
+        let hashes = Vec::from_iter(absent.map(|(link, _)| link.part.hash));
+        let Some(disk) = self.disk().filter(|_| !hashes.is_empty()) else { return records };
+        let (pack, kind) = (links[0].pack, links[0].record_kind());
+        let read = hashes.iter().zip(disk.records(pack, kind, &hashes).await);
+        for (place, (hash, record)) in records.iter_mut().filter(|it| it.is_none()).zip(read) {
+            if let (Some(chunk), RecordKind::Chunk) = (&record, kind) {
+                self.hot.note_read(hash, chunk);
+            }
+            *place = record;
         }
-        let (disk, unsaved) = self.local.as_ref()?;
-        let (kind, hash) = (link.record_kind(), &link.part.hash);
-        let hot = Some(&self.hot).filter(|_| kind == RecordKind::Chunk);
-        let in_memory = hot.and_then(|hot| hot.get(hash));
-        if let Some(record) = in_memory.or_else(|| unsaved.record(link.pack, hash)) {
-            return Some(record);
-        }
-        let record = disk.record(link.pack, kind, hash).await?;
-        if let Some(hot) = hot {
-            hot.note_read(hash, &record);
-        }
-        Some(record)
+        records
+    }
+
+    fn get_in_memory(&self, link @ Link { pack, part, .. }: &Link) -> Option<Bytes> {
+        let kept = match link.record_kind() {
+            RecordKind::Node => self.below.lock().remove(&(*pack, part.hash)),
+            RecordKind::Chunk => self.hot.get(&part.hash).or_else(|| self.unread.take(&part.hash)),
+        };
+        kept.or_else(|| self.local.as_ref()?.1.record(*pack, &part.hash))
     }
 
     /// Joins the fetch of each record, or queues a new one.
@@ -240,6 +254,7 @@ impl Records {
             }
         };
         if let Some(disk) = self.disk() {
+            self.unread.keep(&chunks, |hash| self.prefetch_counts.is_unread(hash));
             disk.write_to_cache(chunks).await;
         }
         let mut flights = self.flights.lock();
@@ -251,9 +266,10 @@ impl Records {
         let (mut hashes, mut waiting, mut chunks) = (Vec::new(), BTreeMap::new(), Vec::new());
         let Some(&(first, _)) = batch.first() else { return chunks };
         let (pack, kind) = (first.pack, first.record_kind());
-        for (link, sender) in batch {
-            // An earlier fetch may have finished since the reader looked.
-            if let Some(record) = self.get_local(&link).await {
+        // An earlier fetch may have finished since the reader looked.
+        let local = self.get_local(&Vec::from_iter(batch.iter().map(|it| it.0))).await;
+        for ((link, sender), record) in batch.into_iter().zip(local) {
+            if let Some(record) = record {
                 _ = sender.send(Ok(record));
             } else {
                 hashes.push(link.part.hash);

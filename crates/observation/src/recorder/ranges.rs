@@ -1,10 +1,13 @@
 //! Hashes the bytes that a guest reads. Consecutive reads of a blob form a *run*, which is recorded
 //! as one range.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, sync::LazyLock};
 
 use blake3::Hasher;
 use bytes::Bytes;
+use kiln_format::RecentMap;
+use kiln_types::Handle;
+use parking_lot::Mutex;
 
 use super::{FirstRead, ObjectId, PART_BYTES, Recorder};
 use crate::record::Digest;
@@ -13,6 +16,19 @@ use crate::record::Digest;
 const MAX_OPEN_RUNS: usize = 16;
 /// A blob that is read in more pieces than this counts as read whole.
 const MAX_RANGES: usize = 1 << 16;
+
+/// A shorter read is hashed about as quickly as it would be remembered.
+const MIN_REMEMBERED_BYTES: u64 = 32 << 10;
+const REMEMBERED_RUNS: usize = 512;
+
+/// The hashers of the latest runs of any attempt, by blob, start and end. A handle decides its bytes, so
+/// this changes no record. A node's tasks often read the same ranges, such as an index or common headers.
+static HASHED_RUNS: LazyLock<Mutex<RecentMap<(Handle, u64, u64), Hasher>>> =
+    LazyLock::new(|| Mutex::new(RecentMap::new(REMEMBERED_RUNS)));
+fn kx(name: &str) -> bool {
+    static X: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
+    *X.get_or_init(|| std::env::var(name).is_ok())
+}
 
 /// The runs that can still be extended, least recently extended first.
 #[derive(Default)]
@@ -29,8 +45,8 @@ impl Recorder {
         if range.is_empty() {
             return self.add_range(blob, range, Hasher::new().finalize().into());
         }
-        let len_bytes = self.row(blob).object().map_or(0, |object| object.handle.len_bytes);
-        if range == (0..len_bytes) {
+        let handle = self.row(blob).object().map(|object| object.handle);
+        if range == (0..handle.map_or(0, |it| it.len_bytes)) {
             self.note_whole_read(blob);
             return self.observe_whole(blob);
         }
@@ -40,10 +56,17 @@ impl Recorder {
                 Some(index) => runs.remove(index),
                 None => ReadRun { blob, range: range.clone(), hasher: Hasher::new() },
             };
-        for piece in pieces {
-            run.hasher.update(piece);
-        }
         run.range.end = range.end;
+        let key =
+            handle.filter(|_| range.end - range.start >= MIN_REMEMBERED_BYTES && !kx("KX_NOMEMO"));
+        let key = key.map(|handle| (handle, run.range.start, run.range.end));
+        match key.and_then(|key| HASHED_RUNS.lock().get(&key).cloned()) {
+            Some(hasher) => run.hasher = hasher,
+            None => {
+                pieces.iter().for_each(|piece| _ = run.hasher.update(piece));
+                key.inspect(|&key| _ = HASHED_RUNS.lock().insert(key, run.hasher.clone()));
+            }
+        }
         let digest = || run.hasher.finalize().into();
         self.first_read.get_or_insert_with(|| FirstRead { blob, range, digest: digest() });
         runs.push(run);

@@ -8,6 +8,7 @@ mod collect;
 mod collector;
 mod compact;
 mod fullness;
+mod pacing;
 mod plan;
 mod recount;
 mod relist;

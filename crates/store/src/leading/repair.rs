@@ -2,12 +2,13 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    iter::once,
     sync::Arc,
     time::Duration,
 };
 
 use futures::{
-    StreamExt,
+    FutureExt, StreamExt,
     future::{join, join_all},
     stream,
 };
@@ -16,17 +17,17 @@ use kiln_objects::{Result, cluster::ranked};
 use kiln_protocol::RosterEntry;
 use kiln_types::{NodeId, NodeInfo, PackId, ShardId};
 use tokio::{
-    sync::{OnceCell, watch},
+    sync::{OnceCell, Semaphore, watch},
     time::{Instant, sleep},
 };
 
+use super::pacing::Links;
 use crate::{StoreNode, wire::Replicate};
 
-/// The limit for each shard, which keeps repair from starving builds.
-const COPIES_AT_ONCE: usize = 8;
-/// The limit is higher in a drain, because an operator is waiting, and most packs are so small that
-/// they cost only round trips.
-const COPIES_AT_ONCE_IN_A_DRAIN: usize = 32;
+/// How many packs may wait for their links' turns. With too few, one busy node would keep the others idle.
+const PACKS_AT_ONCE: usize = 4096;
+/// Each copy makes calls to the shard's leader.
+const COPIES_AT_ONCE: usize = 512;
 const TARGETS_TRIED: usize = 4;
 
 /// After this a pass looks at the roster again, so that it does not work from a stale one.
@@ -44,6 +45,21 @@ struct RepairState {
     idle_rounds: u32,
     /// The only rack that has room, if the others are full.
     last_rack: Option<String>,
+}
+
+/// What the copies of one round share.
+struct Pass<'a> {
+    live_nodes: &'a LiveNodes,
+    /// Those and the nodes that are draining.
+    readable: LiveNodes,
+    up: &'a [NodeInfo],
+    roster: &'a [RosterEntry],
+    last_rack: Option<&'a str>,
+    roomiest: OnceCell<Option<Vec<NodeId>>>,
+    senders: Links,
+    receivers: Links,
+    copies: Semaphore,
+    ends_at: Instant,
 }
 
 /// How near a node is to a pack's copies. Less is better for one more.
@@ -127,49 +143,65 @@ impl StoreNode {
         }
 
         let roster = self.cluster.catalog.full_roster().await?;
-        let is_drain = roster.iter().any(|it| it.is_up() && it.draining);
-        let at_once = if is_drain { COPIES_AT_ONCE_IN_A_DRAIN } else { COPIES_AT_ONCE };
-        let (roster, roomiest) = (&roster, &OnceCell::new());
-        let add_copy = |short_pack: &MisreplicatedPack| {
-            let mut targets = targets(short_pack, &live_nodes, &up);
-            targets.retain(|(info, _)| last_rack.is_none_or(|it| it == info.site().rack));
-            self.add_copy(short_pack.location.pack, targets, roster, roomiest)
+        let readable =
+            LiveNodes::readable(roster.iter().filter(|it| it.is_up()).map(|it| &it.info));
+        let pass = &Pass {
+            live_nodes: &live_nodes,
+            readable,
+            up: &up,
+            roster: &roster,
+            last_rack,
+            roomiest: OnceCell::new(),
+            senders: Links::default(),
+            receivers: Links::default(),
+            copies: Semaphore::new(COPIES_AT_ONCE),
+            ends_at: Instant::now() + MAX_PASS,
         };
         stream::iter(&short)
             .take_until(sleep(MAX_PASS))
-            .for_each_concurrent(at_once, add_copy)
+            .for_each_concurrent(PACKS_AT_ONCE, |it| self.add_copy(it, pass).map(drop))
             .await;
         Ok(())
     }
 
     /// Tries a few targets at each distance, so that no number of far ones that refuse can keep the
     /// pack from a near one. Once one has refused, those with the most room go first.
-    async fn add_copy(
-        &self,
-        pack: PackId,
-        mut targets: Vec<(&NodeInfo, Nearness)>,
-        roster: &[RosterEntry],
-        roomiest: &OnceCell<Option<Vec<NodeId>>>,
-    ) {
-        let Some(((best, _), rest)) = targets.split_first_mut() else { return };
-        if self.copy_to(best, pack).await {
-            return;
+    async fn add_copy(&self, short_pack: &MisreplicatedPack, pass: &Pass<'_>) -> Option<()> {
+        let MisreplicatedPack { location, size_bytes, .. } = short_pack;
+        let sources = location.holders.iter().filter(|it| pass.readable.counts(it));
+        let sources = Vec::from_iter(sources.map(|it| it.node.id));
+        let sender = pass.senders.take_turn(sources.into_iter(), *size_bytes).await;
+        let request = Replicate { pack: location.pack, source: sender.as_ref().map(|it| it.0) };
+        let _copy = pass.copies.acquire().await;
+        (Instant::now() < pass.ends_at).then_some(())?;
+        let mut targets = targets(short_pack, pass.live_nodes, pass.up);
+        targets.retain(|(info, _)| pass.last_rack.is_none_or(|it| it == info.site().rack));
+        let copy_to = async |target: &NodeInfo| {
+            let _turn = pass.receivers.take_turn(once(target.node.id), *size_bytes).await;
+            Instant::now() < pass.ends_at && self.copy_to(target, &request).await
+        };
+        let ((best, _), rest) = targets.split_first_mut()?;
+        if copy_to(best).await {
+            return Some(());
         }
+        let find_room = || self.cluster.find_room(pass.roster);
         if rest.len() > TARGETS_TRIED
-            && let Some(roomiest) = roomiest.get_or_init(|| self.cluster.find_room(roster)).await
+            && let Some(roomiest) = pass.roomiest.get_or_init(find_room).await
         {
             rest.sort_by_key(|&(info, nearness)| (nearness, !roomiest.contains(&info.node.id)));
         }
         let tried = rest.chunk_by(|a, b| a.1 == b.1).flat_map(|it| it.iter().take(TARGETS_TRIED));
         for (target, _) in Vec::from_iter(tried) {
-            if self.copy_to(target, pack).await {
-                return;
+            if copy_to(target).await {
+                return Some(());
             }
         }
+        None
     }
 
-    async fn copy_to(&self, target: &NodeInfo, pack: PackId) -> bool {
-        match self.cluster.call(target.node.address, &Replicate(pack)).await {
+    async fn copy_to(&self, target: &NodeInfo, request: &Replicate) -> bool {
+        let pack = request.pack;
+        match self.cluster.call(target.node.address, request).await {
             Ok(Ok(())) => return true,
             failure => tracing::debug!(%pack, target = target.name, ?failure, "could not copy"),
         }
@@ -239,6 +271,7 @@ mod tests {
         let pack = |writer: &str, copies| MisreplicatedPack {
             location: Location { pack: PackId(rand::random()), holders: Vec::new() },
             copies,
+            size_bytes: 0,
             writer: Some(writer.into()),
         };
         let mut short = vec![pack("mallory", 1); 100];

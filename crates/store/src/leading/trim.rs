@@ -37,7 +37,7 @@ impl StoreNode {
     }
 
     async fn drop_copy(&self, holder: NodeRef, request: Release) {
-        let check = Replicate(request.pack);
+        let check = Replicate { pack: request.pack, source: None };
         let checks = request.remaining.iter().map(|it| self.cluster.call(it.address, &check));
         if join_all(checks).await.iter().all(|reply| matches!(reply, Ok(Ok(())))) {
             _ = self.cluster.call(holder.address, &request).await;
