@@ -211,10 +211,36 @@ async fn readers_that_are_pointed_to_dead_silent_or_corrupt_peers_still_get_true
     }
 }
 
-#[tokio::test]
+/// Uploads 150 MiB to 12 nodes, and then resumes the clock, which must be paused.
+///
+/// It moves only for the stall, so no node is slow however busy this machine is. Otherwise the
+/// upload would rightly pass over a slow node, or end before the catalog had listed its copies.
+async fn upload_with_a_stall_of(stall: Duration) -> (Rig, Object) {
+    // Tokio does not advance a paused clock by itself while a blocking task runs.
+    let (_keeps_clock_still, ended) = std::sync::mpsc::channel::<()>();
+    spawn_blocking(move || ended.recv());
+    let (rig, progress) = (Rig::new(12, QUICK), watch::Sender::new(Progress::default()));
+    let (client, source) = (rig.client(), std::io::Cursor::new(data(1, 150 * MIB)));
+    let run_clock = async {
+        _ = progress.subscribe().wait_for(|it| it.read_bytes > 12 << 20).await;
+        tokio::time::advance(stall).await;
+        _ = progress.subscribe().wait_for(|it| it.sent_bytes >= 150 << 20).await;
+        let began = std::time::Instant::now();
+        while rig.listed_copies() < rig.total(|it| it.packs) {
+            // A write that the upload gives up on is reported only once the clock moves.
+            assert!(began.elapsed().as_secs() < 60, "a copy is still not listed");
+            spawn_blocking(|| std::thread::sleep(Duration::from_millis(5))).await.unwrap();
+        }
+        tokio::time::resume();
+    };
+    let put = client.put_stream(source, |it| _ = progress.send_replace(it));
+    let object = tokio::join!(put, run_clock).0.unwrap().object;
+    (rig, object)
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_range_is_whole_on_the_nearest_node_and_read_ahead_stops_at_its_end() {
-    let rig = Rig::new(12, QUICK);
-    let object = rig.client().put_bytes(data(1, 150 * MIB)).await.unwrap().object;
+    let (rig, object) = upload_with_a_stall_of(Duration::ZERO).await;
     let reads = [(object.clone(), 40 << 20..100 << 20)];
     rig.store(0).near(&reads, 0).await;
     let near = futures::FutureExt::now_or_never(rig.store(0).near(&reads, 0));
@@ -231,29 +257,10 @@ async fn a_long_range_is_whole_on_the_nearest_node_and_read_ahead_stops_at_its_e
     assert!(store.stats().fetched_bytes < 100_000, "{:?}", store.stats());
 }
 
-/// The clock moves only for the stall, so no node is slow however busy this machine is. Otherwise the
-/// upload would rightly pass over a slow node, or end before the catalog had listed its copies.
 #[tokio::test(start_paused = true)]
 async fn an_upload_that_stands_still_for_a_while_is_still_laid_in_stripes() {
-    // Tokio does not advance a paused clock by itself while a blocking task runs.
-    let (_keeps_clock_still, ended) = std::sync::mpsc::channel::<()>();
-    spawn_blocking(move || ended.recv());
-    let (rig, progress) = (Rig::new(12, QUICK), watch::Sender::new(Progress::default()));
-    let (client, source) = (rig.client(), std::io::Cursor::new(data(1, 150 * MIB)));
-    let run_clock = async {
-        _ = progress.subscribe().wait_for(|it| it.read_bytes > 12 << 20).await;
-        tokio::time::advance(Duration::from_millis(6500)).await;
-        _ = progress.subscribe().wait_for(|it| it.sent_bytes >= 150 << 20).await;
-        let began = std::time::Instant::now();
-        while rig.listed_copies() < rig.total(|it| it.packs) {
-            // A write that the upload gives up on is reported only once the clock moves.
-            assert!(began.elapsed().as_secs() < 60, "a copy is still not listed");
-            spawn_blocking(|| std::thread::sleep(Duration::from_millis(5))).await.unwrap();
-        }
-        tokio::time::resume();
-    };
-    let put = client.put_stream(source, |it| _ = progress.send_replace(it));
-    let reads = [(tokio::join!(put, run_clock).0.unwrap().object, 70 << 20..120 << 20)];
+    let (rig, object) = upload_with_a_stall_of(Duration::from_millis(6500)).await;
+    let reads = [(object, 70 << 20..120 << 20)];
     rig.store(0).near(&reads, 0).await;
     let near = futures::FutureExt::now_or_never(rig.store(0).near(&reads, 0));
     let near = near.expect("the second answer should come at once");
