@@ -281,6 +281,8 @@ pub struct CopyList {
     pub info: std::sync::Arc<NodeInfo>,
     /// One for each pack asked about: if the node has a copy, its facts and whether it is sound.
     pub copies: Vec<Option<(PackFacts, bool)>>,
+    /// Its disk's count of lost copies, from before it looked at these. `None` if the disk has failed.
+    pub loss_count: Option<u64>,
 }
 
 /// Asks a node which others have the most room, on behalf of a writer that meets only full ones.

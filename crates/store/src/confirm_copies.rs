@@ -3,21 +3,26 @@
 //!
 //! The holders are asked directly, with one call to each holder for each layer of references. So a
 //! holder that has only just died is not counted, and no leader is asked anything while all holders
-//! answer and none has pruned its copy. An under-replicated pack is copied at once.
+//! answer and none has pruned its copy. An under-replicated pack is copied at once. `confirmed` has
+//! a shortcut for a result that adds a little to a large one.
+
+mod confirmed;
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     sync::{Arc, Weak},
     time::Duration,
 };
 
 use futures::{StreamExt, stream};
 use kiln_catalog::PackFacts;
-use kiln_format::Link;
+use kiln_format::{Hash, Link};
 use kiln_objects::{Result, StoreError, cluster::ReportedCopies};
 use kiln_types::{NodeRef, PackId, Receipt, Spread, WriterId};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
+use self::confirmed::Confirmed;
+pub(super) use self::confirmed::ConfirmedResults;
 use super::{StoreNode, ship::Shipped, waiting::WriteOwner};
 
 /// If the known holders do not answer within this time, the catalog is asked for others.
@@ -58,7 +63,7 @@ pub(super) struct CopySurvey {
 impl CopySurvey {
     /// The ledger refuses a receipt with two holders as soon as either has crashed. So once a node
     /// is in one such receipt, further receipts that depend on it add no protection.
-    fn add_receipt(&mut self, copies: &ReportedCopies) {
+    pub fn add_receipt(&mut self, copies: &ReportedCopies) {
         let mut holders = copies.holders();
         if self.receipts.len() >= MAX_FULL_RECEIPTS && holders.len() >= 2 {
             let is_apart = |it: &&NodeRef| copies.sound[*it] != copies.sound[&holders[0]];
@@ -151,36 +156,51 @@ impl StoreNode {
         owner: &Weak<WriteOwner>,
     ) -> Result<CopySurvey> {
         let mut survey = CopySurvey { covers_all_packs: seen.is_empty(), ..CopySurvey::default() };
-        let mut layer = Vec::from_iter(start);
+        let (mut layer, mut fresh) = (Vec::from_iter(start), seen.clone());
         seen.extend(&layer);
         let len_bytes = roots.iter().map(|it| it.part.len_bytes).fold(0, u64::saturating_add);
         let max_packs = seen.len() as u64 + most_packs_of(len_bytes);
         let (mut depth, mut has_tried_links, mut linked) = (0, false, None);
-        let mut short = Vec::new();
+        let (mut short, mut confirmed, mut may_add) = (Vec::new(), Confirmed::default(), true);
         while !layer.is_empty() && linked.is_none() {
+            if may_add && let Some(earlier) = self.inventory.confirmed.take_like(&layer, len_bytes)
+            {
+                let additions = Box::pin(self.confirm_additions(roots, earlier));
+                if let Ok(Some((survey, confirmed))) = timeout(SECOND_WAIT, additions).await {
+                    self.inventory.confirmed.keep(confirmed, len_bytes);
+                    return Ok(survey);
+                }
+                may_add = false;
+            }
             depth += 1;
             let is_far = depth == MAX_LAYERS || seen.len() as u64 > max_packs;
             if is_far && !std::mem::replace(&mut has_tried_links, true) {
-                linked = self.packs_linked(roots, &survey).await;
+                linked = self.packs_linked(roots, &mut confirmed.nodes, &survey).await;
             }
             if let Some(linked) = &linked {
                 layer.retain(|pack| linked.contains(pack));
-                layer.extend(linked.iter().filter(|&&pack| seen.insert(pack)));
+                layer.extend(linked.iter().filter(|&&it| seen.insert(it) || fresh.remove(&it)));
             }
             for (pack, copies) in self.count_copies(&std::mem::take(&mut layer)).await? {
                 let refs = copies.facts.iter().flat_map(|facts| &facts.refs);
                 layer.extend(refs.filter(|&&other| seen.insert(other)));
                 match copies.facts {
                     None => _ = survey.missing.insert(pack, copies.silent),
-                    Some(_) if self.is_durable(&copies) => survey.add_receipt(&copies),
+                    Some(_) if self.is_durable(&copies) => {
+                        survey.add_receipt(&copies);
+                        confirmed.add(pack, copies);
+                    }
                     Some(_) => short.push((pack, copies.silent)),
                 }
             }
         }
+        if linked.as_ref().is_some_and(|linked| linked.is_subset(&confirmed.packs)) {
+            self.inventory.confirmed.keep(confirmed, len_bytes);
+        }
         // A copy takes time and may wait for room, so none is made that the result can do without.
         let of_roots = BTreeSet::from_iter(roots.iter().map(|root| root.pack));
         if linked.is_none() && !short.iter().all(|(pack, _)| of_roots.contains(pack)) {
-            linked = self.packs_linked(roots, &survey).await;
+            linked = self.packs_linked(roots, &mut HashSet::new(), &survey).await;
         }
         short.retain(|(pack, _)| linked.as_ref().is_none_or(|linked| linked.contains(pack)));
         self.copy_now(short, &mut survey, owner).await?;
@@ -188,8 +208,14 @@ impl StoreNode {
     }
 
     /// The packs that links from `roots` lead into, if all those links can be read.
-    async fn packs_linked(&self, roots: &[Link], survey: &CopySurvey) -> Option<BTreeSet<PackId>> {
-        let linked = self.reader.packs_linked(roots, |pack| survey.missing.contains_key(&pack));
+    async fn packs_linked(
+        &self,
+        roots: &[Link],
+        seen: &mut HashSet<(PackId, Hash)>,
+        survey: &CopySurvey,
+    ) -> Option<BTreeSet<PackId>> {
+        let linked =
+            self.reader.packs_linked(roots, seen, |pack| survey.missing.contains_key(&pack));
         Some(linked.await.ok()?.into_keys().collect())
     }
 
@@ -229,7 +255,7 @@ impl StoreNode {
         Ok(all)
     }
 
-    fn is_durable(&self, copies: &ReportedCopies) -> bool {
+    pub(super) fn is_durable(&self, copies: &ReportedCopies) -> bool {
         let (least, partners) = (usize::from(self.copies), self.partners.borrow());
         let possible = match partners.is_empty() {
             true => Spread::WIDEST,

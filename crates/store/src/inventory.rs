@@ -87,6 +87,8 @@ pub(super) struct Inventory {
     pub reports: Vec<ShardReports>,
     /// Locked while every copy is reported to a shard that has been forced.
     pub reporting_again: tokio::sync::Mutex<()>,
+    /// The large results whose copies it has confirmed lately.
+    pub confirmed: super::confirm_copies::ConfirmedResults,
     damaged: Worklist<()>,
     /// Packs whose copies have been ordered to drop records.
     unpruned: Worklist<()>,

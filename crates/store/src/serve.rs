@@ -191,8 +191,9 @@ impl StoreNode {
     fn on_list_copies(&self, packs: &[PackId]) -> CopyList {
         let copy =
             |&pack| self.disk.copy(pack).map(|it| (facts_of_copy(&it), self.disk.is_sound(&it)));
+        let loss_count = self.disk.loss_count();
         let copies = packs.iter().take(MAX_LISTED_COPIES).map(copy).collect();
-        CopyList { info: self.me.clone().into(), copies }
+        CopyList { info: self.me.clone().into(), copies, loss_count }
     }
 
     fn on_describe(&self, pack: PackId) -> Option<Description<PackManifest>> {

@@ -23,6 +23,8 @@ pub struct ReportedCopies {
     pub facts: Option<PackFacts>,
     /// The nodes that have a sound copy.
     pub sound: BTreeMap<NodeRef, Arc<NodeInfo>>,
+    /// What each of those gave as [`CopyList::loss_count`].
+    pub loss_counts: BTreeMap<NodeRef, u64>,
     /// The known holders that have not answered.
     pub silent: Vec<NodeRef>,
 }
@@ -93,7 +95,7 @@ impl Cluster {
         while !short.is_empty()
             && let Ok(Some((reply, ListCopies(asked)))) = timeout(patience, replies.next()).await
         {
-            let Ok(CopyList { info, copies }) = reply else { continue };
+            let Ok(CopyList { info, copies, loss_count }) = reply else { continue };
             let holder = info.node;
             for (pack, copy) in asked.into_iter().zip(copies) {
                 let Some(known) = all.get_mut(&pack) else { continue };
@@ -101,8 +103,11 @@ impl Cluster {
                 known.silent.retain(|it| it.id != holder.id);
                 let copy = copy.filter(|(facts, _)| facts.id == pack && is_usable(facts));
                 let Some((facts, is_sound)) = copy else { continue };
-                if known.agrees_with(facts) && is_sound {
+                if known.agrees_with(facts)
+                    && let Some(loss_count) = loss_count.filter(|_| is_sound)
+                {
                     known.sound.insert(holder, info.clone());
+                    known.loss_counts.insert(holder, loss_count);
                 }
                 if has_enough(known) {
                     short.remove(&pack);
@@ -110,5 +115,15 @@ impl Cluster {
             }
         }
         all
+    }
+
+    /// Whether each holder answers, and gives the same [`CopyList::loss_count`] as before.
+    pub async fn have_lost_nothing(&self, earlier: &BTreeMap<NodeRef, u64>) -> bool {
+        let ask = |(holder, count): (NodeRef, u64)| async move {
+            let reply = self.call(holder.address, &ListCopies(Vec::new())).await;
+            reply.is_ok_and(|it| it.info.node == holder && it.loss_count == Some(count))
+        };
+        let answers = stream::iter(earlier.clone()).map(ask).buffer_unordered(CALLS_AT_ONCE);
+        answers.all(std::future::ready).await
     }
 }

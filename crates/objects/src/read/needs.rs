@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use kiln_format::{Link, RecordKind};
+use kiln_format::{Hash, Link, RecordKind};
 use kiln_types::{Handle, Object, ObjectKind, PackId};
 
 use super::Reader;
@@ -20,30 +20,31 @@ impl Reader {
         roots: &[Link],
         is_missing: impl Fn(PackId) -> bool,
     ) -> Result<BTreeMap<PackId, Handle>> {
-        let mut needed = self.packs_linked(roots, &is_missing).await?;
+        let mut needed = self.packs_linked(roots, &mut HashSet::new(), &is_missing).await?;
         needed.retain(|&pack, _| is_missing(pack));
         Ok(needed)
     }
 
     /// All the packs that links from `roots` lead into, each with one such root. It reads nothing of
-    /// the `missing` ones.
+    /// the `missing` ones. It leaves out what is in or below the nodes in `seen`, and adds the rest to those.
     pub async fn packs_linked(
         &self,
         roots: &[Link],
+        seen: &mut HashSet<(PackId, Hash)>,
         is_missing: impl Fn(PackId) -> bool,
     ) -> Result<BTreeMap<PackId, Handle>> {
-        let (mut needed, mut seen) = (BTreeMap::new(), HashSet::new());
+        let mut needed = BTreeMap::new();
         for root in roots {
             let (mut found, mut unread) = (vec![*root], Vec::new());
             loop {
                 for link in found {
-                    needed.entry(link.pack).or_insert(root.handle());
-                    if !is_missing(link.pack)
-                        && link.record_kind() == RecordKind::Node
-                        && seen.insert((link.pack, link.part.hash))
-                    {
+                    if !is_missing(link.pack) && link.record_kind() == RecordKind::Node {
+                        if !seen.insert((link.pack, link.part.hash)) {
+                            continue;
+                        }
                         unread.push(link);
                     }
+                    needed.entry(link.pack).or_insert(root.handle());
                 }
                 if unread.is_empty() {
                     break;

@@ -51,6 +51,46 @@ async fn a_wide_tree_is_passed_on_with_few_receipts_and_no_question_for_each_obj
     assert!(rig.ledger.inspections.load(Relaxed) - before < 10);
 }
 
+/// Wraps `tree` in one more folder, in a pack of its own that node 0 writes.
+async fn wrap(rig: &Rig, tree: Object) -> (Object, Vec<Receipt>) {
+    let (scratch, item) = (rig.store(0).scratch(), Item::Folder(tree));
+    let outer = scratch.make_tree(vec![TreeEntry { name: "inner".into(), item }]).await.unwrap();
+    give(&scratch, &outer).await.unwrap()
+}
+
+/// A blob that is on nodes 0 and 1, and a tree that has grown round it until node 0 remembers that.
+async fn grown_tree(rig: &Rig) -> (Object, Object) {
+    let (blob, first) = (rig.result(0, &data(1, 9000)).await, rig.store(0).scratch());
+    let (mut tree, _) = give(&first, &tree_of(&first, &[blob.clone()]).await).await.unwrap();
+    for _ in 0..40 {
+        (tree, _) = wrap(rig, tree).await;
+    }
+    (blob, tree)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tree_that_was_confirmed_before_is_copied_once_a_holder_has_come_back_empty() {
+    let mut rig = rig_of_two(UNREPAIRED);
+    let (blob, tree) = grown_tree(&rig).await;
+    rig.wipe(1);
+    wrap(&rig, tree).await;
+    rig.stop(0);
+    assert_eq!(rig.store(1).read(&blob, 0..9000).await.unwrap(), data(1, 9000));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_tree_that_was_confirmed_before_is_refused_once_a_part_has_rotted_on_every_holder() {
+    let rig = rig_of_two(UNREPAIRED);
+    let (blob, tree) = grown_tree(&rig).await;
+    for index in 0..2 {
+        rig.damage(index, "packs-v1", |file, _| flip(file, 2000));
+    }
+    for index in 0..2 {
+        assert!(rig.store(index).read(&blob, 0..9000).await.is_err());
+    }
+    assert!(give(&rig.store(0).scratch(), &tree).await.is_err());
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_holder_that_is_cut_off_stops_counting_before_the_roster_says_so() {
     let mut rig = rig_of_two(UNREPAIRED);
