@@ -47,7 +47,7 @@ impl Disk {
             let Some((a, b)) = a.as_ref().zip(b.as_ref()) else { return false };
             let goes_on = a.is_followed_by(b) && run_bytes + a.len_bytes + b.len_bytes <= RUN_BYTES;
             run_bytes = if goes_on { run_bytes + a.len_bytes } else { 0 };
-            goes_on && !kx("KX_NOBATCH")
+            goes_on
         };
         for run in extents.chunk_by(is_same_run) {
             let mut bytes = match run {
@@ -188,9 +188,4 @@ impl Extent {
         let mut bytes = vec![0; self.len_bytes];
         self.file.read_exact_at(&mut bytes, self.offset).map(|()| bytes)
     }
-}
-
-fn kx(name: &str) -> bool {
-    static X: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
-    *X.get_or_init(|| std::env::var(name).is_ok())
 }

@@ -22,7 +22,7 @@ const FETCHES_AT_ONCE: usize = 3;
 impl StoreNode {
     /// Makes sure that this node has a sound copy, and that the catalog hears of it. It succeeds only
     /// if that copy has just been read from the disk. What it lacks is asked of `source` first.
-    pub(super) async fn ensure_copy_from(
+    pub(super) async fn ensure_copy(
         self: Arc<Self>,
         pack: PackId,
         source: Option<NodeId>,
@@ -31,26 +31,27 @@ impl StoreNode {
         if self.disk.health.has_failed() {
             return failed("its disk has failed, or hangs");
         }
-        self.check2(pack).await;
+        self.check(pack).await;
         if !self.disk.has_sound(pack) || self.is_overpruned(pack).await {
             let preference = source.map_or(Preference::Ranked, Preference::First);
             let whole = self.reassemble_from(pack, preference).await;
             let whole = whole.map_err(|error| WritePackError::Failed(error.to_string()))?;
             self.disk.write_pack(whole).await.map_err(refusal)?;
-            self.check2(pack).await;
+            self.check(pack).await;
         }
         self.report_copy(pack);
         if self.disk.has_sound(pack) { Ok(()) } else { failed("its copy cannot be read") }
     }
 
-    async fn check2(&self, pack: PackId) -> u64 {
-        let disk = self.disk.clone();
-        tokio::task::spawn_blocking(move || disk.check(pack)).await.unwrap_or(0)
+    /// Rebuilds a pack record by record, from this disk and from other holders. So two copies that
+    /// are damaged in different places still give a complete pack.
+    pub(super) async fn reassemble(self: Arc<Self>, pack: PackId) -> Result<Pack> {
+        self.reassemble_from(pack, Preference::Ranked).await
     }
 
     async fn reassemble_from(&self, pack: PackId, preference: Preference) -> Result<Pack> {
         let missing = || StoreError::Unavailable(format!("no holder has all of pack {pack}"));
-        let manifest = self.manifest2(pack).await?.ok_or_else(missing)?;
+        let manifest = self.manifest(pack).await?.ok_or_else(missing)?;
         let data = Mutex::new(vec![0; manifest.len_bytes as usize]);
         let place = |hash: Hash, record: &[u8]| {
             if let Some(slot) = manifest.slot(&hash).filter(|it| it.range().len() == record.len()) {
@@ -75,7 +76,7 @@ impl StoreNode {
         Pack::assemble(manifest, data.into_inner().into()).map_err(|_| missing())
     }
 
-    async fn manifest2(&self, pack: PackId) -> Result<Option<PackManifest>> {
+    async fn manifest(&self, pack: PackId) -> Result<Option<PackManifest>> {
         if let Some(summary) = self.cluster.catalog.inspect(&[pack]).await?.first() {
             return Ok(self.listed_manifest(summary).await);
         }

@@ -8,12 +8,6 @@ use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use kiln_catalog::PackReport;
 use kiln_disk::{ArchiveUser, Condition, DiskEvent, PackCopy};
-use kiln_format::{Pack, PackManifest, RecordKind};
-use kiln_objects::{
-    Result, StoreError,
-    cluster::{FetchFailure, Preference, WantedRecords},
-    wire::{FetchMode, WritePackError},
-};
 use kiln_types::PackId;
 use parking_lot::Mutex;
 use tokio::{
@@ -22,7 +16,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{StoreNode, own_disk::refusal, reports::ShardReports};
+use super::{StoreNode, reports::ShardReports};
 
 /// The rate limit of every scrub but the first, which leaves the disk's bandwidth to builds.
 const SCRUB_BYTES_PER_S: f64 = 50e6;
@@ -30,7 +24,6 @@ const SCRUB_BYTES_PER_S: f64 = 50e6;
 /// for its own packs to be checked.
 const FIRST_CHECKS_AT_ONCE: usize = 4;
 const HEALS_AT_ONCE: usize = 4;
-const RECORDS_PER_FETCH: usize = 32;
 
 /// A queue for one background task, with at most one item for each pack.
 pub(super) struct Worklist<T> {
@@ -239,7 +232,7 @@ impl StoreNode {
         }
     }
 
-    async fn check(&self, pack: PackId) -> u64 {
+    pub(super) async fn check(&self, pack: PackId) -> u64 {
         let disk = self.disk.clone();
         spawn_blocking(move || disk.check(pack)).await.unwrap_or(0)
     }
@@ -268,78 +261,11 @@ impl StoreNode {
         if self.disk.copy(pack).is_none_or(|copy| copy.condition() != Condition::Damaged) {
             return true;
         }
-        let healed = self.clone().ensure_copy(pack).await;
+        let healed = self.clone().ensure_copy(pack, None).await;
         match &healed {
             Ok(()) => tracing::info!(%pack, "healed a pack"),
             Err(_) => self.inventory.heal_soon(pack),
         }
         healed.is_ok()
-    }
-
-    /// Makes sure that this node has a sound copy, and that the catalog hears of it. It succeeds only
-    /// if that copy has just been read from the disk.
-    pub(super) async fn ensure_copy(self: Arc<Self>, pack: PackId) -> Result<(), WritePackError> {
-        let failed = |reason: &str| Err(WritePackError::Failed(reason.into()));
-        if self.disk.health.has_failed() {
-            return failed("its disk has failed, or hangs");
-        }
-        self.check(pack).await;
-        if !self.disk.has_sound(pack) || self.is_overpruned(pack).await {
-            let reassembled = self.clone().reassemble(pack).await;
-            self.disk
-                .write_pack(reassembled.map_err(|error| WritePackError::Failed(error.to_string()))?)
-                .await
-                .map_err(refusal)?;
-            self.check(pack).await;
-        }
-        self.report_copy(pack);
-        if self.disk.has_sound(pack) { Ok(()) } else { failed("its copy cannot be read") }
-    }
-
-    /// Rebuilds a pack record by record, from this disk and from other holders. So two copies that
-    /// are damaged in different places still give a complete pack.
-    pub(super) async fn reassemble(self: Arc<Self>, pack: PackId) -> Result<Pack> {
-        let missing = || StoreError::Unavailable(format!("no holder has all of pack {pack}"));
-        let manifest = self.manifest(pack).await?.ok_or_else(missing)?;
-        let mut data = vec![0; manifest.len_bytes as usize];
-        let mut place = |hash, record: bytes::Bytes| {
-            let slot = manifest.slot(&hash).filter(|slot| slot.range().len() == record.len());
-            if let Some(slot) = slot {
-                data[slot.range()].copy_from_slice(&record);
-            }
-        };
-        for kind in [RecordKind::Chunk, RecordKind::Node] {
-            let mut absent = Vec::new();
-            for slot in manifest.slots.iter().filter(|slot| slot.kind() == kind) {
-                match self.disk.record(pack, kind, &slot.hash).await {
-                    Some(record) => place(slot.hash, record),
-                    None => absent.push(slot.hash),
-                }
-            }
-            for hashes in absent.chunks(RECORDS_PER_FETCH) {
-                let wanted = WantedRecords {
-                    pack,
-                    kind,
-                    hashes: hashes.to_vec(),
-                    mode: FetchMode::Direct,
-                    preference: Preference::Ranked,
-                };
-                self.cluster.fetch(wanted, &mut place).await.map_err(|failure| match failure {
-                    FetchFailure::Lost(_) => missing(),
-                    FetchFailure::Failed(error) => error,
-                })?;
-            }
-        }
-        Pack::assemble(manifest, data.into()).map_err(|_| missing())
-    }
-
-    async fn manifest(&self, pack: PackId) -> Result<Option<PackManifest>> {
-        if let Some(summary) = self.cluster.catalog.inspect(&[pack]).await?.first() {
-            return Ok(self.listed_manifest(summary).await);
-        }
-        if let Some(copy) = self.disk.copy(pack) {
-            return Ok(Some(copy.manifest.clone()));
-        }
-        Ok(self.cluster.manifest(pack, |_| true).await)
     }
 }

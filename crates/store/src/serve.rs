@@ -46,7 +46,7 @@ pub(super) fn add_routes(node: &Arc<StoreNode>, router: &mut Router) {
         // Trimming sends this to the holders that are to remain. Its plan may be older than a drain
         // of this node, so a closed store refuses.
         node.check_open()?;
-        node.ensure_copy_from(pack, source).await
+        node.ensure_copy(pack, source).await
     });
     route(node, router, |node, _, release| node.on_release(release));
     route(node, router, |node, _, ReadThrough(blob)| node.on_read_through(blob));

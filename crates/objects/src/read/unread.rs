@@ -34,14 +34,7 @@ struct UnreadChunk {
 
 impl Default for UnreadChunks {
     fn default() -> Self {
-        Self {
-            chunks: Mutex::default(),
-            room: Semaphore::new(
-                std::env::var("KX_FRESH")
-                    .map_or(BUDGET_BYTES, |it| it.parse::<usize>().unwrap() << 20),
-            )
-            .into(),
-        }
+        Self { chunks: Mutex::default(), room: Semaphore::new(BUDGET_BYTES).into() }
     }
 }
 

@@ -21,14 +21,13 @@ const MAX_RANGES: usize = 1 << 16;
 const MIN_REMEMBERED_BYTES: u64 = 32 << 10;
 const REMEMBERED_RUNS: usize = 512;
 
-/// The hashers of the latest runs of any attempt, by blob, start and end. A handle decides its bytes, so
+/// A blob, and where a run of it starts and ends.
+type RunKey = (Handle, u64, u64);
+
+/// The hashers of the latest runs of any attempt. A handle decides its bytes, so
 /// this changes no record. A node's tasks often read the same ranges, such as an index or common headers.
-static HASHED_RUNS: LazyLock<Mutex<RecentMap<(Handle, u64, u64), Hasher>>> =
+static HASHED_RUNS: LazyLock<Mutex<RecentMap<RunKey, Hasher>>> =
     LazyLock::new(|| Mutex::new(RecentMap::new(REMEMBERED_RUNS)));
-fn kx(name: &str) -> bool {
-    static X: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
-    *X.get_or_init(|| std::env::var(name).is_ok())
-}
 
 /// The runs that can still be extended, least recently extended first.
 #[derive(Default)]
@@ -57,8 +56,7 @@ impl Recorder {
                 None => ReadRun { blob, range: range.clone(), hasher: Hasher::new() },
             };
         run.range.end = range.end;
-        let key =
-            handle.filter(|_| range.end - range.start >= MIN_REMEMBERED_BYTES && !kx("KX_NOMEMO"));
+        let key = handle.filter(|_| range.end - range.start >= MIN_REMEMBERED_BYTES);
         let key = key.map(|handle| (handle, run.range.start, run.range.end));
         match key.and_then(|key| HASHED_RUNS.lock().get(&key).cloned()) {
             Some(hasher) => run.hasher = hasher,

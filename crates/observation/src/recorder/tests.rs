@@ -52,3 +52,24 @@ fn a_folder_that_shows_a_child_something_else_than_its_parent_counts_whole() {
         assert_eq!(observes_whole(parent), is_lie);
     }
 }
+
+#[test]
+fn a_range_that_another_attempt_has_hashed_gives_the_record_that_hashing_it_again_would() {
+    let record = |blob: u8, first_byte: u8, cuts: &[u64]| {
+        let handle = Handle { kind: ObjectKind::Blob, len_bytes: 1 << 20, hash: [blob; 32] };
+        let bytes =
+            Vec::from_iter((0..1 << 20).map(|at| first_byte.wrapping_add((at / 999) as u8)));
+        let mut recorder = Recorder::new(&[handle.into()], true);
+        for cut in cuts.windows(2) {
+            let piece = bytes[cut[0] as usize..cut[1] as usize].to_vec();
+            recorder.observe_range(0, cut[0]..cut[1], &[piece.into()]);
+        }
+        recorder.record().fingerprint()
+    };
+    let (first, later) = ([0, 100_000, 300_000], [100_000, 300_000]);
+    let whole_run = record(1, 0, &first);
+    assert_eq!(record(1, 0, &first), whole_run);
+    assert_eq!(record(1, 0, &[0, 100_000, 100_010, 200_000, 300_000]), whole_run);
+    assert_eq!(record(1, 0, &later), record(2, 0, &later));
+    assert_ne!(record(3, 1, &first), whole_run);
+}

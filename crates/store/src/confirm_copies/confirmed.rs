@@ -89,8 +89,7 @@ impl StoreNode {
         for (pack, copies) in self.count_copies(&packs).await.ok()? {
             earlier.add(pack, copies);
         }
-        let mut survey = CopySurvey::default();
-        survey.covers_all_packs = true;
+        let mut survey = CopySurvey { covers_all_packs: true, ..CopySurvey::default() };
         for copies in earlier.placements.values() {
             self.is_durable(copies).then(|| survey.add_receipt(copies))?;
         }
