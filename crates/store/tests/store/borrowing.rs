@@ -61,7 +61,8 @@ async fn wrap(rig: &Rig, tree: Object) -> (Object, Vec<Receipt>) {
 /// A blob that is on nodes 0 and 1, and a tree that has grown round it until node 0 remembers that.
 async fn grown_tree(rig: &Rig) -> (Object, Object) {
     let (blob, first) = (rig.result(0, &data(1, 9000)).await, rig.store(0).scratch());
-    let (mut tree, _) = give(&first, &tree_of(&first, &[blob.clone()]).await).await.unwrap();
+    let (mut tree, _) =
+        give(&first, &tree_of(&first, std::slice::from_ref(&blob)).await).await.unwrap();
     for _ in 0..40 {
         (tree, _) = wrap(rig, tree).await;
     }
