@@ -276,8 +276,8 @@ impl Network {
                 () = answer.closed() => return,
             };
             match dialled {
-                Ok(pipe) => {
-                    let (sender, receiver, drive) = stream::new(pipe);
+                Ok((pipe, is_circuit)) => {
+                    let (sender, receiver, drive) = stream::new(pipe, is_circuit);
                     let _ = answer.send(Ok((sender, receiver)));
                     drive.await;
                 }
@@ -322,17 +322,19 @@ impl Network {
         self.with_own_connections()
     }
 
+    /// Also says whether the pipe is a circuit. Its far end has accepted that already, so a stream does not wait
+    /// for the answer to its hello, which saves a round trip in each failover.
     async fn dial(
         &self,
         to: SocketAddr,
         purpose: Purpose,
         class: Class,
-    ) -> Result<Box<dyn Pipe>, NetError> {
-        match self.relays() {
-            // It is boxed, to keep every connection's task small.
-            Some(relays) => self.greet(to, purpose, Box::pin(relays.connect(to, class))).await,
-            None => self.dial_directly(to, purpose).await,
-        }
+    ) -> Result<(Box<dyn Pipe>, bool), NetError> {
+        let Some(relays) = self.relays() else {
+            return Ok((self.dial_directly(to, purpose).await?, false));
+        };
+        // It is boxed, to keep every connection's task small.
+        Ok((self.greet(to, purpose, false, Box::pin(relays.connect(to, class))).await?, true))
     }
 
     pub(crate) async fn dial_directly(
@@ -340,13 +342,17 @@ impl Network {
         to: SocketAddr,
         purpose: Purpose,
     ) -> Result<Box<dyn Pipe>, NetError> {
-        self.greet(to, purpose, self.transport.connect_as(to, self.precedence)).await
+        // Calls are sent right after the hello, which saves a round trip, and their `Caller` reads
+        // the server's answer.
+        let reads_verdict = matches!(purpose, Purpose::Stream { .. } | Purpose::Trunk { .. });
+        self.greet(to, purpose, reads_verdict, self.transport.connect_as(to, self.precedence)).await
     }
 
     async fn greet(
         &self,
         to: SocketAddr,
         purpose: Purpose,
+        reads_verdict: bool,
         connect: impl Future<Output = Result<Box<dyn Pipe>, NetError>>,
     ) -> Result<Box<dyn Pipe>, NetError> {
         tracing::trace!(?purpose, %to, "dialling");
@@ -354,9 +360,7 @@ impl Network {
         let dial = async {
             let mut pipe = connect.await?;
             hello::write(&mut pipe, &purpose).await?;
-            // Calls are sent right after the hello, which saves a round trip, and their `Caller` reads
-            // the server's answer.
-            if let Purpose::Stream { .. } | Purpose::Trunk { .. } = purpose {
+            if reads_verdict {
                 hello::verdict(&mut pipe).await?;
             }
             Ok(pipe)
@@ -382,7 +386,7 @@ async fn connect(
         Lane::Bulk => (Purpose::BulkCalls, Class::Bulk),
     };
     let pipe = match dialler.dial(to, purpose, class).await {
-        Ok(pipe) => pipe,
+        Ok((pipe, _)) => pipe,
         Err(error) => {
             // Later calls wait for this dial, so the peer's whole cluster does not try again at once.
             if error == NetError::Overloaded {

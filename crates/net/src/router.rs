@@ -78,7 +78,7 @@ impl Router {
         F: Future<Output = ()> + Send + 'static,
     {
         let handler = move |peer, pipe| {
-            let (sender, receiver, drive) = stream::new(pipe);
+            let (sender, receiver, drive) = stream::new(pipe, false);
             futures::future::join(handler(peer, sender, receiver), drive).map(drop).boxed()
         };
         let earlier = self.streams.insert(S::METHOD, (S::ACCESS, Box::new(handler)));
@@ -99,7 +99,7 @@ impl Router {
 
     /// Serves one connection from `peer` until it closes. For transports with a single runtime.
     pub async fn serve(self: Arc<Self>, mut pipe: impl Pipe, peer: Peer) {
-        if let Ok(purpose) = self.exchange_hello(&mut pipe, &peer, Ok(())).await {
+        if let Ok(purpose) = Box::pin(self.exchange_hello(&mut pipe, &peer, Ok(()))).await {
             let visitor = Visitor { peer: peer.into(), is_endorsed: false, crowd: None };
             self.serve_after_hello(Box::new(pipe), visitor, purpose, None).await;
         }
@@ -139,11 +139,11 @@ impl Router {
         allowance: Option<Allowance>,
     ) {
         match purpose {
-            Purpose::ControlCalls => {
-                responder::serve(self, pipe, visitor, Lane::Control, allowance).await
-            }
-            Purpose::BulkCalls => {
-                responder::serve(self, pipe, visitor, Lane::Bulk, allowance).await
+            Purpose::ControlCalls | Purpose::BulkCalls => {
+                let lane =
+                    if matches!(purpose, Purpose::BulkCalls) { Lane::Bulk } else { Lane::Control };
+                // It is boxed, or each of a leader's thousands of streams would have room for it.
+                Box::pin(responder::serve(self, pipe, visitor, lane, allowance)).await
             }
             Purpose::Tunnel { to } => {
                 if let Some(handler) = &self.tunnels {

@@ -14,6 +14,7 @@ use tokio_util::sync::CancellationToken;
 use crate::{
     MAX_FRAME_BYTES, NetError, Pipe,
     frame::{EncodedFrame, FrameKind, FrameReader},
+    hello,
     outbox::Outbox,
 };
 
@@ -121,9 +122,10 @@ impl<T: DeserializeOwned> Receiver<T> {
 }
 
 /// Creates the two ends of a stream, and the future that moves its bytes until both directions have
-/// ended.
+/// ended. If it `awaits_verdict`, the answer to its hello is still to be read.
 pub(crate) fn new<Out, In>(
     pipe: Box<dyn Pipe>,
+    awaits_verdict: bool,
 ) -> (Sender<Out>, Receiver<In>, impl Future<Output = ()>) {
     let (outbox, broken) = (Arc::<Outbox>::default(), CancellationToken::new());
     let (deliver, unread) = mpsc::unbounded_channel();
@@ -137,8 +139,13 @@ pub(crate) fn new<Out, In>(
         Receiver { unread, broken: broken.clone(), malformed: false, message: PhantomData };
     let guard = broken.clone().drop_guard();
     let drive = async move {
-        let (reader, writer) = tokio::io::split(pipe);
-        let read = read(FrameReader::new(reader), deliver, &arrivals);
+        let (mut reader, writer) = tokio::io::split(pipe);
+        let read = async {
+            if awaits_verdict {
+                hello::verdict(&mut reader).await.ok()?;
+            }
+            read(FrameReader::new(reader), deliver, &arrivals).await
+        };
         // A failed write must not cut off messages that have arrived and are still to be read.
         let write = async {
             if outbox.write_to(writer).await == Err(NetError::Silent) {

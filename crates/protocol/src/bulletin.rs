@@ -133,6 +133,7 @@ impl Leaders {
         let leaders = self.known_leaders();
         relaying.relays.publish(postcard::to_stdvec(&leaders).unwrap_or_default().into());
         let mut replicas = BTreeSet::from_iter(leaders.iter().flatten().map(|it| it.address));
+        relaying.relays.set_leaders(replicas.clone());
         replicas.extend(bulletins.iter().flatten().flat_map(|it| &it.replicas));
         let relays = bulletins[0].as_ref().map_or(&[][..], |it| &it.relays);
         relaying.relays.set_plan(rank(relays, relaying.address), replicas);

@@ -89,6 +89,7 @@ struct RelaysInner {
     is_relay: AtomicBool,
     node_count: AtomicUsize,
     replicas: Mutex<BTreeSet<SocketAddr>>,
+    leaders: Mutex<BTreeSet<SocketAddr>>,
     ways: Mutex<Ways>,
     /// The trunks that this node has dialled.
     trunks: Mutex<BTreeMap<(SocketAddr, Class), Arc<Trunk>>>,
@@ -119,6 +120,7 @@ impl Relays {
             is_relay: Default::default(),
             node_count: Default::default(),
             replicas: Default::default(),
+            leaders: Default::default(),
             ways: Default::default(),
             trunks: Default::default(),
             passes: Default::default(),
@@ -144,6 +146,11 @@ impl Relays {
         self.ways().rank(ranking);
         *self.0.replicas.lock() = replicas;
         self.0.changed.notify_one();
+    }
+
+    /// Says which replicas lead. This node moves to relays once it has passes for those, and gets the rest later.
+    pub fn set_leaders(&self, leaders: BTreeSet<SocketAddr>) {
+        *self.0.leaders.lock() = leaders;
     }
 
     /// Says how large the cluster is. This node does not begin to use relays while they are far too few for that.

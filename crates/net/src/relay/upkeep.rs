@@ -55,28 +55,46 @@ impl Relays {
                 self.wait_for_turn().await;
                 self.advance(|it| it == Stage::Waiting, Stage::Preparing);
             }
-            let replicas = self.0.replicas.lock().clone();
+            let replicas = self.replicas_in_turn();
             for &replica in &replicas {
                 let began = Instant::now();
                 self.tend_way_to(replica).await;
+                if *stages.borrow() == Stage::Preparing && self.has_enough_passes(&replicas) {
+                    tracing::info!("moving to relays");
+                    self.advance(|it| it == Stage::Preparing, Stage::InUse);
+                }
                 // None of this is urgent, so it gives way when the farm is slow.
                 if began.elapsed() >= Duration::from_millis(1) {
                     sleep(HOLDS_UP_FOR.min(began.elapsed() * IDLE_PER_BUSY)).await;
                 }
             }
             self.0.passes.lock().retain(|it, pass| replicas.contains(it) || pass.peek().is_none());
-            let pass_count = replicas.iter().filter(|&&it| self.has_pass(it)).count();
-            if *stages.borrow() == Stage::Preparing && 2 * pass_count > replicas.len() {
-                tracing::info!("moving to relays");
-                self.advance(|it| it == Stage::Preparing, Stage::InUse);
-            }
-            sleep(TEND_EVERY).await;
+            let is_ready = self.is_in_use() && replicas.iter().all(|&it| self.has_pass(it));
+            sleep(if is_ready { REBALANCE_AFTER } else { TEND_EVERY }).await;
             if self.is_in_use() {
                 self.0
                     .network
                     .close_idle(|to, lane| lane == Lane::Control && replicas.contains(&to));
             }
         }
+    }
+
+    /// The leaders come first. Each node begins at another, so that a farm's handshakes do not all go to one.
+    fn replicas_in_turn(&self) -> Vec<SocketAddr> {
+        let mut replicas = Vec::from_iter(self.0.replicas.lock().iter().copied());
+        let first = self.0.seed as usize % replicas.len().max(1);
+        replicas.rotate_left(first);
+        let leaders = self.0.leaders.lock();
+        replicas.sort_by_key(|it| !leaders.contains(it));
+        replicas
+    }
+
+    /// Until this node uses relays, a new leader would cost it two handshakes, and it would be slow to hear of
+    /// that leader. So it does not wait for the followers' passes, unless a leader is out of reach.
+    fn has_enough_passes(&self, replicas: &[SocketAddr]) -> bool {
+        let leaders = self.0.leaders.lock().clone();
+        !leaders.is_empty() && leaders.iter().all(|&it| self.has_pass(it))
+            || 2 * replicas.iter().filter(|&&it| self.has_pass(it)).count() > replicas.len()
     }
 
     /// Waits until the list of relays is long enough and still, and then for a random time, so that nodes come a few at once.

@@ -23,24 +23,47 @@ const NO_QUEUE_WITHIN: Duration = Duration::from_millis(200);
 const WITNESSES: usize = 4;
 const USUAL_BATCH: usize = 64;
 const LEAST_BATCH: usize = 4;
+/// However much the leader has spent on calls, it sends the least batch this often.
+const LEAST_BATCH_EVERY: Duration = Duration::from_millis(500);
+/// Calls that are answered are wasted handshakes, on the leader's own thread. It pays for one in this time, and
+/// may run ahead by as many as two relays have nodes.
+const TIME_PER_ANSWER: Duration = Duration::from_millis(25);
+const ANSWERS_AHEAD: u32 = 300;
 
 pub(super) struct Pace {
     batch_size: usize,
     taken_count: usize,
     answer_count: usize,
     awaits_witnesses: bool,
+    batch_began: Instant,
+    /// When the answers so far will have been paid for.
+    paid_at: Instant,
 }
 
 impl Default for Pace {
     fn default() -> Self {
-        Self { batch_size: USUAL_BATCH, taken_count: 0, answer_count: 0, awaits_witnesses: false }
+        Self {
+            batch_size: USUAL_BATCH,
+            taken_count: 0,
+            answer_count: 0,
+            awaits_witnesses: false,
+            batch_began: Instant::now(),
+            paid_at: Instant::now(),
+        }
     }
 }
 
 impl Pace {
     /// Returns how many of `wanted_count` calls may begin in this tick.
     pub(super) fn take(&mut self, wanted_count: usize) -> usize {
-        let room = if self.awaits_witnesses { 0 } else { self.batch_size - self.taken_count };
+        let now = Instant::now();
+        let size = match self.paid_at > now + TIME_PER_ANSWER * ANSWERS_AHEAD {
+            _ if self.awaits_witnesses => 0,
+            true if now < self.batch_began + LEAST_BATCH_EVERY => 0,
+            true => LEAST_BATCH,
+            false => self.batch_size,
+        };
+        let room = size.saturating_sub(self.taken_count);
         self.taken_count += wanted_count.min(room);
         wanted_count.min(room)
     }
@@ -50,6 +73,7 @@ impl Pace {
         if self.taken_count == 0 || mem::replace(&mut self.awaits_witnesses, true) {
             return;
         }
+        self.batch_began = began;
         // They must need a handshake, as the others do.
         let (network, witnesses) =
             (io.leaders.network().with_own_connections(), witnesses(io, sessions));
@@ -67,12 +91,18 @@ impl Pace {
     /// A silent node has answered a call.
     pub(super) fn on_answered(&mut self) {
         self.answer_count += 1;
+        self.pay_for(1);
+    }
+
+    fn pay_for(&mut self, answer_count: u32) {
+        self.paid_at = self.paid_at.max(Instant::now()) + TIME_PER_ANSWER * answer_count;
     }
 
     pub(super) fn on_witnesses(&mut self, took: Duration) {
         let (taken_count, answer_count) =
             (mem::take(&mut self.taken_count), mem::take(&mut self.answer_count));
         self.awaits_witnesses = false;
+        self.pay_for(WITNESSES as u32);
         let usual = USUAL_BATCH.min(2 * self.batch_size);
         self.batch_size = match took < NO_QUEUE_WITHIN {
             false => LEAST_BATCH.max(taken_count / 2),

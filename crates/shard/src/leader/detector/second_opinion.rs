@@ -85,7 +85,7 @@ impl SecondOpinion {
             .for_each(|at| self.note_sign_of_life(at, now));
         doubted.into_iter().for_each(|node| _ = self.doubts.entry(node).or_default());
 
-        self.call_some(io, pace, now);
+        self.call_some(io, sessions, pace, now);
         let is_slow = self
             .slow_signs
             .get(MANY_SLOW_SIGNS - 1)
@@ -109,10 +109,14 @@ impl SecondOpinion {
         verdicts
     }
 
-    fn call_some(&mut self, io: &LeaderIo, pace: &mut Pace, now: Instant) {
+    fn call_some(&mut self, io: &LeaderIo, sessions: &Sessions, pace: &mut Pace, now: Instant) {
         let is_due = |doubt: &Doubt| doubt.called_at.is_none_or(|at| at + PROBE_TIMEOUT <= now);
         let mut due = Vec::from_iter(self.doubts.iter_mut().filter(|(_, doubt)| is_due(doubt)));
-        due.sort_by_key(|(_, doubt)| doubt.called_at);
+        // The likeliest to have gone come first: those that have not answered before, and of those the longest silent.
+        due.sort_by_cached_key(|(node, doubt)| {
+            let answered_at = doubt.called_at.filter(|_| !doubt.awaits_answer);
+            (answered_at, sessions.contact(node.id).and_then(|it| it.deadline))
+        });
         due.truncate(pace.take(due.len()));
         for (&node, doubt) in due {
             (doubt.called_at, doubt.awaits_answer) = (Some(now), true);
