@@ -8,7 +8,10 @@ use std::{
 use kiln_protocol::session::{FairShareRank, NodeLoad};
 use kiln_types::{NodeId, NodeInfo, NodeRef, TaskId};
 
-use crate::{Needs, WaitingTask};
+use crate::{
+    Needs, WaitingTask,
+    rooms::{NodeKind, Rooms},
+};
 
 /// How many nodes are compared to find the best one to preempt on.
 const PREEMPT_CHOICES: usize = 32;
@@ -20,10 +23,10 @@ const PREEMPT_MARGIN_PART: u32 = 4;
 /// The nodes that have a session.
 pub(crate) struct Farm {
     nodes: BTreeMap<NodeId, FarmNode>,
-    /// The nodes that have a free slot, in increasing order of free slots.
-    by_free: BTreeSet<RoomKey>,
-    /// The nodes that would accept a task, to run or to queue, in increasing order of how many.
-    by_credit: BTreeSet<RoomKey>,
+    /// The nodes that have a free slot, by how many.
+    by_free: Rooms,
+    /// The nodes that would accept a task, to run or to queue, by how many.
+    by_credit: Rooms,
     /// Nodes that have gained a free slot, or have gone, since [`Self::take_freed`].
     freed: BTreeSet<NodeId>,
     /// Nodes that have offered room to this shard alone, since [`Self::take_unused_offers`].
@@ -45,11 +48,9 @@ pub(crate) enum Restriction {
     Barred,
 }
 
-/// Orders nodes by how much room they have. The second field breaks ties differently in each shard.
-type RoomKey = (i64, u64, NodeId);
-
 struct FarmNode {
     info: NodeInfo,
+    kind: NodeKind,
     load: NodeLoad,
     /// How many tasks have been placed here whose assignment has not committed.
     reserved: u64,
@@ -92,8 +93,8 @@ impl Farm {
     pub(crate) fn new(salt: u64) -> Self {
         Self {
             nodes: BTreeMap::new(),
-            by_free: BTreeSet::new(),
-            by_credit: BTreeSet::new(),
+            by_free: Rooms::default(),
+            by_credit: Rooms::default(),
             freed: BTreeSet::new(),
             offering: BTreeSet::new(),
             slow: BTreeSet::new(),
@@ -110,7 +111,9 @@ impl Farm {
         self.remove(info.node.id);
         self.slots += u64::from(info.slots);
         let (load, wide, is_suspending_modest) = Default::default();
-        let node = FarmNode { info, load, reserved: 0, starts_sent: 0, wide, is_suspending_modest };
+        let kind = NodeKind::of(&info);
+        let node =
+            FarmNode { info, kind, load, reserved: 0, starts_sent: 0, wide, is_suspending_modest };
         self.nodes.insert(node.info.node.id, node);
     }
 
@@ -265,9 +268,8 @@ impl Farm {
         needs: &Needs,
         is_wanted: impl Fn(NodeId) -> bool,
     ) -> Option<NodeRef> {
-        let mut roomiest = self.by_free.iter().rev().map(|&(.., id)| id);
         let fits = |id| self.restriction(id).is_none() && self.nodes[&id].suits(needs);
-        let id = roomiest.find(|&id| is_wanted(id) && fits(id))?;
+        let id = self.by_free.roomiest(needs, |id| is_wanted(id) && fits(id))?;
         self.hold(id)
     }
 
@@ -386,14 +388,14 @@ impl Farm {
     fn best(
         &self,
         task: &WaitingTask,
-        by: &BTreeSet<RoomKey>,
+        by: &Rooms,
         fits: impl Fn(&FarmNode) -> bool,
     ) -> Option<NodeId> {
-        let roomiest = by.iter().rev().map(|(.., id)| id);
+        let fits = |id| self.nodes.get(&id).is_some_and(&fits);
         let has_cores = |node: &FarmNode| node.free() >= task.cores.min(node.info.slots).into();
         let near = task.near.iter().map(|near| &near.node);
         let near = near.filter(|id| task.cores == 1 || self.nodes.get(id).is_some_and(has_cores));
-        near.chain(roomiest).copied().find(|id| self.nodes.get(id).is_some_and(&fits))
+        near.copied().find(|&id| fits(id)).or_else(|| by.roomiest(&task.needs, fits))
     }
 
     /// Chooses a node on which a task of this rank may preempt another. Successive calls start at
@@ -428,20 +430,14 @@ impl Farm {
     fn update(&mut self, id: NodeId, change: impl FnOnce(&mut FarmNode)) {
         let Some(node) = self.nodes.get_mut(&id) else { return };
         let tie = u64::from_le_bytes(id.0).wrapping_mul(self.salt.wrapping_mul(2) | 1);
-        self.by_free.remove(&(node.free(), tie, id));
-        self.by_credit.remove(&(node.credit(), tie, id));
-        let free_before = node.free();
+        let (free_before, credit_before) = (node.free(), node.credit());
         change(node);
         self.free_slots = self.free_slots + node.free().max(0) as u64 - free_before.max(0) as u64;
         if node.free() > free_before.max(0) {
             self.freed.insert(id);
         }
-        if node.free() > 0 {
-            self.by_free.insert((node.free(), tie, id));
-        }
-        if node.credit() > 0 {
-            self.by_credit.insert((node.credit(), tie, id));
-        }
+        self.by_free.change(&node.kind, (free_before, tie, id), (node.free(), tie, id));
+        self.by_credit.change(&node.kind, (credit_before, tie, id), (node.credit(), tie, id));
     }
 }
 

@@ -33,6 +33,7 @@ mod placement;
 mod quarantine;
 mod queue;
 mod reuse;
+mod rooms;
 mod shares;
 mod speculation;
 mod stragglers;

@@ -45,7 +45,7 @@ pub use outcome::{Failure, FailureKind, NamesDigest, Outcome, Publication, Refus
 pub use platform::{CLIENT_LABEL, NATIVE_LABEL, Platform};
 pub use records::{MAX_PACK_RECORDS, RecordSet};
 pub use rules::Rules;
-pub use seats::{SEAT_PREFIX, is_limit_name};
+pub use seats::{SEAT_PREFIX, has_labels, is_limit_name};
 pub use site::{DomainKind, Site, Spread};
 pub use spec::{
     Equivalent, HANDLE_BYTES, Limits, MAX_PAYLOAD_BYTES, MAX_SHOWN_PATH_BYTES, NAMED_OBJECTS,

@@ -26,6 +26,6 @@ impl Options {
 }
 
 /// Whether a node that `has` these labels has all that a task `needs` of it.
-pub(crate) fn has_labels(has: &BTreeSet<String>, needs: &BTreeSet<String>) -> bool {
+pub fn has_labels(has: &BTreeSet<String>, needs: &BTreeSet<String>) -> bool {
     needs.iter().all(|label| has.contains(label) || label.starts_with(SEAT_PREFIX))
 }
