@@ -30,7 +30,7 @@ COUNTS = {
 }
 
 
-class WatchedCluster(Cluster):
+class WatchedCluster(Cluster):  # type: ignore[misc]
     """Its nodes descend from a `perf` that counts only during `count_until`."""
 
     def __init__(self, args: argparse.Namespace, folder: Path, perf_words: list[str]) -> None:
@@ -39,7 +39,7 @@ class WatchedCluster(Cluster):
 
     def kiln(self, *words: object, cpus: str | None = None) -> bytes:
         if words[:2] != ("cluster", "up"):
-            return super().kiln(*words, cpus=cpus)
+            return bytes(super().kiln(*words, cpus=cpus))
         orders, self.orders = os.pipe()
         perf = ["perf", *self.perf_words, "--delay=-1", f"--control=fd:{orders}", "--"]
         stay = ["sh", "-c", '"$@" >&2 && echo up && cat', "-", *(["taskset", "-c", cpus] if cpus else [])]
