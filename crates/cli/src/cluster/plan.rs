@@ -17,8 +17,6 @@ use crate::{Context, output::note, units};
 
 /// How many nodes are listed as contacts in addition to those that hold replicas.
 const SPARE_CONTACTS: usize = 4;
-/// A machine that has this many nodes has more threads than it can use, even with one for each node.
-const MANY_NODES: usize = 16;
 const WRITER_THREADS: usize = 16;
 
 #[derive(clap::Args)]
@@ -177,14 +175,12 @@ pub fn write(
     let write_node = |node: &NodeConfig| {
         let contacts = if node.contacts.is_empty() { &contacts } else { &node.contacts }.clone();
         let identity = Identity::new(&node.name, Role::Node)?;
-        let neighbours =
-            nodes.iter().filter(|it| it.machine == node.machine).take(MANY_NODES).count();
+        let shares_machine = nodes.iter().filter(|it| it.machine == node.machine).nth(1).is_some();
         let planned = NodeConfig {
             contacts,
             shards,
             alone,
-            shares_machine: neighbours > 1,
-            data_threads: (neighbours == MANY_NODES).then_some(std::num::NonZeroU8::MIN),
+            shares_machine,
             adds_fourth_replica: is_short_of_machines,
             ..node.clone()
         };

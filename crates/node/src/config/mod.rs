@@ -82,11 +82,6 @@ pub struct NodeConfig {
     /// one node needs no such help. See "Crowding" in `journal/cost.md`.
     #[serde(default)]
     pub shares_machine: bool,
-    /// How many threads move large jobs' data, and how many move small jobs'. Default: one for every four
-    /// slots, from two to eight. A lone thread never wakes another, which saves a twentieth of a task's
-    /// processor time, but limits the node's transfers to one core. So `kiln cluster plan` chooses that
-    /// only for a machine of many nodes. See `journal/messages.md`.
-    pub data_threads: Option<std::num::NonZeroU8>,
     /// Where compiled modules are kept. Nodes on one machine should share it. Default: in `dir`.
     pub module_cache: Option<PathBuf>,
     /// What they may take there, besides the newest. Default: 1 GiB.

@@ -91,9 +91,8 @@ pub fn run(config: NodeConfig, compiler: Compiler) -> Result<()> {
 /// A runtime for moving objects' bytes.
 fn data_runtime(config: &NodeConfig, name: &str, niceness: i32) -> std::io::Result<Runtime> {
     let priority = getpriority_process(None).unwrap_or(0) + niceness;
-    let usual_count = (config.slots as usize).div_ceil(4).clamp(2, 8);
     Builder::new_multi_thread()
-        .worker_threads(config.data_threads.map_or(usual_count, |it| it.get().into()))
+        .worker_threads((config.slots as usize).div_ceil(4).clamp(2, 8))
         .thread_name(name)
         .on_thread_start(move || _ = setpriority_process(Some(gettid()), priority))
         .max_blocking_threads(8)
