@@ -73,4 +73,4 @@ These were found by reading, and **none was timed by itself**. In a profile of a
 ## A parent that cancels its children one by one
 
 100 cancels in a loop took 18 s, until a parent kept its slot through them (81001bd5). They now take 0.8 s on a busy machine, since each waits for its own commit. So 20,000 would still take minutes, and one cancel of a common parent is the way to stop many.
-Not built: a cancel could return at once, and the guest's next other host call wait for all acknowledgements. WASI's clock calls do not pass the checkpoint, so they would need to wait too.
+Since then, [cancels in a row share their commits](growing-results.md#cancels).
