@@ -74,3 +74,19 @@ impl PathEstimate {
 fn size_steps(size_bytes: u64) -> u32 {
     ((size_bytes.max(1) as f64).log2() * f64::from(STEPS_PER_DOUBLING)) as u32
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_children_go_by_size_even_if_one_parent_resembles_an_earlier_short_one() {
+        let seconds = |count| Span::from(std::time::Duration::from_secs(count));
+        let root = Hint { path: seconds(30), job_path: seconds(30), ..Hint::default() };
+        let (new_parent, matched_parent) =
+            (root.of_new_child(0), Hint { path: seconds(5), ..root });
+        let estimate = |parent: Hint, bytes| PathEstimate::new(&parent.of_new_child(bytes), 0);
+        assert!(estimate(matched_parent, 4_000_000) > estimate(new_parent, 500_000));
+        assert!(estimate(matched_parent, 50_000) < estimate(new_parent, 500_000));
+    }
+}

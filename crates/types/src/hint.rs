@@ -13,8 +13,8 @@ pub struct Hint {
     pub last_run: Option<LastRun>,
     /// Whether that counterpart was given the same objects, and named the same ranges of them.
     pub has_same_inputs: bool,
-    /// The longest path from its start to its job's end. A new task is given its parent's, since
-    /// it may be as long as any of its siblings.
+    /// The longest path from its start to its job's end. A new task is given its whole job's,
+    /// since it may be the longest.
     pub path: Span,
     /// The longest path through its whole job.
     pub job_path: Span,
@@ -67,6 +67,13 @@ pub struct ProfileId {
 }
 
 impl Hint {
+    /// The hint for a child that has no counterpart. This task's own path is no limit to that child's,
+    /// since the child is new, and this task may have been matched by chance.
+    pub fn of_new_child(&self, largest_input_bytes: u64) -> Self {
+        let (path, job_path) = (self.path.max(self.job_path), self.job_path);
+        Self { path, job_path, largest_input_bytes, ..Self::default() }
+    }
+
     /// Takes the path from `estimate`, but the task's own time from its last run if it had one.
     pub fn estimated(self, estimate: Estimate) -> Self {
         let time = self.last_run.map_or(estimate.time, |run| run.span);

@@ -123,18 +123,17 @@ impl Forecaster {
             found.push((spec, hint, previous, self.likely_reads.lock().remove(child)));
             consume_budget().await;
         }
-        let (Hint { path, job_path, .. }, deadline) =
-            (parent.hint, Instant::now() + MEASURE_WITHIN);
+        let (own, deadline) = (parent.hint, Instant::now() + MEASURE_WITHIN);
         let forecasts = found.into_iter().map(async |(spec, hint, previous, reads)| {
             if let Some(hint) = hint {
-                return Forecast { hint: Hint { job_path, ..hint }, likely_inputs: None };
+                let hint = Hint { job_path: own.job_path, ..hint };
+                return Forecast { hint, likely_inputs: None };
             }
             let likely_inputs = match reads {
                 Some(reads) => Some(inputs_named_by(&reads, spec)),
                 None => named_file(store, spec, previous.as_deref(), deadline).await,
             };
-            let largest_input_bytes = largest_input_bytes(spec, likely_inputs.as_ref());
-            let hint = Hint { path, job_path, largest_input_bytes, ..Hint::default() };
+            let hint = own.of_new_child(largest_input_bytes(spec, likely_inputs.as_ref()));
             Forecast { hint, likely_inputs }
         });
         let (mut forecasts, ()) = tokio::join!(
