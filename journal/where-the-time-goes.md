@@ -7,3 +7,54 @@ One machine cannot answer these. Its 32 cores are the limit at 1,000 nodes, it h
 1. With full-size data on 1,020 nodes, what is the main job's time over its bound spent on?
 2. On 6,000 real nodes, does a leader's death cost less with relays than without? [Stand-ins said more](stand-in-nodes.md#figures), but their relays had no processors of their own.
 3. Does a farm of 10,000 work at all, and what gives way first?
+
+## Method
+
+The 32 replicas of eight shards were on eight four-core virtual machines, with no slots. The other nodes were on 60 more, and the client had eight cores. Round trips took 3 ms or more.
+Traffic goes through tunnels that use the machines' own cores, and the hosts took a tenth to a quarter of those cores' time, and over half of one replica machine's. So these are slow machines.
+
+Tasks sleep in place of computing, and their reads, hashing and writes are real. `bench/sample.py` counted on every machine twice a second, and `bench/where.py` made the rows from that and from `kiln tasks`.
+`bench/check.py` checked every run that ended. Each column is one run.
+
+**The limit** is the release's longest chain: one leaf of 30.6 s, its parent and the root. All its computing would fill the slots for 8.6 s, and its 41 GB would fill the links for 2 s at [378 MB/s a machine](separate-machines.md), so both fit beside that chain.
+
+## At ab9847f9
+
+| | 1,020 nodes, 54 GB | 1,020 nodes, 1.4 GB | 6,000 nodes, 1.4 GB |
+|---|---|---|---|
+| Seed; what was known | 30101; half of the data was cached, and no task's time | 30102; nothing | 30103; both |
+| **The release; its limit, s** | **41.2; 34.8 (1.19x)** | **40.1; 32.9 (1.22x)** | **34.7; 32.3 (1.07x)** |
+| Everyday jobs over their limits: median; slowest 1%, s | 0.39; 2.2 | 0.26; 1.7 | 0.93; **15.1** |
+| Leaves are spawned: half of the machines; 90%; the last, s | 1.1; 1.1; 1.1 | 0.9; 0.9; 0.9 | 1.0; 1.0; 1.0 |
+| Leaves have begun to compute | 9.9; 10.5; 11.3 | 8.9; 9.8; 10.2 | **26.2; 29.2; 30.0** |
+| Leaves have ended | 27.3; 33.9; 35.2 | 26.9; 32.9; **39.3** | 28.6; 32.3; 32.8 |
+| Parents have ended | 27.3; 34.7; 41.1 | 25.9; 33.5; 40.0 | 29.2; 33.0; 34.1 |
+| Up to the leaves' 90%: slots that were held | 27% | 29% | 29% |
+| Workers' processors: programs; kernel; disk; the host; idle | 8; 15; 0; 8; 68% | 4; 9; 0; 10; 77% | 11; 22; 0; 15; 52% |
+| The same in the first 5 s | 20; 33; 0; 12; 35% | 8; 15; 0; 14; 62% | 12; 23; 0; 13; 52% |
+| A worker in those 5 s: MB/s sent; disk busy | 52; 8% | 10; 3% | 3; 2% |
+| Replicas' processors | 11; 20; 1; 23; 45% | 11; 18; 1; 18; 52% | 21; 30; 1; 18; 30% |
+| A leaf waits for a node: median; slowest 1%, s | 3.8; 8.5 | 3.0; 7.7 | 3.8; **21.3** |
+| It waits for data | 0.21; 2.4 | 0.04; 0.78 | 0.00; 1.1 |
+| The critical path waits for: a slot; data; storing and commits, s | 2.1; 2.9; 0.5 | 7.8; 0.4; 0.5 | 5.3; 0.4; 0.3 |
+| The last six machines' last leaves: computing; waiting for a node; for data, s | 30.5; 2.5; 0.5 | 30.6; 2.9; 0.04 | 30.6; 0.9; 0.03 |
+
+The first column was meant to be cold. That run's upload took 280 s, a time limit ended its client, and the next run began while its last tasks still slept.
+
+**The last machines were last because they had the longest tasks,** and not because they were slow. The farm is otherwise idle after 10 s. So what counts is how late those tasks begin.
+
+- **One began 7.7 s late by a wrong hint.** Two of its job's parents had been matched with those of an unrelated earlier job. Their 146 new children took those parents' short paths, and started after all others. A new task now takes its whole job's path.
+- **The others begin 1 to 3.5 s late.** The leader fills every slot 0.5 s into the job, with whatever has been spawned. A long task that is spawned 0.1 s later waits until a slot comes free, and only 1,900 do each second.
+- **Data is slow although links and disks are idle.** Machines spend more in the kernel than in all programs, on small packets and new connections.
+- **On 6,000 nodes the leaders are the limit.** Slots stood free while leaves waited for 20 s. Each leader's control thread took 0.41 to 0.57 of a core with nothing running, and got no more under load. Its profile is flat: wake-ups, channels and allocations for each session's renewals.
+
+### Pushed further, on 6,000 nodes
+
+| | What happened |
+|---|---|
+| All nodes start at once | **Not ready for four minutes.** Thousands moved onto the first three relays. There were 22,760 detours, 4,511 quarantines, 5,374 healthy nodes lost and seven changes of leader. Two uploads failed. |
+| The same without relays | Not ready after 2.5 minutes, with 3,600 nodes lost. It was then stopped. a5f5ea1a had taken 20 s on other machines, and was not tried on these. |
+| They start over a minute | Six nodes were lost, but 392 had not joined every shard after seven minutes. A cold release had not ended in 100 s. The next took 82 s: its leader's machine was the one that lost half of its time. |
+| An idle leader | 0.57 to 0.80 cores, 380 to 490 MB, 490 to 870 descriptors |
+| The release's leader is killed 5 s in | **96 s in place of 35,** with an everyday p99 of 54 s. The critical path spent 43 s in restarts. No job failed, and one healthy node was lost. |
+| A node crashed, twice in all | It sorted its relays by a key that changed during the sort. |
