@@ -101,6 +101,7 @@ impl Leader {
             Effect::Ended(task) => {
                 self.counters.tasks_ended += 1;
                 self.measure_task(ledger, task);
+                self.admission.on_task_ended(ledger, task.job);
                 self.cancels.on_ended(ledger, task);
                 if ledger.task(task).is_some_and(|task| task.has_accepted_attempt()) {
                     self.results.record_result(ledger, task);

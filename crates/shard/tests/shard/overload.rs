@@ -246,3 +246,45 @@ async fn a_backlog_of_submits_does_not_shrink_a_wide_parents_window() {
         took = time_the_parent => assert!(took < Duration::from_secs(8), "it took {took:?}"),
     }
 }
+
+/// A hundred users' jobs take turns at the slots, so tasks keep ending and for minutes no job does.
+#[tokio::test(start_paused = true)]
+async fn a_flood_of_jobs_that_share_the_slots_stops_growing_and_keeps_no_other_user_out() {
+    let guest: Guest = |attempt| {
+        async move {
+            if attempt.spec().entrypoint == "root" {
+                spawn(attempt, "leaf", payload(0), 20).await?;
+                join(attempt, 20).await?;
+            }
+            attempt.sleep(Duration::from_millis(500)).await.map(|()| success(0))
+        }
+        .boxed()
+    };
+    let rig = Rig::start().await;
+    let _node = Node::with_slots(&rig, guest, 10).await;
+    let accepted_count = Cell::new(0);
+    let submit_for_ever = async |user: usize| {
+        for number in 0.. {
+            let job = job_of(&format!("u{user}"), number);
+            while rig.peer.call(&job).await.unwrap().is_err() {}
+            accepted_count.set(accepted_count.get() + 1);
+        }
+    };
+    let watch = async {
+        sleep(Duration::from_secs(5)).await;
+        let early_count = accepted_count.get();
+        sleep(Duration::from_secs(10)).await;
+        assert!(
+            accepted_count.get() < early_count + 50,
+            "{early_count}, and then {accepted_count:?}"
+        );
+        let began = Instant::now();
+        rig.submit(1, "leaf").await;
+        assert!(began.elapsed() < Duration::from_millis(100), "it took {:?}", began.elapsed());
+    };
+    tokio::select! {
+        biased;
+        _ = join_all((0..100).map(submit_for_ever)) => unreachable!(),
+        () = watch => {}
+    }
+}

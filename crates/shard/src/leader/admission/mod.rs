@@ -12,7 +12,9 @@
 //!   nothing. The shard is then *turning over*, and queues only half a second's work for its slots.
 //!
 //! A farm that is full of long tasks is not overloaded, and nobody could wait for one to end. So a shard
-//! that is not turning over admits 100 jobs a second past its limit.
+//! that is not turning over admits 100 jobs a second past its limit. But jobs that share the slots may go minutes
+//! without ending, however short their tasks. While waiting users' *tasks* keep ending, those places go only to
+//! users who have no live job.
 
 mod line;
 
@@ -45,6 +47,8 @@ const TURNOVER_ENDS: usize = 5;
 const TURNOVER_SPAN: Duration = Duration::from_secs(5);
 /// It then queues this part of the jobs that end in that span, and at least [`FEW_JOBS`].
 const TURNOVER_QUEUED_PART: u64 = 10;
+/// Waiting users' tasks keep ending if this many have in the last [`TURNOVER_SPAN`].
+const TASK_ENDS: usize = 25;
 /// Past its limit, it admits one job for this many that end. So its backlog shrinks, and no user is shut out.
 const ENDS_PER_EXTRA_JOB: usize = 4;
 
@@ -57,6 +61,8 @@ pub(super) struct Admission {
     ends: VecDeque<Instant>,
     /// When jobs of waiting users ended, within [`TURNOVER_SPAN`].
     turnover: VecDeque<Instant>,
+    /// When their latest [`TASK_ENDS`] tasks did.
+    task_ends: VecDeque<Instant>,
     /// How many jobs have ended that have let no other in.
     unused_end_count: usize,
 }
@@ -76,12 +82,23 @@ pub(crate) struct Applicant {
 
 impl Admission {
     pub(super) fn new(shard_count: u16) -> Self {
-        let (line, ticket, ends, turnover) = Default::default();
-        Self { shard_count, line, ticket, ends, turnover, unused_end_count: 0 }
+        let (line, ticket, ends, turnover, task_ends) = Default::default();
+        Self { shard_count, line, ticket, ends, turnover, task_ends, unused_end_count: 0 }
     }
 
     pub(super) fn is_flooded(&self) -> bool {
         self.ends.len() == QUICK_ENDS && self.ends[0].elapsed() < FLOOD_SPAN
+    }
+
+    pub(super) fn on_task_ended(&mut self, ledger: &Ledger, job: JobId) {
+        if self.has_waiting_owner(ledger, job) {
+            self.task_ends.push_front(Instant::now());
+            self.task_ends.truncate(TASK_ENDS);
+        }
+    }
+
+    fn has_waiting_owner(&self, ledger: &Ledger, job: JobId) -> bool {
+        !self.line.is_empty() && ledger.job(job).is_some_and(|it| self.line.has_user(&it.user))
     }
 
     pub(super) fn on_job_ended(&mut self, ledger: &Ledger, job: JobId) {
@@ -91,8 +108,7 @@ impl Admission {
         self.ends.push_back(Instant::now());
         if !self.line.is_empty() {
             self.unused_end_count += 1;
-            let has_waiting_owner = ledger.job(job).is_some_and(|it| self.line.has_user(&it.user));
-            self.turnover.extend(has_waiting_owner.then(Instant::now));
+            self.turnover.extend(self.has_waiting_owner(ledger, job).then(Instant::now));
         }
     }
 
@@ -128,8 +144,17 @@ impl Admission {
             ledger.live_job_count() >= MAX_LIVE_JOBS || ledger.live_task_count() >= MAX_LIVE_TASKS;
         let earned = self.unused_end_count / ENDS_PER_EXTRA_JOB;
         self.unused_end_count %= ENDS_PER_EXTRA_JOB;
-        for _ in 0..if self.is_turning_over() { earned } else { JOBS_PER_TICK } {
-            self.admit_next(|user| !is_full || ledger.live_job_count_of(user) < FEW_JOBS);
+        let do_tasks_end =
+            self.task_ends.get(TASK_ENDS - 1).is_some_and(|&at| now < at + TURNOVER_SPAN);
+        let (count, below_jobs) = match (self.is_turning_over(), is_full) {
+            (false, _) if do_tasks_end => (JOBS_PER_TICK, 1),
+            (false, false) => (JOBS_PER_TICK, u64::MAX),
+            (false, true) => (JOBS_PER_TICK, FEW_JOBS),
+            (true, false) => (earned, u64::MAX),
+            (true, true) => (earned, FEW_JOBS),
+        };
+        for _ in 0..count {
+            self.admit_next(|user| ledger.live_job_count_of(user) < below_jobs);
         }
         for WaitingSubmit { applicant, reply, .. } in self.line.take_late(now) {
             _ = reply.send(is_taken(ledger, scheduler, &applicant).then(|| self.ticket.clone()));
