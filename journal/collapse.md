@@ -125,7 +125,7 @@ With `--brief` it takes 31 s, and a5f5ea1a fails it by far: 11 new leaderships, 
 With one failure before it, these runs do not prove its gain.
 
 **The quarantine** comes about 10 s after the election, for "many other nodes do not answer it". Probably the leader's own pings time out while it shares one core with 15 other replicas. `worker/peer_check.rs` excuses that only if its reads are behind, which only the overflow threads measure.
-It is not fixed, so **the test is still not in CI.** It also depends on having that one core to itself.
+It is not fixed, so **the test is still not in CI.** It also depends on having that one core to itself. CI now has [one on a paused clock](silence.md#a-test-with-a-cost-for-handshakes), which leaves out descriptors.
 
 ## What it costs
 

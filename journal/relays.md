@@ -79,6 +79,7 @@ These are single runs on one 32-core machine, with four shards. [The stand-ins' 
 
 The stand-ins' cores were saturated, and a relay there has a tenth of a thread, where a real one has a machine. But other shards lost nodes too, so relays that are all slow at once do make their nodes look dead.
 A relay's backlog is not counted in the leader's lag, and the leader calls only 256 silent nodes in 2 s. The next step is for each relay to say up to when it has read, as [the advice](collapse.md#advice-for-relays) was. Relays do not batch renewals either, which is the likely reason why an idle leader gains so little.
+Both were later solved in other ways: see [silence](silence.md) and [resting sessions](resting-sessions.md).
 
 ## What was deleted, and what was not
 
