@@ -166,11 +166,8 @@ impl Relays {
         let (mut entrants, mut running) = (Vec::<Entrant>::new(), FuturesUnordered::new());
         let mut tick = 0;
         let mut last_tick = (field == Field::PreferredOnly).then_some(PROMPT_TICKS);
-        let head_start = if class == Class::Urgent || field == Field::PreferredOnly {
-            URGENT_HEAD_START_TICKS
-        } else {
-            HEAD_START_TICKS
-        };
+        let is_hurried = class == Class::Urgent || field == Field::PreferredOnly;
+        let head_start = if is_hurried { URGENT_HEAD_START_TICKS } else { HEAD_START_TICKS };
         let mut best = Err(NetError::Silent);
         while tick < last_tick.unwrap_or_else(|| RACE_TICKS * self.ways().patience()) {
             let patience = self.ways().patience();
@@ -225,9 +222,8 @@ impl Relays {
             }
         }
         let (way, opened) = best?;
-        if tick < URGENT_HEAD_START_TICKS {
-            self.ways().silences.clear();
-        }
+        // A prompt answer shows that any overload has ended.
+        self.ways().silences.retain(|_| tick >= URGENT_HEAD_START_TICKS);
         let beaten = entrants.iter().take_while(|it| it.way != way);
         let dead =
             beaten.filter(|it| class == Class::Urgent && it.way != replica && it.is_dead_or_mute());

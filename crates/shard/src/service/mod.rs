@@ -65,13 +65,7 @@ impl LocalShards {
         router.on_call(move |peer, call| jobs::join(this.clone(), peer, call));
         self.route(router, |inbox, peer, Cancel { task }| jobs::cancel(inbox, peer, task));
         self.route(router, |inbox, peer, Delete { job }| jobs::delete(inbox, peer, job));
-        self.route(router, |inbox, peer, GetRoster { .. }| async move {
-            let roster = inbox.ask_confirmed(|leader, state| leader.roster_view(state)).await?;
-            Ok(if peer.role == Role::User { roster.redacted() } else { roster })
-        });
-        self.route(router, |inbox, _, GetMembers { digests }| async move {
-            inbox.ask_confirmed(move |leader, state| leader.changed_pages(state, &digests)).await
-        });
+        self.add_roster_routes(router);
         self.route(router, |inbox, peer, GetMeters { .. }| meters(inbox, peer));
         self.route(router, job_pins::change);
         self.route(router, drain::take_step);
@@ -116,6 +110,16 @@ impl LocalShards {
             inbox.call(|reply| LeaderCall::Recompute { call, reply }).await
         });
         self.route(router, |inbox, _, call| live_objects::page(inbox, call));
+    }
+
+    fn add_roster_routes(&self, router: &mut Router) {
+        self.route(router, |inbox, peer, GetRoster { .. }| async move {
+            let roster = inbox.ask_confirmed(|leader, state| leader.roster_view(state)).await?;
+            Ok(if peer.role == Role::User { roster.redacted() } else { roster })
+        });
+        self.route(router, |inbox, _, GetMembers { digests }| async move {
+            inbox.ask_confirmed(move |leader, state| leader.changed_pages(state, &digests)).await
+        });
     }
 
     /// Hands each call of one kind to `handler`, with the inbox of the shard that it is for.
