@@ -109,7 +109,13 @@ impl Call for AdoptRevoked {
 
 /// Records a name as a backup has it, unless shard 0 knows something later of it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct RestoreName(pub Enrolment);
+pub struct RestoreName {
+    /// What the backup has.
+    pub enrolment: Enrolment,
+    /// A generation that no credential from before the restore has reached, even one that was made
+    /// after the backup. Every later revocation, of any name, goes at least this far.
+    pub fresh_generation: u32,
+}
 shard_call!(RestoreName, "restore.name", OperatorOnly, (), |_, _| REGISTRY_SHARD);
 
 /// Pins an object in a user's name, whatever their quota. The caller has had the object verified, and

@@ -28,6 +28,9 @@ pub(crate) struct Registry {
     /// The latest token of each pool, by the pool's prefix.
     #[serde(default)]
     pool_tokens: BTreeMap<String, PoolToken>,
+    /// See [`RestoreName`](kiln_protocol::backup::RestoreName). It is 0 until a backup is restored.
+    #[serde(default)]
+    fresh_generation: u32,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -83,8 +86,8 @@ pub(crate) enum RegistryCommand {
     /// These processes have replicas, and have just been running at the same time.
     Witness(Vec<NodeRef>),
     /// A name only ever goes from a generation to its enrolment, and then to the next generation. This
-    /// takes it on to where a backup has it, and never back.
-    Restore(Enrolment),
+    /// takes it on to where a backup has it, and never back. It also raises `fresh_generation`.
+    Restore(Enrolment, u32),
 }
 
 impl RegistryCommand {
@@ -92,7 +95,7 @@ impl RegistryCommand {
     pub(crate) fn revokes(&self) -> Option<Principal> {
         match self {
             Self::Revoke(subject) | Self::CopyRevocation(subject, _) => Some(subject.clone()),
-            Self::Restore(Enrolment { subject, generation: 1.., .. }) => Some(subject.clone()),
+            Self::Restore(Enrolment { subject, generation: 1.., .. }, _) => Some(subject.clone()),
             _ => None,
         }
     }
@@ -102,7 +105,7 @@ impl Default for Registry {
     fn default() -> Self {
         let enrolled = BTreeMap::from([(first_operator(), Role::Operator)]);
         let (revoked, invitations, pool_tokens) = Default::default();
-        Self { enrolled, revoked, invitations, pool_tokens }
+        Self { enrolled, revoked, invitations, pool_tokens, fresh_generation: 0 }
     }
 }
 
@@ -116,11 +119,15 @@ impl Registry {
             RegistryCommand::Enrol(subject, role) => {
                 _ = self.enrolled.entry(subject).or_insert(role)
             }
-            RegistryCommand::Revoke(subject) if self.is_revoked(&subject) => {}
+            RegistryCommand::Revoke(subject)
+                if self.is_revoked(&subject)
+                    && self.generation(&subject) >= self.fresh_generation => {}
             RegistryCommand::Revoke(subject) => {
-                self.revoke_before(self.generation(&subject).saturating_add(1), subject)
+                let next = self.generation(&subject).saturating_add(1);
+                self.revoke_before(next.max(self.fresh_generation), subject)
             }
-            RegistryCommand::Restore(Enrolment { subject, generation, role }) => {
+            RegistryCommand::Restore(Enrolment { subject, generation, role }, fresh_generation) => {
+                self.fresh_generation = self.fresh_generation.max(fresh_generation);
                 if generation > self.generation(&subject) {
                     self.revoke_before(generation, subject.clone());
                 }

@@ -1,6 +1,6 @@
 //! Restores names, revocations, quotas, shares and limits.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::UNIX_EPOCH};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kiln_client::{Client, Error};
@@ -16,6 +16,8 @@ use kiln_types::ShardId;
 use crate::manifest::{Manifest, SavedShare};
 
 const CALLS_AT_ONCE: usize = 64;
+/// Leaves generations for later revocations, however wrong the clock is.
+const MAX_FRESH: u64 = u32::MAX as u64 - (1 << 24);
 
 /// Under another authority no old credential works, so the old nodes are of no interest, and a name that
 /// the cluster knows is left as it is.
@@ -35,7 +37,11 @@ pub(super) async fn restore_names(
         .map(Enrolment::from)
         .filter(applies)
         .partition(|it| it.generation > 0);
-    call_all(client, revoked.into_iter().chain(others).map(RestoreName)).await?;
+    // The lost cluster may have gone on to later generations than the backup has. It counted them in
+    // ones, from 0 or from the time of its own restore, so it is far behind the clock.
+    let fresh_generation = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs().min(MAX_FRESH) as u32;
+    let restore = |enrolment| RestoreName { enrolment, fresh_generation };
+    call_all(client, revoked.into_iter().chain(others).map(restore)).await?;
     let names = client.leaders().call(&ExportRegistry).await?;
     let copies = names.into_iter().filter(|it| it.generation > 0).flat_map(|name| {
         let shards =

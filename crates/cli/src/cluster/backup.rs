@@ -10,7 +10,7 @@ use anyhow::{Result, anyhow};
 use indicatif::{DecimalBytes, ProgressBar};
 use kiln_backup::{Backup, Missing, Summary};
 use kiln_client::AUTHORITY_FILE;
-use kiln_net::Credential;
+use kiln_net::{Credential, Revoked};
 use serde_json::{Value, json};
 
 use super::{
@@ -94,7 +94,8 @@ pub async fn restore(context: &Context, dir: &Path, args: RestoreArgs) -> Result
     let taken = utc(summary.taken_unix_ms);
     note(match keeps_credentials {
         true => format!(
-            "users' credentials work as before; revoke again whoever was revoked after {taken} UTC"
+            "users' credentials work as before; revoke again whoever was revoked after {taken} UTC, \
+             with --unlisted if they were also added after it"
         ),
         false => {
             "this cluster has another authority, so give each user a new credential under the same \
@@ -110,7 +111,7 @@ pub async fn restore(context: &Context, dir: &Path, args: RestoreArgs) -> Result
 async fn start_shards(context: &Context, folder: &ClusterFolder, backup: &Backup) -> Result<()> {
     let file = folder.read()?;
     let own = file.credential(folder.path(), context.credential.as_deref())?;
-    let revoked = backup.has_authority_of(&own).then(|| backup.revoked()).unwrap_or_default();
+    let revoked = if backup.has_authority_of(&own) { backup.revoked() } else { Revoked::new() };
     let of_nodes =
         file.nodes.iter().map(|it| folder.config(&it.name).with_file_name(CREDENTIAL_FILE));
     let of_nodes = Vec::from_iter(of_nodes.filter_map(|path| Credential::load(&path).ok()));

@@ -64,6 +64,10 @@ pub struct RevokeArgs {
     /// Revokes a pool's token, and every node that has joined the pool. Tasks may still wait for it.
     #[arg(long, conflicts_with = "node")]
     pool: bool,
+    /// Revokes the name even if the cluster does not know it, as when it was added after the backup
+    /// that the cluster was restored from.
+    #[arg(long)]
+    unlisted: bool,
 }
 
 #[derive(clap::Args)]
@@ -164,7 +168,7 @@ pub async fn users(context: &Context, dir: &Path) -> Result<()> {
 }
 
 pub async fn revoke(context: &Context, dir: &Path, args: RevokeArgs) -> Result<()> {
-    let RevokeArgs { name, node, pool } = args;
+    let RevokeArgs { name, node, pool, unlisted } = args;
     if node {
         pools::ensure_node_name(&name)?;
     }
@@ -175,7 +179,8 @@ pub async fn revoke(context: &Context, dir: &Path, args: RevokeArgs) -> Result<(
     };
     let client = context.connect_to(dir).await?;
     // Shard 0 does not know of a planned node until it joins.
-    let was_known = match node && ClusterFile::read(dir)?.nodes.iter().any(|it| it.name == name) {
+    let is_planned = node && ClusterFile::read(dir)?.nodes.iter().any(|it| it.name == name);
+    let was_known = match is_planned || unlisted {
         true => client.revoke(subject).await.map(|()| true),
         false => client.revoke_if_known(subject).await,
     };
@@ -188,9 +193,10 @@ pub async fn revoke(context: &Context, dir: &Path, args: RevokeArgs) -> Result<(
     ensure!(
         was_known?,
         "the cluster knows no `{name}`, so nothing was revoked; check the name, add --node if it \
-         is a node's or --pool if a pool's, and revoke a node that has never joined from the folder where it was planned"
+         is a node's or --pool if a pool's, add --unlisted if it is newer than a backup that was \
+         restored, and revoke a node that has never joined from the folder where it was planned"
     );
-    if node {
+    if node && !unlisted {
         pools::ensure_has_joined(&client, &name, pools::BARRED).await?;
     }
     context.print(json!({ "revoked": name }), format!("{name} is revoked"))

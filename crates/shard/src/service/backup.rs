@@ -98,12 +98,12 @@ async fn export_job(
 async fn restore_name(
     inbox: Inbox,
     peer: Arc<Peer>,
-    RestoreName(enrolment): RestoreName,
+    RestoreName { enrolment, fresh_generation }: RestoreName,
 ) -> Result<(), NotLeader> {
     let (Principal::Person(name) | Principal::Node(name)) = &enrolment.subject;
     let detail = enrolment.role.map_or("revoked".into(), |role| role.to_string());
     let event = AuditEvent::new(&peer.name, AuditAction::Restore, name, detail);
-    trust::commit(&inbox, RegistryCommand::Restore(enrolment), event).await
+    trust::commit(&inbox, RegistryCommand::Restore(enrolment, fresh_generation), event).await
 }
 
 async fn restore_pin(
