@@ -13,8 +13,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use kiln_client::Client;
 use kiln_format::Hash;
 use kiln_objects::{Pin, PinNote, RecordUpload};
-use kiln_protocol::backup::{JobRecords, RestoreJobs, RestorePin};
-use kiln_types::{Handle, Object, ShardId};
+use kiln_protocol::{
+    JobGone,
+    backup::{ExportJob, JobRecords, RestoreJobs, RestorePin},
+    watch::JobLookupError,
+};
+use kiln_types::{FIRST_OPERATOR, Handle, JobId, Object, ShardId};
 
 use super::{Backup, Checked};
 use crate::{
@@ -36,6 +40,10 @@ const BATCH_SECTION_BYTES: usize = 2 << 20;
 const CALLS_AT_ONCE: usize = 16;
 /// No pin ends while the restore still relies on it, or before its user has had time to renew it.
 const LEAST_LEFT_MS: u64 = 24 * 3_600_000;
+
+const TOO_MANY_PINS: &str = "its user has too many pins";
+const RECORD_IS_LOST: &str =
+    "the cluster lists it but has lost its record; restore into a new cluster to fetch it";
 
 struct Restorer<'a, P> {
     client: &'a Client,
@@ -59,8 +67,15 @@ pub(super) async fn restore(
     let (upload, unsettled) = (client.store().upload_records().await?, Vec::new());
     let mut restorer =
         Restorer { client, backup, records, missing, progress, upload, batch_bytes: 0, unsettled };
-    restorer.restore_jobs(jobs.iter().map(|&it| &backup.manifest.jobs[it]).collect()).await?;
-    restorer.restore_pins(pins.iter().map(|&it| &backup.manifest.pins[it]).collect()).await?;
+    let pinned =
+        BTreeMap::from_iter(save::job_pins(client).await?.iter().map(|it| (it.job, it.left)));
+    let jobs = jobs.iter().map(|&it| &backup.manifest.jobs[it]);
+    let (present, absent): (Vec<_>, _) = jobs.partition(|it| pinned.contains_key(&it.job));
+    restorer.restore_jobs(absent).await?;
+    let pins = pins.iter().map(|&it| &backup.manifest.pins[it]).collect();
+    let refused = restorer.restore_pins(pins).await?;
+    restorer.missing.extend(refused.iter().map(|it| it.missing(TOO_MANY_PINS)));
+    restorer.mend_jobs(present, &pinned).await?;
     Ok(restorer.upload.sent_bytes)
 }
 
@@ -68,11 +83,8 @@ fn left_ms(saved_ms: Option<u64>) -> Option<u64> {
     saved_ms.map(|it| it.max(LEAST_LEFT_MS))
 }
 
-impl<'a, P: Fn(u64)> Restorer<'a, P> {
+impl<P: Fn(u64)> Restorer<'_, P> {
     async fn restore_jobs(&mut self, mut jobs: Vec<&SavedJob>) -> Result<()> {
-        let pinned =
-            BTreeSet::from_iter(save::job_pins(self.client).await?.iter().map(|it| it.job));
-        jobs.retain(|it| !pinned.contains(&it.job));
         // A shard lists its jobs in the order in which it took them in.
         jobs.sort_by_key(|job| job.record.as_ref().map(|it| it.ended_unix_us));
         let (mut jobs, shard_count) =
@@ -130,16 +142,55 @@ impl<'a, P: Fn(u64)> Restorer<'a, P> {
         BTreeSet::from_iter(handles).into_iter().map(|&it| Ok(self.upload.object(it)?)).collect()
     }
 
-    async fn restore_pins(&mut self, mut pins: Vec<&'a SavedPin>) -> Result<()> {
+    /// A job that the cluster has leads to its old packs for good. So what those have lost is stored
+    /// again under a pin, and readers find it by its handle.
+    async fn mend_jobs(
+        &mut self,
+        jobs: Vec<&SavedJob>,
+        left: &BTreeMap<JobId, Option<Duration>>,
+    ) -> Result<()> {
+        let (client, upload) = (self.client, &self.upload);
+        let losses = stream::iter(&jobs).map(|job| lost_objects(client, upload, job.job));
+        let losses: Vec<_> = losses.buffered(CALLS_AT_ONCE).try_collect().await?;
+        let pins = jobs.iter().zip(&losses).flat_map(|(job, lost)| {
+            lost.iter().flatten().map(|&handle| SavedPin {
+                handle,
+                user: Some(job.user.clone()).filter(|it| it != FIRST_OPERATOR),
+                left_ms: left[&job.job].map(|it| it.as_millis().try_into().unwrap_or(u64::MAX)),
+                label: format!("restored for job {}", job.job),
+                is_label_automatic: true,
+                by: job.user.clone(),
+                pinned_unix_ms: self.backup.manifest.taken_unix_ms,
+                is_lost: false,
+            })
+        });
+        let pins = Vec::from_iter(pins);
+        let refused = self.restore_pins(pins.iter().collect()).await?;
+        let refused = BTreeSet::from_iter(refused.iter().map(|it| (it.handle, &it.by)));
+        for (job, lost) in jobs.iter().zip(losses) {
+            let is_refused = |&handle: &Handle| refused.contains(&(handle, &job.user));
+            match lost {
+                None => self.missing.push(job.missing(RECORD_IS_LOST)),
+                Some(lost) if lost.iter().any(is_refused) => {
+                    self.missing.push(job.missing(TOO_MANY_PINS));
+                }
+                Some(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns those that were refused.
+    async fn restore_pins<'p>(&mut self, mut pins: Vec<&'p SavedPin>) -> Result<Vec<&'p SavedPin>> {
         // A pin that is there is made again, since its data may have been lost. But its label stays.
         let present = save::pins(self.client).await?.0;
         let present = BTreeMap::from_iter(present.iter().map(|it| ((it.handle, &it.user), it)));
-        let described = |pin: &'a SavedPin| match present.get(&(pin.handle, &pin.user)) {
+        let described = |pin: &'p SavedPin| match present.get(&(pin.handle, &pin.user)) {
             Some(&later) if pin.is_label_automatic || !later.is_label_automatic => later,
             _ => pin,
         };
         pins.sort_by_key(|pin| std::cmp::Reverse(pin.left_ms.unwrap_or(u64::MAX)));
-        let mut pins = pins.into_iter().peekable();
+        let (mut pins, mut refused) = (pins.into_iter().peekable(), Vec::new());
         while pins.peek().is_some() {
             let mut batch = Vec::new();
             while let Some(pin) = pins.next_if(|_| self.has_room(batch.len())) {
@@ -149,12 +200,12 @@ impl<'a, P: Fn(u64)> Restorer<'a, P> {
             self.upload.flush().await?;
             let (client, upload) = (self.client, &self.upload);
             let commits =
-                stream::iter(batch).map(|pin| commit_pin(client, upload, pin, described(pin)));
-            let refused: Vec<_> = commits.buffer_unordered(CALLS_AT_ONCE).try_collect().await?;
-            self.end_batch(refused.iter().all(Option::is_none)).await?;
-            self.missing.extend(refused.into_iter().flatten());
+                stream::iter(&batch).map(|pin| commit_pin(client, upload, pin, described(pin)));
+            let made: Vec<_> = commits.buffered(CALLS_AT_ONCE).try_collect().await?;
+            self.end_batch(!made.contains(&false)).await?;
+            refused.extend(batch.into_iter().zip(made).filter(|it| !it.1).map(|it| it.0));
         }
-        Ok(())
+        Ok(refused)
     }
 
     fn has_room(&self, item_count: usize) -> bool {
@@ -193,13 +244,35 @@ impl<'a, P: Fn(u64)> Restorer<'a, P> {
     }
 }
 
-/// Makes `pin` with the label of `described`. Returns it as missing if it is refused.
+/// The outputs and logs that the cluster's own copy of a job has lost, or `None` if its record is lost.
+async fn lost_objects(
+    client: &Client,
+    upload: &RecordUpload,
+    job: JobId,
+) -> Result<Option<BTreeSet<Handle>>> {
+    let (mut lost, mut next) = (BTreeSet::new(), Some(0));
+    while let Some(from) = next {
+        let page = match client.leaders().call(&ExportJob { job, from }).await? {
+            Ok(Some(page)) => page,
+            // It has been unpinned and deleted since it was listed.
+            Ok(None) | Err(JobLookupError::Gone(JobGone::Deleted | JobGone::Expired)) => break,
+            Err(_) => return Ok(None),
+        };
+        let check = async |it: &Object| (!upload.is_durable(it).await).then_some(it.handle);
+        let checks = stream::iter(page.outputs.iter().chain(&page.logs)).map(check);
+        lost.extend(checks.buffered(CALLS_AT_ONCE).collect::<Vec<_>>().await.into_iter().flatten());
+        next = page.next;
+    }
+    Ok(Some(lost))
+}
+
+/// Makes `pin` with the label of `described`. Returns false if it is refused.
 async fn commit_pin(
     client: &Client,
     upload: &RecordUpload,
     pin: &SavedPin,
     described: &SavedPin,
-) -> Result<Option<Missing>> {
+) -> Result<bool> {
     let object = upload.object(pin.handle)?;
     upload.commit(&object).await?;
     let note = PinNote::new(
@@ -217,9 +290,9 @@ async fn commit_pin(
         note: note.into(),
     };
     if !client.leaders().call(&RestorePin { user: pin.user.clone(), pin: restored }).await? {
-        return Ok(Some(pin.missing("its user has too many pins")));
+        return Ok(false);
     }
     // A collection that began before the pin was made sees only this hold.
     upload.commit(&object).await?;
-    Ok(None)
+    Ok(true)
 }

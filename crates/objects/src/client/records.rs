@@ -11,7 +11,7 @@ use kiln_types::{Handle, Object, PackId};
 use tokio::{task::JoinSet, time::Instant};
 
 use super::{
-    COPIES, StoreClient, expected_pack_count,
+    COPIES, REPORTED_WITHIN, StoreClient, expected_pack_count,
     source::UploadStep,
     upload::Upload,
     verify_links::{self, Deadlines},
@@ -19,7 +19,7 @@ use super::{
 use crate::{
     StoreError,
     error::Result,
-    wire::{CommitUpload, PinLabel},
+    wire::{CommitUpload, PinLabel, VerifyError},
 };
 
 /// A part of an object, without the places of its children.
@@ -155,13 +155,24 @@ impl RecordUpload {
 
     /// Has a node check that all of an object is durable, hold it and make it findable. It is not pinned.
     pub async fn commit(&self, object: &Object) -> Result<()> {
-        let (cluster, handle) = (self.client.cluster(), object.handle);
-        let pack = self.client.root(object).await?.pack;
+        let root = self.client.root(object).await?;
+        let deadline = Instant::now() + self.client.patience();
+        Ok(self.commit_by(root, Deadlines { if_missing: deadline, otherwise: deadline }).await?)
+    }
+
+    /// Whether the copy that an old object's hint leads to could be committed. This does not wait for
+    /// holders to come back.
+    pub async fn is_durable(&self, object: &Object) -> bool {
+        let Some(root) = self.client.hinted_root(object) else { return false };
+        let now = Instant::now();
+        let deadlines = Deadlines { if_missing: now, otherwise: now + REPORTED_WITHIN };
+        self.commit_by(root, deadlines).await.is_ok()
+    }
+
+    async fn commit_by(&self, root: Link, deadlines: Deadlines) -> Result<(), VerifyError> {
+        let (cluster, handle, pack) = (self.client.cluster(), root.handle(), root.pack);
         let request = |_| CommitUpload { handle, pack, pin: None, label: PinLabel::default() };
-        let deadline = Instant::now() + cluster.tuning.patience();
-        let deadlines = Deadlines { if_missing: deadline, otherwise: deadline };
         let (node_for, count) = (|turn| self.upload.any_node(turn), expected_pack_count(handle));
-        Ok(verify_links::call_to_pin(cluster, node_for, (handle, request), count, deadlines)
-            .await?)
+        verify_links::call_to_pin(cluster, node_for, (handle, request), count, deadlines).await
     }
 }

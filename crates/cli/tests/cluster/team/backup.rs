@@ -220,6 +220,60 @@ fn a_cluster_that_replaces_another_is_started_only_by_a_restore() {
 }
 
 #[test]
+fn a_credential_that_is_newer_than_the_backup_can_be_revoked_after_a_restore() {
+    let cluster = Cluster::start_with(QUICK);
+    let operator = User::operator(&cluster);
+    let run = |lines: &[&str]| {
+        lines.iter().for_each(|it| _ = operator.kiln(&format!("cluster {it}")).ok())
+    };
+    run(&["add-user ada -o old-ada", "add-user bob -o old-bob", "revoke bob", "backup -o backup"]);
+    run(&[
+        "revoke ada",
+        "add-user ada -o ada",
+        "add-user bob -o bob",
+        "add-user eve -o eve",
+        "down",
+    ]);
+    fs::remove_dir_all(cluster.dir.join("nodes")).unwrap();
+    run(&["restore backup"]);
+    operator.kiln("cluster revoke eve").fails("other");
+    run(&["revoke ada", "revoke bob", "revoke eve --unlisted"]);
+    for folder in ["old-ada", "old-bob", "ada", "bob", "eve"] {
+        operator.kiln(&format!("jobs --cluster {folder}")).fails("revoked");
+    }
+    run(&["add-user ada -o new-ada", "restore backup"]);
+    operator.kiln("jobs --cluster new-ada").ok();
+    run(&["revoke ada"]);
+    operator.kiln("jobs --cluster new-ada").fails("revoked");
+}
+
+#[test]
+fn a_restore_brings_back_the_lost_output_of_a_job_that_the_cluster_still_lists() {
+    let cluster = Cluster::start_with("--nodes 1 --slots 2 --set history.archive_every_ms=3600000");
+    let (operator, ada) = (User::operator(&cluster), User::add(&cluster, "ada"));
+    let job = ada.run("write_noise 1 500000 --name nightly");
+    for line in ["pin nightly", "get nightly:result -o before"] {
+        ada.kiln(line).ok();
+    }
+    let label = Value::from(format!("restored for job {job}"));
+    let is_mended = || each(&ada.kiln("pins").ok()["pins"], "label").contains(&label);
+    for line in ["backup -o backup", "restore backup"] {
+        operator.kiln(&format!("cluster {line}")).ok();
+    }
+    assert!(!is_mended());
+
+    operator.kiln("cluster down").ok();
+    for node in fs::read_dir(cluster.dir.join("nodes")).unwrap() {
+        _ = fs::remove_dir_all(node.unwrap().path().join("store"));
+    }
+    operator.kiln("cluster up").ok();
+    operator.kiln("cluster restore backup").ok();
+    assert!(is_mended());
+    ada.kiln("get nightly:result -o after").ok();
+    assert_eq!(digest(&cluster, "after"), digest(&cluster, "before"));
+}
+
+#[test]
 fn a_backup_copies_only_what_is_new_and_names_and_mends_its_damage() {
     let cluster = Cluster::start_with(QUICK);
     let operator = User::operator(&cluster);
