@@ -17,3 +17,25 @@ No leak, loss or wrong answer was found. These smaller faults were:
 - A private job's full id gives `forbidden` and an unknown id gives `unknown_task`, which shows that the job exists.
 
 Not tried: the page in a browser, task handles passed between jobs, reading private objects by handle, the effects of shares and priorities, quotas, faults under load, and upgrading jobs of Rust modules.
+
+# Backups, tested independently
+
+On local clusters of three or four nodes with an optimised build. The first row was done from the manual, before any code was read.
+
+| Tried | Result |
+|---|---|
+| Native commands as five users: a public nightly build with a seat, a failed one and private ones. Then a backup, the loss of every disk, a restore and more builds. | Outputs, logs, tasks, shares, limits and users were the same afterwards. |
+| Twelve commands on another's private job, by id, prefix, name and task, and changing a public one | All refused, before and after the restore |
+| Six backups of 1,005 pinned jobs and 250 MB, each with a node killed, while pins were made and removed | All whole |
+| Four restores of that: two killed eight times in all and repeated, and two with a node killed | All 1,000 outputs matched each time. A revoked user and a colleague who asked throughout got nothing. |
+| A restore killed just after its bootstrap, and every node restarted | The revoked user was refused. |
+| A full disk under the backup, and a cluster too small for it | Clear errors. The last backup stayed whole. |
+| Names with quotes, `*`, `../` and accents | Came back the same |
+| A backup of a cluster that had lost its packs | A new folder named each loss. The old folder kept its data. |
+
+Two faults were found and fixed.
+
+- **A revoked user stayed in after a restore.** A name that is added again after the backup has a later generation than the restored registry knows. `revoke` said "is revoked" and the credential went on working. A name that was new since the backup could not be revoked at all. A restore now records its time in seconds, and later revocations go at least to that generation. Raising every name at the restore would have ended the good credentials too. Taking any name in a restored cluster would have made a misspelt one succeed, so an unknown name needs `--unlisted`.
+- **A restore counted a job as restored while its data stayed lost,** because it skipped every job that was still pinned. It now checks those jobs' objects, and pins the lost ones again. The job's own links cannot be changed, so the cluster still reports the old packs as lost. A job whose record is lost is named as missing.
+
+Not tried: separate machines, a backup after a forced recovery, a pin that expires during a backup, and a job of a Rust module in a backup beyond the probes.
