@@ -36,4 +36,4 @@ Three nodes on a machine with a load of 100 or more, one run each. Every answer 
 | `gather` | 2,000; 20,000 | Not run | 0.64; 0.55 |
 | `deep` | 1,000; 5,000 | Not run | 4.5; 5.3 |
 
-Nothing was changed for the last two. A chain of 5,000 costs a little more for each task, probably because its waiting parents no longer fit on the nodes and must start again.
+Cancelling 20,000 took 5.5 s, with their spawns. Nothing was changed for the last two shapes. A chain of 5,000 costs a little more for each task, probably because its waiting parents no longer fit on the nodes and must start again.

@@ -57,6 +57,8 @@ The first three rows and the table of tasks were built together, and ran beside 
 **So the gain at this size is 4 to 8% of the messages, and none in time is shown.** The gate and the gaps are caps, and these runs of 65 tasks a second hardly reach them.
 On 200 nodes fsyncs were 8.4 before and 5.0 to 6.2 after, but an overloaded run of the old code also gave 5.4. A later build with the followers' notice removed as well gave 5.6 and 5.8 with eight shards.
 
+On 30 nodes, of which at least 14 look keys up through the relay, a rebuild ran the same 58 tasks of 4,001 before and after.
+
 ## Wrong guesses, and designs that were not built
 
 - **A lookup passed over a relay after 250 ms, as it does a host.** On an overloaded machine most did, and then dialled every host as well: 2.4 connections a task.
