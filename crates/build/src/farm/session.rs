@@ -269,7 +269,9 @@ impl Session {
                 return Ok(Outcome::Rejected { objection, messages, duration, clashes });
             }
         };
-        if let Some(outcome) = replayed.filter(|_| !replay::is_adopted(&terms.outputs[0])) {
+        // Without a depfile, the header here may be up to date and yet be made from older files.
+        let is_adopted = terms.depfile.is_some() && replay::is_adopted(&terms.outputs[0]);
+        if let Some(outcome) = replayed.filter(|_| !is_adopted) {
             return Ok(outcome);
         }
         let room = self.open_files.clone().acquire_many_owned(effects.changes.len() as u32).await;

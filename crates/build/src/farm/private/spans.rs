@@ -20,13 +20,15 @@ use parking_lot::Mutex;
 use crate::{
     farm::{
         command::{Command, is_script},
+        list::is_broad,
         mirror::now_ns,
+        paths,
     },
     logs::{Clock, CommandLog, Entry},
     project::{Project, Step},
 };
 
-/// The file of the spans that have ended, one to a line. Each other file stands for one that has not.
+/// The file of the steps' spans that have ended, one to a line. One that has not is a file of its own.
 const ENDED: &str = "ended";
 /// The longest tick of the clock that dates files, and the precision of Ninja's log.
 const TICK_NS: i64 = 10_000_000;
@@ -43,6 +45,7 @@ enum Activity {
     /// Any other steps.
     Scripts,
     /// Kiln was building, or nothing was written to Ninja's log. The log's entries from then are Kiln's own.
+    /// That says nothing of another build folder's log, so each folder has its own file of these.
     Build,
 }
 
@@ -91,7 +94,7 @@ struct Recorder {
 impl Spans {
     pub fn new(project: &Project, build_file: &str) -> Self {
         // A script may write among the sources, where another build folder's compiles find its work.
-        let top = project.top_folder(build_file).unwrap_or_else(|| project.folder.clone());
+        let top = project.top_folder(build_file).unwrap_or_else(|| top_by_inputs(project));
         let name = blake3::hash(top.as_bytes());
         Self(Arc::new(Mutex::new(Recorder {
             build_folder: project.folder.clone(),
@@ -188,10 +191,11 @@ impl Spans {
         };
         let entries = steps.iter().map(|(step, entry)| (*entry, is_dated_by_start(*step, entry)));
         let written_ns = project.modified_ns(&this.build_file).unwrap_or(i64::MAX);
-        for ((step, entry), span) in steps.iter().zip(logged_spans(entries)) {
+        let entries = with_dates(entries.collect());
+        for ((step, _), (time_ns, span)) in steps.iter().zip(logged_spans(entries)) {
             // A step ends before it is logged, and starts after the build file that it comes from is written.
-            let last = builds.next_start(entry.time_ns).map_or(i64::MAX, |it| it - 1);
-            let first = if written_ns < entry.time_ns { written_ns + 1 } else { i64::MIN };
+            let last = builds.next_start(time_ns).map_or(i64::MAX, |it| it - 1);
+            let first = if written_ns < time_ns { written_ns + 1 } else { i64::MIN };
             let span = first.max(*span.start())..=last.min(*span.end());
             let activity = step.map_or(Some(Activity::Scripts), |it| this.activity_of(it));
             all.extend(activity.map(|it| (it, span)));
@@ -292,10 +296,19 @@ impl Recorder {
         Some(self.record.as_ref()?.join(format!("{} {start_ns}", activity.name())))
     }
 
+    /// The name of the file that has this activity's spans, once they have ended.
+    fn file_of(&self, activity: Activity) -> String {
+        match activity {
+            Activity::Build => format!("builds-{}", blake3::hash(self.build_folder.as_bytes())),
+            Activity::Compiles | Activity::Scripts => ENDED.into(),
+        }
+    }
+
     fn append(&self, activity: Activity, span: Span) -> Option<()> {
         let folder = self.record.as_ref()?;
         fs::create_dir_all(folder).ok()?;
-        let mut file = File::options().append(true).create(true).open(folder.join(ENDED)).ok()?;
+        let path = folder.join(self.file_of(activity));
+        let mut file = File::options().append(true).create(true).open(path).ok()?;
         // A line that was cut short spoils no other.
         let line = format!("\n{} {} {}", activity.name(), span.start(), span.end());
         file.write_all(line.as_bytes()).ok()
@@ -315,11 +328,24 @@ impl Recorder {
         };
         let open = self.unended().into_iter().filter(|it| !is_own(it.1, &it.2));
         let open = Vec::from_iter(open.map(|it| (it.1, it.2)));
-        let bytes = self.record.as_ref().and_then(|it| fs::read(it.join(ENDED)).ok());
-        let text = String::from_utf8_lossy(&bytes.unwrap_or_default()).into_owned();
+        let bytes = [Activity::Scripts, Activity::Build].map(|activity| {
+            let path = self.record.as_ref().map(|it| it.join(self.file_of(activity)));
+            path.and_then(|it| fs::read(it).ok()).unwrap_or_default()
+        });
+        let text = String::from_utf8_lossy(&bytes.concat()).into_owned();
         let ended = text.lines().filter_map(Activity::parse).filter(|it| *it.1.end() != i64::MAX);
         ended.chain(open).collect()
     }
+}
+
+/// The folder that a build file's inputs climb to with `..`, or the last on the way that holds only one project.
+fn top_by_inputs(project: &Project) -> String {
+    let manifest = &project.manifest;
+    let inputs = manifest.edges().iter().flat_map(|it| it.explicit_inputs());
+    let climb = |path: &str| path.split('/').take_while(|it| *it == "..").count();
+    let height = inputs.map(|&it| climb(manifest.path(it))).max().unwrap_or(0);
+    let folders = paths::ancestors(&project.folder).take(height + 1);
+    folders.take_while(|it| !is_broad(it)).last().unwrap_or(&project.folder).into()
 }
 
 /// When steps ran before this build's list of files was made.
@@ -354,49 +380,77 @@ impl Times {
     }
 }
 
-/// When the steps of these entries may have run. Each comes with whether its time is its step's start,
-/// and not just some moment of it.
+/// An entry, with the one that dates its build, and whether that one's time is its step's start and not just
+/// some moment of it.
+type Dated = (Entry, (Entry, bool));
+
+/// Ninja 1.11 logs no time for a step that leaves no output, such as a custom target of CMake's. Entries
+/// are logged as they end, so the next one dates it, unless that ends earlier and so is of another build.
+fn with_dates(entries: Vec<(Entry, bool)>) -> Vec<Dated> {
+    let mut dated = Vec::<Dated>::new();
+    for (entry, is_start) in entries.into_iter().rev() {
+        let next = dated.last().filter(|it| entry.time_ns == 0 && entry.end_ms <= it.0.end_ms);
+        dated.push((entry, next.map_or((entry, is_start), |it| it.1)));
+    }
+    dated.reverse();
+    dated
+}
+
+/// For each entry, the time that dates it, and when its step may have run.
 ///
 /// An entry counts from the start of its build, so it bounds that start. The entries of one build follow
 /// each other, and together bound it closely.
-fn logged_spans(entries: impl Iterator<Item = (Entry, bool)>) -> Vec<Span> {
+fn logged_spans(entries: Vec<Dated>) -> Vec<(i64, Span)> {
     let ns = |ms: u64| ms.min(u32::MAX.into()) as i64 * MS_NS;
-    let mut builds = Vec::<(Span, Vec<Entry>)>::new();
-    for (entry, is_start) in entries {
-        let latest = entry.time_ns.saturating_sub(ns(entry.start_ms));
-        let earliest =
-            if is_start { latest } else { entry.time_ns.saturating_sub(ns(entry.end_ms)) };
+    let mut builds = Vec::<(Span, Vec<(Entry, i64)>)>::new();
+    for (entry, (date, is_start)) in entries {
+        let latest = date.time_ns.saturating_sub(ns(date.start_ms));
+        let earliest = if is_start { latest } else { date.time_ns.saturating_sub(ns(date.end_ms)) };
         let bounds = earliest.saturating_sub(MS_NS)..=latest.saturating_add(TICK_NS);
         let both = |it: &Span| *it.start().max(bounds.start())..=*it.end().min(bounds.end());
         match builds.last_mut().filter(|it| !both(&it.0).is_empty()) {
             Some((start, entries)) => {
                 *start = both(start);
-                entries.push(entry);
+                entries.push((entry, date.time_ns));
             }
-            None => builds.push((bounds, vec![entry])),
+            None => builds.push((bounds, vec![(entry, date.time_ns)])),
         }
     }
     let spans = builds.iter().flat_map(|(start, entries)| {
-        entries.iter().map(|it| {
+        entries.iter().map(|&(it, time_ns)| {
             // The file that dates a step may have been written a tick after another of its files.
-            let first = start.start().saturating_add(ns(it.start_ms)).min(it.time_ns);
-            first..=start.end().saturating_add(ns(it.end_ms) + MS_NS)
+            let first = start.start().saturating_add(ns(it.start_ms)).min(time_ns);
+            (time_ns, first..=start.end().saturating_add(ns(it.end_ms) + MS_NS))
         })
     });
     spans.collect()
 }
 
-#[test]
-fn an_entry_that_is_dated_by_its_start_bounds_the_others_of_its_build() {
-    let entry = |start_ms, end_ms, time_ms: i64, is_start| {
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn entry(start_ms: u64, end_ms: u64, time_ms: i64, is_start: bool) -> (Entry, bool) {
         (Entry { start_ms, end_ms, time_ns: time_ms * MS_NS, command_hash: 0 }, is_start)
-    };
-    let in_ms = |entries: &[(Entry, bool)]| {
-        let spans = logged_spans(entries.iter().copied()).into_iter();
-        Vec::from_iter(spans.map(|it| [it.start(), it.end()].map(|it| it / MS_NS)))
-    };
-    let (script, compile) = (entry(100, 600, 5400, false), entry(600, 700, 5600, true));
-    assert_eq!(in_ms(&[script]), [[4899, 5911]]);
-    assert_eq!(in_ms(&[script, compile])[0], [5099, 5611]);
-    assert_eq!(in_ms(&[script, entry(0, 100, 9000, true)]), [[4899, 5911], [8999, 9111]]);
+    }
+
+    fn in_ms(entries: &[(Entry, bool)]) -> Vec<[i64; 2]> {
+        let spans = logged_spans(with_dates(entries.into())).into_iter();
+        Vec::from_iter(spans.map(|(_, it)| [it.start(), it.end()].map(|it| it / MS_NS)))
+    }
+
+    #[test]
+    fn an_entry_that_is_dated_by_its_start_bounds_the_others_of_its_build() {
+        let (script, compile) = (entry(100, 600, 5400, false), entry(600, 700, 5600, true));
+        assert_eq!(in_ms(&[script]), [[4899, 5911]]);
+        assert_eq!(in_ms(&[script, compile])[0], [5099, 5611]);
+        assert_eq!(in_ms(&[script, entry(0, 100, 9000, true)]), [[4899, 5911], [8999, 9111]]);
+    }
+
+    #[test]
+    fn an_entry_without_a_time_is_dated_by_the_next_of_its_build() {
+        let (target, compile) = (entry(100, 600, 0, false), entry(600, 700, 5700, false));
+        assert_eq!(in_ms(&[target, target, compile]), [[5099, 5711], [5099, 5711], [5599, 5811]]);
+        assert!(in_ms(&[target, entry(0, 100, 9000, false)])[0][1] < 1000);
+    }
 }

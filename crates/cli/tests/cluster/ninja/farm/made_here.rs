@@ -182,11 +182,63 @@ fn an_output_stays_here_in_a_renamed_folder_and_if_no_edge_leads_to_its_key() {
     remove(&site, "build/b.copy");
     fs::rename(site.path("build"), site.path("other")).unwrap();
     fs::remove_file(site.path("scratch")).unwrap();
-    let args =
-        ["ninja", "--json", "--remote=do", "--image", &site.image, "-C", &site.path("other")];
-    let report = Running::start(site.surround(&mut site.cluster.command(&args))).ok();
-    assert_eq!(super::tally(&report), [0, 0, 1]);
+    assert_eq!(build_in_other(&site, &[]), [0, 0, 1]);
     assert!(stored(&site, &marks).is_empty());
+}
+
+/// Builds in `other`, a second build folder beside `build`, and gives the same counts.
+fn build_in_other(site: &Site, args: &[&str]) -> [u64; 3] {
+    let folder = site.path("other");
+    let common = ["ninja", "--json", "--remote=do", "--image", &site.image, "-C", &folder];
+    let mut command = site.cluster.command(&[&common, args].concat());
+    super::tally(&Running::start(site.surround(&mut command)).ok())
+}
+
+#[test]
+fn an_undeclared_file_stays_here_when_another_build_folder_reads_it() {
+    let site = site();
+    let marks = mark(&site, &["../keys/sign.key"]);
+    describe_undeclared(&site, "../src/side.h", "");
+    site.write("other/build.ninja", &site.read("build/build.ninja"));
+    site.kiln(&["stamp"]);
+    assert_eq!(build_in_other(&site, &["a.copy", "--dir", &site.path("src")]), [0, 0, 1]);
+    assert!(stored(&site, &marks).is_empty());
+}
+
+#[test]
+fn a_build_in_another_folder_does_not_hide_what_ninja_ran_in_this_one() {
+    let site = site();
+    let marks = mark(&site, &["../keys/sign.key"]);
+    site.write("other/build.ninja", "rule do\n  command = true\nbuild always: do ../src/a.sh\n");
+    describe_undeclared(&site, "../src/side.h", "");
+    build_in_other(&site, &["--local=do"]);
+    site.let_the_clock_tick();
+    assert!(site.ninja(&["stamp"]).0);
+    build_in_other(&site, &["--local=do"]);
+    assert_eq!(build(&site, &["a.copy", "--dir", &site.path("src")]), [0, 0, 1]);
+    assert!(stored(&site, &marks).is_empty());
+}
+
+#[test]
+fn the_farms_precompiled_header_replaces_only_one_whose_inputs_are_all_known() {
+    let site = site();
+    site.write("src/a.c", "int a;");
+    site.write("src/all.h", "#include \"nested.h\"\n");
+    for (flags, depfile, edit, expected) in [
+        ("-MD -MF all.d", "depfile = all.d", None, [1, 0, 0]),
+        ("", "", Some("int new_name = 1;"), [0, 0, 1]),
+    ] {
+        site.write("src/nested.h", "int old_name = 1;");
+        site.describe(&format!(
+            "build all.h.gch: do ../src/all.h\n  line = gcc {flags} -c ../src/all.h -o all.h.gch\n  {depfile}\n\
+            build a.o: do ../src/a.c | all.h.gch\n  line = gcc -include all.h -c ../src/a.c -o a.o"
+        ));
+        assert!(site.ninja(&["all.h.gch"]).0);
+        edit.inspect(|it| site.write("src/nested.h", it));
+        assert_eq!(super::tally(&super::tools::build_with_own_tools(&site, "build")), expected);
+        let object = fs::read(site.path("build/a.o")).unwrap();
+        assert!(String::from_utf8_lossy(&object).contains("old_name"));
+    }
 }
 
 #[test]

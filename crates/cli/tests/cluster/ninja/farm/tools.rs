@@ -7,7 +7,7 @@ use serde_json::Value;
 use super::{Site, site, tally};
 use crate::harness::{Cluster, Running, wait_until};
 
-fn build_with_own_tools(site: &Site, folder: &str) -> Value {
+pub fn build_with_own_tools(site: &Site, folder: &str) -> Value {
     let args = ["ninja", "--json", "--explain", "--strategy", "remote", "-C", &site.path(folder)];
     let mut command = site.cluster.command(&args);
     // Cargo puts a folder of the real home there, which would count as another user's and stay private.
