@@ -238,6 +238,7 @@ fn the_farms_precompiled_header_replaces_only_one_whose_inputs_are_all_known() {
         assert_eq!(super::tally(&super::tools::build_with_own_tools(&site, "build")), expected);
         let object = fs::read(site.path("build/a.o")).unwrap();
         assert!(String::from_utf8_lossy(&object).contains("old_name"));
+        remove(&site, "build/a.o");
     }
 }
 
