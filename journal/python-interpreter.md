@@ -68,7 +68,7 @@ so they include the parent, the ledger, and compiling the script in each task.
 | The snapshot, with its objects frozen for the collector | 3.7-4.8 ms | 463 |
 | **And with them immortal** | **3.2-3.5 ms** | 320 |
 
-Three earlier runs of the second kind, at a busier moment, took 3.9-4.3 ms. The study also filled the holes in Python's allocator, and got 224 faults. That is not done here.
+Three earlier runs of the second kind, at a busier moment, took 3.9-4.3 ms. The study also filled the holes in Python's allocator, and got 224 faults. [python-speed](python-speed.md#a-tiny-task) does that too.
 
 The target was 4 ms and 25 MB. A task runs in a limit of 22 MiB, and asks for 22.4 MB. The module has 19.9 MB, and a node compiled it in 1.2 s of wall time.
 

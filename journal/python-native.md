@@ -43,7 +43,7 @@ items run for ever, or a failure by bad luck is kept for ever, and for everybody
 *strict* batch, which does not. A fresh failure therefore runs twice, since a parent cannot tell that a result was reused.
 
 At first each batch retried its own failures. Five corrupt files then cost five Pythons, 1.6 s, in every run, which was more than the
-edited batch. Now those that fail while a retry is under way share the next one, which makes two.
+edited batch. Then those that failed while a retry was under way shared the next, which made two in a row. Now they wait until only one batch is left, and run beside it.
 
 A crash or a limit takes the whole process, so the batch is halved until the culprit is alone. Progress markers would find it in one step, but they are lost
 with a command that exceeds its memory, and halving is six lines. An error at import is reported once, and halves nothing.
@@ -77,6 +77,9 @@ Now nothing stands in for a value. `_reach.py` rests on one fact: two names can 
 joins the names that it mentions into a group, apart from constants, and a skipped statement removes its groups' names from the module. If a group has met another file's mutable object,
 or a library with state such as `os` or `random`, its aliases are unknown and the import fails. The read of a removed name is noticed through the file's `__builtins__`, and is
 remembered, so `except Exception` cannot turn it into a default. It also keeps `from numpy import round` from falling back to Python's own.
+
+The first version (ea3e3278) scanned a group's functions again at each statement that joined it. A file of 100 tasks that shared `**SETTINGS` took 16 s to import. Now a `def` that calls only
+`kiln.task` runs no code, and each function is decoded once. That file of 2,800 lines takes 1 s, against 0.4-0.6 s with no package.
 
 The price is refusing some harmless files. A decorator from a missing package could call its function, so `@click.command()` on a `main` that mentions the tasks loses them.
 It assumes that a package changes only what it is given, and `vars(module)` simply lacks the removed names.
@@ -147,5 +150,4 @@ These are release builds on four cores of an idle machine, three runs in turn: t
 | From an edit to a small job's result | 0.07 | 0.06 | 0.10; 0.08 |
 | 2,000 tiny tasks | 5.59 (5.53-6.01) | 5.28 (5.10-5.60) | 21.5; 20.4 |
 
-**The guess about the load was wrong:** a tiny task takes 10 ms on a quiet machine too. The earlier 3.5 ms was measured another way, on three nodes, so either the code or the method differs. That has not been traced.
-Both commits already have `crates/python/guest/backtrace.c`, which is one suspect. The script's `--memory=512MiB` is another.
+**The guess about the load was wrong:** a tiny task took 10 ms on a quiet machine. [python-speed](python-speed.md) finds the cause, and has later figures.
