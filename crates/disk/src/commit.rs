@@ -8,13 +8,18 @@ use std::{
 use kiln_format::{Pack, PackManifest};
 use kiln_types::PackId;
 use rustix::io::Errno;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot},
+    task::spawn_blocking,
+};
 
-use super::{Condition, Disk, DiskEvent, PackCopy, segment::Appender};
+use super::{Condition, Disk, DiskEvent, PackCopy, segment::Appender, stored::StoredPack};
 
 const SEGMENT_BYTES: u64 = 256 << 20;
 const BATCH_BYTES: u64 = 16 << 20;
 const QUEUE_BYTES: usize = 128 << 20;
+/// A larger pack would hold up a runtime's thread for over a millisecond.
+const COMPRESSED_IN_PLACE_BYTES: usize = 256 << 10;
 
 /// Why a pack was not stored.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,11 +38,17 @@ pub(super) struct CommitQueue {
 }
 
 struct PackWrite {
-    pack: Pack,
+    pack: StoredPack,
     /// Set if the pack is this copy, pruned. It then takes the place of no other.
     prunes: Option<Arc<PackCopy>>,
     done: oneshot::Sender<Result<(), WriteError>>,
     _room: OwnedSemaphorePermit,
+}
+
+impl PackWrite {
+    fn size_bytes(&self) -> u64 {
+        size_bytes(&self.pack.manifest, &self.pack.data)
+    }
 }
 
 impl Disk {
@@ -70,9 +81,18 @@ impl Disk {
         let stopped = || WriteError::Failed("its writer has stopped".into());
         let queue = self.committer.get_or_init(|| start(self));
         let queue = queue.as_ref().ok_or_else(stopped)?;
-        let room = queue.room.clone().try_acquire_many_owned(size_bytes(&pack) as u32);
+        let room = queue
+            .room
+            .clone()
+            .try_acquire_many_owned(size_bytes(&pack.manifest, &pack.data) as u32);
+        let room = room.or(Err(WriteError::Busy))?;
+        let pack = match StoredPack::may_shrink(&pack) {
+            false => StoredPack::plain(pack),
+            true if pack.data.len() <= COMPRESSED_IN_PLACE_BYTES => StoredPack::compressed(pack),
+            true => spawn_blocking(|| StoredPack::compressed(pack)).await.map_err(|_| stopped())?,
+        };
         let (done, outcome) = oneshot::channel();
-        let write = PackWrite { pack, prunes, done, _room: room.or(Err(WriteError::Busy))? };
+        let write = PackWrite { pack, prunes, done, _room: room };
         queue.writes.send(write).map_err(|_| stopped())?;
         outcome.await.map_err(|_| stopped())?
     }
@@ -88,7 +108,7 @@ impl Disk {
     }
 
     fn commit(&self, appender: &mut Option<Appender>, waiting: Vec<PackWrite>) {
-        let largest_bytes = waiting.iter().map(|it| size_bytes(&it.pack)).max().unwrap_or(0);
+        let largest_bytes = waiting.iter().map(|it| it.size_bytes()).max().unwrap_or(0);
         let room_bytes = self.health.watch(|| Ok(self.file_system_room_bytes())).unwrap_or(0);
         let room_bytes = room_bytes.saturating_sub(self.reserve.shortfall_bytes(largest_bytes));
         let (mut spare_bytes, mut batch) = (self.spare_bytes().min(room_bytes), Vec::new());
@@ -99,8 +119,7 @@ impl Disk {
             }
             // A healed or pruned copy takes the room of the one that it replaces.
             let is_replacement = self.is_replacement(&write);
-            match spare_bytes.checked_sub(if is_replacement { 0 } else { size_bytes(&write.pack) })
-            {
+            match spare_bytes.checked_sub(if is_replacement { 0 } else { write.size_bytes() }) {
                 Some(left_bytes) => {
                     spare_bytes = left_bytes;
                     batch.push(write);
@@ -186,7 +205,7 @@ impl Disk {
         let mut appender = roomy.map_or_else(create, Ok)?;
         // A new pack is taken only if room is left to replace it. Not every file system can keep any.
         let new = batch.iter().filter(|write| !self.is_replacement(write));
-        let reserved = new.map(|it| size_bytes(&it.pack)).max().map(|it| self.reserve.fill(it));
+        let reserved = new.map(|it| it.size_bytes()).max().map(|it| self.reserve.fill(it));
         reserved.filter(|it| it.as_ref().is_err_and(is_full)).transpose()?;
         let copies = appender.append(batch.iter().map(|write| &write.pack))?;
         self.read_back(&copies).inspect_err(|_| copies.iter().for_each(PackCopy::erase))?;
@@ -224,11 +243,11 @@ impl Disk {
 fn start(disk: &Arc<Disk>) -> Option<CommitQueue> {
     let mut appender = None;
     let writes = disk.start_writer("kiln-commit", move |disk, first: PackWrite, waiting| {
-        let (mut batch_bytes, mut batch) = (size_bytes(&first.pack), vec![first]);
+        let (mut batch_bytes, mut batch) = (first.size_bytes(), vec![first]);
         while batch_bytes < BATCH_BYTES
             && let Ok(write) = waiting.try_recv()
         {
-            batch_bytes += size_bytes(&write.pack);
+            batch_bytes += write.size_bytes();
             batch.push(write);
         }
         disk.commit(&mut appender, batch);
@@ -237,7 +256,7 @@ fn start(disk: &Arc<Disk>) -> Option<CommitQueue> {
 }
 
 /// An upper bound on the space that the pack will take on disk.
-fn size_bytes(Pack { manifest, data }: &Pack) -> u64 {
+fn size_bytes(manifest: &PackManifest, data: &[u8]) -> u64 {
     (data.len() + 56 * manifest.slots.len() + 16 * manifest.refs.len() + 4200) as u64
 }
 

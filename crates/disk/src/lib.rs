@@ -9,6 +9,7 @@ mod read;
 mod recover;
 mod reserve;
 mod segment;
+mod stored;
 #[cfg(test)]
 mod tests;
 mod writers;

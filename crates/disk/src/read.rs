@@ -8,7 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use kiln_format::{Hash, RecordKind};
+use kiln_format::{Hash, RecordKind, compressed::expand};
 use kiln_types::PackId;
 use tokio::task::spawn_blocking;
 
@@ -17,13 +17,25 @@ use super::{Condition, Disk};
 /// The most that one read takes. Any record that is still in use keeps all of it in memory.
 const RUN_BYTES: usize = 1 << 20;
 
-/// Whether records are checked against their hashes as they are read.
+/// Whether records are checked against their hashes as they are read, and so in which form they are given.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Verify {
-    /// Promise 3, true bytes.
+    /// They are, and are given plain. Promise 3, true bytes.
     Always,
-    /// Only for records that are sent to another node, which verifies them.
+    /// They are, but are given as they are stored, which may be [compressed](kiln_format::compressed).
+    BeforeSending,
+    /// They are not, and are given as they are stored. Only for another node, which verifies them.
     LeaveToReceiver,
+}
+
+impl Verify {
+    fn apply(self, hash: &Hash, stored: Bytes, is_true: impl Fn(&[u8]) -> bool) -> Option<Bytes> {
+        match self {
+            Self::Always => Some(expand(hash, stored)).filter(|plain| is_true(plain)),
+            Self::BeforeSending => is_true(&expand(hash, stored.clone())).then_some(stored),
+            Self::LeaveToReceiver => Some(stored),
+        }
+    }
 }
 
 impl Disk {
@@ -60,10 +72,12 @@ impl Disk {
             for (extent, hash) in run.iter().zip(&mut hashes) {
                 let chunk = bytes.as_mut().zip(extent.as_ref());
                 let chunk = chunk.map(|(bytes, extent)| bytes.split_to(extent.len_bytes));
+                let chunk =
+                    chunk.and_then(|it| verify.apply(hash, it, |it| kind.verifies(hash, it)));
                 // Whatever is wrong with one, reading it by itself finds the damage, and any other copy.
                 records.push(match chunk {
-                    Some(it) if verify != Verify::Always || kind.verifies(hash, &it) => Some(it),
-                    _ => self.read_record(pack, kind, hash, verify).await,
+                    None => self.read_record(pack, kind, hash, verify).await,
+                    chunk => chunk,
                 });
             }
         }
@@ -104,18 +118,19 @@ impl Disk {
             && let Some(slot) = copy.manifest.slot(hash).filter(|slot| slot.kind() == kind)
         {
             // Only the holder can check a node's links against the pack's manifest.
-            let verify = verify == Verify::Always
-                || kind == RecordKind::Node
-                || copy.condition() == Condition::Damaged;
-            match self.read(copy.extent(slot)).await {
-                Some(record) if !verify || slot.verifies(&record) => return Some(record),
-                _ => self.found_damage(&copy),
+            let must_check = kind == RecordKind::Node || copy.condition() == Condition::Damaged;
+            let verify = match verify {
+                Verify::LeaveToReceiver if must_check => Verify::BeforeSending,
+                verify => verify,
+            };
+            let stored = self.read(copy.extent(slot)).await;
+            match stored.and_then(|it| verify.apply(hash, it, |it| slot.verifies(it))) {
+                None => self.found_damage(&copy),
+                record => return record,
             }
             tried = Some(copy);
         }
-        let accept = |chunk: Bytes| {
-            (verify != Verify::Always || kind.verifies(hash, &chunk)).then_some(chunk)
-        };
+        let accept = |chunk| verify.apply(hash, chunk, |it| kind.verifies(hash, it));
         match kind {
             RecordKind::Chunk => self.cached(hash, accept).await,
             RecordKind::Node => None,

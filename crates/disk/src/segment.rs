@@ -29,12 +29,19 @@ use rustix::{
     io::Errno,
 };
 
-use super::{DiskHealth, Extent, create_file, health::device_of};
+use super::{
+    DiskHealth, Extent, create_file,
+    health::device_of,
+    stored::{Layout, StoredPack, decode_header},
+};
 
 pub(super) const BLOCK_BYTES: u64 = 4096;
 const MAGIC: [u8; 4] = *b"PACK";
 const PREFIX_BYTES: usize = 24;
 const MAX_MANIFEST_BYTES: usize = 1 << 20;
+
+/// What a frame says of its pack, and the offset of its data.
+type FrameHeader = (PackManifest, Layout, u64);
 
 struct SegmentFile {
     path: PathBuf,
@@ -88,24 +95,23 @@ impl SegmentFile {
         sum
     }
 
-    /// Returns the manifest of the frame at `offset`, and the offset of its data. `None` means that
+    /// Returns the header of the frame at `offset`. `None` means that
     /// no frame starts there. An error means that the disk could not say.
-    fn read_header(&self, offset: u64) -> io::Result<Option<(PackManifest, u64)>> {
+    fn read_header(&self, offset: u64) -> io::Result<Option<FrameHeader>> {
         let read = |len_bytes| match (Extent { file: self.file.clone(), offset, len_bytes }).read()
         {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(Vec::new()),
             outcome => outcome,
         };
         let Some(len_bytes) = header_len_bytes(&read(PREFIX_BYTES)?) else { return Ok(None) };
-        let manifest = self.parse_header(offset, &read(len_bytes)?);
-        Ok(manifest.map(|manifest| (manifest, offset + len_bytes as u64)))
+        let header = self.parse_header(offset, &read(len_bytes)?);
+        Ok(header.map(|(manifest, layout)| (manifest, layout, offset + len_bytes as u64)))
     }
 
-    fn parse_header(&self, offset: u64, frame: &[u8]) -> Option<PackManifest> {
+    fn parse_header(&self, offset: u64, frame: &[u8]) -> Option<(PackManifest, Layout)> {
         let (prefix, encoded) = frame.get(..header_len_bytes(frame)?)?.split_at(PREFIX_BYTES);
         let is_intact = prefix.ends_with(&self.checksum(offset, encoded));
-        let manifest: PackManifest = postcard::from_bytes(is_intact.then_some(encoded)?).ok()?;
-        manifest.check().ok().map(|()| manifest)
+        decode_header(is_intact.then_some(encoded)?)
     }
 }
 
@@ -164,6 +170,7 @@ pub enum Condition {
 pub struct PackCopy {
     /// What is in it.
     pub manifest: PackManifest,
+    layout: Layout,
     segment: Arc<SegmentFile>,
     offset: u64,
     data_offset: u64,
@@ -178,12 +185,12 @@ impl PackCopy {
     fn new(
         segment: &Arc<SegmentFile>,
         offset: u64,
-        (manifest, data_offset): (PackManifest, u64),
+        (manifest, layout, data_offset): FrameHeader,
     ) -> Self {
         *segment.ref_count.lock() += 1;
         let (segment, condition) = (segment.clone(), Mutex::new(Condition::Unchecked));
         let (to_drop, loss_count) = Default::default();
-        Self { manifest, segment, offset, data_offset, condition, to_drop, loss_count }
+        Self { manifest, layout, segment, offset, data_offset, condition, to_drop, loss_count }
     }
 
     /// Call this after any change that makes the copy worth less.
@@ -240,32 +247,37 @@ impl PackCopy {
     }
 
     fn end_offset(&self) -> u64 {
-        (self.data_offset + u64::from(self.manifest.len_bytes)).next_multiple_of(BLOCK_BYTES)
+        (self.data_offset + u64::from(self.layout.len_bytes(&self.manifest)))
+            .next_multiple_of(BLOCK_BYTES)
     }
 
     pub(super) fn size_bytes(&self) -> u64 {
         self.end_offset() - self.offset
     }
 
+    /// Where a record is, in its stored form.
     pub(super) fn extent(&self, slot: &RecordSlot) -> Extent {
-        let offset = self.data_offset + u64::from(slot.offset_bytes);
-        Extent { file: self.segment.file.clone(), offset, len_bytes: slot.len_bytes as usize }
+        let place = self.layout.place(&self.manifest, slot);
+        let offset = self.data_offset + place.start as u64;
+        Extent { file: self.segment.file.clone(), offset, len_bytes: place.len() }
     }
 
     /// The whole pack, unverified.
     pub(super) fn read_all(&self) -> io::Result<Pack> {
-        let (file, len_bytes) = (self.segment.file.clone(), self.manifest.len_bytes as usize);
+        let (manifest, layout) = (self.manifest.clone(), self.layout.clone());
+        let (file, len_bytes) = (self.segment.file.clone(), layout.len_bytes(&manifest) as usize);
         let data = Extent { file, offset: self.data_offset, len_bytes }.read()?.into();
-        Ok(Pack { manifest: self.manifest.clone(), data })
+        Ok(StoredPack { manifest, layout, data }.expanded())
     }
 
     /// How many of its records are bad on disk, plus one if a restart would not find it.
     pub(super) fn count_faults(&self) -> io::Result<usize> {
         let frame = self.segment.read_uncached(self.offset, self.size_bytes() as usize)?;
         let is_findable = self.segment.parse_header(self.offset, &frame).is_some();
-        let data = frame.get((self.data_offset - self.offset) as usize..).unwrap_or_default();
-        let is_good =
-            |slot: &RecordSlot| data.get(slot.range()).is_some_and(|it| slot.verifies(it));
+        let data = frame.slice(frame.len().min((self.data_offset - self.offset) as usize)..);
+        let is_good = |slot: &RecordSlot| {
+            self.layout.record(&self.manifest, slot, &data).is_some_and(|it| slot.verifies(&it))
+        };
         let bad = self.manifest.slots.iter().filter(|slot| !is_good(slot));
         Ok(bad.count() + usize::from(!is_findable))
     }
@@ -379,7 +391,7 @@ impl Appender {
     /// Writes the packs, and fsyncs once. After an error, nothing more may be appended.
     pub fn append<'a>(
         &mut self,
-        packs: impl Iterator<Item = &'a Pack>,
+        packs: impl Iterator<Item = &'a StoredPack>,
     ) -> io::Result<Vec<PackCopy>> {
         let (start, mut copies) = (self.len_bytes, Vec::new());
         let written =
@@ -394,9 +406,9 @@ impl Appender {
         Ok(copies)
     }
 
-    fn write(&mut self, pack: &Pack) -> io::Result<PackCopy> {
+    fn write(&mut self, pack: &StoredPack) -> io::Result<PackCopy> {
         let offset = self.len_bytes;
-        let manifest = postcard::to_stdvec(&pack.manifest).map_err(io::Error::other)?;
+        let manifest = pack.encode_header().map_err(io::Error::other)?;
         let len = (manifest.len() as u32).to_le_bytes();
         let header =
             [&MAGIC[..], &len, &self.segment.checksum(offset, &manifest), &manifest].concat();
@@ -408,7 +420,11 @@ impl Appender {
             self.segment.file.write_all_at(part, self.len_bytes)?;
             self.len_bytes += part.len() as u64;
         }
-        Ok(PackCopy::new(&self.segment, offset, (pack.manifest.clone(), data_offset)))
+        Ok(PackCopy::new(
+            &self.segment,
+            offset,
+            (pack.manifest.clone(), pack.layout.clone(), data_offset),
+        ))
     }
 }
 

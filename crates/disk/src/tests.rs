@@ -18,6 +18,13 @@ fn pack() -> Pack {
     pack
 }
 
+/// It does not compress, so it takes several blocks.
+fn random_chunk(seed: u8) -> Chunk {
+    let mut bytes = vec![0; 20_000];
+    blake3::Hasher::new().update(&[seed]).finalize_xof().fill(&mut bytes);
+    Chunk::new(bytes.into())
+}
+
 /// One run of a node on `dir`, in which each of the system calls in `failing` gives `EIO`.
 fn run(dir: &Path, failing: &[i64], test: impl AsyncFnOnce(Arc<Disk>) + Send) {
     run_with_error(dir, failing, libc::EIO, test);
@@ -196,8 +203,8 @@ fn a_scrub_reads_the_disk_and_not_the_page_cache() {
 /// Until the hole is punched and on the disk, a power loss leaves the old frame, or any part of it.
 #[test]
 fn a_power_loss_at_any_step_of_pruning_leaves_a_sound_copy_of_what_is_in_use() {
-    let (mut packer, kept) = (Packer::new(PACK, 2), Chunk::new(vec![1; 20_000].into()));
-    for chunk in [&Chunk::new(vec![2; 20_000].into()), &kept] {
+    let (mut packer, kept) = (Packer::new(PACK, 2), random_chunk(1));
+    for chunk in [&random_chunk(2), &kept] {
         BlobBuilder::default().push(&mut packer, chunk).unwrap();
     }
     packer.flush();
@@ -298,7 +305,7 @@ fn nothing_is_stored_below_the_mount_point_of_a_disk_that_has_gone() {
 
 #[test]
 fn chunks_side_by_side_share_one_buffer_and_a_rotten_one_spoils_only_itself() {
-    let chunks = Vec::from_iter((0..8).map(|number| Chunk::new(vec![number; 20_000].into())));
+    let chunks = Vec::from_iter((0..8).map(random_chunk));
     let mut packer = Packer::new(PACK, 2);
     chunks.iter().for_each(|it| BlobBuilder::default().push(&mut packer, it).unwrap());
     packer.flush();
@@ -329,4 +336,25 @@ fn chunks_side_by_side_share_one_buffer_and_a_rotten_one_spoils_only_itself() {
             assert!(!disk.has_sound(id) && !disk.is_cached(&hashes[3]));
         });
     }
+}
+
+#[test]
+fn a_compressed_copy_can_be_read_whole_and_pruned_although_what_it_drops_has_rotted() {
+    let text = |word: &str| Chunk::new(word.repeat(5_000).into());
+    let (chunks, mut packer) = ([text("one"), random_chunk(0), text("two")], Packer::new(PACK, 2));
+    chunks.iter().for_each(|it| BlobBuilder::default().push(&mut packer, it).unwrap());
+    packer.flush();
+    let (pack, dir) = (packer.take_sealed().remove(0), tempfile::tempdir().unwrap());
+    run(dir.path(), &[], async |disk| disk.write_pack(pack.clone()).await.unwrap());
+    run(dir.path(), &[], async |disk| {
+        let copy = disk.copy(pack.manifest.id).unwrap();
+        assert!(copy.size_bytes() < 25_000);
+        assert!(copy.read_all().unwrap() == pack);
+
+        let (number, slot) = pack.manifest.index()(&chunks[0].hash()).unwrap();
+        let (rotten, unused) = (copy.extent(slot), [number].into_iter().collect());
+        rotten.file.write_all_at(b"rot", rotten.offset + 17).unwrap();
+        copy.order_to_drop(&unused);
+        assert!(disk.read_pruned(&copy) == pack.without(&unused).ok());
+    });
 }

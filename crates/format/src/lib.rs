@@ -7,6 +7,7 @@
 
 mod builder;
 mod chunker;
+pub mod compressed;
 mod fingerprint;
 #[cfg(test)]
 mod fuzz;

@@ -82,8 +82,11 @@ impl StoreNode {
         let FetchRecords { pack, kind, hashes, mode, verify } = fetch;
         let server = self.me.node.id;
         // A damaged disk could give another user's bytes in place of those that were asked for.
-        let verify =
-            if verify || role != Role::Node { Verify::Always } else { Verify::LeaveToReceiver };
+        let verify = if verify || role != Role::Node {
+            Verify::BeforeSending
+        } else {
+            Verify::LeaveToReceiver
+        };
         let mut referrals = match (mode, self.disk.copy(pack)) {
             (FetchMode::Sharing(reader), Some(copy))
                 if role == Role::Node && kind == RecordKind::Chunk =>

@@ -15,10 +15,12 @@ const MAX_FRAMES: usize = 8;
 
 fn seed_frame(pack: u8) -> Vec<u8> {
     let (mut packer, mut blob) = (Packer::new(PackId([pack; 16]), 2), BlobBuilder::default());
-    blob.push(&mut packer, &Chunk::new(Bytes::from("some bytes"))).expect("a small chunk");
+    let chunk = Bytes::from("some bytes".repeat(if pack == 1 { 1 } else { 30 }));
+    blob.push(&mut packer, &Chunk::new(chunk)).expect("a small chunk");
     packer.flush();
-    let Pack { manifest, data } = packer.take_sealed().remove(0);
-    let manifest = postcard::to_stdvec(&manifest).expect("plain data always encodes");
+    let stored = StoredPack::compressed(packer.take_sealed().remove(0));
+    let (manifest, data) =
+        (stored.encode_header().expect("plain data always encodes"), stored.data);
     [&MAGIC[..], &(manifest.len() as u16).to_le_bytes(), &manifest, &data].concat()
 }
 

@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use kiln_format::{Hash, RecordKind};
+use kiln_format::{Hash, RecordKind, compressed::expand};
 use kiln_net::{NetError, Patience};
 use kiln_types::{NodeId, NodeRef, PackId};
 use tokio::time::{Instant, timeout, timeout_at};
@@ -243,6 +243,10 @@ impl<F: FnMut(Hash, Bytes) + Send> RecordFetch<'_, F> {
         for (hash, answer) in request.hashes.into_iter().zip(answers) {
             let Some(index) = self.wanted.hashes.iter().position(|it| *it == hash) else {
                 continue;
+            };
+            let answer = match answer {
+                Fetched::Record(record) => Fetched::Record(expand(&hash, record)),
+                other => other,
             };
             match answer {
                 Fetched::Record(record) if request.kind.verifies(&hash, &record) => {

@@ -3,6 +3,7 @@
 
 mod ahead;
 mod borrowing;
+mod compression;
 mod express;
 mod faults;
 mod forgery;
@@ -18,6 +19,7 @@ mod objects;
 mod pruning;
 mod quotas;
 mod reclaiming;
+mod repair;
 mod retention;
 mod rig;
 mod spreading;
