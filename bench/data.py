@@ -345,20 +345,29 @@ def repair(kiln: Kiln) -> dict[str, float]:
     def short() -> int:
         return (kiln("status")["packs"] or {"short": -1})["short"]
 
-    def held_bytes() -> int:
-        return sum(node.get("durable_bytes") or 0 for node in kiln("storage")["nodes"])
+    def by_node(figure: str) -> list[int]:
+        return [node.get(figure) or 0 for node in kiln("storage")["nodes"]]
 
-    handle = kiln.put(8 * GB)["handle"]
+    def held_bytes() -> int:
+        return sum(by_node("durable_bytes"))
+
+    size = round(8 * GB * kiln.args.scale / kiln.args.parts)
+    seeds = range(kiln.args.seed, kiln.args.seed + kiln.args.parts)
+    handles = [kiln("bench", "put", "--bytes", size, "--seed", seed)["handle"] for seed in seeds]
     lost_at = wait_for(lambda: short() == 0)
     subprocess.run(kiln.args.lose, shell=True, check=True, env=kiln.env)
     wait_for(lambda: short() > 0)
-    before = held_bytes()
+    before, held_before = held_bytes(), by_node("durable_bytes")
     began, ended = wait_for(lambda: held_bytes() > before), wait_for(lambda: short() == 0)
     copied_mb = (held_bytes() - before) / MB
-    kiln("get", handle, "--output", kiln.folder / "copy")
+    sent, received = by_node("sent_bytes"), [now - then for now, then in zip(by_node("durable_bytes"), held_before)]
+    kiln("get", handles[0], "--output", kiln.folder / "copy")
     figures = {
         "nodes_left": sum(node["up"] for node in kiln("status")["nodes"]),
         "copied_mb": copied_mb,
+        "sent_mb": sum(sent) / MB,
+        "most_sent_mb": max(sent) / MB,
+        "most_received_mb": max(received) / MB,
         "total_s": ended - lost_at,
         "copying_s": ended - began,
         "mb_s": copied_mb / (ended - began),
@@ -506,6 +515,7 @@ def main():
     add("--uploads", type=int, default=1_500, help="for `edits`")
     add("--edit-bytes", type=int, default=100, help="of each edit, for `edits`")
     add("--source", type=Path, help="a folder of real files, for `real`")
+    add("--parts", type=int, default=1, help="how many uploads `repair` makes")
     add("--lose", metavar="COMMAND", help="for `repair`")
     add("--nodes", type=int, help="starts a local cluster; default: use KILN_CLUSTER")
     add("--slots", type=int, default=3, help="of each node of a local cluster")
