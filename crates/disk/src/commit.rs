@@ -52,6 +52,11 @@ impl PackWrite {
 }
 
 impl Disk {
+    /// The same disk, which compresses the packs that it writes only if `compresses`.
+    pub fn with_compression(self, compresses: bool) -> Self {
+        Self { compresses, ..self }
+    }
+
     /// Succeeds only once `pack` is fsynced: a full disk or a failed fsync is never a copy.
     pub async fn write_pack(self: &Arc<Self>, pack: Pack) -> Result<(), WriteError> {
         let is_kept = self.copy(pack.manifest.id).is_some_and(|it| it.covers(&pack.manifest));
@@ -86,7 +91,7 @@ impl Disk {
             .clone()
             .try_acquire_many_owned(size_bytes(&pack.manifest, &pack.data) as u32);
         let room = room.or(Err(WriteError::Busy))?;
-        let pack = match StoredPack::may_shrink(&pack) {
+        let pack = match self.compresses && StoredPack::may_shrink(&pack) {
             false => StoredPack::plain(pack),
             true if pack.data.len() <= COMPRESSED_IN_PLACE_BYTES => StoredPack::compressed(pack),
             true => spawn_blocking(|| StoredPack::compressed(pack)).await.map_err(|_| stopped())?,

@@ -82,6 +82,7 @@ pub struct Disk {
     durable_bytes: AtomicU64,
     loss_count: Arc<AtomicU64>,
     writers: Writers,
+    compresses: bool,
     /// The queue of the commit thread, which the first write starts.
     committer: OnceLock<Option<commit::CommitQueue>>,
     /// The queue of the thread that writes the cache, which the first such write starts.
@@ -134,6 +135,7 @@ impl Disk {
             durable_bytes: AtomicU64::new(0),
             loss_count: Arc::default(),
             writers: Writers::default(),
+            compresses: true,
             committer: OnceLock::new(),
             cache_writer: Mutex::default(),
             health: Arc::default(),

@@ -35,6 +35,10 @@ pub struct Tuning {
     /// idle. With too many, they all arrive late, which also delays the peers that wait for the
     /// same chunks.
     pub large_fetches_at_once: u16,
+    /// Whether a node compresses the chunks of the packs that it writes. Sources and object files then take
+    /// about a third of the room. That costs 3 s of a processor a gigabyte, and 1 s to read it. Bytes that
+    /// look random cost nothing. A node reads both forms, so this may be changed at any time.
+    pub compress: bool,
 }
 
 impl Default for Tuning {
@@ -49,6 +53,7 @@ impl Default for Tuning {
             scrub_pause_ms: 3_600_000,
             spread_fan_out: 1.25,
             large_fetches_at_once: 16,
+            compress: true,
         }
     }
 }

@@ -129,7 +129,9 @@ impl Store {
         let Wiring { network, shards, runtime, partners, proxy, down, leading, kv } = wiring;
         let (events, disk_events) = mpsc::unbounded_channel();
         let disk = Arc::new(
-            Disk::open(&dir, budget_bytes, runtime.clone(), events)?.with_writers(writers),
+            Disk::open(&dir, budget_bytes, runtime.clone(), events)?
+                .with_writers(writers)
+                .with_compression(tuning.compress),
         );
         let cluster =
             Cluster::new(network, shards, runtime.clone(), tuning, Some(me.node), proxy, down);

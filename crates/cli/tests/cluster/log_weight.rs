@@ -8,7 +8,7 @@ use crate::harness::{Cluster, PROBES, noise, text};
 
 #[test]
 fn many_small_blobs_in_a_result_or_in_arguments_go_into_packs() {
-    let cluster = Cluster::start();
+    let cluster = Cluster::start_with("--nodes 3 --slots 2 --set store.compress=false");
     let durable_bytes = || {
         let nodes = cluster.kiln(&["storage"]).ok()["nodes"].take();
         let nodes = nodes.as_array().unwrap().iter();

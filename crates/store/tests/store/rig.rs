@@ -43,6 +43,7 @@ pub const QUICK: Tuning = Tuning {
     scrub_pause_ms: 3_600_000,
     spread_fan_out: 1.25,
     large_fetches_at_once: 16,
+    compress: true,
 };
 
 pub const SLOW_PAGE: Duration = Duration::from_millis(100);

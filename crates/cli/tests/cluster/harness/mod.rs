@@ -126,7 +126,11 @@ impl Cluster {
         let common =
             ["cluster", "up", "--shards", "2", "--disk-budget", "3GiB", "--memory", "1GiB"];
         // The stores have 1.8 GiB of that. The modules are those of all tests.
-        let sizes = words("--set module_cache_bytes=1073741824");
+        let mut sizes = words("--set module_cache_bytes=1073741824");
+        // A test that fills disks or waits for them to empty counts on the size of its data, which often repeats.
+        if ["disk", "hold_ms"].iter().any(|setting| flags.contains(setting)) {
+            sizes.extend(words("--set store.compress=false"));
+        }
         cluster.kiln(&[&common[..], &["--set", &modules], &sizes, &words(flags)].concat()).ok();
         cluster
     }
