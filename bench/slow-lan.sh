@@ -7,7 +7,7 @@
 # Node N is at 192.0.2.N+2, and the first also runs `data.py sink`. The command's own link is not
 # limited. LAN_SET is passed to `kiln cluster plan --set`, and LAN_KILN names the binary.
 # LAN_ROUND_TRIP_MS puts `delay.py` before each node. Node N has the label nN.
-# With LAN_RACKS, it is in rack N modulo that.
+# With LAN_RACKS, it is in rack N modulo that. LAN_SHARDS is the number of shards.
 # The command finds the nodes' process ids in LAN_PIDS.
 set -euo pipefail
 bench=$(dirname "$(realpath "$0")")
@@ -28,7 +28,7 @@ ip link set lan up
 nodes=()
 for ((n = 0; n < count; n++)); do nodes+=("n$n=192.0.2.$((n + 2)):7000"); done
 for ((n = 0; ${LAN_RACKS:-0} && n < count; n++)); do nodes+=(--set "n$n:rack=\"r$((n % LAN_RACKS))\""); done
-"$kiln" cluster plan --dir "$KILN_CLUSTER" --slots 2 ${LAN_SET:+--set "$LAN_SET"} "${nodes[@]}" >/dev/null
+"$kiln" cluster plan --dir "$KILN_CLUSTER" --slots 2 ${LAN_SHARDS:+--shards "$LAN_SHARDS"} ${LAN_SET:+--set "$LAN_SET"} "${nodes[@]}" >/dev/null
 
 limit=(root tbf rate "${LAN_RATE:-200mbit}" burst 256k latency 20ms)
 for ((n = 0; n < count; n++)); do

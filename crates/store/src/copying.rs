@@ -15,9 +15,9 @@ use parking_lot::Mutex;
 
 use super::{StoreNode, own_disk::refusal};
 
-const RECORDS_PER_FETCH: usize = 32;
+const RECORDS_PER_FETCH: usize = 16;
 /// With one, the link would be idle while each reply is verified, and for a round trip.
-const FETCHES_AT_ONCE: usize = 3;
+const FETCHES_AT_ONCE: usize = 2;
 
 impl StoreNode {
     /// Makes sure that this node has a sound copy, and that the catalog hears of it. It succeeds only

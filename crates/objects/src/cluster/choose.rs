@@ -23,7 +23,7 @@ pub enum Preference {
     /// Holders with an open connection first. This is for the top of an object, which all of its
     /// readers need at once.
     Nearest,
-    /// This one first. Repair shares its copies out among the holders.
+    /// This one first, even if it is slow. Repair shares its copies out among the holders.
     First(NodeId),
 }
 

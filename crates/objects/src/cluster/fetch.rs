@@ -27,6 +27,7 @@ const MIN_PAUSE: Duration = Duration::from_millis(50);
 const HOP_ALLOWANCE: Duration = Duration::from_millis(200);
 const MAX_DEPTH: u8 = 25;
 const MAX_PAUSE: Duration = Duration::from_secs(1);
+const MAX_WAIT_FOR_SOURCE: Duration = Duration::from_secs(8);
 
 /// Records to fetch: no more than fit in one call.
 pub struct WantedRecords {
@@ -188,7 +189,7 @@ impl<F: FnMut(Hash, Bytes) + Send> RecordFetch<'_, F> {
 
     /// Returns when there is nothing to wait for, or nothing has come for too long. Slow calls go on.
     async fn await_calls(&mut self) {
-        let health = &self.cluster.health;
+        let (health, began) = (&self.cluster.health, Instant::now());
         while !self.is_done() {
             // Deeper readers wait longer. So when a peer stalls, the readers just below it bypass
             // it before the deeper ones time out.
@@ -197,7 +198,7 @@ impl<F: FnMut(Hash, Bytes) + Send> RecordFetch<'_, F> {
             match timeout(delay, self.calls.next()).await {
                 Ok(Some(reply)) => self.accept(reply),
                 Ok(None) => return,
-                Err(_) if self.is_every_link_full() => {}
+                Err(_) if self.is_every_link_full() || self.keeps_to_its_source(began) => {}
                 // Only holders become suspects, since a referred peer may merely be waiting for
                 // another.
                 Err(_) => {
@@ -206,6 +207,14 @@ impl<F: FnMut(Hash, Bytes) + Send> RecordFetch<'_, F> {
                 }
             }
         }
+    }
+
+    /// Repair fills links on purpose, so its replies are slow, and asking another holder too would only
+    /// send them twice.
+    fn keeps_to_its_source(&self, since: Instant) -> bool {
+        matches!(self.wanted.preference, Preference::First(_))
+            && since.elapsed() < MAX_WAIT_FOR_SOURCE
+            && !self.awaited.iter().any(|it| self.cluster.health.is_down(it.peer))
     }
 
     /// Whether another holder would be no faster, because this client has a backlog with each.
