@@ -1,7 +1,6 @@
 # Compression
 
-**This is not in the product.** It needs a new disk format, and it has not been checked independently.
-Its code is `journal/patches/compression.patch` in cf5d1c94, which applies to 617d55c0.
+Holders compress their own copies (`disk/stored.rs`). [The last section](#as-built) has that design. The ones before it are of an earlier one, in which the writer compressed, and which was never merged.
 
 **Problem.** Sources and object files were sent and stored at their full size, three times over. The target is half or less, with data that does not compress costing next to nothing.
 
@@ -64,12 +63,27 @@ In a profile of the nodes, the largest cost was a holder encoding and hashing a 
 
 That is far too few files to judge the target by, and too few for a large walk. No larger size has been run since these changes.
 
-## Moving a gigabyte
+## As built
 
-**The limit** is about 2 s: two hashes and two passes of encryption at 0.25 s each, and five copies. In a profile of format 9, in which six nodes moved 315 MB, hashing took 18%, copying 14% and encryption 5%.
-The rest was spread thin, much of it in the kernel's wake-ups and page faults. Nothing has been tried.
+The codec, the sample and the marked second form are as above. What changed is who compresses.
 
-## Repair
+| | The writer | **Each holder** |
+|---|---|---|
+| Processor time | Once | Two or three times: 0.8 ms for an object file of 150 KB |
+| Uploads and copies, on the wire | Smaller | Plain |
+| A node expands frames that a user made | Yes. A few kilobytes could ask for 9 MB, and the decoder is C. | Never |
+| What changes | Every path by which a pack is written | A frame's header, and one line of a fetch |
 
-**The limit** is the links of the nodes that share stripes with the lost ones, and not the whole farm's. A shard made eight copies at a time, and all of an upload is in one shard. It now makes one for each node, up to 256,
-and at most eight from one holder. **The gain has not been measured.** Before it, 36 nodes of 20 Mbit/s made 18 MB of copies at 13 MB/s, which is too little data to show either limit.
+A holder sends chunks as it stores them. Caches keep them plain, so a build's repeated reads pay nothing, but a reader that passes a chunk on sends it plain.
+A frame's header has each record's stored length after the manifest. A pack with nothing to compress has none, and is byte for byte what earlier formats wrote. Old packs stay plain until they are repaired or pruned.
+
+`bench/data.py real --nodes 6 --source FOLDER`, one run each, with every file compared afterwards:
+
+| As a share of the files' size | Stored, before | After | Moved to each reader of their archive, before | After |
+|---|---|---|---|---|
+| System headers, 115 MB, of which many are equal | 0.60 | **0.16** | 0.92 | 0.60 |
+| Optimised Rust objects, 32 MB | 1.00 | **0.26** | 1.00 | 0.65 |
+| Kiln's `crates/` and `sdk/`, 16 MB with their binary recordings | 1.01 | **0.61** | 1.00 | 0.76 |
+
+Six cluster tests failed at first, because they tell where data is, or fill a disk, with bytes that repeat. Tests that set a disk's size or the collector's period now run with `store.compress = false`.
+Quotas still count plain bytes, and so does the archive. The store's simulation has only random data. **Not measured:** what expanding costs a real build.

@@ -1,6 +1,6 @@
 # Three ways to keep a release's first wave out of everyday jobs' way
 
-**None of these is in the product.** Commit 65dbcd18 has them behind switches, with the script that timed them. The next commit removes it.
+**None of these is in the product.** Commit 65dbcd18 has them behind switches, with the script that timed them. The next commit removes it. [Express threads](express.md) came after these.
 
 **Problem.** A release spawns, looks up and starts thousands of tasks in its first second. Fair shares govern only slots, so everyday jobs' commits, lookups and fetches queue behind those.
 

@@ -95,6 +95,23 @@ The time allowed was too short, so a dash is a run that was cut off, and the `th
 So no gain in a build's time has been shown anywhere, and on one machine it may be a loss. **More bytes were "never read" than moved, which is a bug that is not fixed.**
 By reading, `Records::has` does not look among the hot chunks. One that the disk's cache has evicted then counts as a miss at every read, and its leaf is "fetched" from memory again and again. That was not reproduced.
 
+## Why half of what it fetches is never read
+
+The target is 15%. The simulation was run again for the farm's workload, with 40 nodes of 21 compiles each, and leaves of 40 files.
+
+| On a miss, also fetch | Waits in a first compile | A node's calls | MB a node | Never read |
+|---|---|---|---|---|
+| **The leaf, from a task's second miss in the folder** | 35 | 104 | 25.2 | 53% |
+| The leaf, at the node's 4th miss in it | 100 | 243 | 26.0 | 54% |
+| At its 12th | 183 | 588 | 18.8 | 37% |
+| At its 20th | 207 | 769 | 14.1 | 16% |
+| As now, but only files under 8 KB | 148 | 508 | 14.7 | 19% |
+| Under 4 KB | 188 | 705 | 12.7 | 7% |
+| Nothing | 217 | 894 | 11.8 | 0 |
+
+**The target is missed on purpose.** Both ways to reach it take five to seven times the calls, to save 11 MB a node, which is a tenth of a second of a gigabit link. On the farm, calls are what is short, and not bytes.
+Plain code over large blobs wastes little: `release --no-hints` on 24 nodes never read 3 of 133 MB.
+
 ## What is left
 
 With many nodes on few cores, the processors are the limit: they were over 90% busy throughout the wait. A task costs about 34 ms on 150 nodes, of which 13 is the store's threads, 13 the guest's
