@@ -39,7 +39,7 @@ With a machine for each node, guests are no more than cores. The gain for critic
 
 ## What has no rank
 
-- Commits. They were 6 to 28 ms here, and [a window of spawns](first-wave.md) gained nothing.
+- Commits. They were 7 to 28 ms here, and [a window of spawns](first-wave.md) gained nothing.
 - Guests' threads, a disk's group commit, and the reuse store's database.
 - Calls that go through a relay, which share its one bulk trunk.
 - Native commands, whose threads and processes would inherit the priority.

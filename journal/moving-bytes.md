@@ -31,7 +31,7 @@ Keeping chunks in memory saves a copy and a hash, and pays back part of it in pa
 | The cache's new pages | 0.30 | With direct writes, but then a warm build would read the disk |
 | The rest of the kernel: page faults, TCP, wake-ups | 0.73 | About half |
 | Copies in the process, and rustls | 0.52 | About half, with a record layer of Kiln's own |
-| Futures, maps, decoding and the allocator | 0.76 | Some. No function has over 0.02. |
+| Futures, maps, decoding and the allocator | 0.76 | Some. No function stands out. |
 | Other threads | 0.12 | |
 
 So about 2 s cannot go on this machine under this load, and no one of the rest is over a tenth.
