@@ -40,7 +40,10 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [same-verdict](same-verdict.md) | Six tests that came and went, and why weights did not hold across shards |
 | [relays](relays.md) | Reaching replicas through other nodes, so that a failover needs no handshakes |
 | [relays-tested](relays-tested.md) | An independent attempt on relays and on the rule for restarts |
+| [resting-sessions](resting-sessions.md) | Why an idle node does not renew with every leader each second, and the roster by pages |
+| [silence](silence.md) | Why silence alone loses no node of a large farm |
 | [tests-reviewed](tests-reviewed.md) | Which changed checks an independent reader found weaker |
+| [ci-failures](ci-failures.md) | Which tests that failed by timing showed a race, and which only a starved machine |
 
 | Data | |
 |---|---|
@@ -128,11 +131,12 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [one-job](one-job.md) | One build is one job, which its client feeds |
 | [tools-allow-list](tools-allow-list.md) | Sending only the tools that a build needs |
 | [sharing](sharing.md) | Sharing compiles between checkouts at different paths |
-| [ninja-undeclared-reads](ninja-undeclared-reads.md) | What a local step makes from a private file, and the holes in that watch |
+| [ninja-undeclared-reads](ninja-undeclared-reads.md) | Why the farm replays a local step, and no made file is uploaded |
 | [ninja-surroundings](ninja-surroundings.md) | What a step on the farm can learn of its surroundings |
 | [ninja-against-ninja](ninja-against-ninja.md) | Testing `kiln ninja` against Ninja, and the scripts that were retired |
 | [ninja-tested](ninja-tested.md) | An independent attempt on `kiln ninja` |
 | [python-native](python-native.md) | Native Python tasks: batches, images, placeholders and the figures against Ray |
+| [python-speed](python-speed.md) | Why a tiny Python task was slower on a quiet machine, and where the cook spends its time |
 
 | Speed | |
 |---|---|
@@ -146,12 +150,14 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [format-9-timings](format-9-timings.md) | `kiln ninja`, native commands and the main job, timed in turn |
 | [crowding](crowding.md) | Handing back and moving attempts that wait for a slot |
 | [first-wave](first-wave.md) | Pacing and limiting a release's first wave, which gained nothing |
+| [express](express.md) | Why small jobs' data has threads and connections of its own |
 | [similar-tasks](similar-tasks.md) | Sharing running tasks between builds of nearly equal snapshots |
 | [offers](offers.md) | Offering each free slot to one shard at a time |
 | [resting](resting.md) | Idle sessions rest |
 | [spawn-credit](spawn-credit.md) | Credit for spawns |
 | [format-10-at-scale](format-10-at-scale.md) | Format 10 on 1,000 nodes and 25 machines |
 | [final-at-scale](final-at-scale.md) | The final code on 1,000 and 6,000 nodes |
+| [where-the-time-goes](where-the-time-goes.md) | Where the main job's time goes on separate machines, and what gives way at 6,000 and 10,000 nodes |
 | [final-figures](final-figures.md) | The final code on one machine |
 | [figures-at-de893528](figures-at-de893528.md) | The figures up to de893528 |
 | [siblings](siblings.md) | What a cold release waits for |
@@ -166,6 +172,9 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [six-thousand](six-thousand.md) | Starting 6,000 nodes, and bringing them to a new leader |
 | [collapse](collapse.md) | Why a leader's death stopped a large farm, what ends the overload, and advice for relays |
 | [cost](cost.md) | What a task and a gigabyte cost in processor time, and whether crowding stays |
+| [messages](messages.md) | What a task of the release sends, what was removed, and what keeps it from 5 ms |
+| [growing-results](growing-results.md) | Confirming a result that adds to a large one, and cancels in a row |
+| [moving-bytes](moving-bytes.md) | What a gigabyte costs to move |
 | [overload](overload.md) | Too many submits, healthy nodes taken for lost, stalls at snapshots, and memory in a long run |
 | [slowest-jobs](slowest-jobs.md) | What everyday jobs and small jobs wait for |
 | [shapes](shapes.md) | Builds of other shapes than the release |
@@ -193,6 +202,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [job-search](job-search.md) | Searching a million jobs, and names, public jobs and pins |
 | [seats](seats.md) | Seats, priorities and shares that change live |
 | [team-tested](team-tested.md) | An independent trial of those features |
+| [backup](backup.md) | What a backup has, how its folder is laid out, and why a restore only adds |
 | [page-address](page-address.md) | Where the page keeps its token, and when its server leaves |
 
 ## Bugs
