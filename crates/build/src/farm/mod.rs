@@ -12,7 +12,7 @@
 //! | `remembered` | What the last build in this folder sent. |
 //! | `variables`, `image`, `mirror` | What steps see: variables, the system's files and the project's. |
 //! | `sharing` | How checkouts at different paths share compiles. |
-//! | `trip` | What each try of a step asks for. |
+//! | `trip`, `cores` | What each try of a step asks for. |
 //! | `job` | Opens the build's one job, keeps it alive and closes it. |
 //! | `session` | Uploads a batch, adds it to the job, and follows it. |
 //! | `shortage` | Whether the farm is so small or busy that this machine should help. |
@@ -23,6 +23,7 @@
 
 mod accept;
 mod command;
+mod cores;
 mod image;
 mod job;
 mod list;
@@ -600,8 +601,9 @@ impl<'a> Farm<'a> {
             let trip = self.trips.get_mut(&id).expect("a queued step is out");
             let step = project.step(id).expect("only steps are sent");
             let (command, terms) = trip.order(step, &setting, &mut resolver);
+            let cores = cores::for_step(project, step, &trip.command);
             trip.phase = Phase::Sent;
-            plan.commands.push(command);
+            plan.commands.push(kiln_driver::Command { cores, ..command });
             steps.push((id, Arc::new(terms)));
         }
         let view = Arc::new(View {

@@ -140,6 +140,7 @@ impl Trip {
             sees_times: sees_metadata && !(*kind == Kind::Named && is_repeatable),
             may_reuse: setting.may_reuse && is_repeatable && !reads_clock,
             is_shared,
+            cores: 1,
             memory_bytes: self.memory.bytes,
             time_limit_ms: self.time_limit_ms(),
             cost_ms: self.cost.as_millis() as u64,

@@ -38,6 +38,7 @@ async fn batch(plan: Blob, part: (u64, u64), root: Tree, tables: Option<(Tree, T
         let mut command = Command::native(root, "/bin/sh");
         command.arg0(&step.name).args(["-c", &step.line]).current_dir(&step.cwd).observe(true);
         command.envs(step.env.iter().map(|(name, value)| (name, value))).shared(step.is_shared);
+        command.cores(step.cores);
         for (at, path) in &step.mounts {
             command.mount(at, folders[path]);
         }

@@ -30,6 +30,8 @@ pub struct Command {
     pub may_reuse: bool,
     /// Whether it is declared shared between users.
     pub is_shared: bool,
+    /// How many cores it has.
+    pub cores: u32,
     /// Its limit on memory.
     pub memory_bytes: u64,
     /// Its limit on time, if it has one.
