@@ -12,7 +12,7 @@ bench=$(dirname "$(realpath "$0")")
 mkdir -p "$1"
 top=$(realpath "$1") projects=$2
 shift 2
-export CC=cc CXX=c++ SOURCE_DATE_EPOCH=1700000000
+export SOURCE_DATE_EPOCH=1700000000
 
 # fetch PACKAGE FOLDER sets $source.
 fetch() {
