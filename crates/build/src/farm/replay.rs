@@ -17,7 +17,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::{
     Answer, Farm, Link, News,
     accept::Terms,
-    command::Kind,
+    command::{Kind, is_library},
     image::Territory,
     list::{List, is_source},
     mirror::Stamp,
@@ -333,8 +333,19 @@ impl Farm<'_> {
         let list = self.list.as_mut().expect("a step has been sent");
         let named = Vec::from_iter(deps.iter().filter_map(|it| list.withheld_dep(it)));
         makers.extend(named.iter().filter_map(|it| list.privacy.producer(it)));
-        makers.retain(|it| *it != step.id);
-        makers
+        let makers = makers.into_iter().filter_map(|it| self.past_symbols(project, it));
+        makers.filter(|it| *it != step.id).collect()
+    }
+
+    /// Meson has a link follow a list of each library's symbols, but the linker reads only the library.
+    fn past_symbols(&mut self, project: &Project, maker: EdgeId) -> Option<EdgeId> {
+        let step = project.ready_step(maker);
+        match (paths::ending(step.name), step.edge.explicit_inputs()) {
+            ("symbols", &[library]) if is_library(project.manifest.path(library)) => {
+                self.maker_if_withheld(project.manifest.path(library))
+            }
+            _ => Some(maker),
+        }
     }
 
     fn add_makers(

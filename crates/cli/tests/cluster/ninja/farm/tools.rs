@@ -93,3 +93,19 @@ fn a_build_takes_compiles_back_from_a_farm_that_has_no_slot_for_them() {
     });
     assert!(running.stderr().contains("the cluster had no free slot"), "{}", running.stderr());
 }
+
+#[test]
+fn a_link_does_not_wait_for_a_replay_of_a_list_of_symbols() {
+    let site = site();
+    site.write("src/a.c", "int a;");
+    site.write("src/main.c", "int main(void) {}");
+    site.describe(
+        "build liba.so: do ../src/a.c\n  line = cc -shared ../src/a.c -o liba.so\n\
+        build liba.so.symbols: do liba.so\n  line = touch liba.so.symbols\n\
+        build p: do ../src/main.c | liba.so.symbols\n  line = cc ../src/main.c liba.so -o p",
+    );
+    let report = build_with_own_tools(&site, "build");
+    assert_eq!(tally(&report), [2, 0, 0]);
+    let tasks = site.cluster.kiln(&["tasks", report["job"].as_str().unwrap()]).ok().to_string();
+    assert!(tasks.contains("liba.so.symbols") && !tasks.contains("(replay)"), "{tasks}");
+}
