@@ -111,6 +111,17 @@ impl Shares {
     }
 }
 
+/// The packs that some job or pin leads to.
+fn reached_by_roots(Scan { packs, needed, .. }: &Scan) -> Result<PackSet> {
+    let (mut reached, mut walker) = (packs.empty_set(), packs.walker());
+    for root in needed.iter() {
+        if let Some(pack) = root?.1.number {
+            walker.reach(pack, &mut reached)?;
+        }
+    }
+    Ok(reached)
+}
+
 /// What writers are not charged for, of the packs that their roots lead to.
 struct Reliefs {
     bystanders: PackSet,
@@ -137,12 +148,19 @@ impl Recount {
         let shares = shares.unwrap_or(&no_shares);
         recount.charge_own_packs(scan, &shares.reliefs_in(scan)?, &mut paid)?;
         recount.bound_borrowing(scan)?;
+        let needed = reached_by_roots(scan)?;
         for (place, pack) in shares.packs.iter().enumerate() {
             if let Some(pack) = packs.find(pack?)?
-                && !paid.set(pack, true)?
+                && !paid.get(pack)?
             {
-                let (row, payers) = (packs.rows.get(pack)?, shares.payers.get(place)?);
-                recount.charge_shares(&row, packs.writer(&row), &payers.unwrap_or_default())?;
+                let payers = shares.payers.get(place)?.unwrap_or_default();
+                // A job or a pin that has gone since the shares were found must not be charged again.
+                if needed.get(pack)? || payers.iter().all(|it| it.0.reason == ChargeReason::Recent)
+                {
+                    let row = packs.rows.get(pack)?;
+                    paid.set(pack, true)?;
+                    recount.charge_shares(&row, packs.writer(&row), &payers)?;
+                }
             }
         }
         for pack in 0..packs.len() {

@@ -259,6 +259,17 @@ fn what_a_live_job_takes_over_from_another_user_has_an_account_of_its_own() {
 }
 
 #[test]
+fn shares_from_before_a_job_was_deleted_do_not_charge_for_it_again() {
+    let mut cluster = Cluster::default();
+    cluster.add(id(1), 0, Vec::new());
+    let scan = cluster.scan(TestDisk::Sound).unwrap();
+    let (mut shares, reason) = (Shares::new(&scan), payer::ChargeReason::Finished);
+    shares.add(id(1), vec![(payer::Payer { reason, user: "ada".into() }, 700)]).unwrap();
+    let figures = scan.recount(&SINCE_MS, Some(&shares)).unwrap().into_figures();
+    assert_eq!(figures.iter().map(|(_, it)| it.usage.total_bytes()).sum::<u64>(), 0);
+}
+
+#[test]
 #[should_panic = "pages are in memory"]
 fn the_collector_keeps_to_its_memory_while_its_disk_is_full() {
     let memory = Memory::new(8 * PAGE_BYTES, Box::new(TestDisk::Full), [1; 4]);
