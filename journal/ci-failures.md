@@ -40,6 +40,12 @@ The flows balance when the lighter user is half a slot per unit of weight ahead,
 Ten runs on the busy machine then gave 73.3 to 74.9%, with a mean of 74.0. On simulated time, with fsyncs of 1 ms, the mean rose from 73.2 to 73.7%, and the lowest of all cases from 72.4 to 72.6%.
 One shard alone gives about as little, so the rest is not from offers. It may be that a share is counted in whole slots, each of which is 4% here. That was not tested.
 
+## A deleted job's bytes came back into its owner's quota
+
+`deleting_a_job_frees_its_owners_quota_and_the_disks` failed once at a load average of 200, and in none of 48 further runs. Its user's usage had read zero and the disks were free, yet a write was refused for 15,000,627 bytes.
+That is about the size of the blob's records, and 37 KB less than the recount had charged before. So it came from the compactor's shares, which can be a round older than a recount, and were charged for any pack that nobody else paid for.
+A share of a job or a pin now counts only if some root still leads to its pack. A test of the collector shows the stale charge. The order of events in the failed run is inferred from the figure.
+
 ## Two checks that had become weaker
 
 - **Which attempt was accepted.** A node that is cut off never hears the fate of its offer. The fault harness now asks the ledger about each task that has two offers. In the eight scenarios of zombies, it was told of 78.
@@ -47,10 +53,10 @@ One shard alone gives about as little, so the rest is not from offers. It may be
 
 ## Not reproduced
 
-Each of these had failed once. All 702 tests of the profile `cluster` were run ten at a time, at a load average of 100 to 150, and none failed by timing.
+Each of these had failed once. All 702 tests of the profile `cluster` were run ten at a time, at a load average of 100 to 150, and none failed by timing. A second run, at 200, found only the quota's race.
 
 - `a_results_objects_outlive…` and `a_log_waits_for_room…` passed.
 - Seeds 12 to 161 of the simulation's `rush` passed, with seed 15 among them. A seed has another history after any change to a message, so that says little about the one that failed.
 - The test that wipes two disks lost 86 to 176 results in its first round, in six runs of six, and may take five rounds. A guess was that nodes' partners are drawn at random, so that some clusters have no pack on any pair that it wipes. But a node's id follows from its name, so the pairs are always the same.
 
-Seven tests of `kiln put` wait in vain if the target folder is on a tmpfs, whose files Kiln never trusts to be unchanged.
+Seven tests of uploads wait in vain if the target folder is on a tmpfs, whose files Kiln never trusts to be unchanged. Three of `kiln ninja` fail if its `tmp` is a symlink.
