@@ -85,3 +85,10 @@ The join now has a task of its own. The cause was read from the code and the tim
 
 - Fetching a link's inputs at once would save the game 19 s.
 - A step that is sent back to the client voids all that follow it, but the job runs on to its end. With a `.git` or a `~/.gitconfig`, that is LLVM's version header. The client here had neither, so that cost is not in these figures.
+
+## After the rewrite: the question
+
+The client now owns the graph, and the farm replays its generators. Two targets are stated for 32 four-core machines, and one machine has neither their cores nor their cold caches:
+
+- Does a cold build from a four-core client come within 1.15x of its bound, and how does distcc do?
+- Do eight such clients, which build one new commit with an edit each, take half the time of distcc with ccache?

@@ -33,3 +33,15 @@ No run had times known and no estimates, so the change's own gain is only simula
 Corrected, it gives 355 for the run that took 361.
 
 **What is left** is that a source's size says little. Only history helps, and that is kept for each user.
+
+## After the rewrite
+
+With the client as the root, three things had been lost. The first was measured, and the others read from the code.
+
+| Lost | Change |
+|---|---|
+| A batch had no estimate, so it queued behind every command. One waited for 51 s of GLib's 63, and its long steps with it. | A client's own children start first. |
+| With no Ninja log, every step was taken to cost 1 s. | A compile adds a millisecond for 16 bytes of source. |
+| Profiles are found from the root, which no node now runs. | The farm keeps the time of each user's steps of 2 s or more, by name. An estimate is raised to that. |
+
+The client does not learn those times, so a long step's generators gain nothing from them.
