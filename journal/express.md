@@ -37,6 +37,13 @@ A test in `crates/net/tests/net.rs` does the same for a dial, a handshake and a 
 Fetching fell in both pairs, and the total in one. **Where cores are short, the wait moves to the guest's thread,** which has the same priority for every job.
 With a machine for each node, guests are no more than cores. The gain for critical tasks was not measured.
 
+Later, whole builds ran the same workload in turn on eight shared cores, at a load of about 80, with every answer checked. They differ in other changes too.
+
+| | Everyday p99 over the bound, ms | The large job, s |
+|---|---|---|
+| ab9847f9 | 1,350, 240, 805 | 8.7, 11.1, 12.1 |
+| About a582d305 | 233, 157, 245 | 12.1, 11.1, 10.8 |
+
 ## What has no rank
 
 - Commits. They were 7 to 28 ms here, and [a window of spawns](first-wave.md) gained nothing.
