@@ -55,7 +55,8 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [keepers](keepers.md) | One rule for which nodes keep copies |
 | [limits-of-revocation](limits-of-revocation.md) | Which access can outlive its end, and why |
 | [pools-need-the-authority](pools-need-the-authority.md) | Who may make a pool |
-| [compression](compression.md) | Compression |
+| [compression](compression.md) | Compressing chunks on their holders' disks |
+| [repair-pace](repair-pace.md) | Pacing repair by each node's link |
 | [lost-results](lost-results.md) | When a lost result is computed again |
 | [repeated-runs](repeated-runs.md) | What a run that changes nothing keeps |
 | [studio-data](studio-data.md) | A studio's data: limits and first figures |

@@ -60,12 +60,13 @@ const STORED: [&str; 14] = [
 const LIBRARIES: [&str; 2] = ["openraft", "postcard"];
 
 /// The files that write frames by hand, each with the functions, types and constants that do so.
-const BY_HAND: [(&str, &str, &[&str]); 8] = [
+const BY_HAND: [(&str, &str, &[&str]); 9] = [
     ("wire", "net/src/frame.rs", &["FrameKind", "header"]),
     ("wire", "net/src/hello.rs", &["write"]),
     ("disk", "consensus/src/storage/frame.rs", &["MARK", "head", "encode"]),
     ("disk", "consensus/src/storage/mod.rs", &["encode_header"]),
     ("disk", "format/src/record.rs", &["encode", "node_hash", "links_sum"]),
+    ("disk", "format/src/compressed.rs", &["MARK_BYTES", "compress"]),
     ("disk", "shard/src/archive/format.rs", &["append"]),
     ("disk", "disk/src/segment.rs", &["checksum", "header_len_bytes"]),
     ("disk", "upgrade/src/lib.rs", &["MARK", "write"]),
