@@ -68,7 +68,17 @@ The likely cause is that a thousand live jobs share the slots evenly, so for lon
 
 On a simulated clock, with jobs of one task, a new job takes under 3 s while a hundred users' stale submits wait (`crates/shard/tests/shard/overload.rs`).
 
-**Left.** The first 1,000 jobs of a flood are admitted as before, so a short flood leaves that backlog. A shard whose waiting users end under one job a second still gains jobs, up to 50,000.
+### When tasks end and jobs do not
+
+That guess can be shown on a simulated clock, though not with the soak's jobs of five tasks, which go in order and keep ending. Jobs of twenty take turns at the slots. A hundred users then had 1,510 admitted after 5 s and 2,510 after 15 s, with none ending.
+Now, while waiting users' tasks keep ending, the 100 places a second go only to users with no live job. The same test then admits under 50 in those ten seconds, and another user gets in at once.
+
+    bench/soak.py --nodes 4 --slots 6 --compute sleep --cpu-ms 200 --tasks-per-s 1500 --seconds 240 --calm-seconds 40
+
+That is the workload which had left 11 minutes. It ran once, optimised, at a load average of 140 to 330. Every answer was right, and the largest node stayed at 164 to 181 MB. Admitted jobs' p99 fell from 89 s to 7 s within two minutes of the flood's start.
+**From the first five seconds after the flood, new jobs took a median of 2.0 s and at most 5.1 s,** while the stale submits were still being worked off. The earlier run was unoptimised, so this does not show that the change is what cured it.
+
+**Left.** The first 1,000 jobs of a flood are admitted as before, so a short flood leaves that backlog: 18 s for a job that came 10 s after a flood of 30 s, on a simulated clock. A shard whose waiting users end under five tasks a second still gains jobs, up to 50,000.
 
 ## Healthy nodes taken for lost
 
