@@ -1,7 +1,7 @@
 //! How a large cluster's nodes learn which of them are [relays](kiln_net::Relays), and which have replicas.
 //!
 //! Each shard's leader issues a *bulletin* with its replicas, and shard 0's has the relays too. A node gets
-//! them in its sessions. A cluster with no relays has no bulletins.
+//! them in its sessions, and can ask any leader for shard 0's. A cluster with no relays has no bulletins.
 
 use std::{collections::BTreeSet, net::SocketAddr, sync::Arc};
 
@@ -28,6 +28,13 @@ pub struct Bulletin {
     pub replicas: Vec<SocketAddr>,
     /// The cluster's relays. Only shard 0's has any.
     pub relays: Vec<Relay>,
+}
+
+impl Bulletin {
+    /// Greater for each later one of its shard.
+    pub fn age(&self) -> (u64, u64) {
+        (self.leader.term, self.number)
+    }
 }
 
 /// A node that has been chosen as a relay.
@@ -114,10 +121,9 @@ impl Leaders {
         if !self.belong_to(bulletin.shard, bulletin.leader.identity) {
             return;
         }
-        let age = |it: &Arc<Bulletin>| (it.leader.term, it.number);
         let mut bulletins = relaying.bulletins.lock();
         let known = &mut bulletins[usize::from(bulletin.shard.0)];
-        if known.as_ref().map(age) < Some(age(&bulletin)) {
+        if known.as_ref().map(|it| it.age()) < Some(bulletin.age()) {
             *known = Some(bulletin);
             drop(bulletins);
             self.tell_relays();

@@ -57,6 +57,9 @@ pub enum ControlRequest {
     /// From a relay, in a frame of its own: these nodes have just shown that they are alive. That is enough only
     /// for those that rest, and it renews nothing.
     Pulses(Vec<NodeId>),
+    /// The node has no session with shard 0, and so may lack the list of relays. This is the
+    /// [age](crate::Bulletin::age) of the one that it has.
+    AskForRelays(Option<(u64, u64)>),
 }
 
 /// How many frames one end has sent and received on the session's data connection. By comparing

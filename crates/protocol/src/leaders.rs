@@ -1,7 +1,7 @@
 //! Finds each shard's leader, and keeps a call going through elections and restarts.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     net::SocketAddr,
     sync::{
         Arc, OnceLock,
@@ -142,6 +142,7 @@ pub struct Leaders {
     detours: Arc<[Detour]>,
     /// Why a client's latest search was turned away for good, if no node let it in.
     rejection: watch::Sender<Option<NetError>>,
+    shard_sizes: Arc<Mutex<BTreeMap<ShardId, u32>>>,
     /// See [`Self::members`].
     pub(crate) member_pages: Arc<Mutex<Vec<Arc<MemberPage>>>>,
     /// Where this node listens.
@@ -213,6 +214,7 @@ impl Leaders {
             backoff: None,
             detours: ShardId::all(shard_count.max(1)).map(|_| Detour::default()).collect(),
             rejection: watch::Sender::default(),
+            shard_sizes: Arc::default(),
             member_pages: Arc::default(),
             address: None,
         }
@@ -237,6 +239,13 @@ impl Leaders {
         Self { address: Some(address), ..self }
     }
 
+    /// Notes how many nodes `shard` has. While a farm starts, some shards may have far fewer than it does.
+    pub fn note_size_of(&self, shard: ShardId, nodes: u32) {
+        let mut sizes = self.shard_sizes.lock();
+        sizes.insert(shard, nodes);
+        self.set_roster_size(sizes.values().copied().fold(0, u32::max));
+    }
+
     /// Notes how many nodes the cluster has.
     pub fn set_roster_size(&self, nodes: u32) {
         if let Some(backoff) = &self.backoff {
@@ -254,8 +263,8 @@ impl Leaders {
         }
     }
 
-    /// It is zero until this node has been told, and `None` in a client.
-    pub(crate) fn roster_size(&self) -> Option<u32> {
+    /// How many nodes the cluster has. It is zero until this node has been told, and `None` in a client.
+    pub fn roster_size(&self) -> Option<u32> {
         Some(self.backoff.as_ref()?.roster_size.load(Relaxed))
     }
 

@@ -156,3 +156,26 @@ fn roster(cluster: &mut SimCluster) -> Result<RosterView, String> {
     cluster.run_until("the roster is read", |_| asked.is_finished())?;
     Ok(asked.now_or_never().and_then(Result::ok).ok_or("the client has failed")?)
 }
+
+/// When a farm starts, shard 0's leader may have no room for a node. A tunnel would take over 8 s.
+#[test]
+fn a_node_that_cannot_dial_shard_0_hears_of_relays_from_another_shard() {
+    let mut rng = Rng::seed_from_u64(0);
+    let shape = random_shape(&mut rng, Layers::All, 10);
+    let shape = SimConfig { relay_above_nodes: 0, replica_count: 3, shard_count: 2, ..shape };
+    let mut cluster = SimCluster::new(rng.random(), shape, 0);
+    cluster.run_client("the cluster is bootstrapped", client::bootstrap).unwrap();
+    cluster.run_for(FAULT_LASTS);
+    cluster.run_until("two nodes lead", |it| it.leaders().len() == 2).unwrap();
+    let (before, relays) = (roster(&mut cluster).unwrap(), relays(&mut cluster).unwrap());
+    let leader = cluster.nodes.iter().find(|it| it.id() == before.leader).unwrap().machine;
+    let ordinary = cluster.nodes.iter().filter(|it| it.replicas().is_empty());
+    let node = ordinary.map(|it| it.machine).find(|it| !relays.contains(it)).unwrap();
+
+    cluster.network.cut(node, leader, now() + FAULT_LASTS);
+    cluster.kill(node, Duration::from_secs(1));
+    cluster.run_for(Duration::from_secs(9));
+    let nodes = roster(&mut cluster).unwrap().nodes;
+    let entry = nodes.iter().find(|it| machine_at(it.info.node.address) == node).unwrap();
+    assert!(entry.connected && !entry.quarantined, "{entry:?}");
+}

@@ -8,7 +8,7 @@ use std::{
 };
 
 use kiln_protocol::{Bulletin, Relay, session::Order};
-use kiln_types::{NodeInfo, ShardId};
+use kiln_types::{NodeId, NodeInfo, ShardId};
 use tokio::time::Instant;
 
 use super::Leader;
@@ -45,9 +45,20 @@ impl Leader {
         }
     }
 
+    /// Passes shard 0's bulletin on to a node, unless that has it.
+    pub(super) fn send_relays(&mut self, node: NodeId, known_age: Option<(u64, u64)>) {
+        if let Some(it) =
+            self.io.leaders.bulletin(ShardId(0)).filter(|it| Some(it.age()) > known_age)
+        {
+            self.sessions.order(node, Order::Bulletin(it));
+        }
+    }
+
     fn choose_relays(&self, state: &ShardState) -> Vec<Relay> {
         let leaders = &self.io.leaders;
-        let node_count = self.sessions.node_count();
+        // If this leader is swamped, other shards know better how large the farm is, and relays are its way out.
+        let node_count =
+            self.sessions.node_count().max(leaders.roster_size().unwrap_or(0) as usize);
         // A farm whose size hovers at the limit must not keep changing its mind.
         let limit = leaders.relay_above_nodes() >> u32::from(leaders.has_relays());
         if node_count <= limit as usize {

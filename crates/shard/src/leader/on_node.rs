@@ -222,6 +222,7 @@ impl Leader {
         for request in requests {
             match request {
                 ControlRequest::Attach { .. } | ControlRequest::Unanswered => {}
+                ControlRequest::AskForRelays(age) => self.send_relays(node, age),
                 ControlRequest::Pulses(nodes) => self.detector.on_pulses(&mut self.sessions, nodes),
                 ControlRequest::Rest { starts_seen, is_vouched_for } => {
                     self.sessions.set_rest(node, Some(starts_seen));

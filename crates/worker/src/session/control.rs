@@ -63,7 +63,7 @@ impl<'a> ControlChannel<'a> {
                     shared.lease(shard).note_shard_clock(reading);
                     shared.lease(shard).renew(sent);
                     self.roster_size = roster_size;
-                    shared.leaders.set_roster_size(roster_size);
+                    shared.leaders.note_size_of(shard, roster_size);
                     self.deferred.push(order);
                 }
                 ControlOrder::Stop { attempt, starts_sent } => {

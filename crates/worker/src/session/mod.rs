@@ -385,6 +385,13 @@ impl<'a> OpenSession<'a> {
         if self.unanswered_renewals > 0 && self.control.roster_size > LARGE_ROSTER {
             self.control.unsent.push(ControlRequest::Unanswered);
         }
+        // Shard 0's leader may have no room for this node until it comes through a relay.
+        if self.control.roster_size > leaders.relay_above_nodes()
+            && !self.shared.lease(ShardId(0)).lets_run(sent)
+        {
+            let age = leaders.bulletin(ShardId(0)).map(|it| it.age());
+            self.control.unsent.push(ControlRequest::AskForRelays(age));
+        }
         self.unanswered_renewals += 1;
         if leaders.has_relays() {
             self.awaits_relayed_grant = true;
