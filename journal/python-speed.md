@@ -67,4 +67,29 @@ The first edit after a download also reads all 420 MB of outputs once, which tak
 
 ## On a quiet machine
 
-These are still to be measured.
+`bench/python_cook.py --cores 4` ran each commit's wheel, in a new virtual environment, on an otherwise idle virtual machine (AMD EPYC). These are the median and the range
+of three runs in turn. The bytes equalled Ray's each time. The machine's own speed varied: the conversion alone took from 6.0 to 9.6 processor seconds.
+
+| | ab9847f9, s | 7b64802b, s | Processor seconds of each | Target |
+|---|---|---|---|---|
+| The conversion alone, with nothing written | 1.91 (1.87-2.08) | 1.95 (1.55-2.77) | 7.1; 6.8 | |
+| Ray, cold | 3.42 (3.26-3.82) | 3.08 (2.95-4.07) | 12.6; 11.4 | |
+| Kiln, cold | 7.66 (6.96-7.82) | 6.70 (5.28-7.15) | 21.9; 19.7 | Ray's: **missed** |
+| After one edit | 1.23 (1.15-1.33) | 1.28 (1.06-1.39) | 2.1; 1.8 | 1 s: **missed** |
+| A colleague | 0.93 (0.82-1.13) | 0.66 (0.66-0.71) | 1.1; 0.8 | Every batch was reused. |
+| From an edit to a small job's result | 0.06 | 0.05 | 0.08; 0.07 | 0.3 s: met |
+| 2,000 tiny tasks | 6.05 (4.97-6.33) | 1.70 (1.38-2.02) | 23.4; 6.0 | 4 ms each: met, at 3.0 (2.4-3.6) |
+| Cold, with `--batch 100` | | 7.99 (7.98-8.13) | 24.1 | |
+| After one edit, with `--batch 100` | | 0.98 (0.92-1.19) | 1.6 | |
+
+The cold cook's ranges overlap, and Ray was faster beside the new commit too, so its gain is not shown. An edit gained nothing, since the retries had never been on its critical path.
+The example also still has 17 lines to Ray's 15. Two of them fail the job if every file fails.
+
+| Median seconds until | Submitted | The first batch began | Half had ended | 90% | The last | Fetched |
+|---|---|---|---|---|---|---|
+| Cold | 0.43 | 0.53 | 3.88 | 5.37 | 5.43 | 6.70 |
+| After one edit | 0.15 | 0.24 | | | 1.13 | 1.28 |
+
+The cold cook has almost no tail. The upload comes before all of its batches, and the download after. So with no other cost at all it would take
+0.4 + 1.95 + 1.2 = 3.6 s, which is already more than Ray's 3.1. Matching Ray needs fewer starts, and also outputs that are fetched while other batches run.
+Sixteen more batches cost 4.4 processor seconds, or 0.27 s each.
