@@ -46,7 +46,8 @@ The first column was meant to be cold. That run's upload took 280 s, a time limi
 - **One began 7.7 s late by a wrong hint.** Two of its job's parents had been matched with those of an unrelated earlier job. Their 146 new children took those parents' short paths, and started after all others. A new task now takes its whole job's path.
 - **The others begin 1 to 3.5 s late.** The leader fills every slot 0.5 s into the job, with whatever has been spawned. A long task that is spawned 0.1 s later waits until a slot comes free, and only 1,900 do each second.
 - **Data is slow although links and disks are idle.** Machines spend more in the kernel than in all programs, on small packets and new connections.
-- **On 6,000 nodes the leaders are the limit.** Slots stood free while leaves waited for 20 s. Each leader's control thread took 0.41 to 0.57 of a core with nothing running, and got no more under load. Its profile is flat: wake-ups, channels and allocations for each session's renewals.
+- **On 6,000 nodes the leaders are the limit.** Everyday jobs waited for seconds to be accepted, placed and committed. Each leader's control thread took 0.41 to 0.57 of a core with nothing running, and got no more under load. Its profile is flat: wake-ups, channels and allocations for each session's renewals.
+- **A wrong guess** was that this also kept a warm build's leaves waiting for 20 s beside free slots. They still do so with idle leaders, and not in a cold build. So it is probably their wait for the node that has their data, which they make only within their job's slack.
 
 ### Pushed further, on 6,000 nodes
 
@@ -55,6 +56,38 @@ The first column was meant to be cold. That run's upload took 280 s, a time limi
 | All nodes start at once | **Not ready for four minutes.** Thousands moved onto the first three relays. There were 22,760 detours, 4,511 quarantines, 5,374 healthy nodes lost and seven changes of leader. Two uploads failed. |
 | The same without relays | Not ready after 2.5 minutes, with 3,600 nodes lost. It was then stopped. a5f5ea1a had taken 20 s on other machines, and was not tried on these. |
 | They start over a minute | Six nodes were lost, but 392 had not joined every shard after seven minutes. A cold release had not ended in 100 s. The next took 82 s: its leader's machine was the one that lost half of its time. |
+| The first release that ran, cold | 41.4 s, with an everyday p99 of 17 s |
 | An idle leader | 0.57 to 0.80 cores, 380 to 490 MB, 490 to 870 descriptors |
 | The release's leader is killed 5 s in | **96 s in place of 35,** with an everyday p99 of 54 s. The critical path spent 43 s in restarts. No job failed, and one healthy node was lost. |
 | A node crashed, twice in all | It sorted its relays by a key that changed during the sort. |
+
+## With resting sessions
+
+This is 3a3edfcb with the new hint, on another set of machines, whose hosts took about 8%. So part of the gain may be the machines'. It has [resting sessions](resting-sessions.md), [the rule for silence](silence.md) and [express work](express.md), which were not timed apart.
+The 6,000 nodes started at once, and were ready in 23 s with none lost. An idle leader took 0.19 to 0.33 cores, 360 to 460 MB and under 910 descriptors.
+
+The runs were made in this order on one farm, with seed 30103. The limit is 32.3 s, and no job failed.
+
+| Fault | The release, s | Everyday jobs: median; slowest 1%, s | Healthy nodes lost |
+|---|---|---|---|
+| None, cold | 37.7 | 0.38; 1.9 | 0 |
+| None, warm | 38.9 | 0.26; 2.5 | 0 |
+| Its leader is killed 5 s in | 35.3 | 0.19; 2.2 | 0 |
+| Its leader, which is shard 0's, is paused 5 s in, for 30 s | 35.6 | 0.37; 4.6 | 0 |
+| Its leader's machine, which led three shards, is cut off. That took effect only about 18 s in. | 37.3 | 0.22; 1.6 | 0 |
+| Two relays are killed 5 s in | 35.0 | 0.23; 1.5 | 0 |
+
+A fault adds less than equal runs differ by. That flatters it a little: the longest tasks have begun by then, and the rest have 20 s to spare. Two healthy nodes were lost between the last run and the next.
+
+**One experiment was wrongly made.** It killed a third of the machines, which all had disks. That destroys every copy of about one pack in 27, where a farm's third that comes and goes has none.
+Nodes said that data was lost, and the release had not ended when its client was stopped after two minutes. Two more healthy nodes were lost.
+
+### On 10,000 nodes
+
+**The farm never became ready,** twice, at 614135e2 on 100 machines. First all nodes started at once, and then 5,100 started 75 s before the rest.
+
+- Shard 0's leader was on the machine that is every node's first four contacts. Five minutes into the second try, that machine's tunnel still took over a core, partly for new connections, while its nodes were idle.
+- The other leaders stayed at 17,000 to 18,600 descriptors of the 20,000 allowed, and their followers at about 10,000. They refused connections, and lost 1,600 to 2,000 nodes.
+- **A wrong guess** was that no relays had been chosen, since `kiln status` showed none. It could not reach shard 0's leader. In the second try, 62 of one early machine's 100 nodes had moved to relays.
+
+The likely cause is that a node dials every replica for a pass before it can move, and keeps dialling those that it cannot reach. The next steps are a backoff that grows with the farm, and moving shard by shard.
