@@ -41,4 +41,30 @@ These repairs have had no second reader.
 - The simulation's runs of relays are in `seeds.rs`, and the tests of `net` revoke each relay in turn.
 - The rows of `one_attempt.rs` and `pipelines.rs` are [repaired](ci-failures.md#two-checks-that-had-become-weaker).
 
-**Still open:** the row of `project-in-tmp-reruns-reusable-steps`, and the chance in the test of two disks.
+**Still open:** the chance in the test of two disks. `a_step_of_a_project_in_tmp_is_reused_whether_or_not_it_follows_another` has replaced the retired script.
+
+## A second review, from ab9847f9 to 000e7985
+
+Every commit that removed a line from a test, a checker or a simulation was read. One check is weaker, and two changes leave a gap.
+
+| Change | What it lets through | What was done |
+|---|---|---|
+| df5e178e drops the case `sh -c "echo \$${p}_MODE"` from `farm/surroundings.rs`. | A step that `--remote` names, and that computes a variable's name, finds it unset and gives another output than Ninja would. It used to fall back. | Not restored, since the mechanism has gone and [the manual](../docs/ninja.md) now states the rule. It is a narrower promise, and not an equal test. |
+| 58c5543e turns compression off in each cluster test whose flags mention `disk` or `hold_ms`, after six failed with it. | Nothing that they caught before. But they no longer run the default, and the fault harness's data is random, so it never compresses. | The harness was [run once with data that compresses](relays-tested.md#after-resting-sessions-and-compression). That data is not in the suite yet. |
+| 46999156 adds a tenth harm to `FailedRelay`, so seeds 9 to 17 meet other harms. | A failure of the old pairs would have been hidden. | The nine old pairs were run on the new code, and passed. |
+
+These are as strict as before, or stricter.
+
+| Commit | Why |
+|---|---|
+| ea3e3278, Python | `joins` counts starts again, and not distinct tasks. The doubling limit must still end in `time_limit` at `spin`. A parent now waits at a gate, so its restart is certain, and its count of children grows by just that gate. The error for `sqlite3` has the same words. |
+| 00d26ccd, `one_attempt.rs` | The ledger's answer only narrows a result's possible authors, so more zombies are caught. A new test shows one. |
+| 74a04f71, the simulation's clock | It adds a check. The wall clock's jumps are the same function, moved. |
+| c9310948, the differential test | Only the name of the stop file differs. |
+| df5e178e, the rest | Each key that was checked for is still checked for, and the test that was expected to fail must now pass. The list may have no made file at all. That a harmless made file reaches the farm is still checked. |
+| f248ff91 | It deletes a test that was expected to fail. The opposite behaviour is now documented and tested. |
+| 381b26a8, `kv/rig.rs` | `Rig::only` still reads one host alone. The other tests now pass through the relay. |
+| 46999156, the shard's tests | The limits and the older assertions are unchanged. Modelled costs are zero unless a test sets them. |
+| 633e12bd, `spreading.rs` | The data and assertions are the same. Only the upload runs on a still clock. |
+| 52ba394e, `disk/tests.rs` | Random chunks keep the frames as long as they were. |
+| 9faec5f6, f47ba6d0, 0b7a1bfe, a7d9435e, 37b56a79 | They follow a changed interface, share a helper or add assertions. |
