@@ -66,3 +66,59 @@ Each was traced by reading the task's events. The checks were left as they were.
 - A farm that shrinks until it gives up relays. With six nodes left and a limit of 13, it still had two after 10 s.
 - Pools, transient relays, and credentials that expire or are renewed while in use
 - Monotonic clocks that drift, Python parents, modules of a5f5ea1a, and native commands
+
+## After resting sessions and compression
+
+**Question.** Do the five promises survive the changes since ab9847f9: resting sessions, the rule for silent nodes, shared commits, express work, fewer hashes and compression?
+They held in every run. One change has slowed quarantine.
+
+Each run had real processes on one machine, whose load average was 50 to 220 on 32 cores. The fault harness recorded what clients sent and got, and its checkers read that with the nodes' traces.
+614135e2 was optimised. The builds with compression were not, and for those the harness's data was changed so that two stretches in three compress to half.
+
+| Recorded load, with `relay_above_nodes=0` | Build | Faults | Jobs | Cancels | Result |
+|---|---|---|---|---|---|
+| Seed 901, 10 nodes, 120 s | 614135e2 | 37 | 1,264 | 932 | Held |
+| Seed 902, 12 nodes and two shards, 180 s, `--edits --rebuilds --caches --late --pins` | 614135e2 | 51 | 1,553 | 1,114 | Held |
+| Seed 904, 10 nodes, 90 s, `--hostile` | 614135e2 | 20 | 1082 | 561 | Held. Beside an attack, small jobs took at most 0.8 s. |
+| Seed 903, 10 nodes, 150 s, `--edits --caches --quotas --every-kind` | a582d305's code | 36 | 946 | 683 | Held |
+| Seed 904 again | a582d305's code | 20 | 744 | 364 | The five promises held. **Quarantine came late, and small jobs beside attacks took up to 13 s where 5 are allowed.** The second did not show in the optimised build, which lacks compression. |
+| Seed 905, 9 nodes on three cores, 120 s, `--edits --quotas` | 000e7985 | 37 | 238 | 158 | Held |
+
+### What was aimed at
+
+| Idea | How | Result |
+|---|---|---|
+| A cancel is acknowledged while a resting node can still start a task. | An idle node was paused, cut off, muted or deafened, or its relays or its leader failed, just before or after its tasks came. Ten mixes, each both ways, had 80 cancels. | Nothing started afterwards. The slowest acknowledgement took 3.2 s, with a paused leader. |
+| A node that answers the leader but cannot rejoin outlives its fence. | All relays failed while the replicas took no connections. The leader moved such nodes' tasks 14 times, and 24 cancels came meanwhile. | Nothing started afterwards, and no zombie was accepted. Guests on those nodes had stopped by 2 ms after the acknowledgement, which took up to 7.6 s. |
+| The older scenarios fail with relays. | Five of cancels and eight of zombies, with four more nodes that began at rest | Held. One missed its point, since a node that reaches only peers now reaches its leader through them. |
+| A damaged compressed chunk gives wrong bytes, or is never healed. | On one node at a time, all 231 frames got a false size, a wrong mark or junk, and then bits were flipped all over. Then the other two were damaged, and at last all three. | The same bytes came back until all three were damaged, and then an error. |
+| A user's file is taken for a compressed record. | 61 files were cut from a node's own packs, with and without their marks. Others had sizes from 0 to 1 MiB at the format's edges. | The same bytes came back. |
+| Plain packs no longer open. | Those of 614135e2 were read, added to and healed. | The same bytes came back. Healed copies were compressed. |
+| Repair, compaction, quotas or a full disk go wrong with compressed packs. | Eleven scenarios, with data that compresses | Held |
+
+Reading found no hole in these:
+
+- Tasks that are taken from a stranded node are also stopped and fenced, should it return before that commits.
+- A forwarder that outlives its leadership can only write batches that the log skips.
+- Every way in which a copy is damaged, pruned, retired or erased raises the count that a remembered confirmation checks.
+- The roster's pages carry no problems, which are all that is hidden from users.
+
+### What was found
+
+**With relays, a node that is cut from its peers is quarantined about 6 s later, and sometimes not within 22 s.** The harness allows 15 s, but its suite never tries this with relays.
+Such a node has lost its relays too, so its leader is late. Since 46999156, `worker/peer_check.rs` then takes silent peers for overload, and begins its four rounds again.
+
+| `a_half_connected_node_holds_no_task_up`, with relays | Seconds until quarantine |
+|---|---|
+| 614135e2 | 12.6, 14.1, 16.4 |
+| 000e7985, unoptimised | 13.8, 14.0, 18.2, and over 22 |
+| The same, in turn, without `has_seen_delay_within` there | 7.2, 8.1, 9.3, 11.0 |
+
+It is not fixed. Removing the excuse would let an overloaded farm quarantine healthy nodes, which is why it was added. It might instead lapse once the node has a prompt grant by any way.
+
+### Not tried
+
+- 134051af, which came later. It was only read.
+- More than 12 nodes, so neither the pace of a leader's calls nor the rules for a large roster were under strain
+- Packs of a released format, a backup of compressed packs, native commands and Python
+- An attack made for the express path. Only the harness's own attacks ran beside it.

@@ -43,7 +43,7 @@ These repairs have had no second reader.
 
 **Still open:** the chance in the test of two disks. `a_step_of_a_project_in_tmp_is_reused_whether_or_not_it_follows_another` has replaced the retired script.
 
-## A second review, from ab9847f9 to 000e7985
+## A second review, from ab9847f9 to 658f6ddc
 
 Every commit that removed a line from a test, a checker or a simulation was read. One check is weaker, and two changes leave a gap.
 
