@@ -32,7 +32,7 @@ The third breaks no `==`, since only fields are sent and compared. The fourth an
 The manual warns of the sixth and seventh, and of `except ImportError`, but nothing stops them. `except Exception` around an import, and
 `importlib.util.find_spec("numpy")`, also take the branch for a machine without numpy.
 
-Nobody has tried a rule for 4 to 7. Refusing each skipped statement that names a path would close 4, but would also refuse `np.load(path)`.
+The first two are now refused. Nobody has tried a rule for 4 to 7. Refusing each skipped statement that names a path would close 4, but would also refuse `np.load(path)`.
 
 ## Ordinary code that is refused
 

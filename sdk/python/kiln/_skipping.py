@@ -24,6 +24,8 @@ from ._reach import ABSENT, Codes, Names, Reach, is_constant
 from ._tasks import Decorator, NativeDecorator, task
 
 ADVICE = "move that statement into a function that your native tasks call, which `functools.cache` can run just once"
+# At a file's top level, these list its names if they are given no argument.
+LISTERS = {"dir", "locals", "vars"}
 
 # The files that are running a statement, outermost first.
 importing: list[str] = []
@@ -67,6 +69,9 @@ class PartialModule(ModuleType):
         names = super().__getattribute__("__dict__")
         if name not in names and name in names["__builtins__"].lost:
             refuse(*names["__builtins__"].lost[name])
+        # `vars(module)` and `import *` read this. Libraries such as `dataclasses` only look names up in it.
+        if name == "__dict__" and _project.path_of(sys._getframe(1).f_code.co_filename):
+            refuse(*names["__builtins__"].lost["globals"])
         return super().__getattribute__(name)
 
     def __dir__(self) -> list[str]:
@@ -136,6 +141,7 @@ def run(node: ast.stmt, code: CodeType, module: ModuleType) -> None:
     function = node if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef) and only_defines(node, names) else None
     reach = Reach(code, names, runs_code=not function)
     module_count = len(sys.modules)
+    lose_listers(node, code, names["__builtins__"])
     package = package_needed_by(code, names)
     if any(_project.path_of(vars(it).get("__file__") or "") for it in list(sys.modules.values())[module_count:]):
         # A file that this one has imported may have imported this one in turn, and kept its objects.
@@ -153,6 +159,16 @@ def run(node: ast.stmt, code: CodeType, module: ModuleType) -> None:
         reach.join()
     else:
         skip(reach, module, place, package, has_star=any(is_star(it) for it in ast.walk(node)))
+
+
+def lose_listers(node: ast.stmt, code: CodeType, fallback: Builtins) -> None:
+    """Like `globals()`, these would show a lost name as never defined."""
+    if fallback.lost and (used := LISTERS.intersection(code.co_names)):
+        for it in ast.walk(node):
+            match it:
+                case ast.Call(ast.Name(name), []) if name in used:
+                    fallback.pop(name, None)
+                    fallback.lost[name] = fallback.lost["globals"]
 
 
 def package_needed_by(code: CodeType, names: Names) -> str | None:
@@ -220,7 +236,7 @@ def skipped(name: str, place: str, package: str) -> str:
 def lose(module: ModuleType, name: str, message: str, package: str) -> None:
     fallback = vars(module)["__builtins__"]
     # `globals()` would show the name as never defined.
-    for it, why in [(name, message), ("globals", f"`globals()` is incomplete here: {message}")]:
+    for it, why in [(name, message), ("globals", f"the names of `{module.__name__}` cannot be listed: {message}")]:
         fallback.pop(it, None)
         fallback.lost[it] = why, package
     vars(module).pop(name, None)

@@ -95,3 +95,20 @@ fn a_skipped_statement_that_could_change_anything_outside_its_file_is_refused() 
     let starred = probe(&cluster, "from numpy import *", "1").fails("error");
     assert_says(&starred, &["import each name instead"]);
 }
+
+#[test]
+fn a_list_of_a_files_names_never_leaves_out_a_lost_one() {
+    let cluster = Cluster::start();
+    for (top, expression, why) in [
+        ("import tables", "'LUT' in vars(tables)", "cannot be listed"),
+        ("import tables", "'LUT' in tables.__dict__", "cannot be listed"),
+        ("A = np.pi\nB = 'A' in dir()", "B", "cannot use `B`"),
+        ("A = np.pi\nB = 'A' in vars()", "B", "outside its file"),
+        ("A = np.pi\nB = locals().get('A', 1)", "B", "outside its file"),
+        ("LUT = 1\ntry: from tables import *\nexcept ImportError: pass", "LUT", "each name"),
+    ] {
+        assert_says(&probe(&cluster, top, expression).fails("error"), &[why]);
+    }
+    let top = "class S: n = 1\nA = 'n' in vars(S)\ndef f(n): return list(locals())";
+    assert_eq!(probe(&cluster, top, "[A, f(1)]").ok()["result"], json!([true, ["n"]]));
+}
