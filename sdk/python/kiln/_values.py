@@ -301,6 +301,7 @@ def compare(sent: Any, arrives: Any) -> None:
     if dataclasses.is_dataclass(sent):
         for name, value in fields_of(sent).items():
             inside(f".{name}", compare, value, getattr(arrives, name))
+        compare_other_attributes(sent, arrives)
     elif isinstance(sent, dict) and len(sent) == len(arrives):
         for (key, value), (new_key, new_value) in zip(sent.items(), arrives.items(), strict=True):
             inside(".keys()", compare, key, new_key)
@@ -310,3 +311,21 @@ def compare(sent: Any, arrives: Any) -> None:
             inside(f"[{index}]", compare, *pair)
     elif sent != arrives:
         raise Misfit(f"is {sent!r:.80}, and would arrive as {arrives!r:.80}")
+
+
+def compare_other_attributes(sent: Any, arrives: Any) -> None:
+    """Only a dataclass's fields are sent, so its constructor must make the rest again."""
+    for name in sorted(getattr(sent, "__dict__", {}).keys() - fields_of(sent).keys()):
+        # `Box[int](...)` sets `__orig_class__`.
+        if name.startswith("__") or isinstance(getattr(type(sent), name, None), functools.cached_property):
+            continue
+        value = getattr(sent, name)
+        try:
+            flatten(value)
+        except (Misfit, RecursionError):
+            # Such things as arrays and locks cannot be compared.
+            continue
+        try:
+            compare(value, getattr(arrives, name))
+        except (Misfit, AttributeError):
+            raise Misfit(f"has an attribute `{name}` that would not arrive as it is; make it a field") from None

@@ -70,6 +70,21 @@ fn a_value_arrives_as_it_was_sent_or_is_refused_with_its_place() {
 }
 
 #[test]
+fn a_dataclass_is_refused_if_an_attribute_that_is_no_field_would_change() {
+    let cluster = Cluster::start();
+    let source = "import dataclasses, functools, kiln\n\
+        @dataclasses.dataclass\nclass D:\n n: int\n \
+          def __post_init__(self): self.seen, self.token = [self.n], object()\n \
+          @functools.cached_property\n def twice(self): return 2 * self.n\n\
+        @kiln.task\nasync def seen(it: D): return it.seen\n\
+        @kiln.task(caps=['spawn'])\nasync def send(more: int):\n \
+          it = D(1); it.seen += [it.twice] * more; return await seen(it)\n";
+    let script = cluster.write("project/job.py", source);
+    assert_eq!(run(&cluster, &script, "send 0").ok()["result"], json!([1]));
+    assert_says(&run(&cluster, &script, "send 1").fails("error"), &["`seen`", "make it a field"]);
+}
+
+#[test]
 fn folders_come_in_as_trees_and_outputs_go_back() {
     let cluster = Cluster::start();
     cluster.write("in/a.txt", "quiet");
