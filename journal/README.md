@@ -137,6 +137,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [ninja-against-ninja](ninja-against-ninja.md) | Testing `kiln ninja` against Ninja, and the scripts that were retired |
 | [ninja-tested](ninja-tested.md) | An independent attempt on `kiln ninja` |
 | [python-native](python-native.md) | Native Python tasks: batches, images, placeholders and the figures against Ray |
+| [python-tested](python-tested.md) | What an independent test of Python tasks tried, and the wrong values that it found |
 | [python-speed](python-speed.md) | Why a tiny Python task was slower on a quiet machine, and where the cook spends its time |
 
 | Speed | |

@@ -68,7 +68,7 @@ impl Backup {
         Ok(())
     }
 
-    /// Reads every record, and says what could be restored. `progress` is as in [`save`](crate::save).
+    /// Reads every record, and says what could be restored. `progress` is as in [`save`](crate::save()).
     pub async fn check(&self, progress: impl Fn(&'static str, u64)) -> Result<Summary> {
         let Checked { records, missing, .. } = self.read_all(&progress).await?;
         Ok(self.summary(&records, missing))

@@ -196,7 +196,7 @@ impl Attempt {
         self.job_attempts
     }
 
-    /// Whether its job was [small](kiln_protocol::load::FairShareRank::is_small) when this one was assigned.
+    /// Whether its job was [small](kiln_protocol::session::FairShareRank::is_small) when this one was assigned.
     pub fn is_job_small(&self) -> bool {
         self.is_job_small
     }
