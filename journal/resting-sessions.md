@@ -36,6 +36,8 @@ A process's first call still gets it all. `Shards::generation` also still fetche
 
 ## What is left
 
+- **An idle leader of 6,000 nodes takes 0.21 to 0.29 cores with stand-ins, and 0.19 to 0.33 with real nodes.** That is half or less of what it took, but the target is 0.2 at 10,000. What remains was not profiled.
+- **It has 265 to 304 MB with stand-ins,** against 250 at 10,000. With 900, a leader that had seen the farm start had 70 MB, and a successor 33. So half seems to be left over from the direct connections. Having mimalloc purge at once changed nothing.
 - **A busy session costs what it did.** During a release its leader still pays 90 µs a second for each node, though the other leaders do not. Renewing less often would leave less of the lease for a failover.
   The next step would be to decode renewals in the trunk's own task.
 - **A new leader still takes a hello from every node.** That cost it 0.35 ms and 36 KB for each of 900 idle stand-ins, at 46999156. At a release's peak every node has its attempts, so putting idle ones off would gain nothing when it matters.

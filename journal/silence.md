@@ -46,4 +46,35 @@ On 6,000 real nodes, with 20% of the processors' time stolen, the start collapse
 | Nodes took up to 2.5 minutes to move, since each first needed passes for 17 of 32 replicas. | It needs only the leaders', and each node begins at another. |
 | A node panicked while it sorted its relays by a key that read the clock. | The keys are taken once. |
 
+With these, at 46999156, 6,000 real nodes were ready in 23 s. A release took 35.3 s with its leader killed, against 38.9 s with no fault, and no healthy node was lost. Those are single runs.
+
+**10,000 real nodes did not start,** at once or in two waves. The machine of shard 0's leader was flooded with connections for five minutes, and the other leaders ran out of descriptors, since nodes stayed direct.
+134051af lets any leader pass the list of relays on. **That followed a wrong guess,** that no relays had been chosen, and it was not measured. What is needed is a pause between dials that grows with the farm and covers a whole machine,
+and a move to relays for each shard by itself.
+
 **Not built:** starting through relays that the plan names. A leader that dies before its nodes have moved still costs two handshakes for each, and a node that is paused meanwhile is still found late.
+
+## With stand-ins, on a machine of their own
+
+These are one run each of `bench/stand_ins.py --brief --seed 6701` at 000e7985, on 32 cores with four shards. The stand-ins and their relays share 16 of the cores. "Before" is [276aeddf](stand-in-nodes.md#figures), on another day,
+so the two were not timed in turn. In the run of 6,000 the machine's processors waited 570 s for their host, and ran for 3,590 s. No job failed or gave a wrong answer.
+
+| On 6,000 | Added to the release, s | Everyday p99, s | Healthy nodes lost | Before: added; lost |
+|---|---|---|---|---|
+| No fault | | 1.1 | 0 | |
+| The leader is killed | **15.2** | **18.7** | **28** | 15.3; at least 4,099 |
+| The leader is paused | **14.7** | **16.9** | **41** | 13.2; at least 2,545 |
+| A relay is killed | -1.0 | 2.3 | 0 | 0.1; 0 |
+| A third of the nodes are killed | 2.2 | 5.6 | 0 | 6.7; 66 |
+
+**So the losses have nearly gone, and here a failover is no faster.** Nodes took 19 s to return, and the other shards' jobs waited as long. Each time the shard changed leader once more, which was not traced.
+Real nodes showed none of this, so the likely bottleneck is the stand-ins' own cores: 375 share each, and a failover cost each about 2.8 ms in a run of 900. The few that are still lost were not traced either.
+
+| Stand-ins | Ready, s | An idle leader: cores; MB; descriptors | Before |
+|---|---|---|---|
+| 6,000 | 7.8 | 0.21 to 0.29; 265 to 304; 786 | 7.7 and 29 s; 0.52; 345; 780 |
+| 10,000 | **Not within 90 s** | | 73 s |
+| 18,000, in two shards | **Not within 90 s** | | The same |
+| 30,000, in two shards | The run was stopped after 125 s, with no result. | | Not within 90 s |
+
+**So there is no trend to 30,000,** and the start of 10,000 may have become slower. A start costs each node two handshakes with each leader and a pass from each replica, and that is the next thing to remove.
