@@ -10,8 +10,8 @@ use crate::harness::{Cluster, Running, noise, text, wait_until, words};
 
 /// `n6` and `n7` have no replicas.
 const EIGHT: &str = "--nodes 8 --slots 1";
-const GATED: &str =
-    r#"--nodes 8 --slots 0 --set n6:slots=1 --set n7:slots=1 --set n7:labels=["gate"]"#;
+/// Its chunks are stored as they are, so that [`holders`] can find text in them.
+const GATED: &str = r#"--nodes 8 --slots 0 --set n6:slots=1 --set n7:slots=1 --set n7:labels=["gate"] --set store.compress=false"#;
 const NO_REPAIR: &str = "--set store.repair_delay_ms=3600000 --set store.hold_ms=20000";
 
 fn run(cluster: &Cluster, line: &str) -> Running {
@@ -67,7 +67,9 @@ fn put_a_pack_on(cluster: &Cluster, name: &str) {
 fn store_an_inner_result(cluster: &Cluster) -> Vec<String> {
     cluster.submit("order 1 50000 true");
     wait_until("it is made", || cluster.status().demand.iter().any(|it| it.slots == 0));
-    holders(cluster, b" \xe8\x03\x00\x000 ")
+    let names = holders(cluster, b" \xe8\x03\x00\x000 ");
+    assert!(!names.is_empty(), "no node has the result");
+    names
 }
 
 #[test]
