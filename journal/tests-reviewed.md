@@ -68,3 +68,5 @@ These are as strict as before, or stricter.
 | 633e12bd, `spreading.rs` | The data and assertions are the same. Only the upload runs on a still clock. |
 | 52ba394e, `disk/tests.rs` | Random chunks keep the frames as long as they were. |
 | 9faec5f6, f47ba6d0, 0b7a1bfe, a7d9435e, 37b56a79 | They follow a changed interface, share a helper or add assertions. |
+
+Two tests in `safety.rs` find a result's holders by its text, and failed once chunks were compressed. They now store plain chunks. That change was read independently, and is as strict.
