@@ -40,6 +40,21 @@ The changes of the middle column were not timed apart.
 - A leader that is not among the first three contacts costs two more round trips.
 - If every holder of a part of a skipped upload is down, the job waits for one, where an upload would have replaced it. Ctrl-C drops the receipts.
 
+## With one job for a build
+
+`bench/distance.py` gives a client longer round trips to three local nodes. These are release builds of 48e6dd46, with every result there, one run each.
+
+| | Near | Far | Round trips |
+|---|---|---|---|
+| One compile, at 400 ms | 0.26 s | 7.8 s | 19, where the target is 4 |
+| Three compiles and their link | 0.36 s | 12.0 s | 29 |
+| A cleaned GLib, at 80 ms | 3.6 s | 14.8 s | 140, where the target is 1 s more |
+
+Downloading a step's files side by side saved one of 20 for the first row. Each further level of the graph costs about ten. By reading, six are the upload of the root: the roster, a hold, a pack, its listing, a version and the commit.
+The rest add the batch and read its results. GLib has 14 levels, with its replays.
+
+A batch could be given the changed files and make the root itself, which would leave about four for each level. That was not built, and would still cost GLib 4.5 s. The target needs the farm to follow the graph, and the client owns that so that only Ninja's rules decide what runs.
+
 ## Wide folders
 
 A changed folder is stored whole, so 3,000 views of a folder of 3,000 files stored 9 million entries, where the steps use a few each.

@@ -75,7 +75,7 @@ Its ccache rows are void, since the script named a compiler, and Meson then leav
 
 | | Limit | What stands in the way |
 |---|---|---|
-| GLib | 1.1 s of scripts in a row | [Replays](ninja-undeclared-reads.md) had just been added, and the same build had taken 2.6 s on 8 cores before them. Meson makes each link follow a list of symbols that a script writes, so all 400 links stayed on the client. Such lists are now passed over, which has not been timed on a quiet machine. Five of its tests' generators still fail as replays, at each build. |
+| GLib | 1.1 s of scripts in a row | [Replays](ninja-undeclared-reads.md) had just been added, and the same build had taken 2.6 s on 8 cores before them. Meson makes each link follow a list of symbols that a script writes, so all 400 links stayed on the client. Such lists are now passed over: 1,278 steps are reused and not 882, in 3.6 to 4.6 s on 8 cores at a load of 20. Five of its tests' generators still fail as replays, at each build. |
 | OpenTTD | About 1 s, to write its files | One compile runs on the client, so the link of 7 s does too, as under ccache. |
 | Bullet | About 0.2 s | Six levels of libraries, each of which waits for an upload, a batch and a download. |
 
@@ -120,6 +120,13 @@ A farm that is small or busy made a build slower than Ninja. But a step that run
 | **Take steps back while the farm gives under two slots for each idle core** | Chosen (`farm/shortage.rs`). It begins after 3 s, with the steps that the farm would start last. |
 
 A step is cancelled there before it starts here, so it still gets exactly one answer. Steps that wait for a colleague's equal step are left alone, and so are builds with `--share`, `--map-path` or `--image`.
+
+With a farm of one slot and 8 cores of a busy machine, Bullet's client compiled all but 45 steps, in 84 s. Its work is 240 s for one slot, and Ninja took 41. That is one run, in which other programs used some of those cores, and Ninja takes busy cores too.
+
+## The first build, and a colleague
+
+All that GLib's steps were shown came to 462 MB, with their own outputs, on a machine where clang is installed too. Under `--share`, a second checkout of Bullet at a longer path reused all 227 compiles, with debug information.
+Its libraries found each other, gdb found its own sources after the first checkout was deleted, and it installed.
 
 ## Links
 
