@@ -92,3 +92,40 @@ The client now owns the graph, and the farm replays its generators. Two targets 
 
 - Does a cold build from a four-core client come within 1.15x of its bound, and how does distcc do?
 - Do eight such clients, which build one new commit with an edit each, take half the time of distcc with ccache?
+
+## After the rewrite: the answer
+
+**Both targets are missed.** The farm had 32 four-core virtual machines and the clients eight more, 2 ms apart, for 18 minutes. The code is a release build of 48e6dd46, run by `bench/real_projects.sh`.
+distcc had five jobs on each machine, without pump mode. *Known* is `--no-cache` in a new folder, after an earlier build. The bound is the longest path by that run's own times, which exceeded the work per slot.
+Each cell is one run. Of 109 sampled steps that were run again on the client, none differed from Kiln's.
+
+| One client, seconds | OpenTTD, 767 steps | LLVM's `opt`, 1,332 steps |
+|---|---|---|
+| Cold; its bound | 62.7; 50.0: **1.25x** | 112.0; 72.8: **1.54x** |
+| Known; its bound | 48.6; 38.7: **1.26x** | 94.9; 71.5: **1.33x** |
+| distcc | 52.0 | 120.0 |
+| The client's processor time: Kiln, cold; distcc | 49; 104 | 68; 268 |
+| Cold: when half, 90% and all of the farm's steps had ended | 25, 28, 47 | 44, 61, 90 |
+| Cold: busy slots of 128, in each tenth of the build | 4, 18, 34, 130, 71, 3, 1, 0, 0, 0 | 54, 1, 4, 110, 129, 83, 3, 1, 0, 0 |
+
+OpenTTD's cold build was the cluster's first. The farm mostly waits, at both ends.
+
+| Where the time over the bound goes | |
+|---|---|
+| Generators and their replays, in turn | OpenTTD's compiles began after 17 s cold and 12 s known, where the longest path has 5 and 2 before them. Four or five rounds of replays came first. LLVM's began at 34 to 38 s, and the path has 17 to 20. |
+| TableGen | `.kiln-remote` named it, but 22 steps fell back, and its steps ran on the client and were then replayed. The reasons were not kept. |
+| A long compile with a small source | `PassBuilder.cpp` takes 35 s. It became ready at 36 s and began at 55. In the known build it began at once, by [the farm's memory](ninja-start-order.md), which is the whole gain of 17 s. |
+
+The last link runs on the client, for 12 to 21 s, and is in the bound.
+
+Eight users then built OpenTTD at once, at one path, after a change to its main header and an edit each.
+
+| Eight clients | First commit | Second commit |
+|---|---|---|
+| Kiln: mean, and range | 83 s, 71 to 92 | 68 s, 57 to 76 |
+| distcc with ccache | 94 s, 90 to 100 | 93 s, 86 to 98 |
+| The ratio, where the target is 0.5 | **0.88** | **0.72** |
+| Runs on the farm, of 416 distinct compiles | 1,924 | 1,510 |
+
+One build alone takes 49 s with a bound of 39, so half of distcc's time is nearly out of this project's reach. But **equal work ran four times.** Each edit gives a client its own tree, so steps are only similar, and not equal.
+Four fifths of the repeats began after another client's run of that compile had ended. By reading, a step looks for a result when it is spawned, and not again when it gets a slot. To look again then is the next thing to try.
