@@ -91,3 +91,34 @@ Nodes said that data was lost, and the release had not ended when its client was
 - **A wrong guess** was that no relays had been chosen, since `kiln status` showed none. It could not reach shard 0's leader. In the second try, 62 of one early machine's 100 nodes had moved to relays.
 
 The likely cause is that a node dials every replica for a pass before it can move, and keeps dialling those that it cannot reach. The next steps are a backoff that grows with the farm, and moving shard by shard.
+
+## At 658f6ddc, with full-size data
+
+This is 1,020 nodes and 54 GB, with seed 30106, on a third set of machines. The client's upload took 94 s and sent 38 MB, so the 280 s above did not recur.
+
+| | Cold | Warm |
+|---|---|---|
+| **The release; its limit, s** | **40.3; 32.9 (1.22x)** | **35.2; 32.9 (1.07x)** |
+| Everyday jobs over their limits: median; slowest 1%, s | 0.23; 1.5 | 0.19; 0.45 |
+| Leaves are spawned: half of the machines; 90%; the last, s | 2.8; 2.8; 2.8 | 0.6; 0.6; 0.6 |
+| Leaves have begun to compute | 10.5; 11.1; 12.3 | 13.2; 17.9; 21.8 |
+| Leaves have ended | 30.2; 35.4; 37.8 | 25.0; 32.0; 32.1 |
+| Parents have ended | 29.4; 35.8; 40.1 | 22.2; 32.5; 35.2 |
+| Up to the leaves' 90%: slots that were held | 27% | 30% |
+| Workers' processors: programs; kernel; disk; the host; idle | 9; 16; 0; 4; 71% | 6; 10; 0; 4; 80% |
+| The same in the first 5 s | 26; 40; 0; 7; 28% | 11; 15; 1; 6; 68% |
+| A worker in those 5 s: MB/s sent; disk busy | 69; 9% | 14; 4% |
+| Replicas' processors | 9; 14; 1; 7; 69% | 9; 15; 1; 7; 68% |
+| A leaf waits for a node: median; slowest 1%, s | 3.1; 8.5 | 3.7; 12.5 |
+| It waits for data | 0.34; 2.9 | 0.00; 0.57 |
+| The critical path waits for: a slot; data; storing and commits, s | 4.4; 2.7; 0.2 | 0.6; 0.7; 0.5 |
+| The last six machines' last leaves: computing; until spawned; waiting for a node; for data, s | 30.0; 2.0; 3.2; 0.6 | 30.6; 0.5; 0.7; 0.2 |
+| GB moved; nodes' processor time, s | 56; 1,388 | 18; 893 |
+
+**The cold release has gained nothing that this can show.** What stands in its way:
+
+1. **Parents wait for data before they spawn.** The critical one fetched for 2.2 s, and spawned at 2.8 s, against 0.6 s warm. The first parents' children are fetching by then. Why it waited so long was not traced.
+2. **By then every slot is taken,** and its long child waited 4.4 s for one. Spawning sooner would cure much of that. Otherwise a task that is expected to be long would have to suspend one of its own job that has only just begun.
+3. **Workers are 72% busy in the first 5 s, while sending a fifth of what their links allow.** The kernel and the tunnels take more than Kiln's own threads for data. [Messages](messages.md) and [moving bytes](moving-bytes.md) have what was tried.
+
+Warm, the 2.3 s over the limit has no large part. Most of the slowest everyday jobs' delay is fetching: 1.0 s cold and 0.23 s warm.
