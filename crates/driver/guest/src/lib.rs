@@ -22,7 +22,12 @@ async fn build(title: String) -> Result<()> {
 
 /// Runs the commands in a `part` of a plan's bytes. Returns the indexes of the commands that no node would take.
 #[kiln::task(caps(spawn, read, write), grants(native, clock), memory = "256 MiB", time = "24h")]
-async fn batch(plan: Blob, part: (u64, u64), root: Tree, tables: Option<(Tree, Tree)>) -> Result<Vec<u32>> {
+async fn batch(
+    plan: Blob,
+    part: (u64, u64),
+    root: Tree,
+    tables: Option<(Tree, Tree)>,
+) -> Result<Vec<u32>> {
     let plan: Plan = postcard::from_bytes(&plan.read(part.0..part.1).await?).map_err(Error::msg)?;
     let mut folders = BTreeMap::new();
     for (_, path) in plan.commands.iter().flat_map(|it| &it.mounts) {
