@@ -159,6 +159,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [spawn-credit](spawn-credit.md) | Credit for spawns |
 | [format-10-at-scale](format-10-at-scale.md) | Format 10 on 1,000 nodes and 25 machines |
 | [final-at-scale](final-at-scale.md) | The final code on 1,000 and 6,000 nodes |
+| [figures-at-658f6ddc](figures-at-658f6ddc.md) | The main job, small tasks and data, in turn with a5f5ea1a |
 | [where-the-time-goes](where-the-time-goes.md) | Where the main job's time goes on separate machines, and what gives way at 6,000 and 10,000 nodes |
 | [final-figures](final-figures.md) | The final code on one machine |
 | [figures-at-de893528](figures-at-de893528.md) | The figures up to de893528 |

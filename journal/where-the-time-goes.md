@@ -122,3 +122,23 @@ This is 1,020 nodes and 54 GB, with seed 30106, on a third set of machines. The 
 3. **Workers are 72% busy in the first 5 s, while sending a fifth of what their links allow.** The kernel and the tunnels take more than Kiln's own threads for data. [Messages](messages.md) and [moving bytes](moving-bytes.md) have what was tried.
 
 Warm, the 2.3 s over the limit has no large part. Most of the slowest everyday jobs' delay is fetching: 1.0 s cold and 0.23 s warm.
+
+## At 658f6ddc, faults on 6,000 nodes
+
+These ran on the same machines, in this order, 68 s apart, with seed 30107. A third of the nodes were transient. The farm was ready in 38 s, and the limit is 32.0 s. Killed replicas were started again before the next run.
+
+| Fault, 5 to 11 s in | The release, s | Everyday jobs: median; slowest 1%, s | The critical path's time in restarts, s |
+|---|---|---|---|
+| None, cold | 37.8 | 1.14; 5.3 | |
+| None, warm | 34.2 | 0.44; 1.9 | |
+| Its leader is killed | 34.4 | 0.55; 3.6 | |
+| The same | **No result: its client was stopped after 62 s.** | | |
+| The same | 34.6 | 0.38; 3.6 | |
+| Its leader is paused for 30 s | **42.4** | 0.38; 3.8 | 18.2 |
+| Three relays are killed | **51.0** | 0.85; 7.2 | 15.1 |
+| The 2,000 transient nodes are killed | 42.8 | 0.39; 7.4 | 9.9, which is about the work that was lost |
+
+No healthy node was lost, as far as the logs show: they drop some lines when thousands are lost at once. Every run that ended had the right answers, and no failed job.
+
+**So a failover is no longer a collapse, but it is not reliably cheap.** The second kill elected a leader within a second, and why its replay had not ended is not known: the script kept no record of a job without a report.
+That run, the relays' and the cold one were all on shard 5, so that shard's machines may be a cause. Why running tasks were restarted after the pause and the relays' loss was not traced.
