@@ -530,7 +530,7 @@ Each of these was allowed at bdb6977, where it could lose data, answer wrongly o
 | `kiln rerun`, while a task that was given to that one has not ended | It gave another result than the first job's. |
 | A node's folder, to any other node or cluster | A shard could fork. |
 
-Modules that guests keep mapped now get 896 MiB a node, and what guests leave of its memory, where they had 2.25 GiB a user. [bounds.md](../docs/bounds.md) has every limit.
+Modules that guests keep mapped now get 896 MiB a node, and what guests leave of its memory, where they had 2.25 GiB a user. [The sandbox's README](../crates/sandbox/README.md#bounds) has every limit.
 
 ## Format 11, at d2047b0c and 0bb03aea
 

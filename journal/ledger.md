@@ -65,7 +65,7 @@ cannot tell which of the guest's timers that time belongs to, and one that fires
 A job's new tasks never preempt its running ones. So a parent that started again, while endless children held every slot,
 never ran to cancel them. After a second of waiting it is now sent to a node where its job computes, room or not, and takes a slot as a
 woken parent does. A node takes only as many such as it has slots.
-[That had gaps](bugs/ledger-restarted-parent-no-slot.md), and [one rule](../docs/internals.md#the-rule-for-progress) has replaced it.
+[That had gaps](bugs/ledger-restarted-parent-no-slot.md), and [one rule](../crates/scheduler/README.md#the-rule-for-progress) has replaced it.
 
 ## A task that no node can run
 

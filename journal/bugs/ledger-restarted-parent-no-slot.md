@@ -7,7 +7,7 @@
 **Cause.** The rescue for restarted parents looked only for nodes where a task with no open child ran. It also helped only parents, though endless
 tasks can depend on any task that their parent waits for.
 
-**Fix.** `scheduler/overdue.rs` replaces the rescue ([the rule for progress](../../docs/internals.md#the-rule-for-progress)). Any task that has had a
+**Fix.** `scheduler/overdue.rs` replaces the rescue ([the rule for progress](../../crates/scheduler/README.md#the-rule-for-progress)). Any task that has had a
 node is sent to one again, full or not, if its job has slots: a parent after 1 s, and another task after 10 s. The node never hands it back for want
 of a slot. Such a task may suspend one of its own job, which cannot then move. `Start` has more fields.
 

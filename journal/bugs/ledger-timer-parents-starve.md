@@ -8,7 +8,7 @@
 **Cause.** Such a parent cannot be parked, so it was evicted and queued again ahead of all new tasks. There it took a slot and evicted the next.
 
 **Fix.** The ledger counts how often a task has been put out since one of its children ended. From the second time, a task that may be waiting for
-others goes behind them. It still becomes overdue ([the rule for progress](../../docs/internals.md#the-rule-for-progress)), with a growing pause
+others goes behind them. It still becomes overdue ([the rule for progress](../../crates/scheduler/README.md#the-rule-for-progress)), with a growing pause
 between one job's overdue tasks. That also covers parents put out by the limits on waiting guests. The timers of parents that do not fit fire later
 than before. The count changes the ledger's format.
 

@@ -1,7 +1,8 @@
 //! Fails when the map of the code names a file or a function that is not there.
 //!
-//! In the documents below, it checks every path and every name that is in backticks. Wherever one of
-//! them, or a comment in the product, says "`name` in `path`", that file must define the name.
+//! In ARCHITECTURE.md and the READMEs beside the code, it checks every path and every name that is in
+//! backticks. Wherever one of them, or a comment in the product, says "`name` in `path`", that file
+//! must define the name.
 #![allow(clippy::unwrap_used)]
 
 use std::{
@@ -10,7 +11,6 @@ use std::{
     path::{Path, PathBuf},
 };
 
-const DOCUMENTS: [&str; 3] = ["ARCHITECTURE.md", "docs/internals.md", "docs/bounds.md"];
 const PRODUCT: [&str; 2] = ["crates", "sdk"];
 const DEFINING_KEYWORDS: [&str; 6] = ["fn", "struct", "enum", "trait", "type", "const"];
 
@@ -22,8 +22,8 @@ fn all_that_the_map_of_the_code_names_exists() {
     let known_words = BTreeSet::from_iter(sources.iter().flat_map(|(_, text)| words_of_code(text)));
 
     let mut wrong = Vec::new();
-    for document in DOCUMENTS {
-        let text = fs::read_to_string(root.join(document)).unwrap();
+    for path in documents(&root) {
+        let (text, document) = (fs::read_to_string(&path).unwrap(), path.display());
         let missing = quoted(&text).filter(|it| !exists(&root, &known_words, it));
         wrong.extend(missing.map(|it| format!("{document}: `{it}`")));
         wrong.extend(misplaced(&root, &text).iter().map(|it| format!("{document}: {it}")));
@@ -35,6 +35,12 @@ fn all_that_the_map_of_the_code_names_exists() {
         wrong.extend(found.iter().map(|it| format!("{}: {it}", path.display())));
     }
     assert!(wrong.is_empty(), "\nThese have been moved or renamed:\n{}\n", wrong.join("\n"));
+}
+
+fn documents(root: &Path) -> Vec<PathBuf> {
+    let crates = fs::read_dir(root.join("crates")).unwrap();
+    let readmes = crates.map(|it| it.unwrap().path().join("README.md")).filter(|it| it.exists());
+    readmes.chain(["ARCHITECTURE.md", "testing/README.md"].map(|it| root.join(it))).collect()
 }
 
 /// What is between backticks.
