@@ -129,6 +129,13 @@ enum ClientCommand {
     /// Lists what you have put or pinned, with sizes and dates. An operator sees everyone's pins.
     Pins,
     /// Shows what each user stores, and their quota. Users see only their own.
+    ///
+    /// PINNED is uploads and pins, which `kiln unpin` frees. FINISHED is finished jobs with their logs and
+    /// outputs, which `kiln delete` frees. RUNNING is live jobs' arguments and results. RECENT is new data
+    /// and garbage, which is sorted out within minutes.
+    ///
+    /// A row such as `ada+inherited` is data that others stored, and that only Ada's live jobs still need.
+    /// It is outside her quota. All operators' data is charged to `operator`.
     Usage,
     /// Sets a user's storage quota. Needs an operator's credential.
     Quota(quota::QuotaArgs),

@@ -45,17 +45,29 @@ pub enum ClusterCommand {
     Bootstrap(InFolder<NoArgs>),
     /// Waits until nodes are ready, and the cluster could lose another machine. Run it between the
     /// restarts of a rolling restart.
+    ///
+    /// If a machine has several nodes, restart them together and name them all.
     Wait(InFolder<wait::WaitArgs>),
     /// Moves nodes' tasks, data and replicas to other nodes, and returns when they are safe to remove.
+    ///
+    /// It is refused unless enough nodes stay for the replicas, and two with room for the data. If it is
+    /// interrupted, run it again, or run `undrain`.
     Drain(InFolder<drain::DrainArgs>),
     /// Puts drained nodes back in service.
     Undrain(InFolder<drain::NodeNames>),
     /// Permanently removes nodes that are down, once their data and replicas have been replaced.
+    ///
+    /// It also revokes their credentials, and fails the tasks that only they could run. A transient node is
+    /// forgotten by itself after 15 s, unless jobs are live and no other node has its labels or memory.
     Remove(InFolder<drain::RemoveArgs>),
     /// Restarts a shard that has lost its quorum, with the replicas that are left.
     ///
     /// If the disk of a node that is named was restored from an old copy, acknowledged jobs and results
     /// may be lost. The nodes that it leaves behind must be kept stopped.
+    ///
+    /// It needs two replicas of three or four, or one of two. With fewer, or if a replica's last write is
+    /// damaged, it needs --accept-loss. Run it with the folder that has authority.pem, or give --credential
+    /// the credential of one of the named nodes.
     ForceRecover(InFolder<force_recover::ForceRecoverArgs>),
     /// Copies users, revocations, quotas, shares, limits, pins and pinned jobs out of a running cluster.
     Backup(InFolder<backup::BackupArgs>),
