@@ -5,6 +5,24 @@ only `kiln ninja`'s client, and the rule that gives a command real times, change
 
 **No run gave a wrong answer, lost data or started a cancelled task. But the long run of the fault harness failed, and so did four simulated seeds and one build under faults.** See [what failed](#what-failed).
 
+## In short
+
+| Commit | Check | Result |
+|---|---|---|
+| d39fd43a | A recorded load of tasks, native commands and `kiln ninja`, while nodes, racks and a pool failed | The five promises held. **One of 787 builds stopped,** with a clear error, when a cut link stalled its upload. |
+| d39fd43a | The same load during an upgrade | Every answer was right. Steps run again whenever old and new clients take turns in one build folder. |
+| d39fd43a | The fault harness, for 13 minutes on 100 nodes | Held |
+| d39fd43a | Upgrades from formats 7 and 9, and [WASI's conformance suite](../docs/tools.md#conformance) | Held |
+| f1f9ceeb | Another recorded load, for 30 minutes with 105 faults | Held |
+| f1f9ceeb | The fault harness, for 30 minutes on 100 nodes of an overloaded machine | **Failed:** 245 finished tasks ran again, and two drains timed out. |
+| f1f9ceeb | 11,840 simulated runs | **Four failed,** by timing out after a move or a forced recovery. |
+| f1f9ceeb | On 1,020 nodes: a cancel of 32,000 tasks, cuts of 30 s, and 5,000 readers of one 8 GB snapshot | Held |
+| f1f9ceeb | [On 6,000 nodes](final-at-scale.md#6000-nodes): ten builds at once, a leader's death, and two mass cancels | Every answer was right with eight shards. **With 16, leaders kept changing,** and no build was completed in the time allowed. |
+| f1f9ceeb | The scripts of 134 earlier bugs | 132 held, and two no longer apply. |
+| f1f9ceeb | The README's commands in a fresh clone, except `cargo xtask test` | All worked. |
+
+Not checked on either commit: real power loss, clocks that drift, over 6,000 nodes, and runs of over 30 minutes. Revocation, fair shares and hostile users met only the project's own tests and those scripts.
+
 ## What is promised, and what checked it
 
 There were three recorded loads. The *harness* is `testing/faults`. The *first load* is [the independent one of earlier checks](audit.md#format-9-the-recorded-check), of WebAssembly tasks.

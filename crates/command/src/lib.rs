@@ -1,7 +1,8 @@
 //! What a command is given and what it gives back, whether it is WASI or native.
 //!
 //! Both are ordinary payloads, so nothing but a command's runner needs to know what it is.
-//! `docs/tools.md` describes them for those who write clients.
+//!
+#![doc = include_str!("../FORMAT.md")]
 
 mod exit;
 mod identity;

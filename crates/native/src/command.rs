@@ -131,7 +131,7 @@ pub struct Output {
     pub changes: Changes,
     /// All that it observed of its objects.
     pub recorder: Recorder,
-    /// The paths that it looked at, as `docs/tools.md` describes them, if they were asked for.
+    /// The paths that it looked at, as `kiln-command` describes them, if they were asked for.
     pub observed: Option<Bytes>,
     /// Whether it may have gone by the times of files whose reads are noted.
     pub compares_times: bool,

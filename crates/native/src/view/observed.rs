@@ -8,7 +8,7 @@ use super::{
 };
 
 impl Found {
-    /// A letter, a path and a NUL for each name that was looked up, as `docs/tools.md`
+    /// A letter, a path and a NUL for each name that was looked up, as `kiln-command`
     /// describes, and then the times of `dated`. The list may take `room_bytes`.
     pub(crate) fn observed(
         &self,

@@ -73,7 +73,7 @@ pub struct ProcessOutput {
     pub stderr: ObjectId,
     /// A tree of the files that it made or changed, at their paths from the root.
     pub files: ObjectId,
-    /// A blob that lists what it looked at, as `docs/native.md` describes it, if there is anything.
+    /// A blob that lists what it looked at, as `kiln-command` describes it, if there is anything.
     pub observed: Option<ObjectId>,
     /// A blob that lists what it moved or linked there from its mounts, if anything: each new path
     /// and then the old one, each followed by a NUL.

@@ -17,6 +17,49 @@
 //!
 //! `kiln run` builds the crate and runs it on a cluster, and `cargo test` runs it natively: see
 //! [`testing`]. `docs/sdk.md` is the reference.
+//!
+//! # Values that must be `PartialEq`
+//!
+//! A value arrives as it was sent, or is refused. Serde's attributes apply: a field with `skip`,
+//! `skip_serializing` or `skip_deserializing` arrives as its default, as does one that
+//! `skip_serializing_if` leaves out. A conversion such as `from` may change numbers and text.
+//!
+//! In the cases below, the bytes could decode as another value. The whole argument or result must
+//! then be `PartialEq`. Its sender decodes a copy, and refuses the value unless the two are equal.
+//! `kiln run` can still print a refused result.
+//!
+//! | The value has | It is refused if, for example |
+//! |---|---|
+//! | An enum with `tag` or `untagged`, a field with `flatten`, or a `serde_json::Value` | An earlier variant of an untagged enum takes it. A skipped field does not hold its default. A conversion changes it. It has a NaN, which equals nothing. |
+//! | A field or a variant that is not read by the name under which it is written | The field would arrive as its default, or as its sibling. |
+//! | A field that `skip_serializing_if` leaves out, and whose default would be written | The field would arrive as that default. |
+//! | A conversion that changes which fields and variants it has, or their order | The result is not equal to the value. |
+//! | A tuple struct that leaves out a field | A later field would take its place. |
+//!
+//! With JSON arguments, [`Call::named`] and clients of your own, nothing is compared. The reader
+//! still refuses a result that its sender could not check, a handle in place of a struct or a map,
+//! and a number too large for an `f32`.
+//!
+//! # Reading ahead
+//!
+//! A node fetches ahead of a task that:
+//!
+//! - reads a blob sequentially, lists one folder after another, or reads a tree's files in order
+//!   of name;
+//! - reads its arguments in the order given, or its children's results in the order spawned;
+//! - opens the same small files as your other tasks do, or many that were stored together.
+//!
+//! If a parent has `read` and its children's results exceed 16 MiB, each result is fetched as the
+//! parent joins it, unless the last run of that entrypoint only passed them on. A
+//! [`Blob::prefetch`] is queued until the node's cache has room. Once 262,144 are queued, further
+//! ones are dropped, and the task's log says so.
+//!
+//! # Sharing work with a job that is still running
+//!
+//! A cached task waits for another job's call that differs only in its trees and in blobs of 1 MiB
+//! or more, and takes its result if that call read nothing that differs. Only a job with 32 or
+//! more unfinished tasks waits, and it stops doing so if slots are plentiful or its waits find
+//! nothing.
 
 mod blob;
 mod call;
@@ -51,9 +94,13 @@ pub use error::{Context, Error, ErrorKind, Result};
 /// | `retries = 2` | How often to run it again if it fails |
 /// | `memory = "64 MiB"`, `logs = "1 MiB"` | Limits on memory (at most 4 GiB) and log volume |
 /// | `time = "90s"` | Limit on time spent holding a slot |
+/// | `writes = "2 GiB"` | Limit on all that it writes to blobs and trees, even those that it drops |
 /// | `children = 100` | Limit on live children |
-/// | `labels("gpu")` | It runs only on nodes that have these |
+/// | `labels("big")` | It runs only on nodes that have these |
 /// | `name = "other"` | Its name as an entrypoint, if not the function's |
+///
+/// Each object that a task holds counts as about 256 bytes of its memory. Each line of its log
+/// counts as 16 bytes more than its text, against both its log and its memory.
 pub use kiln_sdk_macros::task;
 /// Makes an `async fn` a test that can spawn tasks, and make and read objects. See [`testing`].
 pub use kiln_sdk_macros::test;

@@ -19,6 +19,43 @@
 //!
 //! A program is any WASI preview 1 command, or a Linux program in an image: see [`Command::native`].
 //! `docs/tools.md` says what it sees, and what cannot run.
+//!
+//! # Mocking a program
+//!
+//! `cargo test` does not run programs. To stand in for one, give the test a task whose name is the
+//! command's [`arg0`](Command::arg0). That task takes `(args: Vec<String>, env: Vec<String>,
+//! stdin: Option<Blob>, mounts: Vec<(String, Mount)>)` and returns an [`Output`].
+//!
+//! # A WASI program's files
+//!
+//! A Rust task's own file system behaves in the same way.
+//!
+//! - The root is descriptor 3. Mounts may be nested. Renaming or removing a mounted folder, or one
+//!   above it, fails with `EBUSY`.
+//! - If two mounts of `kiln exec` reach the same local file, and the program changes it by one
+//!   path and uses it by the other, the command fails and names both.
+//! - [`Output::files`] reports neither deletions nor times. To reproduce a native program's
+//!   changes, delete its [`Details::removed_paths`] before you write its files.
+//! - `/dev/null`, `zero`, `random`, `urandom`, `stdin`, `stdout` and `stderr` can be opened, but
+//!   are in no listing. The folder `/dev` exists only if an argument ends in a device's path. A
+//!   mount at `/dev` hides every device but `null`.
+//! - Symlinks are followed among the program's own files. It cannot make a symlink to an absolute
+//!   path.
+//! - Hard links between the files of one tree are kept, for the program and when you download
+//!   them. `kiln exec` also keeps links between its mounts. A task that rebuilds a folder from its
+//!   entries drops the links between them. Kiln stores links in a hidden entry,
+//!   `.kiln-hard-links`, so no file of yours may have that name.
+//! - An inode number derives from the file's path. A folder's size is 0, and listings are sorted.
+//! - A simulated clock advances by a microsecond each time that it is read.
+//!
+//! These count against a WASI program's memory limit:
+//!
+//! | What | Counts as |
+//! |---|---|
+//! | Its output streams, and the files that it has written and not deleted | Their size. A hole counts only against the limit on bytes written, and is still a hole when you download the file. |
+//! | A mounted file of which it changes a part | The whole file's size |
+//! | Each name that it makes, finds or lists | About 1 KiB |
+//! | Each of the first 32,768 names that it looks for in a mount and does not find | About 200 bytes |
 
 use std::{collections::BTreeMap, fmt};
 

@@ -1,4 +1,20 @@
 //! Clocks and timers, which all need the `clock` capability.
+//!
+//! In a task that has `spawn` or `join`, the cluster's log records timers and clock readings, so
+//! that a restart can replay them:
+//!
+//! - A timer takes two commits, so it is a few milliseconds late. Time for which all of a shard's
+//!   replicas are down is not counted.
+//! - Each timer that fires counts as 96 bytes against its job's limit, and each reading as about
+//!   5.
+//! - After 4,096 readings, a clock that is read in a tight loop moves in ticks. They grow from 1
+//!   µs to 50 ms over 20 minutes of that.
+//! - After a [`sleep`], the task checks whether those that it joins have ended, and may have to
+//!   wait for a slot again.
+//!
+//! Any other task restarts with new clocks and timers. Once 500 such tasks of one user are waiting
+//! for timers on one node, further ones keep their slots while they wait. That does not count
+//! against their time limit.
 
 use std::{
     pin::Pin,

@@ -20,7 +20,27 @@
 //! ```
 //!
 //! An in-memory test host answers the calls of `kiln.wit`, and each attempt is a thread.
-//! `docs/sdk.md` lists where it differs from a cluster.
+//! It enforces capabilities and grants, and the limits on arguments, results, logs, writes,
+//! children and open blobs. It differs from a cluster in these ways:
+//!
+//! - There is no sandbox. Local files, threads and statics shared between tasks all work in a
+//!   test, but will not on a cluster. A mount is a copy in the temporary folder, and `mount_at`
+//!   works only there. Clocks and randomness are real.
+//! - Some floating-point functions, such as `powf`, differ in their last bits from WebAssembly's,
+//!   so golden files may not match.
+//! - `println!` goes to the test's own output, so only `log!` counts against `logs`. What a tree's
+//!   entries count against `writes` is approximate.
+//! - It ignores `memory`, `time` and `labels`. A task that is cancelled stops only at its next
+//!   call to Kiln.
+//! - All crates are linked together, so `Call::named` also finds the tasks of crates that its own
+//!   does not depend on.
+//! - `.module(&blob)` is ignored. Give the test a task of the same name, as `examples/checksums`
+//!   does.
+//! - Handles print differently, errors have no backtrace, and `time::processor()` is the time
+//!   since the start.
+//! - It reuses a result only for equal arguments, whatever the task observed of them.
+//! - No task is ever restarted.
+//! - Each task that runs or waits is a thread, so keep tests to a few thousand waiting parents.
 
 mod attempt;
 mod cluster;
