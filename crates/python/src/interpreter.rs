@@ -69,12 +69,16 @@ fn interpreter_name() -> String {
 
 /// Runs the second stage, even if its result is cached.
 pub fn build_interpreter() -> Result<Vec<u8>> {
+    build(&CCompiler::set_up()?, &cpython()?)
+}
+
+/// The folder of the first stage, which is run unless its result is cached.
+pub fn cpython() -> Result<PathBuf> {
     let compiler = CCompiler::set_up()?;
-    let cpython = once(&cpython_name(), |folder| {
+    Ok(once(&cpython_name(), |folder| {
         let script = ["-c", CPYTHON_SCRIPT, "cpython.sh"];
         output(Command::new("bash").args(script).arg(folder).args(compiler.programs()))
-    })?;
-    build(&compiler, &cpython)
+    })?)
 }
 
 fn cpython_name() -> String {

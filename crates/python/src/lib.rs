@@ -10,5 +10,5 @@ mod project;
 mod snapshot;
 
 pub use images::{Image, native_sdk};
-pub use interpreter::{build_interpreter, installed_path, interpreter};
+pub use interpreter::{build_interpreter, cpython, installed_path, interpreter};
 pub use project::Project;
