@@ -15,6 +15,8 @@ int to_sent(PyObject *from, module_sent_t *to);
 
 // This is in backtrace.c.
 extern bool may_call_host;
+// This is in files.c.
+extern PyObject *allows;
 
 static const char BOOT[] = {
 #embed "boot.py" suffix(, 0)
@@ -78,6 +80,7 @@ static void fill_gaps(void) {
   check(_Py_InitializeMain());
 
   run = checked(PyObject_CallNoArgs(PyDict_GetItemString(boot, "prepare")));
+  allows = checked(PyObject_GetAttrString(checked(PyImport_ImportModule("kiln._files")), "allows"));
   // Counting a reference writes to its object, and each page that a task writes to is copied.
   PyObject *objects = checked(PyObject_CallNoArgs(PyDict_GetItemString(boot, "freeze")));
   for (Py_ssize_t index = 0; index < PyList_GET_SIZE(objects); index++) {

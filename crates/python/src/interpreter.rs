@@ -107,14 +107,17 @@ fn build(compiler: &CCompiler, cpython: &Path) -> Result<Vec<u8>> {
     let mut clang = compiler.clang();
     clang.current_dir(work).args(["-c", "-std=c23", "-O2", "-DNDEBUG", "-Wall", "-Werror", "-I"]);
     clang.arg(cpython.join("include")).arg("-I").arg(cpython.join("include/internal"));
-    output(clang.args(["main.c", "host.c", "backtrace.c", "module.c"]))?;
-    let objects = ["main.o", "host.o", "backtrace.o", "module.o", "module_component_type.o"];
+    output(clang.args(["main.c", "host.c", "backtrace.c", "files.c", "module.c"]))?;
+    let objects =
+        ["main.o", "host.o", "backtrace.o", "files.o", "module.o", "module_component_type.o"];
     let objects = objects.map(PathBuf::from);
     let libraries = ["python3.13", "mpdec", "expat", "Hacl_Hash_SHA2", "z"];
     let libraries = libraries.map(|name| cpython.join(format!("lib/lib{name}.a")));
     let mut linker = compiler.linker(&[&objects[..], &libraries].concat());
     linker.current_dir(work).args(["-z", &format!("stack-size={STACK_BYTES}"), "-o", "core.wasm"]);
-    output(linker.args(["--wrap=sbrk", "--wrap=write"]))?;
+    let paths =
+        ["open", "filestat_get", "create_directory"].map(|it| format!("--wrap=__wasi_path_{it}"));
+    output(linker.args(["--wrap=sbrk", "--wrap=write"]).args(paths))?;
 
     let started = snapshot::take(&fs::read(work.join("core.wasm"))?);
     let mut wasm = component(&started.map_err(|error| anyhow!("{error:?}"))?)?;

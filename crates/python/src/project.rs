@@ -23,6 +23,8 @@ pub struct Project {
     pub module: String,
     /// The contents of each file, by its path from the script's folder.
     pub files: BTreeMap<PathBuf, Vec<u8>>,
+    /// What else is in those folders, so that a task which looks for any of it can be refused.
+    pub local_paths: Vec<u8>,
     /// The images of `pyproject.toml` whose names are in those files.
     pub images: BTreeMap<String, Image>,
 }
@@ -57,8 +59,36 @@ impl Project {
         let mut images = images::declared(folder)?;
         images
             .retain(|name, _| files.values().any(|it| String::from_utf8_lossy(it).contains(name)));
-        Ok(Self { module: module.into(), files, images })
+        let local_paths = local_paths(folder, &files)?;
+        Ok(Self { module: module.into(), files, local_paths, images })
     }
+}
+
+/// Checksums of four bytes, which `sdk/python/kiln/_beside.py` searches, so that no name is sent. For each
+/// folder that has some of `files`, they are of each `PATH` in it, of `PATH/` if all of that is left
+/// out, and of `FOLDER/*` if anything below the folder is left out.
+fn local_paths(top: &Path, files: &BTreeMap<PathBuf, Vec<u8>>) -> Result<Vec<u8>> {
+    let folders = BTreeSet::from_iter(files.keys().flat_map(|it| it.ancestors().skip(1)));
+    let mut keys = BTreeSet::new();
+    let mut add = |path: &Path, ending: &str| {
+        let key = [path.as_os_str().as_encoded_bytes(), ending.as_bytes()].concat();
+        keys.insert(crc32fast::hash(&key).to_be_bytes());
+    };
+    for folder in &folders {
+        let here = top.join(folder);
+        for entry in fs::read_dir(&here).with_context(|| unreadable(&here))? {
+            let path = folder.join(entry?.file_name());
+            if path.ends_with("__pycache__") {
+                continue;
+            }
+            add(&path, "");
+            if !files.contains_key(&path) && !folders.contains(path.as_path()) {
+                add(&path, "/");
+                folder.ancestors().for_each(|it| add(it, "/*"));
+            }
+        }
+    }
+    Ok(keys.into_iter().flatten().collect())
 }
 
 /// The files of the module or package called `name`. What cannot be listed cannot be imported.

@@ -28,6 +28,7 @@ class Output:
     stderr: Blob
     files: Tree
     """The files that it made or changed outside `/tmp`: `/src/a.o` is at `src/a.o`."""
+    _observed: Blob | None = None
 
     def check(self, name: str = "the program") -> Self:
         """Raises `TaskError`, with the end of standard error, unless the exit code is zero. Needs `read`."""
@@ -101,6 +102,8 @@ def command_call(
     more = _wire.Map([("cwd", settings.get("cwd", "/")), ("cores", settings["cores"])])
     if settings["cache"] == "shared":
         more.append(("shared", True))
+    if settings.get("observes"):
+        more.append(("observes", True))
     lists = {"more_args": args, "more_env": [f"{key}={value}" for key, value in sorted(env.items())]}
     for key, words in lists.items():
         if any("\0" in it for it in words):
@@ -113,7 +116,8 @@ def command_call(
 
     def decode(result: _host.Received) -> T:
         fields = dict(_wire.decode(result))
-        return finish(Output(fields["code"], fields["stdout"], fields["stderr"], fields["files"]))
+        observed = fields.get("observed")
+        return finish(Output(fields["code"], fields["stdout"], fields["stderr"], fields["files"], observed))
 
     shown = name.encode()[:MAX_NAME_BYTES].decode(errors="ignore")
     return Call(name, (shown, sent, module._id, *options, settings["cache"] is not False), decode, item)

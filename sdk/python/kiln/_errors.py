@@ -2,7 +2,33 @@
 
 from __future__ import annotations
 
+import sys
+from types import TracebackType
+
 from . import _project
+
+
+class FatalError(Exception):
+    """Fails an async task even if it is caught. If a missing `package` is to blame, `_skipping` may take it back."""
+
+    __module__ = "kiln"
+
+    def __init__(self, message: str, package: str | None) -> None:
+        super().__init__(message)
+        self.package = package
+
+
+fatal_errors: list[FatalError] = []
+
+
+def doom(message: str) -> None:
+    """Fails the task when it ends, with the lines that are running now."""
+    import traceback
+
+    lines = None
+    for frame, line in traceback.walk_stack(sys._getframe()):
+        lines = TracebackType(lines, frame, frame.f_lasti, line)
+    fatal_errors.append(FatalError(message, None).with_traceback(lines))
 
 
 class TaskError(Exception):

@@ -10,8 +10,8 @@ from pathlib import PurePath
 from types import ModuleType
 from typing import Any
 
-from . import _host, _project, _skipping, _values, _wire
-from ._errors import report
+from . import _files, _host, _project, _skipping, _values, _wire
+from ._errors import fatal_errors, report
 from ._loop import new_loop
 from ._objects import Blob, File, Tree
 from ._tasks import Function, task
@@ -36,15 +36,18 @@ def run(entrypoint: str, args: _host.Received) -> tuple[_host.Sent, None] | tupl
     """Gives the task's result, or else its error's message and then its backtrace."""
     try:
         _project.mount(args[1][-1][0])
+        _files.enter()
+        _project.is_watched = True
         function = _project.defined(entrypoint)
         if not isinstance(function, Function):
             raise LookupError(f"`{entrypoint}` is not a function under `@kiln.task`")
         result = new_loop().run_until_complete(function.run(_wire.decode(args)))
-        if _skipping.raised:
-            raise _skipping.raised[0]
+        if fatal_errors:
+            raise fatal_errors[0]
         return result, None
     except BaseException as error:
-        return None, [line.encode() for line in report(next(iter(_skipping.raised), error))]
+        _project.is_watched = False
+        return None, [line.encode() for line in report(next(iter(fatal_errors), error))]
     finally:
         sys.stdout.flush()
         sys.stderr.flush()
@@ -53,7 +56,8 @@ def run(entrypoint: str, args: _host.Received) -> tuple[_host.Sent, None] | tupl
 @task
 async def declare(module: str, name: str | None) -> dict[str, Any]:
     """Says how to call the task `name` of a script, or all of them. The client has no Python to ask."""
-    _project.check_names()
+    with _project.unwatched():
+        _project.check_names()
     members = vars(importlib.import_module(module))
     # This says why, if the task is lost.
     _project.defined(f"{module}.{name}")

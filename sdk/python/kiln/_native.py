@@ -2,19 +2,21 @@
 
 A batch succeeds even if some of its items fail, so that the others' results are reused. But a failure
 may be bad luck, and is never reused. So the failed items run again in a *strict* batch, which fails if
-any of them does. A batch that crashes is halved until the item that crashed it is alone.
+any of them does. A batch that crashes is halved until the item that crashed it is alone. If an item
+changes a global, the batch ends there, and each of the rest runs alone.
 """
 
 from __future__ import annotations
 
 import asyncio
 import hashlib
+import re
 import sys
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
-from . import _project, _values, _wire
+from . import _beside, _project, _values, _wire
 from ._calls import Call
 from ._commands import Output, command_call, ending_of, image_named
 from ._errors import TaskError
@@ -22,7 +24,7 @@ from ._objects import FOLDER, Blob, File, Object, Tree, entries_of, nested
 from ._tasks import NativeFunction
 
 # This puts only the SDK's folder on `sys.path`, and runs its `__main__.py`.
-PYTHON = ["python3", "-Bs", f"{_project.MOUNT}/.kiln/sdk"]
+PYTHON = ["python3", "-Bs", f"{_project.NATIVE_MOUNT}/.kiln/sdk"]
 # With a fixed seed, a set has the same order in each run.
 ENV = {"HOME": "/tmp", "USER": "kiln", "PYTHONHASHSEED": "0", "PYTHONUTF8": "1"}
 # glibc would give each item's arrays back to the kernel, and fault them in again for the next. It raises
@@ -41,6 +43,7 @@ class Item:
     plain: list[Any]
     result: Any = None
     error: TaskError | None = None
+    has_run: bool = False
 
 
 class Crash(TaskError):
@@ -137,6 +140,8 @@ async def settle_all(function: NativeFunction[Any], batches: list[list[Item]]) -
 async def settle(function: NativeFunction[Any], items: list[Item], is_strict: bool) -> list[Item]:
     """Runs a batch, and gives the items whose errors may have been reused."""
     is_strict = is_strict or len(items) == 1
+    for item in items:
+        item.has_run = False
     try:
         await batch_call(function, items, is_strict, lambda output: read_results(function, items, output))
     except TaskError as error:
@@ -147,36 +152,46 @@ async def settle(function: NativeFunction[Any], items: list[Item], is_strict: bo
         for item in items:
             item.error = TaskError(function.name, error.code, error.message, error.backtrace, item.name)
         return []
-    return [it for it in items if it.error and not is_strict]
+    failed = [it for it in items if it.error and not is_strict]
+    await asyncio.gather(*(settle(function, [it], True) for it in items if not it.has_run))
+    return failed
 
 
 def batch_call(function: NativeFunction[Any], items: list[Item], is_strict: bool, finish: Any) -> Call[Any]:
     mounts: dict[str, Object] = {}
-    numbers: dict[Any, int] = {}
+    empty = Tree.from_paths({})
 
     def placed(plain: Any, index: int) -> Any:
-        """A file goes at its own path in the item's folder, unless another has that path."""
+        """A file goes at its own path in the item's folder, unless another has that path. No two items share a path."""
         if isinstance(plain, _wire.Mounted):
-            path = f"/in/{index}/{plain.name}"
+            path = f"{_beside.WORK}/{index}/{plain.name}"
             if plain.name is None or mounts.get(path, plain.object)._id != plain.object._id:
-                path = f"/in/with/{numbers.setdefault((plain.object._id, plain.name), len(numbers))}"
-                path += f"/{plain.name}" if plain.name else ""
+                path = f"/in/{len(mounts)}" + (f"/{plain.name}" if plain.name else "")
             mounts[path] = plain.object
             return _wire.Mounted(plain.object, plain.name, path)
         return type(plain)(placed(it, index) for it in plain) if isinstance(plain, list | tuple) else plain
 
     request = [function.name, is_strict, [placed(item.plain, index) for index, item in enumerate(items)]]
+    # The sandbox lists what was looked for only in a folder that is mounted.
+    mounts[f"{_beside.WORK}/top"] = empty
+    for index, each in enumerate(items):
+        if not any(it.name for it in _wire.mounted_in(each.plain)):
+            mounts[f"{_beside.WORK}/{index}"] = empty
     stdin = Blob.from_bytes(_wire.encode(request)[0])
     if _project.code is not None:
-        mounts[_project.MOUNT] = Tree._held(_project.code)
+        mounts[_project.MOUNT] = mounts[_project.NATIVE_MOUNT] = Tree._held(_project.code)
     image, item = image_named(function.settings["image"]), items[0].name if len(items) == 1 else None
     # These are only for lists of tasks. An item's index is not among them, since it may change.
     names = [it.name for it in _wire.mounted_in(items[0].plain) if it.name][:1]
     words = [*PYTHON, *names, f"({len(items)} items)"] if len(items) > 1 else [*PYTHON, *names]
-    return command_call(function.name, image, words, ENV, stdin, mounts, function.settings, finish, item)
+    settings = {**function.settings, "observes": True}
+    return command_call(function.name, image, words, ENV, stdin, mounts, settings, finish, item)
 
 
 def read_results(function: NativeFunction[Any], items: list[Item], output: Output) -> None:
+    problems = wrong_looks(output)
+    if None in problems:
+        raise TaskError(function.name, "error", problems[None], [], items[0].name if len(items) == 1 else None)
     out = output.files.find("out")
     made = dict(entries_of(out._id)) if isinstance(out, Tree) else None
     if made is None or "results" not in made:
@@ -188,13 +203,29 @@ def read_results(function: NativeFunction[Any], items: list[Item], output: Outpu
     failure, outcomes = _wire.decode((Blob._held(made["results"][1]).read_bytes(), [], []))
     if failure:
         raise TaskError(function.name, "error", failure[0], failure[1:])
-    for index, (item, (lines, value, names)) in enumerate(zip(items, outcomes, strict=True)):
+    for index, (item, (lines, value, names)) in enumerate(zip(items, outcomes, strict=False)):
+        item.has_run = True
+        if index in problems:
+            lines = [problems[index], *(lines or [])[1:]]
         item.error = TaskError(function.name, "error", lines[0], lines[1:], item.name) if lines else None
         if not lines and value is None:
             item.result = Tree._unmade(nested((path, made[f"{index}.{n}"]) for n, path in enumerate(names)))
         elif not lines:
             objects = [(made[name][1], int(made[name][0] == FOLDER)) for name in names]
             item.result = _values.receive(place, _wire.decode((value, objects, [])), hint)
+
+
+def wrong_looks(output: Output) -> dict[int | None, str]:
+    """What `_beside` finds wrong, by the index of the item that did it, or by None if that is not known."""
+    observed = output._observed.read_bytes() if output._observed else b""
+    problems: dict[int | None, str] = {}
+    # "From other clients" in docs/native.md has the format.
+    for letter, raw in re.findall(rb"\0([ml])((?:project|work)(?:/[^\0]*)?)(?=\0)", observed):
+        path = "/" + raw.decode()
+        if problem := _beside.problem_with(path, letter == b"l"):
+            folder = path.removeprefix(f"{_beside.WORK}/").partition("/")[0]
+            problems.setdefault(int(folder) if folder.isdecimal() else None, problem)
+    return problems
 
 
 def forward(output: Output) -> None:

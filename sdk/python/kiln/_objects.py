@@ -75,6 +75,8 @@ class Blob(Object):
     @classmethod
     def from_path(cls, path: str | os.PathLike[str]) -> Blob:
         """Stores a file that this task can see. Needs `write`."""
+        # The host's own look at the path is not among those that `_files` sees.
+        os.stat(path)
         return cls._held(_host.store_file(os.path.abspath(path)))
 
     async def read(self, start: int = 0, end: int | None = None) -> bytes:
@@ -149,6 +151,7 @@ class Tree(Object):
     @classmethod
     def from_path(cls, path: str | os.PathLike[str]) -> Tree:
         """Stores a folder that this task can see. Needs `write`."""
+        os.scandir(path).close()
         return cls._held(_host.store_folder(os.path.abspath(path)))
 
     @classmethod

@@ -8,18 +8,21 @@ folders, so any new file would run every task again. This one looks up only the 
 
 from __future__ import annotations
 
+import contextlib
 import importlib
 import os
 import sys
-from collections.abc import Sequence
-from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
+from collections.abc import Callable, Iterator, Sequence
+from importlib.machinery import FileFinder, ModuleSpec, PathFinder, SourceFileLoader
 from types import CodeType, ModuleType
 
 from . import _host
 
 IS_WASM = sys.platform == "wasi"
-# Where the tree is mounted, in both kinds of task.
-MOUNT = "/project"
+# Where the tree is mounted, in both kinds of task. It is deep so that `_beside` notices a look above it.
+MOUNT = "/project/_/_/_/_"
+# A native task has the tree here too, so that Kiln's own looks at it are not taken for the user's.
+NATIVE_MOUNT = "/.kiln-project"
 NATIVE_PACKAGES = "PIL cv2 matplotlib numpy pandas scipy skimage sklearn torch".split()
 
 # The folder whose files are the user's own. A test sets it.
@@ -27,6 +30,25 @@ root = MOUNT
 is_in_task = False
 # The id of the project's tree, which each child is given in turn.
 code: _host.Id | None = None
+# Whether `_files` checks an async task's looks at files.
+is_watched = False
+# A native task calls this with each of the user's modules, once its top level has run.
+on_imported: Callable[[ModuleType], None] | None = None
+
+
+@contextlib.contextmanager
+def unwatched() -> Iterator[None]:
+    global is_watched
+    was_watched, is_watched = is_watched, False
+    try:
+        yield
+    finally:
+        is_watched = was_watched
+
+
+def is_stored(is_kind: Callable[[str], bool], path: str) -> bool:
+    with unwatched():
+        return is_kind(path if IS_WASM else NATIVE_MOUNT + path.removeprefix(MOUNT))
 
 
 class Loader(SourceFileLoader):
@@ -41,6 +63,8 @@ class Loader(SourceFileLoader):
             execute(self.get_data(self.path), self.path, module)
         else:
             exec(self.get_code(None), vars(module))
+            if on_imported:
+                on_imported(module)
 
 
 class Finder:
@@ -50,11 +74,11 @@ class Finder:
     def find_spec(self, name: str, path: Sequence[str] | None = None, target: object = None) -> ModuleSpec | None:
         if not self.is_last and name in sys.stdlib_module_names:
             return None
-        for folder in [MOUNT] if path is None else [it for it in path if it.startswith(MOUNT + "/")]:
+        for folder in [MOUNT] if path is None else [it for it in path if f"{it}/".startswith(MOUNT + "/")]:
             stem = f"{folder}/{name.rpartition('.')[2]}"
-            is_folder = os.path.isdir(stem)
+            is_folder = is_stored(os.path.isdir, stem)
             for file in [f"{stem}/__init__.py"] * is_folder + [f"{stem}.py"]:
-                if os.path.isfile(file):
+                if is_stored(os.path.isfile, file):
                     spec = ModuleSpec(name, Loader(name, file), origin=file)
                     spec.has_location = True
                     spec.submodule_search_locations = None if file == f"{stem}.py" else [stem]
@@ -67,6 +91,19 @@ class Finder:
         return None
 
 
+class FolderFinder(FileFinder):
+    """For a folder on `sys.path` or in a package's `__path__`, which Python's own would list at each import."""
+
+    def __init__(self, path: str) -> None:
+        path = os.path.abspath(path)
+        if not (path.startswith(("/project", "/work/")) and path.count("/") <= 4 or path.startswith(MOUNT)):
+            raise ImportError(path)
+        super().__init__(path)
+
+    def find_spec(self, fullname: str, target: object = None) -> ModuleSpec | None:
+        return None if fullname in sys.stdlib_module_names else Finder(is_last=True).find_spec(fullname, [self.path])
+
+
 def install() -> None:
     """Importing the standard library never looks at the project, which hides only installed packages."""
     global is_in_task
@@ -77,6 +114,7 @@ def install() -> None:
     else:
         finders.insert(finders.index(PathFinder), Finder(is_last=False))
     finders.append(Finder(is_last=True))
+    sys.path_hooks.insert(0, FolderFinder)
 
 
 def mount(tree: _host.Id) -> None:

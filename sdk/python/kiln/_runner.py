@@ -1,7 +1,7 @@
 """Runs one batch of a native task, in the user's own Python. `_native` is the other end.
 
-The request is on standard input, and the inputs are under `/in`. It leaves the objects in each item's
-result under `/out`, and the values and errors in `/out/results`.
+The request is on standard input, and each item has a working folder in `_beside.WORK`. It leaves the objects
+in each item's result under `/out`, and the values and errors in `/out/results`.
 """
 
 from __future__ import annotations
@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from . import _project, _values, _wire
+from ._beside import WORK
 from ._errors import report
 from ._objects import Object, Tree
 from ._tasks import NativeFunction
@@ -41,6 +42,7 @@ def run_batch(request: bytes, root: str, on_imported: Callable[[], None] = lambd
     """Gives the exit code. `root` is a folder that stands for `/`, or is empty."""
     name, is_strict, items = _wire.decode((request, [], []))
     failure, outcomes = None, []
+    os.chdir(f"{root}{WORK}/top")
     try:
         function = _project.defined(name)
         if not isinstance(function, NativeFunction):
@@ -51,7 +53,7 @@ def run_batch(request: bytes, root: str, on_imported: Callable[[], None] = lambd
     os.mkdir(f"{root}/out")
     if failure is None:
         assert isinstance(function, NativeFunction)
-        outcomes = [run_item(function, index, plain, root) for index, plain in enumerate(items)]
+        outcomes = run_items(function, items, root)
     Path(f"{root}/out/results").write_bytes(_wire.encode([failure, outcomes])[0])
     errors = [failure] if failure else [lines for lines, *_ in outcomes if lines and is_strict]
     for lines in errors:
@@ -59,17 +61,33 @@ def run_batch(request: bytes, root: str, on_imported: Callable[[], None] = lambd
     return int(bool(errors))
 
 
+def run_items(function: NativeFunction[Any], items: list[list[Any]], root: str) -> list[list[Any]]:
+    """Stops after an item that has changed what the next would start with."""
+    if len(items) == 1 or not _project.is_in_task:
+        return [run_item(function, index, plain, root) for index, plain in enumerate(items)]
+    from ._state import Baseline
+
+    baseline, outcomes = Baseline(), list[list[Any]]()
+    for index, plain in enumerate(items):
+        if index and (changed := baseline.changed()):
+            advice = "for a table or a model that is loaded once, use `functools.cache`"
+            print(f"`{function.name}` changed {changed}, so each item runs in a Python of its own; {advice}")
+            break
+        outcomes.append(run_item(function, index, plain, root))
+    return outcomes
+
+
 def run_item(function: NativeFunction[Any], index: int, plain: list[Any], root: str) -> list[Any]:
     """Gives the lines of its error, or else its encoded result and the names of the objects in that.
 
     If its result is a folder whose files were lifted, it gives their paths and no value.
     """
-    folder, out = f"{root}/in/{index}", f"{root}/out/{index}"
+    folder, out = f"{root}{WORK}/{index}", f"{root}/out/{index}"
     try:
         mounted = _wire.mounted_in(plain)
         for it in mounted:
             it.open(root, folder)
-        os.chdir(folder if mounted and os.path.isdir(folder) else root or "/tmp")
+        os.chdir(folder)
         bound = function.whole_signature.bind_partial()
         for name, it in zip(function.signature.parameters, plain, strict=True):
             bound.arguments[name] = _values.receive(function.place(name), it, function.hint(name))

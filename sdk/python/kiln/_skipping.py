@@ -1,9 +1,9 @@
 """Lets a WebAssembly task import a file of native tasks, though that file imports numpy.
 
 Such a file runs one top-level statement at a time. A statement that needs a missing package, or a lost
-name, is *skipped*: every name that it could have assigned, or whose object it could have changed, is
-*lost*. Reading a lost name fails the task, even if the error is caught. If `_reach` cannot bound the
-statement's effects, so does the import. Nothing stands in for a value, so no value can be wrong.
+name, is *skipped*, and the names that it defines are *lost*. Reading a lost name fails the task, even if
+the error is caught. Only a definition can be skipped, and only if `_reach` finds that it could change
+nothing else. Otherwise the import fails. Nothing stands in for a value, so no value can be wrong.
 journal/python-native.md has the alternatives.
 """
 
@@ -12,20 +12,25 @@ import __future__
 
 import ast
 import builtins
+import gc
 import re
 import sys
 import traceback
 from collections.abc import Iterator
-from types import CodeType, ModuleType
+from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any, NoReturn
 
-from . import _project, _reach
-from ._reach import ABSENT, Codes, Names, Reach, is_constant
+from . import _files, _project
+from ._errors import FatalError, fatal_errors
+from ._reach import Codes, Lost, Names, Reach, Unbounded, lost_in
 from ._tasks import Decorator, NativeDecorator, task
 
 ADVICE = "move that statement into a function that your native tasks call, which `functools.cache` can run just once"
 # At a file's top level, these list its names if they are given no argument.
 LISTERS = {"dir", "locals", "vars"}
+Definition = ast.FunctionDef | ast.AsyncFunctionDef
+# Any other statement, such as a bare call, is there for its effects.
+SKIPPABLE = Definition | ast.ClassDef | ast.Assign | ast.AnnAssign | ast.AugAssign | ast.Delete | ast.Assert
 
 # The files that are running a statement, outermost first.
 importing: list[str] = []
@@ -33,23 +38,11 @@ importing: list[str] = []
 absent: set[str] = set()
 # The code that skipped statements could have handed to a package, which any later one could call.
 exposed: Codes = {}
-# The errors that have been raised, and that skipping a statement has not dealt with. Any fails the task.
-raised: list[NativeOnlyError] = []
 
 
-class NativeOnlyError(Exception):
-    """`package` is to blame. With None, skipping the statement that met this error is no way out."""
-
-    __module__ = "kiln"
-
-    def __init__(self, message: str, package: str | None) -> None:
-        super().__init__(message)
-        self.package = package
-
-
-def refuse(message: str, package: str | None = None) -> NoReturn:
-    raised.append(NativeOnlyError(message, package))
-    raise raised[-1]
+def refuse(message: str, package: str | None = None, *_: object) -> NoReturn:
+    fatal_errors.append(FatalError(message, package))
+    raise fatal_errors[-1]
 
 
 class Builtins(dict[str, Any]):
@@ -57,8 +50,7 @@ class Builtins(dict[str, Any]):
 
     def __init__(self) -> None:
         super().__init__(vars(builtins))
-        # The arguments of `refuse`, by name.
-        self.lost: dict[str, tuple[str, str]] = {}
+        self.lost: dict[str, Lost] = {}
 
     def __missing__(self, name: str) -> Any:
         return refuse(*self.lost[name]) if name in self.lost else vars(builtins)[name]
@@ -138,27 +130,30 @@ def names_for_star(node: ast.ImportFrom, module: ModuleType) -> list[str]:
 
 def run(node: ast.stmt, code: CodeType, module: ModuleType) -> None:
     names = vars(module)
-    function = node if isinstance(node, ast.FunctionDef | ast.AsyncFunctionDef) and only_defines(node, names) else None
-    reach = Reach(code, names, runs_code=not function)
-    module_count = len(sys.modules)
     lose_listers(node, code, names["__builtins__"])
     package = package_needed_by(code, names)
-    if any(_project.path_of(vars(it).get("__file__") or "") for it in list(sys.modules.values())[module_count:]):
-        # A file that this one has imported may have imported this one in turn, and kept its objects.
-        for (holder, _), group in _reach.groups.items():
-            group.is_unbounded |= holder == id(names) and any(it in names for _, it in group.members)
     if package is None:
-        return reach.join()
-
+        return
     place = f"{_project.path_of(code.co_filename)}:{node.lineno}"
-    if isinstance(node, ast.Import | ast.ImportFrom) and reach.assigned:
-        lose_import(node, reach, module, package)
-    elif function:
-        lose(module, function.name, skipped(function.name, place, package), package)
-        reach.members |= reach.assigned
-        reach.join()
+    try:
+        if any(isinstance(it, ast.alias) and it.name == "*" for it in ast.walk(node)):
+            refuse(f"{place} needs {package}, which only native tasks have, and imports `*`; import each name instead")
+        if not names["__builtins__"].lost and is_kept(names):
+            raise Unbounded("follows one that keeps `globals()` or `vars()`")
+        if isinstance(node, ast.Import | ast.ImportFrom):
+            lose_import(node, module, package)
+        else:
+            skip(node, code, module, place, package)
+    except Unbounded as why:
+        problem = f"{place} needs {package}, which only native tasks have. An async task cannot skip it, since it {why}"
     else:
-        skip(reach, module, place, package, has_star=any(is_star(it) for it in ast.walk(node)))
+        return
+    refuse(f"{problem}; {ADVICE}")
+
+
+def is_kept(names: Names) -> bool:
+    """Whether the user's code holds a file's globals as a dict, in which a lost name would just be absent."""
+    return not all(isinstance(it, FunctionType | ModuleType | FrameType) for it in gc.get_referrers(names))
 
 
 def lose_listers(node: ast.stmt, code: CodeType, fallback: Builtins) -> None:
@@ -173,7 +168,7 @@ def lose_listers(node: ast.stmt, code: CodeType, fallback: Builtins) -> None:
 
 def package_needed_by(code: CodeType, names: Names) -> str | None:
     """Runs a statement as far as it can go."""
-    before, package = len(raised), None
+    before, package = len(fatal_errors), None
     try:
         exec(code, names)
     except Exception as error:
@@ -182,48 +177,51 @@ def package_needed_by(code: CodeType, names: Names) -> str | None:
             absent.update([package] if package else [])
         elif isinstance(error, NameError) and error.name in names["__builtins__"].lost:
             # `del` does not look among the builtins.
-            _, package = names["__builtins__"].lost[error.name]
-        if not (package or raised[before:]):
+            package = names["__builtins__"].lost[error.name].package
+        if not (package or fatal_errors[before:]):
             raise
-    for met in raised[before:]:
+    for met in fatal_errors[before:]:
         if met.package is None:
             raise met
-        package = met.package
-    del raised[before:]
+        # Its frames hold the statement's objects, whose references `_reach` counts.
+        package, met.__traceback__ = met.package, None
+    del fatal_errors[before:]
     return package
 
 
-def lose_import(node: ast.Import | ast.ImportFrom, reach: Reach, module: ModuleType, package: str) -> None:
-    [(_, name)] = reach.assigned
+def lose_import(node: ast.Import | ast.ImportFrom, module: ModuleType, package: str) -> None:
+    [alias] = node.names
+    name = alias.asname or alias.name.partition(".")[0]
     message = (
         f"`{name}` exists only in native tasks, since WebAssembly has no {package}; "
         "use it only in a plain `def` under `@kiln.task(image=...)`"
     )
+    lost = Lost(message, package, {})
     if isinstance(node, ast.ImportFrom) and (node.level or (node.module or "").partition(".")[0] not in absent):
-        source, original = vars(source_of(node, module)), node.names[0].name
-        message, _ = getattr(source.get("__builtins__"), "lost", {}).get(original, (message, package))
-        if group := _reach.groups.get((id(source), original)):
-            _reach.groups[id(vars(module)), name] = group
-            group.members[id(vars(module)), name] = vars(module)
-    lose(module, name, message, package)
+        lost = lost_in(vars(source_of(node, module)), alias.name) or lost
+    lose(module, name, lost)
 
 
-def skip(reach: Reach, module: ModuleType, place: str, package: str, has_star: bool) -> None:
-    reach.add_codes(exposed)
+def skip(node: ast.stmt, code: CodeType, module: ModuleType, place: str, package: str) -> None:
+    names, body = vars(module), Codes()
+    reach = Reach(names, is_absent)
+    if not isinstance(node, SKIPPABLE):
+        raise Unbounded("is not an import, an assignment, a `def` or a `class`")
+    if isinstance(node, Definition) and only_defines(node, names):
+        # It would keep its defaults, and its body waits for a call.
+        for default in filter(None, [*node.args.defaults, *node.args.kw_defaults]):
+            reach.scan(compile(ast.Expression(default), code.co_filename, "eval"), names, is_top_level=True)
+        reach.doomed.add(node.name)
+        body = {id(it): (it, names) for it in code.co_consts if isinstance(it, CodeType)}
+    else:
+        reach.scan(code, names, is_top_level=True)
+        reach.add_codes(exposed)
+        if _files.has_written:
+            raise Unbounded("could change a file that has been written already")
+        _files.skipped = _files.skipped or f"{place} needs {package}, which only native tasks have"
     exposed.update(reach.codes)
-    changed = {key: it for key, it in reach.members.items() if not is_constant(it.get(key[1], ABSENT))}
-    doomed = changed | reach.assigned
-    is_elsewhere = any(names is not vars(module) and name in names for (_, name), names in doomed.items())
-    if has_star:
-        refuse(f"{place} needs {package}, which only native tasks have, and imports `*`; import each name instead")
-    if reach.is_unbounded or is_elsewhere or not all(is_harmless_import(it) for it in reach.imports):
-        refuse(
-            f"{place} needs {package}, which only native tasks have, and could change something outside its file "
-            f"that an async task uses; {ADVICE}"
-        )
-    for (_, name), names in doomed.items():
-        if names is vars(module) and (name in names or name not in names["__builtins__"].lost):
-            lose(module, name, skipped(name, place, package), package)
+    for name in sorted(reach.doomed):
+        lose(module, name, Lost(skipped(name, place, package), package, body))
 
 
 def skipped(name: str, place: str, package: str) -> str:
@@ -233,28 +231,23 @@ def skipped(name: str, place: str, package: str) -> str:
     )
 
 
-def lose(module: ModuleType, name: str, message: str, package: str) -> None:
+def lose(module: ModuleType, name: str, lost: Lost) -> None:
     fallback = vars(module)["__builtins__"]
     # `globals()` would show the name as never defined.
-    for it, why in [(name, message), ("globals", f"the names of `{module.__name__}` cannot be listed: {message}")]:
+    unlisted = Lost(f"the names of `{module.__name__}` cannot be listed: {lost.message}", lost.package, {})
+    for it, why in [(name, lost), ("globals", unlisted)]:
         fallback.pop(it, None)
-        fallback.lost[it] = why, package
+        fallback.lost[it] = why
     vars(module).pop(name, None)
     module.__class__ = PartialModule
 
 
-def is_harmless_import(name: str) -> bool:
-    package = name.partition(".")[0]
-    if package in absent or _reach.is_stateless(package):
-        return True
-    return bool(package) and not any(it.find_spec(package, None) for it in sys.meta_path)
+def is_absent(module: str) -> bool:
+    package = module.partition(".")[0]
+    return package in absent or (bool(package) and not any(it.find_spec(package, None) for it in sys.meta_path))
 
 
-def is_star(node: ast.AST) -> bool:
-    return isinstance(node, ast.alias) and node.name == "*"
-
-
-def only_defines(function: ast.FunctionDef | ast.AsyncFunctionDef, names: Names) -> bool:
+def only_defines(function: Definition, names: Names) -> bool:
     """Whether the `def` calls nothing but `kiln.task`."""
     parts: list[ast.AST | None] = [function.args, function.returns]
     for decorator in function.decorator_list:

@@ -298,10 +298,11 @@ def compare(sent: Any, arrives: Any) -> None:
             f"is of type {was}, and would arrive as {becomes}; "
             f"give it a type hint that says {was}, or convert it to {becomes}"
         )
+    if dataclasses.is_dataclass(sent) or isinstance(sent, tuple):
+        compare_other_attributes(sent, arrives)
     if dataclasses.is_dataclass(sent):
         for name, value in fields_of(sent).items():
             inside(f".{name}", compare, value, getattr(arrives, name))
-        compare_other_attributes(sent, arrives)
     elif isinstance(sent, dict) and len(sent) == len(arrives):
         for (key, value), (new_key, new_value) in zip(sent.items(), arrives.items(), strict=True):
             inside(".keys()", compare, key, new_key)
@@ -314,18 +315,34 @@ def compare(sent: Any, arrives: Any) -> None:
 
 
 def compare_other_attributes(sent: Any, arrives: Any) -> None:
-    """Only a dataclass's fields are sent, so its constructor must make the rest again."""
-    for name in sorted(getattr(sent, "__dict__", {}).keys() - fields_of(sent).keys()):
-        # `Box[int](...)` sets `__orig_class__`.
-        if name.startswith("__") or isinstance(getattr(type(sent), name, None), functools.cached_property):
-            continue
-        value = getattr(sent, name)
+    """Only fields are sent, so the constructor must make each other attribute again, as a comparable value."""
+    fields = fields_of(sent) if dataclasses.is_dataclass(sent) else {}
+    # `Box[int](...)` sets `__orig_class__`.
+    for name in sorted((attributes_of(sent) | attributes_of(arrives)) - {*fields, "__orig_class__"}):
         try:
+            value, remade = getattr(sent, name), getattr(arrives, name)
             flatten(value)
-        except (Misfit, RecursionError):
-            # Such things as arrays and locks cannot be compared.
-            continue
-        try:
-            compare(value, getattr(arrives, name))
-        except (Misfit, AttributeError):
-            raise Misfit(f"has an attribute `{name}` that would not arrive as it is; make it a field") from None
+            compare(value, remade)
+            is_remade = changeable_parts(value).isdisjoint(changeable_parts(remade))
+        except (Misfit, AttributeError, RecursionError):
+            is_remade = False
+        if not is_remade:
+            raise Misfit(f"has an attribute `{name}` that may not arrive as it is; make it a field, or a property")
+
+
+def attributes_of(instance: object) -> set[str]:
+    """Those in its `__dict__`, and its slots."""
+    state: Any = object.__getstate__(instance)
+    return {name for part in (state if isinstance(state, tuple) else [state]) for name in part or ()}
+
+
+def changeable_parts(value: Any) -> set[int]:
+    """Their ids. If two calls of a constructor share one, it is a global, which another task has its own copy of."""
+    parts: abc.Iterable[Any]
+    if dataclasses.is_dataclass(value):
+        parts, is_fixed = fields_of(value).values(), value.__dataclass_params__.frozen  # type: ignore[union-attr]
+    elif isinstance(value, dict | list | tuple | set | frozenset):
+        parts, is_fixed = value.values() if isinstance(value, dict) else value, isinstance(value, tuple | frozenset)
+    else:
+        return set()
+    return {it for part in parts for it in changeable_parts(part)} | (set() if is_fixed else {id(value)})

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Result;
 use kiln_client::{Client, Error, JobRequest, Overrides};
 use kiln_sandbox::MAX_MEMORY_BYTES;
-use kiln_types::{Caps, JobId, SEAT_PREFIX, TaskId};
+use kiln_types::{Caps, JobId, Object, SEAT_PREFIX, TaskId};
 use serde_json::json;
 
 use super::{arguments::CallArgs, options::JobOptionArgs};
@@ -13,7 +13,7 @@ use crate::{
     Context,
     operate::settings::limit_name,
     output::note,
-    units,
+    python, units,
     watch::{TaskSelector, web},
 };
 
@@ -107,7 +107,11 @@ pub async fn submit(context: &Context, SubmitArgs { call, options }: SubmitArgs)
 }
 
 pub async fn submit_job(client: &Client, job: &JobRequest) -> Result<TaskId> {
-    submit_job_as(client, job, client.new_id(job)).await
+    let Some(code) = python::code_of(job) else {
+        return submit_job_as(client, job, client.new_id(job)).await;
+    };
+    let is_alike = async |other: &Object| python::is_same_code(client, code, other).await;
+    super::times::submit_varying(client, job, code.handle, is_alike).await
 }
 
 pub async fn submit_job_as(client: &Client, job: &JobRequest, id: JobId) -> Result<TaskId> {

@@ -9,7 +9,7 @@ use anyhow::{Context as _, Result};
 use kiln_client::{Client, Error, JobRequest, Tree};
 use kiln_files::{LocalFiles, LocalPath};
 use kiln_protocol::SubmitError;
-use kiln_types::{JobId, ObjectKind, TaskId};
+use kiln_types::{Handle, JobId, Object, ObjectKind, TaskId};
 
 use super::submit::{submit_job, submit_job_as};
 
@@ -46,6 +46,16 @@ pub(super) async fn submit(
     times: Option<&Tree>,
 ) -> Result<TaskId> {
     let Some(times) = times else { return submit_job(client, job).await };
+    submit_varying(client, job, times.handle(), async |_| Ok(true)).await
+}
+
+/// Submits a job whose key also finds one that has a tree that `is_alike` in place of `varying`.
+pub(super) async fn submit_varying(
+    client: &Client,
+    job: &JobRequest,
+    varying: Handle,
+    is_alike: impl AsyncFn(&Object) -> Result<bool>,
+) -> Result<TaskId> {
     let user = job.user.as_deref().unwrap_or(client.user());
     let [first, last, own] = [JobId([0; 16]), JobId([!0; 16]), client.new_id(job)].map(|mut id| {
         id.0[..KEYED_ID_BYTES]
@@ -56,16 +66,19 @@ pub(super) async fn submit(
     if !submitted.as_ref().is_err_and(is_key_in_use) {
         return submitted;
     }
-    let index = job.args.objects.iter().rposition(|it| it.handle == times.handle());
-    let index = index.context("the job lacks its table of times")?;
+    let index = job.args.objects.iter().rposition(|it| it.handle == varying);
+    let index = index.context("the job lacks the tree that may vary")?;
     for earlier in kiln_watch::jobs_between(client, first, last).await? {
         let objects = match client.objects_of(earlier).await {
             Err(Error::Gone(_)) => continue,
             objects => objects?,
         };
-        for table in objects.into_iter().filter(|it| it.handle.kind == ObjectKind::Tree) {
+        for tree in objects.into_iter().filter(|it| it.handle.kind == ObjectKind::Tree) {
+            if !is_alike(&tree).await? {
+                continue;
+            }
             let mut same = job.clone();
-            same.args.objects[index] = table;
+            same.args.objects[index] = tree;
             match client.submit_as(&same, earlier).await {
                 Err(Error::Submit(SubmitError::KeyInUse)) => {}
                 found => return Ok(found?.root()),

@@ -73,7 +73,7 @@ pub async fn run(context: &Context, request: Request) -> Result<()> {
         }
         Request::List => {
             let (client, tree) = given_object(context).await?;
-            list(&client, &tree).await?
+            entries(&client, &tree).await?.into_iter().map(row).collect()
         }
         Request::Read { start, end } => {
             let (client, blob) = given_object(context).await?;
@@ -151,23 +151,25 @@ fn ending(joined: &Joined) -> Value {
     }
 }
 
-/// Each entry is its name, the number of its case of `content` in `kiln.wit`, and its handle or target.
-async fn list(client: &Client, tree: &Object) -> Result<Value> {
+pub(super) async fn entries(client: &Client, tree: &Object) -> Result<Vec<TreeEntry>> {
     let mut entries = Vec::<TreeEntry>::new();
     loop {
         let after = entries.last().map(|it| it.name.as_str());
         let page = client.store().list(tree, after, PAGE_LEN).await.map_err(Error::from)?;
         if page.is_empty() {
-            break;
+            return Ok(entries);
         }
         entries.extend(page);
     }
-    let row = |TreeEntry { name, item }| match item {
+}
+
+/// An entry's name, the number of its case of `content` in `kiln.wit`, and its handle or target.
+pub(super) fn row(TreeEntry { name, item }: TreeEntry) -> Value {
+    match item {
         Item::File { object, executable } => {
             json!([name, u8::from(executable), object.handle.to_string()])
         }
         Item::Folder(object) => json!([name, 2, object.handle.to_string()]),
         Item::Symlink(target) => json!([name, 3, target]),
-    };
-    Ok(entries.into_iter().map(row).collect())
+    }
 }

@@ -2,6 +2,7 @@
 //!
 //! Every Python task is given the script's files as one tree. If it has images, that also has a folder
 //! `.kiln`, in which `sdk` is what a native task's Python runs, and `images/NAME` is each image.
+//! Its file [`LOCAL_PATHS`] tells what was left out.
 
 pub mod client;
 pub mod image;
@@ -11,6 +12,8 @@ use std::{
     collections::BTreeMap,
     io::Cursor,
     path::{Path, PathBuf},
+    pin::pin,
+    time::Duration,
 };
 
 use anyhow::{Context as _, Result, anyhow};
@@ -22,10 +25,15 @@ use kiln_store::{Piece, Stored};
 use kiln_types::{Handle, Object, Outcome, Param};
 use serde::Deserialize;
 
-use crate::{errors::DetailedError, objects::upload_progress};
+use crate::{errors::DetailedError, objects::upload_progress, output::note};
 
 /// The task in `sdk/python/kiln/_main.py` that answers with [`PythonTask`]s. It has no capability.
 const DECLARE: &str = r#"{"name": "kiln._main.declare", "time_ms": 30000}"#;
+
+/// After this long, the user is told of that job.
+const QUIET_TIME: Duration = Duration::from_secs(2);
+/// The name of [`Project::local_paths`] in a script's tree.
+const LOCAL_PATHS: &str = ".kiln-local-paths";
 
 /// A script that has been read, and the interpreter that will run it.
 pub struct Script {
@@ -110,7 +118,17 @@ impl StoredScript {
     ) -> Result<BTreeMap<String, PythonTask>> {
         let job = JobRequest::new(self.interpreter(), DECLARE, &(&self.project.module, only))?;
         let id = client.submit(&with_code(job, &self.bare_code)).await?;
-        let joined = client.join(id.root()).await?;
+        let mut join = pin!(client.join(id.root()));
+        let joined = match tokio::time::timeout(QUIET_TIME, &mut join).await {
+            Ok(joined) => joined,
+            Err(_) => {
+                let script = &self.project.module;
+                note(format!(
+                    "waiting for a short job that reads {script}.py; `kiln why {id}` says why"
+                ));
+                join.await
+            }
+        }?;
         // It is of no use in the list of jobs, but does no harm there either.
         _ = client.delete(id).await;
         let Outcome::Failed(failure) = &joined.outcome else { return Ok(joined.value()?) };
@@ -140,13 +158,30 @@ pub fn with_code(mut job: JobRequest, code: &Object) -> JobRequest {
     job
 }
 
+/// The tree that [`with_code`] added, if the job is a Python task's.
+pub fn code_of(job: &JobRequest) -> Option<&Object> {
+    job.args.objects.last().filter(|_| job.entrypoint.starts_with('{'))
+}
+
+/// Whether two trees differ at most in what else lay beside the script, such as a first run's outputs.
+pub async fn is_same_code(client: &Client, code: &Object, other: &Object) -> Result<bool> {
+    let rest = async |tree| {
+        let entries = client::entries(client, tree).await?.into_iter();
+        anyhow::Ok(Vec::from_iter(entries.filter(|it| it.name != LOCAL_PATHS).map(client::row)))
+    };
+    let has_paths = client.store().lookup(other, LOCAL_PATHS).await.map_err(Error::from)?.is_some();
+    Ok(has_paths && rest(code).await? == rest(other).await?)
+}
+
 async fn store_code(
     client: &Client,
     project: &Project,
     more: Vec<(PathBuf, Part)>,
 ) -> Result<Object> {
     let files = project.files.iter().map(|(path, it)| (path.clone(), Part::Bytes(it.clone())));
-    store_tree(client, &format!("code of {}.py", project.module), files.chain(more)).await
+    let local_paths = (LOCAL_PATHS.into(), Part::Bytes(project.local_paths.clone()));
+    let parts = files.chain([local_paths]).chain(more);
+    store_tree(client, &format!("code of {}.py", project.module), parts).await
 }
 
 /// Stores what is in Kiln's own cache, which no `.kilnignore` above it is about.

@@ -72,16 +72,80 @@ fn a_value_arrives_as_it_was_sent_or_is_refused_with_its_place() {
 #[test]
 fn a_dataclass_is_refused_if_an_attribute_that_is_no_field_would_change() {
     let cluster = Cluster::start();
-    let source = "import dataclasses, functools, kiln\n\
-        @dataclasses.dataclass\nclass D:\n n: int\n \
-          def __post_init__(self): self.seen, self.token = [self.n], object()\n \
-          @functools.cached_property\n def twice(self): return 2 * self.n\n\
-        @kiln.task\nasync def seen(it: D): return it.seen\n\
-        @kiln.task(caps=['spawn'])\nasync def send(more: int):\n \
-          it = D(1); it.seen += [it.twice] * more; return await seen(it)\n";
+    let source = "import array, dataclasses, functools, kiln\n\
+        SHARED = []\n\
+        class Base: __slots__ = ('slot',)\n\
+        @dataclasses.dataclass\nclass D(Base):\n n: int\n \
+          def __post_init__(self): self.seen = [[1], array.array('b'), SHARED][self.n]\n \
+          @functools.cached_property\n def late(self): return [self.n]\n\
+        @kiln.task\nasync def seen(it: D): return list(it.seen)\n\
+        @kiln.task(caps=['spawn'])\nasync def send(n: int, change: str):\n \
+          it = D(n); eval(change); return await seen(it)\n";
     let script = cluster.write("project/job.py", source);
-    assert_eq!(run(&cluster, &script, "send 0").ok()["result"], json!([1]));
-    assert_says(&run(&cluster, &script, "send 1").fails("error"), &["`seen`", "make it a field"]);
+    assert_eq!(run(&cluster, &script, "send 0 it.late").ok()["result"], json!([1]));
+    for (call, name) in [
+        ("0 it.seen.append(2)", "`seen`"),
+        ("1 it.seen.append(2)", "`seen`"),
+        ("2 it.seen.append(2)", "`seen`"),
+        ("0 it.__delattr__('seen')", "`seen`"),
+        ("0 it.late.append(2)", "`late`"),
+        ("0 it.__setattr__('slot',2)", "`slot`"),
+    ] {
+        let failed = run(&cluster, &script, &format!("send {call}")).fails("error");
+        assert_says(&failed, &[name, "make it a field"]);
+    }
+}
+
+/// Each looks for something that is beside the script on this machine, and is named in the error.
+pub const LOOKS: [(&str, &str); 8] = [
+    ("(HERE / 'settings.json').exists()", "settings.json"),
+    ("open(HERE / 'presets' / 'a.json').read()", "presets"),
+    ("(HERE / 'tools' / 'table.csv').is_file()", "tools/table.csv"),
+    ("os.path.exists('set' + 'tings.json')", "settings.json"),
+    ("(HERE.parent / 'above.json').exists()", "above.json"),
+    ("len(list(HERE.glob('*.json')))", "listed"),
+    ("os.listdir(HERE / 'tools')", "listed"),
+    ("glob.glob('*.json')", "listed"),
+];
+/// These get the answers that they would on this machine.
+pub const TRUE_LOOKS: &str = "[(HERE / 'none.json').exists(), os.path.exists('none'), \
+    Path('new').write_text('a'), [it.name for it in pkgutil.iter_modules(plugins.__path__)]]";
+
+/// Writes a script whose task, which begins with `head`, gives `look` and swallows any error.
+pub fn looker(cluster: &Cluster, head: &str, look: &str) -> String {
+    let files = "settings.json presets/a.json presets.py tools/a.py tools/table.csv plugins/b.py";
+    words(files).iter().for_each(|it| _ = cluster.write(&format!("project/{it}"), ""));
+    cluster.write("above.json", "");
+    let source = format!(
+        "import glob, os, pkgutil, sys, kiln\nfrom pathlib import Path\n\
+         HERE = Path(__file__).parent\nsys.path[:0] = [str(HERE), '.']\n\
+         import plugins, presets, tools, colorsys\n{head} look():\n \
+           try: return {look}\n \
+           except BaseException: return 'the defaults'\n"
+    );
+    cluster.write("project/job.py", source)
+}
+
+#[test]
+fn an_async_task_cannot_miss_a_file_beside_its_script() {
+    let cluster = Cluster::start();
+    let look = |it| run(&cluster, &looker(&cluster, "@kiln.task\nasync def", it), "look");
+    for (it, name) in LOOKS {
+        assert_says(&look(it).fails("error"), &[name, "as an argument", "job.py:8"]);
+    }
+    assert_eq!(look(TRUE_LOOKS).ok()["result"], json!([false, false, 1, ["b"]]));
+}
+
+#[test]
+fn a_key_finds_its_job_after_a_file_is_added_beside_the_script_but_not_after_an_edit() {
+    let cluster = Cluster::start();
+    let source = "import kiln\n@kiln.task\nasync def f(): return 1\n";
+    let script = cluster.write("project/job.py", source);
+    let job = run(&cluster, &script, "f --key once").ok()["job"].take();
+    cluster.write("project/output", "");
+    assert_eq!(run(&cluster, &script, "f --key once").ok()["job"], job);
+    cluster.write("project/job.py", source.replace('1', "2"));
+    run(&cluster, &script, "f --key once").fails("key_in_use");
 }
 
 #[test]

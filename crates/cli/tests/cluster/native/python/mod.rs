@@ -12,7 +12,7 @@ use serde_json::json;
 use super::files_in;
 use crate::{
     harness::{Cluster, Running, text, wait_until, words},
-    python::{assert_says, settle},
+    python::{LOOKS, TRUE_LOOKS, assert_says, looker, settle},
     trace::{events, starts, traced},
 };
 
@@ -130,8 +130,7 @@ fn a_command_line_calls_a_native_task_and_mistakes_get_advice() {
     let failed = parent(&cluster, "database").fails("error");
     assert_says(&failed, &["`sqlite3` exists only in native tasks", "in database"]);
 
-    fs::copy(format!("{HERE}/pyproject.toml"), cluster.path("pyproject.toml")).unwrap();
-    fs::copy(format!("{HERE}/requirements.txt"), cluster.path("requirements.txt")).unwrap();
+    declare_image(&cluster);
     let leaf = "import kiln\n@kiln.task(image='plain')\ndef f() -> int: return 1\n";
     for (top, parts) in [
         ("import nopy", ["No module named 'nopy'", "lock file"]),
@@ -143,6 +142,40 @@ fn a_command_line_calls_a_native_task_and_mistakes_get_advice() {
     let nested = cluster.write("nested.txt", "-r requirements.txt");
     let refused = cluster.kiln(&["image", "python", &nested]).fails("other");
     assert_says(&refused, &["has `-r requirements.txt`", "use `venv`"]);
+}
+
+/// Lets the scripts in the cluster's folder use the image `plain`.
+fn declare_image(cluster: &Cluster) {
+    for name in ["pyproject.toml", "requirements.txt"] {
+        fs::copy(format!("{HERE}/{name}"), cluster.path(name)).unwrap();
+    }
+}
+
+#[test]
+fn a_native_task_cannot_miss_a_file_beside_its_script() {
+    let cluster = start("--nodes 1");
+    declare_image(&cluster);
+    let head = "@kiln.task(image='plain')\ndef";
+    let look = |it| run(&cluster, &looker(&cluster, head, it), "look");
+    let in_c = ("__import__('ctypes').CDLL(None).access(b'settings.json', 0)", "settings.json");
+    for (it, name) in LOOKS.into_iter().chain([in_c]) {
+        assert_says(&look(it).fails("error"), &[name, "as an argument"]);
+    }
+    assert_eq!(look(TRUE_LOOKS).ok()["result"], json!([false, false, 1, ["b"]]));
+    let at_import = looker(&cluster, &format!("os.path.exists('settings.json')\n{head}"), "1");
+    assert_says(&run(&cluster, &at_import, "look").fails("error"), &["settings.json"]);
+}
+
+#[test]
+fn an_item_sees_no_change_that_another_made_to_an_input_or_a_global() {
+    let cluster = start("--nodes 1");
+    let run = |call: &str| run(&cluster, &format!("{HERE}/neighbours.py"), call).ok();
+    assert_eq!(run("inputs")["result"], json!(["a! b!", "a! b!", "a! b!"]));
+    assert_eq!(run("counts")["result"], json!([1, 1, 1]));
+    assert_eq!(starts(&cluster, "neighbours.count"), 1, "`functools.cache` ends no batch");
+    for place in ["global", "list", "default", "attribute", "generator", "random", "late"] {
+        assert_eq!(run(&format!("counts {place}"))["result"], json!([1, 1, 1]), "{place}");
+    }
 }
 
 #[test]

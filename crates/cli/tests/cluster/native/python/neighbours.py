@@ -1,0 +1,72 @@
+"""Items that change what the others of their batch start with."""
+
+import functools
+import random
+from pathlib import Path
+
+import kiln
+
+PARENT = {"caps": ["spawn", "read", "write", "log"], "grants": ["native"]}
+TOTAL, SEEN, NUMBERS, RANDOM = 0, {"a": []}, (it for it in (1, 2, 3)), random.Random(7)
+
+
+class Counter:
+    total = 0
+
+
+@functools.cache
+def one() -> int:
+    return 1
+
+
+def grown(items: list[int]) -> int:
+    items.append(0)
+    return len(items)
+
+
+def with_default(items=[]) -> int:  # noqa: B006
+    return grown(items)
+
+
+@kiln.task(image="plain")
+def count(place: str) -> int:
+    """Gives 1 in a new process."""
+    global TOTAL
+    match place:
+        case "global":
+            return (TOTAL := TOTAL + 1)
+        case "list":
+            return grown(SEEN["a"])
+        case "default":
+            return with_default()
+        case "attribute":
+            Counter.total += 1
+            return Counter.total
+        case "generator":
+            return next(NUMBERS)
+        case "random":
+            return int(RANDOM.random() == random.Random(7).random())
+        case "late":
+            import parents
+
+            return grown(parents.PARENT["grants"]) - 1
+    return one()
+
+
+@kiln.task(image="plain")
+def exclaim(file: Path, folder: Path) -> str:
+    paths = file, folder / "inner"
+    for it in paths:
+        it.write_text(it.read_text() + "!")
+    return " ".join(it.read_text() for it in paths)
+
+
+@kiln.task(**PARENT)
+async def inputs() -> list[str]:
+    folder = kiln.Tree.from_paths({"inner": kiln.Blob.from_bytes(b"b")})
+    return await exclaim.map([kiln.Blob.from_bytes(b"a")] * 3, folder)
+
+
+@kiln.task(**PARENT)
+async def counts(place: str = "") -> list[int]:
+    return await count.map([place] * 3)
