@@ -9,6 +9,7 @@ mod nextest;
 mod room;
 mod step;
 mod suite;
+mod system;
 mod tools;
 
 use std::{
@@ -67,6 +68,7 @@ fn build() -> Result {
 }
 
 fn demo(flags: &[&str]) -> Result {
+    system::install(&[system::PIP])?;
     tools::set_up_python()?;
     build()?;
     let cores = std::thread::available_parallelism().map_or(2, usize::from);

@@ -6,7 +6,7 @@ use crate::{Result, root};
 
 const GB: u64 = 1_000_000_000;
 /// What a first run builds and installs.
-const BUILDS_GB: u64 = 14;
+const BUILDS_GB: u64 = 15;
 /// What the tests' clusters and projects take at once.
 const SCRATCH_GB: u64 = 2;
 

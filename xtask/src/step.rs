@@ -4,6 +4,7 @@ use std::{
     io,
     path::Path,
     process::{Command, ExitStatus},
+    sync::{LazyLock, Mutex},
     time::Instant,
 };
 
@@ -11,6 +12,20 @@ use crate::Result;
 
 /// A failed step's error repeats this many lines from the end of each of its streams.
 const REPEATED_LINES: usize = 30;
+/// The timeline leaves out shorter steps.
+const LEAST_SHOWN_S: u64 = 5;
+
+static FIRST_STEP_BEGAN: LazyLock<Instant> = LazyLock::new(Instant::now);
+/// The second at which each step began, the one at which it ended, and its name.
+static TIMELINE: Mutex<Vec<(u64, u64, String)>> = Mutex::new(Vec::new());
+
+/// Lists the steps in the order in which they ended, which shows what the others waited for.
+pub fn show_timeline() {
+    eprintln!("xtask: began  ended   took, in seconds");
+    for (began_s, ended_s, step) in TIMELINE.lock().expect("a step does not panic").iter() {
+        eprintln!("xtask: {began_s:5}  {ended_s:5}  {:5}  {step:.150}", ended_s - began_s);
+    }
+}
 
 /// Its output is shown as it comes.
 pub fn run(command: &mut Command) -> Result {
@@ -49,8 +64,12 @@ fn timed(
     let folder = command.get_current_dir().unwrap_or(Path::new("."));
     let step = format!("`{}` in {}", words.join(" "), folder.display());
     eprintln!("xtask: {step}");
-    let began = Instant::now();
+    let began_s = FIRST_STEP_BEGAN.elapsed().as_secs();
     let status = execute(command).map_err(|error| format!("{step} did not start: {error}"))?;
-    eprintln!("xtask: {step} took {} s", began.elapsed().as_secs());
+    let ended_s = FIRST_STEP_BEGAN.elapsed().as_secs();
+    eprintln!("xtask: {step} took {} s", ended_s - began_s);
+    if ended_s - began_s >= LEAST_SHOWN_S {
+        TIMELINE.lock().expect("a step does not panic").push((began_s, ended_s, step.clone()));
+    }
     if status.success() { Ok(()) } else { Err(format!("{step} failed ({status})")) }
 }

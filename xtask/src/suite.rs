@@ -1,11 +1,11 @@
 //! `cargo xtask test`, `quick` and `lint`.
 //!
-//! In the whole suite, what has no deadline runs side by side, and then the rest, a step at a time.
+//! In the whole suite, what has no deadline runs side by side. The rest follows, with no heavy work beside it.
 //! nextest runs the tests, and `.config/nextest.toml` says which are in each step.
 
 use std::{
-    env, fs,
-    os::unix::{fs::MetadataExt, process::CommandExt},
+    env,
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::Command,
     thread,
@@ -13,7 +13,8 @@ use std::{
 
 use crate::{
     Result, cargo, harness, nextest, python, room, root,
-    step::{run, run_aside},
+    step::{self, run_aside},
+    system::{self, is_root},
     tools,
 };
 
@@ -23,6 +24,8 @@ const CLIPPY: &str = "--workspace --all-targets -- -D warnings";
 /// Guests are compiled to WebAssembly, so they are outside Kiln's own workspace.
 const GUEST_WORKSPACES: [&str; 4] =
     ["crates/driver/guest", "testing/guests", "bench/replay/guest", "examples"];
+/// A seeded run with no attacks keeps under three cores busy (`journal/checks.md`).
+const CORES_PER_LIGHT_RUN: usize = 8;
 
 type Failures = Vec<String>;
 type Lane<'a> = Box<dyn FnOnce() -> Failures + Send + 'a>;
@@ -37,7 +40,7 @@ pub fn test() -> Result {
     }
     room::require()?;
     tools::require_pinned_rust()?;
-    let install_browser = tools::plan_browser()?;
+    let install_the_rest = install_packages()?;
     tools::set_up_python()?;
     tools::set_up_nextest()?;
     // Cargo locks a target folder, and this build has other features than the tests'.
@@ -46,8 +49,9 @@ pub fn test() -> Result {
     let mut lanes: Vec<Lane> = vec![
         Box::new(build_and_run_patient_tests),
         Box::new(|| in_turn([harness::build(&apart), build_sabotaged])),
+        Box::new(|| in_turn([compile_cpython()])),
         // Both may use apt, which takes a lock.
-        Box::new(|| [in_turn(install_browser), Vec::from_iter(alert_rules().err())].concat()),
+        Box::new(|| [in_turn(install_the_rest), Vec::from_iter(alert_rules().err())].concat()),
         Box::new(|| Vec::from_iter(tools::set_up_generators().err())),
     ];
     lanes.extend(lint_lanes());
@@ -55,13 +59,22 @@ pub fn test() -> Result {
     let mut failures = side_by_side(lanes);
     failures.extend(nextest::test("parts", without_what_needs_root()).err());
     failures.extend(nextest::test("cluster", without_what_needs_root()).err());
-    failures.extend(in_turn([script("tools/test_carry.py")]));
-    let toolchain_cases = || run_aside(script("testing/toolchain_cases.py").arg("--gcc"));
-    failures.extend(is_root().then(toolchain_cases).and_then(Result::err));
     failures.extend(fault_tests(&apart));
-    failures.extend(is_root().then(known_bugs).and_then(Result::err));
+    failures.extend(scripts());
+    step::show_timeline();
     say_what_needed_root();
     report(failures)
+}
+
+/// Root gets back the command for the packages that no build needs, to run beside the builds.
+/// Another user installs all at once, since `sudo` may ask for a password.
+fn install_packages() -> std::result::Result<Option<Command>, String> {
+    if !is_root() {
+        system::install(&[&system::BUILD_TOOLS[..], &[system::BROWSER]].concat())?;
+        return Ok(None);
+    }
+    system::install(&system::BUILD_TOOLS)?;
+    system::plan(&[&system::FOR_ROOT[..], &[system::BROWSER]].concat())
 }
 
 /// Each crate's own tests. `flags` go to nextest.
@@ -89,11 +102,6 @@ fn say_what_needed_root() {
     }
 }
 
-/// If that cannot be told, the tests are run, and say for themselves what they lack.
-fn is_root() -> bool {
-    fs::metadata("/proc/self").map_or(true, |it| it.uid() == 0)
-}
-
 pub fn lint() -> Result {
     tools::require_pinned_rust()?;
     report(side_by_side(lint_lanes()))
@@ -114,6 +122,10 @@ fn in_turn(commands: impl IntoIterator<Item = Command>) -> Failures {
     commands.into_iter().filter_map(|mut command| run_aside(&mut command).err()).collect()
 }
 
+fn together(commands: impl IntoIterator<Item = Command>) -> Failures {
+    side_by_side(commands.into_iter().map(|it| Box::new(|| in_turn([it])) as Lane).collect())
+}
+
 fn build_and_run_patient_tests() -> Failures {
     let built = in_turn([cargo("test --workspace --no-run")]);
     let tested = side_by_side(vec![
@@ -124,17 +136,21 @@ fn build_and_run_patient_tests() -> Failures {
     [built, tested].concat()
 }
 
-/// With the harness that was built in `target`. They have deadlines, so they take turns.
+/// With the harness that was built in `target`. They have deadlines, so the heavy ones run alone.
 fn fault_tests(target: &Path) -> Failures {
-    let steps = [
-        &["directed"][..],
-        &["run", "--seed=1", "--duration=45s"],
-        &["run", "--seed=1", "--duration=40s", "--hostile"],
-        &["run", "--seed=1", "--duration=45s", "--rebuilds"],
-        &["run", "--seed=1", "--duration=45s", "--edits"],
+    let run = |flags: &[&str]| harness::command(target, &[&["run", "--seed=1"], flags].concat());
+    let heavy = [harness::command(target, &["directed"]), run(&["--duration=40s", "--hostile"])];
+    let mut light = vec![
+        &["--duration=45s"][..],
+        &["--duration=45s", "--rebuilds"],
+        &["--duration=45s", "--edits"],
     ];
-    let native = is_root().then_some(&["run", "--seed=1", "--duration=25s", "--native"][..]);
-    in_turn(steps.into_iter().chain(native).map(|args| harness::command(target, args)))
+    light.extend(is_root().then_some(&["--duration=25s", "--native"][..]));
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    let groups = light.chunks((cores / CORES_PER_LIGHT_RUN).max(1));
+    let mut failures = in_turn(heavy);
+    failures.extend(groups.flat_map(|group| together(group.iter().map(|flags| run(flags)))));
+    failures
 }
 
 /// It would double the size of a build.
@@ -147,9 +163,20 @@ fn alert_rules() -> Result {
     run_aside(tools::promtool()?.args(["test", "rules", "docs/monitoring/alerts.test.yml"]))
 }
 
-/// Shows each bug that is still open. These are expected to fail.
-fn known_bugs() -> Result {
-    run(&mut script("testing/known-bugs/run.py"))
+/// These mostly wait, and none fails for being late, so they run together.
+fn scripts() -> Failures {
+    let mut scripts = vec![script("tools/test_carry.py")];
+    if is_root() {
+        let mut toolchain_cases = script("testing/toolchain_cases.py");
+        toolchain_cases.arg("--gcc");
+        scripts.extend([toolchain_cases, script("testing/known-bugs/run.py")]);
+    }
+    together(scripts)
+}
+
+/// The test `interpreter` would do this itself, but only once all the tests were built.
+fn compile_cpython() -> Command {
+    cargo_apart("cpython", "run", "--quiet --package=kiln-python --example=cpython")
 }
 
 /// Runs the Python script at `path` on the binary that the tests use.
@@ -162,10 +189,13 @@ fn script(path: &str) -> Command {
 
 fn lint_lanes<'a>() -> Vec<Lane<'a>> {
     let rust = || {
-        let mut doc =
-            cargo_apart("doc", "--workspace --keep-going --no-deps --document-private-items");
+        let mut doc = cargo_apart(
+            "lint",
+            "doc",
+            "--workspace --keep-going --no-deps --document-private-items",
+        );
         doc.env("RUSTDOCFLAGS", "-D warnings");
-        in_turn([cargo(FORMAT), cargo_apart("clippy", CLIPPY), doc])
+        in_turn([cargo(FORMAT), cargo_apart("lint", "clippy", CLIPPY), doc])
     };
     let dependencies = || {
         tools::set_up_deny()?;
@@ -183,11 +213,11 @@ fn lint_lanes<'a>() -> Vec<Lane<'a>> {
     ]
 }
 
-/// Cargo locks a target folder, so the lints have their own. Nothing in it is worth optimising.
-fn cargo_apart(subcommand: &str, flags: &str) -> Command {
+/// Cargo locks a target folder, so this uses `target/FOLDER`. Nothing in it is worth optimising.
+fn cargo_apart(folder: &str, subcommand: &str, flags: &str) -> Command {
     let unoptimised = r#"--config=profile.dev.package."*".opt-level=0"#;
     let mut command = cargo(&format!("{subcommand} {unoptimised} {flags}"));
-    command.env("CARGO_TARGET_DIR", root().join("target/lint"));
+    command.env("CARGO_TARGET_DIR", root().join("target").join(folder));
     command
 }
 

@@ -1,13 +1,8 @@
 //! Finds the tools that the checks need, or installs them.
 //!
-//! All but the browser go under `target/`, at the versions named here.
+//! All go under `target/`, at the versions named here.
 
-use std::{
-    env,
-    io::{self, IsTerminal},
-    path::PathBuf,
-    process::{Command, Stdio},
-};
+use std::{env, path::PathBuf, process::Command};
 
 use crate::{Result, cargo, python, root, step::run_aside};
 
@@ -119,8 +114,7 @@ pub fn set_up_generators() -> Result {
 
 /// Installs what `bench/check.py` imports under `target/`, unless Python has it already.
 pub fn set_up_python() -> Result {
-    let check = python().args(["-c", "import blake3"]).stderr(Stdio::null()).status();
-    if check.map_err(|error| format!("python3: {error}; install Python 3.9 or later"))?.success() {
+    if succeeds(python().args(["-c", "import blake3"])) {
         return Ok(());
     }
     run_aside(
@@ -128,41 +122,15 @@ pub fn set_up_python() -> Result {
             .args(["-m", "pip", "install", "--quiet", "--upgrade", "--target=target/python"])
             .arg("--requirement=bench/requirements.txt"),
     )
-    .map_err(|error| format!("{error}; install pip, or Python's blake3 package"))
-}
-
-/// The web page is tested in Chromium. If it is missing, this says that it will be installed, and
-/// asks first if somebody is there to answer. Gives the command that installs it.
-pub fn plan_browser() -> std::result::Result<Option<Command>, String> {
-    const ADVICE: &str = "install Chromium, or name such a browser in KILN_BROWSER";
-    const INSTALL: &str =
-        "apt-get update -qq && apt-get install -qq -y --no-install-recommends chromium";
-    let browser = env::var_os("KILN_BROWSER").unwrap_or("chromium".into());
-    if succeeds(Command::new(browser).arg("--version")) {
-        return Ok(None);
-    }
-    eprintln!(
-        "xtask: the web page's tests need a browser, so a SYSTEM PACKAGE will be installed, which \
-         only root can do:\n    {INSTALL}\nTo avoid that, {ADVICE}."
-    );
-    if io::stdin().is_terminal() && !user_agrees() {
-        return Err(format!("nothing was installed; {ADVICE}"));
-    }
-    let mut install = Command::new("sh");
-    install.args(["-c", INSTALL]).env("DEBIAN_FRONTEND", "noninteractive");
-    Ok(Some(install))
-}
-
-fn user_agrees() -> bool {
-    eprint!("Install it? [y/N] ");
-    let mut answer = String::new();
-    io::stdin().read_line(&mut answer).is_ok() && answer.trim().eq_ignore_ascii_case("y")
+    .map_err(|error| {
+        format!("{error}; install Python 3.9 or later with pip, or its blake3 package")
+    })
 }
 
 fn folder() -> PathBuf {
     root().join("target/tools")
 }
 
-fn succeeds(command: &mut Command) -> bool {
+pub fn succeeds(command: &mut Command) -> bool {
     command.output().is_ok_and(|output| output.status.success())
 }
