@@ -1,6 +1,9 @@
 //! Tasks wait for room while the cluster's disks are full.
 
-use crate::harness::{Cluster, noise, text, wait_until};
+use crate::{
+    harness::{Cluster, noise, text, wait_until},
+    local_disk::with_mounts,
+};
 
 const MIB: usize = 1 << 20;
 
@@ -42,4 +45,20 @@ fn a_task_that_has_waited_too_long_for_disk_space_fails_and_says_why() {
     let (cluster, _) = nearly_full("--set store.full_wait_ms=1000");
     let failed = cluster.run(&format!("write_noise 1 {}", 28 * MIB)).fails("error");
     assert!(text(&failed["error"]["message"]).contains("disks are full"), "{failed}");
+}
+
+#[test]
+fn uploads_leave_the_ledger_room_on_a_file_system_that_is_smaller_than_their_budget() {
+    // A sixteenth of it is the ledger's. The second start finds the replica, and so leaves that room at once.
+    let script = r#"mount -t tmpfs -o size=64m none at; export KILN_CLUSTER=$PWD/at/cluster
+        trap '"$1" cluster down >&2' EXIT
+        ("$1" cluster up --nodes 1 --slots 1 --disk-budget 1GiB; "$1" cluster down; "$1" cluster up) >&2
+        while head -c 1000000 /dev/urandom >file && "$@" >answer; do :; done
+        cat answer; stat -f -c '[%a, %S]' at"#;
+    let Some(said) = with_mounts(&Cluster::unmade(), script, &["put", "file", "--json"]) else {
+        return;
+    };
+    assert!(text(&said[0]["error"]["message"]).contains("full"), "{}", said[0]);
+    let free_bytes = said[1][0].as_u64().unwrap() * said[1][1].as_u64().unwrap();
+    assert!((3 << 20..16 << 20).contains(&free_bytes), "{free_bytes} bytes are free");
 }

@@ -77,8 +77,7 @@ fn spinning_on_every_slot_never_costs_a_lease() {
     assert_eq!(starts(&cluster, "spin"), 3, "a guest was started again");
 }
 
-/// A thread needs a turn to stop its guest, and to exit. `testing/known-bugs/fixed` has scripts that
-/// time both beside 100 busy programs.
+/// A thread needs a turn to stop its guest, and to exit.
 #[test]
 fn no_thread_waits_much_longer_for_a_processor_than_other_programs_do() {
     let cluster = traced("--nodes 1 --slots 1");

@@ -564,7 +564,7 @@ fn puts_with_mounts(cluster: &Cluster, script: &str) -> Option<Vec<Value>> {
     with_mounts(cluster, script, &["put", "at", "--json"])
 }
 
-fn with_mounts(cluster: &Cluster, script: &str, args: &[&str]) -> Option<Vec<Value>> {
+pub fn with_mounts(cluster: &Cluster, script: &str, args: &[&str]) -> Option<Vec<Value>> {
     let script = format!("mkdir -p at layers; {script}");
     let command = here(cluster, args);
     let ran = wrapped(&["unshare", "-Urm", "sh", "-ec", &script, "sh"], &command).output().ok()?;
@@ -634,7 +634,7 @@ fn no_clock_makes_a_file_trusted_that_may_be_open_for_writing() {
 }
 
 /// Compiles C, for `LD_PRELOAD`.
-fn library(cluster: &Cluster, source: &str) -> String {
+pub fn library(cluster: &Cluster, source: &str) -> String {
     let (source, path) = (cluster.write("shim.c", source), cluster.path("shim.so"));
     let compiled = Command::new("cc").args(["-shared", "-fPIC", "-o", &path, &source]).status();
     assert!(compiled.unwrap().success());

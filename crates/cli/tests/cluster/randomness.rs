@@ -36,6 +36,13 @@ fn equal_tasks_on_two_clusters_draw_different_bytes() {
 }
 
 #[test]
+fn a_draw_is_secret_though_it_was_announced_as_one_for_hash_tables_after_another() {
+    let call = ["run", FILES_TASKS, "draw_after_a_late_announcement"];
+    let keys = [start(), start()].map(|it| report(&it, &call)["result"].take());
+    assert_ne!(keys[0], keys[1]);
+}
+
+#[test]
 fn a_result_with_random_bytes_is_reused_only_by_its_user_and_so_is_its_parents() {
     let cluster = start();
     let [ada, bob] = ["ada", "bob"].map(|it| add_user(&cluster, it));

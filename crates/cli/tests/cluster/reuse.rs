@@ -1,9 +1,12 @@
 //! A task marked `cache` runs once, and a hit keeps every promise.
 
+use kiln_catalog::{Answer, Query};
+use kiln_protocol::CatalogRead;
+use kiln_types::Home;
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{Cluster, wait_until},
+    harness::{Cluster, text, wait_until},
     trace::{events, owned, starts, traced},
 };
 
@@ -197,4 +200,24 @@ fn a_results_objects_outlive_its_job_the_catalog_a_restart_and_one_of_their_hold
     let report = cluster.run(LARGE).ok();
     assert_eq!((counts(&report), &report["result"]), (json!([2, 1]), &results[0]));
     assert!(total("durable_bytes") > idle_bytes + 2 * 12_000_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_result_is_marked_for_the_archive_though_its_job_is_deleted_before_any_collection() {
+    // The mark follows after a quarter of a hold, and the collector's first round after a whole one.
+    let cluster = Cluster::start_with(&format!("{NODES} --set store.hold_ms=60000"));
+    let report = cluster.run("part 0 50000").ok();
+    let (client, handle) = (cluster.client().await, text(&report["result"]).parse().unwrap());
+    let found = client.store().resolve(handle).await.unwrap().unwrap();
+    let Home::Pack { pack, .. } = found.home else { panic!("it is in no pack") };
+    cluster.kiln(&["delete", &text(&report["job"])]).ok();
+    let read = CatalogRead { shard: pack.shard(2), query: Query::Inspect(vec![pack]) };
+    loop {
+        let answer = client.leaders().call(&read).await.unwrap();
+        let Answer::Scanned { packs, .. } = answer else { panic!("another answer") };
+        if packs.first().expect("it was collected with no mark").reused_by.is_some() {
+            break;
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
 }

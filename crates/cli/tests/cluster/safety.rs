@@ -6,7 +6,10 @@ use kiln_client::{ClusterFile, DrainStep};
 use kiln_types::NodeId;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::harness::{Cluster, Running, noise, text, wait_until, words};
+use crate::{
+    harness::{Cluster, PROBES, Running, noise, text, wait_until, words},
+    local_disk::library,
+};
 
 /// `n6` and `n7` have no replicas.
 const EIGHT: &str = "--nodes 8 --slots 1";
@@ -204,4 +207,40 @@ fn a_machine_with_half_of_a_shards_replicas_may_not_go() {
     let said = refusal(&cluster, "cluster wait --timeout 10s");
     assert!(said.contains("would stop without other, which has 1 of its 2 replicas"), "{said}");
     assert_eq!(run(&cluster, "status").ok()["health"], "degraded");
+}
+
+/// While the file that `STALL` names exists, a node reads nothing from a socket on which much waits.
+const DEAF_TO_LARGE_MESSAGES: &str = r#"
+#include <errno.h>
+#include <stdlib.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t recv(int fd, void *buffer, size_t len, int flags) {
+    int waiting = 0;
+    ioctl(fd, FIONREAD, &waiting);
+    if (waiting > 8192 && access(getenv("STALL"), F_OK) == 0) { errno = EAGAIN; return -1; }
+    return syscall(SYS_recvfrom, fd, buffer, len, flags, 0, 0);
+}"#;
+
+#[test]
+fn wait_does_not_pass_beside_a_replica_that_answers_heartbeats_but_is_behind() {
+    let cluster = Cluster::start_with("--nodes 3 --slots 1 --set n2:slots=0");
+    let (module, shim) = (cluster.put(&PROBES), library(&cluster, DEAF_TO_LARGE_MESSAGES));
+    let stall = cluster.path("stall");
+    kill(&cluster, "n2");
+    let mut command = cluster.command(&["node", "--config"]);
+    command.arg(cluster.node("n2").config).env("STALL", &stall).env("LD_PRELOAD", shim);
+    let mut node = None;
+    // It cannot take the job if it happens to lead, and is then started again.
+    wait_until("the other two have committed a large job", || {
+        node = None;
+        _ = fs::remove_file(&stall);
+        node = Some(Running::start(&mut command));
+        run(&cluster, "cluster wait n2").ok();
+        fs::write(&stall, "").unwrap();
+        let large = hex::encode(noise(25_000));
+        run(&cluster, &format!("submit --timeout 5s {module} echo {large}")).finish().0
+    });
+    assert!(!run(&cluster, "cluster wait --timeout 2s").finish().0, "it said that it was ready");
 }

@@ -83,3 +83,25 @@ async fn three_replicas_restart_beside_a_newcomer_that_died_while_it_caught_up()
     cluster.commit("b").await;
     cluster.settle(&[0, 1, 2], &["a", "b"]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_dead_replica_is_replaced_while_a_fourth_is_too_slow_to_catch_up() {
+    let mut cluster = Cluster::new(5, 3).await;
+    cluster.commit(&"a".repeat(50_000)).await;
+    cluster.config.adds_fourth_replica = true;
+    lose_power(&mut cluster, &[0, 1, 2, 3, 4]).await;
+    // It answers every heartbeat, and would take hours to store the log.
+    cluster.nodes[3].disk.set_time_per_kib(Duration::from_secs(200));
+    cluster.offer(&[0, 1, 2, 3]).await;
+    let leader = cluster.leader().await.0;
+    cluster.until("it has a newcomer", |it| it.status(leader).unwrap().members.len() == 4).await;
+    let dead = (leader + 1) % 3;
+    cluster.kill(dead).await;
+    cluster.offer(&[leader, (leader + 2) % 3, 3, 4]).await;
+    let votes = |cluster: &Cluster, node: usize| {
+        let address = cluster.nodes[node].endpoint.address();
+        cluster.status(leader).unwrap().members.iter().any(|it| it.voter && it.address == address)
+    };
+    cluster.until("the spare has taken its place", |it| votes(it, 4) && !votes(it, dead)).await;
+    cluster.commit("b").await;
+}

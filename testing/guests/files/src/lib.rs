@@ -41,6 +41,21 @@ fn new_id() -> u64 {
     u128::from_le_bytes(id) as u64
 }
 
+/// Says that its next draw is for hash tables when it is not. So does the SDK, in a module whose
+/// constructor has made a map.
+#[cfg(target_family = "wasm")]
+#[kiln::task(cache)]
+async fn draw_after_a_late_announcement() -> u64 {
+    #[link(wasm_import_module = "kiln:task/host@0.2.0")]
+    unsafe extern "C" {
+        #[link_name = "seed-hash-tables"]
+        safe fn seed_hash_tables();
+    }
+    new_id();
+    seed_hash_tables();
+    new_id()
+}
+
 #[cfg(target_family = "wasm")]
 #[kiln::task(cache)]
 async fn fail_with_id() -> Result<()> {

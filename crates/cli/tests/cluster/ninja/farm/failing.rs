@@ -41,3 +41,19 @@ fn a_step_fails_rather_than_start_late_and_delete_what_was_moved_into_its_way() 
     assert!(!running.finish().0 && running.stderr().contains("thesis has changed"));
     assert_eq!(site.read("site/drafts/thesis"), "my only copy");
 }
+
+#[test]
+fn a_step_that_is_refused_a_socket_runs_here_whether_it_would_back_off_or_go_on() {
+    let site = site_on("--nodes 1 --set memory_bytes=17179869184");
+    let server = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let dial = format!("bash -c ': </dev/tcp/127.0.0.1/{}'", server.local_addr().unwrap().port());
+    site.describe(&format!(
+        "build patient: do\n  line = until {dial}; do sleep 1000; done; touch patient\n\
+        build careless: do\n  line = {dial}; echo $$? >careless"
+    ));
+    let mut running = site.start_kiln(&[]);
+    assert!(running.finish().0, "{}", running.stderr());
+    assert_eq!(running.stderr().matches("it uses the network").count(), 2, "{}", running.stderr());
+    assert_eq!(site.read("build/careless"), "0\n");
+    site.assert_settled();
+}

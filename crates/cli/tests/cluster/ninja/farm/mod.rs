@@ -27,7 +27,7 @@ fn site() -> Site {
 fn site_on(flags: &str) -> Site {
     let cluster = Cluster::start_with(&format!("--native --slots 4 {flags}"));
     let image = cluster.path("image");
-    let programs = ["sh", "cat", "date", "dd", "env", "ln", "ls", "rm", "sleep", "touch"];
+    let programs = ["sh", "bash", "cat", "date", "dd", "env", "ln", "ls", "rm", "sleep", "touch"];
     kiln_test_modules::write_image(image.as_ref(), &programs).unwrap();
     fs::copy("/bin/sh", format!("{image}/bin/cc")).unwrap();
     let (image, project) = (cluster.put(&image), cluster.path("home/project"));
