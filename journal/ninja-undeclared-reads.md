@@ -60,6 +60,7 @@ A mistake in that direction only keeps a source here, as when one is saved while
 
 ## What the rule does not cover
 
+[A later rule](ninja-sources.md) has closed most of this.
 It is about the steps of a build. What any other program puts in a source is a source, as a password in `config.h` is.
 
 - That includes the generator. To send `config.h` with no configuration is to trust what CMake wrote.

@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use crate::error::{At, Error, Result};
 
 /// A generator reads one of these at the top of the project.
-const TOP_FILES: [&str; 2] = ["CMakeLists.txt", "meson.build"];
+pub const TOP_FILES: [&str; 2] = ["CMakeLists.txt", "meson.build"];
 
 pub struct Project {
     /// The build folder's absolute path, with no symlink in it.
@@ -109,11 +109,16 @@ impl Project {
         fs::metadata(real_path(&self.absolute(path))).ok().as_ref().map(modified_ns)
     }
 
+    /// The files from which `build_file` is written.
+    pub fn generator_inputs(&self, build_file: &str) -> impl Iterator<Item = &str> {
+        let manifest = &self.manifest;
+        let generator = manifest.find(build_file).and_then(|it| manifest.producer(it));
+        generator.into_iter().flat_map(|it| manifest.edge(it).inputs()).map(|&it| manifest.path(it))
+    }
+
     /// The top of the sources, if CMake or Meson writes `build_file`.
     pub fn top_folder(&self, build_file: &str) -> Option<String> {
-        let manifest = &self.manifest;
-        let generator = manifest.producer(manifest.find(build_file)?)?;
-        let inputs = manifest.edge(generator).inputs().iter().map(|&it| manifest.path(it));
+        let inputs = self.generator_inputs(build_file);
         let tops = inputs.filter(|it| TOP_FILES.iter().any(|name| Path::new(it).ends_with(name)));
         let top =
             tops.map(|it| kiln_ninja::canonical(&self.absolute(it))).min_by_key(String::len)?;

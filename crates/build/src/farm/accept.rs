@@ -381,6 +381,7 @@ impl View {
             if is_harmless {
                 continue;
             }
+            let letter = if only_removes(terms, effects, &place) { UNREAD } else { letter };
             let earlier_count = differences.len();
             self.compare(letter, &place, &mut differences);
             let file = matches!(letter, FILE | UNREAD).then_some(place);
@@ -561,6 +562,18 @@ fn has_dependency_pragma(source: &[u8]) -> bool {
         let before = source[..at].trim_ascii_end();
         before.len() < at && (before.ends_with(b"GCC") || before.ends_with(b"clang"))
     })
+}
+
+/// A compile for coverage removes the counts of its last version, and does not read them.
+fn only_removes(terms: &Terms, effects: &Effects, place: &str) -> bool {
+    is_unread_counts(place, &terms.line)
+        && effects.changes.iter().any(|it| it.0 == place && matches!(it.1, Change::Removed))
+}
+
+/// Whether `place` has counts for coverage, and a compile with this command has no use for them.
+pub fn is_unread_counts(place: &str, line: &str) -> bool {
+    place.ends_with(".gcda")
+        && !["profile-use", "branch-probabilities"].iter().any(|it| line.contains(it))
 }
 
 /// Whether it makes no difference to a step that it did not find `place`.

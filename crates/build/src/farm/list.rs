@@ -52,7 +52,7 @@ pub const PYTHON_CACHE: &str = "__pycache__";
 /// Why a path is not sent.
 pub enum Withheld {
     Private(Why),
-    /// A step has made it here, and the farm has yet to make the same.
+    /// It is not a source, and has yet to be accounted for.
     Made,
     /// It is not on the list, or is something that no tree can hold.
     Unlisted,
@@ -227,9 +227,7 @@ impl List {
 
     /// Adds the scripts that the command of a replay names.
     fn add_scripts(&mut self, command: &Command) {
-        for path in
-            command.possible_paths().iter().filter(|it| has(SCRIPT_ENDINGS, paths::ending(it)))
-        {
+        for path in command.possible_paths().iter().filter(|it| is_script_by_name(it)) {
             _ = self.add(path);
         }
     }
@@ -662,6 +660,10 @@ pub fn is_broad(folder: &str) -> bool {
     has(BROAD, folder)
         || paths::parent(folder) == "/home"
         || HOME.as_ref().is_some_and(|home| is_within(home, folder))
+}
+
+pub fn is_script_by_name(path: &str) -> bool {
+    has(SCRIPT_ENDINGS, paths::ending(path))
 }
 
 pub fn is_source(path: &str) -> bool {

@@ -29,7 +29,7 @@ use super::paths;
 
 const PAGE_LEN: usize = 1024;
 /// Twice the kernel's longest tick, and the tick of file systems that keep whole seconds.
-const TICK_NS: i64 = 20_000_000;
+pub const TICK_NS: i64 = 20_000_000;
 const SLOW_TICK_NS: i64 = 2_000_000_000;
 const LABEL: &str = "a build's files";
 

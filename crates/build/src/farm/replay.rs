@@ -30,6 +30,9 @@ use super::{
 };
 use crate::project::{Project, Step, timed_inputs};
 
+/// The user is warned of a made file once it has kept this many steps here.
+const MANY_STEPS: usize = 16;
+
 /// A file of this machine, and the stored blob that has its bytes, unless `--share` has changed those.
 pub struct Proof {
     pub place: String,
@@ -49,6 +52,8 @@ pub struct Replays {
     ended: AHashMap<EdgeId, Option<String>>,
     /// The makers of the files that are still here behind each phony edge: of all, or only of the sources.
     behind: AHashMap<(EdgeId, bool), Arc<[EdgeId]>>,
+    /// How many steps each made file has kept here.
+    kept_counts: AHashMap<String, usize>,
 }
 
 impl Replays {
@@ -170,7 +175,14 @@ impl Farm<'_> {
         makers.retain(|it| *it != step.id);
         let mut unsent = Vec::new();
         if !self.await_replays(step.id, makers, &mut unsent) {
-            return Err(self.why_withheld(&places[0]));
+            let why = self.why_withheld(&places[0]);
+            let count = self.replays.kept_counts.entry(places[0].clone()).or_default();
+            *count += 1;
+            if *count == MANY_STEPS {
+                let warning = format!("many steps run on this machine, each because {why}");
+                self.news.push_back(News::Warning(warning));
+            }
+            return Err(why);
         }
         self.start_replays(project, unsent);
         Ok(())
@@ -300,7 +312,11 @@ impl Farm<'_> {
     }
 
     fn why_withheld(&self, place: &str) -> String {
-        let maker = self.list.as_ref().and_then(|it| it.privacy.producer(place));
+        let privacy = &self.list.as_ref().expect("a step has been sent").privacy;
+        if let Some(why) = privacy.why_unaccounted(place) {
+            return format!("it needs {place}, which is not a source: {why}; {RELEASE}");
+        }
+        let maker = privacy.producer(place);
         let why = match maker.map(|it| self.replays.ended.get(&it)) {
             Some(Some(Some(why))) => {
                 format!(

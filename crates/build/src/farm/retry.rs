@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::{
     Accepted, Answer, Farm, News,
-    accept::{Difference, Objection},
+    accept::{Difference, Objection, is_unread_counts},
     command::Kind,
     list::Withheld,
     mirror::Stamp,
@@ -210,7 +210,7 @@ impl Farm<'_> {
                 Err(Withheld::Private(why)) => private = Some(why),
                 // A step often looks at a file only to replace it.
                 Err(Withheld::Made)
-                    if is_named
+                    if (is_named || is_unread_counts(&place, &step.command.line))
                         && !list.privacy.producer(&place).is_some_and(is_followed)
                         && list.add_blank(&place) => {}
                 Err(Withheld::Made) => made.push(place),

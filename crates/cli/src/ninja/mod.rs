@@ -73,7 +73,7 @@ pub struct NinjaArgs {
     /// Sends one more folder or file to the cluster. May be repeated.
     #[arg(long = "dir", value_name = "PATH")]
     dirs: Vec<PathBuf>,
-    /// Uploads the files that match this glob, although a step made them on this machine and may have read
+    /// Uploads the files that match this glob, although they were generated on this machine and may hold
     /// a key. It counts from the build folder. May be repeated, or be a line of `.kiln-remote`.
     #[arg(long = "upload", value_name = "PATTERN")]
     uploads: Vec<String>,

@@ -1,7 +1,7 @@
 //! When a project's steps have run on this machine.
 //!
-//! A step may write files that it does not declare, and only their times tell them from sources. So each
-//! project has a record of the spans in which its steps ran. A span is noted before its first step
+//! A step may write files that it does not declare. If version control has nothing to say about those, as in
+//! a tarball, only their times tell them from the user's work. So each project has a record of the spans in which its steps ran. A span is noted before its first step
 //! starts, so a build that is killed leaves one too. Ninja's log adds the steps that Ninja ran.
 
 use std::{
@@ -155,7 +155,7 @@ impl Spans {
         }
     }
 
-    /// Whether a step writes the build file. What it writes counts as sources.
+    /// Whether a step writes the build file.
     pub fn is_generator(&self, step: Step) -> bool {
         self.0.lock().is_generator(step)
     }
@@ -338,11 +338,17 @@ impl Recorder {
     }
 }
 
-/// The folder that a build file's inputs climb to with `..`, or the last on the way that holds only one project.
-fn top_by_inputs(project: &Project) -> String {
+/// The folder that a build file's inputs share with it, or the last on the way that holds only one project.
+pub fn top_by_inputs(project: &Project) -> String {
     let manifest = &project.manifest;
     let inputs = manifest.edges().iter().flat_map(|it| it.explicit_inputs());
-    let climb = |path: &str| path.split('/').take_while(|it| *it == "..").count();
+    let climb = |path: &str| {
+        let mut folders = paths::ancestors(&project.folder).take_while(|it| !is_broad(it));
+        match path.starts_with('/') {
+            true => folders.position(|it| paths::is_within(path, it)).unwrap_or(0),
+            false => path.split('/').take_while(|it| *it == "..").count(),
+        }
+    };
     let height = inputs.map(|&it| climb(manifest.path(it))).max().unwrap_or(0);
     let folders = paths::ancestors(&project.folder).take(height + 1);
     folders.take_while(|it| !is_broad(it)).last().unwrap_or(&project.folder).into()

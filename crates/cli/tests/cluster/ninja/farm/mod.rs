@@ -8,6 +8,7 @@ mod failing;
 mod made_here;
 mod one_job;
 mod sending;
+mod sources;
 mod surroundings;
 mod tools;
 
