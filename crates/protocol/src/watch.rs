@@ -105,6 +105,8 @@ pub struct TaskView {
     pub is_command: bool,
     /// Its standard output and standard error, if it is a command that has a result and logs were asked for.
     pub streams: Option<Box<[Object; 2]>>,
+    /// Whether its job's client runs it, and no node. It cannot be rerun.
+    pub is_for_client: bool,
     /// Whether it is suspected of killing nodes, and its node has yet to try it.
     pub is_standing_by: bool,
     /// The start of its failure's message, if it has failed. A command that exited with a code other

@@ -63,6 +63,7 @@ pub fn task(task: &TaskView, nodes: &BTreeMap<NodeId, String>) -> Value {
         "objects": objects(&task.call),
         "state": task_word(task),
         "error": task.error,
+        "on_client": task.is_for_client,
         "spawned_ms": history.spawned.ms(),
         "ended_ms": history.status.has_ended().then(|| history.ended.ms()),
         "attempts": Vec::from_iter(history.attempts.iter().map(attempt)),

@@ -30,6 +30,7 @@ pub(crate) fn task(index: u32, parent: Option<u32>, times_ms: [u64; 3]) -> TaskV
         may_log: false,
         is_command: false,
         streams: None,
+        is_for_client: false,
         is_standing_by: false,
         error: None,
         long_error: None,

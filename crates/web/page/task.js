@@ -43,6 +43,7 @@ function taskCard({ task, reason, failure, log, is_log_cut }) {
     Compute: phase("compute"),
     Storing: phase("storing"),
   };
+  const nextStep = task.on_client ? "It ran on the machine that started the job." : `kiln rerun ${task.task}`;
   const made = card(
     `Task ${task.index}`,
     call(task),
@@ -54,7 +55,7 @@ function taskCard({ task, reason, failure, log, is_log_cut }) {
       is_log_cut && element("p.faint", `This is only part of its log. \`kiln logs ${task.task}\` prints all that is kept.`),
       log && element("pre.log", log),
     ].map((part) => part || Object.assign(element("p"), { hidden: true })),
-    element("pre.faint", [...task.objects.map(getCommand), `kiln rerun ${task.task}`].join("\n")),
+    element("pre.faint", [...task.objects.map(getCommand), nextStep].join("\n")),
   );
   made.firstChild.append(pill(task.state));
   return made;

@@ -42,7 +42,7 @@ pub async fn report(
     let tail = log_tail(client, &view, LOG_BYTES).await.unwrap_or_default().text;
     let skipped = tail.lines().count().saturating_sub(LOG_LINES);
     let log = Vec::from_iter(tail.lines().skip(skipped).map(String::from));
-    let rerun = rerun_command(context, origin);
+    let rerun = (!view.is_for_client).then(|| rerun_command(context, origin));
 
     let mut lines = vec!["\nWhere it began, from the root:".into()];
     lines.extend(draw(&tasks, &path));
@@ -64,7 +64,14 @@ pub async fn report(
         let advice = format!("`kiln tasks {} --state failed` lists them", task.job);
         lines.push(format!("\nOther commands that exited with an error: {others} ({advice})"));
     }
-    lines.push(format!("\nTo run it again alone:\n  {rerun}"));
+    lines.push(match &rerun {
+        Some(rerun) => format!("\nTo run it again alone:\n  {rerun}"),
+        None => format!(
+            "\nIt ran on the machine that started the job, so run it again there. \
+             `kiln tasks {} --state failed` lists what failed.",
+            task.job
+        ),
+    });
     let step =
         |task: &&TaskView| json!({ "task": task.id.to_string(), "label": label(&task.call) });
     let json = json!({

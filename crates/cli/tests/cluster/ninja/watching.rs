@@ -57,3 +57,22 @@ fn a_builds_job_is_named_for_its_folder_and_targets() {
         assert!(latest.contains(&format!(r#"/project/build {target}\""#)), "{latest}");
     }
 }
+
+#[test]
+fn a_step_that_failed_on_the_users_machine_is_not_offered_for_a_rerun() {
+    let site = Site::start();
+    site.describe("build a: do\n  line = exit 1");
+    site.kiln_fails(&["--local", "do", "--name", "mine"]);
+    let mut join = Running::start(&mut site.cluster.command(&["join", "mine"]));
+    assert!(!join.finish().0);
+    let said = join.stderr();
+    assert!(said.contains("Where it began") && !said.contains("kiln rerun"), "{said}");
+    let (_, report) = site.cluster.kiln(&["join", "mine"]).finish();
+    let failure = serde_json::from_str::<Value>(&report).unwrap()["failure"].take();
+    assert_eq!(failure.get("rerun"), Some(&Value::Null));
+
+    let job = site.cluster.kiln(&["tasks", "mine"]).ok()["job"]["job"].take();
+    let mut browser = page_of(&site, &text(&job));
+    browser.wait_for("pre.faint", "It ran on the machine that started the job");
+    assert_eq!(browser.errors, [""; 0]);
+}

@@ -120,6 +120,7 @@ fn task_view(job: &Job, position: usize, with_logs: bool) -> Option<TaskView> {
         may_log: task.spec.caps.allows(Cap::Log),
         is_command,
         streams: streams.map(|both| both.map(Clone::clone).into()),
+        is_for_client: task.spec.options.is_for_client(),
         is_standing_by: task.live().iter().any(|it| task.is_standing_by(it.number)),
         error: message.map(start_of).or(exit),
         long_error: message.and_then(long_error),
