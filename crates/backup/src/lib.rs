@@ -13,6 +13,7 @@ mod data_file;
 mod fetch;
 mod folder;
 mod manifest;
+mod name_changes;
 mod record;
 mod records;
 mod restore;
@@ -28,7 +29,7 @@ use std::{
 
 use serde::Serialize;
 
-pub use crate::{restore::Backup, save::save};
+pub use crate::{name_changes::NameChanges, restore::Backup, save::save};
 
 /// What a backup has, or what a restore has brought back.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -90,7 +91,9 @@ pub enum Error {
     LaterFormat { path: PathBuf, format: u32 },
     #[error("a file in {} was changed or damaged while it was in use; run this again", .0.display())]
     Changed(PathBuf),
-    #[error("the backup says that the credential of `{0}` is revoked; {1}")]
+    #[error("line {} of {} is damaged; delete it, and after the restore revoke again whoever it was about", .1, .0.display())]
+    DamagedNameChange(PathBuf, usize),
+    #[error("the backup or the cluster's folder says that the credential of `{0}` is revoked; {1}")]
     RevokedCredential(String, &'static str),
 }
 
@@ -101,7 +104,7 @@ impl Error {
     pub fn code(&self) -> &'static str {
         match self {
             Self::Cluster(error) => error.code(),
-            Self::Io(..) => "io",
+            Self::Io(..) | Self::DamagedNameChange(..) => "io",
             Self::InUse(_) | Self::OtherCluster(_) => "folder_in_use",
             Self::Busy(_) => "backup_busy",
             Self::NoManifest(_) => "no_backup",

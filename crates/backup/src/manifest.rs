@@ -3,7 +3,7 @@
 //! These types are the backup's own, so that no change elsewhere alters them. A new field needs
 //! `#[serde(default)]`.
 
-use std::{collections::BTreeMap, fs, io, num::NonZeroU32};
+use std::{cmp::Reverse, collections::BTreeMap, fs, io, num::NonZeroU32};
 
 use kiln_net::{Principal, Role};
 use kiln_protocol::backup::Enrolment;
@@ -116,6 +116,15 @@ impl Manifest {
         let body = serde_json::to_string(self).expect("plain data always encodes") + "\n";
         let text = format!("{}\n{body}", first_line(FORMAT_VERSION, &body));
         folder.write(&folder.manifest(), text.as_bytes())
+    }
+
+    /// Moves each name on to where `changes` have it, and never back.
+    pub fn advance_names(&mut self, changes: impl Iterator<Item = SavedName>) {
+        self.names.extend(changes);
+        // A name is revoked into a generation, and may then be enrolled in it.
+        let progress = |it: &SavedName| Reverse((it.generation, it.standing != Standing::Revoked));
+        self.names.sort_by_cached_key(|it| (it.is_node, it.name.clone(), progress(it)));
+        self.names.dedup_by(|a, b| (a.is_node, &a.name) == (b.is_node, &b.name));
     }
 
     /// Counts all that it lists, but for what is `missing`.

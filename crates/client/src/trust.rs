@@ -111,21 +111,22 @@ impl Client {
 
     /// Revokes all the credentials of a user or node, whether or not the cluster knows of any.
     /// It succeeds once no shard will serve them and, for a person, no node. If it fails, some may
-    /// have recorded it, and it is safe to repeat.
-    pub async fn revoke(&self, subject: Principal) -> Result<(), Error> {
-        self.revoke_in_every_shard(Revoke { subject, only_if_known: false }).await.map(drop)
+    /// have recorded it, and it is safe to repeat. It returns the name's first generation that is valid.
+    pub async fn revoke(&self, subject: Principal) -> Result<u32, Error> {
+        let revoke = Revoke { subject, only_if_known: false };
+        Ok(self.revoke_in_every_shard(revoke).await?.unwrap_or_default())
     }
 
-    /// The same, but it changes nothing and returns false if the cluster has never heard of them.
-    pub async fn revoke_if_known(&self, subject: Principal) -> Result<bool, Error> {
+    /// The same, but it changes nothing and returns `None` if the cluster has never heard of them.
+    pub async fn revoke_if_known(&self, subject: Principal) -> Result<Option<u32>, Error> {
         self.revoke_in_every_shard(Revoke { subject, only_if_known: true }).await
     }
 
     /// A shard goes on serving while shard 0 is away, so it must know by itself whom not to serve.
     /// One that has no leader to record that is made up for by its nodes.
-    async fn revoke_in_every_shard(&self, revoke: Revoke) -> Result<bool, Error> {
+    async fn revoke_in_every_shard(&self, revoke: Revoke) -> Result<Option<u32>, Error> {
         let leaders = self.leaders();
-        let Some(generation) = leaders.call(&revoke).await?? else { return Ok(false) };
+        let Some(generation) = leaders.call(&revoke).await?? else { return Ok(None) };
         let copy = async |shard| {
             leaders
                 .call(&CopyRevocation { shard, subject: revoke.subject.clone(), generation })
@@ -143,13 +144,13 @@ impl Client {
             copied = join_all(Vec::from_iter(others.map(copy))) => {
                 copied.into_iter().collect::<Result<(), _>>()?;
             }
-            () = nodes_keep, if is_person => return Ok(true),
+            () = nodes_keep, if is_person => return Ok(Some(generation)),
         }
         // A node that is cut off goes on serving its objects to people until its leases end.
         if is_person {
             _ = timeout(RUN_LEASE, self.until_every_node_keeps(&keeps)).await;
         }
-        Ok(true)
+        Ok(Some(generation))
     }
 
     async fn until_every_node_keeps(&self, keeps: &KeepsRevocation) {

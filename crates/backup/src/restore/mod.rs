@@ -13,7 +13,8 @@ use kiln_net::{Credential, Principal, Revoked, Role};
 use kiln_protocol::{backup::Enrolment, trust::REGISTRY_SHARD};
 
 use crate::{
-    Error, Missing, Result, Summary, folder::Folder, manifest::Manifest, records::Records,
+    Error, Missing, NameChanges, Result, Summary, folder::Folder, manifest::Manifest,
+    records::Records,
 };
 
 const WAS_LOST: &str = "the cluster had lost part of it when the backup was taken";
@@ -38,6 +39,12 @@ impl Backup {
     pub fn open(path: &Path) -> Result<Self> {
         let folder = Arc::new(Folder::open_to_read(path)?);
         Ok(Self { manifest: Manifest::read(&folder)?, folder })
+    }
+
+    /// Takes in who was added and revoked after the backup was taken, as far as `changes` knows.
+    pub fn catch_up(&mut self, changes: &NameChanges) -> Result<()> {
+        self.manifest.advance_names(changes.under(self.manifest.authority)?);
+        Ok(())
     }
 
     /// Whether the authority of the backup's cluster signed `credential`. If so, the users' credentials

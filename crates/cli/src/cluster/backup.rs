@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Result, anyhow};
 use indicatif::{DecimalBytes, ProgressBar};
-use kiln_backup::{Backup, Missing, Summary};
+use kiln_backup::{Backup, Missing, NameChanges, Summary};
 use kiln_client::AUTHORITY_FILE;
 use kiln_net::{Credential, Revoked};
 use serde_json::{Value, json};
@@ -82,7 +82,8 @@ pub async fn check(context: &Context, args: RestoreArgs) -> Result<()> {
 }
 
 pub async fn restore(context: &Context, dir: &Path, args: RestoreArgs) -> Result<()> {
-    let backup = Backup::open(&args.backup)?;
+    let mut backup = Backup::open(&args.backup)?;
+    backup.catch_up(&NameChanges::of(dir))?;
     if dir.join(AUTHORITY_FILE).exists() {
         start_shards(context, &ClusterFolder::open(dir)?, &backup).await?;
     }
@@ -94,8 +95,9 @@ pub async fn restore(context: &Context, dir: &Path, args: RestoreArgs) -> Result
     let taken = utc(summary.taken_unix_ms);
     note(match keeps_credentials {
         true => format!(
-            "users' credentials work as before; revoke again whoever was revoked after {taken} UTC, \
-             with --unlisted if they were also added after it"
+            "users' credentials work as before, and so do the revocations that were made from this \
+             folder; if anyone was revoked after {taken} UTC from another folder, or since this one \
+             was copied, revoke them again, with --unlisted if `kiln cluster users` lacks them"
         ),
         false => {
             "this cluster has another authority, so give each user a new credential under the same \

@@ -7,6 +7,7 @@
 //! config/NAME/node.toml        with credential.pem, all that a node needs to start
 //! first-node.toml              what new nodes start from, once the first node has been removed
 //! removed/NAME.1/              the configuration and the revoked credential of a removed node
+//! name-changes.jsonl           who was added or revoked from here, which a restore takes in
 //! awaits-restore               only `kiln cluster restore` may bootstrap the shards
 //! unfinished-files             lists what an interrupted command may have written
 //! nodes/NAME/  logs/NAME.log   a local node's state and its log

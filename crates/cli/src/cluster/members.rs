@@ -4,9 +4,9 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context as _, Result, ensure};
 use kiln_client::{Client, ClusterFile, NodeStatus, Settings, resolve};
-use kiln_net::{Identity, Role};
+use kiln_net::{Identity, Principal, Role};
 use kiln_node::{NodeConfig, write_private};
-use kiln_protocol::GetConfig;
+use kiln_protocol::{GetConfig, backup::Enrolment};
 use kiln_types::FIRST_OPERATOR;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     config::{ConfigOverride, RemoteNode, apply, template},
     folder::{CREDENTIAL_FILE, ClusterFolder, is_taken},
-    plan,
+    names, plan,
     up::LOCAL_MACHINE,
 };
 use crate::{Context, output::note, units};
@@ -175,7 +175,17 @@ async fn enrol_person(
     role: Role,
 ) -> Result<Identity> {
     let file = folder.read()?;
-    match async { context.connect_to(folder.path()).await?.enrol(name, role).await }.await {
+    let enrol = async |client: Client| {
+        let identity = client.enrol(name, role).await?;
+        let (subject, generation) = (Principal::from(&identity.holder), identity.generation);
+        names::remember(
+            &client,
+            folder.path(),
+            Enrolment { subject, generation, role: Some(role) },
+        );
+        Ok::<_, kiln_client::Error>(identity)
+    };
+    match async { enrol(context.connect_to(folder.path()).await?).await }.await {
         Err(error) if context.credential.is_none() && error.code() == "revoked" => {}
         Err(_)
             if context.credential.is_none() && !folder.path().join(&file.credential).exists() => {}
@@ -191,5 +201,5 @@ async fn enrol_person(
         credential: folder.authority()?.issue_for(&stand_in)?,
         max_wait: context.timeout,
     };
-    Ok(context.connect_with(folder.path(), settings).await?.enrol(name, role).await?)
+    Ok(enrol(context.connect_with(folder.path(), settings).await?).await?)
 }

@@ -9,6 +9,7 @@ mod folder;
 mod force_recover;
 mod layout;
 mod members;
+pub mod names;
 mod plan;
 mod pools;
 mod ports;

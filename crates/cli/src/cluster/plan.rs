@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, path::PathBuf};
 
 use anyhow::{Result, bail, ensure};
+use kiln_backup::NameChanges;
 use kiln_client::{ClusterFile, NodeEntry};
 use kiln_net::{Identity, Role};
 use kiln_node::NodeConfig;
@@ -206,7 +207,12 @@ pub fn write(
     folder.write_new(&paths, || {
         in_parallel(&nodes, write_node)?;
         // Until now, a plan that has failed or was interrupted can simply be made again.
-        if replaces.is_some() { folder.await_restore() } else { folder.end_wait_for_restore() }?;
+        if let Some(old) = replaces {
+            NameChanges::of(folder.path()).inherit(&NameChanges::of(old.path()))?;
+            folder.await_restore()?;
+        } else {
+            folder.end_wait_for_restore()?;
+        }
         folder.write_keys(&authority, &operator)?;
         folder.write(&file)
     })?;

@@ -20,6 +20,7 @@ use super::{
     config::{ConfigOverride, RemoteNode, apply, template},
     folder::ClusterFolder,
     members::{leaders_config, with_shared_settings},
+    names,
 };
 use crate::{
     Context,
@@ -189,7 +190,8 @@ fn describe_token(PoolTokenUse { joins_left, expires_unix_s }: PoolTokenUse) -> 
 pub async fn remove(context: &Context, dir: &Path, PoolName { name }: PoolName) -> Result<()> {
     let client = context.connect_to(dir).await?;
     let is_declared = client.status().await?.pools.iter().any(|it| it.name == name);
-    let was_enrolled = client.revoke_if_known(Principal::Node(pool_prefix(&name))).await?;
+    let was_enrolled =
+        names::revoke_if_known(&client, dir, Principal::Node(pool_prefix(&name))).await?;
     ensure!(
         is_declared || was_enrolled,
         "there is no pool `{name}`; `kiln cluster pools` lists them"

@@ -20,7 +20,7 @@ use super::{
     config::ConfigOverride,
     folder::{CREDENTIAL_FILE, ClusterFolder, is_taken},
     members::{self, NewNodeArgs},
-    pools,
+    names, pools,
 };
 use crate::{Context, operate::replicas::ReplicaSurvey, output::note, units};
 
@@ -181,8 +181,8 @@ pub async fn revoke(context: &Context, dir: &Path, args: RevokeArgs) -> Result<(
     // Shard 0 does not know of a planned node until it joins.
     let is_planned = node && ClusterFile::read(dir)?.nodes.iter().any(|it| it.name == name);
     let was_known = match is_planned || unlisted {
-        true => client.revoke(subject).await.map(|()| true),
-        false => client.revoke_if_known(subject).await,
+        true => names::revoke(&client, dir, subject).await.map(|()| true),
+        false => names::revoke_if_known(&client, dir, subject).await,
     };
     if was_known.as_ref().is_err_and(|error| error.code() == "no_quorum") {
         note(format!(

@@ -28,7 +28,9 @@ use super::{
 };
 use crate::{
     Context,
-    cluster::{BARRED, config_of_leader, ensure_has_joined, ensure_node_name, pool_of_member},
+    cluster::{
+        BARRED, config_of_leader, ensure_has_joined, ensure_node_name, names, pool_of_member,
+    },
     output::{name_list, note},
     units,
 };
@@ -124,15 +126,17 @@ pub async fn remove(
     let mut report = drain.check_health().await?;
     drain.ensure_down(&report)?;
     drain.classify(&report, listed);
+    let dir = &context.cluster_dir()?;
     // Only the registry remembers a transient node that has been away for long.
     for name in drain.names.iter().filter(|it| find(&report.status, it).is_err()) {
         ensure!(
             !drain.forgotten.insert(name)
-                || drain.client.revoke_if_known(Principal::Node(name.clone())).await?,
+                || names::revoke_if_known(&drain.client, dir, Principal::Node(name.clone()))
+                    .await?,
             "the cluster has no node `{name}`, so it was not revoked; check the name, or remove it from the folder where it was planned"
         );
         if pool_of_member(name).is_some() {
-            drain.client.revoke(Principal::Node(name.clone())).await?;
+            names::revoke(&drain.client, dir, Principal::Node(name.clone())).await?;
             ensure_has_joined(&drain.client, name, BARRED).await?;
         }
     }
@@ -141,7 +145,7 @@ pub async fn remove(
     let forgotten = listed.iter().filter(|it| drain.forgotten.contains(&it.name));
     let is_unused = |&it: &SocketAddr| report.status.nodes.iter().all(|node| node.address != it);
     drained.nodes.extend(forgotten.filter_map(|it| resolve(&it.address).ok()).filter(is_unused));
-    let revoke = |name: &String| drain.client.revoke(Principal::Node(name.clone()));
+    let revoke = |name: &String| names::revoke(&drain.client, dir, Principal::Node(name.clone()));
     try_join_all(drain.names.iter().map(revoke)).await?;
     // A shard refuses to forget a node that it still believes is up, so repeat the step.
     loop {

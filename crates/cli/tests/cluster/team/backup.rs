@@ -8,6 +8,7 @@ use std::{
     process::Command,
 };
 
+use kiln_protocol::backup::{Enrolment, ExportRegistry};
 use kiln_upgrade::FORMAT_VERSION;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -235,6 +236,8 @@ fn a_credential_that_is_newer_than_the_backup_can_be_revoked_after_a_restore() {
         "down",
     ]);
     fs::remove_dir_all(cluster.dir.join("nodes")).unwrap();
+    // As if the cluster's folder were a copy from before all that.
+    _ = fs::remove_file(cluster.dir.join("name-changes.jsonl"));
     run(&["restore backup"]);
     operator.kiln("cluster revoke eve").fails("other");
     run(&["revoke ada", "revoke bob", "revoke eve --unlisted"]);
@@ -245,6 +248,67 @@ fn a_credential_that_is_newer_than_the_backup_can_be_revoked_after_a_restore() {
     operator.kiln("jobs --cluster new-ada").ok();
     run(&["revoke ada"]);
     operator.kiln("jobs --cluster new-ada").fails("revoked");
+}
+
+#[test]
+fn a_restore_keeps_the_revocations_and_users_that_came_after_the_backup() {
+    let (old, new) = (Cluster::start_with(QUICK), Cluster::unmade());
+    let operator = User::operator(&old);
+    let run = |lines: &[&str]| {
+        lines.iter().for_each(|it| _ = operator.kiln(&format!("cluster {it}")).ok())
+    };
+    run(&["add-user ada -o ada", "add-user bob -o old-bob", "add-user ivy -o ivy"]);
+    run(&["backup -o backup", "revoke ada", "revoke bob", "add-user bob -o bob"]);
+    run(&["add-user eve -o eve --operator", "revoke eve", "add-user joe -o joe"]);
+    let users = operator.kiln("cluster users").ok();
+    let check = |operator: &User| {
+        let jobs = |folder| {
+            operator.kiln(&format!("jobs --credential {}/credential.pem", old.path(folder)))
+        };
+        ["ada", "old-bob", "eve"].into_iter().for_each(|it| _ = jobs(it).fails("revoked"));
+        ["bob", "ivy", "joe"].into_iter().for_each(|it| _ = jobs(it).ok());
+        assert_eq!(operator.kiln("cluster users").ok(), users);
+    };
+
+    run(&["down"]);
+    fs::remove_dir_all(old.dir.join("nodes")).unwrap();
+    run(&["restore backup"]);
+    check(&operator);
+    run(&["down"]);
+
+    let (operator, [place]) = (User::operator(&new), places(["a"]));
+    let plan = format!("plan {place} --slots 1 --disk 1GiB --replacing {}", old.dir.display());
+    operator.kiln(&format!("cluster {plan}")).ok();
+    let config = new.node("a").config;
+    let _node = Running::start(&mut new.command(&["node", "--config", config.to_str().unwrap()]));
+    operator.kiln(&format!("cluster restore {}", old.path("backup"))).ok();
+    check(&operator);
+}
+
+#[tokio::main]
+async fn revoked(cluster: &Cluster) -> Vec<Enrolment> {
+    let names = cluster.client().await.leaders().call(&ExportRegistry).await.unwrap();
+    names.into_iter().filter(|it| it.role.is_none()).collect()
+}
+
+#[test]
+fn a_restore_keeps_out_the_nodes_and_pools_that_were_removed_after_the_backup() {
+    let cluster = Cluster::start_with("--nodes 4 --slots 1 --transient 1");
+    let operator = User::operator(&cluster);
+    let run = |lines: &[&str]| {
+        lines.iter().for_each(|it| _ = operator.kiln(&format!("cluster {it}")).ok())
+    };
+    run(&["add-pool spot --slots 1", "backup -o backup", "remove-pool spot"]);
+    cluster.kill("n3");
+    wait_until("it is down", || cluster.status().nodes.iter().all(|it| it.name != "n3" || !it.up));
+    run(&["remove n3"]);
+    let before = revoked(&cluster);
+    assert_eq!(before.len(), 2);
+
+    run(&["down"]);
+    fs::remove_dir_all(cluster.dir.join("nodes")).unwrap();
+    run(&["restore backup"]);
+    assert_eq!(revoked(&cluster), before);
 }
 
 #[test]
