@@ -1,6 +1,6 @@
 //! The task that owns one replica's state.
 
-use std::{mem, sync::Arc, time::Duration};
+use std::{mem, pin::pin, sync::Arc, time::Duration};
 
 use kiln_consensus::{Replica, ReplicaEvent};
 use kiln_ledger::Effect;
@@ -8,7 +8,7 @@ use kiln_types::ShardId;
 use kiln_upgrade::{FORMAT_VERSION, ReadError};
 use tokio::{
     sync::{mpsc, oneshot},
-    time::{Instant, MissedTickBehavior, interval, sleep_until},
+    time::{Instant, sleep, sleep_until},
 };
 
 use crate::{
@@ -20,7 +20,12 @@ use crate::{
     state::StateChange,
 };
 
-const TICK: Duration = Duration::from_millis(50);
+/// The time from the end of one tick's round to the next tick. Ticks come first, so if they were counted from
+/// their beginnings, a leader with long rounds would do nothing else, and would apply no commit.
+pub(crate) const TICK: Duration = Duration::from_millis(50);
+/// A tick visits every node. So a slow leader of a large farm waits this many times as long as the last one took.
+const GAP_PER_TICK_TIME: u32 = 4;
+const MAX_TICK_GAP: Duration = Duration::from_millis(200);
 /// Under many small jobs, rounds begin at least this far apart, which Tokio's timer makes about twice as
 /// long. Each commit and each frame then serves many jobs, and costs hardly more than for one.
 const ROUND_GAP: Duration = Duration::from_millis(1);
@@ -70,18 +75,20 @@ impl Actor {
         mut events: mpsc::Receiver<ReplicaEvent<ShardEntry>>,
         mut envelopes: mpsc::Receiver<Envelope>,
     ) {
-        let mut ticks = interval(TICK);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut next_tick = pin!(sleep(Duration::ZERO));
         let (mut happened, mut next_round) = (Vec::new(), Instant::now());
         loop {
+            let mut tick_time = None;
             let outcome = tokio::select! {
                 biased;
-                _ = ticks.tick(), if self.leader.is_some() => {
+                () = &mut next_tick, if self.leader.is_some() => {
                     // A node whose renewal waits in the inbox has not been silent.
                     self.deliver_queued(&mut envelopes);
+                    let began = Instant::now();
                     if let Some(leader) = &mut self.leader {
                         leader.tick(&self.replicated.state);
                     }
+                    tick_time = Some(began.elapsed());
                     Ok(())
                 }
                 count = events.recv_many(&mut happened, ROUND_EVENTS) => match count {
@@ -105,6 +112,10 @@ impl Actor {
             }
             // Lets what was just proposed or sent leave, before the next round begins.
             tokio::task::yield_now().await;
+            if let Some(time) = tick_time {
+                let gap = (time * GAP_PER_TICK_TIME).clamp(TICK, MAX_TICK_GAP);
+                next_tick.as_mut().reset(Instant::now() + gap);
+            }
             if self.leader.as_ref().is_some_and(Leader::has_many_small_jobs)
                 && Instant::now() < next_round
             {

@@ -26,6 +26,10 @@ const URGENT_HEAD_START_TICKS: u32 = 2;
 /// A relay has this long to show that it is alive.
 const ALIVE_WITHIN_TICKS: u32 = 5;
 const RACE_TICKS: u32 = 50;
+/// A move breaks sessions, and each costs their leader a hello. A slow replica answers on all ways late, and in
+/// any order. So a first way whose relay is alive gets this long, and this many times as long as the winner took.
+const LIVE_WAY_TICKS: u32 = 10;
+const LIVE_WAY_TIMES: u32 = 4;
 /// A way that works is left only for one that answers within this.
 const PROMPT_TICKS: u32 = 4;
 /// A lost rack may silence two or three of a node's relays. More than that means overload.
@@ -197,13 +201,16 @@ impl Relays {
                 Err(_) => tick += 1,
                 Ok(None) => break,
                 Ok(Some((index, result))) => {
+                    let is_first_alive = field == Field::Any && !entrants[0].is_dead_or_mute();
                     let entrant = &mut entrants[index];
                     entrant.is_running = false;
                     match result {
                         Ok(opened) if best.is_err() || index == 0 => {
-                            // A replica that is overloaded answers on both ways late, and in any order. So
-                            // the first way gets as long again as this one took.
-                            last_tick = Some(tick + (tick - entrant.began_tick));
+                            let took = tick - entrant.began_tick;
+                            last_tick = Some(match is_first_alive {
+                                true => LIVE_WAY_TICKS.max(tick + took * LIVE_WAY_TIMES),
+                                false => tick + took,
+                            });
                             best = Ok((entrant.way, opened));
                         }
                         Err(error) if is_final(&error, &entrant.trunk) => return Err(error),

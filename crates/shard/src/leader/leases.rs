@@ -9,13 +9,17 @@ use std::{mem, time::Duration};
 use kiln_ledger::Ledger;
 use kiln_protocol::{
     control::ControlOrder,
-    session::{RUN_LEASE, START_PERMIT, SessionId},
+    session::{Hello, RUN_LEASE, START_PERMIT, SessionId},
 };
 use kiln_scheduler::Scheduler;
 use kiln_types::NodeId;
 use tokio::time::Instant;
 
-use super::{Finished, LeaderIo, Sessions, backpressure::Backpressure};
+use super::{
+    Finished, LeaderIo, Sessions, backpressure::Backpressure, message::ReplySender,
+    sessions::Orders,
+};
+use crate::actor::TICK;
 
 /// The leader assumes that a permit lasts a little longer than it does, in case the node's clock is slow.
 const ASSUMED_PERMIT: Duration = START_PERMIT.saturating_add(Duration::from_millis(50));
@@ -45,11 +49,21 @@ pub(super) struct Leases {
     waiting: Vec<Renewal>,
     /// The requests of the round that is under way, if one is.
     round: Vec<Renewal>,
-    /// Whether one of `waiting` is from a node that has no permit.
+    /// The same two for returning nodes, so that a whole farm's return needs only a few confirmations.
+    waiting_returns: Vec<Return>,
+    round_returns: Vec<Return>,
+    /// Whether a node that has no permit waits for the next round.
     is_urgent: bool,
     backpressure: Backpressure,
     /// What that round's grants will say.
     window_halvings: u8,
+}
+
+/// A node whose hello needs no join, and so is welcomed once a quorum has confirmed the leader.
+pub(super) struct Return {
+    pub(super) hello: Box<Hello>,
+    pub(super) orders: Orders,
+    pub(super) reply: ReplySender<SessionId>,
 }
 
 struct Renewal {
@@ -74,23 +88,37 @@ impl Leases {
         self.is_urgent |= sessions.lacks_permit(node);
     }
 
-    /// Call this when a round of messages ends.
+    pub(super) fn confirm_for(&mut self, node: Return) {
+        self.waiting_returns.push(node);
+        self.is_urgent = true;
+    }
+
+    /// The returning nodes of the round that has just ended.
+    pub(super) fn take_returns(&mut self) -> Vec<Return> {
+        mem::take(&mut self.round_returns)
+    }
+
+    /// Call this when a round of messages ends. A slow leader's ticks are too far apart to wait for.
     pub(super) fn start_urgent_round(&mut self, io: &LeaderIo) {
-        if self.is_urgent {
+        if self.is_urgent || self.waiting.first().is_some_and(|it| it.received.elapsed() > TICK) {
             self.start_round(io);
         }
     }
 
-    /// The nodes that have asked for a grant and not had it.
+    /// The nodes that wait for a grant or a welcome.
     pub(super) fn unanswered_nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.waiting.iter().chain(&self.round).map(|renewal| renewal.node)
+        let returns = self.waiting_returns.iter().chain(&self.round_returns);
+        let renewals = self.waiting.iter().chain(&self.round);
+        renewals.map(|it| it.node).chain(returns.map(|it| it.hello.info.node.id))
     }
 
     /// Asks a quorum to confirm this leader, if any request waits and no round is under way.
     pub(super) fn start_round(&mut self, io: &LeaderIo) {
-        if !self.round.is_empty() || self.waiting.is_empty() {
+        let is_under_way = !self.round.is_empty() || !self.round_returns.is_empty();
+        if is_under_way || self.waiting.is_empty() && self.waiting_returns.is_empty() {
             return;
         }
+        self.round_returns = mem::take(&mut self.waiting_returns);
         (self.round, self.is_urgent) = (mem::take(&mut self.waiting), false);
         self.window_halvings = self.backpressure.window_halvings(io.backlog_bytes());
         let leadership = io.leadership.clone();

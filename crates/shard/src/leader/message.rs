@@ -158,10 +158,8 @@ pub(crate) enum Finished {
     Introduction { node: NodeRef, info: Option<Box<NodeInfo>>, outlived: Option<Incarnation> },
     /// These transient nodes are the last of their kinds, but no shard has a live job.
     UnneededNodes(Vec<NodeRef>),
-    /// A quorum has been asked to confirm this leader, for a round of lease renewals.
+    /// A quorum has been asked to confirm this leader, for a round of renewals and returning nodes.
     LeaseRound { is_confirmed: bool },
-    /// A quorum has been asked to confirm this leader, for a node whose hello needs no join.
-    Return { is_confirmed: bool, hello: Box<Hello>, orders: Orders, reply: ReplySender<SessionId> },
     /// A search for reusable results has ended. `room` is reserved in the log for those that it found.
     Search {
         user: Arc<str>,

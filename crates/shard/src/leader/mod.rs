@@ -269,10 +269,8 @@ impl Leader {
                     &self.scheduler,
                 );
                 self.tell_scheduler(state, SchedulerEvent::Granted(nodes));
-            }
-            Finished::Return { is_confirmed, hello, orders, reply } => {
-                if is_confirmed {
-                    self.on_return(state, hello, orders, reply);
+                for node in self.leases.take_returns().into_iter().filter(|_| is_confirmed) {
+                    self.on_return(state, node);
                 }
             }
             Finished::Search { user, mut found, held, room } => {

@@ -15,7 +15,8 @@ use tokio::time::Instant;
 
 use super::{
     AfterCommit, FromNode, Leader,
-    message::{Finished, ReplySender},
+    leases::Return,
+    message::ReplySender,
     sessions::{Orders, flow::Flow},
 };
 use crate::state::{ShardState, StateChange};
@@ -86,11 +87,7 @@ impl Leader {
         if self.is_unchanged(state, &hello) {
             // A welcome tells the node who is revoked, so it must not come from a leader that has
             // been replaced. A quorum can confirm that without a write.
-            let leadership = self.io.leadership.clone();
-            return self.io.spawn(async move {
-                let is_confirmed = leadership.confirm().await.is_ok();
-                Finished::Return { is_confirmed, hello, orders, reply }
-            });
+            return self.leases.confirm_for(Return { hello, orders, reply });
         }
         let mut commands = vec![LedgerCommand::Join(hello.info.clone())];
         // A restart counts against a node only if one leader saw the node both before and after it.
@@ -122,9 +119,7 @@ impl Leader {
     pub(super) fn on_return(
         &mut self,
         state: &ShardState,
-        hello: Box<Hello>,
-        orders: Orders,
-        reply: ReplySender<SessionId>,
+        Return { hello, orders, reply }: Return,
     ) {
         match self.is_unchanged(state, &hello) {
             true => self.welcome(state, *hello, orders, reply),
