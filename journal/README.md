@@ -42,6 +42,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [relays-tested](relays-tested.md) | An independent attempt on relays and on the rule for restarts |
 | [resting-sessions](resting-sessions.md) | Why an idle node does not renew with every leader each second, and the roster by pages |
 | [silence](silence.md) | Why silence alone loses no node of a large farm |
+| [slow-leaders](slow-leaders.md) | Why a slow leader of 6,000 nodes lost its leases |
 | [tests-reviewed](tests-reviewed.md) | Which changed checks an independent reader found weaker |
 | [ci-failures](ci-failures.md) | Which tests that failed by timing showed a race, and which only a starved machine |
 
@@ -89,6 +90,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [ninja-rechecks](ninja-rechecks.md) | Running a step that Ninja would not, at no cost to the user |
 | [ninja-seen](ninja-seen.md) | Steps that want the network, or keep a path of the sandbox |
 | [ninja-secrets](ninja-secrets.md) | Which files a build withholds |
+| [ninja-sources](ninja-sources.md) | Which files `kiln ninja` takes for sources, and how `config.h` is accounted for |
 | [file-modes](file-modes.md) | Showing and returning whole modes |
 | [overlay-and-linux](overlay-and-linux.md) | Renames, mappings and links that behave as Linux's do |
 | [sandbox](sandbox.md) | Starting, preempting and compiling guests |
@@ -138,6 +140,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [ninja-tested](ninja-tested.md) | An independent attempt on `kiln ninja` |
 | [python-native](python-native.md) | Native Python tasks: batches, images, placeholders and the figures against Ray |
 | [python-tested](python-tested.md) | What an independent test of Python tasks tried, and the wrong values that it found |
+| [python-wrong-answers](python-wrong-answers.md) | The rules for skipped statements, data files, a batch's items and dataclasses |
 | [python-speed](python-speed.md) | Why a tiny Python task was slower on a quiet machine, and where the cook spends its time |
 
 | Speed | |

@@ -142,8 +142,3 @@ No healthy node was lost, as far as the logs show: they drop some lines when tho
 
 **So a failover is no longer a collapse, but it is not reliably cheap.** The second kill elected a leader within a second, and why its replay had not ended is not known: the script kept no record of a job without a report.
 That run, the relays' and the cold one were all on shard 5, so that shard's machines may be a cause. Why running tasks were restarted after the pause and the relays' loss was not traced.
-
-## Why some failovers were slow
-
-The records of those runs show that no running task was restarted after the pause: one had waited 18 s on a busy node. After the relays' loss and the second kill, nodes took over 8 s to open their sessions again, so their leases ended.
-**The question for separate machines** is which step of a return takes that long. One machine cannot say, since its stand-ins' own cores are the limit there.
