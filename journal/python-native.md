@@ -83,6 +83,7 @@ The first version (ea3e3278) scanned a group's functions again at each statement
 
 The price is refusing some harmless files. A decorator from a missing package could call its function, so `@click.command()` on a `main` that mentions the tasks loses them.
 It assumes that a package changes only what it is given, and `vars(module)` simply lacks the removed names.
+[A narrower rule](python-wrong-answers.md) later replaced the groups.
 
 ## Images
 

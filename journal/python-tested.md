@@ -32,8 +32,7 @@ The third breaks no `==`, since only fields are sent and compared. The fourth an
 The manual warns of the sixth and seventh, and of `except ImportError`, but nothing stops them. `except Exception` around an import, and
 `importlib.util.find_spec("numpy")`, also take the branch for a machine without numpy.
 
-The first three are now refused, except for an attribute that cannot pass between tasks, such as an array, and a `vars()` that was kept from before the skipped statement.
-Nobody has tried a rule for 4 to 7. Refusing each skipped statement that names a path would close 4, but would also refuse `np.load(path)`.
+[python-wrong-answers](python-wrong-answers.md) has the rules that ended these. The next table is from before those rules.
 
 ## Ordinary code that is refused
 

@@ -52,9 +52,11 @@ def problem_with(path: str, is_listing: bool) -> str | None:
         return problem
     # The task has made every other folder since.
     is_old = folder in ("/", "/tmp", WORKING_FOLDER) or folder.startswith("/project/")
-    if skipped and is_old and path not in SYSTEM_FOLDERS:
+    # A syntax error looks for its source, under a name such as `<unknown>`.
+    if skipped and is_old and path not in SYSTEM_FOLDERS and not path.endswith(">"):
+        shown = path.removeprefix(WORKING_FOLDER + "/")
         return (
-            f"an async task cannot look for files at {path}, since {skipped}, and could have written there; "
+            f"an async task cannot look for files at `{shown}`, since {skipped}, and could have written there; "
             "use `tempfile.mkdtemp()`, or move that statement into a function that your native tasks call"
         )
     return None

@@ -52,6 +52,9 @@ def is_stored(is_kind: Callable[[str], bool], path: str) -> bool:
 
 
 class Loader(SourceFileLoader):
+    # Whether the file's top level mentions seeding, as in `random.seed(0)`.
+    seeds = False
+
     def get_code(self, fullname: str | None) -> CodeType:
         """There is no bytecode to look for."""
         return self.source_to_code(self.get_data(self.path), self.path)
@@ -62,7 +65,9 @@ class Loader(SourceFileLoader):
 
             execute(self.get_data(self.path), self.path, module)
         else:
-            exec(self.get_code(None), vars(module))
+            top_level = self.get_code(None)
+            self.seeds = any("seed" in it for it in top_level.co_names)
+            exec(top_level, vars(module))
             if on_imported:
                 on_imported(module)
 

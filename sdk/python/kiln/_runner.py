@@ -28,7 +28,8 @@ def main() -> None:
     # A crash in a package then shows the Python lines that led to it.
     faulthandler.enable()
     _project.install()
-    del sys.argv[1:]
+    # Some code finds its data files from here.
+    sys.argv[:] = [f"{_project.MOUNT}/task"]
     sys.exit(run_batch(sys.stdin.buffer.read(), "", start_collecting))
 
 
@@ -70,7 +71,7 @@ def run_items(function: NativeFunction[Any], items: list[list[Any]], root: str) 
     baseline, outcomes = Baseline(), list[list[Any]]()
     for index, plain in enumerate(items):
         if index and (changed := baseline.changed()):
-            advice = "for a table or a model that is loaded once, use `functools.cache`"
+            advice = "use `functools.cache` for what is loaded once, and `tempfile` for scratch files"
             print(f"`{function.name}` changed {changed}, so each item runs in a Python of its own; {advice}")
             break
         outcomes.append(run_item(function, index, plain, root))

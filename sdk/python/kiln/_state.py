@@ -18,6 +18,7 @@ from . import _project
 from ._tasks import Function
 
 CACHED_FUNCTION = type(functools.cache(int))
+SHARED_GENERATORS = {"random": "_inst", "numpy.random.mtrand": "_rand"}
 
 
 class Checksum:
@@ -76,8 +77,11 @@ def named_parts(holder: object) -> list[tuple[str, object]]:
 
 def fingerprint(module: ModuleType) -> int:
     checksum = Checksum()
+    # A generator that nobody has seeded gives each item random numbers, whatever the last one drew.
+    generators = SHARED_GENERATORS.items() if vars(module)["__loader__"].seeds else ()
     try:
-        Walker(checksum, protocol=5).dump(named_parts(module))
+        seeded = [getattr(sys.modules.get(library), name, None) for library, name in generators]
+        Walker(checksum, protocol=5).dump((named_parts(module), seeded))
     except Exception:
         # What cannot be walked counts as changed.
         return int.from_bytes(os.urandom(8))
@@ -88,11 +92,17 @@ def is_own(module: object) -> bool:
     return type(module) is ModuleType and isinstance(vars(module).get("__loader__"), _project.Loader)
 
 
+def scratch_files() -> set[tuple[str, int]]:
+    """It leaves out the packages' caches, and the names that `tempfile` draws, which no other item knows."""
+    names = [it for it in os.listdir("/tmp") if not it.startswith((".", "tmp"))]
+    return {(it, os.lstat(f"/tmp/{it}").st_ctime_ns) for it in names}
+
+
 class Baseline:
     """The state of the user's modules now, and of each later one when it has been imported."""
 
     def __init__(self) -> None:
-        self.environment = dict(os.environ)
+        self.environment, self.scratch_files = dict(os.environ), scratch_files()
         self.fingerprints = {it: fingerprint(it) for it in list(sys.modules.values()) if is_own(it)}
         _project.on_imported = self.add
 
@@ -103,4 +113,6 @@ class Baseline:
         for module, former in list(self.fingerprints.items()):
             if fingerprint(module) != former:
                 return f"a global of `{module.__name__}`"
+        if left := scratch_files() ^ self.scratch_files:
+            return f"/tmp/{min(left)[0]}"
         return None if os.environ == self.environment else "`os.environ`"

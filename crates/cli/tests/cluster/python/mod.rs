@@ -97,11 +97,12 @@ fn a_dataclass_is_refused_if_an_attribute_that_is_no_field_would_change() {
 }
 
 /// Each looks for something that is beside the script on this machine, and is named in the error.
-pub const LOOKS: [(&str, &str); 8] = [
+pub const LOOKS: [(&str, &str); 9] = [
     ("(HERE / 'settings.json').exists()", "settings.json"),
     ("open(HERE / 'presets' / 'a.json').read()", "presets"),
     ("(HERE / 'tools' / 'table.csv').is_file()", "tools/table.csv"),
     ("os.path.exists('set' + 'tings.json')", "settings.json"),
+    ("(Path(sys.argv[0]).parent / 'settings.json').exists()", "settings.json"),
     ("(HERE.parent / 'above.json').exists()", "above.json"),
     ("len(list(HERE.glob('*.json')))", "listed"),
     ("os.listdir(HERE / 'tools')", "listed"),

@@ -40,6 +40,11 @@ fn what_no_skipped_statement_could_change_keeps_its_value() {
         ("import config\nconfig.ORDER.append(3)\nimport scipy", "config.ORDER", json!([1, 2, 3])),
         ("class S: n = 2\nW = (1, 2)\nT = np.array(W) * S.n", "[S.n, *W]", json!([2, 1, 2])),
         ("import os, tempfile\nT = np.ones(1)", "os.listdir(tempfile.mkdtemp())", json!([])),
+        (
+            "T = np.ones(1)\ntry: compile('(', '<a>', 'eval')\nexcept SyntaxError: pass",
+            "1",
+            json!(1),
+        ),
         ("N = np.pi\nN = 2", "N", json!(2)),
         ("A = [1]\n@np.vectorize\ndef f(n): return n\nclass B(np.ndarray): pass", "A", json!([1])),
     ];

@@ -173,7 +173,7 @@ fn an_item_sees_no_change_that_another_made_to_an_input_or_a_global() {
     assert_eq!(run("inputs")["result"], json!(["a! b!", "a! b!", "a! b!"]));
     assert_eq!(run("counts")["result"], json!([1, 1, 1]));
     assert_eq!(starts(&cluster, "neighbours.count"), 1, "`functools.cache` ends no batch");
-    for place in ["global", "list", "default", "attribute", "generator", "random", "late"] {
+    for place in words("global list default attribute generator random seed file late") {
         assert_eq!(run(&format!("counts {place}"))["result"], json!([1, 1, 1]), "{place}");
     }
 }

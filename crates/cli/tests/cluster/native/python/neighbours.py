@@ -46,6 +46,14 @@ def count(place: str) -> int:
             return next(NUMBERS)
         case "random":
             return int(RANDOM.random() == random.Random(7).random())
+        case "seed":
+            import seeded
+
+            return int(seeded.random.random() == random.Random(7).random())
+        case "file":
+            with open("/tmp/count", "a") as file:
+                file.write("a")
+                return file.tell()
         case "late":
             import parents
 

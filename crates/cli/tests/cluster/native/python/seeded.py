@@ -1,0 +1,5 @@
+"""For neighbours.py."""
+
+import random
+
+random.seed(7)
