@@ -85,13 +85,16 @@ async fn three_replicas_restart_beside_a_newcomer_that_died_while_it_caught_up()
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_dead_replica_is_replaced_while_a_fourth_is_too_slow_to_catch_up() {
+async fn a_dead_replica_is_replaced_while_a_fourth_cannot_catch_up() {
     let mut cluster = Cluster::new(5, 3).await;
-    cluster.commit(&"a".repeat(50_000)).await;
+    for number in 0..10 {
+        cluster.commit(&number.to_string().repeat(100_000)).await;
+        sleep(Duration::from_millis(500)).await;
+    }
     cluster.config.adds_fourth_replica = true;
+    // It answers every heartbeat, but the snapshot that it needs never arrives.
+    cluster.nodes[3].deaf_to = Some("consensus.snapshot_chunk");
     lose_power(&mut cluster, &[0, 1, 2, 3, 4]).await;
-    // It answers every heartbeat, and would take hours to store the log.
-    cluster.nodes[3].disk.set_time_per_kib(Duration::from_secs(200));
     cluster.offer(&[0, 1, 2, 3]).await;
     let leader = cluster.leader().await.0;
     cluster.until("it has a newcomer", |it| it.status(leader).unwrap().members.len() == 4).await;
