@@ -54,3 +54,24 @@ CI refused 87e0a850 with over 30 failures, and its output ended in "No space lef
 `cargo xtask test` now turns those off, and stops at once if the disk lacks room. A test whose clean-up panicked was aborted with its nodes running, so that clean-up now catches its own panic.
 
 That commit's fixes, tests and documents were kept as 79287ab4, without its looser `nothing_lost.rs`. Its only changes that are not fixes are `examples/hello`, which the README uses, and two options of the benchmark scripts.
+
+## From 28 minutes towards 25
+
+The suite had grown to 28 minutes on 32 quiet cores, of which about 11 went on the builds and the patient tests. The aim was 25, with no test changed. No log of a whole run had been kept, so
+each step was measured by itself, on a busy machine and with an optimised `kiln`. The gains are estimates. The log now ends with the second at which each step began and ended.
+
+| Change | Measured | Expected gain |
+|---|---|---|
+| CPython is compiled beside the builds, by an example that is built without optimisation. | It took 213 s, mostly on one core, and began only when all the tests were built. The example costs 5.5 minutes of processor time and 0.8 GB. | Up to 2 minutes, if the other patient tests end sooner |
+| The four seeded runs without attacks share the machine, with eight cores for each. | A run of 45 s took 77 to 95 s, and 94 to 102 s of processor time. `directed` allows a scenario four cores. | 3.5 minutes |
+| `test_carry.py`, the toolchain cases and the open bugs' scripts run together. | They passed together at a load average of 300 to 480. | 1.5 minutes |
+
+The seeded runs need a minimum of work to be done, so a starved machine fails them. Three passed alone at a load average of 50 to 110. Of the four together at 440, one passed, two did too little, and one
+gave up waiting for a collection. The run with attacks has a deadline of 5 s beside a flood, so it still runs alone.
+
+| Not done | Why |
+|---|---|
+| One build folder for the tests and the harness | 456 of the harness's 529 units are the same as the tests'. But Wasmtime and Cranelift are not, and Cargo's lock would put the three builds in a row. |
+| Longer tests first in the profile `cluster` | It would put the heaviest tests side by side, and there were no times to go by. |
+| `lto = "off"` for quicker builds | It slows the code that has the deadlines. |
+| Reordering `directed` | In one log its longest test, of 197 s, began at once and ended among the last. |

@@ -70,3 +70,19 @@ These are as strict as before, or stricter.
 | 9faec5f6, f47ba6d0, 0b7a1bfe, a7d9435e, 37b56a79 | They follow a changed interface, share a helper or add assertions. |
 
 Two tests in `safety.rs` find a result's holders by its text, and failed once chunks were compressed. They now store plain chunks. That change was read independently, and is as strict.
+
+## A third review
+
+Four files' changes from a5f5ea1a to 3f3517c7 were read independently. No check of an old behaviour was loosened to make a failure pass. The simulation's checker is narrower in two places.
+
+| File | Verdict |
+|---|---|
+| `.config/nextest.toml` | Not weaker. The three profiles still hold every test once, and none is retried. `interpreter` and the cluster tests that match `python::` may hang for 16 minutes instead of 4, but all of those tests are newer than a5f5ea1a. |
+| `testing/faults/src/check/bounded_cancel.rs` | Stricter. It used to excuse a child that another attempt of its parent had spawned, and to skip some cancels altogether. Now every guest's cancel is judged, with the same limits. |
+| `testing/sim/src/check/job_log.rs`, deleted | Stricter. It held only two allowances for a client's cancel, and both are gone. A task can still fail because of such a cancel, and `denials_are_due` in `tries.rs` demands a cause for that. |
+| `testing/sim/src/check.rs` | Stricter on the whole: each new try needs a cause, an accepted attempt must have replayed its try, and an abandoned try's children must stop. The check of a cancel no longer follows a step to its renewed self, but steps are no longer renewed, and `is_never_undone` covers new tries. |
+
+| Narrower in `check.rs` | What it lets through | Judgement |
+|---|---|---|
+| `is_doomed`, in `only_wanted_cancels_show` and `cancels_are_bounded` | An attempt that has departed from its history may be told that a child was cancelled, and its own cancels need not take effect. | It follows from [the rule for restarts](event-history.md). It needs a guest that was made to differ, a step at or after the difference, and an attempt that was not accepted. So no result can show it. |
+| `children_are_not_repeated` became `replays_its_try` | The old check covered every parent. The new one covers parents with an accepted attempt, so a child that was spawned twice under a parent that was later cancelled goes unseen. | A small gap, and not repaired. The ledger replays both kinds of parent by the same code, and each run of `restarts` must have 50 accepted parents that repeated themselves. |
