@@ -140,7 +140,7 @@ The rule now allows exactly that, and was checked independently. That record als
 
 | Script | Why it shows nothing | What replaces it |
 |---|---|---|
-| `half-caught-up-witness-loses-jobs` | It waits for a step that [changes of members](membership.md) no longer have. | Its port in `testing/known-bugs/fixed` |
+| `half-caught-up-witness-loses-jobs` | It waits for a step that [changes of members](membership.md) no longer have. | Its port in `testing/known-bugs/fixed` at a632d0b4 |
 | `ledger-twin-recomputations-hang` | A [fresh start](fresh-starts.md) gives the readers their data, which it takes for a sign that none was lost. A traced run showed both recomputations end, and the job succeed. | cli `two_tasks_that_each_need_one_writers_part_*` |
 | `suspect-cancels-count-twice`, on f6924c3 only | Its 260,000 commits took over the runner's 15 minutes, on a busy disk. | It held on f1f9ceeb, in 641 s. |
 

@@ -98,14 +98,14 @@ The three losses that it cured need an edit, a patch or a repository among the s
 
 Independent testing of bd852391 found these. None was there before it. The last came from another part of that commit, and the rest went with the view.
 
-- [recheck-deploys-four-times](../testing/known-bugs/fixed/recheck-deploys-four-times)
-- [recheck-drops-a-download-in-the-cache](../testing/known-bugs/fixed/recheck-drops-a-download-in-the-cache)
-- [recheck-drops-an-output-in-pycache](../testing/known-bugs/fixed/recheck-drops-an-output-in-pycache)
-- [recheck-fails-on-other-owners](../testing/known-bugs/fixed/recheck-fails-on-other-owners)
-- [recheck-has-a-server-overwrite-an-edit](../testing/known-bugs/fixed/recheck-has-a-server-overwrite-an-edit)
-- [recheck-has-a-server-read-old-files](../testing/known-bugs/fixed/recheck-has-a-server-read-old-files)
-- [recheck-ignores-a-held-lock](../testing/known-bugs/fixed/recheck-ignores-a-held-lock)
-- [recheck-refuses-a-nested-build](../testing/known-bugs/fixed/recheck-refuses-a-nested-build)
-- [recheck-refuses-a-new-download](../testing/known-bugs/fixed/recheck-refuses-a-new-download)
-- [recheck-repeats-requests-for-a-shared-log](../testing/known-bugs/fixed/recheck-repeats-requests-for-a-shared-log)
+- `testing/known-bugs/fixed/recheck-deploys-four-times` at 11528eeb
+- `testing/known-bugs/fixed/recheck-drops-a-download-in-the-cache` at 11528eeb
+- `testing/known-bugs/fixed/recheck-drops-an-output-in-pycache` at 11528eeb
+- `testing/known-bugs/fixed/recheck-fails-on-other-owners` at 11528eeb
+- `testing/known-bugs/fixed/recheck-has-a-server-overwrite-an-edit` at 11528eeb
+- `testing/known-bugs/fixed/recheck-has-a-server-read-old-files` at 11528eeb
+- `testing/known-bugs/fixed/recheck-ignores-a-held-lock` at 11528eeb
+- `testing/known-bugs/fixed/recheck-refuses-a-nested-build` at 11528eeb
+- `testing/known-bugs/fixed/recheck-refuses-a-new-download` at 11528eeb
+- `testing/known-bugs/fixed/recheck-repeats-requests-for-a-shared-log` at 11528eeb
 - [used-step-misses-a-changed-input](bugs/used-step-misses-a-changed-input.md)

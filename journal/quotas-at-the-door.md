@@ -63,7 +63,7 @@ With 600 MiB, and jobs whose small blobs take 18 MB of the ledger each:
 | Three quarters of that | The folder peaked at 414 MiB, but the fifth job was still waiting after 80 s, with the stores 26% full. The likely cause is that old snapshots keep the loan, since only a growing log replaces them. |
 
 A job that waits for ever is worse than an overrun, so that part was removed. A cure must snapshot when the state has shrunk. Even then, the twelve jobs of
-`testing/known-bugs/fixed/disk-budget-exceeded` leave about 16 MB of record each, in three copies, so they fit only if records share their small blobs.
+`testing/known-bugs/fixed/disk-budget-exceeded` at a632d0b4 leave about 16 MB of record each, in three copies, so they fit only if records share their small blobs.
 
 ## Tests that were replaced
 

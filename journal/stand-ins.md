@@ -50,4 +50,4 @@ A renewed stamp is weaker than a first one. It would hide an edit in place that 
 - `kiln exec -o` writes into the user's own folders, which other programs use. Each file is whole, which is more than the tool gives when it is killed locally.
 - A `kiln get` into the output folder that begins during the few milliseconds of a stand-in can fail, with an error. Another `kiln run` opens the folder again and waits its turn.
 
-**Tests.** `outputs_change_all_at_once_and_their_folders_stay_the_same_folders` looks at the folder throughout a write. `testing/known-bugs/fixed/sigkill-tears-outputs` kills a real client.
+**Tests.** `outputs_change_all_at_once_and_their_folders_stay_the_same_folders` looks at the folder throughout a write. `testing/known-bugs/fixed/sigkill-tears-outputs` at a632d0b4 kills a real client.

@@ -18,4 +18,4 @@ And an operator who then forced a, c and d would lose the same jobs. It was not 
 The first to return then catches up or erases its replica, and no three are left that do not know.
 `abandoned_nodes_that_return_one_at_a_time_*` in `crates/consensus/tests/group/four.rs` shows that, as does the script's control.
 
-**Closed** by [a new design](../membership.md). The three may still accept jobs if they are not fenced, but they erase nothing, and stop once they hear of the new generation. See `abandoned_nodes_that_return_*` in `crates/consensus/tests/group/forcing.rs`. Its script is in `testing/known-bugs/fixed/`.
+**Closed** by [a new design](../membership.md). The three may still accept jobs if they are not fenced, but they erase nothing, and stop once they hear of the new generation. See `abandoned_nodes_that_return_*` in `crates/consensus/tests/group/forcing.rs`. Its script is in `testing/known-bugs/fixed/` at a632d0b4.

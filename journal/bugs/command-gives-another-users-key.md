@@ -16,4 +16,4 @@
 
 - A result was marked only if it succeeded, so bytes in a child's error reached another user through its parent. The mark is now made at the draw.
 - Plain tools were shared if their words named no device. A symlink, a pattern or a working folder led them to one. Now only compiles are shared.
-- The SDK announces its draw for hash tables. If a constructor had already made a table, no such draw came, and the first real one got those public bytes. An announcement after any draw is now ignored. This one has only its script, in `testing/known-bugs/fixed`.
+- The SDK announces its draw for hash tables. If a constructor had already made a table, no such draw came, and the first real one got those public bytes. An announcement after any draw is now ignored. This one has only its script, in `testing/known-bugs/fixed` at a632d0b4.

@@ -17,4 +17,4 @@ the newer has gone. A peer that was away while a node moved now makes that node'
 in its second round, and on a difference drops its own and starts again. Each has chosen before it looks, so at least one sees the difference. Shards of four or six need no such check.
 `peers_that_restart_together_and_hear_different_twins_*` in the same file was seen to fail without it. It was not tried on real processes.
 
-**Closed** by [a new design](../membership.md). A copy of a whole farm used to displace the original's replicas. Claims are gone, and a copy at another address takes no part: see `crates/consensus/tests/group/moving.rs`. Its script is in `testing/known-bugs/fixed/`.
+**Closed** by [a new design](../membership.md). A copy of a whole farm used to displace the original's replicas. Claims are gone, and a copy at another address takes no part: see `crates/consensus/tests/group/moving.rs`. Its script is in `testing/known-bugs/fixed/` at a632d0b4.

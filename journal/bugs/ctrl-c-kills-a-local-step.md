@@ -13,6 +13,6 @@ A second waited for as long as such a job lived, since it ignores SIGINT. So the
 
 **Cost.** A step that ignores the signal holds up the build until a second one.
 
-**Still open.** Independent testing of the last version found two more. That SIGTERM also [kills a step whose wrapper has ended at once](../../testing/known-bugs/other/ctrl-c-kills-a-wrapped-step-as-it-tidies), as the old code did.
-And Kiln now [waits for a job in another process group](../../testing/known-bugs/progress/ctrl-c-waits-for-a-job-in-another-group), where it used to leave after 2 s.
+**Still open.** Independent testing of the last version found two more. That SIGTERM also kills a step whose wrapper has ended at once (`testing/known-bugs/other/ctrl-c-kills-a-wrapped-step-as-it-tidies` at 11528eeb), as the old code did.
+And Kiln now waits for a job in another process group (`testing/known-bugs/progress/ctrl-c-waits-for-a-job-in-another-group` at 11528eeb), where it used to leave after 2 s.
 Ninja waits only for the shell, and signals nothing more. Kiln could too, if it kept a recheck's copies for the next build to judge. That was not tried.

@@ -6,4 +6,4 @@
 
 **Cause.** A third replica is never given up, as in any farm of three.
 
-**Closed** by [a new design](../membership.md). A shard remembers the size that it began with. See `a_shard_that_began_on_two_nodes_gives_any_of_three_back`. Its script is in `testing/known-bugs/fixed/`.
+**Closed** by [a new design](../membership.md). A shard remembers the size that it began with. See `a_shard_that_began_on_two_nodes_gives_any_of_three_back`. Its script is in `testing/known-bugs/fixed/` at a632d0b4.

@@ -9,4 +9,4 @@
 **Fix.** A change is [never finished without its witnesses](old-disk-after-drain-loses-jobs.md).
 
 **Test.** `an_old_disk_loses_nothing_however_long_*` in `crates/consensus/tests/group/replacing.rs` failed with the time limit. It does not follow this order of events.
-The finder's script does, and is in `testing/known-bugs/fixed/`. It holds, now that it goes on when the change has not ended.
+The finder's script does, and is in `testing/known-bugs/fixed/` at a632d0b4. It holds, now that it goes on when the change has not ended.

@@ -8,4 +8,4 @@
 
 **Fix.** The same.
 
-**Test.** `the_two_that_missed_commits_while_*` in `crates/consensus/tests/group/growing.rs`, and its script in `testing/known-bugs/fixed/`. Both were seen to fail without the fix.
+**Test.** `the_two_that_missed_commits_while_*` in `crates/consensus/tests/group/growing.rs`, and its script in `testing/known-bugs/fixed/` at a632d0b4. Both were seen to fail without the fix.

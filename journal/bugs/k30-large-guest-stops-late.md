@@ -16,5 +16,5 @@ longer cover the freeing, so it now also waits for the node's memory to fall. Se
 
 The test now allows 10 s for the freeing, where it had come to allow 20.
 
-**The guest's own turn** could still take over 2 s on a busy machine, as [a script](../../testing/known-bugs/fixed/k30-starved-guest-stops-late) showed.
+**The guest's own turn** could still take over 2 s on a busy machine, as a script (`testing/known-bugs/fixed/k30-starved-guest-stops-late` at a632d0b4) showed.
 [Smaller steps of priority](k34-deadlines-on-busy-machines.md) fixed that.

@@ -19,7 +19,7 @@
 | Any named file, until Kiln had seen the step run | An editor's save of a file that the step only reads was reverted. |
 | Any repository that is younger than the step's run | A user's new clone was swapped for the old one. |
 | Only what was created in a run that succeeded | What was put back was newer, so the second build lost it. Failed runs are now remembered too. |
-| A file that two build folders make | Each build failed. A file that is older than a neighbouring build folder's log is now only saved. Folders that are further apart [still fail](../../testing/known-bugs/progress/distant-build-folders-refuse-a-shared-generated-file). |
+| A file that two build folders make | Each build failed. A file that is older than a neighbouring build folder's log is now only saved. Folders that are further apart still fail (`testing/known-bugs/progress/distant-build-folders-refuse-a-shared-generated-file` at 11528eeb). |
 
 A folder that was made within milliseconds of the step's start also passes for the step's own. Two of the new tests failed for that, so they let their sources age. The older tests still have no pause.
 

@@ -10,4 +10,4 @@
 
 **Cost.** A parent that does spin on a clock records about 400 kB first.
 
-**Test.** Its script, in `testing/known-bugs/fixed`.
+**Test.** Its script, in `testing/known-bugs/fixed` at a632d0b4.

@@ -6,4 +6,4 @@
 
 **Cause.** Only a replica that starts makes a claim. When b and d first talk, d finds its old address in b's answer, and starts again. It must then hear from the leader, which is down.
 
-**Closed** by [a new design](../membership.md). A move is a replacement, which the log carries. See `a_replica_that_missed_a_move_*`. Its script is in `testing/known-bugs/fixed/`.
+**Closed** by [a new design](../membership.md). A move is a replacement, which the log carries. See `a_replica_that_missed_a_move_*`. Its script is in `testing/known-bugs/fixed/` at a632d0b4.

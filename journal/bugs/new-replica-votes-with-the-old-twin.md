@@ -10,4 +10,4 @@ in a partition with that one, two leaders served, and five joined jobs were lost
 **Fix.** The request that makes a replica carries the leader's claims. The wire format changed.
 
 **Test.** `a_twin_that_missed_being_displaced_makes_no_quorum_with_a_new_replica` in `crates/consensus/tests/group/bad_disks.rs`. It was seen to fail
-without the fix. The script, in `testing/known-bugs/fixed/`, now holds.
+without the fix. The script, in `testing/known-bugs/fixed/` at a632d0b4, now holds.

@@ -9,4 +9,4 @@ the only witness of the other half's commits.
 
 **Fix.** Every change of voters goes through a joint membership. That costs one more entry.
 
-**Test.** `an_old_disk_loses_nothing_after_a_split_*` in `crates/consensus/tests/group/growing.rs`, and its script in `testing/known-bugs/fixed/`. Both were seen to fail without the fix.
+**Test.** `an_old_disk_loses_nothing_after_a_split_*` in `crates/consensus/tests/group/growing.rs`, and its script in `testing/known-bugs/fixed/` at a632d0b4. Both were seen to fail without the fix.

@@ -12,6 +12,6 @@ and waits for that one to stop. Its node does not join the cluster meanwhile, si
 
 **Cost.** A restart takes a third round of probes, which is up to 1 s if a peer that it needs is silent. A node joins only once its replicas have had their answers, or after 3 s.
 
-**Test.** `a_twin_that_starts_while_another_replica_is_away_*` in `crates/consensus/tests/group/bad_disks.rs`, seen to fail without the fix. Only the script, `testing/known-bugs/fixed/old-twin-stops-a-degraded-shard`, showed the exit. It and its control hold.
+**Test.** `a_twin_that_starts_while_another_replica_is_away_*` in `crates/consensus/tests/group/bad_disks.rs`, seen to fail without the fix. Only the script, `testing/known-bugs/fixed/old-twin-stops-a-degraded-shard` at a632d0b4, showed the exit. It and its control hold.
 
 **Limits.** A twin that cannot reach the process that serves takes it for dead, as it must, and the shard then stops as it does when one of three restarts with another away.

@@ -10,7 +10,7 @@
 A task's writes go by its node's partners, so shard 0 now adds one such keeper to those when all the others are on one machine. The checks of a node's links leave out partners that are down.
 That replaces the node's own guess at when to read the roster. Widening that guess was weighed, and not built: every node of a local cluster would have read the whole roster every 2 s, and no task could have written during shard 0's elections.
 
-**Tests.** `writes_wait_while_a_farm_is_down_to_one_machine`, `a_keeper_that_is_down_is_a_partner_only_while_one_machine_is_left`, and the script `fixed/one-machine-confirms-alone`.
+**Tests.** `writes_wait_while_a_farm_is_down_to_one_machine`, `a_keeper_that_is_down_is_a_partner_only_while_one_machine_is_left`, and the script `testing/known-bugs/fixed/one-machine-confirms-alone` at a632d0b4.
 `a_pin_copies_what_is_on_one_machine_to_a_second` relied on the bug for its set-up, and now drains the second machine for that.
 
 **Cost.** If a machine that was added to a local cluster dies, writes wait until it is back or removed. `kiln status` says so.

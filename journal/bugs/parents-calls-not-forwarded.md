@@ -8,4 +8,4 @@
 
 **Fix.** Bulk calls are forwarded on the bulk lane. Code that sends a leader a call that only nodes may make no longer compiles unless that call is in the list.
 
-**Test.** `a_parents_bulk_calls_reach_the_leader_by_way_of_another_node`, and the two scripts `testing/known-bugs/fixed/*-behind-a-cut-link`.
+**Test.** `a_parents_bulk_calls_reach_the_leader_by_way_of_another_node`, and the two scripts `testing/known-bugs/fixed/*-behind-a-cut-link` at a632d0b4.

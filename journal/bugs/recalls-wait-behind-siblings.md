@@ -8,5 +8,5 @@
 
 **Fix.** It keeps the slot for 100 ms. Each recall is still one round trip to the leader.
 
-**Test.** The script, which is in `testing/known-bugs/fixed/`, since it compares times. Also `a_parent_that_recalls_outcomes_waits_behind_none_of_its_queued_children` in
+**Test.** The script, which is in `testing/known-bugs/fixed/` at a632d0b4, since it compares times. Also `a_parent_that_recalls_outcomes_waits_behind_none_of_its_queued_children` in
 `crates/shard/tests/shard/recalls.rs`, which was seen to fail with the fix switched off.

@@ -9,4 +9,4 @@ twin.
 
 **Fix.** A node with no replica forgets its claims, and the leader does not go by them.
 
-**Test.** `a_spare_that_knew_the_leader_at_another_address_*` in `crates/consensus/tests/group/growing.rs`, and its script in `testing/known-bugs/fixed/`. Both were seen to fail without the fix.
+**Test.** `a_spare_that_knew_the_leader_at_another_address_*` in `crates/consensus/tests/group/growing.rs`, and its script in `testing/known-bugs/fixed/` at a632d0b4. Both were seen to fail without the fix.

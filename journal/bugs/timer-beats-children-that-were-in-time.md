@@ -20,7 +20,7 @@ That took a timer that was polled first, two nested timers, or more results than
 
 **What the fix broke.** A loop that made a new timer for each round of computing never timed out, if a child had ended that nothing joined yet. Each timer gave way to that same end. Independent testing of the fix found it.
 Now a timer that is dropped after giving way for nothing lets later ones go first, so such a loop runs one round more. Test: `a_new_timer_in_each_round_fires_though_nothing_takes_an_end`.
-That is not enough if each round spawns a child, since each brings a new end: [`timer-never-fires-in-a-loop-that-spawns`](../../testing/known-bugs/progress/timer-never-fires-in-a-loop-that-spawns) is open.
+That is not enough if each round spawns a child, since each brings a new end: `testing/known-bugs/progress/timer-never-fires-in-a-loop-that-spawns` at 8b75e38e is open.
 And an end is passed over once the task waits for anything, so a child that was in time can still lose to a timer that is polled first.
 
 So two fixes have fallen short, and the design should change: with the time of each end, a timer would give way only to earlier ones. The rule stays meanwhile, since without it a fault gives a wrong answer in a commoner kind of code.

@@ -6,4 +6,4 @@
 
 **Cause.** A node waits to join only until its replicas' first round of probes has ended, even if nobody answered. A copy that holds an earlier replica is not taken for a twin at all.
 
-**Closed** by [a new design](../membership.md). The copy does not start, and needs no network to know that. Its script is in `testing/known-bugs/fixed/`.
+**Closed** by [a new design](../membership.md). The copy does not start, and needs no network to know that. Its script is in `testing/known-bugs/fixed/` at a632d0b4.

@@ -8,4 +8,4 @@
 
 **Fix.** Only the leader that began a change undoes it. A new one waits in the joint membership.
 
-**Test.** Its script, which is in `testing/known-bugs/fixed/`, showed the bug. It holds, now that it goes on when the change has not ended. There is no test in Rust of this order of events.
+**Test.** Its script, which is in `testing/known-bugs/fixed/` at a632d0b4, showed the bug. It holds, now that it goes on when the change has not ended. There is no test in Rust of this order of events.

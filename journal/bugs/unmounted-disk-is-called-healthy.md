@@ -8,7 +8,7 @@
 
 **Fix.** It makes the folder only on the device that the store was opened on.
 
-**Test.** Its script, which is in `testing/known-bugs/fixed/`, failed without the fix and now holds.
+**Test.** Its script, which is in `testing/known-bugs/fixed/` at a632d0b4, failed without the fix and now holds.
 
 **Later.** A new segment could still be made below the mount point, and the cache could make the folder that the trial write then used. Now both a new segment and a trial fail on any other
 device, so a node must be restarted to use a new disk. The cache may still write there, but holds no copies.

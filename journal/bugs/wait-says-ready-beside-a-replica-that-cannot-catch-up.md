@@ -10,4 +10,4 @@
 `kiln status` still goes by heartbeats, and such a replica [may never catch up](slow-newcomer-keeps-a-dead-replica-from-being-replaced.md).
 
 **Test.** `a_replica_is_behind_until_it_has_what_its_leader_had` in `crates/cli/src/operate/replicas.rs` tests the new rule, but not that `wait` uses it. That needs a slow link, so
-only the script shows it, which is in `testing/known-bugs/fixed/`. It and its control hold.
+only the script shows it, which is in `testing/known-bugs/fixed/` at a632d0b4. It and its control hold.

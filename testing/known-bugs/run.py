@@ -3,8 +3,8 @@
 
     run.py target/debug/kiln                     all of them
     run.py target/debug/kiln 'other/k34-*' -v    one, with all that it prints
-    run.py target/debug/kiln --fixed fixed       those of fixed bugs; exits 0 only if each promise held
-    run.py target/debug/kiln --fixed --control   the open ones, with each trigger left out
+    run.py target/debug/kiln --fixed NAME        after a fix; exits 0 only if the promise held
+    run.py target/debug/kiln --fixed --control   with each trigger left out
 
 The open bugs are races, so one that does not show is reported and is no failure. Some must also win a race to set
 their bug up, so the run fails only if over a third prove nothing. With `--fixed`, it fails if any does.

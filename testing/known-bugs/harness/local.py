@@ -1,11 +1,8 @@
 """Clusters that `kiln cluster up` makes."""
 
-import contextlib
 import json
 import os
-import signal
 import subprocess
-from pathlib import Path
 
 from .base import KILN, Inconclusive, Scratch
 
@@ -34,20 +31,6 @@ class LocalCluster(Scratch):
 
     def up(self, *flags):
         self.kiln("cluster", "up", "--dir", self.dir, *flags)
-
-    def run(self, *args, **more):
-        """Runs a job that must succeed."""
-        return self.json("run", "--no-fetch", *args, **more)
-
-    def kill(self, node=""):
-        """Kills one of this cluster's nodes, or all of them, and returns how many there were."""
-        config, count = os.path.join(self.dir, "config", node, "").encode(), 0
-        for path in Path("/proc").glob("[0-9]*"):
-            with contextlib.suppress(OSError):
-                if any(word.startswith(config) for word in (path / "cmdline").read_bytes().split(b"\0")):
-                    os.kill(int(path.name), signal.SIGKILL)
-                    count += 1
-        return count
 
     def close(self):
         if os.path.isdir(self.dir):

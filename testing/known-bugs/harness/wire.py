@@ -1,4 +1,4 @@
-"""A client that speaks Kiln's wire protocol itself."""
+"""Opens a connection to a node, and leaves it idle."""
 
 import base64
 import functools
@@ -9,22 +9,6 @@ import tempfile
 from pathlib import Path
 
 from .base import Inconclusive
-
-
-def var(n):
-    out = bytearray()
-    while n > 127:
-        out.append(n & 127 | 128)
-        n >>= 7
-    return bytes(out + bytes([n]))
-
-
-def blob(data):
-    return var(len(data)) + data
-
-
-def seq(items):
-    return var(len(items)) + b"".join(items)
 
 
 @functools.cache
@@ -47,18 +31,14 @@ def tls_context(credential: str) -> ssl.SSLContext:
 class Wire:
     """One connection in Kiln's wire protocol, with a user's own credential."""
 
-    def __init__(self, credential, address, bulk, versions=range(4, 12)):
-        tls = tls_context(Path(credential).read_text())
+    def __init__(self, credential, address, version):
         host, port = address.rsplit(":", 1)
-        for version in versions:
-            self.pipe = tls.wrap_socket(socket.create_connection((host, int(port)), timeout=60))
-            self.pipe.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            self.pipe.sendall(b"KILN" + struct.pack("<HH", version, 1) + bytes([bulk]))
-            _, theirs, length = struct.unpack("<4sHH", self.read(8))
-            if self.read(length) == b"\0" and theirs == version:
-                self.count = 0
-                return
-        raise Inconclusive("the node refused the connection")
+        self.pipe = tls_context(Path(credential).read_text()).wrap_socket(socket.create_connection((host, int(port)), timeout=60))
+        self.pipe.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.pipe.sendall(b"KILN" + struct.pack("<HH", version, 1) + b"\0")
+        _, theirs, length = struct.unpack("<4sHH", self.read(8))
+        if self.read(length) != b"\0" or theirs != version:
+            raise Inconclusive("the node refused the connection")
 
     def read(self, length):
         data = b""
@@ -68,20 +48,3 @@ class Wire:
                 raise ConnectionError("closed")
             data += more
         return data
-
-    def send(self, method, request):
-        self.count += 1
-        body = blob(method.encode()) + request
-        self.pipe.sendall(struct.pack("<IBQ", len(body), 0, self.count) + body)
-
-    def reply(self):
-        """The next reply's body, or None if the node answered with an error of the network layer."""
-        while True:
-            length, kind, _ = struct.unpack("<IBQ", self.read(13))
-            body = self.read(length)
-            if kind in (1, 2):
-                return body if kind == 1 else None
-
-    def call(self, method, request):
-        self.send(method, request)
-        return self.reply()

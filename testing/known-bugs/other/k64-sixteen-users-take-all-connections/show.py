@@ -15,7 +15,7 @@ USER_CONNECTIONS = 512
 
 def connect(credential: str, node: dict) -> list[Wire]:
     """Opens as many idle connections as one user may have."""
-    return [Wire(credential, node["address"], bulk=False, versions=[node["wire_version"]]) for _ in range(USER_CONNECTIONS)]
+    return [Wire(credential, node["address"], node["wire_version"]) for _ in range(USER_CONNECTIONS)]
 
 
 def run(farm: LocalCluster, control: bool) -> tuple[int, str]:
