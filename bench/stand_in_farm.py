@@ -42,6 +42,8 @@ class Farm:
         resource.setrlimit(resource.RLIMIT_NOFILE, (descriptors, descriptors))
         self.per_process = min(15, descriptors // DESCRIPTORS_PER_STAND_IN // PER_THREAD) * PER_THREAD
         self.ready_at = 0.0
+        # The most that any node with a replica had during the latest `make_ready`.
+        self.peak_descriptors = 0
         self.relays: list[str] = []
         self.replicas: dict[str, subprocess.Popen[str]] = {}
         # Each process of stand-ins, by the number of its first.
@@ -102,8 +104,11 @@ class Farm:
         began, running_count = time.monotonic(), len(self.replicas) + len(self.stand_ins)
         self.start_replicas()
         self.start_stand_ins()
+        self.peak_descriptors = 0
         while time.monotonic() < began + limit_s:
             time.sleep(0.5)
+            counts = (len(os.listdir(f"/proc/{it.pid}/fd")) for it in self.replicas.values())
+            self.peak_descriptors = max(self.peak_descriptors, *counts)
             nodes = self.kiln("status").get("nodes", [])
             self.relays = [it["name"] for it in nodes if it.get("relay")]
             if sum(it["ready"] for it in nodes) == self.args.nodes + len(self.machines):

@@ -200,7 +200,12 @@ def records(farm: Farm) -> Iterator[Record]:
         record: Record = {"run": name, "nodes": farm.args.nodes}
         if name == "restart":
             farm.kill_all()
+        sizes = farm.log_sizes()
         ready_s = farm.make_ready()
+        if name in ("start", "restart"):
+            replicas_s = round(sum(idle.processor_s(it.pid) for it in farm.replicas.values()))
+            record |= {"peak_descriptors": farm.peak_descriptors, "replicas_processor_s": replicas_s}
+            record |= farm.symptoms(sizes, set())
         if ready_s is None:
             yield record | {"failed": "the nodes were never all ready"}
             return

@@ -149,6 +149,11 @@ impl Network {
         });
     }
 
+    /// Closes the connection for control calls to `node`, unless a call is using it.
+    pub fn hang_up_on(&self, node: SocketAddr) {
+        self.close_idle(|to, lane| to == node && lane == Lane::Control);
+    }
+
     /// Waits this much longer for a silent peer before dialling it again, except for Raft. A peer that
     /// is silent to one node of a large cluster is probably late with all, and would get later if they
     /// all dialled.

@@ -1,7 +1,7 @@
 //! How a large cluster's nodes learn which of them are [relays](kiln_net::Relays), and which have replicas.
 //!
 //! Each shard's leader issues a *bulletin* with its replicas, and shard 0's has the relays too. A node gets
-//! them in its sessions, and can ask any leader for shard 0's. A cluster with no relays has no bulletins.
+//! them from a contact when it starts, and then in its sessions. A cluster with no relays has no bulletins.
 
 use std::{collections::BTreeSet, net::SocketAddr, sync::Arc};
 
@@ -14,6 +14,8 @@ use crate::{LeaderRef, Leaders};
 
 /// A cluster has relays once it has more nodes than this, unless it is configured otherwise.
 pub const RELAY_ABOVE_NODES: u32 = 250;
+/// A relay then has about 600 descriptors in use, and a replica 240 for a farm of 10,000.
+pub const NODES_PER_RELAY: usize = 128;
 
 /// What one shard's leader says of the cluster's shape.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +93,11 @@ impl Leaders {
         self.relays().into_iter().for_each(|relays| relays.check_way_to(replica));
     }
 
+    /// Where the cluster's relays listen.
+    pub fn relay_addresses(&self) -> Vec<SocketAddr> {
+        self.bulletin(ShardId(0)).iter().flat_map(|it| &it.relays).map(|it| it.address).collect()
+    }
+
     /// How many nodes a cluster may have without relays.
     pub fn relay_above_nodes(&self) -> u32 {
         self.relaying.as_ref().map_or(u32::MAX, |it| it.above_nodes)
@@ -150,9 +157,7 @@ impl Leaders {
         let Some(relays) = self.relays().cloned() else { return };
         let on_news = move |news: &[u8]| {
             let leaders: Vec<Option<LeaderRef>> = postcard::from_bytes(news).unwrap_or_default();
-            for (shard, leader) in ShardId::all(self.shard_count()).zip(leaders) {
-                leader.into_iter().for_each(|leader| self.learn(shard, leader));
-            }
+            self.learn_all(&leaders);
         };
         relays.run(on_news).await;
     }

@@ -22,6 +22,7 @@ use tokio::{
 
 use crate::{
     JOIN_POLL, Join, MemberPage, ShardCall, Submit,
+    arrival::{Arrivals, MANY_CONTACTS},
     bulletin::Relaying,
     detour::{Detour, may_forward},
     session::{PROBE_TIMEOUT, SUSPECT_AFTER},
@@ -125,6 +126,7 @@ pub struct Leaders {
     /// The same, through relays if the cluster has any.
     pub(crate) to_replicas: Network,
     pub(crate) relaying: Option<Arc<Relaying>>,
+    pub(crate) arrivals: Arc<Mutex<Arrivals>>,
     contacts: Arc<[SocketAddr]>,
     /// Whom to ask when the contacts and the leaders are all gone or out of reach.
     acquaintances: watch::Sender<Vec<SocketAddr>>,
@@ -202,6 +204,7 @@ impl Leaders {
         Self {
             to_replicas: network.clone(),
             relaying: None,
+            arrivals: Arc::default(),
             network,
             contacts: contacts.into(),
             acquaintances: watch::Sender::default(),
@@ -241,6 +244,7 @@ impl Leaders {
 
     /// Notes how many nodes `shard` has. While a farm starts, some shards may have far fewer than it does.
     pub fn note_size_of(&self, shard: ShardId, nodes: u32) {
+        self.note_arrival();
         let mut sizes = self.shard_sizes.lock();
         sizes.insert(shard, nodes);
         self.set_roster_size(sizes.values().copied().fold(0, u32::max));
@@ -312,7 +316,12 @@ impl Leaders {
     }
 
     pub(crate) fn contacts_per_search(&self) -> usize {
-        if self.search_gap() > SEARCH_EVERY { 1 } else { CONTACTS_PER_SEARCH }
+        if self.search_asks_one() { 1 } else { CONTACTS_PER_SEARCH }
+    }
+
+    pub(crate) fn search_asks_one(&self) -> bool {
+        self.search_gap() > SEARCH_EVERY
+            || self.contacts.len() >= MANY_CONTACTS && self.is_newcomer()
     }
 
     /// How long to leave between two questions to the contacts. It grows with the cluster.
@@ -398,15 +407,20 @@ impl Leaders {
             known.iter().any(|leader| leader.borrow().is_some_and(|it| it.address == to))
         });
         self.relays().into_iter().for_each(|relays| relays.serve(router));
+        self.serve_arrivals(router);
         let this = self.clone();
         router.on_call(move |_, Announce { shard, leader }| {
+            // A new leader calls its whole roster in the end, and must not bring all of that to its own port.
+            if this.is_in_line() {
+                return std::future::ready(());
+            }
             this.learn(shard, leader);
             this.relays().into_iter().for_each(|it| it.note_call_from(leader.address));
             this.announced.notify_waiters();
             std::future::ready(())
         });
         let this = self.clone();
-        router.on_call(move |_, CountNodes| std::future::ready(this.roster_size().unwrap_or(0)));
+        router.on_call(move |_, CountNodes| std::future::ready(this.farm_size()));
         let this = self.clone();
         router.on_call(move |_, WhoLeads| std::future::ready(this.known_leaders()));
     }
@@ -449,6 +463,13 @@ impl Leaders {
         });
         if is_new {
             self.tell_relays();
+        }
+    }
+
+    /// The same for each shard's, in order.
+    pub(crate) fn learn_all(&self, leaders: &[Option<LeaderRef>]) {
+        for (shard, leader) in ShardId::all(self.shard_count()).zip(leaders) {
+            leader.iter().for_each(|&leader| self.learn(shard, leader));
         }
     }
 
@@ -541,9 +562,12 @@ impl Leaders {
     /// Call this after a failed call. It returns when another leader is known, or when it is time
     /// to try the same one again.
     pub async fn wait_before_retry(&self, known: &mut watch::Receiver<Option<LeaderRef>>) {
-        let gap = match self.awaits_news() {
-            true => SEARCH_EVERY.max(self.search_gap() / RELAYED_TRIES_PER_SEARCH),
-            false => self.search_gap(),
+        let gap = match self.appointment().filter(|&at| Instant::now() < at) {
+            Some(at) => at - Instant::now() + SEARCH_EVERY,
+            None if self.awaits_news() => {
+                SEARCH_EVERY.max(self.search_gap() / RELAYED_TRIES_PER_SEARCH)
+            }
+            None => self.search_gap(),
         };
         let earliest_retry = Instant::now() + gap;
         let search = async {
@@ -597,13 +621,33 @@ impl Leaders {
         now < first + SUSPECT_AFTER + self.search_gap()
     }
 
-    fn has_searched_within(&self, time: Duration) -> bool {
-        self.search.lock().last.is_some_and(|last| last.elapsed() < time)
+    fn is_search_due(&self, at_most_every: Duration) -> bool {
+        let last = self.search.lock().last;
+        match self.appointment() {
+            Some(at) if last < Some(at) => at <= Instant::now(),
+            _ => last.is_none_or(|it| it.elapsed() >= at_most_every) && !self.awaits_busy_contact(),
+        }
+    }
+
+    /// A search asks one in `weight` of the contacts.
+    async fn ask_who_leads(
+        &self,
+        contact: SocketAddr,
+        weight: usize,
+    ) -> Result<Vec<Option<LeaderRef>>, NetError> {
+        if self.is_newcomer() {
+            return self.ask_the_way(contact, weight.try_into().unwrap_or(u8::MAX)).await;
+        }
+        let leaders = self.network.call(contact, &WhoLeads).await;
+        if self.relays_in_use().is_some() {
+            self.network.hang_up_on(contact);
+        }
+        leaders
     }
 
     /// Asks a few nodes who leads, unless someone else is asking or has just done so.
     async fn search(&self, at_most_every: Duration) {
-        if self.puts_search_off() || self.has_searched_within(at_most_every) {
+        if self.puts_search_off() || !self.is_search_due(at_most_every) {
             return;
         }
         let Some(_turn) = self.searching.try_take(2 * SEARCH_TIMEOUT) else { return };
@@ -623,8 +667,9 @@ impl Leaders {
         let (firsts, rest): (Vec<&SocketAddr>, Vec<_>) =
             in_turn.partition(|it| machines.insert(it.ip()));
 
+        let weight = contacts.len().div_ceil(count.max(1));
         let ask = |&to| async move {
-            (to, timeout(SEARCH_TIMEOUT, self.network.call(to, &WhoLeads)).await)
+            (to, timeout(SEARCH_TIMEOUT, self.ask_who_leads(to, weight)).await)
         };
         let mut unasked = firsts.into_iter().chain(rest);
         let mut answers: FuturesUnordered<_> =

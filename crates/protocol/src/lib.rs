@@ -28,6 +28,7 @@ macro_rules! shard_call {
     };
 }
 
+mod arrival;
 pub mod audit;
 pub mod backup;
 mod bulletin;
@@ -54,7 +55,7 @@ pub mod settings;
 pub mod trust;
 pub mod watch;
 
-pub use bulletin::{Bulletin, RELAY_ABOVE_NODES, Relay};
+pub use bulletin::{Bulletin, NODES_PER_RELAY, RELAY_ABOVE_NODES, Relay};
 pub use cluster::{
     DrainNode, DrainStep, GetConfig, GetNodeInfo, GetNodeStats, GetRoster, Gossip, Identify,
     Liveness, MeasureWakeDelay, NodeProcess, NodeStats, PingPeers, RosterEntry, RosterView,

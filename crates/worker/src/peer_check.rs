@@ -4,6 +4,8 @@
 //! ping never queues behind data, so a node that is merely busy passes the check.
 
 use std::{
+    net::SocketAddr,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -13,16 +15,19 @@ use std::{
 
 use futures::{
     FutureExt,
-    future::{join, join_all, try_join},
+    future::{Either, OptionFuture, join, join_all, select, try_join},
 };
+use kiln_net::NetError;
 use kiln_protocol::{PingPeers, WhoLeads, session::PROBE_TIMEOUT};
 use kiln_types::{NodeId, NodeRef, Phase, ShardId};
-use tokio::time::{Interval, MissedTickBehavior, interval, sleep_until, timeout};
+use tokio::time::{Interval, MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
 use crate::{Runner, WorkerShared};
 
 const CHECK_EVERY: Duration = Duration::from_secs(4);
 const PING_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// In a large farm, a peer's machine is probed when its ping is this late, so that both end together.
+const PROBE_AFTER: Duration = Duration::from_secs(1);
 /// The check fails after this many rounds of pings in a row have. That takes longer than shard 0
 /// needs to replace a partner that has died.
 const ROUNDS_TO_FAIL: u32 = 4;
@@ -139,18 +144,50 @@ fn peers(shared: &WorkerShared) -> Vec<NodeRef> {
 
 async fn ping_all(shared: &WorkerShared, mut peers: Vec<NodeRef>) -> Round {
     let network = shared.leaders.network();
-    let ping = |peer: &NodeRef| timeout(PING_TIMEOUT, network.call(peer.address, &WhoLeads));
-    let answers = join_all(Vec::from_iter(peers.iter().map(ping))).await;
-    let (count, mut answers) = (peers.len(), answers.into_iter());
+    let silences =
+        join_all(Vec::from_iter(peers.iter().map(|it| is_silent(shared, it.address)))).await;
+    let (count, mut silences) = (peers.len(), silences.into_iter());
     // An overload at either end says nothing about the link. A leader may be slow to hear an answer.
-    let is_behind = network.backlog().reads.served_until().elapsed() > PING_TIMEOUT / 2
-        || shared.leaders.relays().is_some_and(|it| it.has_seen_delay_within(CHECK_EVERY));
-    peers.retain(|peer| match answers.next() {
-        Some(Ok(Ok(_))) => false,
-        Some(Ok(Err(error))) if error.is_for_lack_of_descriptors() => false,
-        _ => !is_behind && !network.is_busy(peer.address),
+    let is_behind = network.backlog().reads.served_until().elapsed() > PING_TIMEOUT / 2;
+    peers.retain(|peer| {
+        silences.next() == Some(true) && !is_behind && !network.is_busy(peer.address)
     });
     Round { answered_count: count - peers.len(), silent: peers }
+}
+
+async fn is_silent(shared: &WorkerShared, peer: SocketAddr) -> bool {
+    let ping = pin!(timeout(PING_TIMEOUT, shared.leaders.network().call(peer, &WhoLeads)));
+    let excuse = pin!(async {
+        if !shared.leaders.has_relays() {
+            return false;
+        }
+        sleep(PROBE_AFTER).await;
+        may_be_overloaded(shared, peer).await
+    });
+    let (answer, excuse) = match select(ping, excuse).await {
+        Either::Left((answer, excuse)) => (answer, Some(excuse)),
+        Either::Right((true, _)) => return false,
+        Either::Right((false, ping)) => (ping.await, None),
+    };
+    match answer {
+        Ok(Ok(_)) => false,
+        Ok(Err(error)) if error.is_for_lack_of_descriptors() => false,
+        Ok(Err(error)) if error == NetError::Refused || !error.is_transient() => true,
+        _ => OptionFuture::from(excuse).await != Some(true),
+    }
+}
+
+/// When a large farm is overloaded, all its nodes are slow at once. They would all be quarantined, and would each
+/// ask shard 0's leader about their peers. A machine's kernel answers however slow its node is, so there only a
+/// machine that is out of reach counts. If the leader is late and its machine seems so too, the network is overloaded.
+async fn may_be_overloaded(shared: &WorkerShared, peer: SocketAddr) -> bool {
+    let (leaders, network) = (&shared.leaders, shared.leaders.network());
+    if !network.is_out_of_reach(peer).await {
+        return true;
+    }
+    let is_late = leaders.relays().is_some_and(|it| it.has_seen_delay_within(CHECK_EVERY));
+    let leader = leaders.watch(ShardId(0)).borrow().filter(|_| is_late);
+    OptionFuture::from(leader.map(|it| network.is_out_of_reach(it.address))).await == Some(true)
 }
 
 fn has_stalled_attempt(shared: &WorkerShared) -> bool {

@@ -60,8 +60,8 @@ const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 type PendingPass = Shared<BoxFuture<'static, Result<Arc<Pass>, NetError>>>;
 type OnNews = dyn Fn(&[u8]) + Send + Sync;
 
-/// How far a node has got with using relays. It joins its cluster without them, so that a farm which grows
-/// suddenly does not pile onto the few that it had.
+/// How far a node has got with using relays. One that has joined its cluster without them goes through every
+/// stage, and keeps its sessions until they can be opened again at once. A later one [skips](Relays::use_at_once) to the last.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 enum Stage {
     /// The cluster has none, or this node has a replica.
@@ -98,6 +98,8 @@ struct RelaysInner {
     checking: Mutex<BTreeSet<SocketAddr>>,
     /// When one was last late.
     late_at: Mutex<Option<Instant>>,
+    /// Until then, the farm is busy letting others in.
+    spares_followers_until: Mutex<Option<Instant>>,
     own_news: watch::Sender<Bytes>,
     pulses: Mutex<Pulses>,
     /// Where [`Relays::run`] runs, and what it was given.
@@ -126,6 +128,7 @@ impl Relays {
             passes: Default::default(),
             checking: Default::default(),
             late_at: Default::default(),
+            spares_followers_until: Default::default(),
             own_news: Default::default(),
             pulses: Default::default(),
             home: Default::default(),
@@ -156,6 +159,14 @@ impl Relays {
     /// Says how large the cluster is. This node does not begin to use relays while they are far too few for that.
     pub fn set_node_count(&self, count: usize) {
         self.0.node_count.store(count, Relaxed);
+    }
+
+    /// Has a node that is yet to join use the relays of its plan from its first call. It gets no passes for
+    /// followers within `crowded_for`, since they share their machines with leaders.
+    pub fn use_at_once(&self, crowded_for: Duration) {
+        tracing::info!("moving to relays");
+        *self.0.spares_followers_until.lock() = Some(Instant::now() + crowded_for);
+        self.advance(|it| it > Stage::Unwanted, Stage::InUse);
     }
 
     /// Whether this node uses relays, or is about to.

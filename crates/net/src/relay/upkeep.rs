@@ -52,8 +52,11 @@ impl Relays {
         let mut stages = self.0.stage.subscribe();
         while let Ok(stage) = stages.wait_for(|&it| it > Stage::Unwanted).await.map(|it| *it) {
             if stage == Stage::Waiting {
-                self.wait_for_turn().await;
-                self.advance(|it| it == Stage::Waiting, Stage::Preparing);
+                tokio::select! {
+                    biased;
+                    () = self.until_use_changes(false) => {}
+                    () = self.wait_for_turn() => self.advance(|it| it == Stage::Waiting, Stage::Preparing),
+                }
             }
             let replicas = self.replicas_in_turn();
             for &replica in &replicas {
@@ -144,7 +147,8 @@ impl Relays {
 
     /// Gets a pass, and leaves a way that was only a stopgap or whose relay has been retired.
     async fn tend_way_to(&self, replica: SocketAddr) {
-        if !self.keeps_trunks() {
+        let is_crowded = *self.0.spares_followers_until.lock() > Some(Instant::now());
+        if !self.keeps_trunks() || is_crowded {
             return;
         }
         // No way but a preferred one is worth a handshake that may never be needed.

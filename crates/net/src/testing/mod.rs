@@ -41,6 +41,18 @@ struct EndpointState {
     cut: CancellationToken,
     is_stalled: bool,
     processor: Option<Processor>,
+    /// Each connection that it has accepted holds a clone while it is open.
+    open: Arc<()>,
+    accepted: Accepted,
+}
+
+/// The connections that an endpoint has accepted.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Accepted {
+    /// How many there have been.
+    pub count: usize,
+    /// The most that were open at once.
+    pub peak_count: usize,
 }
 
 impl Hub {
@@ -96,6 +108,11 @@ impl Endpoint {
         self.hub.with_host(self.address, |host| host.processor = Some(processor.clone()));
     }
 
+    /// What it has accepted so far.
+    pub fn accepted(&self) -> Accepted {
+        self.hub.with_host(self.address, |host| host.accepted)
+    }
+
     /// Starts to accept connections.
     pub fn serve(&self, router: Router) {
         self.hub.with_host(self.address, |host| host.router.replace(Arc::new(router)));
@@ -143,12 +160,17 @@ impl Transport for Endpoint {
         to: SocketAddr,
         precedence: Precedence,
     ) -> Result<Box<dyn Pipe>, NetError> {
+        let address = to;
         let [from, to] = [self.address, to].map(|at| self.hub.with_host(at, |host| host.clone()));
         if from.cut.is_cancelled() || to.cut.is_cancelled() {
             tokio::time::sleep(CONNECT_TIMEOUT).await;
             return Err(NetError::Unreachable("timed out".into()));
         }
         let router = to.router.ok_or(NetError::Refused)?;
+        self.hub.with_host(address, |EndpointState { open, accepted, .. }| {
+            accepted.count += 1;
+            accepted.peak_count = accepted.peak_count.max(Arc::strong_count(open) - 1);
+        });
         let ends = [from.processor, to.processor]
             .map(|it| it.filter(|_| precedence != Precedence::Replica));
         for processor in ends.iter().flatten() {
@@ -160,6 +182,7 @@ impl Transport for Endpoint {
             to.stopped.clone().run_until_cancelled_owned(router.serve(far, self.peer.clone())),
         );
         tokio::spawn(async move {
+            let _open = to.open;
             tokio::select! {
                 biased;
                 () = either(&from.cut, &to.cut) => pending().await,

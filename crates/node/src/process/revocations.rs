@@ -192,7 +192,9 @@ impl RevocationList {
 
     /// Notices pauses, and asks around whenever the node has a doubt or no lease. It never returns.
     async fn resolve_doubts(self, leaders: Leaders, worker: Worker, is_transient: bool) {
-        let peers = || [leaders.contacts(), &leaders.acquaintances()].concat();
+        // A large farm's relays take most of this off its contacts.
+        let peers =
+            || [leaders.contacts(), &leaders.acquaintances(), &leaders.relay_addresses()].concat();
         let (mut turn, mut asked_at) = (usize::from(rand::random::<u16>()), Instant::now());
         sleep(ASK_PEERS_AFTER).await;
         loop {
@@ -228,7 +230,8 @@ impl RevocationList {
     /// Takes the list of the peer whose turn it is, and returns whether that peer vouches for it. Even
     /// one that does not may know of a revoked node, which nothing else would keep out.
     async fn ask_peer(&self, leaders: &Leaders, peers: &[SocketAddr], turn: usize) -> bool {
-        let Some(&peer) = peers.get(turn % peers.len().max(1)) else { return false };
+        let peer = peers.get(turn % peers.len().max(1));
+        let Some(&peer) = peer.filter(|_| !leaders.is_in_line()) else { return false };
         let compare = CompareRevoked { digest: self.known.borrow().1 };
         let answer = timeout(PEER_TIMEOUT, leaders.network().call(peer, &compare)).await;
         let Ok(Ok(PeersRevoked { revoked, is_sure })) = answer else { return false };

@@ -7,15 +7,16 @@ use std::{
     time::Duration,
 };
 
-use kiln_protocol::{Bulletin, Relay, session::Order};
+use kiln_protocol::{Bulletin, NODES_PER_RELAY, Relay, session::Order};
 use kiln_types::{NodeId, NodeInfo, ShardId};
 use tokio::time::Instant;
 
 use super::Leader;
 use crate::state::ShardState;
 
-/// A relay then has about 600 descriptors in use, and a replica 240 for a farm of 10,000.
-const NODES_PER_RELAY: usize = 128;
+/// While a farm starts, at most one in this many of the nodes that have come is made a relay. Otherwise all
+/// relays would be on the machines that started first.
+const CANDIDATES_PER_RELAY: usize = 16;
 /// A node has a relay and a standby, and needs another to turn to at once when one of those fails.
 const MIN_RELAYS: usize = 3;
 /// Each change costs a message to every node.
@@ -61,7 +62,11 @@ impl Leader {
             self.sessions.node_count().max(leaders.roster_size().unwrap_or(0) as usize);
         // A farm whose size hovers at the limit must not keep changing its mind.
         let limit = leaders.relay_above_nodes() >> u32::from(leaders.has_relays());
-        if node_count <= limit as usize {
+        // After a restart the roster is full of nodes that are still to start, or wait in line.
+        let connected_count = self.sessions.contacts().filter(|it| it.is_connected()).count();
+        if node_count <= limit as usize
+            || !leaders.has_relays() && connected_count <= limit as usize / 2
+        {
             return Vec::new();
         }
         let bulletins = ShardId::all(leaders.shard_count()).filter_map(|it| leaders.bulletin(it));
@@ -77,16 +82,20 @@ impl Leader {
                 && !self.is_undialable(it.node)
                 && self.scheduler.quarantine_reason(it.node.id).is_none()
         });
-        choose(fit.collect(), &incumbents, node_count.div_ceil(NODES_PER_RELAY).max(MIN_RELAYS))
+        let expected_count = node_count.max(connected_count + leaders.waiting_count() as usize);
+        let most_count = incumbents.len().max(connected_count / CANDIDATES_PER_RELAY);
+        let wanted_count = expected_count.div_ceil(NODES_PER_RELAY).min(most_count).max(MIN_RELAYS);
+        choose(fit.collect(), &incumbents, wanted_count, |it| self.sessions.is_connected(it))
     }
 }
 
 /// Keeps the `incumbents` that are still `fit`, since replacing one moves its nodes' sessions. It fills up to
-/// `wanted_count` with steady nodes if it can, spread over the racks and then over the machines.
+/// `wanted_count` with nodes that are connected and steady if it can, spread over the racks and then over the machines.
 fn choose(
     fit: Vec<&NodeInfo>,
     incumbents: &BTreeSet<SocketAddr>,
     wanted_count: usize,
+    is_connected: impl Fn(NodeId) -> bool,
 ) -> Vec<Relay> {
     let (mut chosen, mut others): (Vec<_>, Vec<_>) =
         fit.into_iter().partition(|it| incumbents.contains(&it.node.address));
@@ -99,8 +108,9 @@ fn choose(
             (machine_turn, next_turn(&mut in_rack, (site.rack.to_owned(), machine_turn)))
         };
         chosen.iter().for_each(|it| _ = crowding(it));
-        others.sort_by_key(|it| it.is_transient);
-        others.sort_by_cached_key(|it| (it.is_transient, crowding(it)));
+        let flaws = |it: &NodeInfo| (!is_connected(it.node.id), it.is_transient);
+        others.sort_by_cached_key(|it| flaws(it));
+        others.sort_by_cached_key(|it| (flaws(it), crowding(it)));
         chosen.extend(others.into_iter().take(wanted_count - chosen.len()));
     }
     chosen.sort_by_key(|it| it.node.address);

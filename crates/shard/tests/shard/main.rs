@@ -30,5 +30,6 @@ mod room;
 mod rush;
 mod sessions;
 mod sharing;
+mod starting;
 mod suspects;
 mod waiting_writers;
