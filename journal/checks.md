@@ -63,11 +63,18 @@ each step was measured by itself, on a busy machine and with an optimised `kiln`
 | Change | Measured | Expected gain |
 |---|---|---|
 | CPython is compiled beside the builds, by an example that is built without optimisation. | It took 213 s, mostly on one core, and began only when all the tests were built. The example costs 5.5 minutes of processor time and 0.8 GB. | Up to 2 minutes, if the other patient tests end sooner |
-| The four seeded runs without attacks share the machine, with eight cores for each. | A run of 45 s took 77 to 95 s, and 94 to 102 s of processor time. `directed` allows a scenario four cores. | 3.5 minutes |
+| The plain seeded run and `--native` share a machine of 16 cores or more. | A run of 45 s took 77 to 95 s, and 94 to 102 s of processor time. `directed` allows a scenario four cores. | 1 minute |
 | `test_carry.py`, the toolchain cases and the open bugs' scripts run together. | They passed together at a load average of 300 to 480. | 1.5 minutes |
 
-The seeded runs need a minimum of work to be done, so a starved machine fails them. Three passed alone at a load average of 50 to 110. Of the four together at 440, one passed, two did too little, and one
-gave up waiting for a collection. The run with attacks has a deadline of 5 s beside a flood, so it still runs alone.
+**Tried and undone:** fc3aab89 also ran `--rebuilds` and `--edits` beside those two, which would have saved 2.5 minutes more. Each fails unless it gets a minimum of work done.
+Alone, at a load average of 90 to 110, both passed. The four together were tried twice, never on a quiet machine:
+
+| Load average | Plain | `--native` | `--rebuilds`, which needs 20 | `--edits`, which needs 5 pruned packs |
+|---|---|---|---|---|
+| 440 | Passed | Gave up waiting for a collection | 13 | 0 |
+| 180 | Passed | Passed | 20 | 3 |
+
+Other work probably caused that, but nothing showed that the two had a margin to spare. The run with attacks has a deadline of 5 s beside a flood, so it runs alone too.
 
 | Not done | Why |
 |---|---|

@@ -25,7 +25,7 @@ const CLIPPY: &str = "--workspace --all-targets -- -D warnings";
 const GUEST_WORKSPACES: [&str; 4] =
     ["crates/driver/guest", "testing/guests", "bench/replay/guest", "examples"];
 /// A seeded run with no attacks keeps under three cores busy (`journal/checks.md`).
-const CORES_PER_LIGHT_RUN: usize = 8;
+const CORES_FOR_TWO_RUNS: usize = 16;
 
 type Failures = Vec<String>;
 type Lane<'a> = Box<dyn FnOnce() -> Failures + Send + 'a>;
@@ -136,20 +136,20 @@ fn build_and_run_patient_tests() -> Failures {
     [built, tested].concat()
 }
 
-/// With the harness that was built in `target`. They have deadlines, so the heavy ones run alone.
+/// With the harness that was built in `target`. They have deadlines, so most take turns.
 fn fault_tests(target: &Path) -> Failures {
     let run = |flags: &[&str]| harness::command(target, &[&["run", "--seed=1"], flags].concat());
-    let heavy = [harness::command(target, &["directed"]), run(&["--duration=40s", "--hostile"])];
-    let mut light = vec![
-        &["--duration=45s"][..],
-        &["--duration=45s", "--rebuilds"],
-        &["--duration=45s", "--edits"],
-    ];
-    light.extend(is_root().then_some(&["--duration=25s", "--native"][..]));
-    let cores = thread::available_parallelism().map_or(1, usize::from);
-    let groups = light.chunks((cores / CORES_PER_LIGHT_RUN).max(1));
-    let mut failures = in_turn(heavy);
-    failures.extend(groups.flat_map(|group| together(group.iter().map(|flags| run(flags)))));
+    let mut failures = in_turn([
+        harness::command(target, &["directed"]),
+        run(&["--duration=40s", "--hostile"]),
+        // These two fail unless they get enough work done in their time.
+        run(&["--duration=45s", "--rebuilds"]),
+        run(&["--duration=45s", "--edits"]),
+    ]);
+    let native = is_root().then(|| run(&["--duration=25s", "--native"]));
+    let light = [run(&["--duration=45s"])].into_iter().chain(native);
+    let has_room = thread::available_parallelism().is_ok_and(|it| it.get() >= CORES_FOR_TWO_RUNS);
+    failures.extend(if has_room { together(light) } else { in_turn(light) });
     failures
 }
 
