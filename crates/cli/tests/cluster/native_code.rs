@@ -1,4 +1,4 @@
-//! A large module is compiled by one machine, and the others fetch its code.
+//! A module is compiled by one machine, and the others fetch its code.
 
 use std::fs;
 
@@ -24,6 +24,12 @@ fn put_large(cluster: &Cluster, wasm: Vec<u8>) -> String {
         &cluster
             .write("large.wasm", [wasm, vec![0, 0x80, 0x80, 0x80, 2], vec![0; 4 << 20]].concat()),
     )
+}
+
+/// Stores the module with a custom section of 256 KiB, which makes it as large as a small Rust one.
+fn put_small(cluster: &Cluster, wasm: Vec<u8>) -> String {
+    let padded = [wasm, vec![0, 0x80, 0x80, 0x10], vec![0; 256 << 10]].concat();
+    cluster.put(&cluster.write("small.wasm", padded))
 }
 
 fn submit_to(cluster: &Cluster, module: &str, worker: &str) -> String {
@@ -84,4 +90,17 @@ fn a_machine_that_comes_long_after_the_code_was_collected_still_finds_it() {
     std::thread::sleep(std::time::Duration::from_secs(10));
     cluster.kiln(&["join", &submit_to(&cluster, &module, "n4")]).ok();
     assert_eq!(logged(&cluster, "compiling a module"), ["n3"]);
+}
+
+#[test]
+fn a_small_module_can_be_shared_too_even_if_the_first_machine_to_compile_it_dies() {
+    let cluster = separate_machines("--set shares_small_modules=true");
+    let module = put_small(&cluster, slow_to_compile(1_200));
+    submit_to(&cluster, &module, "n3");
+    wait_until("n3 compiles", || logged(&cluster, "compiling a module") == ["n3"]);
+    cluster.kill("n3");
+    cluster.kiln(&["join", &submit_to(&cluster, &module, "n4")]).ok();
+    wait_until("the code is shared", || !logged(&cluster, "shared the code of").is_empty());
+    cluster.kiln(&["join", &submit_to(&cluster, &module, "n5")]).ok();
+    assert!(!logged(&cluster, "compiling a module").contains(&"n5"));
 }

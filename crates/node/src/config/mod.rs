@@ -87,6 +87,10 @@ pub struct NodeConfig {
     /// What they may take there, besides the newest. Default: 1 GiB.
     #[serde(default, deserialize_with = "size::deserialize_optional")]
     pub module_cache_bytes: Option<u64>,
+    /// Whether it shares the code of modules of under 4 MiB with other machines, as it does larger ones'. A wide
+    /// job with a new module then starts sooner, but the code counts towards its user's quota. Default: only
+    /// in a cluster of 128 nodes or more. See `journal/cold-start.md`.
+    pub shares_small_modules: Option<bool>,
     /// Set on every node of a farm that mixes x86-64 and Arm, so that all compute the same bits and
     /// can reuse each other's results. It is off by default because tasks that are heavy with floats
     /// then take about twice as long. See "NaNs" in `journal/native-speed.md`.

@@ -16,7 +16,6 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use self::shared_code::MIN_SHARED_MODULE_BYTES;
 pub(crate) use self::shared_code::SharedCode;
 use crate::health::SelfCheck;
 
@@ -132,11 +131,9 @@ impl ModuleLoader {
     pub(crate) async fn load(&self, attempt: &Attempt) -> Result<Module, ModuleError> {
         let (user, module) = (UserKey(attempt.user()), &attempt.spec().module);
         let (handle, wasm, began) = (module.handle, self.fetch(module), Instant::now());
-        let loaded = if handle.len_bytes < MIN_SHARED_MODULE_BYTES {
-            self.sandbox.load(user, handle, wasm).await
-        } else {
-            let exchange = self.shared_code.exchange(attempt.owner().clone());
-            self.sandbox.load_shared(user, handle, wasm, exchange).await
+        let loaded = match self.shared_code.exchange(attempt.owner(), handle) {
+            Some(exchange) => self.sandbox.load_shared(user, handle, wasm, exchange).await,
+            None => self.sandbox.load(user, handle, wasm).await,
         };
         if let Err(ModuleLoadError::Io(_)) = loaded {
             self.compiler_check.request();

@@ -1,13 +1,16 @@
-//! Has a large module compiled by one machine, and fetched by the others that have the same engine
-//! and processor features.
+//! Has a module compiled by one machine, and fetched by the others that have the same engine and
+//! processor features. For a large module, nodes first agree who compiles it. `small` has the rest.
 //!
 //! Each node puts at most one [`Notice`] under the module's key in the key-value store, which only
 //! nodes can write. The code itself is an ordinary object, so its bytes are checked against the hash
 //! in the notice. All of this is best effort: whatever goes wrong, a node compiles for itself.
 
+mod small;
+
 use std::{
     collections::{BTreeMap, HashSet},
     fs::File,
+    net::SocketAddr,
     sync::Arc,
     time::Duration,
 };
@@ -17,19 +20,22 @@ use futures::StreamExt;
 use kiln_kv::{Key, Kv, KvEntry};
 use kiln_sandbox::CodeExchange;
 use kiln_store::{Durability, Store};
-use kiln_types::{NodeId, Object};
+use kiln_types::{Handle, NodeId, Object};
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncReadExt, AsyncSeekExt, AsyncWriteExt},
     runtime,
-    sync::oneshot,
+    sync::{oneshot, watch},
     time::{Instant, sleep, timeout},
 };
 
+use self::small::SmallExchange;
 use crate::kv_values::{encode, get_decoded};
 
 /// A smaller module compiles in about the time that it takes to agree who should do it.
-pub(crate) const MIN_SHARED_MODULE_BYTES: u64 = 4 << 20;
+const MIN_LARGE_MODULE_BYTES: u64 = 4 << 20;
+/// A smaller one compiles in about the time that it takes to fetch its code.
+const MIN_SHARED_MODULE_BYTES: u64 = 128 << 10;
 
 const HEARTBEAT: Duration = Duration::from_secs(1);
 /// A claim whose heartbeat has not changed for this long belongs to a node that is dead or cut off.
@@ -64,6 +70,9 @@ pub(crate) struct SharedCode {
     pub(crate) kv: Kv,
     pub(crate) store: Store,
     pub(crate) bulk: runtime::Handle,
+    /// Unless this is set, it shares small modules while it has a `proxy`, as only a large cluster's nodes do.
+    pub(crate) shares_small: Option<bool>,
+    pub(crate) proxy: watch::Receiver<Option<SocketAddr>>,
 }
 
 /// The notices about one module. `user` is charged for them, and for the code.
@@ -71,6 +80,8 @@ pub(crate) struct SharedCode {
 struct Notices {
     node: SharedCode,
     user: Arc<str>,
+    /// The module's handle, and then the engine's fingerprint.
+    code_key: Arc<str>,
     key: Key,
 }
 
@@ -89,28 +100,39 @@ type CompileClaim = oneshot::Sender<File>;
 struct OtherClaims(BTreeMap<NodeId, (u64, Instant)>);
 
 impl SharedCode {
-    pub(crate) fn exchange(&self, user: Arc<str>) -> Box<dyn CodeExchange> {
-        Box::new(KvCodeExchange { node: self.clone(), user, claim: None })
+    /// `None` if each machine should compile the module for itself.
+    pub(crate) fn exchange(
+        &self,
+        user: &Arc<str>,
+        module: Handle,
+    ) -> Option<Box<dyn CodeExchange>> {
+        let (node, user) = (self.clone(), user.clone());
+        let shares_small = self.shares_small.unwrap_or_else(|| self.proxy.borrow().is_some());
+        match module.len_bytes {
+            MIN_LARGE_MODULE_BYTES.. => Some(Box::new(KvCodeExchange { node, user, claim: None })),
+            MIN_SHARED_MODULE_BYTES.. if shares_small => {
+                Some(Box::new(SmallExchange::new(node, user, module.len_bytes)))
+            }
+            _ => None,
+        }
     }
 }
 
 #[async_trait::async_trait]
 impl CodeExchange for KvCodeExchange {
     async fn fetch(&mut self, key: &str, file: File) -> bool {
-        let key = Key(blake3::derive_key("kiln 2027-01 native code", key.as_bytes()));
-        let notices = Notices { node: self.node.clone(), user: self.user.clone(), key };
+        let notices = Notices::new(&self.node, &self.user, key);
         let mut file = tokio::fs::File::from_std(file);
         let (mut other_claims, mut tried, mut awaited) =
             (OtherClaims::default(), HashSet::new(), HashSet::new());
         let mut has_paused = false;
         loop {
             let found = notices.read().await;
-            let mut compiled = found.iter().filter_map(Notice::compiled);
-            if let Some(code) = compiled.find(|code| tried.insert(code.handle)) {
-                match notices.download(code, &mut file).await {
-                    Ok(()) => return true,
-                    Err(error) => tracing::info!(%error, "cannot fetch a compiled module"),
-                }
+            let tried_count = tried.len();
+            if notices.download_any(&found, &mut tried, &mut file).await {
+                return true;
+            } else if tried.len() > tried_count {
+                // Failing may have taken long, and the notices have changed meanwhile.
                 continue;
             }
             let me = self.node.me;
@@ -165,6 +187,11 @@ impl OtherClaims {
 }
 
 impl Notices {
+    fn new(node: &SharedCode, user: &Arc<str>, code_key: &str) -> Self {
+        let key = Key(blake3::derive_key("kiln 2027-01 native code", code_key.as_bytes()));
+        Self { node: node.clone(), user: user.clone(), code_key: code_key.into(), key }
+    }
+
     /// Reads all nodes' notices, newest first.
     async fn read(&self) -> Vec<Notice> {
         get_decoded(&self.node.kv, &self.user, self.key, PIECE_BYTES).await
@@ -198,7 +225,11 @@ impl Notices {
                     }
                 }
             };
+            let is_shared = code.is_some();
             this.post(code.map_or(Notice::Withdrawn, Notice::Compiled)).await;
+            if is_shared {
+                tracing::info!("shared the code of {}", this.code_key);
+            }
         });
         claim
     }
@@ -214,6 +245,24 @@ impl Notices {
         let (mut code, _) = scratch.persist(&[writer.finish().await?], Durability::Output).await?;
         scratch.mark_reusable().await?;
         code.pop().context("nothing was stored")
+    }
+
+    /// Fills `file` with the newest code in `notices` that can be fetched, and has not been `tried`.
+    async fn download_any(
+        &self,
+        notices: &[Notice],
+        tried: &mut HashSet<Handle>,
+        file: &mut tokio::fs::File,
+    ) -> bool {
+        for code in notices.iter().filter_map(Notice::compiled) {
+            if tried.insert(code.handle) {
+                match self.download(code, file).await {
+                    Ok(()) => return true,
+                    Err(error) => tracing::info!(%error, "cannot fetch a compiled module"),
+                }
+            }
+        }
+        false
     }
 
     async fn download(&self, code: &Object, file: &mut tokio::fs::File) -> Result<()> {

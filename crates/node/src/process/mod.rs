@@ -142,7 +142,10 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
         Store::open(store_config(&config, &info), wiring).context("cannot open the store")?;
     runtimes.bulk.spawn(ledger_room::keep(disk, &replicas, &store, &config.dir));
     let sandbox = sandbox(&config, compiler, worker.clone());
-    let context = build_context(&config, &info, (sandbox, native), store, kv, &network, &runtimes)?;
+    let (bulk, proxy) = (runtimes.bulk.clone(), worker.proxy());
+    let shares_small = config.shares_small_modules;
+    let shared_code = SharedCode { me: info.node.id, kv, store, bulk, shares_small, proxy };
+    let context = build_context(&config, sandbox, native, shared_code, &network)?;
     let NodeContext { store, observations, profiles, logs, .. } = &*context;
 
     let mut router = Router::default();
@@ -205,16 +208,12 @@ fn start_thread(name: &str, builder: &mut Builder) -> Result<Handle> {
 
 fn build_context(
     config: &NodeConfig,
-    info: &NodeInfo,
-    (sandbox, native): (Sandbox, Option<Runner>),
-    store: Store,
-    kv: Kv,
+    sandbox: Sandbox,
+    native: Option<Runner>,
+    shared_code: SharedCode,
     network: &Network,
-    runtimes: &Runtimes,
 ) -> Result<Arc<NodeContext>> {
-    let bulk = runtimes.bulk.clone();
-    let shared_code =
-        SharedCode { me: info.node.id, kv: kv.clone(), store: store.clone(), bulk: bulk.clone() };
+    let SharedCode { kv, store, bulk, .. } = shared_code.clone();
     let native = native.map(Arc::new);
     Ok(Arc::new(NodeContext {
         observations: Observations::new(kv.clone(), store.clone(), bulk.clone()),
