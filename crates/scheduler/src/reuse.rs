@@ -11,6 +11,7 @@
 //! A large job's task may then wait in the same way for one that is only `similar`.
 
 mod similar;
+mod unsent;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
@@ -22,7 +23,10 @@ use kiln_ledger::{Ledger, Task};
 use kiln_protocol::{KeyClaim, TaskProgress, session::next_frame};
 use kiln_types::{Equivalent, JobId, Payload, Spec, SpecHash, TaskId};
 
-use self::similar::{SimilarLookup, SimilarTasks};
+use self::{
+    similar::{SimilarLookup, SimilarTasks},
+    unsent::UnsentQueries,
+};
 use crate::{Decision, Shares, WaitingTask, tasks::find};
 
 /// The most tasks in one search.
@@ -124,7 +128,7 @@ impl ForeignWaits {
 /// One user's searches.
 #[derive(Default)]
 struct SearchQueue {
-    unsent: VecDeque<SearchQuery>,
+    unsent: UnsentQueries,
     searches_under_way: usize,
 }
 
@@ -148,6 +152,10 @@ pub(crate) struct PendingLookup {
 
 /// What a lookup does next.
 enum LookupStep {
+    /// It looks for a result and claims the key, for the first time.
+    FirstLookUp,
+    /// It only claims its similarity key, for the first time.
+    ClaimSimilar,
     /// It looks for a result and claims the key, which it may take from the given owner.
     LookUp { displaces: Option<TaskId> },
     /// It only asks how far the key's owner has got.
@@ -246,7 +254,7 @@ impl ReuseLookups {
     ) {
         let task = waiting.task;
         self.lookups.insert(task, PendingLookup::new(spec, equivalent, waiting, now));
-        self.queue(task, LookupStep::LookUp { displaces: None });
+        self.queue(task, LookupStep::FirstLookUp);
     }
 
     /// Takes one of `user`'s tasks out of the queue to wait for an equal one, unless it has had an attempt.
@@ -292,7 +300,7 @@ impl ReuseLookups {
     /// The only task that is looking for a result, if its first search has yet to start and no
     /// equivalent task is known.
     pub(crate) fn lone_new_lookup(&self) -> Option<&WaitingTask> {
-        let task = self.queues.values().find_map(|queue| queue.unsent.front())?.claim.task;
+        let task = self.queues.values().find_map(|queue| queue.unsent.first())?.claim.task;
         let lookup = self.lookups.get(&task).filter(|_| self.lookups.len() == 1)?;
         (!lookup.has_answer && lookup.wanted.equivalent.is_none()).then_some(&lookup.waiting)
     }
@@ -319,6 +327,8 @@ impl ReuseLookups {
         let Some(lookup) = self.lookups.get_mut(&task) else { return };
         lookup.is_making_way = false;
         let (wanted, displaces, recalls) = match step {
+            LookupStep::FirstLookUp => (Some(lookup.wanted.clone()), None, None),
+            LookupStep::ClaimSimilar => (None, None, None),
             LookupStep::LookUp { displaces } => (Some(lookup.wanted.clone()), displaces, None),
             LookupStep::CheckOnOwner { recalls } => (None, None, recalls),
             LookupStep::TakeKey { from } => (None, Some(from), None),
@@ -326,7 +336,13 @@ impl ReuseLookups {
         let awaited = lookup.awaited.last().copied();
         let claim = KeyClaim { key: lookup.key(), task, displaces, awaited };
         let queue = self.queues.entry(lookup.waiting.user.clone()).or_default();
-        queue.unsent.push_back(SearchQuery { claim, wanted, recalls });
+        let query = SearchQuery { claim, wanted, recalls };
+        match step {
+            LookupStep::FirstLookUp | LookupStep::ClaimSimilar => {
+                queue.unsent.push_ranked(query, &lookup.waiting)
+            }
+            _ => queue.unsent.push(query),
+        }
     }
 
     /// Starts as many searches as each user may have under way. This is done for each
@@ -334,7 +350,7 @@ impl ReuseLookups {
     pub(crate) fn start_searches(&mut self, out: &mut Vec<Decision>) {
         self.queues.retain(|user, queue| {
             while queue.searches_under_way < SEARCHES_PER_USER && !queue.unsent.is_empty() {
-                let batch = queue.unsent.drain(..queue.unsent.len().min(SEARCH_BATCH));
+                let batch = std::iter::from_fn(|| queue.unsent.pop()).take(SEARCH_BATCH);
                 let batch = batch.filter(|it| self.lookups.contains_key(&it.claim.task));
                 out.push(Decision::Search { user: user.clone(), queries: batch.collect() });
                 queue.searches_under_way += 1;

@@ -80,7 +80,7 @@ impl ReuseLookups {
                 lookup.similar = Some(SimilarLookup { key, look_count: 0, has_just_looked: false });
                 (lookup.since, lookup.wanted.seeks_equivalent) = (now, true);
                 lookup.awaited.clear();
-                self.queue(task, LookupStep::CheckOnOwner { recalls: None });
+                self.queue(task, LookupStep::ClaimSimilar);
             }
             None => self.run(shares, task),
         }

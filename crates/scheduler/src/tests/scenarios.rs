@@ -143,6 +143,29 @@ fn a_cached_task_is_placed_once_its_search_has_missed() {
     ]);
 }
 
+#[test]
+fn a_jobs_longest_tasks_are_searched_for_first_and_pass_no_other_jobs() {
+    check(&[
+        (Connect("a", 1), &[]),
+        (Submit("root"), &[]),
+        (Schedule, &["assign root to a"]),
+        (Commit, &["start root#1 on a"]),
+        (CommitSpawn("root", "cached of 100"), &[]),
+        (Submit("cached"), &[]),
+        (CommitSpawn("root", "cached of 101"), &[]),
+        (CommitSpawn("root", "cached of 9000"), &[]),
+        (
+            Schedule,
+            &[
+                "search for cached of 9000",
+                "search for cached",
+                "search for cached of 100",
+                "search for cached of 101",
+            ],
+        ),
+    ]);
+}
+
 /// A job of 40 children that are each given a tree. Their searches miss, and they claim their similarity keys.
 fn large_build() -> Shard {
     let mut shard = Shard::new();
@@ -299,6 +322,7 @@ enum Step {
     RefuseSubmit(&'static str),
     /// The leader is about to propose a parent's spawn of a child.
     ProposeSpawn(&'static str, &'static str),
+    /// A child whose name ends in " of N" has an input of N bytes.
     CommitSpawn(&'static str, &'static str),
     Cancel(&'static str),
     /// The leader ends a round of messages.
@@ -442,7 +466,9 @@ impl Shard {
         let (task, spec) = (self.tasks[parent], spec(child));
         let id = task.child(spec.hash(), 0);
         self.tasks.insert(child, id);
-        (AttemptId { task, number: 1 }, Spawn::of(id, spec))
+        let input_bytes = child.split_once(" of ").map_or(0, |(_, it)| it.parse().unwrap());
+        let hint = Hint::default().of_new_child(input_bytes);
+        (AttemptId { task, number: 1 }, Spawn { hint, ..Spawn::of(id, spec) })
     }
 
     fn end_search(&mut self, result: impl Fn() -> SearchResult) {
