@@ -11,6 +11,7 @@ use kiln_types::{NodeId, NodeInfo, NodeRef, TaskId};
 use crate::{
     Needs, WaitingTask,
     rooms::{NodeKind, Rooms},
+    victims::Victims,
 };
 
 /// How many nodes are compared to find the best one to preempt on.
@@ -27,6 +28,7 @@ pub(crate) struct Farm {
     by_free: Rooms,
     /// The nodes that would accept a task, to run or to queue, by how many.
     by_credit: Rooms,
+    victims: Victims,
     /// Nodes that have gained a free slot, or have gone, since [`Self::take_freed`].
     freed: BTreeSet<NodeId>,
     /// Nodes that have offered room to this shard alone, since [`Self::take_unused_offers`].
@@ -84,6 +86,12 @@ impl FarmNode {
         self.free() + i64::from(self.load.ahead)
     }
 
+    /// The job that it would preempt first, and how many of that job's slots are not spoken for.
+    fn victim(&self) -> Option<(FairShareRank, i64)> {
+        let (rank, slots) = self.load.heaviest?;
+        Some((rank, i64::from(slots) - self.unreported())).filter(|&(_, slots)| slots > 0)
+    }
+
     fn suits(&self, needs: &Needs) -> bool {
         self.info.suits(&needs.labels, needs.memory_bytes)
     }
@@ -95,6 +103,7 @@ impl Farm {
             nodes: BTreeMap::new(),
             by_free: Rooms::default(),
             by_credit: Rooms::default(),
+            victims: Victims::default(),
             freed: BTreeSet::new(),
             offering: BTreeSet::new(),
             slow: BTreeSet::new(),
@@ -409,16 +418,15 @@ impl Farm {
         share_rank: &FairShareRank,
         fits: impl Fn(&FarmNode) -> bool,
     ) -> Option<NodeId> {
-        if !share_rank.entitled {
+        let share_rank = with_margin(share_rank);
+        if !share_rank.entitled || !self.victims.has_any_for(&share_rank) {
             return None;
         }
-        let share_rank = with_margin(share_rank);
         let from_last = self.nodes.range(self.last_preempted..).skip(1);
         let round = from_last.chain(&self.nodes).take(self.nodes.len());
         let victims = round.filter_map(|(&id, node)| {
-            let (victim, slots) = node.load.heaviest?;
-            let slots = i64::from(slots) - node.unreported();
-            (slots > 0 && share_rank.preempts(&victim) && fits(node)).then_some((victim, slots, id))
+            let (victim, slots) = node.victim()?;
+            (share_rank.preempts(&victim) && fits(node)).then_some((victim, slots, id))
         });
         let best_first = |(victim, slots, _): &(FairShareRank, i64, _)| {
             Reverse((victim.rough_sort_key(), *slots))
@@ -431,7 +439,9 @@ impl Farm {
         let Some(node) = self.nodes.get_mut(&id) else { return };
         let tie = u64::from_le_bytes(id.0).wrapping_mul(self.salt.wrapping_mul(2) | 1);
         let (free_before, credit_before) = (node.free(), node.credit());
+        let victim_before = node.victim().map(|(rank, _)| rank);
         change(node);
+        self.victims.change(id, victim_before, node.victim().map(|(rank, _)| rank));
         self.free_slots = self.free_slots + node.free().max(0) as u64 - free_before.max(0) as u64;
         if node.free() > free_before.max(0) {
             self.freed.insert(id);

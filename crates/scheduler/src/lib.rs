@@ -38,6 +38,7 @@ mod shares;
 mod speculation;
 mod stragglers;
 mod tasks;
+mod victims;
 mod waiting;
 
 #[cfg(test)]
