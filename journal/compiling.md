@@ -43,7 +43,7 @@ machine's nodes joined in every 5 s. A claim now has a heartbeat, so they wait f
 
 The store has no compare-and-swap. Nodes pause for up to 300 ms at random, claim if nobody has, and look again 200 ms later;
 the lowest id carries on. Two may both compile, which is harmless. Staleness is judged by a claim's not changing for 6 s, so
-no clocks are compared. Modules under 4 MiB are not shared: they compile in about the time that this takes.
+no clocks are compared. Modules under 4 MiB are not shared: they compile in about the time that this takes. A large cluster [has since come to share those too](cold-start.md#options).
 
 The key is the module's handle and Wasmtime's own fingerprint of its settings, version and processor features.
 The file repeats that key, and has a checksum, which is checked on every load.

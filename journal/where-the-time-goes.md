@@ -115,7 +115,7 @@ This is 1,020 nodes and 54 GB, with seed 30106, on a third set of machines. The 
 | The last six machines' last leaves: computing; until spawned; waiting for a node; for data, s | 30.0; 2.0; 3.2; 0.6 | 30.6; 0.5; 0.7; 0.2 |
 | GB moved; nodes' processor time, s | 56; 1,388 | 18; 893 |
 
-**The cold release has gained nothing that this can show.** What stands in its way:
+**The cold release has gained nothing that this can show.** What seemed to stand in its way follows. [A closer look](cold-start.md) found other causes for the first two.
 
 1. **Parents wait for data before they spawn.** The critical one fetched for 2.2 s, and spawned at 2.8 s, against 0.6 s warm. The first parents' children are fetching by then. Why it waited so long was not traced.
 2. **By then every slot is taken,** and its long child waited 4.4 s for one. Spawning sooner would cure much of that. Otherwise a task that is expected to be long would have to suspend one of its own job that has only just begun.
