@@ -48,3 +48,52 @@ Each error names the line, and says to move it into a function.
 ## Not tested
 
 Images from `venv`, `uv.lock` or `handle`, numpy inside a native task, a second user, the client, `kiln.testing`, calls to and from Rust, and faults.
+
+## The four rules, tested again
+
+Someone else followed the guide, and then ran 83 small programs on e2c24573's SDK, each on one node and under `kiln.testing.run`.
+The guide worked, except that its nightly script failed on the second night, since `download` replaces no folder.
+
+### Fixed
+
+| Program | What happened | Rule |
+|---|---|---|
+| A `map` over three files called `scene.json`, read through `functools.lru_cache` | Each item got the first file's text. The path is relative, and caches are exempt from the check of globals. | Different files with one path never share a batch. |
+| `load(model)` under `functools.cache`, as the manual advises, where `model` is a `Blob` or a `Tree` | Each private copy had its own path, so 50 items loaded 50 MB 50 times, and the batch had to be halved. | An input has one path for the whole batch. A link in that path leads to the current item's copy. |
+| `png.with_suffix(".json").exists()`, or `png.parent.glob("*.json")` | False, though the tree has that file. | `glob` and `files` remember each blob's tree, and the parent checks the item's misses and listings against it. |
+| `kiln run tools/job.py`, where the task reads `settings.json` if the shell's folder has it | False. Only the script's folder was checked. | The names in the client's working folder are checked too. |
+| A class, or a function under `functools.cache`, that has a hint such as `np.ndarray` and also logs, prints, is registered or has a base class | The import failed, with the advice to write such a function. Eight of the 13 refused imports were of this kind. | A hint that needs a lost name becomes a string, so the definition runs. Evaluating that string fails the task. |
+
+Relative paths for blobs and trees would have needed no link, but they break a task that changes folder, or starts a program in another.
+A link as the path's last name would have put a link in a `tarfile`.
+The first quoted hints were plain, as in `"np.ndarray"`. For a class, `typing.get_type_hints` then raised a `NameError`, which code could catch.
+
+### A fork for each item
+
+A fork would isolate the state inside packages, and replace the check of globals. This is processor time for each of 100 textures, outside the sandbox, in three runs on a busy machine:
+
+| ms for each item | One loop | A fork each | A fork each, after one item in the parent |
+|---|---|---|---|
+| Nothing | 0 | 2.0 to 2.4 | 2.1 to 2.3 |
+| The example's cook | 5.1 to 5.3 | 33 to 34 | 12 to 13 |
+| The guide's cook | 4.0 to 4.5 | 39 to 40 | 12 |
+
+So a fork costs 6 to 9 times the work, mostly because Pillow imports its plugins on first use. Running one item in the parent first still costs 2.4 to 2.8 times, and hands that item's state to all the others.
+A fork would also empty `functools.cache` for each item, and would not isolate `/tmp`. The check stays.
+
+Its own price is 0.3 ms an item for a small file, 52 ms with a global array of 100 MB, and 110 ms with a dict of 200,000 lists.
+A memo in a plain dict, a `cached_property` or a thread pool at the top level counts as a change, and each item then pays 250 ms to start Python and numpy.
+
+### Still different from plain Python
+
+| Program | Why it stays |
+|---|---|
+| An item sets `Image.MAX_IMAGE_PIXELS`, and the items after it in the batch see that | Only a fork would stop it. |
+| `try: from local_settings import N`, where that file is outside the script's folder, or its name is computed | A miss is normal for an import, and checking each would make every task depend on the folder's listing. |
+| `try: import numpy`, or `find_spec("numpy")`, in an async task | It has no numpy. |
+| `os.environ.get("QUALITY", "low")`, or a look at an absolute path | A task has its own environment and root folder. The manual now says so. |
+| A parent sets a class attribute, and then sends an instance | It is a global of the parent's process. |
+| A native task's top level, or a cached function, writes a file at a relative path, and an item asks whether it exists | Each item has its own working folder. |
+| The three files called `scene.json`, under `kiln.testing.run` | All its tasks share one process, and so one cache. |
+
+Attributes that are not fields gave no wrong value: a stale `cached_property`, an `InitVar` and an unannotated default were each refused. So was a compiled pattern, which would have been safe.

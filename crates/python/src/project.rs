@@ -66,7 +66,8 @@ impl Project {
 
 /// Checksums of four bytes, which `sdk/python/kiln/_beside.py` searches, so that no name is sent. For each
 /// folder that has some of `files`, they are of each `PATH` in it, of `PATH/` if all of that is left
-/// out, and of `FOLDER/*` if anything below the folder is left out.
+/// out, and of `FOLDER/*` if anything below the folder is left out. They are also of `./NAME` for each
+/// name in this process's working folder, where plain Python would look for a relative path.
 fn local_paths(top: &Path, files: &BTreeMap<PathBuf, Vec<u8>>) -> Result<Vec<u8>> {
     let folders = BTreeSet::from_iter(files.keys().flat_map(|it| it.ancestors().skip(1)));
     let mut keys = BTreeSet::new();
@@ -87,6 +88,10 @@ fn local_paths(top: &Path, files: &BTreeMap<PathBuf, Vec<u8>>) -> Result<Vec<u8>
                 folder.ancestors().for_each(|it| add(it, "/*"));
             }
         }
+    }
+    // A working folder that is gone, or closed to this user, is no reason to refuse a script.
+    for entry in fs::read_dir(".").into_iter().flatten().flatten() {
+        add(&entry.path(), "");
     }
     Ok(keys.into_iter().flatten().collect())
 }

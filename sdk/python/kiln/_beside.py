@@ -11,8 +11,11 @@ import zlib
 
 from . import _project
 
-# A task starts in a folder in here, which stands for the script's folder too. It is deep so that `..` is noticed.
+# A task starts in a folder in here, which stands for the script's folder and for the user's working folder.
+# It is deep so that `..` is noticed.
 WORK = "/work/_/_"
+# The inputs that have no path of their own are in a folder for each item. `item` there links to the current one.
+INPUTS = "/in"
 ADVICE = "Kiln sends only a script's Python files, so pass that file or folder as an argument"
 SCRATCH_ADVICE = f"{ADVICE}; for scratch files use `tempfile`"
 
@@ -52,4 +55,6 @@ def problem_with(path: str, is_listing: bool) -> str | None:
         return f"the task listed `{relative}`, which has more files on your machine. {ADVICE}" if is_short else None
     if is_local(relative) or any(is_local("/".join(inside[:end]) + "/") for end in range(1, len(inside))):
         return f"the task looked for `{relative}`, which is beside its script on your machine. {SCRATCH_ADVICE}"
+    if names[0] == "work" and is_local(f"./{inside[0]}"):
+        return f"the task looked for `{relative}`, and your working folder has `{inside[0]}`. {SCRATCH_ADVICE}"
     return None

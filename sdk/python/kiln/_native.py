@@ -4,6 +4,9 @@ A batch succeeds even if some of its items fail, so that the others' results are
 may be bad luck, and is never reused. So the failed items run again in a *strict* batch, which fails if
 any of them does. A batch that crashes is halved until the item that crashed it is alone. If an item
 changes a global, the batch ends there, and each of the rest runs alone.
+
+Items share their caches, whose keys are often paths. So in one batch, a path always has the same contents,
+and an input that several items are given has the same path for each, though each has its own copy.
 """
 
 from __future__ import annotations
@@ -12,11 +15,12 @@ import asyncio
 import hashlib
 import re
 import sys
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import Any
 
-from . import _beside, _project, _values, _wire
+from . import _beside, _host, _project, _values, _wire
 from ._calls import Call
 from ._commands import Output, command_call, ending_of, image_named
 from ._errors import TaskError
@@ -139,6 +143,14 @@ async def settle_all(function: NativeFunction[Any], batches: list[list[Item]]) -
 
 async def settle(function: NativeFunction[Any], items: list[Item], is_strict: bool) -> list[Item]:
     """Runs a batch, and gives the items whose errors may have been reused."""
+
+    async def settle_apart(*parts: list[Item]) -> list[Item]:
+        failures = await asyncio.gather(*(settle(function, it, is_strict) for it in parts))
+        return [it for part in failures for it in part]
+
+    agreeing, others = split_by_paths(items)
+    if others:
+        return await settle_apart(agreeing, others)
     is_strict = is_strict or len(items) == 1
     for item in items:
         item.has_run = False
@@ -147,8 +159,7 @@ async def settle(function: NativeFunction[Any], items: list[Item], is_strict: bo
     except TaskError as error:
         if len(items) > 1 and (isinstance(error, Crash) or error.code in CRASHES):
             middle = len(items) // 2
-            halves = await asyncio.gather(*(settle(function, it, is_strict) for it in (items[:middle], items[middle:])))
-            return halves[0] + halves[1]
+            return await settle_apart(items[:middle], items[middle:])
         for item in items:
             item.error = TaskError(function.name, error.code, error.message, error.backtrace, item.name)
         return []
@@ -157,17 +168,36 @@ async def settle(function: NativeFunction[Any], items: list[Item], is_strict: bo
     return failed
 
 
+def split_by_paths(items: list[Item]) -> tuple[list[Item], list[Item]]:
+    """The items that agree about which file is at each path, and the others."""
+    known: dict[str, _host.Id] = {}
+    agreeing, others = [], []
+    for item in items:
+        files = {it.name: it.object._id for it in reversed(_wire.mounted_in(item.plain)) if it.name}
+        if all(known.get(path, id) == id for path, id in files.items()):
+            known |= files
+            agreeing.append(item)
+        else:
+            others.append(item)
+    return agreeing, others
+
+
 def batch_call(function: NativeFunction[Any], items: list[Item], is_strict: bool, finish: Any) -> Call[Any]:
     mounts: dict[str, Object] = {}
+    numbers: dict[_host.Id, int] = {}
+    copies = Counter[tuple[int, int]]()
     empty = Tree.from_paths({})
 
     def placed(plain: Any, index: int) -> Any:
-        """A file goes at its own path in the item's folder, unless another has that path. No two items share a path."""
+        """A file goes at its own path in the item's folder, unless another has that path. Items share no mount."""
         if isinstance(plain, _wire.Mounted):
-            path = f"{_beside.WORK}/{index}/{plain.name}"
+            path = mount = f"{_beside.WORK}/{index}/{plain.name}"
             if plain.name is None or mounts.get(path, plain.object)._id != plain.object._id:
-                path = f"/in/{len(mounts)}" + (f"/{plain.name}" if plain.name else "")
-            mounts[path] = plain.object
+                number = numbers.setdefault(plain.object._id, len(numbers))
+                copies[index, number] += 1
+                name = f"{number}-{copies[index, number]}" + (f"/{plain.name}" if plain.name else "")
+                path, mount = f"{_beside.INPUTS}/item/{name}", f"{_beside.INPUTS}/{index}/{name}"
+            mounts[mount] = plain.object
             return _wire.Mounted(plain.object, plain.name, path)
         return type(plain)(placed(it, index) for it in plain) if isinstance(plain, list | tuple) else plain
 
@@ -189,7 +219,7 @@ def batch_call(function: NativeFunction[Any], items: list[Item], is_strict: bool
 
 
 def read_results(function: NativeFunction[Any], items: list[Item], output: Output) -> None:
-    problems = wrong_looks(output)
+    problems = wrong_looks(items, output)
     if None in problems:
         raise TaskError(function.name, "error", problems[None], [], items[0].name if len(items) == 1 else None)
     out = output.files.find("out")
@@ -215,17 +245,38 @@ def read_results(function: NativeFunction[Any], items: list[Item], output: Outpu
             item.result = _values.receive(place, _wire.decode((value, objects, [])), hint)
 
 
-def wrong_looks(output: Output) -> dict[int | None, str]:
+def wrong_looks(items: list[Item], output: Output) -> dict[int | None, str]:
     """What `_beside` finds wrong, by the index of the item that did it, or by None if that is not known."""
     observed = output._observed.read_bytes() if output._observed else b""
     problems: dict[int | None, str] = {}
     # "From other clients" in docs/native.md has the format.
     for letter, raw in re.findall(rb"\0([ml])((?:project|work)(?:/[^\0]*)?)(?=\0)", observed):
         path = "/" + raw.decode()
-        if problem := _beside.problem_with(path, letter == b"l"):
-            folder = path.removeprefix(f"{_beside.WORK}/").partition("/")[0]
-            problems.setdefault(int(folder) if folder.isdecimal() else None, problem)
+        folder, _, inside = path.removeprefix(f"{_beside.WORK}/").partition("/")
+        index = int(folder) if folder.isdecimal() and int(folder) < len(items) else None
+        problem = _beside.problem_with(path, letter == b"l")
+        if not problem and index is not None and inside:
+            problem = missed_neighbour(items[index], inside, letter == b"l")
+        if problem:
+            problems.setdefault(index, problem)
     return problems
+
+
+def missed_neighbour(item: Item, path: str, is_listing: bool) -> str | None:
+    """Says so if the tree that an input came from has what the item did not find, at `path` or in that folder."""
+    inputs = {it.name: getattr(it.object, "_origin", (None, None)) for it in _wire.mounted_in(item.plain) if it.name}
+    for tree in {id(tree): tree for name, (tree, at) in inputs.items() if tree and at == name}.values():
+        found = tree.find(path)
+        missed = [path] if found and not is_listing else []
+        if is_listing and isinstance(found, Tree):
+            given = {it.removeprefix(f"{path}/").partition("/")[0] for it in inputs if it.startswith(f"{path}/")}
+            missed = [f"{path}/{name}" for name, _ in entries_of(found._id) if name not in given]
+        if missed:
+            return (
+                f"the task missed `{missed[0]}`, which is in its input's tree. A `File` arrives alone, "
+                "so pass that file or the tree as an argument too; for scratch files use `tempfile`"
+            )
+    return None
 
 
 def forward(output: Output) -> None:

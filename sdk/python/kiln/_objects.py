@@ -61,7 +61,9 @@ class Object:
 class Blob(Object):
     """A stored file."""
 
-    __slots__ = ()
+    __slots__ = ("_origin",)
+    # The tree and the path at which `glob` or `files` found it. Other blobs lack this.
+    _origin: tuple[Tree, str]
 
     @classmethod
     def from_bytes(cls, data: bytes | bytearray | memoryview) -> Blob:
@@ -179,7 +181,7 @@ class Tree(Object):
 
     def glob(self, pattern: str) -> list[File]:
         """The files that match a pattern such as `**/*.png`, in order of path. It leaves out symlinks."""
-        found = dict(self._matching(pattern.removeprefix("./").split("/"), ""))
+        found = self._found(self._matching(pattern.removeprefix("./").split("/"), ""))
         return [File(path, found[path]) for path in sorted(found)]
 
     def _matching(self, pattern: list[str], prefix: str) -> Iterator[tuple[str, Blob]]:
@@ -212,7 +214,13 @@ class Tree(Object):
 
     async def files(self) -> dict[str, Blob]:
         """Every file below this folder by its path, in order of name. It leaves out symlinks."""
-        return dict(self._files(""))
+        return self._found(self._files(""))
+
+    def _found(self, files: Iterable[tuple[str, Blob]]) -> dict[str, Blob]:
+        found = dict(files)
+        for path, blob in found.items():
+            blob._origin = self, path
+        return found
 
     def _entries(self) -> Iterator[tuple[str, Content]]:
         return ((name, from_host(content)) for name, content in entries_of(self._id))

@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any
 
 from . import _project, _values, _wire
-from ._beside import WORK
+from ._beside import INPUTS, WORK
 from ._errors import report
 from ._objects import Object, Tree
 from ._tasks import NativeFunction
@@ -86,6 +86,10 @@ def run_item(function: NativeFunction[Any], index: int, plain: list[Any], root: 
     folder, out = f"{root}{WORK}/{index}", f"{root}/out/{index}"
     try:
         mounted = _wire.mounted_in(plain)
+        if any(it.path.startswith(INPUTS) for it in mounted):
+            link = Path(f"{root}{INPUTS}/item")
+            link.unlink(missing_ok=True)
+            link.symlink_to(str(index))
         for it in mounted:
             it.open(root, folder)
         os.chdir(folder)

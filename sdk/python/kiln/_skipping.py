@@ -77,11 +77,14 @@ def execute(source: bytes, path: str, module: ModuleType) -> None:
     code = compile(tree or source, path, "exec", dont_inherit=True)
     if not (tree and (importing or any(may_need_packages(it) for it in tree.body))):
         return exec(code, vars(module))
-    vars(module)["__builtins__"] = Builtins()
+    fallback = vars(module)["__builtins__"] = Builtins()
     importing.append(path)
     try:
         for node in statements(tree, module):
             flags = code.co_flags & __future__.annotations.compiler_flag
+            # A plain `def` can be skipped, whatever its body.
+            if fallback.lost and not (flags or (isinstance(node, Definition) and only_defines(node, vars(module)))):
+                quote_hints(node, vars(module))
             run(node, compile(ast.Module([node], []), path, "exec", flags, dont_inherit=True), module)
     finally:
         importing.pop()
@@ -114,6 +117,29 @@ def statements(tree: ast.Module, module: ModuleType) -> Iterator[ast.stmt]:
                 pass
             case _:
                 yield node
+
+
+def quote_hints(node: ast.AST, names: Names) -> None:
+    """Makes a string of each type hint that needs a lost name. Evaluating that string fails the task."""
+    if isinstance(node, ast.arg | ast.AnnAssign) and node.annotation:
+        node.annotation = quoted(node.annotation, names)
+    elif isinstance(node, Definition):
+        node.returns = node.returns and quoted(node.returns, names)
+        quote_hints(node.args, names)
+    elif not isinstance(node, ast.expr):
+        for child in ast.iter_child_nodes(node):
+            quote_hints(child, names)
+
+
+def quoted(hint: ast.expr, names: Names) -> ast.expr:
+    parts = list(ast.walk(hint))
+    lost = [it for it in parts if isinstance(it, ast.Name) and lost_in(names, it.id)]
+    if not lost or any(isinstance(it, ast.Call | ast.NamedExpr) for it in parts):
+        return hint
+    for it in lost:
+        # For a class, `typing.get_type_hints` uses other builtins, and a bare name would only raise NameError.
+        it.id = f"__builtins__[{it.id!r}]"
+    return ast.copy_location(ast.Constant(ast.unparse(hint)), hint)
 
 
 def source_of(node: ast.ImportFrom, module: ModuleType) -> ModuleType:

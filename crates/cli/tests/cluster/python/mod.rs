@@ -138,6 +138,21 @@ fn an_async_task_cannot_miss_a_file_beside_its_script() {
 }
 
 #[test]
+fn a_task_cannot_miss_a_file_in_the_folder_where_its_job_was_started() {
+    let cluster = Cluster::start();
+    kiln_python::interpreter().unwrap();
+    let look = |it| {
+        looker(&cluster, "@kiln.task\nasync def", it);
+        let mut command = cluster.command(&words("run project/job.py look --json"));
+        Running::start(command.current_dir(cluster.path("")))
+    };
+    for path in ["open('above.json').read()", "open('project/settings.json').read()"] {
+        assert_says(&look(path).fails("error"), &["your working folder", "as an argument"]);
+    }
+    assert_eq!(look("(HERE / 'above.json').exists()").ok()["result"], false);
+}
+
+#[test]
 fn a_key_finds_its_job_after_a_file_is_added_beside_the_script_but_not_after_an_edit() {
     let cluster = Cluster::start();
     let source = "import kiln\n@kiln.task\nasync def f(): return 1\n";

@@ -54,6 +54,26 @@ fn what_no_skipped_statement_could_change_keeps_its_value() {
 }
 
 #[test]
+fn a_type_hint_alone_stops_no_class_or_decorated_function() {
+    let cluster = Cluster::start();
+    let top = "import dataclasses, functools, typing\n\
+        @functools.cache\ndef table() -> np.ndarray: print('loading'); return np.ones(1)\n\
+        class Step: side: int = 8\n\
+        class Blur(Step):\n def apply(self, it: np.ndarray | None) -> np.ndarray: return it\n\
+        @dataclasses.dataclass\nclass Mesh: step: Step; points: list[np.ndarray]\n\
+        SEEN: dict[str, np.ndarray] = {}";
+    let values = "[Blur.side, len(Step.__subclasses__()), Mesh(Step(), []).points, len(SEEN), \
+        dataclasses.fields(Mesh)[0].type is Step]";
+    assert_eq!(probe(&cluster, top, values).ok()["result"], json!([8, 1, [], 0, true]));
+    for expression in
+        ["table()", "typing.get_type_hints(Blur.apply)", "typing.get_type_hints(Mesh)"]
+    {
+        let failed = probe(&cluster, &top.replace("print", "str"), expression).fails("error");
+        assert_says(&failed, &["`np` exists only in native tasks"]);
+    }
+}
+
+#[test]
 fn what_a_skipped_statement_could_change_fails_the_task_even_if_it_catches_the_error() {
     let cluster = Cluster::start();
     for (top, expression) in [

@@ -167,6 +167,20 @@ fn a_native_task_cannot_miss_a_file_beside_its_script() {
 }
 
 #[test]
+fn a_native_task_cannot_miss_a_file_beside_its_input() {
+    let cluster = start("--nodes 1");
+    words("a/a.txt a/a.json b/b.txt")
+        .iter()
+        .for_each(|it| _ = cluster.write(&format!("texts/{it}"), ""));
+    for by_listing in [false, true] {
+        let call = format!("outcomes {} {by_listing}", cluster.path("texts"));
+        let said = run(&cluster, &format!("{HERE}/sidecars.py"), &call).ok()["result"].take();
+        assert_says(&said[0], &["missed `a/a.json`", "as an argument"]);
+        assert_eq!(said[1], "False");
+    }
+}
+
+#[test]
 fn an_item_sees_no_change_that_another_made_to_an_input_or_a_global() {
     let cluster = start("--nodes 1");
     let run = |call: &str| run(&cluster, &format!("{HERE}/neighbours.py"), call).ok();
@@ -176,6 +190,13 @@ fn an_item_sees_no_change_that_another_made_to_an_input_or_a_global() {
     for place in words("global list default attribute generator random seed file late") {
         assert_eq!(run(&format!("counts {place}"))["result"], json!([1, 1, 1]), "{place}");
     }
+}
+
+#[test]
+fn a_cache_that_is_keyed_by_an_inputs_path_is_right_and_loads_each_input_once() {
+    let cluster = start("--nodes 1");
+    let run = |call| run(&cluster, &format!("{HERE}/caches.py"), call).ok()["result"].take();
+    assert_eq!([run("texts"), run("load_counts")], [json!("abacabac"), json!([2, 2, 2])]);
 }
 
 #[test]
