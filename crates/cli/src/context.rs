@@ -96,6 +96,7 @@ impl Context {
     /// Like [`Self::connect_to`], with other settings than the folder's.
     pub async fn connect_with(&self, dir: &Path, settings: Settings) -> Result<Client, Error> {
         let client = Client::connect(Settings { max_wait: self.timeout, ..settings }).await?;
+        let client = client.with_submit_log(state_dir().map(|it| it.join("submitted-jobs")));
         let left = client.credential().identity().time_left();
         if left < WARN_OF_EXPIRY_WITHIN && self.connected().is_none() {
             let advice = "ask an operator to `kiln cluster renew` it";

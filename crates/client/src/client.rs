@@ -72,6 +72,7 @@ pub struct Client {
     /// A submit window for each shard.
     windows: Arc<[SubmitWindow]>,
     join_turns: Arc<Semaphore>,
+    pub(crate) submit_log: Option<Arc<Path>>,
     pub(crate) store: Arc<StoreClient>,
     _following_revoked: Arc<JoinSet<()>>,
 }
@@ -107,6 +108,7 @@ impl Client {
             leaders,
             windows,
             join_turns,
+            submit_log: None,
             store,
             _following_revoked: following.into(),
         })
@@ -146,7 +148,8 @@ impl Client {
     /// Submits `job`, and returns once it is in the ledger. If this fails with [`Error::NoQuorum`],
     /// the job may still have been accepted. Submit the same job again to find out.
     ///
-    /// While the cluster is overloaded this waits, for as long as [`Settings::max_wait`].
+    /// While the cluster is overloaded this waits, for as long as [`Settings::max_wait`]. A job with a name
+    /// needs every shard to have a leader, since the name's latest job is looked up first.
     pub async fn submit(&self, job: &JobRequest) -> Result<JobId, Error> {
         self.submit_as(job, self.new_id(job)).await
     }
@@ -161,6 +164,12 @@ impl Client {
         if size_bytes > MAX_PAYLOAD_BYTES {
             return Err(Refusal::OversizedArguments { size_bytes: size_bytes as u64 }.into());
         }
+        let rank_in_name = match (&job.options.name, job.options.rank_in_name) {
+            (Some(name), 0) => {
+                Box::pin(self.next_rank(job.user.as_deref().unwrap_or(self.user()), name)).await?
+            }
+            (_, given) => given,
+        };
         let shard = id.shard(self.leaders.shard_count());
         let window = &self.windows[usize::from(shard.0)];
         let began = Instant::now();
@@ -173,6 +182,7 @@ impl Client {
             let result = Box::pin(async {
                 let mut request = job.request(id);
                 request.waited = began.elapsed();
+                request.options.rank_in_name = rank_in_name;
                 request.credential_expires_unix_s = Some(self.credential.identity().expires_s);
                 for object in &named {
                     let same =
@@ -191,6 +201,10 @@ impl Client {
                 {
                     let found = Box::pin(self.name_from_jobs(handle)).await?;
                     named.push(found.ok_or(Refusal::UnknownObject { handle })?);
+                }
+                Ok(accepted) if accepted == id => {
+                    self.note_submitted(id);
+                    return Ok(id);
                 }
                 result => return Ok(result?),
             }

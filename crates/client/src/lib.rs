@@ -21,6 +21,7 @@ mod images;
 mod job;
 mod job_pins;
 pub mod json;
+mod latest;
 mod naming;
 mod objects;
 mod open_jobs;

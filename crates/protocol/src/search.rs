@@ -32,6 +32,8 @@ pub struct JobFilter {
     pub user: Option<String>,
     /// Its name.
     pub name: Option<Pattern>,
+    /// Its [rank](kiln_types::JobOptions::rank_in_name) is at least this.
+    pub least_rank_in_name: u64,
     /// Each of these must match one of its tags.
     pub tags: Vec<Pattern>,
     /// It is in one of these states.

@@ -15,6 +15,9 @@ const MAX_TAGS: usize = 16;
 pub struct JobOptions {
     /// Stands for its user's latest job that has it.
     pub name: Option<String>,
+    /// Of a user's jobs of one name, the latest has the highest. If it is 0, the client looks one up as it submits.
+    #[serde(default)]
+    pub rank_in_name: u64,
     /// Words to search by, such as `cl=8812`.
     pub tags: BTreeSet<String>,
     /// Whether every user may read the job: its tasks, arguments, logs and outputs.

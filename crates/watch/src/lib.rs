@@ -38,8 +38,8 @@ pub use log_tail::{LogTail, log_tail};
 pub use logs::{LogFollower, LogLine};
 pub use misses::{cause_text, misses, misses_json};
 pub use queries::{
-    JobList, ids_beginning_with, jobs, jobs_between, latest_job, latest_named, one_task, page,
-    peek, rerun, search,
+    JobList, ids_beginning_with, jobs, jobs_between, latest_job, one_task, page, peek, rerun,
+    search,
 };
 pub use selector::TaskSelector;
 pub use tasks::Tasks;

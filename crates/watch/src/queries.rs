@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap, collections::BTreeSet};
 
 use futures::future::try_join_all;
 use kiln_client::{Client, Error};
-use kiln_protocol::search::{JobFilter, PAGE_JOBS, Pattern, SearchJobs};
+use kiln_protocol::search::{JobFilter, PAGE_JOBS, SearchJobs};
 use kiln_protocol::watch::{
     AttemptSnapshot, FindJobs, GetTasks, JobLookupError, JobView, JobsCursor, LogStream, Peek,
     PeekVia, Rerun, Select, TaskView, TasksPage,
@@ -118,18 +118,9 @@ async fn search_until(
 }
 
 /// The job that the client's user submitted last.
+///
+/// The shards' clocks may differ, so jobs that were submitted from this machine are compared by its own log.
 pub async fn latest_job(client: &Client) -> Result<Option<JobId>, Error> {
-    latest(client, &JobFilter::of_user(client.user())).await
-}
-
-/// The job that `user` submitted last under `name`, of those that the client may see.
-pub async fn latest_named(client: &Client, user: &str, name: &str) -> Result<Option<JobId>, Error> {
-    let name = Some(Pattern::Exact(name.into()));
-    latest(client, &JobFilter { name, ..JobFilter::of_user(user) }).await
-}
-
-/// `filter` must name a user.
-async fn latest(client: &Client, filter: &JobFilter) -> Result<Option<JobId>, Error> {
     /// Two are enough unless jobs overlap.
     const COUNT: usize = 8;
     // Jobs further down a shard's list ended earlier still, and so were submitted before then.
@@ -138,11 +129,19 @@ async fn latest(client: &Client, filter: &JobFilter) -> Result<Option<JobId>, Er
         let ended = last.and_then(JobView::ended_unix_us);
         ended.is_some_and(|ended| jobs.iter().any(|job| job.submitted_unix_us > ended))
     };
-    let list = search_until(client, filter, Wanted::PagesOf(COUNT), is_enough).await?;
+    let filter = JobFilter::of_user(client.user());
+    let list = search_until(client, &filter, Wanted::PagesOf(COUNT), is_enough).await?;
     let latest = list.jobs.iter().max_by_key(|job| job.submitted_unix_us);
     if list.unreadable_ended_by_unix_us > latest.map(|job| job.submitted_unix_us) {
         return Err(Error::Gone(kiln_protocol::JobGone::Unreadable));
     }
+    let places = client.submitted_here();
+    let latest = match latest {
+        Some(job) if places.contains_key(&job.id) => {
+            list.jobs.iter().max_by_key(|job| places.get(&job.id))
+        }
+        other => other,
+    };
     Ok(latest.map(|job| job.id))
 }
 
@@ -203,5 +202,6 @@ pub async fn peek(
 pub async fn rerun(client: &Client, task: TaskId) -> Result<JobId, Error> {
     let job = client.new_id_in(client.user(), task.job.shard(client.leaders().shard_count()));
     or_client_error(client.leaders().call(&Rerun { task, job }).await?, task)??;
+    client.note_submitted(job);
     Ok(job)
 }

@@ -6,7 +6,7 @@ use futures::future::join;
 use kiln_client::{Client, Error};
 use kiln_types::{JobId, JobOptions, TaskId};
 
-use crate::{Select, ids_beginning_with, jobs_between, latest_named, page};
+use crate::{Select, ids_beginning_with, jobs_between, page};
 
 /// The shortest accepted prefix of a job's id. The web page shows this many digits.
 const MIN_PREFIX_DIGITS: usize = 8;
@@ -82,7 +82,7 @@ impl TaskSelector {
     }
 
     async fn by_name(&self, client: &Client, name: &str) -> Result<Option<JobId>, Error> {
-        latest_named(client, self.user.as_deref().unwrap_or(client.user()), name).await
+        client.latest_named(self.user.as_deref().unwrap_or(client.user()), name).await
     }
 
     async fn by_prefix(&self, client: &Client, digits: &str) -> Result<Option<JobId>, Error> {

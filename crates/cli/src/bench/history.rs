@@ -23,7 +23,7 @@ pub struct HistoryArgs {
 
 /// A third of the jobs are the public ones of the user `ci`, and the rest are those of 200 others.
 pub async fn fill(context: &Context, args: HistoryArgs) -> Result<()> {
-    let client = &context.connect().await?;
+    let client = &context.connect().await?.with_submit_log(None);
     let call = &JobRequest::new(args.module, &args.entrypoint, &())?;
     let run = |number: u64| async move {
         let (user, name) = match number % 3 {
@@ -31,7 +31,8 @@ pub async fn fill(context: &Context, args: HistoryArgs) -> Result<()> {
             _ => (format!("user{}", number % 200), format!("edit-{}", number % 7)),
         };
         let (tags, is_public) = ([format!("cl={number}")].into(), user == "ci");
-        let options = JobOptions { name: Some(name), tags, is_public, ..JobOptions::default() };
+        let (name, rank_in_name) = (Some(name), number + 1);
+        let options = JobOptions { name, rank_in_name, tags, is_public, ..JobOptions::default() };
         let key = format!("{}-{number}", call.key);
         let job = JobRequest { user: Some(user), key, options, ..call.clone() };
         client.join(client.submit(&job).await?.root()).await.map(drop)

@@ -29,7 +29,7 @@ impl JobOptionArgs {
     pub fn to_options(&self) -> JobOptions {
         let Self { job_name, tags, public, priority, deadline } = self.clone();
         let tags = tags.into_iter().collect();
-        JobOptions { name: job_name, tags, is_public: public, priority, deadline }
+        JobOptions { name: job_name, rank_in_name: 0, tags, is_public: public, priority, deadline }
     }
 }
 

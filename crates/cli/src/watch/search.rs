@@ -61,6 +61,7 @@ pub async fn jobs(context: &Context, args: JobsArgs) -> Result<()> {
         since_unix_us: args.since,
         until_unix_us: args.until,
         is_pinned: args.pinned,
+        ..JobFilter::default()
     };
     let list = kiln_watch::search(&client, &filter, limit).await?;
     if let Some(user) = filter.user.as_deref().filter(|_| list.jobs.is_empty()) {

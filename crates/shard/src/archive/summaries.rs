@@ -1,6 +1,6 @@
 //! What a search asks of each job, and a leader's cache of that for its archived jobs.
 //!
-//! A segment's index has a summary of each job. The cache keeps those in 16 bytes and the job's name and
+//! A segment's index has a summary of each job. The cache keeps those in 24 bytes and the job's name and
 //! tags, so that a search reads only the segments that have a match. See `journal/job-search.md`.
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{format::IndexEntry, references::failing_code};
 
-/// About five million named jobs. Past this, a search reads the indexes of the oldest segments each time.
+/// About four million named jobs. Past this, a search reads the indexes of the oldest segments each time.
 const CACHE_BYTES: usize = 256 << 20;
 /// No name or tag has a control character.
 const SEPARATOR: char = '\n';
@@ -23,6 +23,8 @@ pub(crate) struct JobSummary {
     is_public: bool,
     state: Option<JobState>,
     submitted_unix_us: u64,
+    #[serde(default)]
+    rank_in_name: u64,
     /// The name, which may be empty, and then each tag behind a [`SEPARATOR`].
     words: String,
 }
@@ -34,6 +36,7 @@ pub(crate) struct JobFacts<'a> {
     pub(crate) is_public: bool,
     /// Its state and when it was submitted, unless only the job itself can say.
     pub(crate) progress: Option<(JobState, u64)>,
+    pub(crate) rank_in_name: u64,
     words: &'a str,
 }
 
@@ -50,13 +53,15 @@ impl JobSummary {
             is_public: options.is_public,
             state: Some(JobState::of(root.history.status, job.counts.attempts, is_failed_command)),
             submitted_unix_us: job.activity.submitted_unix_us,
+            rank_in_name: options.rank_in_name,
             words,
         }
     }
 
     pub(crate) fn facts<'a>(&'a self, user: &'a str) -> JobFacts<'a> {
         let progress = self.state.map(|state| (state, self.submitted_unix_us));
-        JobFacts { user, is_public: self.is_public, progress, words: &self.words }
+        let &Self { is_public, rank_in_name, .. } = self;
+        JobFacts { user, is_public, progress, rank_in_name, words: &self.words }
     }
 }
 
@@ -79,6 +84,7 @@ pub(crate) struct SegmentSummary {
 
 struct Row {
     submitted_unix_us: u64,
+    rank_in_name: u64,
     words_end: u32,
     /// A segment has about a thousand jobs at most.
     user: u16,
@@ -93,10 +99,11 @@ impl SegmentSummary {
         users.dedup();
         let mut words = String::new();
         let rows = Box::from_iter(index.iter().map(|IndexEntry { user, summary, .. }| {
-            let &JobSummary { is_public, state, submitted_unix_us, .. } = summary;
+            let &JobSummary { is_public, state, submitted_unix_us, rank_in_name, .. } = summary;
             let user = users.partition_point(|other| other < user) as u16;
             words.push_str(&summary.words);
-            Row { submitted_unix_us, words_end: words.len() as u32, user, state, is_public }
+            let words_end = words.len() as u32;
+            Row { submitted_unix_us, rank_in_name, words_end, user, state, is_public }
         }));
         Self { users: users.into(), words: words.into(), rows }
     }
@@ -107,6 +114,7 @@ impl SegmentSummary {
             user: &self.users[usize::from(row.user)],
             is_public: row.is_public,
             progress: row.state.map(|state| (state, row.submitted_unix_us)),
+            rank_in_name: row.rank_in_name,
             words: &self.words[std::mem::replace(&mut words_start, row.words_end as usize)
                 ..row.words_end as usize],
         })

@@ -4,8 +4,9 @@ use serde_json::json;
 
 use super::{QUICK, User};
 use crate::{
-    harness::{Cluster, PROBES},
+    harness::{Cluster, PROBES, Running, text, words},
     history::wait_until_archived,
+    local_disk::library,
 };
 
 #[test]
@@ -66,4 +67,60 @@ fn a_key_does_not_pass_off_a_job_that_has_another_name_or_audience() {
     cluster.run(&format!("add 1 2{tags}")).fails("bad_arguments");
     let colon = format!("submit {} add 1 2 --name a:b", *PROBES);
     assert_eq!(User::operator(&cluster).exit_code(&colon), 2);
+}
+
+/// Moves the time of day by `SKEW_S` seconds.
+const SKEW: &str = "
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int result = syscall(SYS_clock_gettime, clock, time);
+    if (clock == CLOCK_REALTIME) time->tv_sec += atoi(getenv(\"SKEW_S\"));
+    return result;
+}";
+
+/// Restarts the cluster an hour earlier by the clock each time, which stamps later jobs before older ones
+/// just as a shard with a slow clock does beside one with a fast clock.
+#[test]
+fn the_latest_job_is_the_one_submitted_last_whatever_the_clocks_say() {
+    let cluster = Cluster::start_with(QUICK);
+    let shim = library(&cluster, SKEW);
+    let kiln = |skew_s: i64, line: &str| {
+        let mut command = cluster.command(&words(line));
+        command.arg("--json").env("LD_PRELOAD", &shim).env("SKEW_S", skew_s.to_string());
+        Running::start(&mut command).ok()
+    };
+    let mut named = Vec::new();
+    for (round, skew_s) in [(1, 3_600), (2, 0), (3, -3_600)] {
+        kiln(0, "cluster down");
+        kiln(skew_s, "cluster up");
+        let run = |flags| text(&kiln(skew_s, &format!("run {} add 1 2 {flags}", *PROBES))["job"]);
+        for flags in ["--name nightly", "--name nightly --public", "--name nightly"] {
+            named.push(run(flags));
+            assert_eq!(kiln(0, "join nightly")["job"], named[named.len() - 1]);
+        }
+        let unnamed = run("--no-fetch");
+        assert_eq!(kiln(0, "tasks")["job"]["job"], unnamed);
+        wait_until_archived(&cluster, 4 * round);
+    }
+    assert_eq!(User::add(&cluster, "ada").kiln("join operator:nightly").ok()["job"], named[7]);
+    while let Some(latest) = named.pop() {
+        assert_eq!(kiln(0, "join nightly")["job"], latest);
+        kiln(0, &format!("delete {latest}"));
+    }
+}
+
+#[test]
+fn a_names_latest_job_is_found_behind_many_that_ended_after_it() {
+    let cluster = Cluster::start_with(QUICK);
+    let older = Vec::from_iter((0..12).map(|_| cluster.submit("timer 10000000 --name soak")));
+    let latest = cluster.run("add 1 2 --name soak").ok()["job"].take();
+    let check = || assert_eq!(cluster.kiln(&["tasks", "soak"]).ok()["job"]["job"], latest);
+    check();
+    older.iter().for_each(|job| _ = cluster.kiln(&["cancel", job]).ok());
+    check();
+    wait_until_archived(&cluster, 13);
+    check();
 }

@@ -80,6 +80,7 @@ impl Matcher {
                 && until_unix_us.is_none_or(|until| submitted_unix_us < until)
         };
         job.progress.is_none_or(has_progress)
+            && job.rank_in_name >= self.filter.least_rank_in_name
             && self.is_of_user(job.user)
             && may_read(&self.peer, job.user, job.is_public)
             && self.name.as_ref().is_none_or(|it| job.name().is_some_and(|name| it.matches(name)))
