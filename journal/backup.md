@@ -23,7 +23,7 @@ Every run reads the whole folder by default, since an incremental backup that tr
 
 A name goes from a generation to its enrolment and then to the next generation, and a restore only moves it forwards. Shares and limits are restored at version zero, which any real change beats. So a restore can be repeated at any time, and needs no record of its progress.
 
-With the old authority, old credentials work as soon as the shards exist. So `restore` itself bootstraps them, after it has told the nodes who is revoked. It cannot know of revocations after the backup.
+With the old authority, old credentials work as soon as the shards exist. So `restore` itself bootstraps them, after it has told the nodes who is revoked.
 
 The authority's key is not in the backup, and does not encrypt it: an operator who has lost that key too should still get the data back.
 
@@ -41,3 +41,15 @@ One run each, with an optimised build, three nodes and a client on eight cores o
 | The same restore again | 19.8 s | 5.9 s | 149 MB | 11 MB |
 
 A first backup of 1,005 pinned jobs and 250 MB took 1.4 s. Restores across slow links have not been measured.
+
+## Revocations after the backup
+
+A restore with the old authority brought back everyone who had been revoked since the backup, and only printed a warning.
+
+| Option | |
+|---|---|
+| End every old credential at a restore | It closes the hole, but 2,400 people each need a new file on the day of a disaster. A restore into a cluster with a new authority already does this. |
+| **Record each change in the folder that the command ran with, and apply that at a restore** | The operator's folder is not on the farm, and a restore needs it anyway. |
+
+`name-changes.jsonl` gets a line for each `add-user`, `revoke`, `remove` and `remove-pool`, and `plan --replacing` copies it. Names only move forwards, so it merges with the backup in any order.
+It cannot know of changes that were made with another operator's folder, or after the copy of the folder that survives. Nothing can, once every record of them is lost.

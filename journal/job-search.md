@@ -60,3 +60,20 @@ A segment expires whole, and holds up to 1,024 jobs. Three ways to keep one of t
 - Keep the old segment for that job alone. The other rows expire on time, and the collector already ignores the jobs of a segment that the ledger no longer locates there.
 
 The third was built. Its cost is that the segment's compressed records stay on disk until its last pin ends, as they already did for deleted jobs. Their objects go on time.
+
+## Which job is the latest
+
+A name meant the job with the greatest time of submission, and each shard takes that time from its leader's clock. With one machine's clock 40 s fast, `kiln join nightly` gave older jobs. An independent check found it.
+
+| Option | Why not |
+|---|---|
+| Keep a name's jobs in one shard | A key already chooses the shard, and a restore may change the number of shards. Stamps can also go back at an election. |
+| Stamp a job no earlier than the name's latest | A job's age, and so all its tasks' times, would stand still until the clock caught up. |
+| Compare ages, by each leader's present clock | It is wrong across elections, and within a round trip. |
+| **A rank, one above the name's latest, which the client looks up first** | A named submit costs a search, and waits while any shard has no leader. |
+
+The search for the latest used to stop by comparing times too. It now reads each shard to its end, but asks only for ranks at least as high as its best, which the summaries answer.
+A rank is never below the client's time of day. That matters only if a later job's record was out of reach during the lookup.
+
+The same lookup for every unnamed submit would make each wait for any shard's election. So a command with no argument still finds the latest by the stamps. If that job was submitted from this machine, the machine's own log of its submits overrules them.
+Between one user's jobs from different machines, the clocks still decide. Only `tasks`, `logs`, `why` and `trace` use that default.
