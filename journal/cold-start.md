@@ -53,13 +53,30 @@ The two that were built gain more together than apart: lookups can only be order
 - **Ordered lookups** (`scheduler/reuse/unsent.rs`). A task's first lookup, and its first claim of a similarity key, hold a place in its user's line for its *job*. The job's most urgent query takes that place.
   So no slot is kept idle, no job passes another, and queries that repeat cannot keep the rest out.
 - **Shared code for modules of 128 KiB to 4 MiB** (`node/modules/shared_code/small.rs`). [Larger ones](compiling.md#once-for-a-farm) were shared already, after up to half a second of agreeing who compiles. Here the first node compiles at once, and the others wait for it,
-  for 0.25 s and 2 s a MiB at most. It costs the first node one read of the reuse store, and the user 1.3 MB of quota for this module. So it is done only from 128 nodes up.
+  for 0.25 s and 2 s a MiB at most. It costs the first node one read of the reuse store, and the user 1.3 MB of quota for this module. So by default it is done only from 128 nodes up.
+
+**On one machine** the release ran on 132 nodes of 45 slots, with 33 caches of modules. Before, 33 nodes compiled the module. After, one did, and it had shared the code 0.09 to 0.13 s later.
+Of 2,500 textures, the first wave had 1,293 before and 2,354 after. That machine's load was over 300, and its starved nodes restarted many tasks, so those two counts prove little and the times nothing.
+Both runs had the right answer. Another with the changes, at a load of 750, failed because a shard was out of reach for a minute.
+
+**A cost.** A parent that is given a small input ranks as a small task. If it is spawned after other parents' children, it is now looked up behind them, as it was already placed behind them.
 
 **Wrong guesses.** Ranking parents' fetches ahead of leaves' was the plan, and would have sped up nothing that they waited for. Suspending short tasks looked like the cure for the wait for a slot, but a task that takes any slot
 is far from its data, and the pipe is the limit. Stricter overtaking gained 0.02 in a first model, which had no lookups.
+
+## A leader looked at every node in each round
+
+On 6,000 nodes, a leader spent 0.2 to 0.3 s of each second of a release on placing tasks and sending orders. While the farm is full, each round ends by asking whether the next task could preempt another, and that looked at every node twice.
+`scheduler/victims.rs` now answers from an index. This is a round that places one task on a full farm, in a release build, twice each in turn.
+
+| Processor time, µs | 8 nodes | 1,000 | 6,000 |
+|---|---|---|---|
+| Looking at every node, while also keeping the index | 7.5, 7.1 | 40, 40 | 268, 277 |
+| **By the index** | 6.7, 6.7 | 10, 10 | 14, 14 |
 
 ## What stands in the way
 
 **1.05x is out of reach on these machines.** It leaves 1.6 s. The root's machine compiles for 0.45 s, the leader takes 1.0 s to commit, look up and assign 20,000 tasks, and the root and the last parent take 0.4 s to hash and store results.
 And nothing tells the 24 textures of over 28 s from the other 5,504, so all of their 33 GB must be read before the last can start. About half of that has to move. The run moved 4 GB a second with its machines 72% busy, and the links allow 22.
-So the least is about 1.08x at the links' speed, and 1.10x to 1.14x with these processors.
+So the least is about 1.08x at the links' speed, and 1.10x to 1.14x with these processors (reasoned).
+Warm, the leader's second and the hashing remain, which is 1.04x against a target of 1.03x.

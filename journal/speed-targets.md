@@ -14,8 +14,8 @@ Each row links to the entries that have its figures. *Attempts* are designs that
 | An idle node: 0.5 ms a second | **1.2 ms** | [By thread](resting-sessions.md#what-is-left) | [About 50 µs for each waking](resting-sessions.md#what-is-left) | [Resting](resting.md), [resting behind relays](resting-sessions.md) |
 | Moving a gigabyte: 2 s | [**4.7 s**](figures-at-658f6ddc.md#a-first-wave-and-data) | [By cause](moving-bytes.md#what-stands-in-the-way) | [About 2 s](moving-bytes.md#what-stands-in-the-way) | [Three changes](moving-bytes.md#what-each-change-gains), [five earlier ones](cost.md#a-gigabyte) |
 | `hot`: 1.15x | [**1.64x**](final-at-scale.md#1020-nodes), before the last attempt | [Processors](spreading.md#once-for-each-machine) | The bound, and guests' own hashing | [Once for each machine](spreading.md#once-for-each-machine); [hashing a range once](moving-bytes.md#what-each-change-gains), which was not timed on `hot` |
-| Bytes stored for real sources: 40% | 16% for headers, 26% for objects, **61%** for Kiln's own tree | [By kind of file](compression.md#measured) | [Other codecs](compression.md#the-codec) | [Compression](compression.md): **one design was built** |
-| Fetched and never read: 15% | **Up to 53%** | [By rule](read-around.md#why-half-of-what-it-fetches-is-never-read) | 0, at nine times the calls | [Six rules](read-ahead.md#files-in-no-order), [read-around](read-around.md#measured) |
+| Bytes stored for real sources: 40% | 16% for headers, 26% for objects, **61%** for Kiln's own tree | [By kind of file](compression.md#measured) | [Other codecs](compression.md#the-codec) | [The writer compresses](compression.md#where); [holders do](compression.md#as-built) |
+| Fetched and never read: 15% | **Up to 53%** | [By rule](read-around.md#why-half-of-what-it-fetches-is-never-read) | 0, at nine times the calls (simulated) | [Six rules](read-ahead.md#files-in-no-order), [read-around](read-around.md#measured) |
 | Repair: half of the links | **23%,** on 80 nodes. Its cost to builds was not measured. | [By link](repair-pace.md#measured) | [About 27%](repair-pace.md): the busiest link is 86% full | [Two ways of pacing by link](repair-pace.md#measured) |
 | Tasks that a nearly equal build repeats: 5% | 3% in `commits`, **10%** in `trees`, with those that changed | **None:** the 10% was not split up | The tasks that changed | [Waiting for similar tasks](similar-tasks.md): **one design was built** |
 | `tiny`: 8x Ray | **5.3 to 5.8x,** and [probably less now](figures-at-658f6ddc.md#tiny-and-chain) | [The leader's thread](messages.md#what-stands-in-the-way) | The same: 41 µs a task | [Fewer wake-ups](box.md#an-empty-task-was-mostly-wake-ups); [the table of tasks, and proposals](messages.md#what-was-changed) |

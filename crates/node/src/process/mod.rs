@@ -141,9 +141,8 @@ async fn serve(config: NodeConfig, compiler: Compiler, runtimes: Runtimes) -> Re
     let store =
         Store::open(store_config(&config, &info), wiring).context("cannot open the store")?;
     runtimes.bulk.spawn(ledger_room::keep(disk, &replicas, &store, &config.dir));
-    let sandbox = sandbox(&config, compiler, worker.clone());
-    let (bulk, proxy) = (runtimes.bulk.clone(), worker.proxy());
-    let shares_small = config.shares_small_modules;
+    let (sandbox, proxy) = (sandbox(&config, compiler, worker.clone()), worker.proxy());
+    let (bulk, shares_small) = (runtimes.bulk.clone(), config.shares_small_modules);
     let shared_code = SharedCode { me: info.node.id, kv, store, bulk, shares_small, proxy };
     let context = build_context(&config, sandbox, native, shared_code, &network)?;
     let NodeContext { store, observations, profiles, logs, .. } = &*context;
