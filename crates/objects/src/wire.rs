@@ -353,6 +353,8 @@ pub struct Stats {
     pub damaged_packs: u64,
     /// Whether it takes no pack, whatever room it has: it is closed, or its writes fail.
     pub refuses_packs: bool,
+    /// Whether it has yet to read and report all the copies that it started with. They do not count until then.
+    pub is_checking: bool,
 }
 
 impl Stats {

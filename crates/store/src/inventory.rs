@@ -3,7 +3,15 @@
 //! Every holder reports its own copies, under its current incarnation. So after a restart, a copy
 //! does not count until the first scrub has read it and reported it again.
 
-use std::{collections::BTreeMap, mem, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    mem,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use futures::{FutureExt, StreamExt, future::join_all, stream};
 use kiln_catalog::PackReport;
@@ -88,6 +96,9 @@ pub(super) struct Inventory {
     /// Copies that are to be deleted, each with the user for whom it is first to be archived.
     retired: Worklist<(Arc<PackCopy>, Option<ArchiveUser>)>,
     scrub_wanted: Notify,
+    scrub_ended: Notify,
+    /// Whether the catalog has heard of every copy that the node started with.
+    has_checked: AtomicBool,
 }
 
 impl Inventory {
@@ -109,6 +120,10 @@ impl Inventory {
     /// Sends the next batches without waiting for more to gather.
     pub fn report_now(&self) {
         self.reports.iter().for_each(|reports| reports.unsent.flush());
+    }
+
+    pub fn is_checking(&self) -> bool {
+        !self.has_checked.load(SeqCst)
     }
 
     pub fn scrub_soon(&self) {
@@ -154,6 +169,7 @@ impl StoreNode {
             listen,
             join_all(self.cluster.catalog.shards().map(|shard| self.report_forever(shard))),
             self.finish_scan(),
+            self.watch_first_check(),
             self.scrub_forever(),
             self.heal_forever(),
             self.prune_forever(),
@@ -177,6 +193,14 @@ impl StoreNode {
         }
     }
 
+    async fn watch_first_check(&self) {
+        if !self.disk.pack_ids().is_empty() {
+            self.inventory.scrub_ended.notified().await;
+            self.until_reported().await;
+        }
+        self.inventory.has_checked.store(true, SeqCst);
+    }
+
     async fn retry_unscanned(&self) -> bool {
         let disk = self.disk.clone();
         spawn_blocking(move || disk.retry_unscanned()).await.unwrap_or(false)
@@ -195,6 +219,7 @@ impl StoreNode {
                     sleep(Duration::from_secs_f64(read_bytes as f64 * seconds_per_byte)).await;
                 }
             }
+            self.inventory.scrub_ended.notify_one();
             seconds_per_byte = 1.0 / SCRUB_BYTES_PER_S;
             _ = timeout(pause, self.inventory.scrub_wanted.notified()).await;
             self.retry_unscanned().await;

@@ -271,6 +271,7 @@ impl StoreNode {
             packs,
             damaged_packs,
             refuses_packs: self.check_open().is_err() || !self.disk.health.takes_writes(),
+            is_checking: self.inventory.is_checking(),
         }
     }
 }

@@ -21,7 +21,11 @@ use kiln_catalog::{Command, CopyOrders, CopyReport, PackFacts, PackReport, Reply
 use kiln_disk::{Condition, PackCopy};
 use kiln_objects::{Result, cluster::facts};
 use kiln_types::{NodeId, NodeRef, PackId, ShardId};
-use tokio::{sync::Mutex, task::spawn_blocking, time::timeout};
+use tokio::{
+    sync::Mutex,
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 
 use super::{StoreNode, inventory::Worklist};
 use crate::wire::{Release, ReportAgain, Vouch};
@@ -141,6 +145,17 @@ impl StoreNode {
             sent.iter().all(Result::is_ok)
         };
         tokio::spawn(send).await.unwrap_or(false)
+    }
+
+    /// Returns once every shard has all that is queued now. It hurries no batch.
+    pub(super) async fn until_reported(&self) {
+        let until_sent = async |shard| loop {
+            sleep(self.cluster.tuning.report_delay()).await;
+            if self.send_reports(shard).await.is_ok() {
+                break;
+            }
+        };
+        join_all(Vec::from_iter(self.cluster.catalog.shards().map(until_sent))).await;
     }
 
     /// Sends all that is queued for a shard. If that fails, it is queued again.

@@ -104,10 +104,23 @@ impl HealthReport {
     }
 
     pub fn health(&self) -> ClusterHealth {
-        if !self.leaderless().is_empty() || self.packs.is_some_and(|it| it.unreadable > 0) {
+        if !self.leaderless().is_empty() || self.has_unreadable_packs() {
             return ClusterHealth::Unavailable;
         }
         if self.problems().is_empty() { ClusterHealth::Healthy } else { ClusterHealth::Degraded }
+    }
+
+    /// Whether some packs have no copy that counts, and a restart does not explain that.
+    pub fn has_unreadable_packs(&self) -> bool {
+        self.packs.is_some_and(|it| it.unreadable > 0) && self.checking().is_empty()
+    }
+
+    /// The nodes whose copies do not count yet, because they are still reading them after a restart.
+    /// While a keeper is down, that may not be why copies are missing, so none is listed.
+    fn checking(&self) -> Vec<&str> {
+        let are_all_up = self.keepers().all(|it| it.up);
+        let stores = self.stores.iter().filter(|(_, store)| are_all_up && store.is_checking);
+        stores.map(|(node, _)| &*node.name).collect()
     }
 
     /// A sentence for each problem, the worst first.
@@ -275,8 +288,15 @@ impl HealthReport {
                 "the packs could not be counted in time, so some may be short of copies".into(),
             ];
         };
+        let no_copy = match &self.checking()[..] {
+            [] => "have no checked copy on a node that is up; bring their holders back".into(),
+            names => format!(
+                "wait to be checked after the restart of {}; that ends by itself",
+                name_list(names)
+            ),
+        };
         let counts = [
-            (unreadable, "have no checked copy on a node that is up; bring their holders back"),
+            (unreadable, &*no_copy),
             (in_repair - unreadable, "need another copy, which is made where there is room"),
             (
                 abandoned,

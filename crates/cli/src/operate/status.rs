@@ -89,7 +89,15 @@ async fn health_report(client: &Client, status: ClusterStatus) -> HealthReport {
         HealthReport::of(client, status, MAX_WAIT),
         storage::ask_nodes(client, asked.clone(), STORE_MAX_WAIT),
     );
-    HealthReport { stores, silent, ..report }
+    let report = HealthReport { stores, silent, ..report };
+    if !report.has_unreadable_packs() {
+        return report;
+    }
+    // A store may have been slow to answer, or have ended its check just after the count.
+    let stores = storage::ask_nodes(client, asked, storage::STATS_TIMEOUT).await;
+    let recount = timeout(MAX_WAIT, client.store().count_short_packs()).await;
+    let packs = recount.ok().and_then(Result::ok).or(report.packs);
+    HealthReport { stores, packs, ..report }
 }
 
 /// The names of the nodes that are ready by their leaders' account, but do not answer a ping.

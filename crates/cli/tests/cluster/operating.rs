@@ -3,6 +3,7 @@
 use std::fs;
 
 use kiln_net::{Authority, Role};
+use serde_json::Value;
 
 use crate::harness::{Cluster, PROBES, Running, is_alive, places, text, wait_until, words};
 
@@ -159,4 +160,30 @@ fn force_recover_does_not_wait_for_a_command_that_has_the_folder() {
     let mut recover = Running::start(&mut cluster.command(&["cluster", "force-recover", "n0"]));
     recover.finish();
     assert!(!(recover.stdout() + &recover.stderr()).is_empty());
+}
+
+#[test]
+fn status_tells_data_that_a_restarted_cluster_is_checking_from_data_that_is_lost() {
+    let cluster = Cluster::start();
+    cluster.put(&cluster.write("data", "kept"));
+    let status = || cluster.kiln(&["status"]).ok();
+    let says_no_copy = |status: &Value| status["problems"].to_string().contains("no checked copy");
+    wait_until("it has all its copies", || status()["health"] == "healthy");
+    cluster.kiln(&["cluster", "down"]).ok();
+    cluster.up();
+    wait_until("its copies count again", || {
+        let status = status();
+        assert!(!says_no_copy(&status), "{status}");
+        status["health"] == "healthy"
+    });
+
+    cluster.kiln(&["cluster", "down"]).ok();
+    for name in NAMES {
+        fs::remove_dir_all(cluster.dir.join("nodes").join(name).join("store")).unwrap();
+    }
+    cluster.up();
+    wait_until("it sees the loss", || {
+        let status = status();
+        says_no_copy(&status) && status["health"] == "unavailable"
+    });
 }
