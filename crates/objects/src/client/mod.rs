@@ -114,8 +114,14 @@ impl StoreClient {
         let pack_count = expected_pack_count(handle);
         let if_missing = deadline.min(Instant::now() + REPORTED_WITHIN);
         let deadlines = verify_links::Deadlines { if_missing, otherwise: deadline };
-        match verify_links::call_to_pin(cluster, node_for, (handle, request), pack_count, deadlines)
-            .await
+        match verify_links::call_to_pin(
+            cluster,
+            node_for,
+            (handle, None, request),
+            pack_count,
+            deadlines,
+        )
+        .await
         {
             Err(VerifyError::Missing(_) | VerifyError::FalseLink(_)) => Ok(false),
             verdict => Ok(verdict.map(|()| true)?),

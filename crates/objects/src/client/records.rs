@@ -173,6 +173,7 @@ impl RecordUpload {
         let (cluster, handle, pack) = (self.client.cluster(), root.handle(), root.pack);
         let request = |_| CommitUpload { handle, pack, pin: None, label: PinLabel::default() };
         let (node_for, count) = (|turn| self.upload.any_node(turn), expected_pack_count(handle));
-        verify_links::call_to_pin(cluster, node_for, (handle, request), count, deadlines).await
+        verify_links::call_to_pin(cluster, node_for, (handle, None, request), count, deadlines)
+            .await
     }
 }

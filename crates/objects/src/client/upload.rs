@@ -98,13 +98,13 @@ impl Upload {
     /// Finds stored packs that may have the batch's chunks. The catalog indexes only a few chunks
     /// of each pack, its hooks, but one match is enough to fetch the fingerprints of the rest.
     pub async fn find_stored(self: Arc<Self>, batch: UploadBatch<Chunk>) -> Result<Matched> {
-        self.hold_stored(&batch).await?;
         let hooked = |step: &UploadStep<Chunk>| match step {
             UploadStep::Chunk(chunk) => Some((chunk.hook(), chunk.hash())),
             UploadStep::Boundary(_) => None,
         };
         let hashes = BTreeMap::from_iter(batch.iter().filter_map(hooked));
-        let found = self.cluster.catalog.hooked(hashes.keys().copied().collect()).await?;
+        let finding = self.cluster.catalog.hooked(hashes.keys().copied().collect());
+        let ((), found) = tokio::try_join!(self.hold_stored(&batch), finding)?;
         let ask = |(hook, location): &(u64, Location)| {
             Some(self.ask_once(self.cluster.learn_location(location), *hashes.get(hook)?))
         };
@@ -343,7 +343,11 @@ impl Upload {
     /// Has a node check the object, pin it and make it findable.
     pub async fn commit(&self, root: Link, label: &PinLabel, patience: Duration) -> Result<()> {
         let deadline = Instant::now() + patience;
-        self.await_copies(deadline).await?;
+        let catalog = &self.cluster.catalog;
+        let version = catalog.version(catalog.shard_of(&root.handle().hash));
+        // An error is met again below, and that of the copies says more.
+        let ((), version) =
+            tokio::try_join!(self.await_copies(deadline), version.map(|it| Ok(it.ok())))?;
         let request = |seen_version| CommitUpload {
             handle: root.handle(),
             pack: root.pack,
@@ -351,7 +355,7 @@ impl Upload {
             label: label.clone(),
         };
         let (node_for, pack_count) = (|turn| self.any_node(turn), self.used.lock().len());
-        let request = (root.handle(), request);
+        let request = (root.handle(), version, request);
         let deadlines = verify_links::Deadlines { if_missing: deadline, otherwise: deadline };
         Ok(verify_links::call_to_pin(&self.cluster, node_for, request, pack_count, deadlines)
             .await?)

@@ -24,11 +24,12 @@ pub(super) struct Deadlines {
 }
 
 /// Makes a call that pins `handle`. Each try carries the version of the object's shard from before
-/// it began, so one that a node finishes after this has returned cannot undo a later unpin.
+/// it began, so one that a node finishes after this has returned cannot undo a later unpin. The
+/// caller may have read the first try's version already.
 pub(super) async fn call_to_pin<C: Call<Reply = Result<(), VerifyError>>>(
     cluster: &Cluster,
     node_for: impl Fn(usize) -> Option<SocketAddr>,
-    (handle, request): (Handle, impl Fn(u64) -> C),
+    (handle, mut first_version, request): (Handle, Option<u64>, impl Fn(u64) -> C),
     pack_count: usize,
     deadlines: Deadlines,
 ) -> Result<(), VerifyError> {
@@ -36,7 +37,10 @@ pub(super) async fn call_to_pin<C: Call<Reply = Result<(), VerifyError>>>(
     let mut tries = 0;
     loop {
         tries += 1;
-        let request = request(cluster.catalog.version(shard).await?);
+        let request = request(match first_version.take() {
+            Some(version) => version,
+            None => cluster.catalog.version(shard).await?,
+        });
         match call(cluster, &node_for, &request, pack_count, deadlines).await {
             // The pause is random, so that pins which compete for a quota take turns.
             Err(VerifyError::Outdated)
