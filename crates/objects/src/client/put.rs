@@ -95,7 +95,7 @@ impl StoreClient {
         patience: Duration,
         report: impl Fn(Progress),
     ) -> Result<(Stored, Vec<Link>)> {
-        let upload = Upload::start(self.cluster().clone(), self.small_uploads.clone()).await?;
+        let upload = Upload::new(self.cluster().clone(), self.small_uploads.clone());
         let mut cut = source::cut(pieces);
         let hashed = stage(stream::poll_fn(move |cx| cut.poll_recv(cx)), |it| {
             spawn_blocking(|| Ok(hash(it)))

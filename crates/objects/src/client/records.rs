@@ -48,7 +48,8 @@ pub struct RecordUpload {
 impl StoreClient {
     /// Begins an upload of records. They are held until it is dropped or [succeeded](RecordUpload::successor).
     pub async fn upload_records(&self) -> Result<RecordUpload> {
-        let upload = Upload::start(self.cluster().clone(), self.small_uploads.clone()).await?;
+        let upload = Upload::new(self.cluster().clone(), self.small_uploads.clone());
+        upload.learn_roster().await?;
         let mut upkeep = JoinSet::new();
         upkeep.spawn(upload.clone().stay_current());
         Ok(RecordUpload {

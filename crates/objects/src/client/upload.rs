@@ -9,14 +9,17 @@ use std::{
 };
 
 use futures::{
-    FutureExt,
+    FutureExt, TryFutureExt,
     future::{BoxFuture, Shared, WeakShared, try_join_all},
 };
 use kiln_catalog::{Location, PackPart, Query};
 use kiln_format::{Chunk, Fingerprints, Hash, Link, Pack, UploadKey};
 use kiln_types::{Home, NodeRef, PackId, RecordSet};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::OnceCell,
+    time::{Instant, sleep, timeout},
+};
 
 use super::{
     COPIES,
@@ -51,7 +54,8 @@ pub(super) struct Upload {
     cluster: Arc<Cluster>,
     pub key: UploadKey,
     seed: PackId,
-    layout: Mutex<Arc<UploadLayout>>,
+    /// It is set before any pack is reused or shipped.
+    layout: OnceCell<Mutex<Arc<UploadLayout>>>,
     scattered: Mutex<Scattered>,
     small_uploads: Arc<SmallUploads>,
     /// Stored packs that are being asked about. Batches that overlap one share the answer.
@@ -71,19 +75,15 @@ pub(super) struct Upload {
 }
 
 impl Upload {
-    pub async fn start(
-        cluster: Arc<Cluster>,
-        small_uploads: Arc<SmallUploads>,
-    ) -> Result<Arc<Self>> {
+    /// Call [`Self::find_stored`] or [`Self::learn_roster`] first.
+    pub fn new(cluster: Arc<Cluster>, small_uploads: Arc<SmallUploads>) -> Arc<Self> {
         let key = UploadKey(rand::random());
         let seed = key.seed();
-        let roster = cluster.catalog.roster().await?;
-        let layout = Mutex::new(Arc::new(UploadLayout::new(seed, &roster)));
-        Ok(Arc::new(Self {
+        Arc::new(Self {
             cluster,
             key,
             seed,
-            layout,
+            layout: OnceCell::new(),
             scattered: Mutex::default(),
             small_uploads,
             asking: Mutex::default(),
@@ -92,7 +92,19 @@ impl Upload {
             reused: Mutex::default(),
             unlinkable: Mutex::default(),
             unreported: Mutex::default(),
-        }))
+        })
+    }
+
+    pub async fn learn_roster(&self) -> Result<&Mutex<Arc<UploadLayout>>> {
+        self.layout.get_or_try_init(|| self.fetch_layout().map_ok(Mutex::new)).await
+    }
+
+    async fn fetch_layout(&self) -> Result<Arc<UploadLayout>> {
+        Ok(UploadLayout::new(self.seed, &self.cluster.catalog.roster().await?).into())
+    }
+
+    fn layout(&self) -> Arc<UploadLayout> {
+        self.layout.get().expect("the roster has been learnt").lock().clone()
     }
 
     /// Finds stored packs that may have the batch's chunks. The catalog indexes only a few chunks
@@ -104,7 +116,8 @@ impl Upload {
         };
         let hashes = BTreeMap::from_iter(batch.iter().filter_map(hooked));
         let finding = self.cluster.catalog.hooked(hashes.keys().copied().collect());
-        let ((), found) = tokio::try_join!(self.hold_stored(&batch), finding)?;
+        let (_, (), found) =
+            tokio::try_join!(self.learn_roster(), self.hold_stored(&batch), finding)?;
         let ask = |(hook, location): &(u64, Location)| {
             Some(self.ask_once(self.cluster.learn_location(location), *hashes.get(hook)?))
         };
@@ -153,7 +166,7 @@ impl Upload {
         pack: PackId,
         known_record: Hash,
     ) -> Result<Option<Arc<Fingerprints>>> {
-        let layout = self.layout.lock().clone();
+        let layout = self.layout();
         let (catalog, packs) = (&self.cluster.catalog, [pack]);
         let describe = self.cluster.fingerprints(pack, known_record, COPIES.into());
         let (described, listed) = futures::join!(describe, self.find_unlinkable(&packs));
@@ -202,8 +215,7 @@ impl Upload {
 
     /// Stores a pack on its holders, and returns its size.
     pub async fn ship(self: Arc<Self>, pack: Pack, offset_bytes: u64) -> Result<u64> {
-        let (layout, id, len_bytes) =
-            (self.layout.lock().clone(), pack.manifest.id, pack.data.len());
+        let (layout, id, len_bytes) = (self.layout(), pack.manifest.id, pack.data.len());
         self.own.lock().insert(id, pack.manifest.slots.first().map(|it| it.hash));
         self.unreported.lock().insert(id);
         self.used.lock().insert(id, Vec::new());
@@ -230,10 +242,11 @@ impl Upload {
     }
 
     async fn follow_roster(&self) -> Result<Infallible> {
+        let current = self.learn_roster().await?;
         loop {
             sleep(ROSTER_REFRESH).await;
-            let roster = self.cluster.catalog.roster().await?;
-            *self.layout.lock() = Arc::new(UploadLayout::new(self.seed, &roster));
+            let layout = self.fetch_layout().await?;
+            *current.lock() = layout;
         }
     }
 
@@ -270,7 +283,7 @@ impl Upload {
         loop {
             let packs = Vec::from_iter(unconfirmed.keys().copied());
             let found = self.cluster.catalog.inspect(&packs).await?;
-            let layout = self.layout.lock().clone();
+            let layout = self.layout();
             let listed = BTreeSet::from_iter(found.iter().map(|it| it.location.pack));
             for Location { pack, holders } in found.into_iter().map(|it| it.location) {
                 let sound =
@@ -315,7 +328,7 @@ impl Upload {
         let request = GetFingerprints { pack, known_record };
         let asks = holders.iter().map(|it| self.cluster.call(it.address, &request));
         let Ok(Ok(answers)) = timeout(MAX_POLL, try_join_all(asks)).await else { return false };
-        let layout = self.layout.lock().clone();
+        let layout = self.layout();
         !holders.is_empty()
             && answers.iter().all(Option::is_none)
             && holders.iter().all(|&node| layout.is_up(node))
@@ -337,7 +350,7 @@ impl Upload {
 
     /// The node to ask on this try of a commit.
     pub fn any_node(&self, turn: usize) -> Option<SocketAddr> {
-        self.layout.lock().any_node(turn)
+        self.layout().any_node(turn)
     }
 
     /// Has a node check the object, pin it and make it findable.
