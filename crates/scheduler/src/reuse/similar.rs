@@ -7,6 +7,9 @@
 //!
 //! A wait that finds nothing delays the task by the other's whole run. So only a large job waits, and only
 //! while it would have to queue for slots anyway, or while its waits are paying.
+//!
+//! Another user's job is waited for as a whole, for as long as it keeps giving results. Most of its tasks are
+//! queued, and may be for minutes, so the time that one of them has taken says nothing.
 
 use std::{
     collections::{HashSet, VecDeque},
@@ -18,7 +21,9 @@ use kiln_ledger::Ledger;
 use kiln_protocol::{KeyClaim, TaskProgress};
 use kiln_types::{Payload, Spec, SpecHash, TaskId};
 
-use super::{LookupStep, ReuseLookups, SearchResult, Verdict, open_tasks};
+use super::{
+    LookupStep, ReuseLookups, SearchResult, Verdict, WAIT_FOR_FOREIGN_RUNNING, open_tasks,
+};
 use crate::Shares;
 
 /// A job with fewer unfinished tasks neither claims similarity keys nor waits.
@@ -43,9 +48,18 @@ pub(super) struct SimilarTasks {
     keys: HashSet<SpecHash>,
     hit_count: u64,
     vain_count: u64,
+    last_hit: Option<Instant>,
+    /// Whether any task that it has waited for has been seen to run.
+    has_seen_running: bool,
 }
 
 impl SimilarTasks {
+    /// Whether the jobs that it waits for are at work, as a task that has waited `since` then sees it.
+    fn is_being_served(&self, since: Instant, now: Instant) -> bool {
+        let quiet = now - self.last_hit.map_or(since, |it| it.max(since));
+        self.has_seen_running && quiet < WAIT_FOR_FOREIGN_RUNNING
+    }
+
     fn is_worth_waiting(&self, is_short_of_slots: bool) -> bool {
         match self.hit_count + self.vain_count {
             ..LEAST_SAMPLES => is_short_of_slots,
@@ -102,7 +116,7 @@ impl ReuseLookups {
         let has_just_looked = std::mem::take(&mut similar.has_just_looked);
         match found {
             SearchResult::Result(result, is_private) => {
-                job.hit_count += 1;
+                (job.hit_count, job.last_hit) = (job.hit_count + 1, Some(now));
                 // The other job is making progress, so its user is not holding this one up.
                 self.foreign_waits.remove(&task.job);
                 hits.push_back((task, result, is_private));
@@ -141,6 +155,13 @@ impl ReuseLookups {
                 }
                 // Parents do not wait for each other. Their children do.
                 let is_parent = matches!(progress, TaskProgress::Running { may_wait: true, .. });
+                job.has_seen_running |=
+                    matches!(progress, TaskProgress::Running { may_wait: false, .. });
+                if let TaskProgress::Queued { is_foreign, .. }
+                | TaskProgress::Running { is_foreign, .. } = &mut progress
+                {
+                    *is_foreign &= !job.is_being_served(lookup.since, now);
+                }
                 let is_short_of_slots = is_growing || open_tasks(ledger, task) > self.free_slots;
                 let waits = !is_parent
                     && job.is_worth_waiting(is_short_of_slots)

@@ -203,6 +203,25 @@ fn they_run_if_nothing_comes_of_waiting_or_it_is_not_worthwhile() {
     }
 }
 
+#[test]
+fn they_wait_for_another_users_queue_only_while_that_is_at_work() {
+    let queued = || TaskProgress::Queued {
+        job_tasks: 40,
+        labels: Default::default(),
+        memory_bytes: 0,
+        is_foreign: true,
+    };
+    for (first, patience_s) in [(Owner(queued), 2..6), (Owner(COMPUTING), 20..26)] {
+        let (mut shard, mut waited_s) = (large_build(), 0);
+        shard.take(first);
+        while shard.scheduler.waiting() == 0 {
+            [Wait, Schedule, Owner(queued)].into_iter().for_each(|step| shard.take(step));
+            waited_s += 1;
+        }
+        assert!(patience_s.contains(&waited_s), "{waited_s} s after {first:?}");
+    }
+}
+
 const COMPUTING: fn() -> TaskProgress =
     || TaskProgress::Running { may_wait: false, is_foreign: true };
 const GONE: fn() -> TaskProgress = || TaskProgress::Gone;
