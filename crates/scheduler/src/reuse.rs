@@ -375,11 +375,7 @@ impl ReuseLookups {
         now: Instant,
         out: &mut Vec<Decision>,
     ) {
-        let (mut hits, mut uncommitted) = (VecDeque::new(), HashMap::<JobId, u64>::new());
-        // A search may end before the spawns of its tasks have committed.
-        for (claim, _) in found.iter().filter(|it| ledger.task(it.0.task).is_none()) {
-            *uncommitted.entry(claim.task.job).or_default() += 1;
-        }
+        let mut hits = VecDeque::new();
         for (claim @ KeyClaim { task, key, displaces, .. }, found) in found {
             // The search may have been for a submit that was refused, whose id another has taken.
             let lookup = self.lookups.get_mut(&task).filter(|lookup| lookup.key() == key);
@@ -412,11 +408,7 @@ impl ReuseLookups {
                         Verdict::TakeOver | Verdict::Run => self.run(shares, task),
                     }
                 }
-                SearchResult::Nothing => {
-                    let job_tasks =
-                        open_tasks(ledger, task) + uncommitted.get(&task.job).unwrap_or(&0);
-                    self.run_unless_similar(job_tasks, shares, task, now)
-                }
+                SearchResult::Nothing => self.run_unless_similar(ledger, shares, task, now),
             }
         }
         out.extend(std::iter::from_fn(|| next_frame(&mut hits)).map(Decision::Reuse));

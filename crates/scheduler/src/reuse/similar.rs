@@ -81,13 +81,13 @@ impl ReuseLookups {
     /// Call this when a task has neither a result nor an equal. It runs, unless a similar task may be under way.
     pub(super) fn run_unless_similar(
         &mut self,
-        job_tasks: u64,
+        ledger: &Ledger,
         shares: &mut Shares,
         task: TaskId,
         now: Instant,
     ) {
         let Some(lookup) = self.lookups.get_mut(&task) else { return };
-        let is_large = job_tasks >= LEAST_OPEN_TASKS;
+        let is_large = open_tasks(ledger, task) >= LEAST_OPEN_TASKS;
         let key = is_large.then_some(&*lookup.wanted.spec).and_then(Spec::similarity_key);
         match key.filter(|&key| self.similar.entry(task.job).or_default().keys.insert(key)) {
             Some(key) => {
