@@ -253,6 +253,9 @@ impl ReuseLookups {
         now: Instant,
     ) {
         let task = waiting.task;
+        if !task.is_root() {
+            self.similar.entry(task.job).or_default().child_count += 1;
+        }
         self.lookups.insert(task, PendingLookup::new(spec, equivalent, waiting, now));
         self.queue(task, LookupStep::FirstLookUp);
     }

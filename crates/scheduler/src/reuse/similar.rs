@@ -46,6 +46,8 @@ pub(super) struct SimilarTasks {
     /// The similarity keys that its tasks have claimed. If several have one key, that says nothing of what
     /// they read, and only the first goes by it.
     keys: HashSet<SpecHash>,
+    /// How many of its children have been looked up.
+    pub(super) child_count: u64,
     hit_count: u64,
     vain_count: u64,
     last_hit: Option<Instant>,
@@ -87,7 +89,11 @@ impl ReuseLookups {
         now: Instant,
     ) {
         let Some(lookup) = self.lookups.get_mut(&task) else { return };
-        let is_large = open_tasks(ledger, task) >= LEAST_OPEN_TASKS;
+        // Children are looked up before their spawns commit, so the ledger may know of only a few.
+        let child_count = self.similar.get(&task.job).map_or(0, |it| it.child_count);
+        let ended_count = ledger.job(task.job).map_or(0, |it| it.counts.ended);
+        let is_large = open_tasks(ledger, task).max(child_count.saturating_sub(ended_count))
+            >= LEAST_OPEN_TASKS;
         let key = is_large.then_some(&*lookup.wanted.spec).and_then(Spec::similarity_key);
         match key.filter(|&key| self.similar.entry(task.job).or_default().keys.insert(key)) {
             Some(key) => {

@@ -168,9 +168,13 @@ fn a_jobs_longest_tasks_are_searched_for_first_and_pass_no_other_jobs() {
 
 /// A job of 40 children that are each given a tree. Their searches miss, and they claim their similarity keys.
 fn large_build() -> Shard {
+    large_build_by(CommitSpawn)
+}
+
+fn large_build_by(spawn: fn(&'static str, &'static str) -> Step) -> Shard {
     let mut shard = Shard::new();
     let children = (0..40).map(|number| &*format!("cached in a tree {number}").leak());
-    let spawns = children.map(|child| CommitSpawn("root", child));
+    let spawns = children.map(|child| spawn("root", child));
     let steps = [Connect("a", 1), Submit("root"), Schedule, Commit].into_iter().chain(spawns);
     steps.chain([Schedule, Miss, Schedule]).for_each(|step| shard.take(step));
     assert_eq!((shard.searched_for.len(), shard.scheduler.waiting()), (40, 0));
@@ -201,6 +205,13 @@ fn they_run_if_nothing_comes_of_waiting_or_it_is_not_worthwhile() {
         steps.iter().for_each(|&step| shard.take(step));
         assert_eq!(shard.scheduler.waiting(), 40, "after {steps:?}");
     }
+}
+
+#[test]
+fn a_build_is_large_before_its_spawns_have_committed() {
+    let mut shard = large_build_by(ProposeSpawn);
+    shard.take(Owner(COMPUTING));
+    assert_eq!(shard.scheduler.waiting(), 0);
 }
 
 #[test]
