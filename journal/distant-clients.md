@@ -73,3 +73,24 @@ On a graph like LLVM's, 2,000 and 20,000 cold steps took the client 1.9 and 18 s
 
 A real `dd` of 2.5 GiB failed at 2 GiB, passed with more, and began with that in the next build. On a farm, five of Blender's compiles passed 2 GiB after 45 to 100 s, and started again.
 A limit reserves nothing, so a build of 64 steps or more now begins with two slots' share of the poorest node. The gain has not been measured.
+
+## Overlapping an upload's questions
+
+A trace of the client's calls, for one reused compile at 400 ms, gave this order.
+
+| What the client waits for | Round trips |
+|---|---|
+| TCP, TLS and the first call; then the leaders, the nodes and opening the job | 6 |
+| The upload: the roster, holds, a search, fingerprints and a hold for a stored pack, the new pack, its listing, a version and the commit | Up to 9, and 2 to dial the holders |
+| Adding the batch and hearing of its end, reading the result, and closing the job | 4 or 5 |
+
+Three of the upload's calls needed nothing from the call before them. These are unoptimised builds, in turn, three times each, at a load of about 130.
+
+| Seconds at 400 ms | One compile | Three and their link |
+|---|---|---|
+| Before | 8.05, 8.13, 8.41 | 12.4, 13.3, 13.5 |
+| Holds beside the search, and the version beside the listing (c1f806bc) | 7.66, 7.88, 7.92 | 11.8, 12.2, 11.9 |
+| And the roster beside the search (c63dbfee) | 7.13, 7.57, 7.25 | 11.2, 11.6, 11.5 |
+
+So each change saves about one round trip for one compile, which leaves **17, where the target is 4**. With a new connection, the least is 6: three to connect, one to find the leader, one for the result and one for its files.
+To get near that, one call would have to open the job, name its files and run its batch, and the reply would have to carry small outputs. That is a new protocol, and was not built.

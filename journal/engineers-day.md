@@ -84,6 +84,10 @@ Its other threads used 1.9 s, half of it in judging. The first cleaned build is 
 
 Two more changes were too small to show in these runs. A round now remembers its searches of `PATH`, which were 6% of those threads' time, and a step's files download side by side.
 
+[Overlapping an upload's questions](distant-clients.md#overlapping-an-uploads-questions) shortens each level. A cleaned Bullet at 200 ms took 22.0 and 25.0 s before, and 17.3 and 19.9 s after.
+Beside the cluster it took 6.6 and 4.3 s before, and 4.7 and 4.2 s after, in unoptimised builds on a busy machine, which shows no gain. It was not timed beside ccache again, so **half of ccache's time is still missed**.
+ccache answers a level with no round trip, and Kiln needs about seven, each of which may wait for a commit. For OpenTTD the target is out of reach: its link alone is three quarters of ccache's time, and must run where `rev.cpp` was compiled.
+
 ### Cold, and a small compile
 
 `perf` gives this for each step of GLib, on 8 cores. The compiler itself takes about 240 ms.

@@ -129,3 +129,32 @@ Eight users then built OpenTTD at once, at one path, after a change to its main 
 
 One build alone takes 49 s with a bound of 39, so half of distcc's time is nearly out of this project's reach. But **equal work ran four times.** Each edit gives a client its own tree, so steps are only similar, and not equal.
 Four fifths of the repeats began after another client's run of that compile had ended. By reading, a step looks for a result when it is spawned, and not again when it gets a slot. To look again then is the next thing to try.
+
+## Why equal work ran four times
+
+[A task waits for a similar one](similar-tasks.md) of another job, and then looks again. So a second look existed, but most tasks never got it.
+`bench/colleagues.py` shows that on one machine: eight users build one commit with an edit each, on 40 slots, and each compile only sleeps. Every output was right.
+
+| Cause | Change |
+|---|---|
+| A job waited 2 s in all for another user's queued tasks, which is less than one compile takes. A task also gave up on a running one 20 s after its own wait had begun. | Once it has seen any of them run, a job waits until it has had no result for 20 s (1fda579a). |
+| Only a job of 32 open tasks waits, by the ledger's count. But children are looked up before their spawns commit, so a whole batch could pass for a small job's, and run. | The children that have been looked up count too (f641b727). |
+
+These are unoptimised builds, on a machine whose load was 60 to 200. The runs were not in turn, and some were side by side.
+
+| 96 compiles of about 4 s | Runs of compiles | A build's mean, s |
+|---|---|---|
+| The limit: each distinct compile once, on full slots | 104 | About 12 |
+| Before | 353, 243, 158 | 48, 34, 27 |
+| The longer wait alone | 219, 306 | 34, 36 |
+| And counting the uncommitted spawns in one search (e14b42d2, removed) | 179, 272, 249 | 37, 39, 42 |
+| **And counting all that have been looked up** | **109, 124, 114** | **18, 21, 22** |
+| Every source differs, so each wait is in vain: before; after | 768; 768 | 88; 76 |
+
+With 128 compiles of about 7 s, which is nearer to OpenTTD, an optimised build from before ran 796 compiles in 140 s, at a load of 200 or more. Afterwards it was 157 in 45 s, where the limit is 136 in about 27.
+
+**A wrong guess:** the short wait was thought to be the whole cause, and by itself it gained nothing that shows above. The second cause was found in the list of tasks, where two jobs had run everything from their first second.
+The second change was not measured without the first. Counting within one search failed, probably because a batch's spawns reach the leader in several.
+
+What is left are each job's first few tasks, which miss before the job is large, and the waits for a colleague's edited source, which end in a second round.
+Another user can now hold up a large job for 20 s with one running task, where queued tasks gave them 2. **This has not been run on separate machines or with real compilers,** so the ratio to distcc is still the one above.
