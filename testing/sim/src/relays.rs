@@ -179,3 +179,38 @@ fn a_node_that_cannot_dial_shard_0_hears_of_relays_from_another_shard() {
     let entry = nodes.iter().find(|it| machine_at(it.info.node.address) == node).unwrap();
     assert!(entry.connected && !entry.quarantined, "{entry:?}");
 }
+
+/// How long after `harm` an ordinary node of a farm with relays is quarantined, if it is within [`FAULT_LASTS`].
+/// `harm` is given that node, and each other that leads no shard.
+#[cfg(test)]
+fn time_to_quarantine(seed: u64, harm: fn(&mut SimCluster, Machine, Machine)) -> Option<Duration> {
+    let mut cluster = farm(&mut Rng::seed_from_u64(seed));
+    cluster.run_client("the cluster is bootstrapped", client::bootstrap).unwrap();
+    cluster.run_for(FAULT_LASTS + Duration::from_millis(700 * seed));
+    let (relays, leaders) = (relays(&mut cluster).unwrap(), cluster.leaders());
+    let ordinary = cluster.nodes.iter().filter(|it| it.replicas().is_empty());
+    let node = ordinary.map(|it| it.machine).find(|it| !relays.contains(it)).unwrap();
+    let others = (0..cluster.nodes.len()).filter(|it| *it != node && !leaders.contains(it));
+    others.for_each(|other| harm(&mut cluster, node, other));
+    let began = now();
+    while now() < began + FAULT_LASTS {
+        let nodes = roster(&mut cluster).unwrap().nodes;
+        if let Some(sick) = nodes.iter().find(|it| it.quarantined) {
+            assert_eq!(machine_at(sick.info.node.address), node);
+            return Some(now() - began);
+        }
+        cluster.run_for(Duration::from_millis(250));
+    }
+    None
+}
+
+#[test]
+fn a_node_that_is_cut_from_its_peers_and_its_relays_is_soon_quarantined() {
+    let cut = |cluster: &mut SimCluster, node, other| {
+        for (from, to) in [(node, other), (other, node)] {
+            cluster.network.cut(from, to, now() + FAULT_LASTS);
+        }
+    };
+    let times = Vec::from_iter((0..6).map(|seed| time_to_quarantine(seed, cut)));
+    assert!(times.iter().all(|it| it.is_some_and(|it| it < Duration::from_secs(13))), "{times:?}");
+}

@@ -291,3 +291,18 @@ async fn a_node_that_is_paused_while_it_rests_is_lost_as_soon_as_any_other() {
     farm.ordinary_node().stall();
     farm.assert_only_lost(&[farm.ordinary_node().address()], 4 * SECOND).await;
 }
+
+/// Three in four nodes answer a ping only after it has timed out. Their relays and the leader are prompt.
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_peers_are_overloaded_is_not_quarantined() {
+    let farm = Farm::start(260).await;
+    let all = farm.nodes.iter().zip(&farm.processors).enumerate();
+    let slow =
+        all.filter(|(number, it)| number % 4 > 0 && !farm.first_relays.contains(&it.0.address()));
+    let behind = Costs { backlog: SECOND, ..Costs::default() };
+    slow.for_each(|(_, it)| it.1.set_costs(behind));
+    for _ in 0..20 {
+        sleep(SECOND).await;
+        assert_eq!(farm.roster().await.nodes.iter().filter(|it| it.quarantined).count(), 0);
+    }
+}
