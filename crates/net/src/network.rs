@@ -339,7 +339,10 @@ impl Network {
             return Ok((self.dial_directly(to, purpose).await?, false));
         };
         // It is boxed, to keep every connection's task small.
-        Ok((self.greet(to, purpose, false, Box::pin(relays.connect(to, class))).await?, true))
+        let (connect, began) = (Box::pin(relays.connect(to, class)), Instant::now());
+        // The slack may grow meanwhile.
+        let may_be_busy = || began.elapsed() < relays.slack();
+        Ok((self.greet(to, purpose, false, connect, may_be_busy).await?, true))
     }
 
     pub(crate) async fn dial_directly(
@@ -347,10 +350,21 @@ impl Network {
         to: SocketAddr,
         purpose: Purpose,
     ) -> Result<Box<dyn Pipe>, NetError> {
+        self.dial_waiting_while(to, purpose, || false).await
+    }
+
+    /// The same, but the handshake does not time out while the peer `may_be_busy`.
+    pub(crate) async fn dial_waiting_while(
+        &self,
+        to: SocketAddr,
+        purpose: Purpose,
+        may_be_busy: impl Fn() -> bool,
+    ) -> Result<Box<dyn Pipe>, NetError> {
         // Calls are sent right after the hello, which saves a round trip, and their `Caller` reads
         // the server's answer.
         let reads_verdict = matches!(purpose, Purpose::Stream { .. } | Purpose::Trunk { .. });
-        self.greet(to, purpose, reads_verdict, self.transport.connect_as(to, self.precedence)).await
+        let connect = self.transport.connect_as(to, self.precedence);
+        self.greet(to, purpose, reads_verdict, connect, may_be_busy).await
     }
 
     async fn greet(
@@ -359,9 +373,9 @@ impl Network {
         purpose: Purpose,
         reads_verdict: bool,
         connect: impl Future<Output = Result<Box<dyn Pipe>, NetError>>,
+        may_be_busy: impl Fn() -> bool,
     ) -> Result<Box<dyn Pipe>, NetError> {
         tracing::trace!(?purpose, %to, "dialling");
-        let began = Instant::now();
         let dial = async {
             let mut pipe = connect.await?;
             hello::write(&mut pipe, &purpose).await?;
@@ -370,9 +384,8 @@ impl Network {
             }
             Ok(pipe)
         };
-        // The slack may grow meanwhile. Giving up would send the same again, to the back of the same queue.
-        let is_busy =
-            || self.is_busy(to) || self.relays().is_some_and(|it| began.elapsed() < it.slack());
+        // Giving up would send the same again, to the back of the same queue.
+        let is_busy = || self.is_busy(to) || may_be_busy();
         let dialled = Patience::within(DIAL_TIMEOUT + self.slack(), is_busy, dial).await;
         dialled.ok_or_else(|| NetError::Unreachable("the handshake timed out".into()))?
     }

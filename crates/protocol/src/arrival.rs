@@ -286,8 +286,8 @@ impl Leaders {
         bulletins.into_iter().for_each(|it| self.post(it));
         if let Some(relays) = self.relays().filter(|it| it.is_wanted() && !it.is_in_use()) {
             self.note_roster_size(farm_size);
-            let crowd_size = if is_crowded { farm_size } else { 0 };
-            relays.use_at_once(LONGEST_WAIT.min(GAP_PER_NEWCOMER * crowd_size));
+            let is_crowded = is_crowded || self.arrivals.lock().appointment_count > 0;
+            relays.use_at_once(is_crowded.then(|| GAP_PER_NEWCOMER * farm_size));
         }
         self.learn_all(&leaders);
         leaders

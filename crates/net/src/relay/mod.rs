@@ -98,8 +98,6 @@ struct RelaysInner {
     checking: Mutex<BTreeSet<SocketAddr>>,
     /// When one was last late.
     late_at: Mutex<Option<Instant>>,
-    /// Until then, the farm is busy letting others in.
-    spares_followers_until: Mutex<Option<Instant>>,
     own_news: watch::Sender<Bytes>,
     pulses: Mutex<Pulses>,
     /// Where [`Relays::run`] runs, and what it was given.
@@ -128,7 +126,6 @@ impl Relays {
             passes: Default::default(),
             checking: Default::default(),
             late_at: Default::default(),
-            spares_followers_until: Default::default(),
             own_news: Default::default(),
             pulses: Default::default(),
             home: Default::default(),
@@ -161,11 +158,11 @@ impl Relays {
         self.0.node_count.store(count, Relaxed);
     }
 
-    /// Has a node that is yet to join use the relays of its plan from its first call. It gets no passes for
-    /// followers within `crowded_for`, since they share their machines with leaders.
-    pub fn use_at_once(&self, crowded_for: Duration) {
+    /// Has a node that is yet to join use the relays of its plan from its first call. If a crowd will be joining for
+    /// `crowded_for`, it meanwhile waits long for a slow relay, and gets no passes for followers.
+    pub fn use_at_once(&self, crowded_for: Option<Duration>) {
         tracing::info!("moving to relays");
-        *self.0.spares_followers_until.lock() = Some(Instant::now() + crowded_for);
+        crowded_for.into_iter().for_each(|time| self.ways().expect_crowd(time));
         self.advance(|it| it > Stage::Unwanted, Stage::InUse);
     }
 
@@ -326,7 +323,9 @@ impl Relays {
         let precedence = if is_relays { Precedence::Node } else { Precedence::BusySession };
         let network = self.0.network.with_precedence(precedence);
         let on_news = move |news: &[u8]| this.0.home.get().into_iter().for_each(|it| it.1(news));
-        let task = trunk.clone().dial(network, (to, Purpose::Trunk { class, is_relays }), on_news);
+        let (this, purpose) = (self.clone(), Purpose::Trunk { class, is_relays });
+        let task =
+            trunk.clone().dial(network, (to, purpose), on_news, move || this.ways().is_crowded());
         let transport = &self.0.network.transport;
         // A hop between threads costs more than a frame does. So a trunk runs where most of its circuits do.
         match (class, self.0.home.get().filter(|_| !is_relays)) {

@@ -262,16 +262,17 @@ impl Trunk {
         network: Network,
         (to, purpose): (SocketAddr, Purpose),
         on_news: impl Fn(&[u8]),
+        is_crowded: impl Fn() -> bool,
     ) -> impl Future<Output = ()> {
         let closing = Closing(self);
         async move {
             let trunk = &closing.0;
-            let dial = || network.dial_directly(to, purpose.clone());
+            let dial = || network.dial_waiting_while(to, purpose.clone(), &is_crowded);
             let reason = match trunk.closed.run_until_cancelled(dial()).await {
                 Some(Ok(pipe)) => tokio::select! {
                     biased;
                     reason = trunk.carry(pipe, |frame| on_news(&frame.body)) => reason,
-                    () = trunk.until_overtaken(dial) => NetError::Silent,
+                    () = trunk.until_overtaken(dial, &is_crowded) => NetError::Silent,
                 },
                 Some(Err(error)) => error,
                 None => NetError::Closed,
@@ -282,7 +283,7 @@ impl Trunk {
 
     /// Returns once a new connection has worked while this one has not, as when TCP has backed off in a cut.
     /// Silence alone proves nothing. The far end may be overloaded, and closing would add to that.
-    async fn until_overtaken<F>(&self, dial: impl Fn() -> F)
+    async fn until_overtaken<F>(&self, dial: impl Fn() -> F, is_crowded: impl Fn() -> bool)
     where
         F: Future<Output = Result<Box<dyn Pipe>, NetError>>,
     {
@@ -296,6 +297,8 @@ impl Trunk {
                     break;
                 } else if is_overtaken {
                     return;
+                } else if is_crowded() {
+                    continue;
                 }
                 let began = Instant::now();
                 is_overtaken = dial().await.is_ok();

@@ -58,6 +58,10 @@ impl Relays {
                     () = self.wait_for_turn() => self.advance(|it| it == Stage::Waiting, Stage::Preparing),
                 }
             }
+            let awaits_pass = self.0.passes.lock().values().any(|it| it.peek().is_none());
+            if awaits_pass || self.has_seen_delay_within(TEND_EVERY) {
+                self.ways().prolong_crowding();
+            }
             let replicas = self.replicas_in_turn();
             for &replica in &replicas {
                 let began = Instant::now();
@@ -147,8 +151,7 @@ impl Relays {
 
     /// Gets a pass, and leaves a way that was only a stopgap or whose relay has been retired.
     async fn tend_way_to(&self, replica: SocketAddr) {
-        let is_crowded = *self.0.spares_followers_until.lock() > Some(Instant::now());
-        if !self.keeps_trunks() || is_crowded {
+        if !self.keeps_trunks() || self.ways().is_crowded() {
             return;
         }
         // No way but a preferred one is worth a handshake that may never be needed.

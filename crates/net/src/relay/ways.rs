@@ -42,6 +42,10 @@ const DIAL_AFTER: Duration = Duration::from_secs(2);
 /// Or for this long after the replica has called the node.
 const INVITATION_LASTS: Duration = Duration::from_secs(3);
 
+/// A crowd that is still joining keeps a node patient for this long after each sign of delay, and at most so long.
+const CROWD_LINGERS: Duration = Duration::from_secs(5);
+const LONGEST_CROWDING: Duration = Duration::from_secs(120);
+
 /// A relay's address, or the replica's own for the straight way.
 pub(super) type Way = SocketAddr;
 
@@ -59,6 +63,8 @@ pub(super) struct Ways {
     /// Since when no race to each replica has been won.
     failing: BTreeMap<SocketAddr, Instant>,
     pub invited: BTreeMap<SocketAddr, Instant>,
+    /// When this node was let in with a crowd, and until when that is taken to be joining.
+    crowded: Option<(Instant, Instant)>,
 }
 
 impl Ways {
@@ -70,6 +76,24 @@ impl Ways {
 
     pub fn taken(&self, goal: (SocketAddr, Class)) -> Option<Way> {
         self.taken.get(&goal).copied()
+    }
+
+    pub fn expect_crowd(&mut self, time: Duration) {
+        self.crowded = Some((Instant::now(), Instant::now() + time + CROWD_LINGERS));
+    }
+
+    /// Whether every relay is likely to be busy with newcomers, so that leaving one would only burden two.
+    pub fn is_crowded(&self) -> bool {
+        let now = Instant::now();
+        self.crowded.is_some_and(|(since, until)| now < until.min(since + LONGEST_CROWDING))
+    }
+
+    /// Something is late, so the crowd has not passed. This does nothing once it has.
+    pub fn prolong_crowding(&mut self) {
+        let now = Instant::now();
+        if let Some((_, until)) = self.crowded.as_mut().filter(|it| now < it.1) {
+            *until = (now + CROWD_LINGERS).max(*until);
+        }
     }
 
     pub fn relay_count(&self) -> usize {
@@ -114,6 +138,7 @@ impl Ways {
     /// the whole farm is overloaded, and each further one that it tried would cost a handshake.
     pub fn patience(&self) -> u32 {
         let count = self.silences.iter().filter(|at| at.elapsed() < SHUN_FOR).count();
+        let count = if self.is_crowded() { usize::MAX } else { count };
         PATIENCE_BY_SILENCES[count.min(PATIENCE_BY_SILENCES.len() - 1)]
     }
 

@@ -27,6 +27,11 @@ struct Crowd {
 impl Crowd {
     /// The three replicas are among the contacts. A handshake costs each of them 1 ms.
     async fn start(node_count: usize) -> Self {
+        Self::start_on(&vec![Processor::default(); node_count]).await
+    }
+
+    /// There is a node for each of `processors`.
+    async fn start_on(processors: &[Processor]) -> Self {
         let rig = Rig::with_relays(&["a", "b"]).await;
         let replicas = Vec::from_iter([&rig.host].into_iter().chain(&rig.followers));
         for replica in &replicas {
@@ -48,16 +53,17 @@ impl Crowd {
             contact.serve(router);
             contacts.push(contact.address());
         }
-        for number in 0..node_count {
+        for (number, processor) in processors.iter().enumerate() {
             let name = format!("n{number}");
             let (node, seed) =
                 (rig.new_node(&name), (number as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+            node.run_on(processor);
             start_worker(&name, &node, node.clone(), contacts.clone(), seed);
         }
         // Its calls take no processor's time.
         let network = rig.worker.network().with_precedence(Precedence::Replica);
         let observer = Leaders::new(network, contacts, 1);
-        Self { rig, observer, node_count, began: Instant::now() }
+        Self { rig, observer, node_count: processors.len(), began: Instant::now() }
     }
 
     async fn roster(&self) -> RosterView {
@@ -113,4 +119,16 @@ async fn a_leaders_death_while_a_crowd_joins_loses_no_node() {
     let accepted = crowd.accepted();
     assert!(took < 8 * SECOND, "it took {took:?}");
     assert!(accepted.iter().all(|it| it.peak_count < 1_300), "{accepted:?}");
+}
+
+/// A relay's share of the crowd takes it several seconds. Nodes that tried other relays meanwhile would add to that.
+#[tokio::test(start_paused = true)]
+async fn a_crowd_waits_for_relays_that_are_slow() {
+    let processors = Vec::from_iter((0..1_000).map(|_| Processor::default()));
+    let costs = Costs { handshake: SECOND / 125, packet: SECOND / 10_000, ..Costs::default() };
+    processors.iter().for_each(|it| it.set_costs(costs));
+    let crowd = Crowd::start_on(&processors).await;
+    let took = crowd.until_joined(crowd.node_count).await;
+    let busiest_count = processors.iter().map(|it| it.take_counts().0).max().unwrap();
+    assert!(took < 12 * SECOND && busiest_count < 700, "{took:?}, {busiest_count} handshakes");
 }
