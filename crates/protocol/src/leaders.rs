@@ -629,8 +629,8 @@ impl Leaders {
         }
     }
 
-    /// A search asks one in `weight` of the contacts.
-    async fn ask_who_leads(
+    /// Asks `contact` who leads, for a search that asks one in `weight` of the contacts.
+    async fn ask(
         &self,
         contact: SocketAddr,
         weight: usize,
@@ -668,9 +668,7 @@ impl Leaders {
             in_turn.partition(|it| machines.insert(it.ip()));
 
         let weight = contacts.len().div_ceil(count.max(1));
-        let ask = |&to| async move {
-            (to, timeout(SEARCH_TIMEOUT, self.ask_who_leads(to, weight)).await)
-        };
+        let ask = |&to| async move { (to, timeout(SEARCH_TIMEOUT, self.ask(to, weight)).await) };
         let mut unasked = firsts.into_iter().chain(rest);
         let mut answers: FuturesUnordered<_> =
             unasked.by_ref().take(count).chain(&last_resort).map(ask).collect();

@@ -207,20 +207,12 @@ impl Relays {
                 && let Some(way) = self.next_way((replica, class), field, &entrants)
             {
                 let trunk = self.trunk(way, class);
-                let (heard_count, index) = (trunk.heard_count(), entrants.len());
+                let (entrant, index) = (Entrant::new(way, trunk.clone(), tick), entrants.len());
                 let opening =
                     Opening { beyond: (way != replica).then_some(replica), aim: aim.clone() };
                 let circuit = trunk.open(replica, opening.encode()?);
                 running.push(async move { (index, confirmed(circuit).await) });
-                let (began_tick, is_running, is_shunned) = (tick, true, false);
-                entrants.push(Entrant {
-                    way,
-                    trunk,
-                    heard_count,
-                    began_tick,
-                    is_running,
-                    is_shunned,
-                });
+                entrants.push(entrant);
             }
             match timeout(TICK, running.next()).await {
                 Err(_) => tick += 1,
@@ -316,6 +308,11 @@ impl Relays {
 }
 
 impl Entrant {
+    fn new(way: Way, trunk: Arc<Trunk>, began_tick: u32) -> Self {
+        let heard_count = trunk.heard_count();
+        Self { way, trunk, heard_count, began_tick, is_running: true, is_shunned: false }
+    }
+
     fn is_dead_or_mute(&self) -> bool {
         self.trunk.closed_at().is_some() || self.trunk.heard_count() == self.heard_count
     }
