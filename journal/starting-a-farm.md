@@ -56,6 +56,19 @@ So relays that are about a hundred times slower than real ones still stall a sta
 
 **The price.** While the crowd lasts, a node leaves a paused relay after 3.2 s and not 0.2 s. A leader's death then costs its successor one handshake with each node, inside the relays' connections.
 
+## With stand-ins
+
+These are `bench/stand_ins.py --nodes 2000 --replica-cores 0 restart`, with four shards on eight cores of a machine whose load average was about 80. Each figure is one run. The stand-ins were patient.
+
+| | Before (3f3517c7) | After |
+|---|---|---|
+| A new farm: a replica's most descriptors; ready, s | 6,434; **7.6** | 2,162 and 1,948; **23.6 and 15.1** |
+| Its detours; healthy nodes lost | 1,645; 0 | 27 and 0; 6 and 0 |
+| Every process restarts: descriptors; ready, s; nodes lost | 6,705; 21.0; 208 | 2,018; 12.7; 42 |
+
+**So a new farm of 2,000 is ready later than it was.** In the second run all but two nodes were ready after 7.7 s. Then a few at a time were not, probably while the direct nodes moved to relays, and the benchmark waits for a moment when all are.
+The old design makes those moves after it is ready, and for every node.
+
 ## What is not bounded
 
 - Each node's first call is a connection to a contact, so a contact briefly has its share of the farm. With fewer than 16 contacts, a node's first search asks three of them.
