@@ -43,7 +43,9 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [resting-sessions](resting-sessions.md) | Why an idle node does not renew with every leader each second, and the roster by pages |
 | [silence](silence.md) | Why silence alone loses no node of a large farm |
 | [slow-leaders](slow-leaders.md) | Why a slow leader of 6,000 nodes lost its leases |
+| [starting-a-farm](starting-a-farm.md) | How thousands of nodes join at once without all dialling the replicas |
 | [tests-reviewed](tests-reviewed.md) | Which changed checks an independent reader found weaker |
+| [scripts-and-tests](scripts-and-tests.md) | The Rust test that replaced each script of a fixed bug |
 | [ci-failures](ci-failures.md) | Which tests that failed by timing showed a race, and which only a starved machine |
 
 | Data | |
@@ -164,6 +166,8 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [final-at-scale](final-at-scale.md) | The final code on 1,000 and 6,000 nodes |
 | [figures-at-658f6ddc](figures-at-658f6ddc.md) | The main job, small tasks and data, in turn with a5f5ea1a |
 | [where-the-time-goes](where-the-time-goes.md) | Where the main job's time goes on separate machines, and what gives way at 6,000 and 10,000 nodes |
+| [cold-start](cold-start.md) | What a cold release waits for in its first seconds |
+| [speed-targets](speed-targets.md) | Each missed speed target's profile, roofline and attempts |
 | [final-figures](final-figures.md) | The final code on one machine |
 | [figures-at-de893528](figures-at-de893528.md) | The figures up to de893528 |
 | [siblings](siblings.md) | What a cold release waits for |

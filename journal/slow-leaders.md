@@ -32,4 +32,22 @@ Even on a quick machine, the release's leader keeps its own thread fully busy fo
 
 The last has a price: a node whose relay is alive, but cut off from the leader, moves up to 0.8 s later.
 
-The next question for separate machines is whether these cure it, and whether a farm of 10,000 now starts.
+The next question for separate machines was whether these cure it, and whether a farm of 10,000 [now starts](starting-a-farm.md#on-10000-real-nodes).
+
+## With those changes, on 10,000 nodes
+
+This was ecc93ef6 with an early draft of the new start and the same counters, on 100 machines. The limit is 32.9 s, and every answer was right.
+
+| Fault | The release, s | Everyday p99, s |
+|---|---|---|
+| None, cold | 36.4 | 2.0 |
+| Its leader is killed, 5 s in | 35.0 | 5.7 |
+| Three relays are killed, 5 s in | 35.9 | 1.7 |
+| With busy loops: its leader is killed, 19 s in | **76.0** | **39.1** |
+
+**So the changes do not cure a starved leader of 10,000 nodes,** and what each gains by itself is not known. Commits were now applied in nearly every second. But the leader was failing before it was killed:
+its connections' threads answered races only after 1 to 2 s, so up to 3,000 ways still changed each second. One tick took up to 490 ms, which the longest gap of 200 ms does not offset.
+The next steps are a tick that visits only the nodes that are due, and moving a session to another relay without a new hello.
+
+During the runs on unloaded machines no healthy node was lost. In the half hour between them, about 20 were taken for silent and one shard had an election, which was not traced.
+The farm was held for that long by mistake: the script that drove it waited for its own log.

@@ -69,6 +69,14 @@ These are `bench/stand_ins.py --nodes 2000 --replica-cores 0 restart`, with four
 **So a new farm of 2,000 is ready later than it was.** In the second run all but two nodes were ready after 7.7 s. Then a few at a time were not, probably while the direct nodes moved to relays, and the benchmark waits for a moment when all are.
 The old design makes those moves after it is ready, and for every node.
 
+## On 10,000 real nodes
+
+A draft of da67f3a0, without the patience above, ran once on 100 machines, with the replicas on eight more. All nodes started at once.
+**The farm was ready after 105 s,** where it had never become ready before. No node was lost or quarantined meanwhile, and seven leaders had about 1,300 descriptors at the end.
+
+Shard 0's leader was the bottleneck. It reached 9,800 descriptors, and its machine a load of 28, so `kiln cluster bootstrap` gave up on it after 60 s. Why so many nodes dialled it was not traced.
+[Releases then ran](slow-leaders.md#with-those-changes-on-10000-nodes), with faults.
+
 ## What is not bounded
 
 - Each node's first call is a connection to a contact, so a contact briefly has its share of the farm. With fewer than 16 contacts, a node's first search asks three of them.
