@@ -86,3 +86,23 @@ Four files' changes from a5f5ea1a to 3f3517c7 were read independently. No check 
 |---|---|---|
 | `is_doomed`, in `only_wanted_cancels_show` and `cancels_are_bounded` | An attempt that has departed from its history may be told that a child was cancelled, and its own cancels need not take effect. | It follows from [the rule for restarts](event-history.md). It needs a guest that was made to differ, a step at or after the difference, and an attempt that was not accepted. So no result can show it. |
 | `children_are_not_repeated` became `replays_its_try` | The old check covered every parent. The new one covers parents with an accepted attempt, so a child that was spawned twice under a parent that was later cancelled goes unseen. | A small gap, and not repaired. The ledger replays both kinds of parent by the same code, and each run of `restarts` must have 50 accepted parents that repeated themselves. |
+
+## A fourth review
+
+Each change to an existing test, checker or CI step from 3f3517c7 to b26215dd was read independently, and none was run. No check was loosened to make a failure pass.
+
+| Change | Verdict |
+|---|---|
+| `python/skipping.rs` | Not weaker. Each old case must still fail and name the script, though many now fail at import. Most bare calls became assignments, and the refusal of a bare call has cases of its own. |
+| `python/mod.rs`, the dataclass | Stricter, with six refusals in place of one. It no longer shows that an `object()` attribute can be sent. |
+| `team/backup.rs` | Not weaker. Deleting `name-changes.jsonl` gives the restore what it knew before, and the assertions are the same. |
+| `xtask/src/suite.rs`, `.ci/run` | The same steps, flags and seeds. Two seeded runs share the machine from 16 cores, so they may do less work in their time. The two that demand an amount of work still run alone. The script's packages are now installed by `xtask`. |
+| `xtask/tests/architecture.rs` | The same checks, on the READMEs that replaced two pages. |
+| `scenarios.rs`, `local_disk.rs`, `ninja/farm/mod.rs`, `k64` and its harness | They share a helper, add a program to an image or drop unused code. `k64` opens the same connections. |
+| The deletion of `known-bugs/fixed/` | Less is shown on real processes, as [its entry](scripts-and-tests.md) says. CI never ran those scripts. |
+
+Ten rows of that entry were sampled, by reading each script's summary and verdict at a632d0b4 beside its test. All ten tests exist and aim at the script's cause:
+`abandoned-nodes-outvote-the-forced`, `restart-fires-a-new-timeout-at-once`, `store-stale-refusal-deletes-reused`, `one-machine-confirms-alone`, `k24-revoked-operator-let-in`, `sigkill-tears-outputs`, `ctrl-c-waits-for-a-background-job`, `download-with-backoff-stalls-the-build`, and two that show less than their rows say:
+
+- The test for `unmounted-disk-is-called-healthy` stops when the disk reports its failure. The script went on to the node's quarantine.
+- The test for `users-tiny-records-beat-quota` compares the charge with the store's own count of bytes. The script also checked that another user could still store a file.
