@@ -45,6 +45,7 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [slow-leaders](slow-leaders.md) | Why a slow leader of 6,000 nodes lost its leases |
 | [starting-a-farm](starting-a-farm.md) | How thousands of nodes join at once without all dialling the replicas |
 | [tests-reviewed](tests-reviewed.md) | Which changed checks an independent reader found weaker |
+| [last-designs-tested](last-designs-tested.md) | What `kiln ninja` sends, names, restores and a farm's start, tested independently |
 | [scripts-and-tests](scripts-and-tests.md) | The Rust test that replaced each script of a fixed bug |
 | [ci-failures](ci-failures.md) | Which tests that failed by timing showed a race, and which only a starved machine |
 
