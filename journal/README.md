@@ -165,7 +165,9 @@ which runs shared their code, but it cannot be checked out. Nor can the designs 
 | [spawn-credit](spawn-credit.md) | Credit for spawns |
 | [format-10-at-scale](format-10-at-scale.md) | Format 10 on 1,000 nodes and 25 machines |
 | [final-at-scale](final-at-scale.md) | The final code on 1,000 and 6,000 nodes |
+| [final-scale](final-scale.md) | Format 13 on 1,020 and 6,000 nodes, measured independently |
 | [figures-at-658f6ddc](figures-at-658f6ddc.md) | The main job, small tasks and data, in turn with a5f5ea1a |
+| [figures-at-b26215dd](figures-at-b26215dd.md) | The main job, small tasks and the Python cook, in turn with a5f5ea1a |
 | [figures-at-3f3517c7](figures-at-3f3517c7.md) | The whole table of figures at that commit, with rows that have not been run since |
 | [where-the-time-goes](where-the-time-goes.md) | Where the main job's time goes on separate machines, and what gives way at 6,000 and 10,000 nodes |
 | [cold-start](cold-start.md) | What a cold release waits for in its first seconds |

@@ -45,7 +45,7 @@ This was ecc93ef6 with an early draft of the new start and the same counters, on
 | Three relays are killed, 5 s in | 35.9 | 1.7 |
 | With busy loops: its leader is killed, 19 s in | **76.0** | **39.1** |
 
-**So the changes do not cure a starved leader of 10,000 nodes,** and what each gains by itself is not known. Commits were now applied in nearly every second. But the leader was failing before it was killed:
+**So the changes do not cure a starved leader.** [On 6,000 nodes](final-scale.md) the same fault then took 67.5 s, against 72.4 on other machines. What each change gains by itself is not known. Commits were now applied in nearly every second. But the leader was failing before it was killed:
 its connections' threads answered races only after 1 to 2 s, so up to 3,000 ways still changed each second. One tick took up to 490 ms, which the longest gap of 200 ms does not offset.
 The next steps are a tick that visits only the nodes that are due, and moving a session to another relay without a new hello.
 

@@ -4,8 +4,8 @@ Each row links to the entries that have its figures. *Attempts* are designs that
 
 | Target | Last measured | Profile | Roofline | Attempts |
 |---|---|---|---|---|
-| A cold `release` on 1,020 nodes: 1.05x the bound | **1.22x,** before the last two attempts | [By phase](where-the-time-goes.md#at-658f6ddc-with-full-size-data), [by task](cold-start.md#what-the-run-shows) | [1.08x](cold-start.md#what-stands-in-the-way) | [Siblings' sizes, and the throttle](siblings.md); [shared code, and ordered lookups](cold-start.md#options) |
-| Warm: 1.03x | **1.07x** | [By phase](where-the-time-goes.md#at-658f6ddc-with-full-size-data) | [1.04x](cold-start.md#what-stands-in-the-way): the leader's second, and the hashing | [Hints](hints.md), [waiting for a node](locality.md#the-designs-compared). [Express inputs](express.md) and ordered lookups were not timed warm. |
+| A cold `release` on 1,020 nodes: 1.05x the bound | [**1.17x**](final-scale.md) | [By phase](where-the-time-goes.md#at-658f6ddc-with-full-size-data), [by task](cold-start.md#what-the-run-shows) | [1.08x](cold-start.md#what-stands-in-the-way) | [Siblings' sizes, and the throttle](siblings.md); [shared code, and ordered lookups](cold-start.md#options) |
+| Warm: 1.03x | [**1.09x**](final-scale.md) | [By phase](where-the-time-goes.md#at-658f6ddc-with-full-size-data) | [1.04x](cold-start.md#what-stands-in-the-way): the leader's second, and the hashing | [Hints](hints.md), [waiting for a node](locality.md#the-designs-compared). [Express inputs](express.md) and ordered lookups were not timed warm. |
 | `release` on `box`: 1.07x the free farm | [**1.11 to 1.17x**](figures-at-658f6ddc.md#release-on-box) | [Idle slots](box.md#slots-stood-idle-in-release) | [1.045x](messages.md#what-stands-in-the-way) | [A deeper queue, and a window for each job](box.md); [fewer messages](messages.md#what-was-changed) |
 | Everyday p99: 50 ms on `box`, 200 on 1,020 nodes, 500 on 6,000 | **0.12 to 0.28 s; 0.45 to 1.5; 1.9 to 5.3** | [On `box`](slowest-jobs.md#box-a-cold-builds-first-half-second), [on farms](express.md), [when cold](cold-start.md#what-the-run-shows) | [Twelve round trips](slowest-jobs.md#small-jobs-round-trips-the-leaders-thread-and-the-reuse-store) | [Three ways of pacing](first-wave.md); [express threads](express.md) |
 | The same with a machine for each of 50 nodes: 100 ms | **Not measured** | None | The same | **None** |
