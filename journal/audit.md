@@ -1,6 +1,155 @@
 # The audits
 
-Each was done by someone who had written none of the code. The newest comes first, after [the check of d39fd43a](final-check.md), which has its own file. [The table of tests](../testing/faults/coverage.md#what-the-fault-harness-cannot-check) says what they cannot check.
+Each was done by someone who had written none of the code. The final check comes first. [That of d39fd43a](final-check.md) has its own file. [The table of tests](../testing/faults/coverage.md#what-the-fault-harness-cannot-check) says what they cannot check.
+
+## The check of b26215dd
+
+b26215dd is the last commit that changes the product. Its optimised build ran on one machine of 32 cores, beside CI and other checks, at a load average of 160 to 420.
+
+**No run lost data, gave a wrong answer or started a cancelled task. But the 30-minute run failed, since two nodes were stopped by a signal of unknown origin, and so did one simulated seed.**
+Three seeds that failed on earlier commits are not mended. Other tests found [uploads of secrets and wrong results](../docs/known-issues.md) that are still open.
+
+### The runs on b26215dd
+
+| Run | Faults | Work | Result |
+|---|---|---|---|
+| The recorded load, seed 44001, for 10 minutes | 33 | 818 jobs, 71,048 checks | Held |
+| Seed 44002 | 31 | 581 jobs, 50,459 checks | Held |
+| Seed 44003, with quick faults that restart tasks | 47 | 797 jobs, 127,873 checks | Held. One build succeeded, but its job was shown as failed. |
+| The fault harness, seed 44011, for 30 minutes on 100 nodes, at a raised priority | 348, of 24 kinds | 18,693 jobs, 353,295 reads, 12,227 cancels, 23 zombies | **Failed:** two nodes exited. Every other checker found nothing. |
+| 10,150 simulated seeds, in ranges from 44000000 to 45500000 | | 2,520 `faults`, 2,450 `consensus`, 1,750 `restarts`, 1,200 `relays`, 950 `changes`, 600 `failed-relay`, 425 `half-working`, 170 `rush`, 85 `waits` | **One failed.** |
+
+    kiln-faults run --seed 44011 --commands --native --large-guests --quotas --archives --caches --rebuilds --edits --pins --every-kind --slow --late \
+        --nodes 100 --shards 4 --slots 2 --largest-result-bytes 200000 --duration 30m
+
+The three loads had 25 faults of relays, 11 of racks and 1,514 jumps of clocks. They included 326 Python jobs, 250 builds, 816 lookups of names, 721 starts that needed a seat, 508 races and 156 replays of parents with children.
+The busy machine kept them small. They could judge no restart's deadline, and the harness only four, all after SIGTERM. In the harness, the slowest stop after a cancel took 0.06 s in reach and 2.0 s out of reach.
+
+### What failed
+
+| Failure | What is known |
+|---|---|
+| In the long run, n4 and n73 "died by themselves" 824 s in, with exit code 0. | Their logs show an orderly stop, 0.3 s apart, and a node begins that only on SIGTERM. The harness recorded sending none then, and no code of Kiln's sends a node one. Another program on the shared machine probably did, where process ids are soon reused. **The sender was not found, and the run stands as failed.** There was no time for another. |
+| `relays` 45500179: the jobs took 93.4 s after the faults, where 90 are allowed. | One job ran for 42 s, and its retry for 51 more. No slot stood idle beside a waiting task. It is the limit that `faults` 41002564 met, [below](#before-the-last-fixes). The seed did not reach its last checks. |
+| A build succeeded, and its job failed with `time_limit`, since its client seemed to have gone. | This is among the known issues, so the checker only notes it. It happened to one of 247 builds, whose files were right. |
+
+### Before the last fixes
+
+The same checks ran on earlier commits, so that what they found could be fixed. The load average reached 630.
+
+| Commit | Run | Result |
+|---|---|---|
+| 3f3517c7 | The recorded load, seed 41002, for 420 s: 29 faults, 1,188 jobs | **Failed: 140 of 438 lookups of a job's name gave an older job.** |
+| 3f3517c7 | Seed 41003, for 360 s with true clocks and quick faults: 40 faults, 1,161 jobs | Held |
+| 3f3517c7 | Seed 41004, for 300 s, with several disks wiped at once: 258 jobs, 23 recomputations | Held. It excuses lost finished jobs and new tries. The checker crashed on this record, and was mended. |
+| 66327a3c | Seed 41005, for 240 s: 16 faults, 902 jobs | **Failed,** only on names again |
+| dc3f165f | Seed 41006, unoptimised, for 100 s: 15 faults, 226 jobs | Held, with all 134 lookups of names |
+| 3f3517c7 | The harness, seed 41011, for 6 minutes on 100 nodes: 50 faults, 765 jobs | **Failed:** seven finished tasks ran again. |
+| 3f3517c7 | Seed 41012, for 15 minutes on 24 nodes with relays: 152 faults, 4,467 jobs | **Failed:** two finished tasks ran again. |
+| 3f3517c7 | 5,000 simulated seeds from 41000000 | **Two failed.** |
+| 66327a3c | 4,710 simulated seeds from 42000000 | **One failed.** |
+
+| Failure | Cause | Now |
+|---|---|---|
+| A name meant an older job, with no error. With one of four machines 40 s fast, 26 of 40 joins by name were wrong, and none of 20 with true clocks. | The latest job was the one with the highest stamp, and each shard's leader stamped jobs by its own time of day. | Fixed by 7044bdff. Commands with no argument still go by those stamps between a user's machines. |
+| `changes` 41001755: a moved node was shut out by its original. | The moved node's join had been proposed, and not yet committed, when the original said hello. `on_hello` waits for such a join only if the sender is itself arriving, so the original joined second and replaced it. A log line in a scratch build showed that. | **Open.** Without `hello.is_arriving &&` there, the seed passes. Nothing else was run on that change. The guarantees assume that the original stays stopped. |
+| `faults` 41002564: the jobs took 91.3 s after the faults, where 90 are allowed. | One job's root and children were retried, and each new try repeats its uncached children, some of which take 11 s. Slots stood idle beside a waiting task for only 0.3 s. | **Open.** The scenario's limit is older than the rule for tries. |
+| `half-working` 42004306: a leader on narrow links handed its shard over. | It was judged slow, for which it hands over by design. The scenario allows that only while a guest runs. Probably none did at that moment, which was not traced. | **Open.** It fails on 8381eb33 too, whose code is b26215dd's. |
+| Finished tasks ran again in the harness. | In seed 41011, leaders took healthy nodes for silent 275 times in 20 s with no fault, at a load average of about 240. In seed 41012, two results were still unstored seconds after their tasks had ended, while leaders reported that they were starved. | The known issue of overloaded machines is the likely cause. Neither seed was run again on a quiet one. |
+
+### The recorded load
+
+It has 14 nodes in four racks, each in its own network namespace. Two are transient, three are relays, and all run native commands. About once a second, some node's time of day jumps to between 2 s and 200 days from the truth.
+Ten users run Rust tasks and WASI commands, three run Python, two build a C project with `kiln ninja`, and three use names, public jobs and two licence seats. A separate program checks what they sent and got, with the nodes' traces.
+
+Its old checker told attempts apart by their clocks, which a restart now replays. Those rules and the allowance for an unclear cancel were replaced. That change has had no second reader.
+
+| Rule | Its terms |
+|---|---|
+| A result is the accepted attempt's. | A task that cannot spawn must have read its clocks in that attempt. A parent's reading may also be from an earlier attempt of the same try, if it came before any later attempt began. Only the listed attempt may be told that it was accepted. |
+| A restart replays. | The attempts of one try spawn the same children in the same order. If a child ran before the restart, the parent's first reading is the old one. |
+| Only a failure begins a new try. | It has no child of the old try, no old child finishes after it began, and no name of the old try shows. |
+| A client's cancel bars a new try. | No task is retried above a cancelled step, and none is refused a retry unless a client cancelled one. |
+| The log decides a race. | A timer never fires early, and never beats a child that was accepted in time. No timeout or deadline of an hour fires. |
+
+One thing is less visible than before. A superseded parent's result that equals its replacement's in every byte is told apart only by the nodes' traces.
+
+The checker was given the record of seed 44001 with 65 forgeries, one at a time, and caught them all. On an earlier record it caught 64. The last forgery lacked an attempt's number, and was corrected.
+
+### The simulation's sabotages
+
+CI sabotages the harness's 17 mechanisms, and none of the simulation's. So each rule below was broken in a scratch build of 8381eb33, whose code is b26215dd's. With no sabotage, that build passed the 24 seeds of each scenario that were used first.
+
+| Sabotage | Seeds that failed |
+|---|---|
+| A client's cancel does not prevent a new try | 15 of 24 `restarts` |
+| An abandoned try's children are not cancelled | 7 of 24 `restarts` |
+| Markers are not given back; timers fire at half their time; the shard's clock is the time of day | All 24 `restarts`, for each |
+| A replaced attempt's result is accepted | 2 of 24 `faults` |
+| A restarted replica ignores its floor | 1 of 24 `consensus` |
+| A rack may hold a majority | 20 of 24 `consensus` |
+| A task may start without a permit | **None of the first 24 `faults`,** and then 5 of 392 seeds of five scenarios |
+| A lost node's tasks are not restarted | **None of the first 24 `faults`,** and then 4 of 392, all of `changes` |
+
+So `faults` does not hold the restart, probably because all its nodes come back.
+
+### Packages, upgrade and old bugs
+
+Another independent tester did these on b26215dd, and saw no loss, leak or wrong answer.
+
+| Check | Result | Not checked |
+|---|---|---|
+| The README's commands, in a fresh clone | They worked, with the released binary put in place of the clone's own build. `cargo xtask demo` was right only with fewer tasks that sleep, and was stopped unfinished as written. | That build, and the first set-up of compilers and of Python |
+| The main job outside the checkout | Right from the archive and from the wheel. So was Python's example, while three nodes were killed. | **`cargo install --git`,** which had not finished compiling after 40 minutes |
+| A cluster of a5f5ea1a with four live jobs | It opened whole. Three jobs ended rightly, and the one with a cancelled step failed and said why. Its module and project ran. | Native commands or a build folder across the upgrade, and a kill during it |
+| The scripts of earlier bugs | None showed its bug. Five held only once they were adapted, two of them by turning compression off. | Five could not set up or were too slow under the load. In scripts about builds, steps may have stayed local. |
+
+### What is promised, and what checked it
+
+| Source | Promise | Checked by |
+|---|---|---|
+| The design, [guarantees](../docs/guarantees.md) | Durable join, one attempt, true bytes, bounded cancel, nothing lost | The load, the harness and the simulation |
+| Guarantees | Tasks restart 2 s after a kill, and 5 s after silence. | CI's directed scenarios. The runs here could judge almost none. |
+| Guarantees | Jobs, keys, pins and logs are kept. A deleted job is gone, and other users are refused. | The load and the harness |
+| Guarantees, [SDK](../docs/sdk.md#restarts-and-new-tries) | A restart replays, and fails no task. A new try has new children. No time of day decides a timer or a race. | The load and the simulation |
+| The design, SDK, [tools](../docs/tools.md), [native](../docs/native.md) | A result is reused only if all that its task observed is the same. A command's output is one attempt's. | The load and the harness, against models |
+| [Python](../docs/python.md) | Async tasks keep the rules of Rust's. A native task's batches give each item's true result. | The load, with no packages |
+| [Ninja](../docs/ninja.md) | A build leaves Ninja's files, fails when Ninja would, falls back when the cluster is down, and leaves Ninja no work. | The load, with real gcc, after edits, Ctrl-C and kills |
+| Ninja, [security](../docs/security.md) | Private and generated files are not uploaded. | [Another test](last-designs-tested.md#which-files-kiln-ninja-sends), which **found uploads** |
+| [Team](../docs/team.md) | A name means its latest job. Only public jobs are visible to others. A search is complete, a pinned job cannot be deleted, and no more tasks run than there are seats. | The load |
+| [Operating](../docs/operating.md) | A result is in two racks. A rack may be lost with its disks, and so may all relays or transient nodes. A drained node may be wiped. Quotas hold. | The load and the harness. Only the simulation had two racks, moves and forced recoveries. |
+| [Backups](../docs/backups.md) | A restore brings back users, revocations, pins and pinned jobs. | [Other tests](last-designs-tested.md#revocations-after-a-backup), with no faults |
+| The design | Its targets for size and speed | Not this check: see [the figures](../docs/performance.md). |
+| The brief | A mass cancel, cuts of 30 s, and 5,000 readers of one snapshot | [Runs on 1,020 nodes, and leaders' deaths on 6,000](final-scale.md). Every answer was right. A starved leader's death still doubles a release's time. |
+| Operating, the README | A cluster, a project and a module of a5f5ea1a open and run. The README's commands and the packages work. | [Another tester](#packages-upgrade-and-old-bugs) |
+
+**Only by the project's own tests:** refused spawns, handles as authority, the sandboxes, values that arrive exactly, revocation and expiry, pools, fair shares and priorities, quarantine, hostile users, `kiln exec -o`, a deadline that passes, the web page and metrics.
+
+**Not at all:** real power loss, clocks that run at different rates, a client's wrong clock, a replay that differs on real nodes, a backup under faults, the store's simulation on new seeds, and runs of over 30 minutes.
+
+### Promises that are weaker than at a5f5ea1a
+
+The five promises are stated as before. This list comes from comparing the two manuals.
+
+| At a5f5ea1a | Now | Why |
+|---|---|---|
+| A retry kept each child whose call was the same. | It repeats its uncached children. | [Guessing which child was meant](event-history.md) gave wrong answers. |
+| After a client's cancel, a task above the step could still be retried. | It fails instead. So does a task after 32 unplanned tries. | A new try could run the cancelled step. |
+| A timer was local, and `processor()` was always real. | A parent's timer takes two commits, and stands still while all its shard's replicas are down. `processor()` is replayed. | The log decides races. |
+| A farm of two racks or machines went on without the smaller. | It stops when either is lost, until that returns or the shards are forced. | Going on could lose confirmed jobs. |
+| Neighbouring releases could be upgraded while building. | Every node is stopped first. A live job begins a new try. | Mixed versions had wrong answers of their own. |
+| Values with `tag`, `untagged` or `flatten` needed no `PartialEq`. | They need it, and cannot hold a NaN. | The old comparison let some change in silence. |
+| `kiln ninja` noticed undeclared inputs, edited outputs and new compilers, and mended missing edges. | It runs only what Ninja would, and warns of a missing edge. | Running other steps destroyed edits. |
+| Any step could run on the cluster. | Only compiles, links and archives do, unless `--remote` names others. Those find most variables unset. | What a script needs cannot be known. |
+| Kiln searched files for secrets before it sent them. | It does not look inside a source. | The search was a guess. An allow-list replaced it, which [has known gaps](../docs/known-issues.md#secrets-that-are-uploaded). |
+| A link could run on the cluster whatever made its objects. | It stays on your machine if an object was compiled there. Under `--image`, a compile that needs an unexplained generated file fails. | Generated files may hold keys. |
+| `kiln exec -o` moved and removed files, and carried their attributes. | It only adds and replaces, and refuses a file with attributes or other hard links. | It could lose files. |
+| A WASI program saw a time before 1970 as 1970. | The command fails. So does a native one that leaves an extended attribute. | Both changed data in silence. |
+| Every failure exited with 1. | Bad usage, an unreachable cluster, a deadline and a cancel have their own codes. | CI must tell them apart. |
+| No node carried all of another's sessions. | Above 250 nodes, a relay can read or delay them. A paused node's tasks can take 8 s to restart while most of a farm is late. | [Leaders could not serve so many connections.](relays.md) |
+| An overloaded shard admitted more jobs. | A burst is more often refused as `overloaded`. | Its backlog outlasted the overload. |
+
+Names are new, and have a cost of their own: a submit with a name waits until every shard has a leader.
 
 ## Format 9: the recorded check
 
