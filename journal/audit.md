@@ -104,6 +104,22 @@ Another independent tester did these on b26215dd, and saw no loss, leak or wrong
 | A cluster of a5f5ea1a with four live jobs | It opened whole. Three jobs ended rightly, and the one with a cancelled step failed and said why. Its module and project ran. | Native commands or a build folder across the upgrade, and a kill during it |
 | The scripts of earlier bugs: 88 of 264 ran, with all those about data and files | None showed its bug. Five held only once they were adapted. Two of those, `store-failed-disk-counts-again` and `store-module-collected-while-waiting`, needed compression off to set up. | **176 were not run, among them all 81 about wrong answers.** Five could not set up or were too slow, and two passes probably prove nothing, since those scripts speak an old wire version. In scripts about builds, steps may have stayed local. |
 
+Later, 43 of the 81 scripts about wrong answers were run. 38 held, and one needs an older program. The other four expect withdrawn behaviour, and were already listed as retired.
+
+### CI
+
+A fresh clone of b26215dd passed all of CI. A fresh clone of 88d344b1, which differs only in Markdown, **failed one scenario** while other work loaded the machine, and passed every other step.
+In `a_hostile_user_holds_nobody_up`, two small jobs took 5.3 and 5.6 s, where 5 are allowed. The scenario was then sampled, three or six at a time, and was not changed.
+
+| Build | The slowest small job in each run, s |
+|---|---|
+| CI's build of 88d344b1 | 1.8, 1.8, 1.8, 2.0, 2.1, **5.3** |
+| b26215dd, optimised | 2.6, 3.4, 3.5, 3.6, 3.7, 4.0 |
+| 3f3517c7, optimised, at the same time | 2.6, 3.2, 3.5, 3.5, 3.7, 3.7 |
+
+So other work is not the whole cause, and the delay is older than the last changes. In the failed sample, the hostile user had filled the disks, and the small job's parent stalled for 3.8 s while nodes logged that writes waited for space.
+CI's own failure came just after disks had been reported nearly full, and was not traced further. **This is open, and CI can fail by it.**
+
 ### What is promised, and what checked it
 
 | Source | Promise | Checked by |
