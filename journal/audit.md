@@ -109,7 +109,7 @@ Later, 43 of the 81 scripts about wrong answers were run. 38 held, and one needs
 ### CI
 
 A fresh clone of b26215dd passed all of CI. A fresh clone of 88d344b1, which differs only in Markdown, **failed one scenario** while other work loaded the machine, and passed every other step.
-In `a_hostile_user_holds_nobody_up`, two small jobs took 5.3 and 5.6 s, where 5 are allowed. The scenario was then sampled, three or six at a time, and was not changed.
+In `a_hostile_user_holds_nobody_up`, two small jobs took 5.3 and 5.6 s, where 5 are allowed. The scenario was then sampled, three or six at a time beside the rest of CI, and was not changed.
 
 | Build | The slowest small job in each run, s |
 |---|---|
@@ -118,7 +118,7 @@ In `a_hostile_user_holds_nobody_up`, two small jobs took 5.3 and 5.6 s, where 5 
 | 3f3517c7, optimised, at the same time | 2.6, 3.2, 3.5, 3.5, 3.7, 3.7 |
 
 So other work is not the whole cause, and the delay is older than the last changes. In the failed sample, the hostile user had filled the disks, and the small job's parent stalled for 3.8 s while nodes logged that writes waited for space.
-CI's own failure came just after disks had been reported nearly full, and was not traced further. **This is open, and CI can fail by it.**
+CI's own failure came earlier in the scenario, during the floods of results and of logs, and was not traced. **This is open, and CI can fail by it.**
 
 ### What is promised, and what checked it
 
