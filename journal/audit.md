@@ -100,7 +100,7 @@ Another independent tester did these on b26215dd, and saw no loss, leak or wrong
 | Check | Result | Not checked |
 |---|---|---|
 | The README's commands, in a fresh clone | They worked, with the released binary put in place of the clone's own build. `cargo xtask demo` was right only with fewer tasks that sleep, and was stopped unfinished as written. | That build, and the first set-up of compilers and of Python |
-| The main job outside the checkout | Right from the archive and from the wheel, with 5,200 tasks that sleep. So was Python's example, while three nodes were killed. | **`cargo install --git`,** which had not finished compiling after 40 minutes |
+| The main job outside the checkout | Right from the archive and from the wheel, with 5,200 tasks that sleep. So was Python's example, while three nodes were killed. | `cargo install --git` had not finished after 40 minutes under that load. One of the authors later installed 88d344b1 that way on the quiet machine, and the whole main job was right, in 33.7 s. |
 | A cluster of a5f5ea1a with four live jobs | It opened whole. Three jobs ended rightly, and the one with a cancelled step failed and said why. Its module and project ran. | Native commands or a build folder across the upgrade, and a kill during it |
 | The scripts of earlier bugs: 88 of 264 ran, with all those about data and files | None showed its bug. Five held only once they were adapted. Two of those, `store-failed-disk-counts-again` and `store-module-collected-while-waiting`, needed compression off to set up. | **176 were not run, among them all 81 about wrong answers.** Five could not set up or were too slow, and two passes probably prove nothing, since those scripts speak an old wire version. In scripts about builds, steps may have stayed local. |
 
