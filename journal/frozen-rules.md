@@ -41,6 +41,15 @@ Every live root that has children begins a new try. Matching its old children to
 which are not cached run again, once. `12-live-jobs.tar.xz` is a cluster of a5f5ea1a that was stopped with races, a nested parent, a retried parent and a cancelled step
 under way. The test opens it, kills it again in the middle of the new tries, and checks each job's end. So it also replays parents that were built with that release's SDK.
 
+## Format 13
+
+`crates/format13` was cut from f5ca8c1d in the same way, with the live settings added. The recorded logs of format 13 lead to the recorded states byte for byte.
+The new try for format 12's parents moved into it, so the living ledger knows nothing of upgrades. The conversion is now a loop of single steps, since each
+format would otherwise add a path from every earlier one.
+
+Removing `Inherited.has_cancelled_step` by a conversion of format 14 was tried, and failed the check that nothing is lost. An archived job of format 12 is converted
+straight to today's type, and a conversion sees only the names that the old schema has, not those that another conversion adds. The field stays.
+
 ## No mixed versions
 
 A node of format 12 would replay by transcripts what a leader of format 13 numbers, so no translation of names could make the two agree. The hello now refuses any other

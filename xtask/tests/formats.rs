@@ -73,13 +73,15 @@ const BY_HAND: [(&str, &str, &[&str]); 9] = [
 ];
 
 /// The code that applies a shard's log. Recorded logs cannot reach all of it, so any change counts.
-const RULES: [&str; 7] = [
+const RULES: [&str; 9] = [
     "format7/src",
     "format12/src",
+    "format13/src",
     "ledger/src",
     "catalog/src",
     "shard/src/state.rs",
     "shard/src/registry.rs",
+    "shard/src/settings.rs",
     "shard/src/audit/log.rs",
 ];
 

@@ -19,7 +19,6 @@ pub(crate) const MAX_UNPLANNED_TRIES: u8 = 32;
 pub(crate) enum Setback {
     Divergence,
     LostData,
-    Upgrade,
 }
 
 impl Setback {
@@ -29,7 +28,6 @@ impl Setback {
                 "the task was restarted, and did not repeat what it had done before"
             }
             Self::LostData => "data that the task's children had made was lost",
-            Self::Upgrade => "the cluster was upgraded while the task ran",
         }
     }
 }

@@ -7,7 +7,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use crate::{NetError, Pipe, relay::Class};
 
 /// Raised whenever any message of any crate changes its encoding. Two versions never talk.
-pub const WIRE_VERSION: u16 = 13;
+pub const WIRE_VERSION: u16 = 14;
 
 /// Its name in a TLS handshake. Every release offers this, so any two get as far as naming their versions.
 pub(crate) const PROTOCOL: &[u8] = b"kiln";

@@ -14,7 +14,7 @@ use tokio::{
 use crate::{
     LocalShards, ShardEntry, ShardServices, archive,
     clock::FollowedClock,
-    entry::{EarlierEntry, EntryBody, Logged},
+    entry::{EntryBody, Logged},
     leader::{Envelope, Inbox, Leader},
     replicated::Replicated,
     state::StateChange,
@@ -169,7 +169,6 @@ impl Actor {
                     Replicated::restore(&snapshot)
                 };
                 self.replace_state(restore).await?;
-                self.clock = FollowedClock::at(self.replicated.state.ledger.clock());
             }
             ReplicaEvent::Lead(leadership) => {
                 self.enter_format(FORMAT_VERSION).await?;
@@ -197,8 +196,7 @@ impl Actor {
         match entry.0 {
             Logged::Earlier(entry) => {
                 self.enter_format(entry.format()).await?;
-                let revokes =
-                    matches!(&*entry, EarlierEntry::Through12 { entry, .. } if entry.revokes());
+                let revokes = entry.revokes();
                 self.replicated.apply_earlier(*entry);
                 if revokes {
                     self.services.revoke(&self.replicated.revoked());
@@ -235,6 +233,7 @@ impl Actor {
         let (old, (reply, replaced)) = (mem::take(&mut self.replicated), oneshot::channel());
         self.services.run_in_background(Box::new(move || _ = reply.send(replace(old))));
         self.replicated = replaced.await.or(Err(postcard::Error::SerdeDeCustom))??;
+        self.clock = FollowedClock::at(self.replicated.state.ledger.clock());
         self.services.revoke(&self.replicated.revoked());
         Ok(())
     }

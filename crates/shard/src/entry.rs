@@ -18,6 +18,7 @@ use crate::state::StateChange;
 
 pub(crate) const ENTRY: Stored<EntryBody> = Stored::new("entry");
 pub(crate) const ENTRY_12: Stored<kiln_format12::Entry> = Stored::frozen("entry", 12);
+pub(crate) const ENTRY_13: Stored<kiln_format13::Entry> = Stored::frozen("entry", 13);
 
 /// One entry of a shard's log.
 #[derive(Clone, Debug)]
@@ -38,6 +39,7 @@ pub(crate) enum EarlierEntry {
         format: u32,
         entry: kiln_format12::Entry,
     },
+    Format13(kiln_format13::Entry),
 }
 
 impl EarlierEntry {
@@ -45,6 +47,16 @@ impl EarlierEntry {
         match self {
             Self::Format7(_) => 7,
             Self::Through12 { format, .. } => *format,
+            Self::Format13(_) => 13,
+        }
+    }
+
+    /// Whether it revokes a credential.
+    pub(crate) fn revokes(&self) -> bool {
+        match self {
+            Self::Format7(_) => false,
+            Self::Through12 { entry, .. } => entry.revokes(),
+            Self::Format13(entry) => entry.revokes(),
         }
     }
 }
@@ -122,6 +134,7 @@ impl<'de> Visitor<'de> for EntryVisitor {
         let entry = match format {
             8..=12 => (ENTRY_12.read_in(format, bytes))
                 .map(|entry| earlier(EarlierEntry::Through12 { format, entry })),
+            13 => ENTRY_13.read_in(format, bytes).map(EarlierEntry::Format13).map(earlier),
             FORMAT_VERSION => ENTRY.read_in(format, bytes).map(Logged::Current),
             _ => Err(ReadError::Format(format)),
         };

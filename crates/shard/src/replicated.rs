@@ -14,6 +14,7 @@ use crate::{entry::EarlierEntry, state::ShardState};
 
 pub(crate) const STATE: Stored<ShardState> = Stored::new("state");
 pub(crate) const STATE_12: Stored<kiln_format12::State> = Stored::frozen("state", 12);
+pub(crate) const STATE_13: Stored<kiln_format13::State> = Stored::frozen("state", 13);
 const SNAPSHOT_BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Default)]
@@ -31,6 +32,7 @@ enum Stage {
     Empty,
     Format7(Box<kiln_format7::State>),
     Through12(Box<kiln_format12::State>),
+    Format13(Box<kiln_format13::State>),
     Current,
 }
 
@@ -42,6 +44,7 @@ impl Replicated {
                 empty if empty.format() == 0 => Self::default(),
                 state => Self::at(Stage::Through12(state.into())),
             },
+            (13, bytes) => Self::at(Stage::Format13(STATE_13.read_in(13, bytes)?.into())),
             (format, bytes) => Self { state: STATE.read_in(format, bytes)?, stage: Stage::Current },
         })
     }
@@ -62,6 +65,7 @@ impl Replicated {
                     postcard::to_io(old, &mut buffered).map(drop).map_err(io::Error::other)
                 }
                 Stage::Through12(old) => STATE_12.write(old, &mut buffered),
+                Stage::Format13(old) => STATE_13.write(old, &mut buffered),
                 Stage::Current => STATE.write(&state, &mut buffered),
             };
             // Postcard hides why a write failed, and the flush does not.
@@ -75,20 +79,26 @@ impl Replicated {
             Stage::Empty => 0,
             Stage::Format7(_) => 7,
             Stage::Through12(old) => old.format(),
+            Stage::Format13(_) => 13,
             Stage::Current => FORMAT_VERSION,
         }
     }
 
     /// The credentials that must be refused, even before the state has been converted.
     pub(crate) fn revoked(&self) -> Revoked {
-        let Stage::Through12(old) = &self.stage else {
-            return self.state.registry.revoked().clone();
+        let of_12 = |(subject, &generation): (&_, &u32)| match subject {
+            kiln_format12::Principal::Node(name) => (Principal::Node(name.clone()), generation),
+            kiln_format12::Principal::Person(name) => (Principal::Person(name.clone()), generation),
         };
-        let convert = |subject| match subject {
-            kiln_format12::Principal::Node(name) => Principal::Node(name),
-            kiln_format12::Principal::Person(name) => Principal::Person(name),
+        let of_13 = |(subject, &generation): (&_, &u32)| match subject {
+            kiln_format13::Principal::Node(name) => (Principal::Node(name.clone()), generation),
+            kiln_format13::Principal::Person(name) => (Principal::Person(name.clone()), generation),
         };
-        old.revoked().iter().map(|(it, &generation)| (convert(it.clone()), generation)).collect()
+        match &self.stage {
+            Stage::Through12(old) => old.revoked().iter().map(of_12).collect(),
+            Stage::Format13(old) => old.revoked().iter().map(of_13).collect(),
+            _ => self.state.registry.revoked().clone(),
+        }
     }
 
     /// The state must have [entered](Self::into_format) the entry's format.
@@ -97,40 +107,52 @@ impl Replicated {
         match (&mut self.stage, entry) {
             (Stage::Format7(old), EarlierEntry::Format7(entry)) => old.apply(entry),
             (Stage::Through12(old), EarlierEntry::Through12 { entry, .. }) => old.apply(entry),
+            (Stage::Format13(old), EarlierEntry::Format13(entry)) => old.apply(entry),
             _ => unreachable!("each format has one state machine"),
         }
     }
 
     /// Makes the state ready for entries of `format`. This takes several times as long as restoring a snapshot.
-    pub(crate) fn into_format(self, format: u32) -> Result<Self, ReadError> {
+    pub(crate) fn into_format(mut self, format: u32) -> Result<Self, ReadError> {
         let now = self.format();
-        if now == format {
-            return Ok(self);
+        if now > format {
+            let disorder = format!("format {format} follows format {now} in the log");
+            return Err(ReadError::Conversion(disorder));
         }
-        let mut old = match (self.stage, format) {
-            (Stage::Empty, 7) => return Ok(Self::at(Stage::Format7(Box::default()))),
-            (Stage::Empty, FORMAT_VERSION) => return Ok(Self::at(Stage::Current)),
-            (Stage::Empty, _) => Box::default(),
-            (Stage::Format7(old), _) if now < format => {
-                STATE_12.read_in(7, &into_bytes(old)?)?.of_format_7().into()
+        while self.format() < format {
+            self = self.step_towards(format)?;
+        }
+        Ok(self)
+    }
+
+    /// Moves on by one stage, or to a later format of the same stage.
+    fn step_towards(self, format: u32) -> Result<Self, ReadError> {
+        let stage = match (self.stage, format) {
+            (Stage::Empty, 7) => Stage::Format7(Box::default()),
+            (Stage::Empty, ..=12) => Stage::Through12(Box::default()),
+            (Stage::Empty, 13) => Stage::Format13(Box::default()),
+            (Stage::Empty, _) => Stage::Current,
+            (Stage::Format7(old), _) => {
+                Stage::Through12(STATE_12.read_in(7, &into_bytes(old)?)?.of_format_7().into())
             }
-            (Stage::Through12(old), _) if now < format => old,
-            _ => {
-                let disorder = format!("format {format} follows format {now} in the log");
-                return Err(ReadError::Conversion(disorder));
+            (Stage::Through12(mut old), _) if old.format() < 12 => {
+                old.enter_format(format.min(12));
+                Stage::Through12(old)
             }
+            (Stage::Through12(mut old), _) => {
+                // A root that is ending shows its names when its sweep is over, and which it shows depends on the rules.
+                old.finish_sweeps();
+                let mut state = STATE_13.read_in(12, &into_bytes(old)?)?;
+                state.begin_tries_after_upgrade();
+                Stage::Format13(state.into())
+            }
+            (Stage::Format13(old), _) => {
+                let state = STATE.read_in(13, &into_bytes(old)?)?;
+                return Ok(Self { state, stage: Stage::Current });
+            }
+            (Stage::Current, _) => return Err(ReadError::Format(format)),
         };
-        if old.format() < 12 {
-            old.enter_format(format.min(12));
-        }
-        if format <= 12 {
-            return Ok(Self::at(Stage::Through12(old)));
-        }
-        // A root that is ending shows its names when its sweep is over, and which it shows depends on the rules.
-        old.finish_sweeps();
-        let mut state = STATE.read_in(12, &into_bytes(old)?)?;
-        state.ledger.begin_tries_after_upgrade();
-        Ok(Self { state, stage: Stage::Current })
+        Ok(Self::at(stage))
     }
 }
 
@@ -145,14 +167,18 @@ fn fuzz_snapshots() {
 
     let bytes_of = |it: &Replicated| it.snapshot().to_vec().unwrap();
     let wild = (0..200).map(|seed| match &mut StdRng::seed_from_u64(seed) {
-        rng if seed % 3 == 0 => {
+        rng if seed % 4 == 0 => {
             // The search for a sound value rarely gets to the end of a whole state.
             let mut state = ShardState::default();
             (state.ledger, state.catalog) = (kiln_fuzz::wild(rng), kiln_fuzz::wild(rng));
             (state.registry, state.audit) = (kiln_fuzz::wild(rng), kiln_fuzz::wild(rng));
             Replicated { state, stage: Stage::Current }
         }
-        rng if seed % 3 == 1 => Replicated::at(Stage::Through12(kiln_fuzz::wild(rng))),
+        rng if seed % 4 == 2 => {
+            let old = into_bytes(kiln_fuzz::wild::<kiln_format12::State>(rng)).unwrap();
+            Replicated::at(Stage::Format13(STATE_13.read_in(12, &old).unwrap_or_default().into()))
+        }
+        rng if seed % 4 == 1 => Replicated::at(Stage::Through12(kiln_fuzz::wild(rng))),
         rng => Replicated::at(Stage::Format7(kiln_fuzz::wild(rng))),
     });
     let sound = Vec::from_iter(wild.chain([Replicated::default()]).map(|it| bytes_of(&it)));

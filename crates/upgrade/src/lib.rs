@@ -24,7 +24,7 @@ use crate::{conversions::Conversion, transcode::Transcoder};
 
 /// The format that this release writes: how a node's folder and a shard's data are encoded, and the
 /// rules by which a shard applies its log. CONTRIBUTING.md says when and how to raise it.
-pub const FORMAT_VERSION: u32 = 13;
+pub const FORMAT_VERSION: u32 = 14;
 
 /// The oldest format that this release reads. Its values have no mark.
 pub const OLDEST_FORMAT: u32 = 7;

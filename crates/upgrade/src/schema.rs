@@ -14,6 +14,7 @@ const EARLIER: [&str; (FORMAT_VERSION - OLDEST_FORMAT) as usize] = [
     include_str!("../schemas/10.json"),
     include_str!("../schemas/11.json"),
     include_str!("../schemas/12.json"),
+    include_str!("../schemas/13.json"),
 ];
 
 /// The shapes of one format's stored types.

@@ -109,21 +109,3 @@ fn abandoned_tries_count_against_no_limit_of_the_job_or_its_user() {
         }
     }
 }
-
-#[test]
-fn an_upgrade_gives_a_live_parent_a_new_try_unless_a_client_has_cancelled_a_step() {
-    for has_cancel in [false, true] {
-        let mut rig = Rig::new();
-        let child = Parent::start(&mut rig, JOB.root()).spawn(&mut rig, "child");
-        rig.ledger.live_job_mut(JOB).inherited.has_cancelled_step = has_cancel;
-        rig.ledger.begin_tries_after_upgrade();
-        rig.check_invariants();
-        assert_eq!(rig.ledger.outcome(child), Some(&Outcome::Cancelled));
-        match has_cancel {
-            true => assert!(failure_of(&rig, JOB.root()).contains("upgraded")),
-            false => {
-                assert_ne!(Parent::start(&mut rig, JOB.root()).spawn(&mut rig, "child"), child)
-            }
-        }
-    }
-}

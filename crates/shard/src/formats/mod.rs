@@ -8,8 +8,8 @@ use kiln_upgrade::{FORMAT_VERSION, Schema, Stored};
 
 use crate::{
     archive::format::{BLOCK, CONTENTS, INDEX, JOB},
-    entry::{ENTRY, ENTRY_12},
-    replicated::{STATE, STATE_12},
+    entry::{ENTRY, ENTRY_12, ENTRY_13},
+    replicated::{STATE, STATE_12, STATE_13},
 };
 
 const WHAT_TO_DO: &str = "see \"Changing a format\" in CONTRIBUTING.md";
@@ -54,6 +54,12 @@ fn the_frozen_state_machine_has_the_types_of_format_12() {
     assert_eq!(changed_types(&frozen, &Schema::of(12).unwrap().to_string()), [""; 0]);
 }
 
+#[test]
+fn the_frozen_state_machine_has_the_types_of_format_13() {
+    let frozen = Schema::default().with(&STATE_13).with(&ENTRY_13).to_string();
+    assert_eq!(changed_types(&frozen, &Schema::of(13).unwrap().to_string()), [""; 0]);
+}
+
 /// The types in the schema `now` that are not the same in `recorded`.
 fn changed_types<'a>(now: &'a str, recorded: &str) -> Vec<&'a str> {
     let changed = now.lines().filter(|line| !recorded.contains(line.trim_end_matches(',')));
@@ -63,6 +69,7 @@ fn changed_types<'a>(now: &'a str, recorded: &str) -> Vec<&'a str> {
 #[test]
 fn every_field_and_variant_of_each_earlier_format_is_converted() {
     STATE.check_conversions().unwrap();
+    STATE_13.check_conversions().unwrap();
     STATE_12.check_conversions().unwrap();
     ENTRY_12.check_conversions().unwrap();
     JOB.check_conversions().unwrap();

@@ -14,7 +14,7 @@ pub(super) const CONVERSIONS: &[Conversion] = &[
     removed(8, "Task.company"),
     removed(8, "Shortage.idle_waits"),
     removed(8, "TaskRestarts.own_evictions"),
-    // What a restarted parent was matched to its children by. `ledger/upgrade.rs` gives it a new try instead.
+    // What a restarted parent was matched to its children by. `format13/ledger/upgrade.rs` gives it a new try instead.
     removed(13, "Job.sharers"),
     removed(13, "Job.transcripts"),
     removed(13, "Job.lookalikes"),

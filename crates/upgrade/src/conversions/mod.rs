@@ -1,7 +1,7 @@
 //! Each change that a format has made to a stored type, and what it does to older values.
 //!
 //! A new field needs only `#[serde(default)]`, and a new variant or a wider number needs nothing. What
-//! must look at a whole state, such as a recount, goes in `into_format` in `shard/replicated.rs`.
+//! must look at a whole state, such as a recount, goes in `step_towards` in `shard/replicated.rs`.
 
 mod catalog;
 mod ledger;

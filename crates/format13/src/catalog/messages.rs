@@ -1,0 +1,277 @@
+//! The commands and queries that a catalog takes, and what it says back.
+
+use crate::catalog::{AccountCommand, Claim, OverQuota, PackPart, UnusedParts};
+use crate::types::{Handle, HoldEpoch, NodeId, NodeRef, PackId, RecordSet};
+use serde::{Deserialize, Serialize};
+use std::{num::NonZeroU64, sync::Arc};
+
+/// Is common to the packs that all attempts of one task write, so that a later attempt can find them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TaskTag(pub NonZeroU64);
+
+/// What a holder reports about a pack. All copies agree on it, except that some may not have been
+/// pruned yet.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PackFacts {
+    /// Which pack.
+    pub id: PackId,
+    /// The digest of the manifest that it was written with. The first digest to be reported under
+    /// an id is the only one accepted.
+    pub digest: [u8; 16],
+    /// How many holders it should have.
+    pub copies: u8,
+    /// What one copy counts for against a quota.
+    pub size_bytes: u32,
+    /// The user who wrote it, if the reporter knows.
+    pub writer: Option<Arc<str>>,
+    /// The task that wrote it, if the reporter knows.
+    pub task: Option<TaskTag>,
+    /// Whether the reporter knows that a client wrote it, and not a task.
+    pub is_upload: bool,
+    /// The other packs that its nodes link to.
+    pub refs: Vec<PackId>,
+    /// Prefixes of a few of its chunks' hashes, by which an upload of similar data finds it.
+    pub hooks: Vec<u64>,
+    /// The records that have been pruned from this copy. Its size, references and hooks are the rest's.
+    pub dropped: RecordSet,
+}
+
+/// A node's report of a pack and its holders.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PackReport {
+    /// The pack.
+    pub facts: PackFacts,
+    /// Nodes that are said to have it. Each counts only once it has said so itself.
+    pub holders: Vec<NodeRef>,
+    /// Objects whose roots are in the pack, and which are wholly durable. They are ignored unless
+    /// the pack has all of them itself, since only [`Command::Name`] can vouch for other packs.
+    pub names: Vec<Handle>,
+    /// If there are names, the epoch since whose opening the pack has been held. Once that is closed
+    /// the pack may have been deleted, so they are ignored. Format 8 dated none.
+    #[serde(default)]
+    pub held: Option<HoldEpoch>,
+}
+
+/// What a node says of a pack, and of its own copy as it is now.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyReport {
+    /// If the node has a copy of any kind, these are its facts and the node is among the holders.
+    pub report: PackReport,
+    /// Whether the node vouches for its copy. If not, the copy no longer counts.
+    pub is_sound: bool,
+    /// Whether it has just taken the copy out of its archive. The pack is then listed again, even if
+    /// it has only just been collected.
+    pub is_restored: bool,
+}
+
+/// What a node is to do with the very copies that it has reported.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyOrders {
+    /// The packs that have been collected, or whose id another pack has.
+    pub delete: Vec<PackId>,
+    /// The packs that have been pruned further than the copy, each with all that has been dropped.
+    pub prune: Vec<(PackId, RecordSet)>,
+}
+
+/// A node that has, or had, a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holder {
+    /// The incarnation of the node that reported the copy. After a restart, the node must report it
+    /// again.
+    pub node: NodeRef,
+    /// What is known of the copy. Any is worth trying to read.
+    pub standing: Standing,
+}
+
+/// What the catalog knows of a copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// Its holder vouched for it, and has since found it damaged or its disk failed.
+    Withdrawn,
+    /// Its holder vouches for it. No other copy counts.
+    Sound,
+    /// Its holder has not vouched for it, or not yet. Usually the pack's writer named it.
+    Hearsay,
+    /// Its holder says that it lacks records which the catalog has not had pruned.
+    Overpruned,
+}
+
+impl Holder {
+    /// Whether the node vouches for its copy.
+    pub fn is_sound(&self) -> bool {
+        self.standing == Standing::Sound
+    }
+}
+
+impl From<NodeRef> for Holder {
+    fn from(node: NodeRef) -> Self {
+        Self { node, standing: Standing::Sound }
+    }
+}
+
+/// Keeps an object from being collected.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pin {
+    /// The object.
+    pub handle: Handle,
+    /// How much longer it lasts. `None` is until it is unpinned.
+    pub left_ms: Option<u64>,
+    /// Copies of its root that are kept even once they are superseded.
+    pub packs: Vec<PackId>,
+    /// How many of its bytes are in packs that other users wrote.
+    pub shared_bytes: u64,
+    /// Its description, for listings.
+    pub note: Arc<PinNote>,
+}
+
+/// What was pinned, by whom and when. Only its user and operators see it, and it decides nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinNote {
+    /// What its user called it, or else the path that it was put from.
+    pub label: String,
+    /// Whether Kiln made the label up, so that it replaces none that a user gave. Formats before 13 did
+    /// not say, so their labels count as given.
+    #[serde(default)]
+    pub is_label_automatic: bool,
+    /// The name on the credential that last put or pinned the object.
+    pub by: String,
+    /// When that was.
+    pub unix_ms: u64,
+}
+
+/// Whether a pack has been let off its writer's quota. Such a pack must fit in that quota again
+/// before a job of theirs may give it as an output.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Exemption {
+    /// It never was, or a pin or a finished job has come to pay for it.
+    #[default]
+    None,
+    /// No job or pin of its writer's keeps it, so it is a cache or is loose.
+    Exempt,
+    /// It is charged again because it is in use, perhaps beyond the quota.
+    Ended,
+}
+
+/// A change to the catalog.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "each variant's comment covers its fields")]
+pub enum Command {
+    /// Records packs, and their holders as hearsay. A new pack starts out held. Replies with
+    /// [`Reply::Packs`]: those that have been collected, or whose id another pack has. If any
+    /// has names from a closed epoch, it does nothing and replies with [`Reply::Lapsed`].
+    Add(Vec<PackReport>),
+    /// Like `Add`, and also says whether `holder`'s own copies are sound. Replies with
+    /// [`Reply::Orders`], or is outdated unless `number` is the highest that `holder` has sent.
+    Report { holder: NodeRef, number: u64, copies: Vec<CopyReport> },
+    /// Removes `holder` from the pack's list, if the `remaining` holders are enough and are all
+    /// still listed, and nobody has held the pack recently. It is numbered among the holder's
+    /// reports. Replies with [`Reply::Packs`], which has the pack if the copy may be deleted.
+    Release { pack: PackId, holder: NodeRef, number: u64, remaining: Vec<NodeRef> },
+    /// Keeps packs, and all that they refer to, from being collected for a while. Their unused parts
+    /// may still be pruned. Replies with [`Reply::Held`].
+    Hold(Vec<PackId>),
+    /// Like `Hold`, and also keeps these parts from being pruned. A pack that no longer has its
+    /// part counts as missing. `user` pays for the parts that no job or pin needs.
+    HoldParts { parts: Vec<(PackId, PackPart)>, user: Option<Arc<str>> },
+    /// Makes objects findable by handle, and holds their packs. The sender has held all of each
+    /// object since this epoch opened. Replies with [`Reply::Held`] or [`Reply::Lapsed`].
+    Name(Vec<(Handle, PackId)>, HoldEpoch),
+    /// Says that `handle` has a better copy than the one in `pack`. The superseded copy is then
+    /// found, and kept by pins, only while the object has no other. So this can never leave the
+    /// object without a copy.
+    Supersede { handle: Handle, pack: PackId },
+    /// Raises the replication factor of packs to at least `copies`. Replies with [`Reply::Packs`]:
+    /// the references of each pack whose factor changed.
+    Raise { packs: Vec<PackId>, copies: u8 },
+    /// Pins an object, unless `user` has pinned it for longer already. `None` is the operators.
+    /// It is outdated if the object has been unpinned since `seen_version`, or if `claim` has ended.
+    Pin { pin: Pin, user: Option<String>, seen_version: u64, claim: Option<u64> },
+    /// Removes the pin that `user` has on an object or, with `None`, everyone's. It is outdated if
+    /// one of those has been made or renewed since `seen_version`.
+    Unpin { handle: Handle, user: Option<String>, seen_version: u64 },
+    /// Says what a new collector's period is, and so how long a hold lasts. Replies with
+    /// [`Reply::Clock`].
+    Announce { period_ms: u64 },
+    /// Moves the clock on by the collector's period, if it still reads `from_ms`. Replies with
+    /// [`Reply::Clock`].
+    Advance { period_ms: u64, from_ms: u64 },
+    /// Collects those of `packs` that nobody has held since the clock read `since_ms`. Replies with
+    /// [`Reply::Packs`]: those that are gone.
+    Collect { packs: Vec<PackId>, since_ms: u64 },
+    /// Marks these parts, and no others of their packs, to be pruned by the round after `round`.
+    /// Replies with [`Reply::Packs`]: the packs for which it was refused.
+    Condemn { unused: Vec<UnusedParts>, round: u64 },
+    /// Drops those of these parts that are still condemned. Replies with [`Reply::Packs`]: those that
+    /// may have kept some.
+    Prune(Vec<UnusedParts>),
+    /// Takes a node that has been removed out of every pack's holders.
+    Forget(NodeId),
+    /// Says that a reusable result of `user`'s leads to these packs, so that they are archived when
+    /// they are collected.
+    MarkReusable { packs: Vec<PackId>, user: Arc<str> },
+    /// Sets these packs' exemption. Each recount corrects it. Replies with [`Reply::Packs`], empty.
+    Exempt { packs: Vec<PackId>, exemption: Exemption },
+    /// Changes users' accounts, on shard 0.
+    Account(AccountCommand),
+    /// Drops the names of those of `packs` that nobody has held since the clock read `since_ms`.
+    /// Replies with [`Reply::Packs`]: those that have been held.
+    Unname { packs: Vec<PackId>, since_ms: u64 },
+    /// Takes room for a pin that is to be checked. Replies with [`Reply::Claimed`].
+    Claim { user: String, claim: Claim },
+    /// Ends these claims, so that their pins cannot be made.
+    EndClaims { user: String, ids: Vec<u64> },
+    /// Makes this the latest epoch, unless a later one is.
+    OpenEpoch(HoldEpoch),
+    /// From now on, the shard refuses references that were held only before this epoch opened.
+    CloseEpochsBefore(HoldEpoch),
+}
+
+/// What a [`Command`] gives back.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    /// It was applied.
+    Done,
+    /// The command says which packs these are.
+    Packs(Vec<PackId>),
+    /// The outcome of a hold.
+    Held {
+        /// Packs that the catalog does not have, and so could not hold.
+        missing: Vec<PackId>,
+        /// How long the other packs are held for. It is zero until the collector has announced its
+        /// period.
+        valid_ms: u64,
+    },
+    /// The id of the new claim.
+    Claimed(u64),
+    /// The clock's reading, in milliseconds.
+    Clock(u64),
+    /// The request may go ahead.
+    Admitted {
+        /// What the node may now admit for the user without asking.
+        allowance_bytes: u64,
+        /// How many recounts have ended.
+        recounts: u64,
+    },
+    /// The user may store no more.
+    OverQuota(OverQuota),
+    /// The request may fit after a recount, or once garbage has been collected.
+    OverQuotaForNow {
+        /// The refusal, for a caller that cannot wait.
+        over: OverQuota,
+        /// The clock's reading, which goes up by a period with each collection.
+        clock_ms: u64,
+        /// How many recounts have ended.
+        recounts: u64,
+    },
+    /// The shard would not log it, because it is too large or only nodes may send it. Or it is a pin,
+    /// and its user has too many.
+    Denied,
+    /// It was not applied, because something newer has been. Its sender may look again and retry.
+    Outdated,
+    /// What a holder is to do with the copies that it reported.
+    Orders(CopyOrders),
+    /// Nothing was done, because the command's epoch is closed. The sender must hold its objects again.
+    Lapsed,
+    /// The number of the recount that has begun.
+    Round(u64),
+}
