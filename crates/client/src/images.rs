@@ -22,7 +22,7 @@ impl Client {
         progress: impl Fn(Progress),
     ) -> Result<Stored, Error> {
         let real_root = root.canonicalize().unwrap_or(root.into());
-        let filter: Filter = Arc::new(move |path, stat, _| {
+        let filter: Filter = Arc::new(move |path, stat| {
             let inside = path.strip_prefix(&real_root);
             inside.is_ok_and(|it| capture::includes_by_mode(it, stat.st_mode))
                 && !capture::holds_private_key(path, stat.st_mode, stat.st_size as u64)
@@ -34,7 +34,7 @@ impl Client {
         Ok(LocalFiles::new(&store).put_image(local, additions, progress).await?)
     }
 
-    /// Stores all of a folder as an image.
+    /// Stores a folder as an image, apart from what `.kilnignore` files name.
     pub async fn put_image(
         &self,
         root: &Path,
@@ -45,10 +45,10 @@ impl Client {
     }
 
     fn image_folder(&self, root: &Path) -> LocalPath {
-        let mut index_prefix = self.local_path(root).index_prefix;
-        index_prefix.iter_mut().for_each(|it| it.as_mut_os_string().push("image-"));
+        let mut local = self.local_path(root);
+        local.index_prefix.iter_mut().for_each(|it| it.as_mut_os_string().push("image-"));
         // A root file system has devices, and a command is given its own.
-        let filter: Filter = Arc::new(|_, stat, _| kiln_image::can_hold(stat.st_mode));
-        LocalPath { index_prefix, filter: Some(filter), is_installed: true, ..root.into() }
+        let filter: Filter = Arc::new(|_, stat| kiln_image::can_hold(stat.st_mode));
+        LocalPath { filter: Some(filter), is_installed: true, ..local }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! | Module | Its job |
 //! |---|---|
-//! | `local` | Scans folders, and knows from an index which files have not changed. |
+//! | `local` | Scans folders, keeps back what `.kilnignore` files name, and knows from an index which files have not changed. |
 //! | `put_path`, `put_image`, `put_times` | Upload what a scan found. |
 //! | `modes` | Gathers the permissions that a tree does not store. |
 //! | `write` | Downloads objects, and moves them into place. |
@@ -23,7 +23,8 @@ use std::{fmt::Display, path::Path};
 use kiln_objects::{StoreClient, StoreError};
 pub use linux::{boot_id, tags_of};
 pub use local::{
-    Filter, IGNORE_FILE, IgnoreFile, LinkedName, LocalPath, ignored_by, is_below_strangers_file,
+    Exclusion, Filter, IGNORE_FILE, IgnoreFile, Ignores, LinkedName, LocalPath, ignored_by,
+    is_below_strangers_file,
 };
 pub use modes::ModeTable;
 pub use put_image::ImageAdditions;

@@ -26,11 +26,13 @@ fn time_of_tool(cluster: &Cluster, image: &str) -> String {
 #[test]
 fn a_capture_has_its_settings_and_no_secrets_and_reads_only_what_has_changed() {
     let cluster = Cluster::start_with("--nodes 1");
-    let secrets = ["etc/shadow", "home/me/notes", "usr/local/server.key"];
+    let secrets =
+        ["etc/shadow", "home/me/notes", "usr/local/server.key", "usr/a.lic", "usr/site/b"];
     for name in secrets.iter().chain(&["etc/passwd", "usr/tool.py"]) {
         cluster.write(&format!("system/{name}"), "first");
     }
-    [".kilnignore", "system/usr/.kilnignore"].iter().for_each(|it| _ = cluster.write(it, "*.py"));
+    cluster.write(".kilnignore", "*.lic");
+    cluster.write("system/usr/.kilnignore", "site/");
     cluster.write("system/usr/large", noise(2 << 20));
     let set_time = |secs| {
         let tool = File::open(cluster.path("system/usr/tool.py")).unwrap();
@@ -45,7 +47,7 @@ fn a_capture_has_its_settings_and_no_secrets_and_reads_only_what_has_changed() {
     wait_until("nothing is read", || capture()["read_bytes"] == 0);
     assert_eq!(text(&capture()["handle"]), first);
     cluster.kiln(&["get", &first, "-o", &cluster.path("got")]).ok();
-    assert_eq!(secrets.map(|it| read(&cluster, &format!("got/{it}"))), [None, None, None]);
+    assert_eq!(secrets.map(|it| read(&cluster, &format!("got/{it}"))), [const { None }; 5]);
     assert!(read(&cluster, "got/etc/passwd").unwrap().starts_with("kiln:"));
     assert!(read(&cluster, "got/.kiln-image/env").unwrap().starts_with("PATH="));
     assert_eq!(time_of_tool(&cluster, "got"), "7000000000");

@@ -8,6 +8,7 @@ mod hard_links;
 #[path = "../../../../sdk/rust/kiln/src/testing/ignore.rs"]
 mod ignore;
 mod index;
+mod privacy;
 mod read;
 mod scan;
 mod stamp;
@@ -24,19 +25,19 @@ use std::{
 pub use hard_links::LinkedName;
 pub use ignore::{IGNORE_FILE, IgnoreFile, ignored_by, is_below_strangers_file};
 use kiln_types::{Handle, PackId};
+pub use privacy::{Exclusion, Ignores, is_ignored};
 pub(super) use read::{CheckedFile, hash_file};
 pub use read::{Verdict, handle_of};
 use rustix::fs::Stat;
 pub(super) use scan::inode_of;
-pub use scan::is_ignored;
 use serde::{Deserialize, Serialize};
 pub use stamp::{Mount, Stamp};
 
 use super::folder::Folder;
 
-/// Says whether something is to be stored. It is given the whole path, which leads through no
-/// symlink, the metadata, and whether an ignore file names it.
-pub type Filter = Arc<dyn Fn(&Path, &Stat, bool) -> bool + Send + Sync>;
+/// Says whether something that no ignore file names is to be stored. It is given the whole path, which
+/// leads through no symlink, and the metadata.
+pub type Filter = Arc<dyn Fn(&Path, &Stat) -> bool + Send + Sync>;
 
 /// A file or a folder on this machine, and how to treat it.
 #[derive(Clone)]
@@ -51,7 +52,7 @@ pub struct LocalPath {
     pub trusts_index: bool,
     /// Whether to leave out what [`IGNORE_FILE`]s name, in it or in the folders above it.
     pub honours_ignore_files: bool,
-    /// It has the last word on what is left out.
+    /// It may leave out more.
     pub filter: Option<Filter>,
     /// Whether its files change only by being installed.
     pub is_installed: bool,

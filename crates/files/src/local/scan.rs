@@ -2,24 +2,27 @@
 
 use std::{
     ffi::{OsStr, OsString},
-    fs::File,
-    io::{self, Read},
+    io,
     os::unix::ffi::OsStringExt,
-    path::{Path, PathBuf},
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use kiln_format::hard_links::TABLE;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rustix::{
-    fs::{FileType, Mode, OFlags, Stat, fstat, openat, readlinkat},
+    fs::{FileType, Mode, OFlags, Stat, fstat, readlinkat},
     io::Errno,
 };
 
 use super::{
     Detail, EntryKind, KnownObject, LinkedName, LocalPath, Scanned, ScannedEntry,
-    ignore::{IGNORE_FILE, IgnoreFile, ignored_by, is_below_strangers_file},
+    ignore::{IGNORE_FILE, IgnoreFile},
+    privacy::{Ignores, ignored_by, read_rules},
     stamp::{Mount, Stamp},
 };
 use crate::{
@@ -81,7 +84,8 @@ pub fn scan(local: &LocalPath, detail: Detail) -> io::Result<Scanned> {
         linked_names: Mutex::default(),
     };
     let above = scan.rules_above()?;
-    let walk = || scan.folder(&folder, &root, &Vec::from_iter(&above), previous.as_ref());
+    let above = Vec::from_iter(above.iter().map(|it| &**it));
+    let walk = || scan.folder(&folder, &root, &above, previous.as_ref());
     let root = carry_over(OsString::new(), on_threads(walk)?, previous.as_ref());
     if scan.is_index_damaged.load(Relaxed) {
         return LocalPath { trusts_index: false, ..local.clone() }.scan(detail);
@@ -163,7 +167,7 @@ impl Scan<'_> {
         let is_folder = stat.as_ref().map(file_type) == Some(FileType::Directory);
         let is_ignored = ignored_by(parent.rules, path, is_folder).is_some();
         let filter = self.local.filter.as_ref().zip(stat.as_ref());
-        if filter.map_or(is_ignored, |(keeps, stat)| !keeps(path, stat, is_ignored)) {
+        if is_ignored || filter.is_some_and(|(keeps, stat)| !keeps(path, stat)) {
             return Ok(None);
         }
         if self.hides_marks && name == TABLE {
@@ -228,45 +232,17 @@ impl Scan<'_> {
     }
 
     /// Reads the ignore files above the root. Like `git add`, it refuses a root that they exclude.
-    fn rules_above(&self) -> io::Result<Vec<IgnoreFile>> {
+    fn rules_above(&self) -> io::Result<Vec<Arc<IgnoreFile>>> {
         if !self.local.honours_ignore_files {
             return Ok(Vec::new());
         }
-        let (above, excluded) = read_rules_above(self.root, true)?;
-        let excluded = excluded.filter(|_| self.local.filter.is_none());
-        let advice = "`kiln put --no-ignore` stores it all the same";
-        excluded.map_or(Ok(above), |it| Err(io::Error::other(format!("{it}; {advice}"))))
-    }
-}
-
-/// Reads the ignore files above `whole`, which has no symlinks, as far as one that excludes it or a
-/// folder above it. Also says which that is, and what it excludes.
-fn read_rules_above(
-    whole: &Path,
-    is_folder: bool,
-) -> io::Result<(Vec<IgnoreFile>, Option<String>)> {
-    let (mut above, mut path) = (Vec::new(), PathBuf::new());
-    for name in whole {
-        if path.is_absolute()
-            && path.join(IGNORE_FILE).is_file()
-            && !is_below_strangers_file(&path.join(name))
-        {
-            above.push(read_rules(&Folder::open(&path)?, &path)?);
+        let mut ignores = Ignores::default();
+        if let Some(exclusion) = ignores.exclusion(&self.local.path)? {
+            let advice = "`kiln put --no-ignore` stores it all the same";
+            return Err(io::Error::other(format!("{exclusion}; {advice}")));
         }
-        path.push(name);
-        if let Some(file) = ignored_by(&Vec::from_iter(&above), &path, is_folder || path != whole) {
-            let file = file.folder.join(IGNORE_FILE);
-            return Ok((above, Some(format!("{} excludes {}", file.display(), path.display()))));
-        }
+        ignores.files_above(self.root)
     }
-    Ok((above, None))
-}
-
-/// Whether an ignore file leaves out the file or symlink at `path`.
-pub fn is_ignored(path: &Path) -> io::Result<bool> {
-    let (Some(parent), Some(name)) = (path.parent(), path.file_name()) else { return Ok(false) };
-    let whole = Path::new(".").join(parent).canonicalize()?.join(name);
-    Ok(read_rules_above(&whole, false)?.1.is_some())
 }
 
 fn linked_name(stat: &Stat, path: &Path) -> Option<LinkedName> {
@@ -284,20 +260,6 @@ fn file(stat: &Stat, mount: Option<Mount>) -> EntryKind {
 /// What tells a folder from one that takes its name. Other file systems may renumber a folder.
 pub fn inode_of(folder: &Folder) -> Option<u64> {
     fstat(folder).ok().filter(|_| is_on_known_disk(folder)).map(|it| it.st_ino)
-}
-
-/// An ignore file that cannot be read is an error, since the files that it names would be sent.
-fn read_rules(folder: &Folder, path: &Path) -> io::Result<IgnoreFile> {
-    let read = || {
-        let (flags, mut text) = (OFlags::NONBLOCK | OFlags::NOCTTY | OFlags::CLOEXEC, Vec::new());
-        let mut file = File::from(openat(folder, IGNORE_FILE, flags, Mode::empty())?);
-        if !file.metadata()?.is_file() {
-            return Err(io::Error::other("not a file"));
-        }
-        file.read_to_end(&mut text)?;
-        IgnoreFile::parse(path, &text)
-    };
-    read().map_err(|error| in_path(&path.join(IGNORE_FILE), error))
 }
 
 /// Leaves a folder to the index, if that has all that has just been found of it.

@@ -116,9 +116,9 @@ fn first_change_ns(input: &LocalPath, began_ns: i128) -> Option<i128> {
     let recent = move |time_ns| Some(time_ns).filter(|&it| is_since(began_ns, it));
     let times_ns = Arc::new(Mutex::new(Vec::from_iter(recent(time_ns(&top)))));
     let noted = times_ns.clone();
-    let note = move |_: &Path, stat: &Stat, is_ignored: bool| {
-        recent(modified_ns(stat)).filter(|_| !is_ignored).inspect(|&it| noted.lock().push(it));
-        !is_ignored
+    let note = move |_: &Path, stat: &Stat| {
+        noted.lock().extend(recent(modified_ns(stat)));
+        true
     };
     let scan = LocalPath { filter: Some(Arc::new(note)), ..input.clone() };
     if top.is_dir() && scan.walk().is_err() {

@@ -13,6 +13,13 @@ use std::{
 /// The name of the files that say what to leave out, in the syntax of `.gitignore`.
 pub const IGNORE_FILE: &str = ".kilnignore";
 
+const QUOTES: [char; 6] = ['"', '\'', '\u{201c}', '\u{201d}', '\u{2018}', '\u{2019}'];
+/// Text that was pasted or joined has these, and no name does that somebody has typed.
+const UNSEEN: [char; 9] = [
+    '\r', '\u{1a}', '\u{ad}', '\u{200b}', '\u{200e}', '\u{200f}', '\u{202a}', '\u{2060}',
+    '\u{feff}',
+];
+
 /// The patterns of one ignore file.
 pub struct IgnoreFile {
     /// The folder that it is in.
@@ -53,7 +60,7 @@ impl IgnoreFile {
     fn parse_as_git(folder: &Path, text: &[u8]) -> io::Result<Self> {
         if text.contains(&0) {
             return Err(io::Error::other("it has a NUL, as UTF-16 does; save it as UTF-8"));
-        } else if !text.contains(&b'\n') && text.trim_ascii_end().contains(&b'\r') {
+        } else if text.split(|it| *it == b'\n').any(|it| it.trim_ascii_end().contains(&b'\r')) {
             return Err(io::Error::other("its lines end in carriage returns; use line feeds"));
         }
         let patterns = lines(text).map(|(line, number)| {
@@ -75,28 +82,37 @@ impl IgnoreFile {
 
 /// The lines that are neither empty nor comments, with their numbers.
 fn lines(text: &[u8]) -> impl Iterator<Item = (&[u8], usize)> {
-    let lines = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text).split(|it| *it == b'\n');
+    // Files that were joined have a byte order mark wherever one of them began.
+    let lines = text.split(|it| *it == b'\n');
+    let lines = lines.map(|line| line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line));
     let lines = lines.map(|line| trim(line.strip_suffix(b"\r").unwrap_or(line))).zip(1..);
     lines.filter(|(line, _)| !matches!(line, [] | [b'#', ..]))
 }
 
 /// Why a line of the ignore file in `folder` would miss the files that it seems to name.
 fn slip_in(line: &[u8], folder: &Path) -> Option<&'static str> {
+    let is_utf8 = std::str::from_utf8(line).is_ok();
     let line = String::from_utf8_lossy(line);
     if matches!(line.trim_start().chars().next(), None | Some('#')) {
         return None;
     }
     let line = line.strip_prefix('!').unwrap_or(&line);
     // These escapes are common in Git, and no path that was written on Windows looks like them.
-    let mut plain = line.replace("\\ ", "_").replace("[\\\\]", "_");
+    let mut plain = line.replace("\\ ", "_").replace("\\#", "_").replace("[\\\\]", "_");
     if plain.contains("\\]") {
         plain = plain.replace("\\[", "_").replace("\\]", "_");
     }
-    let plain = ["\\#", "\\!"].iter().find_map(|it| plain.strip_prefix(it)).unwrap_or(&plain);
+    let plain = plain.strip_prefix("\\!").unwrap_or(&plain);
     // A project in `/src` may well have a `/src` of its own.
     let is_whole_path = folder.iter().count() > 2 && Path::new(line).starts_with(folder);
-    let is_quoted = ['"', '\''].iter().any(|&it| plain.starts_with(it) && plain.ends_with(it));
-    Some(if plain.contains('\\') {
+    let is_quoted = plain.starts_with(QUOTES) && plain.ends_with(QUOTES);
+    Some(if !is_utf8 {
+        "is not UTF-8; save the file as UTF-8"
+    } else if plain.contains(UNSEEN) {
+        "has an invisible character, such as a byte order mark; type the line again"
+    } else if matches!(line, "" | "/") {
+        "names nothing; write `*` for everything"
+    } else if plain.contains('\\') {
         "has a `\\`, which does not part folders here; write `/`, or `[*]` for a plain `*`"
     } else if plain.contains("//") || plain.split('/').any(|it| it == "." || it == "..") {
         "has `.`, `..` or `//` in its path, and so matches nothing; write `/name` for a file beside this one"
@@ -278,6 +294,7 @@ mod tests {
             ("a**b", "a.b", "a/b"),
             ("\u{feff}a\\  \r", "a ", "a"),
             ("a\t", "a\t", "a"),
+            ("\u{feff}a\n\u{feff}b", "b", "c"),
             ("\\#*\n!#b\n#c", "#c", "#b"),
             ("*\n!?/", "ab", "#/"),
         ] {
@@ -300,12 +317,16 @@ mod tests {
         let paths =
             [r"Art\raw", r"Art\*.psd", r"Art\[Rr]aw", r".\key", "./key", "../key", "a//key"];
         let others = ["/home/ada/key", "~/key", "C:/key", " key", "key\t", "\"a b\"", "key # mine"];
-        for line in paths.into_iter().chain(others) {
+        let empty = ["/", "!", "a\u{feff}b", "\u{200b}key", "\u{201c}key\u{201d}"];
+        assert!(
+            IgnoreFile::parse("/".as_ref(), b"cl\xe9").is_err() && parse("# a\rkey\n").is_err()
+        );
+        for line in paths.into_iter().chain(others).chain(empty) {
             assert!(parse(line).is_err_and(|it| it.to_string().starts_with("line 2 ")), "{line}");
         }
-        for line in
-            [r"\#*", r"\!a", r"a\ ", r"a\[1\]", r"[\\]", "a [#]1", "  # note", "\t", ".*", "/home"]
-        {
+        for line in [
+            r"\#*\#", r"\!a", r"a\ ", r"a\[1\]", r"[\\]", "a [#]1", "  # note", "\t", ".*", "/home",
+        ] {
             assert!(parse(line).is_ok(), "{line}");
         }
     }
