@@ -169,6 +169,31 @@ impl LocalFiles {
     }
 }
 
+impl LocalPath {
+    /// Gives `take` what a put would store, and starts again as a put does. It uses no index. Blocks.
+    pub fn read<T>(
+        self,
+        mut take: impl FnMut(&mut dyn Iterator<Item = io::Result<Piece>>) -> io::Result<T>,
+    ) -> io::Result<T> {
+        let (local, mut tries) = (Arc::new(Self { index_prefix: None, ..self }), 0);
+        loop {
+            tries += 1;
+            let (mut scanned, is_last) = (local.scan(Detail::Everything)?, tries == MAX_TRIES);
+            if scanned.has_missed && !is_last {
+                continue;
+            }
+            scanned.root.add_hard_links(&scanned.linked_names, None)?;
+            let (local, folder) = (local.clone(), scanned.folder.map(Arc::new));
+            let (has_changed, unproved) = Default::default();
+            let reading = Arc::new(Reading { local, folder, is_last, has_changed, unproved });
+            match take(&mut walk(&reading, &scanned.root)) {
+                Err(_) if reading.has_changed.load(Relaxed) && !is_last => {}
+                outcome => return outcome,
+            }
+        }
+    }
+}
+
 /// `links` has one for each file and folder that [`walk`] gave, in the order in which they ended.
 fn note_links(
     scanned: &mut ScannedEntry,

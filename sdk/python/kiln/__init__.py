@@ -11,14 +11,16 @@ from ._tasks import NativeFunction, Out, TaskFunction, task
 if TYPE_CHECKING:
     from . import testing
     from ._calls import Call, Task, call, spawn
-    from ._client import Client, ClientError, Job, connect
+    from ._client import Client, Job, connect
     from ._commands import Output, command
+    from ._program import ClientError
 else:
     # Each batch of a native task starts Python, and would otherwise spend 30 ms importing asyncio.
     _LATE = {
         "._calls": ["Call", "Task", "call", "spawn"],
-        "._client": ["Client", "ClientError", "Job", "connect"],
+        "._client": ["Client", "Job", "connect"],
         "._commands": ["Output", "command"],
+        "._program": ["ClientError"],
     }
 
     def __getattr__(name):

@@ -3,42 +3,30 @@
     job = kiln.connect().submit(build, Path("art"))
     job.result().download("out")
 
-Each call runs the `kiln` program, so none of Kiln's threads live in an application such as Maya or Blender.
-crates/cli/src/python/client.rs is the other end.
+Each call runs the `kiln` program, through `_program`.
 """
 
 from __future__ import annotations
 
 import copy
-import functools
 import inspect
 import json
 import os
-import shutil
 import subprocess
 import sys
-import sysconfig
 import tempfile
 import typing
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path, PurePath
 from typing import Any, Generic, TypeVar
 
-from . import _outside, _project, _values, _wire
+from . import _outside, _program, _project, _values, _wire
 from ._errors import TaskError
-from ._objects import Blob, File, Tree
+from ._objects import Blob, File, Tree, whole_path
+from ._program import ClientError, Stored
 from ._tasks import Function, file_version
 
 T = TypeVar("T")
-
-
-class ClientError(Exception):
-    """The cluster could not be reached, or refused a request."""
-
-    def __init__(self, code: str, message: str) -> None:
-        super().__init__(message)
-        self.code = code
-        """Why, as a word that does not change, such as `no_quorum` or `forbidden`."""
 
 
 def connect(
@@ -49,13 +37,8 @@ def connect(
         raise RuntimeError(
             'each task imports this file, and cannot connect; put this under `if __name__ == "__main__":`'
         )
-    # The wheel has the program, and an application that embeds Python may not have that on its PATH.
-    folders = [Path(__file__).parent.parent / "bin", sysconfig.get_path("scripts"), os.environ.get("PATH", "")]
-    program = shutil.which("kiln", path=os.pathsep.join(map(str, folders)))
-    if program is None:
-        raise ClientError("io", "the `kiln` program is not on your PATH")
     places = {"cluster": cluster, "credential": credential}
-    return Client([program, *flags({name: it and os.path.abspath(it) for name, it in places.items()})])
+    return Client([_program.program(), *flags({name: it and whole_path(it) for name, it in places.items()})])
 
 
 class Client:
@@ -85,35 +68,25 @@ class Client:
         folder, module, file = project_of(function)
         if file_version(function.function) != function.file_version:
             raise RuntimeError(f"{file} has changed since it was imported; reload it, as with `importlib.reload`")
-        value, objects, _ = function.encode(arguments_from_outside(function, args, keywords))
+        value, objects, _ = function.encode(arguments_from_outside(function, args, keywords, Unsent))
         declaration = {**function.declaration, "name": f"{module}.{function.function.__name__}"}
-        with tempfile.TemporaryDirectory() as scratch:
-            request = {
-                "folder": str(folder),
-                "script": str(file),
-                "declaration": json.dumps(declaration),
-                "value": value.hex(),
-                "objects": [source_of(it, f"{scratch}/{index}") for index, it in enumerate(objects)],
-            }
-            reply = self._run(["python-client", "submit", *self._job_flags], json.dumps(request))
+        spool = _program.Spool()
+        request = {
+            "folder": str(folder),
+            "script": str(file),
+            "declaration": json.dumps(declaration),
+            "value": value.hex(),
+            "objects": [it.path if isinstance(it, Unsent) else spool.describe(it) for it in objects],
+        }
+        reply = _program.ask(self._words, ["submit", *self._job_flags], request, spool)
         return Job(self, reply["job"], function)
 
     def job(self, id: str, function: Function[T] | None = None) -> Job[T]:
         """A job that was submitted earlier. Given its function, its result has that function's type."""
         return Job(self, id, function)
 
-    def _run(self, words: list[str], request: str = "", timeout_s: float | None = None) -> Any:
-        command = [*self._words, "--json", *words]
-        try:
-            ended = subprocess.run(command, input=request, capture_output=True, encoding="utf-8", timeout=timeout_s)
-        except subprocess.TimeoutExpired:
-            raise TimeoutError(f"the job has not ended after {timeout_s} s, and goes on") from None
-        if not ended.stdout:
-            raise ClientError("other", ended.stderr.strip() or f"`kiln` ended with exit code {ended.returncode}")
-        reply = json.loads(ended.stdout)
-        if ended.returncode != 0:
-            raise ClientError(reply["error"]["code"], reply["error"]["message"])
-        return reply
+    def _run(self, words: list[str], timeout_s: float | None = None) -> Any:
+        return _program.run([*self._words, "--json", *words], timeout_s=timeout_s)
 
 
 class Job(Generic[T]):
@@ -137,7 +110,7 @@ class Job(Generic[T]):
     def result(self, timeout_s: float | None = None) -> T:
         """Waits for its result. If it fails or is cancelled, this raises `TaskError`."""
         ending = self._success(timeout_s)
-        objects = [Stored(self._client, it, it, "") for it in ending["objects"]]
+        objects = [Stored(self._client._words, it, it, "") for it in ending["objects"]]
         received = (bytes.fromhex(ending["value"]), [(it, int(it.is_tree)) for it in objects], list[int]())
         if self._function:
             return self._function.decode(received)
@@ -145,7 +118,8 @@ class Job(Generic[T]):
 
     def published(self, timeout_s: float | None = None) -> dict[str, Blob | Tree]:
         """Waits likewise, and gives what it published, by name."""
-        stored = {name: Stored(self._client, it, it, "") for name, it in self._success(timeout_s)["published"].items()}
+        handles = self._success(timeout_s)["published"]
+        stored = {name: Stored(self._client._words, it, it, "") for name, it in handles.items()}
         return {name: Tree._held(it) if it.is_tree else Blob._held(it) for name, it in stored.items()}
 
     def cancel(self) -> None:
@@ -176,49 +150,12 @@ class Job(Generic[T]):
         return self._ending
 
 
-class Stored(_outside.Held):
-    """An object in a cluster. One that is inside a tree can be found only by its `path` from that tree's `root`."""
+class Unsent(_outside.Held):
+    """A path that `submit` uploads before it returns. So it needs no snapshot, and an index saves reading it."""
 
-    def __init__(self, client: Client, handle: str, root: str, path: str) -> None:
-        self.client = client
-        self.handle = handle
-        self.is_tree = handle.startswith("tree")
-        self.source = {"root": root, "path": path}
-
-    def ask(self, *words: str) -> Any:
-        return self.client._run(["python-client", *words], json.dumps(self.source))
-
-    @functools.cached_property
-    def listing(self) -> dict[str, _outside.Content]:
-        root, prefix = self.source["root"], self.source["path"] and self.source["path"] + "/"
-        return {
-            name: (case, it if case == _outside.SYMLINK else Stored(self.client, it, root, prefix + name))
-            for name, case, it in self.ask("list")
-        }
-
-    def entries(self) -> dict[str, _outside.Content]:
-        return self.listing
-
-    def read(self, start: int, end: int) -> bytes:
-        return bytes.fromhex(self.ask("read", str(start), str(end)))
-
-    def size(self) -> int:
-        return int(self.handle.split("-")[2])
-
-    def describe(self) -> str:
-        return self.handle
-
-    def save(self, path: str) -> None:
-        self.ask("get", path)
-
-
-def source_of(held: _outside.Held, scratch: str) -> Any:
-    if isinstance(held, Stored):
-        return held.source
-    if isinstance(held, _outside.OnDisk):
-        return held.path
-    held.save(scratch)
-    return scratch
+    def __init__(self, path: str) -> None:
+        self.path = path
+        self.is_tree = os.path.isdir(path)
 
 
 def flags(options: Mapping[str, object]) -> list[str]:
@@ -239,27 +176,30 @@ def project_of(function: Function[Any]) -> tuple[Path, str, Path]:
     return file.parents[module.count(".") + (file.stem == "__init__")], module, file
 
 
-def arguments_from_outside(function: Function[Any], args: tuple[Any, ...], keywords: dict[str, Any]) -> dict[str, Any]:
-    return {name: opened(it, function.hint_for_caller(name)) for name, it in function.bind(args, keywords).items()}
+def arguments_from_outside(
+    function: Function[Any], args: tuple[Any, ...], keywords: dict[str, Any], hold: Callable[[str], _outside.Held]
+) -> dict[str, Any]:
+    given = function.bind(args, keywords)
+    return {name: opened(it, function.hint_for_caller(name), hold) for name, it in given.items()}
 
 
-def opened(value: Any, hint: Any) -> Any:
+def opened(value: Any, hint: Any, hold: Callable[[str], _outside.Held]) -> Any:
     """Turns each path that stands where the hint has a `Blob`, a `Tree` or a `File` into one."""
     kind, args = _values.unwrap(hint)
     choices = [_values.unwrap(it) for it in args] if kind is typing.Union else [(kind, args)]
     kinds = [it for it, _ in choices]
     is_path = isinstance(value, PurePath) or (isinstance(value, str) and str not in kinds)
     if is_path and {Blob, Tree, File} & set(kinds):
-        is_tree = Path(value).resolve(strict=True).is_dir()
-        held = _outside.OnDisk(str(value), is_tree)
-        if is_tree:
+        os.stat(value)
+        held = hold(whole_path(value))
+        if held.is_tree:
             return Tree._held(held)
         return File(Path(value).name, Blob._held(held)) if File in kinds else Blob._held(held)
     for kind, args in choices:
         if type(value) is dict and kind in _values.MAPPINGS and args:
-            return {key: opened(it, args[1]) for key, it in value.items()}
+            return {key: opened(it, args[1], hold) for key, it in value.items()}
         if type(value) is tuple and kind is tuple and len(args) == len(value) and ... not in args:
-            return tuple(map(opened, value, args))
+            return tuple(opened(*it, hold) for it in zip(value, args, strict=True))
         if type(value) in (list, tuple) and (kind is tuple or kind in _values.COLLECTIONS) and args:
-            return type(value)(opened(it, args[0]) for it in value)
+            return type(value)(opened(it, args[0], hold) for it in value)
     return value

@@ -5,6 +5,7 @@ import sys
 
 if sys.platform == "wasi":
     from _kiln import *  # noqa: F403
+    from _kiln import describe as digest  # noqa: F401
     from _kiln import mount as save  # noqa: F401
 
     def pack(ids):

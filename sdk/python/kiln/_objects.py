@@ -44,18 +44,21 @@ class Object:
         return f"<kiln.{type(self).__name__}>"
 
     def __eq__(self, other: object) -> bool:
-        return isinstance(other, Object) and (self._id == other._id or str(self) == str(other))
+        return isinstance(other, Object) and (self._id == other._id or self._digest() == other._digest())
 
     def __hash__(self) -> int:
-        return hash(str(self))
+        return hash(self._digest())
+
+    def _digest(self) -> str:
+        return _host.digest(self._id)
 
     def size(self) -> int:
         """The length of a blob, or the total of a tree's files, in bytes."""
         return _host.length(self._id, LARGEST)
 
     def download(self, path: str | os.PathLike[str]) -> None:
-        """Writes it at `path`. An `async def` task has a file system of its own, and needs `read` for this."""
-        _host.save(os.path.abspath(path), self._id)
+        """Writes it at `path`, as `kiln get` does. A task has a file system of its own, and needs `read` for this."""
+        _host.save(whole_path(path), self._id)
 
 
 class Blob(Object):
@@ -76,10 +79,10 @@ class Blob(Object):
 
     @classmethod
     def from_path(cls, path: str | os.PathLike[str]) -> Blob:
-        """Stores a file that this task can see. Needs `write`."""
+        """Copies a file as it is now. In a task, this needs `write`."""
         # The host's own look at the path is not among those that `_files` sees.
         os.stat(path)
-        return cls._held(_host.store_file(os.path.abspath(path)))
+        return cls._held(_host.store_file(whole_path(path)))
 
     async def read(self, start: int = 0, end: int | None = None) -> bytes:
         """The bytes from `start` up to `end`, or up to the blob's end if that is sooner. Needs `read`."""
@@ -152,9 +155,9 @@ class Tree(Object):
 
     @classmethod
     def from_path(cls, path: str | os.PathLike[str]) -> Tree:
-        """Stores a folder that this task can see. Needs `write`."""
+        """Copies a folder as it is now. In a task, this needs `write`. Outside one, `.kilnignore` applies."""
         os.scandir(path).close()
-        return cls._held(_host.store_folder(os.path.abspath(path)))
+        return cls._held(_host.store_folder(whole_path(path)))
 
     @classmethod
     def merge(cls, trees: Iterable[Tree]) -> Tree:
@@ -241,6 +244,14 @@ def publish(name: str, output: Blob | Tree) -> None:
     if not isinstance(output, Object):
         raise TypeError(f"an output is a Blob or a Tree, not {type(output).__name__}")
     _host.publish(name, output._id)
+
+
+def whole_path(path: str | os.PathLike[str]) -> str:
+    """Like `abspath`, but `..` after a symlink leads where it does for the kernel."""
+    before, dots, rest = f"/{os.fspath(path)}/".rpartition("/../")
+    if not dots:
+        return os.path.abspath(path)
+    return os.path.normpath(f"{os.path.realpath((before + dots)[1:], strict=True)}/{rest}")
 
 
 def blob_of(content: Content | None) -> Blob | None:

@@ -1,12 +1,14 @@
 """The calls of `_host` outside a WebAssembly task: in a native task, a client or a test.
 
-An object's id here is the object itself, which is in memory, on this machine or in a cluster.
+An object's id here is the object itself, which never changes. On the user's machine, `_program` reads and
+writes the files and computes the handles. A native task has no such program, and only its own files.
 """
 
 from __future__ import annotations
 
 import os
 import stat
+from collections.abc import Mapping
 from contextvars import ContextVar
 from typing import TYPE_CHECKING, Any
 
@@ -14,12 +16,13 @@ if TYPE_CHECKING:
     from .testing import Attempt
 
 __all__ = (
-    "DataError Refused cancel create describe entries finish length lookup make_tree monotonic_ns pack publish "
+    "DataError Refused cancel create describe digest entries finish length lookup make_tree monotonic_ns pack publish "
     "read save spawn start_timer store_file store_folder wait write"
 ).split()
 
 FILE, EXECUTABLE, FOLDER, SYMLINK = range(4)
 PAGE_LENGTH = 1024
+COPY_BYTES = 4 << 20
 # A case, and then an object or a symlink's target.
 Content = tuple[int, Any]
 
@@ -32,6 +35,8 @@ class Refused(Exception):
     pass
 
 
+# `_runner` sets this.
+is_native = False
 # The task that `kiln.testing` is running, if any.
 attempt: ContextVar[Attempt | None] = ContextVar("attempt", default=None)
 
@@ -40,6 +45,10 @@ class Held:
     """A blob or a tree."""
 
     is_tree: bool
+    # It is computed when it is first needed.
+    handle: str | None = None
+    # A tree's table of hard links, which counts towards its handle.
+    unlisted: Mapping[str, Content] = {}
 
     def read(self, start: int, end: int) -> bytes:
         raise NotImplementedError
@@ -49,29 +58,6 @@ class Held:
 
     def size(self) -> int:
         return sum(it.size() for case, it in self.entries().values() if case != SYMLINK)
-
-    def describe(self) -> str:
-        """Stands in for a handle, which only a cluster computes."""
-        import hashlib
-
-        if not self.is_tree:
-            return "local-blob:" + hashlib.sha256(self.read(0, self.size())).hexdigest()
-        rows = [(name, case, it if case == SYMLINK else it.describe()) for name, (case, it) in self.entries().items()]
-        return "local-tree:" + hashlib.sha256(repr(sorted(rows)).encode()).hexdigest()
-
-    def save(self, path: str) -> None:
-        if not self.is_tree:
-            with open(path, "wb") as file:
-                file.write(self.read(0, self.size()))
-            return
-        os.makedirs(path, exist_ok=True)
-        for name, (case, it) in self.entries().items():
-            if case == SYMLINK:
-                os.symlink(it, f"{path}/{name}")
-            else:
-                it.save(f"{path}/{name}")
-            if case == EXECUTABLE:
-                os.chmod(f"{path}/{name}", 0o755)
 
 
 class InMemory(Held):
@@ -90,10 +76,10 @@ class InMemory(Held):
 
 
 class OnDisk(Held):
-    """An input, which nothing changes, and which is read only as far as it is needed."""
+    """A native task's input, which is read only as far as it is needed."""
 
     def __init__(self, path: str, is_tree: bool) -> None:
-        self.path = os.path.abspath(path)
+        self.path = path
         self.is_tree = is_tree
 
     def read(self, start: int, end: int) -> bytes:
@@ -125,6 +111,23 @@ def copied(held: Held) -> InMemory:
     )
 
 
+def write_in_scratch(held: Held, path: str) -> None:
+    """Writes it where nothing is the user's, so this has none of the guards of `kiln get`."""
+    if not held.is_tree:
+        with open(path, "wb") as file:
+            for at in range(0, held.size(), COPY_BYTES):
+                file.write(held.read(at, min(at + COPY_BYTES, held.size())))
+        return
+    os.makedirs(path, exist_ok=True)
+    for name, (case, it) in held.entries().items():
+        if case == SYMLINK:
+            os.symlink(it, f"{path}/{name}")
+        else:
+            write_in_scratch(it, f"{path}/{name}")
+        if case == EXECUTABLE:
+            os.chmod(f"{path}/{name}", 0o755)
+
+
 def need(cap: str, call: str) -> None:
     if running := attempt.get():
         running.need(cap, call)
@@ -135,7 +138,22 @@ def pack(ids: list[Held]) -> list[Held]:
 
 
 def describe(held: Held) -> str:
-    return held.describe()
+    if is_native:
+        raise DataError("a native task cannot compute a handle; ask in its caller, or hash the bytes with `hashlib`")
+    from ._program import handle_of
+
+    return handle_of(held)
+
+
+def digest(held: Held) -> str:
+    if not is_native:
+        return describe(held)
+    import hashlib
+
+    if not held.is_tree:
+        return hashlib.sha256(held.read(0, held.size())).hexdigest()
+    rows = [(name, case, it if case == SYMLINK else digest(it)) for name, (case, it) in held.entries().items()]
+    return "tree " + hashlib.sha256(repr(sorted(rows)).encode()).hexdigest()
 
 
 def length(held: Held, at_most: int) -> int:
@@ -184,17 +202,32 @@ def make_tree(contents: list[tuple[str, Content]]) -> Held:
 
 def store_file(path: str) -> Held:
     need("write", "store_file")
-    return copied(OnDisk(path, False))
+    return stored(path, False)
 
 
 def store_folder(path: str) -> Held:
     need("write", "store_folder")
-    return copied(OnDisk(path, True))
+    return stored(path, True)
+
+
+def stored(path: str, is_tree: bool) -> Held:
+    if is_native:
+        return copied(OnDisk(path, is_tree))
+    from ._program import snapshot
+
+    if os.path.isdir(path) != is_tree:
+        raise DataError(f"{path} is a folder; use `Tree.from_path`")
+    # An ignore file is about what leaves the user's machine, so it does not apply to a task's own files.
+    return snapshot(path, honours_ignore_files=attempt.get() is None)
 
 
 def save(path: str, held: Held) -> None:
     need("read", "mount")
-    held.save(path)
+    if is_native:
+        return write_in_scratch(copied(held), path)
+    from ._program import get
+
+    get(held, path)
 
 
 def in_test(call: str) -> Any:

@@ -15,7 +15,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from . import _project, _values, _wire
+from . import _outside, _project, _values, _wire
 from ._beside import INPUTS, WORK
 from ._errors import report
 from ._objects import Object, Tree
@@ -28,6 +28,7 @@ def main() -> None:
     # A crash in a package then shows the Python lines that led to it.
     faulthandler.enable()
     _project.install()
+    _outside.is_native = True
     # Some code finds its data files from here.
     sys.argv[:] = [f"{_project.MOUNT}/task"]
     sys.exit(run_batch(sys.stdin.buffer.read(), "", start_collecting))

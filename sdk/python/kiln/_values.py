@@ -147,6 +147,8 @@ def sort_key(value: Any) -> Any:
             return "list", [key(it) for it in plain]
         if isinstance(plain, int | float):
             return "number", plain
+        if isinstance(plain, Object):
+            return type(plain).__name__, plain._digest()
         return type(plain).__name__, plain if isinstance(plain, bytes) else str(plain)
 
     return key(flatten(value))

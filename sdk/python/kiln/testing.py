@@ -19,7 +19,7 @@ import tempfile
 from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
-from . import _host, _outside, _project, _wire
+from . import _host, _outside, _program, _project, _wire
 from ._client import arguments_from_outside, project_of
 from ._errors import TaskError, report
 from ._loop import new_loop
@@ -42,7 +42,7 @@ def run(function: Function[T], /, *args: Any, published: dict[str, Blob | Tree] 
     """
     if not isinstance(function, Function):
         raise TypeError("`run` takes a function under `@kiln.task`, and then its arguments, as in `run(build, art)`")
-    sent = function.encode(arguments_from_outside(function, args, keywords))
+    sent = function.encode(arguments_from_outside(function, args, keywords, lambda it: _program.snapshot(it, True)))
     job = Job()
 
     async def submit() -> T:
@@ -220,10 +220,13 @@ def run_command(args: _host.Received) -> _host.Sent:
     with tempfile.TemporaryDirectory() as root:
         for path, it in mounts:
             os.makedirs(os.path.dirname(root + path), exist_ok=True)
-            it.download(root + path)
+            _outside.write_in_scratch(it._id, root + path)
+        _outside.is_native = True
         try:
             code = run_batch(stdin.read_bytes(), root)
+            out = Tree.from_path(f"{root}/out")
         finally:
+            _outside.is_native = False
             os.chdir(former_folder)
-        files, empty = Tree.from_paths({"out": Tree.from_path(f"{root}/out")}), Blob.from_bytes(b"")
+        files, empty = Tree.from_paths({"out": out}), Blob.from_bytes(b"")
     return _wire.encode(_wire.Map([("code", code), ("stdout", empty), ("stderr", empty), ("files", files)]))

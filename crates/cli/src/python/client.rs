@@ -4,14 +4,19 @@
 
 use std::{fs, io, path::PathBuf};
 
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use kiln_client::{Client, Error, JobRequest, Joined};
+use kiln_files::LocalPath;
 use kiln_python::Project;
 use kiln_types::{Item, Object, Outcome, Payload, TreeEntry};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
-use super::{Script, with_code};
+use super::{
+    Script,
+    objects::{self, Description, InTree},
+    with_code,
+};
 use crate::{
     Context, cluster,
     jobs::submit::{JobArgs, submit_job},
@@ -22,7 +27,8 @@ use crate::{
 
 const PAGE_LEN: usize = 4096;
 
-/// `submit` reads a [`Call`] from standard input. `list`, `read` and `get` read a [`Source`].
+/// `submit` reads a [`Call`] from standard input, `list` and `read` an [`InTree`], and `handle` and `get`
+/// a [`Description`].
 #[derive(clap::Subcommand)]
 pub enum Request {
     Submit(Box<JobArgs>),
@@ -34,6 +40,14 @@ pub enum Request {
         start: u64,
         end: u64,
     },
+    /// Copies what `kiln put` would store of PATH into the file SPOOL, and needs no cluster.
+    Snapshot {
+        path: PathBuf,
+        spool: PathBuf,
+        #[arg(long)]
+        no_ignore: bool,
+    },
+    Handle,
     Get {
         output: PathBuf,
     },
@@ -56,7 +70,7 @@ struct Call {
 #[serde(untagged)]
 enum Source {
     Here(PathBuf),
-    Stored { root: String, path: String },
+    Described(Description),
 }
 
 pub async fn run(context: &Context, request: Request) -> Result<()> {
@@ -79,9 +93,13 @@ pub async fn run(context: &Context, request: Request) -> Result<()> {
             let (client, blob) = given_object(context).await?;
             hex::encode(client.store().read(&blob, start..end).await.map_err(Error::from)?).into()
         }
+        Request::Snapshot { path, spool, no_ignore } => {
+            let local = LocalPath { honours_ignore_files: !no_ignore, ..(&path).into() };
+            json!(objects::snapshot(local, &spool)?)
+        }
+        Request::Handle => input::<Description>()?.handle()?.to_string().into(),
         Request::Get { output } => {
-            let (client, object) = given_object(context).await?;
-            client.get(&object, &output).await?;
+            input::<Description>()?.write(context, &output).await?;
             json!({})
         }
     };
@@ -94,26 +112,8 @@ fn input<T: DeserializeOwned>() -> Result<T> {
 
 async fn given_object(context: &Context) -> Result<(Client, Object)> {
     let client = context.connect().await?;
-    let object = input::<Source>()?.object(&client).await?;
+    let object = input::<InTree>()?.object(&client).await?;
     Ok((client, object))
-}
-
-impl Source {
-    async fn object(&self, client: &Client) -> Result<Object> {
-        let (root, path) = match self {
-            Self::Here(path) => return Ok(upload(client, path).await?.object),
-            Self::Stored { root, path } => (client.resolve(root.parse()?).await?, path),
-        };
-        if path.is_empty() {
-            return Ok(root);
-        }
-        let found = client.store().lookup(&root, path).await.map_err(Error::from)?;
-        match found.map(|entry| entry.item) {
-            Some(Item::File { object, .. } | Item::Folder(object)) => Some(object),
-            _ => None,
-        }
-        .with_context(|| format!("{} has nothing at {path}", root.handle))
-    }
 }
 
 async fn submit(context: &Context, options: JobArgs, call: Call) -> Result<Value> {
@@ -125,7 +125,10 @@ async fn submit(context: &Context, options: JobArgs, call: Call) -> Result<Value
     let script = script.store(&client).await?;
     let mut args = Payload { value: hex::decode(call.value)?.into(), ..Payload::default() };
     for source in &call.objects {
-        args.objects.push(source.object(&client).await?);
+        args.objects.push(match source {
+            Source::Here(path) => upload(&client, path).await?.object,
+            Source::Described(it) => it.store(&client).await?,
+        });
     }
     let job = JobRequest::with_payload(script.interpreter(), &call.declaration, args);
     let task =

@@ -7,6 +7,7 @@
 pub mod client;
 pub mod image;
 pub mod new;
+mod objects;
 
 use std::{
     collections::BTreeMap,

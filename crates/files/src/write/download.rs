@@ -4,7 +4,7 @@ use std::{
     collections::HashMap,
     ffi::OsString,
     fs::File,
-    io::{self, Seek, SeekFrom, Write},
+    io::{self, Read, Seek, SeekFrom, Write},
     os::fd::IntoRawFd,
     path::{Path, PathBuf},
     sync::{
@@ -14,7 +14,8 @@ use std::{
 };
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use kiln_objects::{StoreClient, StoreError};
+use kiln_format::hard_links::TABLE;
+use kiln_objects::{Piece, StoreClient, StoreError};
 use kiln_types::{Handle, Item, Object};
 use parking_lot::Mutex;
 use rustix::{
@@ -62,7 +63,8 @@ type Unlisted = (Place, Object, Option<String>);
 type Unwritten = (Place, Object, bool);
 
 pub struct Download<'a> {
-    client: &'a StoreClient,
+    /// Only stored objects need it.
+    client: Option<&'a StoreClient>,
     staging: &'a Staging,
     originals: Arc<Originals>,
     /// How many files and folders have been made.
@@ -77,10 +79,14 @@ pub struct Download<'a> {
 }
 
 impl<'a> Download<'a> {
-    pub fn new(client: &'a StoreClient, staging: &'a Staging, originals: Originals) -> Self {
+    pub fn new(
+        client: impl Into<Option<&'a StoreClient>>,
+        staging: &'a Staging,
+        originals: Originals,
+    ) -> Self {
         let (made_count, folders, linked, symlinks) = Default::default();
         Self {
-            client,
+            client: client.into(),
             staging,
             originals: originals.into(),
             made_count,
@@ -124,6 +130,48 @@ impl<'a> Download<'a> {
         self.sync().await
     }
 
+    /// Builds at `root` what `pieces` describe, durably. Names that are one file become copies,
+    /// except inside a stored tree.
+    pub async fn run_pieces(self, root: Place, pieces: Vec<Piece>) -> Result<()> {
+        let (mut open, mut stored) = (Vec::<Place>::new(), Vec::new());
+        let mut pieces = pieces.into_iter();
+        while let Some(piece) = pieces.next() {
+            let place = |name: &str| match open.last() {
+                Some(_) if name.contains('/') || matches!(name, "" | "." | "..") => {
+                    Err(StoreError::Invalid(format!("{name:?} cannot be a name in a tree")))
+                }
+                folder => Ok(folder.map_or(root.clone(), |it| it.join(name))),
+            };
+            match piece {
+                Piece::StartFolder { name } if name == TABLE && !open.is_empty() => {
+                    pieces.find(|it| matches!(it, Piece::EndFolder));
+                }
+                Piece::StartFolder { name } => {
+                    let folder = place(&name)?;
+                    self.make_folder(&folder).await?;
+                    open.push(folder);
+                }
+                Piece::EndFolder => _ = open.pop(),
+                Piece::Symlink { name, to } => self.make_symlink(&place(&name)?, to).await?,
+                Piece::File { name, executable, bytes } => {
+                    self.copy_file(place(&name)?, executable, bytes).await?;
+                }
+                Piece::Stored { name, executable, object } => {
+                    let item = match object.into() {
+                        Item::File { object, .. } => Item::File { object, executable },
+                        folder => folder,
+                    };
+                    stored.push((place(&name)?, Wanted::Item(item)));
+                }
+            }
+        }
+        self.run(stored, |_| ()).await
+    }
+
+    fn client(&self) -> Result<&'a StoreClient> {
+        self.client.ok_or_else(|| StoreError::Local("a stored object needs a cluster".into()))
+    }
+
     /// Where the same file is staged already, if this is not its first name.
     fn earlier_name(
         &self,
@@ -159,9 +207,9 @@ impl<'a> Download<'a> {
                 let Some((place, tree, after)) = unlisted.pop() else {
                     return Ok::<_, StoreError>(None);
                 };
-                let page = self.client.list(&tree, after.as_deref(), PAGE_LEN).await?;
+                let page = self.client()?.list(&tree, after.as_deref(), PAGE_LEN).await?;
                 if after.is_none() {
-                    let linked = LocalFiles::new(self.client).hard_links(&tree).await?;
+                    let linked = LocalFiles::new(self.client()?).hard_links(&tree).await?;
                     self.linked.lock().add(&place.path, linked);
                 }
                 if let Some(last) = page.get(PAGE_LEN - 1) {
@@ -228,11 +276,8 @@ impl<'a> Download<'a> {
         if blob.handle.len_bytes == 0 && blob.handle != kiln_format::blob_handle(&[])? {
             return Err(StoreError::Invalid(format!("{} cannot exist", blob.handle)));
         }
-        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
-        let mode = default_mode(executable);
-        let created = self.make(&place, mode, move |at, name, mode| openat(at, name, flags, mode));
-        let mut file = File::from(created.await?);
-        let mut pieces = self.client.stream_ahead(&blob, 0..u64::MAX, pieces_at_once);
+        let mut file = self.create_file(&place, executable).await?;
+        let mut pieces = self.client()?.stream_ahead(&blob, 0..u64::MAX, pieces_at_once);
         while let Some(piece) = pieces.try_next().await? {
             let len_bytes = piece.len() as u64;
             file = self
@@ -240,6 +285,27 @@ impl<'a> Download<'a> {
                 .await?;
             wrote(len_bytes);
         }
+        self.finish_file(&place, file).await
+    }
+
+    async fn copy_file(
+        &self,
+        place: Place,
+        executable: bool,
+        mut bytes: Box<dyn Read + Send>,
+    ) -> Result<()> {
+        let mut file = self.create_file(&place, executable).await?;
+        let copy = move |_: &Site, _: &Place| io::copy(&mut bytes, &mut file).map(|_| file);
+        self.finish_file(&place, self.at(&place, copy).await?).await
+    }
+
+    async fn create_file(&self, place: &Place, executable: bool) -> Result<File> {
+        let flags = OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL | OFlags::CLOEXEC;
+        let create = move |at, name: &Path, mode| openat(at, name, flags, mode);
+        Ok(self.make(place, default_mode(executable), create).await?.into())
+    }
+
+    async fn finish_file(&self, place: &Place, file: File) -> Result<()> {
         let made_count = self.made_count.fetch_add(1, Relaxed) + 1;
         // A file server reports a failed write only to the descriptor that wrote.
         let finish = move |site: &Site, _: &Place| {
@@ -248,7 +314,7 @@ impl<'a> Download<'a> {
             }
             close(file)
         };
-        self.at(&place, finish).await
+        self.at(place, finish).await
     }
 
     /// Makes durable the folders, and the files that were not synced one by one.

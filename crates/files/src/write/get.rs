@@ -4,7 +4,8 @@
 
 use std::{ffi::OsStr, io, path::Path};
 
-use kiln_types::{Item, Object, ObjectKind};
+use kiln_objects::{Piece, StoreClient};
+use kiln_types::{Handle, Item, Object, ObjectKind};
 use rustix::fs::FileType;
 
 use super::{
@@ -34,35 +35,54 @@ impl LocalFiles {
             Wanted::Item(Item::File { .. } | Item::Symlink(_)) => ObjectKind::Blob,
             Wanted::Item(Item::Folder(_)) | Wanted::Folder(_) => ObjectKind::Tree,
         };
-        let text = path.as_os_str().as_encoded_bytes();
-        let can_be_file = !text.ends_with(b"/") && !text.ends_with(b"/.");
-        let name = path.file_name().filter(|_| can_be_file || kind == ObjectKind::Tree);
-        let Some((parent, name)) = path.parent().zip(name) else {
-            return Err(local_error(
-                path,
-                "this names a folder; give the path of what is to be made",
-            ));
-        };
-        let failed = |error| local_error(path, error);
-        let target = Folder::open(parent).map_err(failed)?;
-        check_replaceable(&target, name, kind).map_err(failed)?;
-        let (staging, place) = (Staging::new(target, parent).await?, Place::new(0, name));
+        let (staging, place) = prepare(path, kind).await?;
         let (left, items) = (wanted.content(), vec![(place.clone(), wanted)]);
         Download::new(&self.store, &staging, Default::default()).run(items, progress).await?;
-        let plan = move |site: &Site| {
-            let name = place.path.as_os_str();
-            check_replaceable(&site.target, name, kind)
-                .map_err(|error| site.error_at(&place.path, error))?;
-            let found = match site.target.type_of(name)? {
-                Some(FileType::Directory) => Found::Shown(Content::Folder),
-                _ => Found::AnyFile,
-            };
-            let access = Access::inherited(Executable::AlsoIfOldWas);
-            let change = Change { found, left, staged: Some(place.staged), access };
-            Ok(site.apply(&[(place.path, change)].into()).map(drop)?)
-        };
-        Ok(Staged { staging, plan: Box::new(plan) })
+        Ok(staged(staging, place, kind, left))
     }
+}
+
+/// Like [`LocalFiles::stage_get`], for the object with this `handle` that `pieces` describe. Only a
+/// [`Piece::Stored`] needs the `store`.
+pub async fn stage_pieces(
+    store: Option<&StoreClient>,
+    handle: Handle,
+    pieces: Vec<Piece>,
+    path: &Path,
+) -> Result<Staged> {
+    let (staging, place) = prepare(path, handle.kind).await?;
+    Download::new(store, &staging, Default::default()).run_pieces(place.clone(), pieces).await?;
+    let left = Wanted::Item(Object::from(handle).into()).content();
+    Ok(staged(staging, place, handle.kind, left))
+}
+
+async fn prepare(path: &Path, kind: ObjectKind) -> Result<(Staging, Place)> {
+    let text = path.as_os_str().as_encoded_bytes();
+    let can_be_file = !text.ends_with(b"/") && !text.ends_with(b"/.");
+    let name = path.file_name().filter(|_| can_be_file || kind == ObjectKind::Tree);
+    let Some((parent, name)) = path.parent().zip(name) else {
+        return Err(local_error(path, "this names a folder; give the path of what is to be made"));
+    };
+    let failed = |error| local_error(path, error);
+    let target = Folder::open(parent).map_err(failed)?;
+    check_replaceable(&target, name, kind).map_err(failed)?;
+    Ok((Staging::new(target, parent).await?, Place::new(0, name)))
+}
+
+fn staged(staging: Staging, place: Place, kind: ObjectKind, left: Content) -> Staged {
+    let plan = move |site: &Site| {
+        let name = place.path.as_os_str();
+        check_replaceable(&site.target, name, kind)
+            .map_err(|error| site.error_at(&place.path, error))?;
+        let found = match site.target.type_of(name)? {
+            Some(FileType::Directory) => Found::Shown(Content::Folder),
+            _ => Found::AnyFile,
+        };
+        let access = Access::inherited(Executable::AlsoIfOldWas);
+        let change = Change { found, left, staged: Some(place.staged), access };
+        Ok(site.apply(&[(place.path, change)].into()).map(drop)?)
+    };
+    Staged { staging, plan: Box::new(plan) }
 }
 
 fn check_replaceable(folder: &Folder, name: &OsStr, kind: ObjectKind) -> io::Result<()> {

@@ -45,6 +45,7 @@ use change::Content;
 pub use dates::Dates;
 pub use download::{close, write_with_holes};
 pub use edits::save_edit;
+pub use get::stage_pieces;
 pub use guard::{Guard, Save};
 use kiln_types::Item;
 pub use merge::Effects;

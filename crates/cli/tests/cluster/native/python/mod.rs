@@ -233,6 +233,14 @@ fn the_client_and_the_test_host_give_the_same_answers() {
 }
 
 #[test]
+fn outside_a_task_objects_are_snapshots_with_the_handles_and_guards_of_put_and_get() {
+    let (cluster, script) = (start("--nodes 1"), format!("{HERE}/objects.py"));
+    prepare(&script);
+    fs::create_dir(cluster.path("work")).unwrap();
+    python(&cluster, &cluster.path("work"), "".as_ref(), &[&script]);
+}
+
+#[test]
 fn a_new_project_passes_its_test_and_runs() {
     let cluster = start("--nodes 1");
     let project = cluster.path("my project");
