@@ -50,7 +50,7 @@ def measure(kiln: str, folder: Path, args: argparse.Namespace) -> dict[str, obje
     def build(user: int) -> tuple[float, int]:
         top, start_s = folder / f"checkout{user}", time.monotonic()
         options = ["--cluster", folder / f"user{user}", "--image", image, "--map-path", f"{top}::/src"]
-        report = json.loads(run(kiln, "ninja", "--json", "-C", top / "build", *options))
+        report = json.loads(run(kiln, "ninja", "--json", "--upload=**", "-C", top / "build", *options))
         for index in range(args.compiles):
             edit = f"-{user}" if args.unrelated or index == user else ""
             assert (top / f"build/{index}.o").read_text() == f"{index}{edit}\n"

@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use crate::{
     Counts, Event, Options, Strategy,
     error::{Error, Result},
-    farm::{Connect, Spans, is_sought},
+    farm::{Connect, is_sought},
     logs::Logs,
     plan::Plan,
     project::Project,
@@ -35,7 +35,6 @@ pub struct Build<'a> {
     pub(crate) project: Project,
     pub(crate) logs: Logs,
     pub(crate) counts: Counts,
-    pub(crate) spans: Spans,
 }
 
 /// What came of bringing the build file up to date.
@@ -54,8 +53,7 @@ impl<'a> Build<'a> {
     ) -> Result<Self> {
         let project = Project::read(&Project::place_of(&options.folder)?, &options.file)?;
         let logs = Logs::open(&project, options.is_dry_run)?;
-        let spans = Spans::new(&project, &options.file);
-        Ok(Self { options, tell, interrupt, project, logs, spans, counts: Counts::default() })
+        Ok(Self { options, tell, interrupt, project, logs, counts: Counts::default() })
     }
 
     /// What has been done so far.
@@ -90,7 +88,7 @@ impl<'a> Build<'a> {
         let targets = self.project.targets(&self.options.targets)?;
         let plan = Plan::new(&mut self.project, &mut self.logs, &targets, true)?;
         let never = std::future::pending().boxed_local();
-        let mut placer = Placer::new(self.options, &self.project, &self.spans, never)?;
+        let mut placer = Placer::new(self.options, &self.project, self.tell, never)?;
         Ok(placer.would_send(&self.project, &plan))
     }
 
@@ -119,7 +117,7 @@ impl<'a> Build<'a> {
         let placer = if is_probe || is_local {
             None
         } else {
-            Some(Placer::new(self.options, &self.project, &self.spans, connect)?)
+            Some(Placer::new(self.options, &self.project, self.tell, connect)?)
         };
         Run::new(self, &targets, placer)?.finish().await
     }

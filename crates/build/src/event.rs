@@ -32,6 +32,8 @@ pub enum Event<'a> {
     Submitted(JobId),
     /// A sentence about something that does not fail the build.
     Warning(String),
+    /// Some lines, at the end of a build, that say how more of it could use the farm.
+    Advice(String),
 }
 
 /// A step, and how it ended.

@@ -6,7 +6,8 @@
 //! | Module | Its job |
 //! |---|---|
 //! | `build` | Brings the build file up to date, and then the targets. |
-//! | `project` | What the build file says. |
+//! | `project`, `top` | What the build file says, and where the sources are. |
+//! | `globs` | The patterns of options. |
 //! | `logs` | `.ninja_log` and `.ninja_deps`. |
 //! | `plan` | The state of each edge, and which steps are stale. |
 //! | `run` | The loop that starts ready steps, here or on the farm, and records how they end. |
@@ -17,12 +18,14 @@ mod build;
 mod error;
 mod event;
 mod farm;
+mod globs;
 mod logs;
 mod options;
 mod plan;
 mod project;
 mod run;
 pub mod tools;
+mod top;
 
 pub use build::{Build, Interrupt, PROGRAM_NAME};
 pub use error::Error;

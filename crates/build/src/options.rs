@@ -37,7 +37,7 @@ pub struct Options {
     pub image: Option<String>,
     /// The absolute paths of more files and folders to send.
     pub dirs: Vec<String>,
-    /// Globs for the files that may be uploaded although a step made them on this machine.
+    /// Globs for the files that may be uploaded although Git does not track them.
     pub uploads: Vec<String>,
     /// More environment variables for steps on the farm, each as `NAME` or `NAME=VALUE`.
     pub variables: Vec<String>,

@@ -11,14 +11,16 @@ use ahash::AHashSet;
 use kiln_ninja::{Command, Depfile, Edge, EdgeId, Manifest, PathId, path_to_bytes};
 use rayon::prelude::*;
 
-use crate::error::{At, Error, Result};
-
-/// A generator reads one of these at the top of the project.
-pub const TOP_FILES: [&str; 2] = ["CMakeLists.txt", "meson.build"];
+use crate::{
+    error::{At, Error, Result},
+    top,
+};
 
 pub struct Project {
     /// The build folder's absolute path, with no symlink in it.
     pub folder: String,
+    /// The top of the sources, if it is recorded. See [`top::of`].
+    pub top: Option<String>,
     pub manifest: Manifest,
     /// That of each edge, unless it is phony.
     commands: Vec<Option<Command>>,
@@ -52,7 +54,8 @@ impl Project {
         let ids = Vec::from_iter(manifest.edge_ids());
         let commands = ids.into_par_iter().map(command).collect::<Result<_, _>>()?;
         let declared_count = manifest.path_count();
-        Ok(Self { folder, manifest, commands, declared_count, applied_dyndeps: AHashSet::new() })
+        let (top, applied_dyndeps) = (top::of(&folder), AHashSet::new());
+        Ok(Self { folder, top, manifest, commands, declared_count, applied_dyndeps })
     }
 
     pub fn step(&self, id: EdgeId) -> Option<Step<'_>> {
@@ -109,20 +112,9 @@ impl Project {
         fs::metadata(real_path(&self.absolute(path))).ok().as_ref().map(modified_ns)
     }
 
-    /// The files from which `build_file` is written.
-    pub fn generator_inputs(&self, build_file: &str) -> impl Iterator<Item = &str> {
-        let manifest = &self.manifest;
-        let generator = manifest.find(build_file).and_then(|it| manifest.producer(it));
-        generator.into_iter().flat_map(|it| manifest.edge(it).inputs()).map(|&it| manifest.path(it))
-    }
-
-    /// The top of the sources, if CMake or Meson writes `build_file`.
-    pub fn top_folder(&self, build_file: &str) -> Option<String> {
-        let inputs = self.generator_inputs(build_file);
-        let tops = inputs.filter(|it| TOP_FILES.iter().any(|name| Path::new(it).ends_with(name)));
-        let top =
-            tops.map(|it| kiln_ninja::canonical(&self.absolute(it))).min_by_key(String::len)?;
-        Path::new(&top).parent()?.to_str().map(String::from)
+    /// Where the project's own settings are.
+    pub fn top_or_folder(&self) -> &str {
+        self.top.as_deref().unwrap_or(&self.folder)
     }
 
     pub fn log_folder(&self) -> PathBuf {

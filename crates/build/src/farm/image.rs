@@ -1,11 +1,16 @@
 //! The root file system of steps: what `--image` names, or those of this machine's tools that they need.
 
+use std::collections::BTreeSet;
+
 use kiln_client::Client;
 use kiln_image::capture;
 use kiln_types::{Handle, Object, ObjectKind};
 
-use super::paths::{self, is_within};
-use crate::project::Project;
+use super::{
+    list::is_source,
+    paths::{self, is_within},
+};
+use crate::{project::Project, top::checkout_of};
 
 const OPEN_FOLDER: u32 = 0o040_755;
 
@@ -29,18 +34,17 @@ pub fn is_systems(path: &str) -> bool {
 pub struct Territory {
     /// Whether `--image` was given. Its paths are then not compared with this machine's.
     pub is_given: bool,
-    /// Folders that are the project's wherever they are.
+    /// The folders that hold the project. See [`homes`].
+    pub homes: Vec<String>,
+    /// Folders that are the user's wherever they are.
     own: Vec<String>,
 }
 
 impl Territory {
-    pub fn new(is_given: bool, build_folder: &str, dirs: &[String]) -> Self {
-        // The sources are usually beside the build folder, or above it.
-        let above = paths::parent(build_folder);
-        let project = if paths::parent(above) == "/" { build_folder } else { above };
-        let own = NOT_SYSTEM.into_iter().chain([project]).chain(dirs.iter().map(String::as_str));
+    pub fn new(is_given: bool, homes: Vec<String>, dirs: &[String]) -> Self {
+        let own = NOT_SYSTEM.into_iter().chain(homes.iter().chain(dirs).map(String::as_str));
         let own = own.chain((!is_given).then_some(TIME_ZONE));
-        Self { is_given, own: own.filter(|it| *it != "/").map(String::from).collect() }
+        Self { is_given, own: own.filter(|it| *it != "/").map(String::from).collect(), homes }
     }
 
     pub fn is_images(&self, place: &str) -> bool {
@@ -48,6 +52,34 @@ impl Territory {
         (is_systems(place) || self.is_given && paths::has(ALSO_GIVEN, top))
             && !self.own.iter().any(|it| is_within(place, it))
     }
+}
+
+/// The build folder and the project's top, their checkouts, and the folder that has them both. If no top is
+/// recorded, the folders of the build file's sources stand for it.
+pub fn homes(project: &Project) -> Vec<String> {
+    let manifest = &project.manifest;
+    let inputs = project.steps().flat_map(|it| it.edge.explicit_inputs());
+    let sources =
+        inputs.filter(|&&it| manifest.producer(it).is_none()).map(|&it| manifest.path(it));
+    let folder_of = |path: &str| kiln_ninja::canonical(paths::parent(&project.absolute(path)));
+    let tops = match &project.top {
+        Some(top) => BTreeSet::from([top.clone()]),
+        None => sources.filter(|it| is_source(it)).map(folder_of).collect(),
+    };
+    let shared = |top| paths::ancestors(top).find(|it| is_within(&project.folder, it));
+    let around = tops.iter().filter_map(|it| shared(it).filter(|it| is_narrow(it)));
+    let apart = tops.iter().map(String::as_str).filter(|it| !shared(it).is_some_and(is_narrow));
+    let checkouts = [&*project.folder, project.top_or_folder()].into_iter().filter_map(checkout_of);
+    let others = around.chain(apart.chain(checkouts).filter(|it| is_narrow(it)));
+    let all = others.chain([&*project.folder, project.top_or_folder()]).map(String::from);
+    BTreeSet::from_iter(all).into_iter().collect()
+}
+
+/// Whether a folder is deep enough not to hold the system's tools as well.
+fn is_narrow(folder: &str) -> bool {
+    let is_top_level = paths::parent(folder) == "/";
+    let is_shared = is_systems(folder) || paths::has(ALSO_GIVEN, &folder[1..]);
+    folder != "/" && folder != "/usr/local" && !(is_top_level && is_shared)
 }
 
 /// A folder of the project that would count as the system's, where any file that a step asks for is sent.
@@ -91,7 +123,7 @@ fn no_capture_takes_the_folders_where_people_keep_projects() {
 
 #[test]
 fn a_project_is_not_the_images_wherever_it_is() {
-    let territory = Territory::new(true, "/var/ci/job/build", &["/opt/sdk".into()]);
+    let territory = Territory::new(true, vec!["/var/ci/job".into()], &["/opt/sdk".into()]);
     let places = ["/usr/bin/cc", "/var/lib", "/opt/cc", "/var/ci/job/a.c", "/opt/sdk/a.h", "/home"];
     assert_eq!(places.map(|it| territory.is_images(it)), [true, true, true, false, false, false]);
 }

@@ -5,18 +5,17 @@
 //! - The libraries, linker scripts and response files that a compile's flags name.
 //! - Sources and headers, by their endings, below the folders of those steps' sources and `-I` flags.
 //! - The scripts that a replay's command names, and the modules of Python, Perl and CMake that it asks for.
-//! - What `--dir` names.
+//! - What `--dir` names, and the project's files that `--upload` names and a step asks for.
 //! - Without `--image`, the tools, headers and libraries of this machine that steps need: see `system`.
 //! - Under `--image`, where no depfile can come from a local run: the project's files that a compile asks for.
 //!
-//! Nothing that is private is sent, nor what a step made here. Folders and symlinks on the way to those files are, and the names of
+//! Of those, only what `private` allows is sent. Folders and symlinks on the way to those files are, and the names of
 //! the other folders that were searched. A list that lacks a file is never wrong: the step that missed
 //! the file is not accepted.
 
-use std::fs;
+use std::{fs, sync::Arc};
 
 use ahash::{AHashMap, AHashSet};
-use globset::GlobSet;
 use kiln_ninja::{EdgeId, PathId};
 use kiln_types::Object;
 use rustix::fs::{Access, FileType};
@@ -27,7 +26,7 @@ use super::{
     image::{TIME_ZONE, Territory},
     mirror::{Mirror, Node, Stamp, now_ns},
     paths::{self, HOME, Resolver, has, is_within, names_in},
-    private::{Privacy, Rules, Spans, Why},
+    private::{Privacy, Uploads, Why},
     remembered::{Remembered, SentFile},
     toolchain::Toolchain,
     variables::{self, HEADER_PATHS, OTHER_PATHS, SEARCH_MARKER, Variables},
@@ -52,8 +51,8 @@ pub const PYTHON_CACHE: &str = "__pycache__";
 /// Why a path is not sent.
 pub enum Withheld {
     Private(Why),
-    /// It is not a source, and has yet to be accounted for.
-    Made,
+    /// Git does not track it, the farm has not made it, and the user has not named it.
+    Unvouched,
     /// It is not on the list, or is something that no tree can hold.
     Unlisted,
 }
@@ -77,6 +76,8 @@ pub struct List {
     added: AHashSet<String>,
     /// The places that depfiles have named.
     learnt: AHashSet<String>,
+    /// The places that steps have asked for, in this build or an earlier one, and that `--upload` names.
+    pub(super) granted: AHashSet<String>,
     /// The places of the made files that would be on the list.
     wanted: AHashSet<String>,
     /// The paths that depfiles have named, and that are outputs.
@@ -108,23 +109,24 @@ impl List {
         options: &Options,
         territory: &Territory,
         variables: &Variables,
-        (uploads, spans): (GlobSet, Spans),
+        uploads: Arc<Uploads>,
     ) -> Self {
-        let rules = Rules::new(options, &project.folder);
-        let requested = rules.requested.clone();
+        let privacy = Privacy::new(project, options, uploads, territory.clone());
+        let requested = privacy.rules.requested.clone();
         let (remembered, stored) = match territory.is_given {
             true => Default::default(),
             false => Remembered::load(&project.folder),
         };
         let mut list = Self {
             mirror: Mirror::default(),
-            privacy: Privacy::new(project, options, (rules, uploads), spans, territory.clone()),
+            privacy,
             territory: territory.clone(),
             resolver: Resolver::new(&project.folder),
             build_folder: project.folder.clone(),
             searched: AHashMap::new(),
             added: AHashSet::new(),
             learnt: AHashSet::new(),
+            granted: AHashSet::new(),
             wanted: AHashSet::new(),
             wanted_deps: AHashSet::new(),
             is_forecast: false,
@@ -143,6 +145,11 @@ impl List {
         }
         for place in remembered.tools.iter().filter(|it| territory.is_images(it)) {
             _ = list.update(place);
+        }
+        for place in remembered.granted {
+            if list.grants(&place) {
+                _ = list.update(&place);
+            }
         }
         for (path, place) in options.dirs.iter().zip(requested) {
             _ = list.add(path);
@@ -179,7 +186,7 @@ impl List {
                 self.add_response(path, step.response(), is_replay);
             } else if kind == Kind::Named || command.updates_archive() {
                 let added = self.add(path);
-                if kind == Kind::Named && !is_replay && matches!(added, Err(Withheld::Made)) {
+                if kind == Kind::Named && !is_replay && matches!(added, Err(Withheld::Unvouched)) {
                     let place = self.resolver.route(path).end;
                     self.add_blank(&place);
                 }
@@ -257,7 +264,7 @@ impl List {
     pub fn withheld(&mut self, path: &str) -> Option<String> {
         let place = self.resolver.route(path).end;
         let is_withheld = match Stamp::at(&place) {
-            Some(stamp) => matches!(self.privacy.check(&place, stamp), Err(Withheld::Made)),
+            Some(stamp) => matches!(self.privacy.check(&place, stamp), Err(Withheld::Unvouched)),
             None => self.is_forecast && !self.privacy.is_released(&place),
         };
         is_withheld.then_some(place)
@@ -285,7 +292,7 @@ impl List {
             }
             match self.add(path) {
                 Err(Withheld::Private(why)) if declared.contains(&input) => return Err(why),
-                Ok(()) | Err(Withheld::Made) if is_source(path) => {
+                Ok(()) | Err(Withheld::Unvouched) if is_source(path) => {
                     self.add_sources(project, paths::parent(&project.absolute(path)));
                 }
                 _ => {}
@@ -328,7 +335,7 @@ impl List {
             .extend(timed_inputs(step.edge).map(|it| project.absolute(project.manifest.path(it))));
         while let Some(path) = unread.pop() {
             let place = self.resolver.route(&path).end;
-            let is_wanted = matches!(self.add(&path), Ok(()) | Err(Withheld::Made));
+            let is_wanted = matches!(self.add(&path), Ok(()) | Err(Withheld::Unvouched));
             if !is_wanted || !is_library(&place) || place.ends_with(".o") {
                 continue;
             }
@@ -398,6 +405,17 @@ impl List {
         self.add_predicted();
     }
 
+    /// Whether a step gets the project's file at `place` just by asking, since the user has named it. What
+    /// is in the build folder and is no output may be a compiler's cache of a private header.
+    pub fn grants(&mut self, place: &str) -> bool {
+        let is_granted = self.privacy.is_released(place)
+            && self.home_of(place).is_some()
+            && !is_within(place, &self.build_folder)
+            && Stamp::at(place).is_some();
+        self.granted.extend(is_granted.then(|| place.into()));
+        is_granted
+    }
+
     /// Brings `place` up to date, which a step has missed or found changed. `is_followed` says whether
     /// the step follows another, whose outputs then count as its inputs. If `is_wanted`, any file of the
     /// project will do.
@@ -413,11 +431,8 @@ impl List {
             return self.update(place);
         }
         // The step has the folder's name already.
-        let is_near = || {
-            let project_folder = paths::parent(&self.build_folder);
-            is_within(place, project_folder) && !is_broad(project_folder)
-                || self.search_of(paths::parent(place)).is_some()
-        };
+        let is_near =
+            || self.home_of(place).is_some() || self.search_of(paths::parent(place)).is_some();
         let is_allowed = is_folder
             || is_wanted && is_near()
             || self.is_listed(place)
@@ -462,7 +477,7 @@ impl List {
         let mut made = Vec::new();
         for Difference { place, is_only_listed } in own {
             match self.mend(&place, is_wanted && !is_only_listed, |_| !is_only_listed) {
-                Err(Withheld::Made) if !is_only_listed => made.push(place),
+                Err(Withheld::Unvouched) if !is_only_listed => made.push(place),
                 Err(Withheld::Unlisted)
                     if has(MODULE_ENDINGS, paths::ending(&place))
                         && !(is_only_listed && is_broad(paths::parent(&place))) =>
@@ -499,6 +514,12 @@ impl List {
                 }
             }
         }
+    }
+
+    /// The outermost of the project's folders that has `place`.
+    fn home_of(&self, place: &str) -> Option<&str> {
+        let mut homes = self.territory.homes.iter().map(String::as_str);
+        homes.find(|it| is_within(place, it) && !is_broad(it))
     }
 
     /// How `folder` is searched, by itself or as part of one above it.
@@ -575,7 +596,7 @@ impl List {
             true => Err(Withheld::Unlisted),
             false => self.privacy.check(place, stamp),
         };
-        if let Err(Withheld::Made) = allowed {
+        if let Err(Withheld::Unvouched) = allowed {
             self.wanted.insert(place.into());
             if matches!(self.mirror.get(place), Some(Node::Blank { stamp: shown, .. }) if *shown == stamp)
             {
@@ -639,8 +660,7 @@ impl List {
                 } else if kind.is_symlink() && self.is_entered(&place, search) {
                     // Projects link their folders of headers into one. A link may also lead far away.
                     let target = self.resolver.route(&place).end;
-                    let project_folder = paths::parent(&self.build_folder);
-                    if is_within(&target, project_folder)
+                    if let Some(project_folder) = self.home_of(&target)
                         && fs::metadata(&target).is_ok_and(|it| it.is_dir())
                         && paths::ancestors(&target)
                             .take_while(|it| *it != project_folder)
@@ -656,13 +676,13 @@ impl List {
 }
 
 /// Whether a folder is likely to hold much that has nothing to do with the build.
-pub fn is_broad(folder: &str) -> bool {
+fn is_broad(folder: &str) -> bool {
     has(BROAD, folder)
         || paths::parent(folder) == "/home"
         || HOME.as_ref().is_some_and(|home| is_within(home, folder))
 }
 
-pub fn is_script_by_name(path: &str) -> bool {
+fn is_script_by_name(path: &str) -> bool {
     has(SCRIPT_ENDINGS, paths::ending(path))
 }
 

@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `command` | Whether a step may go, and what its words name. |
 //! | `list`, `private` | Which files are sent, and which never are. |
+//! | `held_back` | What to tell the user of the files that were not. |
 //! | `replay` | How the farm gets what a step has made here. |
 //! | `system`, `toolchain` | Which of this machine's tools, headers and libraries steps are likely to need. |
 //! | `remembered` | What the last build in this folder sent. |
@@ -24,6 +25,7 @@
 mod accept;
 mod command;
 mod cores;
+mod held_back;
 mod image;
 mod job;
 mod list;
@@ -48,7 +50,6 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use ahash::{AHashMap, AHashSet};
 use futures::future::LocalBoxFuture;
-use globset::GlobSet;
 use kiln_client::Client;
 use kiln_driver::{LocalStep, MAX_COMMANDS, Plan, Verdict};
 use kiln_ninja::EdgeId;
@@ -67,18 +68,20 @@ use tokio_util::sync::CancellationToken;
 use self::{
     accept::{Searched, View},
     command::{Command, Kind},
+    held_back::HeldBack,
     image::Territory,
     job::Keeper,
     list::List,
     memory::MemorySearch,
     mirror::{Node, Stamp},
     paths::Resolver,
+    private::{Rules, Uploads},
     replay::Replays,
     session::{Batch, Download, Event, Session},
     trip::{Phase, Setting, Trip},
     variables::Variables,
 };
-pub use self::{job::is_sought, private::Spans, sharing::PLACEHOLDER, shortage::Shortage};
+pub use self::{job::is_sought, sharing::PLACEHOLDER, shortage::Shortage};
 use crate::{
     Options, Strategy,
     error::{Error, Result},
@@ -127,6 +130,8 @@ pub enum News {
     Stopped(Error),
     /// A sentence for the user, such as of a missing edge.
     Warning(String),
+    /// How more steps could go to the farm. It comes only from [`Farm::close`].
+    Advice(String),
     /// Which steps wait for a slot, if this machine should take some back. It replaces the last such news.
     Short(Shortage),
     /// Each step that is sent gets exactly one of these.
@@ -181,9 +186,7 @@ pub struct Farm<'a> {
     options: Options,
     /// The steps that `--cache=shared` is about.
     declared: Patterns,
-    /// Those that `--local` names, and the files that `--upload` does.
-    kept: Patterns,
-    uploads: GlobSet,
+    uploads: Arc<Uploads>,
     build_folder: String,
     territory: Territory,
     variables: Arc<Variables>,
@@ -195,7 +198,6 @@ pub struct Farm<'a> {
     list: Option<List>,
     /// Under `--image`, another for the replays that need this machine's tools, and their variables.
     own_tools: Option<(List, Arc<Variables>)>,
-    spans: Spans,
     link: Link<'a>,
 
     /// The steps that have been sent, and not yet answered.
@@ -221,6 +223,7 @@ pub struct Farm<'a> {
     /// The outputs that a warning of a missing edge has named.
     warned_of: AHashSet<String>,
     searched: Searched,
+    held_back: HeldBack,
 
     /// What the job's keeper is yet to report, and the build's outcome.
     unreported: Arc<Mutex<Vec<LocalStep>>>,
@@ -239,7 +242,6 @@ impl<'a> Farm<'a> {
         options: &Options,
         (declared, kept): (Patterns, Patterns),
         project: &Project,
-        spans: &Spans,
         connect: Connect<'a>,
     ) -> Result<Self> {
         let is_image_given = options.image.is_some();
@@ -253,12 +255,11 @@ impl<'a> Farm<'a> {
         }
         let mut options = options.clone();
         options.mapping.take_if(|it| it.0 == it.1);
-        let territory = Territory::new(is_image_given, &project.folder, &options.dirs);
+        let territory = Territory::new(is_image_given, image::homes(project), &options.dirs);
+        Rules::new(&options, project, &territory).check_options(project)?;
         Ok(Self {
             build_folder: project.folder.clone(),
-            spans: spans.clone(),
-            kept,
-            uploads: private::uploads(&options, &project.folder)?,
+            uploads: Uploads::new(&options.uploads, kept, project)?.into(),
             territory,
             variables: Variables::new(&options.variables, is_image_given, &project.folder)?.into(),
             options,
@@ -281,6 +282,7 @@ impl<'a> Farm<'a> {
             scouts: AHashMap::new(),
             warned_of: AHashSet::new(),
             searched: Searched::default(),
+            held_back: HeldBack::default(),
             unreported: Arc::default(),
             verdict: watch::Sender::new(None),
             tasks: JoinSet::new(),
@@ -425,7 +427,7 @@ impl<'a> Farm<'a> {
                 &self.options,
                 &self.territory,
                 &self.variables,
-                (self.uploads.clone(), self.spans.clone()),
+                self.uploads.clone(),
             )
         });
         match list.add_step(project, step, (&command, kind, is_replay), deps) {
@@ -686,6 +688,7 @@ impl<'a> Farm<'a> {
         // A list that is made later reads all this from the disk.
         let Some(list) = &mut self.list else { return };
         list.ran_here(step, deps);
+        self.held_back.ran_here(step, deps);
         self.replays.forget(step.id);
         if self.scouts.values().any(|it| *it == Some(step.id)) {
             list.learn(deps);
@@ -702,6 +705,10 @@ impl<'a> Farm<'a> {
     /// Gives the job the build's outcome, which cancels the steps that are still out. Call it however the
     /// build ends. It returns the news that a user should still hear.
     pub async fn close(mut self, project: &Project, verdict: Verdict) -> Vec<News> {
+        let unread = self.list.as_mut().and_then(|it| it.privacy.rules.error.take());
+        let unread =
+            unread.map(|it| News::Warning(format!("{it}; nothing in its folder was sent")));
+        let advice = self.advice(project).map(News::Advice);
         self.closing.cancel();
         self.queued.clear();
         self.held.clear();
@@ -734,6 +741,7 @@ impl<'a> Farm<'a> {
         news.retain(|it| {
             matches!(it, News::Opened(_)) || is_sought && matches!(it, News::Warning(_))
         });
+        news.extend(unread.into_iter().chain(advice));
         news
     }
 

@@ -19,6 +19,8 @@ use super::{
     toolchain::Answers,
 };
 
+/// It is part of each file's name. Raise it when what is kept, or the rules for keeping it, change.
+const VERSION: u32 = 2;
 /// Half of the time for which the cluster keeps an upload.
 const KEEP_OBJECT_NS: u64 = 12 * 3600 * 1_000_000_000;
 /// What is remembered of a folder is deleted once nobody has built there for this long.
@@ -30,6 +32,8 @@ pub struct Remembered {
     boot_id: String,
     /// The places that have been sent of the system's folders.
     pub tools: Vec<String>,
+    /// Those that steps have asked for of the project.
+    pub granted: Vec<String>,
     pub answers: Answers,
     files: Vec<(String, SentFile)>,
 }
@@ -56,10 +60,11 @@ impl Remembered {
     /// If this fails, the next build only takes longer.
     pub fn save(
         build_folder: &str,
-        (tools, answers): (Vec<String>, Answers),
+        (tools, granted, answers): (Vec<String>, Vec<String>, Answers),
         files: AHashMap<String, SentFile>,
     ) -> Option<()> {
-        let this = Self { boot_id: boot_id()?, tools, answers, files: files.into_iter().collect() };
+        let files = files.into_iter().collect();
+        let this = Self { boot_id: boot_id()?, tools, granted, answers, files };
         let (path, body) = (path(build_folder)?, postcard::to_stdvec(&this).ok()?);
         write(&path, &[blake3::hash(&body).as_bytes(), &body[..]].concat())
     }
@@ -137,6 +142,6 @@ fn boot_id() -> Option<String> {
 }
 
 fn path(build_folder: &str) -> Option<PathBuf> {
-    let name = blake3::hash(format!("{} {build_folder}", env!("CARGO_PKG_VERSION")).as_bytes());
+    let name = blake3::hash(format!("{VERSION} {build_folder}").as_bytes());
     Some(kiln_client::cache_dir()?.join(format!("builds/sent-{name}")))
 }

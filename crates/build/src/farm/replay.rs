@@ -17,7 +17,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::{
     Answer, Farm, Link, News,
     accept::Terms,
-    command::{Kind, is_library},
+    command::{Command, Kind, is_library},
     image::Territory,
     list::{List, is_source},
     mirror::Stamp,
@@ -29,9 +29,6 @@ use super::{
     variables::Variables,
 };
 use crate::project::{Project, Step, timed_inputs};
-
-/// The user is warned of a made file once it has kept this many steps here.
-const MANY_STEPS: usize = 16;
 
 /// A file of this machine, and the stored blob that has its bytes, unless `--share` has changed those.
 pub struct Proof {
@@ -52,13 +49,22 @@ pub struct Replays {
     ended: AHashMap<EdgeId, Option<String>>,
     /// The makers of the files that are still here behind each phony edge: of all, or only of the sources.
     behind: AHashMap<(EdgeId, bool), Arc<[EdgeId]>>,
-    /// How many steps each made file has kept here.
-    kept_counts: AHashMap<String, usize>,
+    /// Whether each step does more than compile, link or archive, and so may write what it does not declare.
+    scripts: AHashMap<EdgeId, bool>,
 }
 
 impl Replays {
     pub fn is_out(&self, id: EdgeId) -> bool {
         self.waiting.contains_key(&id)
+    }
+
+    pub fn has_failed(&self, id: EdgeId) -> bool {
+        matches!(self.ended.get(&id), Some(Some(_)))
+    }
+
+    fn is_script(&mut self, step: Step, build_folder: &str) -> bool {
+        let judge = || !step.command.generator && !Command::of(step, build_folder).is_compile();
+        *self.scripts.entry(step.id).or_insert_with(judge)
     }
 
     /// The replays that wait for this one, directly or not. Depfiles can close a cycle.
@@ -161,7 +167,8 @@ impl Farm<'_> {
         let mut makers = Vec::from_iter(declared.iter().flatten().copied());
         if declared.contains(&None) {
             let steps = followed.iter().filter_map(|&it| project.step(it));
-            makers.extend(steps.filter(|&it| self.spans.is_script(it)).map(|it| it.id));
+            let scripts = steps.filter(|&it| self.replays.is_script(it, &project.folder));
+            makers.extend(scripts.map(|it| it.id));
         }
         // A compile stops at the first header that it lacks, and generated ones come in dozens.
         for place in places {
@@ -175,14 +182,8 @@ impl Farm<'_> {
         makers.retain(|it| *it != step.id);
         let mut unsent = Vec::new();
         if !self.await_replays(step.id, makers, &mut unsent) {
-            let why = self.why_withheld(&places[0]);
-            let count = self.replays.kept_counts.entry(places[0].clone()).or_default();
-            *count += 1;
-            if *count == MANY_STEPS {
-                let warning = format!("many steps run on this machine, each because {why}");
-                self.news.push_back(News::Warning(warning));
-            }
-            return Err(why);
+            self.hold_back(step.id, places);
+            return Err(self.why_withheld(&places[0]));
         }
         self.start_replays(project, unsent);
         Ok(())
@@ -235,13 +236,14 @@ impl Farm<'_> {
     fn resume(&mut self, project: &Project, id: EdgeId) {
         let list = self.list.as_mut().expect("a step has been sent");
         let inputs = project.manifest.edge(id).explicit_inputs().iter();
-        let mut places = inputs.filter_map(|&it| list.withheld(project.manifest.path(it)));
-        let trip = &self.trips[&id];
+        let places =
+            Vec::from_iter(inputs.filter_map(|&it| list.withheld(project.manifest.path(it))));
         // A script may name a file only to follow its maker.
-        match places.next().filter(|_| !trip.is_scripts_replay()) {
-            Some(place) => self.discard(id, self.why_withheld(&place), Vec::new()),
-            None => self.queue(id),
+        if places.is_empty() || self.trips[&id].is_scripts_replay() {
+            return self.queue(id);
         }
+        self.hold_back(id, &places);
+        self.discard(id, self.why_withheld(&places[0]), Vec::new());
     }
 
     /// `failure` says why one of its files stays here.
@@ -284,11 +286,11 @@ impl Farm<'_> {
         let main = self.list.as_mut().expect("a step has been sent");
         let deps = main.logged_deps(project, step);
         let (list, _) = self.own_tools.get_or_insert_with(|| {
-            let territory = Territory::new(false, &project.folder, &self.options.dirs);
+            let territory = Territory::new(false, self.territory.homes.clone(), &self.options.dirs);
             let variables = Variables::new(&self.options.variables, false, &project.folder);
             let variables = variables.map_or_else(|_| self.variables.clone(), Arc::new);
-            let rules = (self.uploads.clone(), self.spans.clone());
-            let mut list = List::new(project, &self.options, &territory, &variables, rules);
+            let uploads = self.uploads.clone();
+            let mut list = List::new(project, &self.options, &territory, &variables, uploads);
             list.privacy.proven.inherit(&main.privacy.proven);
             (list, variables)
         });
@@ -313,9 +315,6 @@ impl Farm<'_> {
 
     fn why_withheld(&self, place: &str) -> String {
         let privacy = &self.list.as_ref().expect("a step has been sent").privacy;
-        if let Some(why) = privacy.why_unaccounted(place) {
-            return format!("it needs {place}, which is not a source: {why}; {RELEASE}");
-        }
         let maker = privacy.producer(place);
         let why = match maker.map(|it| self.replays.ended.get(&it)) {
             Some(Some(Some(why))) => {
@@ -325,9 +324,7 @@ impl Farm<'_> {
                 )
             }
             Some(_) => "was made here".into(),
-            None => {
-                "may have been written by a step here, and the cluster has not made the same".into()
-            }
+            None => "Git does not track".into(),
         };
         format!("it needs {place}, which {why}; {RELEASE}")
     }
@@ -405,9 +402,12 @@ impl Farm<'_> {
         list.privacy.producer(&place)
     }
 
-    /// `--local` and the console pool keep even a step's command on this machine.
-    pub(super) fn may_replay(&self, step: Step) -> bool {
-        !step.edge.is_console() && !self.kept.name(step)
+    /// `--local` and the console pool keep even a step's command on this machine. So does a private output.
+    fn may_replay(&mut self, step: Step) -> bool {
+        let privacy = &mut self.list.as_mut().expect("a step has been sent").privacy;
+        !step.edge.is_console()
+            && !self.uploads.kept.name(step)
+            && !privacy.has_private_output(step)
     }
 
     /// Adds to the list what the replays for these steps would send, if none had been made before.

@@ -205,15 +205,16 @@ impl Farm<'_> {
         }
         for Difference { place, is_only_listed } in differences {
             let is_followed = |maker| maker != step.id && followed.contains(&maker);
-            match list.mend(&place, is_as_a_depfile && !is_only_listed, is_followed) {
+            let is_wanted = !is_only_listed && (is_as_a_depfile || list.grants(&place));
+            match list.mend(&place, is_wanted, is_followed) {
                 Ok(()) => {}
                 Err(Withheld::Private(why)) => private = Some(why),
                 // A step often looks at a file only to replace it.
-                Err(Withheld::Made)
+                Err(Withheld::Unvouched)
                     if (is_named || is_unread_counts(&place, &step.command.line))
                         && !list.privacy.producer(&place).is_some_and(is_followed)
                         && list.add_blank(&place) => {}
-                Err(Withheld::Made) => made.push(place),
+                Err(Withheld::Unvouched) => made.push(place),
                 Err(Withheld::Unlisted) => unlisted = Some(place),
             }
         }

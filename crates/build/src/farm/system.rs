@@ -132,7 +132,8 @@ impl List {
             }
         });
         if let Some(toolchain) = self.toolchain {
-            Remembered::save(&self.build_folder, (tools, toolchain.answers), self.stored);
+            let granted = self.granted.into_iter().collect();
+            Remembered::save(&self.build_folder, (tools, granted, toolchain.answers), self.stored);
         }
     }
 }

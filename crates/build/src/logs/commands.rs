@@ -65,12 +65,6 @@ impl CommandLog {
         Ok(Self { file, version, entries, line_count })
     }
 
-    /// Also gives each entry of the file in order, with those that later ones replace.
-    pub fn with_lines(path: PathBuf) -> (Option<Self>, Vec<(String, Entry)>) {
-        let bytes = std::fs::read(&path).unwrap_or_default();
-        (Self::load(path).ok(), String::from_utf8_lossy(&bytes).lines().filter_map(parse).collect())
-    }
-
     /// Whether Ninja would compact it before using it.
     pub fn is_long(&self) -> bool {
         self.line_count > LONG_LINES.max(LONG_LINES_PER_OUTPUT * self.entries.len())

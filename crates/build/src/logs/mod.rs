@@ -10,7 +10,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-pub use commands::{CommandLog, Entry};
+pub use commands::CommandLog;
 pub use deps::DepsLog;
 use kiln_ninja::Deps;
 

@@ -59,7 +59,6 @@ impl Run<'_, '_, '_> {
     pub(super) fn end_here(&mut self, id: EdgeId, exit: io::Result<Exit>) -> Result<()> {
         let State::Here(start) = self.plan.state(id) else { unreachable!("it had a process") };
         let project = &self.build.project;
-        self.build.spans.step_stopped(id);
         let is_stopped = |it: ExitStatus| {
             it.code() == Some(STOPPING_CODE)
                 || STOPPING_SIGNALS.iter().any(|signal| it.signal() == Some(signal.as_raw()))
@@ -97,6 +96,7 @@ impl Run<'_, '_, '_> {
         match news {
             News::Sending { read_bytes } => (self.build.tell)(Event::Sending { read_bytes }),
             News::Warning(text) => (self.build.tell)(Event::Warning(text)),
+            News::Advice(text) => (self.build.tell)(Event::Advice(text)),
             News::Opened(job) => {
                 self.build.counts.job = Some(job);
                 self.queue.resume_sending();

@@ -1,5 +1,6 @@
 //! The loop of a build. It starts the ready steps, here or on the farm, and waits for the next to end.
 
+pub(crate) mod committed;
 mod end;
 mod helping;
 mod lists;
@@ -261,7 +262,6 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
         }
         // The farm reads the inputs after this moment, so a save that it misses has a later time.
         let start = self.now()?;
-        self.build.spans.begin(start.time_ns);
         let (project, placer) = (&self.build.project, self.placer.as_mut());
         let farm = &mut placer.expect("only a placer routes steps to the farm").farm;
         for Ticket { id: Reverse(id), cost, .. } in tickets {
@@ -286,7 +286,6 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
             (self.build.tell)(Event::ConsoleTaken(self.report(id)));
         }
         let project = &self.build.project;
-        self.build.spans.step_starts(project.ready_step(id), start.time_ns);
         let line = &project.ready_step(id).command.line;
         let process =
             Process::start(line, &project.folder, is_console, options).at(local::SHELL)?;
@@ -309,7 +308,6 @@ impl<'a, 'b, 'c> Run<'a, 'b, 'c> {
     }
 
     async fn close(&mut self, outcome: &Result<()>) {
-        self.build.spans.end();
         if let Some(placer) = self.placer.take() {
             let verdict = match outcome {
                 Ok(()) => Verdict::Succeeded,

@@ -1,49 +1,67 @@
 //! The globs of `--local`, `--remote` and `.kiln-remote`, and the steps that they name.
 
-use std::{fs, path::Path};
+use std::{path::Path, sync::Arc};
 
-use globset::{Glob, GlobSet, GlobSetBuilder};
+use kiln_ninja::canonical;
 
 use crate::{
-    error::{At, Error, Result},
-    project::{Project, Step},
+    error::{Error, Result},
+    globs::Globs,
+    project::Step,
 };
 
-/// A project commits this, with a pattern for `--remote` on each line.
-const PROJECT_FILE: &str = ".kiln-remote";
-/// The lines of it that are no patterns.
-const SHARE_LINE: &str = "--share";
-const CACHE_LINE: &str = "--cache=shared";
-const UPLOAD_LINE: &str = "--upload=";
 /// Each of these runs the program that follows it.
 const LAUNCHERS: [&str; 6] = ["env", "exec", "ccache", "sccache", "distcc", "icecc"];
 
 #[derive(Clone)]
-pub struct Patterns(GlobSet);
+pub struct Patterns {
+    build_folder: String,
+    all: Arc<Globs>,
+    /// Those that also name all the outputs below a folder that they match.
+    for_folders: Arc<Globs>,
+}
 
 impl Patterns {
-    pub fn new<'a>(patterns: impl IntoIterator<Item = &'a String>) -> Result<Self> {
-        let refuse = |error| Error::Refused(format!("a pattern for steps is wrong: {error}"));
-        let mut set = GlobSetBuilder::new();
-        for pattern in patterns {
-            // An output such as `a[1].o` is also named by its own spelling, and `a.o` by `./a.o`.
-            for text in [pattern, &globset::escape(&kiln_ninja::canonical(pattern))] {
-                set.add(Glob::new(text).map_err(refuse)?);
-            }
-        }
-        set.build().map(Self).map_err(refuse)
+    /// For steps that may go to the farm. A plain word names a rule or a program, and must not let out
+    /// every step that writes below a folder of that name.
+    pub fn to_send(patterns: &[String], build_folder: &str) -> Result<Self> {
+        Self::new(patterns, build_folder, |it| it.contains('/'))
+    }
+
+    /// For steps that must stay here.
+    pub fn to_keep(patterns: &[String], build_folder: &str) -> Result<Self> {
+        Self::new(patterns, build_folder, |_| true)
+    }
+
+    fn new(
+        patterns: &[String],
+        build_folder: &str,
+        is_for_folders: fn(&&String) -> bool,
+    ) -> Result<Self> {
+        let globs = |is_taken: fn(&&String) -> bool| {
+            let globs = Globs::new(patterns.iter().filter(is_taken), build_folder, Some("/"));
+            globs.map(Arc::new).map_err(Error::Refused)
+        };
+        let (all, for_folders) = (globs(|_| true)?, globs(is_for_folders)?);
+        Ok(Self { build_folder: build_folder.into(), all, for_folders })
     }
 
     /// Whether a pattern matches a step's rule, one of its outputs, or a program's path or name.
     pub fn name(&self, step: Step) -> bool {
-        let is_program = |path: String| {
-            self.0.is_match(&path)
-                || Path::new(&path).file_name().is_some_and(|it| self.0.is_match(it))
+        let build_folder = Path::new(&self.build_folder);
+        let whole = |path: &str| canonical(&build_folder.join(path).to_string_lossy());
+        let is_named = |path: &str| self.all.verdict(whole(path).as_ref(), false);
+        let is_in_named_folder = |path: &str| {
+            let path = whole(path);
+            let folders = Path::new(&path).ancestors().skip(1);
+            let mut folders = folders.take_while(|it| !build_folder.starts_with(it));
+            folders.find_map(|it| self.for_folders.verdict(it, true))
         };
-        !self.0.is_empty()
-            && (self.0.is_match(step.rule())
-                || step.outputs().any(|it| self.0.is_match(it))
-                || programs(&step.command.line).into_iter().any(is_program))
+        let is_output = |it: &str| is_named(it).or_else(|| is_in_named_folder(it)) == Some(true);
+        !self.all.is_empty()
+            && (is_named(step.rule()) == Some(true)
+                || step.outputs().any(is_output)
+                || programs(&step.command.line).iter().any(|it| is_named(it) == Some(true)))
     }
 }
 
@@ -71,45 +89,6 @@ fn programs(line: &str) -> Vec<String> {
         }
     }
     programs
-}
-
-/// What the project's file says.
-#[derive(Default)]
-pub struct Committed {
-    /// Where it is, if there is one.
-    pub folder: Option<String>,
-    pub remote: Vec<String>,
-    pub uploads: Vec<String>,
-    pub shares: bool,
-    pub declares_shared: bool,
-}
-
-/// Reads the project's file. That is at the top of a CMake or Meson project, or else in
-/// the build folder or the nearest folder above it.
-pub fn committed(project: &Project, build_file: &str) -> Result<Committed> {
-    let top = project.top_folder(build_file);
-    let folders = top.iter().map(Path::new).chain(Path::new(&project.folder).ancestors());
-    let Some(path) = folders.map(|it| it.join(PROJECT_FILE)).find(|it| it.is_file()) else {
-        return Ok(Committed::default());
-    };
-    let text = fs::read_to_string(&path).at(&path)?;
-    let lines = text.trim_start_matches('\u{feff}').split(['\r', '\n']).map(str::trim);
-    let lines = lines.filter(|it| !it.is_empty() && !it.starts_with('#')).map(String::from);
-    let (flags, remote): (Vec<_>, Vec<_>) = lines.partition(|it| it.starts_with("--"));
-    let (uploads, flags): (Vec<_>, Vec<_>) =
-        flags.into_iter().partition(|it| it.starts_with(UPLOAD_LINE));
-    let uploads = uploads.iter().map(|it| it[UPLOAD_LINE.len()..].into()).collect();
-    let refuse = |why: String| Error::Refused(format!("{}: {why}", path.display()));
-    if let Some(flag) = flags.iter().find(|it| ![SHARE_LINE, CACHE_LINE].contains(&it.as_str())) {
-        return Err(refuse(format!(
-            "`{flag}` is no pattern, and the only options here are {SHARE_LINE}, {CACHE_LINE} and {UPLOAD_LINE}PATTERN"
-        )));
-    }
-    Patterns::new(&remote).map_err(|error| refuse(error.to_string()))?;
-    let folder = path.parent().and_then(Path::to_str).map(String::from);
-    let [shares, declares_shared] =
-        [SHARE_LINE, CACHE_LINE].map(|line| flags.iter().any(|it| it == line));
-    Ok(Committed { folder, remote, uploads, shares, declares_shared })
 }
 
 #[test]

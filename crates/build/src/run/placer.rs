@@ -2,11 +2,11 @@
 
 use std::{path::Path, time::Duration};
 
-use super::patterns::{self, Patterns};
+use super::{committed::Committed, patterns::Patterns};
 use crate::{
-    Options,
+    Event, Options,
     error::Result,
-    farm::{Connect, Farm, PLACEHOLDER, Placement, Ready, Spans},
+    farm::{Connect, Farm, PLACEHOLDER, Placement, Ready},
     plan::Plan,
     project::{Project, Step},
 };
@@ -21,26 +21,25 @@ impl<'a> Placer<'a> {
     pub fn new(
         options: &Options,
         project: &Project,
-        spans: &Spans,
+        tell: &dyn Fn(Event),
         connect: Connect<'a>,
     ) -> Result<Self> {
-        let (mut options, committed) =
-            (options.clone(), patterns::committed(project, &options.file)?);
-        let remote = Patterns::new(options.remote.iter().chain(&committed.remote))?;
+        let (mut options, committed) = (options.clone(), Committed::read(project, tell)?);
+        let all = [&options.remote[..], &committed.remote].concat();
+        let remote = Patterns::to_send(&all, &project.folder)?;
         // The project's file speaks only for its own patterns.
-        let given = options.remote.iter().filter(|_| options.declares_shared);
-        let listed = committed
-            .remote
-            .iter()
-            .filter(|_| options.declares_shared || committed.declares_shared);
-        let declared = Patterns::new(given.chain(listed))?;
+        let declared = match (options.declares_shared, committed.declares_shared) {
+            (true, _) => &all[..],
+            (false, true) => &committed.remote,
+            (false, false) => &[],
+        };
+        let declared = Patterns::to_send(declared, &project.folder)?;
         if (options.shares || committed.shares) && options.mapping.is_none() {
-            let top = checkout(project, project.top_folder(&options.file).or(committed.folder));
-            options.mapping = top.map(|it| (it, PLACEHOLDER.into()));
+            options.mapping = checkout(project).map(|it| (it, PLACEHOLDER.into()));
         }
-        options.uploads.extend(committed.uploads);
-        let local = Patterns::new(&options.local)?;
-        let farm = Farm::new(&options, (declared, local.clone()), project, spans, connect)?;
+        options.uploads.splice(..0, committed.uploads);
+        let local = Patterns::to_keep(&options.local, &project.folder)?;
+        let farm = Farm::new(&options, (declared, local.clone()), project, connect)?;
         Ok(Self { farm, local, remote })
     }
 
@@ -64,12 +63,12 @@ impl<'a> Placer<'a> {
     }
 }
 
-/// The nearest folder that has both the build folder and the `top` of the sources, unless that is the root
+/// The nearest folder that has both the build folder and the top of the sources, unless that is the root
 /// or its path is too long to share.
-fn checkout(project: &Project, top: Option<String>) -> Option<String> {
+fn checkout(project: &Project) -> Option<String> {
     let build_folder = Path::new(&project.folder);
-    let top = top.and_then(|it| std::fs::canonicalize(it).ok());
-    let top = top.as_deref().or(build_folder.parent())?;
+    // Any folder may be mapped, since a step that leaves it is noticed. So a guess costs only sharing.
+    let top = project.top.as_deref().map(Path::new).or(build_folder.parent())?;
     let common = top.ancestors().find(|it| build_folder.starts_with(it))?.to_str()?;
     (2..=PLACEHOLDER.len()).contains(&common.len()).then(|| common.into())
 }

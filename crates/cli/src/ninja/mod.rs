@@ -37,6 +37,11 @@ const MAX_STALL: Duration = Duration::from_secs(20);
 /// The release of Ninja whose build files this reads. Generators choose features by it.
 const NINJA_VERSION: &str = "1.13.0";
 
+/// What `--list-files` says of its own limits.
+const UNFORESEEN: &str = "this list cannot foresee a file that a step first asks for as it runs, such as an \
+    include that no depfile has named yet, or a script's module. Such a file is sent too, but only if it is \
+    not private, and Git tracks it or --upload or --dir names it";
+
 #[derive(clap::Args)]
 #[command(args_override_self = true)]
 pub struct NinjaArgs {
@@ -73,8 +78,9 @@ pub struct NinjaArgs {
     /// Sends one more folder or file to the cluster. May be repeated.
     #[arg(long = "dir", value_name = "PATH")]
     dirs: Vec<PathBuf>,
-    /// Uploads the files that match this glob, although they were generated on this machine and may hold
-    /// a key. It counts from the build folder. May be repeated, or be a line of `.kiln-remote`.
+    /// Uploads the files that match this glob, although Git does not track them. It counts from the build
+    /// folder and from the project's top, as in .gitignore. '**' is every file that a step needs, apart from
+    /// private ones. May be repeated, or be a line of `.kiln-remote`.
     #[arg(long = "upload", value_name = "PATTERN")]
     uploads: Vec<String>,
     /// Sets a variable for steps on the cluster. With no value, passes on this shell's value. May be repeated.
@@ -246,11 +252,18 @@ async fn heed(mut signals: Signals, interrupter: watch::Sender<Option<Signal>>) 
 }
 
 fn list_files(context: &Context, options: &Options) -> Result<()> {
-    let files = Build::new(options, &|_| (), watch::channel(None).1)?.files_to_send()?;
+    let tell = |event: kiln_build::Event| {
+        if let kiln_build::Event::Warning(text) = event {
+            note(format!("warning: {text}"));
+        }
+    };
+    let files = Build::new(options, &tell, watch::channel(None).1)?.files_to_send()?;
     if context.json {
-        return output::line(json!({ "files": files }));
+        return output::line(json!({ "files": files, "unforeseen": UNFORESEEN }));
     }
-    files.iter().try_for_each(|it| output::line(output::for_stdout(it)))
+    files.iter().try_for_each(|it| output::line(output::for_stdout(it)))?;
+    note(format!("note: {UNFORESEEN}"));
+    Ok(())
 }
 
 impl NinjaArgs {

@@ -72,6 +72,7 @@ impl<'a> Progress<'a> {
             Event::Sending { read_bytes } => self
                 .replace_line(&format!("sending the image: {}", indicatif::HumanBytes(read_bytes))),
             Event::Submitted(job) => self.replace_line(&format!("job {job}")),
+            Event::Advice(text) => text.lines().for_each(|it| self.note(it)),
             Event::Warning(text) => self.note(&format!("warning: {text}")),
         }
     }

@@ -82,6 +82,8 @@ fn cmake_site() -> (Site, String) {
         add_executable(game src/main.c bonus.h)\ntarget_link_libraries(game rules)\n\
         install(TARGETS game)\n";
     site.write("CMakeLists.txt", lists);
+    // An archive's command runs CMake, which is not among the system's programs if xtask has installed it.
+    site.write(".kiln-remote", "--upload=**");
     (site, cmake)
 }
 
@@ -138,6 +140,7 @@ fn a_compile_finds_odd_include_folders_and_knows_a_copied_header() {
          build b.o: do ../src/b.c\n  line = cc -I. -c ../src/b.c"
     ));
     assert!(site.run("cp", &["-p", "src/point.h", "build"]).0);
+    site.write(".kiln-remote", "--upload=**");
     assert!(site.compare_with_ninja(&[]).0);
     site.assert_settled();
 }

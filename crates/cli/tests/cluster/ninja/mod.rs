@@ -29,7 +29,7 @@ const PROGRAMS: [&str; 13] =
     ["sh", "cat", "chmod", "cmp", "cp", "dd", "ln", "ls", "mkdir", "mv", "rm", "sleep", "touch"];
 /// Each edge of a test's build file gives its own command.
 const RULE: &str = "rule do\n  command = $line\n";
-const EVERYTHING_REMOTE: &[&str] = &["--strategy", "remote", "--remote", "*"];
+const EVERYTHING_REMOTE: &[&str] = &["--strategy", "remote", "--remote", "*", "--upload", "**"];
 
 /// A cluster, and a project with the folders `src` and `build`.
 struct Site {
@@ -43,6 +43,12 @@ struct Site {
 impl Site {
     fn start() -> Self {
         Self::with_image(|_| ())
+    }
+
+    /// For what needs no cluster, such as `--list-files`.
+    fn without_cluster() -> Self {
+        let cluster = Cluster::unmade();
+        Self { project: cluster.path("home/project"), image: String::new(), cluster, flags: &[] }
     }
 
     fn with_image(add: impl FnOnce(&Path)) -> Self {
@@ -63,8 +69,25 @@ impl Site {
         format!("{}/{name}", self.project)
     }
 
+    /// Writes a file as its author would, who has Git track it.
     fn write(&self, name: &str, text: &str) {
         self.cluster.write(&self.path(name), text);
+        self.track(name);
+    }
+
+    /// Git's own files are kept apart, so that the project has only what a test compares.
+    fn track(&self, name: &str) {
+        let git = |args: &[&str]| {
+            let ran = Command::new("git").args(args).current_dir(&self.project).output().unwrap();
+            assert!(ran.status.success(), "{ran:?}");
+        };
+        if name.starts_with("../") || name.starts_with("build/") {
+            return;
+        } else if !Path::new(&self.path(".git")).exists() {
+            let apart = tempfile::tempdir_in(self.cluster.path("")).unwrap().keep();
+            git(&["init", "--separate-git-dir", apart.to_str().unwrap()]);
+        }
+        git(&["add", "--force", name]);
     }
 
     fn read(&self, name: &str) -> String {

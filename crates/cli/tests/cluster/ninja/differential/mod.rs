@@ -39,7 +39,8 @@ fn with_every_step_tried_on_the_farm_kiln_does_what_ninja_does() {
 
 #[test]
 fn with_steps_here_and_on_the_farm_kiln_does_what_ninja_does() {
-    let share = play(2000..2008, &["--strategy", "remote", "--remote", "do", "--local", "o*[13]"]);
+    let share =
+        play(2000..2008, &["--strategy=remote", "--remote=do", "--local=o*[13]", "--upload=**"]);
     assert!(share > 0.1, "only {share} of the steps came from the farm");
 }
 

@@ -24,16 +24,20 @@ fn patterns_name_rules_programs_and_outputs_and_local_wins() {
         ("--remote ls", 1),
         ("--remote ./c", 1),
         ("--remote '*.inc'", 2),
+        ("--remote '/*.inc' --remote sub", 1),
         ("--remote '*' --local 'sub/*'", 2),
     ];
     for (args, count) in cases {
         assert_eq!(count_sent(&folder, &format!("--strategy remote {args}")), count, "{args}");
     }
     assert_eq!(count_sent(&folder, "--strategy local --remote '*'"), 0);
+    assert!(folder.shell("git init ..").output().unwrap().status.success());
     folder.write("../.kiln-remote", "\u{feff}*.inc\r\n# other\r\n\r\n");
     assert_eq!(count_sent(&folder, "--strategy remote"), 2);
     folder.write("../.kiln-remote", "[a");
-    assert!(String::from_utf8_lossy(&folder.output("").stderr).contains(".kiln-remote: a pattern"));
+    assert!(
+        String::from_utf8_lossy(&folder.output("").stderr).contains(".kiln-remote: the pattern")
+    );
 }
 
 #[test]

@@ -51,7 +51,7 @@ fn it_spreads_to_undeclared_files_and_to_their_readers_until_they_are_made_anew(
     let marks = mark(&site, &["src/a.key"]);
     describe(&site, "a", "cat ../src/a.key >a.h; cat a.h >../src/side.h");
     assert_eq!(build(&site, &[]), [0, 0, 1]);
-    let mut running = site.start_kiln(&["--list-files", "--dir", &site.path("src")]);
+    let mut running = site.start_kiln(&["--list-files"]);
     let listed = running.finish().1;
     assert!(listed.contains("a.sh") && !listed.contains("side.h"), "{listed}");
 
@@ -134,8 +134,6 @@ fn describe_undeclared(site: &Site, header: &str, last: &str) {
         "rule here\n  command = sh $in\nbuild stamp: here ../src/a.sh\n\
         build a.copy: do\n  line = cat {header} >a.copy"
     ));
-    // The script starts at a later time than the sources have, even by Ninja's log.
-    site.let_the_clock_tick();
 }
 
 #[test]
@@ -162,8 +160,7 @@ fn an_undeclared_file_stays_here_whatever_ran_its_script() {
             }
             describe_undeclared(&site, &header, last);
             make();
-            let all = ["a.copy", "--dir", &site.path("build"), "--dir", &site.path("src")];
-            assert_eq!(build(&site, &all), [0, 0, 1], "{header}");
+            assert_eq!(build(&site, &["a.copy"]), [0, 0, 1], "{header}");
             assert!(stored(&site, &marks).is_empty(), "{header}");
         }
     }
@@ -201,21 +198,7 @@ fn an_undeclared_file_stays_here_when_another_build_folder_reads_it() {
     describe_undeclared(&site, "../src/side.h", "");
     site.write("other/build.ninja", &site.read("build/build.ninja"));
     site.kiln(&["stamp"]);
-    assert_eq!(build_in_other(&site, &["a.copy", "--dir", &site.path("src")]), [0, 0, 1]);
-    assert!(stored(&site, &marks).is_empty());
-}
-
-#[test]
-fn a_build_in_another_folder_does_not_hide_what_ninja_ran_in_this_one() {
-    let site = site();
-    let marks = mark(&site, &["../keys/sign.key"]);
-    site.write("other/build.ninja", "rule do\n  command = true\nbuild always: do ../src/a.sh\n");
-    describe_undeclared(&site, "../src/side.h", "");
-    build_in_other(&site, &["--local=do"]);
-    site.let_the_clock_tick();
-    assert!(site.ninja(&["stamp"]).0);
-    build_in_other(&site, &["--local=do"]);
-    assert_eq!(build(&site, &["a.copy", "--dir", &site.path("src")]), [0, 0, 1]);
+    assert_eq!(build_in_other(&site, &["a.copy"]), [0, 0, 1]);
     assert!(stored(&site, &marks).is_empty());
 }
 

@@ -14,7 +14,10 @@ const MARK_BYTES: usize = 512;
 pub fn mark<'a>(site: &Site, names: &[&'a str]) -> Vec<(&'a str, Vec<u8>)> {
     let bytes = noise(MARK_BYTES * names.len());
     let marks = Vec::from_iter(names.iter().copied().zip(bytes.chunks(MARK_BYTES).map(Vec::from)));
-    marks.iter().for_each(|(name, bytes)| _ = site.cluster.write(&site.path(name), bytes));
+    for (name, bytes) in &marks {
+        site.cluster.write(&site.path(name), bytes);
+        site.track(name);
+    }
     marks
 }
 

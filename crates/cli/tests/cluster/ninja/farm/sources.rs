@@ -1,10 +1,12 @@
-//! Only sources are uploaded, and files that have nothing but the project's own words.
+//! A file is uploaded only if Git tracks it or the user has named it, and never if it is private.
+
+use std::{fs, os::unix::fs::chown};
 
 use super::{
-    Site,
+    RULES, Site, build, remove,
     sending::{mark, stored},
     site, tally,
-    tools::build_with_own_tools,
+    tools::{build_with_own_tools, start_with_own_tools},
 };
 use crate::harness::Running;
 
@@ -12,130 +14,206 @@ const KEY: &str = "Zq81xKvw0Lp3TmeR";
 
 #[track_caller]
 fn run(site: &Site, script: &str) {
-    let git = "git() { command git -c user.name=a -c user.email=a@b \"$@\"; }";
-    let (succeeded, said) = site.run("sh", &["-ec", &format!("{git}; {script}")]);
+    let (succeeded, said) = site.run("sh", &["-ec", script]);
     assert!(succeeded, "{script}: {said}");
 }
 
-/// Those of `names` that a build would send.
-fn listed<'a>(site: &Site, names: &[&'a str]) -> Vec<&'a str> {
-    let mut list = site.cluster.command(&["ninja", "-C", &site.path("build"), "--list-files"]);
-    let (succeeded, printed) = Running::start(site.surround(&mut list)).finish();
-    assert!(succeeded);
-    names.iter().copied().filter(|it| printed.contains(&format!("/{it}\n"))).collect()
+/// Whether `--list-files` succeeded, and all that it printed.
+fn list(site: &Site, args: &[&str]) -> (bool, String) {
+    let common = ["ninja", "-C", &site.path("build"), "--list-files"];
+    let mut running =
+        Running::start(site.surround(&mut site.cluster.command(&[&common, args].concat())));
+    let (succeeded, printed) = running.finish();
+    (succeeded, printed + &running.stderr())
 }
 
-/// Compiles `src/a.c`, which may include from all of the project and from its neighbour `other`.
-fn describe(site: &Site, more: &str) {
-    site.describe(&format!(
-        "build a.o: do ../src/a.c\n  line = cc -I. -I.. -I../../other -c ../src/a.c\n{more}"
-    ));
+/// Those of `names` that a build with these options would send.
+#[track_caller]
+fn listed<'a>(site: &Site, args: &[&str], names: &[&'a str]) -> Vec<&'a str> {
+    let (succeeded, said) = list(site, args);
+    assert!(succeeded && said.contains("cannot foresee"), "{said}");
+    names.iter().copied().filter(|it| said.contains(&format!("/{it}\n"))).collect()
+}
+
+/// Has these headers, which Git does not know, and a compile that may include any of them.
+fn site_with(untracked: &[&str]) -> Site {
+    let site = Site::without_cluster();
+    untracked.iter().for_each(|it| _ = site.cluster.write(&site.path(it), KEY));
+    site.write("src/a.c", "int a;");
+    site.describe("build a.o: do ../src/a.c\n  line = cc -I. -I.. -I../../other -c ../src/a.c");
+    site
 }
 
 #[test]
-fn what_an_unrecorded_script_writes_in_a_checkout_is_not_stored_but_new_work_is() {
-    let site = site();
-    let marks = mark(&site, &["../keys/sign.key"]);
-    let made = ["src/ignored.h", "src/named.h", "src/overlooked.h", "build/inside.h"];
-    let copies = made.map(|it| format!("cat ../../keys/sign.key >../{it}; ")).concat();
-    site.write("src/a.c", "#if 0\n#include \"named.h\"\n#endif\nint a;");
-    site.write("src/overlooked.h", "");
-    site.write(".gitignore", "ignored.h");
-    run(&site, "git init -q; git add .; git commit -qm a");
-    run(&site, "git update-index --skip-worktree src/overlooked.h");
-    // Ninja logs nothing of a step that fails.
-    describe(&site, &format!("build script: do\n  line = {copies}exit 1"));
-    assert!(!site.ninja(&["script"]).0);
+fn only_the_nearest_checkout_says_which_files_are_sources() {
+    let all =
+        ["new.h", "overlooked.h", "filtered.h", "build/made.h", "deps/made.h", "deps/own.h", "a.c"];
+    let site = site_with(&all[..6]);
+    site.write("deps/CMakeLists.txt", "");
+    site.write(".gitattributes", "filtered.h filter=redact");
+    run(
+        &site,
+        "git add overlooked.h filtered.h deps/made.h; git update-index --skip-worktree overlooked.h",
+    );
+    run(&site, "cd deps; git init -q; git add own.h");
+    assert_eq!(listed(&site, &[], &all), ["deps/own.h", "a.c"]);
+    run(&site, "git add new.h");
+    assert_eq!(listed(&site, &[], &all), ["new.h", "deps/own.h", "a.c"]);
+    // Git cannot read this, and nothing stands in for it.
+    fs::write(site.path(".git"), "gitdir: gone").unwrap();
+    assert_eq!(listed(&site, &[], &all), ["deps/own.h"]);
+    assert_eq!(listed(&site, &["--upload=**"], &all), all);
+}
 
-    site.write("src/new.h", "int fresh;");
-    site.write("src/a.c", "#include \"new.h\"");
-    describe(&site, "");
+#[test]
+fn options_send_just_what_they_name() {
+    let all = ["build/gen/a.h", "build/gen/private/key.h", "build/key.h", "new.h", "other/b.h"];
+    let site = site_with(&[&all[..4], &["../other/b.h"]].concat());
+    let home = site.cluster.path("home");
+    for (option, expected) in [
+        ("--upload=gen/*.h", &all[..1]),
+        ("--upload=/key.h", &all[2..3]),
+        ("--upload=../new.h", &all[3..4]),
+        ("--upload=*.h", &all[..4]),
+        (&format!("--dir={home}"), &all[3..]),
+    ] {
+        assert_eq!(listed(&site, &[option], &all), expected, "{option}");
+    }
+    assert_eq!(listed(&site, &["--upload=**", "--upload=!key.h"], &all), [all[0], all[3], all[4]]);
+}
+
+#[test]
+fn no_option_and_no_place_of_the_build_folder_gets_round_an_ignore_file() {
+    let all = ["vendor/sdk/a.h", "vendor/key.h", "build/key.h", "a.c"];
+    let site = site_with(&all[..3]);
+    site.write(".kilnignore", "vendor/\nbuild/");
+    assert_eq!(listed(&site, &["--upload=**", "--upload=*.h"], &all), ["a.c"]);
+    let (succeeded, said) = list(&site, &["--dir", &site.path("vendor/sdk")]);
+    assert!(!succeeded && said.contains(".kilnignore excludes"), "{said}");
+    site.write("../.kilnignore", "project/");
+    assert_eq!(listed(&site, &["--upload=**"], &all), [""; 0]);
+    site.write(".kilnignore", "./key.h");
+    let (succeeded, said) = list(&site, &[]);
+    assert!(!succeeded && said.contains(".kilnignore: line 1"), "{said}");
+}
+
+#[test]
+fn the_projects_files_are_read_at_the_top_that_the_generator_recorded_and_only_if_they_are_yours() {
+    let all = ["build/config.h", "build/key.h"];
+    let site = site_with(&all);
+    for stray in [".kiln-remote", "../.kiln-remote", "build/.kiln-remote"] {
+        site.write(stray, "--upload=**");
+    }
+    let cache = format!("CMAKE_HOME_DIRECTORY:INTERNAL={}\n", site.path("src"));
+    site.write("build/CMakeCache.txt", &cache);
+    assert_eq!(listed(&site, &[], &all), [""; 0]);
+    site.write("src/.kiln-remote", "--upload=**");
+    site.write("src/.kilnignore", "key.h");
+    assert_eq!(listed(&site, &[], &all), ["build/config.h"]);
+    chown(site.path("src/.kiln-remote"), Some(54321), None).unwrap();
+    assert_eq!(listed(&site, &[], &all), [""; 0]);
+    assert!(list(&site, &[]).1.contains("another user owns it"));
+}
+
+#[test]
+fn a_project_without_git_is_told_the_one_line_that_sends_it() {
+    let folder = tempfile::tempdir_in("/tmp").unwrap();
+    let site = Site { project: format!("{}/project", folder.path().display()), ..site() };
+    site.write("src/a.c", "int a;");
+    site.describe("build a.o: do ../src/a.c\n  line = cc -c ../src/a.c");
+    remove(&site, ".git");
+    let running = start_with_own_tools(&site, "build");
+    let said = said_by(running, [0, 0, 1]);
+    assert!(said.contains("1 step was kept") && said.contains("src/a.c\n"), "{said}");
+    fs::write(site.path("build/.kiln-remote"), suggested(&said)).unwrap();
+    remove(&site, "build/a.o");
     assert_eq!(tally(&build_with_own_tools(&site, "build")), [1, 0, 0]);
-    assert_eq!(listed(&site, &made), [""; 0]);
-    assert!(stored(&site, &marks).is_empty());
-
-    run(&site, "git add src/named.h");
-    assert_eq!(listed(&site, &made), ["src/named.h"]);
 }
 
 #[test]
-fn a_committed_file_is_a_source_though_it_was_checked_out_while_a_script_ran() {
+fn uploading_everything_sends_what_a_script_made_but_nothing_made_from_a_private_file() {
     let site = site();
-    site.write("src/a.c", "int a;");
-    site.write("src/restored.h", "int b;");
-    site.write("src/overwritten.h", "int c;");
-    run(&site, "git init -q; git add .; git commit -qm a");
-    let script = "cd ../src; rm restored.h; git checkout restored.h; echo key >overwritten.h";
-    describe(&site, &format!("build script: do\n  line = {script}; sleep 0.05"));
-    site.kiln(&["--local=do", "script"]);
-    assert_eq!(listed(&site, &["restored.h", "overwritten.h"]), ["restored.h"]);
+    let marks = mark(&site, &["src/listed.bin", "src/a.key", "../outside"]);
+    site.write(".kilnignore", "listed.bin");
+    site.write("src/a.s", ".incbin \"../src/listed.bin\"\n");
+    site.describe(
+        "rule here\n  command = $line\nrule far\n  command = cat $in >$out\n\
+        build a.o: here ../src/a.s\n  line = as ../src/a.s -o a.o\n\
+        build a: here a.o\n  line = cat a.o >a\n\
+        build b: here\n  line = cat ../src/a.key >b\n\
+        build c: here\n  line = cat ../../outside >c\n\
+        build a2: far a\nbuild b2: far b\nbuild c2: far c",
+    );
+    assert!(site.ninja(&["a", "b", "c"]).0);
+    assert_eq!(build(&site, &["--remote=far", "--upload=**"]), [1, 0, 2]);
+    assert_eq!(stored(&site, &marks), ["../outside"]);
 }
 
 #[test]
-fn another_projects_build_is_not_sent_but_unpacked_projects_and_packages_are() {
-    let site = site();
-    let sent =
-        ["other/source.h", "vendor/lib/unpacked.h", "build/_deps/b/fetched.h", "env/installed.h"];
-    let kept = ["other/out/gen/built.h", "vendor/loose.h", "build/stray.h"];
-    let place =
-        |name: &str| format!("{}{name}", if name.starts_with("other") { "../" } else { "" });
-    let all = [&sent[..], &kept].concat();
-    all.iter().for_each(|it| site.write(&place(it), KEY));
-    let marks = [
-        "other/out/CMakeCache.txt",
-        "vendor/lib/meson.build",
-        "build/_deps/b/CMakeLists.txt",
-        "env/pyvenv.cfg",
-    ];
-    marks.iter().for_each(|it| site.write(&place(it), ""));
-    site.write("src/a.c", "int a;");
-    site.write(".gitignore", "/vendor\n/env\n/build\n");
-    describe(&site, "");
-    assert_eq!(listed(&site, &all), sent, "in a tarball");
-    run(&site, "git init -q; git add .; git commit -qm a");
-    assert_eq!(listed(&site, &all), sent, "in a checkout");
+fn a_compile_for_an_image_gets_the_projects_files_wherever_it_is_built() {
+    let folder = tempfile::tempdir_in("/var/tmp").unwrap();
+    let site = Site { project: format!("{}/project", folder.path().display()), ..site() };
+    site.write("src/a.c", "cat ../../common/x.h >$1");
+    site.write("common/x.h", "text");
+    site.write("out/release/build.ninja", &format!("{RULES}build a.o: cc ../../src/a.c\n"));
+    assert_eq!(build(&site, &["-C", &site.path("out/release")]), [1, 0, 0]);
+    assert_eq!(site.read("out/release/a.o"), "text");
 }
 
-/// `configure` writes `config.h`, and three headers with a key: from a file, a variable and an option.
+#[track_caller]
+fn said_by(mut running: Running, expected: [u64; 3]) -> String {
+    assert!(running.finish().0, "{}", running.stderr());
+    let said = running.stderr();
+    assert_eq!(tally(&running.ok()), expected, "{said}");
+    said
+}
+
+/// The lines that a build has said to commit.
+fn suggested(said: &str) -> String {
+    let lines = said.lines().map(str::trim).filter(|it| it.starts_with("--upload="));
+    Vec::from_iter(lines).join("\n")
+}
+
+/// `configure` writes `config.h` and `more.h`, which both compiles need, and `key.h`, which neither does.
 fn check_configured(site: &Site, configure: &str) {
-    site.write("../keys/token", KEY);
-    site.write("key.h.in", "#define KEY \"@KEY@\"\n");
-    site.write("a.c", "#include \"config.h\"\nint a = SIZEOF_LONG;\nconst char *b = DATA;\n");
-    site.write("b.c", "#include \"file.h\"\nconst char *key = KEY;\n");
-    run(site, &format!("export TOKEN={KEY}; {configure} -Dpassword={KEY}"));
-    let headers = ["config.h", "file.h", "variable.h", "option.h"];
-    assert!(headers[1..].iter().all(|it| site.read(&format!("build/{it}")).contains(KEY)));
-    assert_eq!(listed(site, &headers), ["config.h"]);
-    // One compile needs a key, and the link needs that compile.
-    assert_eq!(tally(&build_with_own_tools(site, "build")), [1, 0, 2]);
+    site.write("any.h.in", "#define VALUE \"@VALUE@\"\n");
+    let source = "#include \"config.h\"\n#undef VALUE\n#include \"more.h\"\n";
+    ["a.c", "b.c"].iter().for_each(|it| site.write(it, source));
+    run(site, &format!("{configure} -Dpassword=1234"));
+    let headers = ["config.h", "more.h", "key.h"];
+    assert_eq!(listed(site, &[], &headers), [""; 0]);
+    let said = said_by(start_with_own_tools(site, "build"), [0, 0, 3]);
+    assert!(
+        said.contains("3 steps were kept") && said.contains(&site.path(".kiln-remote")),
+        "{said}"
+    );
+    assert_eq!(suggested(&said), "--upload=/config.h\n--upload=/more.h");
+
+    site.write(".kiln-remote", &suggested(&said));
+    assert!(site.ninja(&["-t", "clean"]).0);
+    assert_eq!(listed(site, &[], &headers), headers[..2]);
+    assert_eq!(suggested(&said_by(start_with_own_tools(site, "build"), [3, 0, 0])), "");
 }
 
 #[test]
-fn cmakes_config_header_is_sent_but_none_with_a_key() {
+fn what_cmake_wrote_stays_here_until_the_suggested_lines_are_committed() {
     let site = site();
-    site.write("config.h.in", "#cmakedefine SIZEOF_LONG @SIZEOF_LONG@\n#define DATA \"@CMAKE_INSTALL_PREFIX@ @CMAKE_C_COMPILER_VERSION@\"\n");
     let lists = "cmake_minimum_required(VERSION 3.20)\nproject(game C)\n\
-        include(CheckTypeSize)\ncheck_type_size(long SIZEOF_LONG)\nconfigure_file(config.h.in config.h)\n\
-        file(READ ../keys/token KEY)\nconfigure_file(key.h.in file.h)\n\
-        set(KEY $ENV{TOKEN})\nconfigure_file(key.h.in variable.h)\n\
-        set(KEY ${password})\nconfigure_file(key.h.in option.h)\n\
+        configure_file(any.h.in config.h)\nconfigure_file(any.h.in more.h)\n\
+        set(VALUE ${password})\nconfigure_file(any.h.in key.h)\n\
         include_directories(${CMAKE_BINARY_DIR})\nadd_library(game SHARED a.c b.c)\n";
     site.write("CMakeLists.txt", lists);
-    check_configured(&site, "cmake -GNinja -Bbuild -DCMAKE_INSTALL_PREFIX=/opt/studio");
+    check_configured(&site, "cmake -GNinja -Bbuild");
 }
 
 #[test]
-fn mesons_config_header_is_sent_but_none_with_a_key() {
+fn what_meson_wrote_stays_here_until_the_suggested_lines_are_committed() {
     let site = site();
     site.write("meson_options.txt", "option('password', type: 'string')");
     let build = "project('game', 'c')\n\
-        configure_file(output: 'config.h', configuration: {\n\
-          'SIZEOF_LONG': meson.get_compiler('c').sizeof('long'), 'DATA': '\"' + get_option('prefix') + '\"'})\n\
-        keys = {'file': import('fs').read('../keys/token'), 'option': get_option('password'),\n\
-          'variable': run_command('printenv', 'TOKEN', check: true).stdout().strip()}\n\
-        foreach name, key : keys\n\
-          configure_file(input: 'key.h.in', output: name + '.h', configuration: {'KEY': key})\n\
+        foreach name, value : {'config': '', 'more': '', 'key': get_option('password')}\n\
+          configure_file(input: 'any.h.in', output: name + '.h', configuration: {'VALUE': value})\n\
         endforeach\nshared_module('game', 'a.c', 'b.c')\n";
     site.write("meson.build", build);
-    check_configured(&site, "meson setup build --prefix=/opt/studio");
+    check_configured(&site, "meson setup build");
 }

@@ -37,6 +37,7 @@ fn a_named_step_has_the_real_values_of_what_is_sent_and_no_other_variable() {
         for (; *all; all++) if (**all == 'G' || **all == 'H') puts(*all); }";
     site.write("src/lists.c", lists);
     assert!(site.run("cc", &["src/lists.c", "-o", "src/lists"]).0);
+    site.track("src/lists");
     site.describe("build out: do ../src/lists\n  line = ../src/lists >out");
     assert_eq!(build_with_variable(&site, "out"), [1, 0, 0]);
     let listed = site.read("build/out");
@@ -80,6 +81,7 @@ fn a_named_step_has_the_users_ids_and_processors_and_runs_here_if_it_reads_about
         printf(\"%d %d %d %d %d\", getuid(), geteuid(), getgid(), getegid(), CPU_COUNT(&set)); }";
     site.write("src/asks.c", asks);
     assert!(site.run("cc", &["src/asks.c", "-o", "src/asks"]).0);
+    site.track("src/asks");
     site.describe(
         "build ids: do ../src/asks\n  line = ../src/asks >ids\n\
         build cpus: do\n  line = cat /proc/cpuinfo >cpus",

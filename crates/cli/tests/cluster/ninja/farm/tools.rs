@@ -8,27 +8,32 @@ use super::{Site, site, tally};
 use crate::harness::{Cluster, Running, wait_until};
 
 pub fn build_with_own_tools(site: &Site, folder: &str) -> Value {
+    start_with_own_tools(site, folder).ok()
+}
+
+pub fn start_with_own_tools(site: &Site, folder: &str) -> Running {
     let args = ["ninja", "--json", "--explain", "--strategy", "remote", "-C", &site.path(folder)];
     let mut command = site.cluster.command(&args);
     // Cargo puts a folder of the real home there, which would count as another user's and stay private.
     command.env_remove("LD_LIBRARY_PATH");
-    Running::start(site.surround(&mut command)).ok()
+    Running::start(site.surround(&mut command))
 }
 
 #[test]
 fn a_checkout_at_another_path_reuses_compiles_and_has_its_own_path_in_them() {
-    let site = site();
+    let mut site = site();
     for (name, reused_count) in [("ada", 0), ("bob/elsewhere", 2)] {
-        let top = site.path(name);
-        site.write(&format!("{name}/.kiln-remote"), "--share\r\n");
+        let top = site.cluster.path(&format!("home/{name}"));
+        site.project.clone_from(&top);
+        site.write(".kiln-remote", "--share\r\n--upload=/pch.h\r\n");
         site.write(
-            &format!("{name}/src/a.c"),
+            "src/a.c",
             "int main(void) { extern unsigned char c[]; printf(\"%s %d\", __FILE__, *c); }",
         );
-        site.write(&format!("{name}/src/b.c"), "int b = 1;");
-        site.write(&format!("{name}/src/c.c"), "unsigned char c[] = {sizeof TOP};");
-        site.write(&format!("{name}/src/all.h"), "#include <stdio.h>");
-        site.write(&format!("{name}/build/pch.h"), &format!("#include \"{top}/src/all.h\"\n"));
+        site.write("src/b.c", "int b = 1;");
+        site.write("src/c.c", "unsigned char c[] = {sizeof TOP};");
+        site.write("src/all.h", "#include <stdio.h>");
+        site.write("build/pch.h", &format!("#include \"{top}/src/all.h\"\n"));
         let edges = format!(
             "rule cc\n  command = cc $flags -MD -DTOP='\"{top}\"' -MF $out.d -o $out -c $in\n  depfile = $out.d\n\
             build a.o: cc {top}/src/a.c\n  flags = -g -include {top}/build/pch.h\n\
@@ -36,8 +41,8 @@ fn a_checkout_at_another_path_reuses_compiles_and_has_its_own_path_in_them() {
             build c.o: cc {top}/src/c.c\n\
             rule link\n  command = cc $in -o $out\nbuild a: link a.o b.o c.o\n"
         );
-        site.write(&format!("{name}/build/build.ninja"), &edges);
-        let report = build_with_own_tools(&site, &format!("{name}/build"));
+        site.write("build/build.ninja", &edges);
+        let report = build_with_own_tools(&site, "build");
         assert_eq!(tally(&report), [4, reused_count, 0]);
 
         let program = format!("{top}/build/a");
@@ -47,7 +52,7 @@ fn a_checkout_at_another_path_reuses_compiles_and_has_its_own_path_in_them() {
         );
         let bytes = String::from_utf8_lossy(&std::fs::read(program).unwrap()).into_owned();
         assert!(bytes.contains(&format!("\0{top}/src/a.c\0")) && !bytes.contains("kiln-checkout"));
-        let depfile = site.read(&format!("{name}/build/a.o.d"));
+        let depfile = site.read("build/a.o.d");
         assert!(
             ["build/pch.h", "src/all.h"].iter().all(|it| depfile.contains(&format!("{top}/{it}")))
         );
