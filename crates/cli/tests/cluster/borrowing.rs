@@ -154,6 +154,15 @@ fn signal(cluster: &Cluster, name: &str, signal: Signal) {
     kill_process(Pid::from_raw(cluster.node(name).pid.unwrap() as i32).unwrap(), signal).unwrap();
 }
 
+/// Pauses or resumes nodes, and waits until the leaders have noticed.
+fn set_up(cluster: &Cluster, names: &[&str], is_up: bool) {
+    let how = if is_up { Signal::CONT } else { Signal::STOP };
+    names.iter().for_each(|name| signal(cluster, name, how));
+    wait_until("the leaders have noticed", || {
+        cluster.status().nodes.iter().all(|it| !names.contains(&&*it.name) || it.up == is_up)
+    });
+}
+
 /// What each of [`STORES`] has on its disk.
 fn stored_bytes(cluster: &Cluster) -> [u64; 5] {
     STORES.map(|name| {
@@ -236,13 +245,6 @@ fn a_parent_that_gave_a_child_the_handle_of_one_that_it_dropped_is_computed_agai
 #[test]
 fn a_recomputation_does_not_wait_for_silent_holders_at_each_spawn() {
     let (holders, spares) = STORES.split_at(2);
-    let set_up = |cluster: &Cluster, names: &[&str], is_up: bool| {
-        let how = if is_up { Signal::CONT } else { Signal::STOP };
-        names.iter().for_each(|name| signal(cluster, name, how));
-        wait_until("the leaders have noticed", || {
-            cluster.status().nodes.iter().all(|it| !names.contains(&&*it.name) || it.up == is_up)
-        });
-    };
     let gated = Gated::start(|cluster| {
         set_up(cluster, spares, false);
         "relay_made take_turns".into()
@@ -357,14 +359,19 @@ fn holders_that_come_back_are_used_even_after_the_result_came_out_differently() 
 
 #[test]
 fn jobs_under_load_end_rightly_while_two_disks_at_a_time_are_wiped() {
-    const MAX_ROUNDS: usize = 5;
-    let cluster = with_stores("--slots 2 --set store.repair_delay_ms=600");
-    cluster.result("add 1 2");
+    // One job has all its packs on the first pair, and reads none until that pair has been wiped.
+    let spares = &STORES[2..];
+    let gated = Gated::start_with("--set slots=2 --set store.repair_delay_ms=600", |cluster| {
+        set_up(cluster, spares, false);
+        "read_gathered 500 25 true".into()
+    });
+    let cluster = &gated.cluster;
+    set_up(cluster, spares, true);
     let (is_over, job_count) = (AtomicBool::new(false), AtomicU64::new(0));
     let work = || {
         while !is_over.load(Relaxed) {
             let seed = job_count.fetch_add(1, Relaxed) * 1000;
-            assert_eq!(cluster.result(&format!("read_gathered {seed} 25")), 4 * 25 * 8000);
+            assert_eq!(cluster.result(&format!("read_gathered {seed} 25 false")), 4 * 25 * 8000);
         }
     };
     let disturb = || {
@@ -374,25 +381,22 @@ fn jobs_under_load_end_rightly_while_two_disks_at_a_time_are_wiped() {
             let begun = job_count.load(Relaxed);
             wait_until("jobs go on", || job_count.load(Relaxed) >= begun + 3);
             // The jobs keep in step, and those that have just begun have nothing to lose yet.
-            let written = starts(&cluster, "write_noise");
-            wait_until("they have written", || starts(&cluster, "write_noise") >= written + 200);
+            let written = starts(cluster, "write_noise");
+            wait_until("they have written", || starts(cluster, "write_noise") >= written + 200);
             pair.iter().for_each(|name| cluster.kill(name));
-            pair.iter().for_each(|name| erase_store(&cluster, name));
+            pair.iter().for_each(|name| erase_store(cluster, name));
+            gated.open_gate();
             cluster.up();
         }
     };
-    // Whether both copies of anything are on a pair is chance, so it goes on until they have been.
-    let has_lost_something = (0..MAX_ROUNDS).any(|_| {
-        is_over.store(false, Relaxed);
-        std::thread::scope(|scope| {
-            (0..4).for_each(|_| _ = scope.spawn(work));
-            let outcome = scope.spawn(disturb).join();
-            is_over.store(true, Relaxed);
-            outcome.unwrap();
-        });
-        starts(&cluster, "write_noise") as u64 > 100 * job_count.load(Relaxed)
+    std::thread::scope(|scope| {
+        (0..4).for_each(|_| _ = scope.spawn(work));
+        let outcome = scope.spawn(disturb).join();
+        is_over.store(true, Relaxed);
+        outcome.unwrap();
     });
-    assert!(has_lost_something, "nothing was lost, so nothing was tested");
+    assert_eq!(gated.join()["result"], 4 * 25 * 8000);
+    assert!(gated.tasks("write_noise").len() > 100, "nothing was lost, so nothing was tested");
 }
 
 #[test]

@@ -122,13 +122,16 @@ async fn gather_noise(seed: u64, count: u64) -> Result<Tree> {
     Tree::from_paths(blobs.map(|(at, blob)| (at.to_string(), blob)))
 }
 
-/// Has four children gather blobs, leaves them at risk for a second, and reads them all. Gives
-/// their total length.
+/// Has four children gather blobs, leaves them at risk for a second or until it has passed the gate,
+/// and reads them all. Gives their total length.
 #[kiln::task(caps(spawn, read, clock), grants(write))]
-async fn read_gathered(seed: u64, count: u64) -> Result<usize> {
+async fn read_gathered(seed: u64, count: u64, is_gated: bool) -> Result<usize> {
     let children = (0..4).map(|at| kiln::spawn(gather_noise(seed + at * count, count)));
     let (trees, mut len_bytes) = (try_join_all(children).await?, 0);
-    time::timer(std::time::Duration::from_secs(1)).await;
+    match is_gated {
+        true => pass_gate().await?,
+        false => time::timer(std::time::Duration::from_secs(1)).await,
+    }
     for tree in trees {
         for blob in tree.files().await? {
             len_bytes += blob.bytes().await?.len();
