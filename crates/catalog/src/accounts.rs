@@ -235,6 +235,17 @@ struct StorageAccount {
     #[serde(default)]
     being_counted: Admitted,
     borrowed: Borrowed,
+    #[serde(default)]
+    ceilings: Ceilings,
+}
+
+/// An account's totals as they stood at its latest admission. A recount finds some of what was admitted
+/// while it ran, which is then counted twice. The account has not grown by that, so it takes no more
+/// than these from other users' room.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Ceilings {
+    kept_bytes: u64,
+    written_bytes: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -298,6 +309,8 @@ enum Extent {
 struct Stored {
     lasting_bytes: u64,
     inner_bytes: u64,
+    /// This gets no third copy, unless a later admission lets a job keep it.
+    loose_bytes: u64,
 }
 
 impl Stored {
@@ -305,6 +318,7 @@ impl Stored {
         Self {
             lasting_bytes: combine(self.lasting_bytes, other.lasting_bytes),
             inner_bytes: combine(self.inner_bytes, other.inner_bytes),
+            loose_bytes: combine(self.loose_bytes, other.loose_bytes),
         }
     }
 }
@@ -320,18 +334,36 @@ impl StorageAccount {
         parts.into_iter().fold(self.loose_bytes, u64::saturating_add)
     }
 
+    fn admit(&mut self, cost: Admitted) {
+        let (is_kept, is_written) = (cost.kept_bytes > 0, cost.written_bytes > 0);
+        self.admitted.add(cost);
+        let settled_bytes = self.usage.total_bytes();
+        if is_kept {
+            self.ceilings.kept_bytes = settled_bytes.saturating_add(self.unsettled_bytes());
+        }
+        if is_written {
+            self.ceilings.written_bytes = settled_bytes.saturating_add(self.unkept_bytes());
+        }
+    }
+
+    /// What it takes from other users' room.
     fn stored(&self, extent: Extent) -> Stored {
         let running_bytes = self.usage.running_bytes;
-        let (unsettled_bytes, unkept_bytes) = match extent {
+        let up_to = |ceiling_bytes: u64| ceiling_bytes.saturating_sub(self.usage.total_bytes());
+        let (unsettled_bytes, loose_bytes) = match extent {
             Extent::Settled => (0, 0),
-            Extent::Admitted => (self.unsettled_bytes(), 0),
+            Extent::Admitted => (self.unsettled_bytes().min(up_to(self.ceilings.kept_bytes)), 0),
             // What has been admitted is among what has been written.
-            Extent::Written => (0, self.unkept_bytes()),
+            Extent::Written => (
+                0,
+                self.unkept_bytes().min(up_to(self.ceilings.written_bytes)).max(self.loose_bytes),
+            ),
         };
         let lasting_bytes = self.usage.total_bytes().saturating_sub(running_bytes);
         Stored {
             lasting_bytes: lasting_bytes.saturating_add(unsettled_bytes),
-            inner_bytes: running_bytes.saturating_add(unkept_bytes),
+            inner_bytes: running_bytes,
+            loose_bytes,
         }
     }
 
@@ -551,14 +583,16 @@ impl StorageAccounts {
         }
     }
 
-    /// The room that `others` leave if all of it gets three copies. Much never does, so this is at
+    /// The room that `others` leave if all that they keep gets three copies. Much never does, so this is at
     /// least half of what is really free.
     fn left_bytes(&self, others: Stored) -> u64 {
         let (copies, inner_bytes) = (self.copies(), others.inner_bytes);
-        let beside_lasting_bytes = self.capacity_bytes().saturating_sub(others.lasting_bytes);
-        let taken_bytes = inner_bytes.saturating_mul(INNER_COPIES.min(copies)) / copies;
-        let free_bytes = beside_lasting_bytes.saturating_sub(taken_bytes);
-        beside_lasting_bytes.saturating_sub(inner_bytes).max(free_bytes / 2)
+        let taken_by =
+            |size_bytes: u64| size_bytes.saturating_mul(INNER_COPIES.min(copies)) / copies;
+        let fixed_bytes = others.lasting_bytes.saturating_add(taken_by(others.loose_bytes));
+        let beside_fixed_bytes = self.capacity_bytes().saturating_sub(fixed_bytes);
+        let free_bytes = beside_fixed_bytes.saturating_sub(taken_by(inner_bytes));
+        beside_fixed_bytes.saturating_sub(inner_bytes).max(free_bytes / 2)
     }
 
     /// Half of the space that the other users leave. So however many users fill their quotas, the
@@ -602,7 +636,7 @@ impl StorageAccounts {
             }
         }
         let allowance_bytes = totals.allowance_bytes(&request.user, &cost);
-        self.by_user.entry(request.user.clone()).or_default().admitted.add(cost);
+        self.by_user.entry(request.user.clone()).or_default().admit(cost);
         Reply::Admitted { allowance_bytes, recounts: self.recounts }
     }
 

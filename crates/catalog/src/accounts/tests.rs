@@ -168,7 +168,7 @@ fn users_who_write_garbage_never_fill_the_disks() {
         let count = (0..).take_while(|_| write(&mut accounts, user, 5) == Admitted).count();
         written_bytes.push(5 * count);
     }
-    assert_eq!(written_bytes[..3], [135, 540, 200]);
+    assert_eq!(written_bytes[..3], [135, 565, 330]);
     assert!(written_bytes.iter().sum::<usize>() * 2 < 3000);
     assert_eq!(write(&mut accounts, "alice", 60), Admitted);
 }
@@ -292,16 +292,25 @@ fn an_upload_waits_while_its_users_garbage_fills_the_quota_and_the_margin() {
 }
 
 #[test]
-fn what_a_recount_counts_twice_takes_none_of_the_others_room_after_the_next() {
+fn what_a_recount_counts_twice_takes_none_of_the_others_room() {
     let mut accounts = accounts();
     let round = begin(&mut accounts);
+    assert_eq!(write(&mut accounts, "mallory", 500), Admitted);
     assert_eq!(keep(&mut accounts, "mallory", 500), Admitted);
     end(&mut accounts, round, &[("mallory", pinned(500))]);
     assert_eq!(keep(&mut accounts, "mallory", 1), Refused);
     assert_eq!(statement(&accounts, "alice").quota_bytes, 250);
-    assert_eq!(keep(&mut accounts, "alice", 250), Waits);
-    recount(&mut accounts, &[("mallory", pinned(500))]);
+    assert_eq!(write(&mut accounts, "alice", 250), Admitted);
     assert_eq!(keep(&mut accounts, "alice", 250), Admitted);
+    assert_eq!(keep(&mut accounts, "alice", 1), Waits);
+}
+
+#[test]
+fn anothers_garbage_takes_only_the_room_of_its_two_copies() {
+    let mut accounts = accounts();
+    recount(&mut accounts, &[("eve", loose(600))]);
+    assert_eq!(write(&mut accounts, "ada", 375), Admitted);
+    assert_eq!(write(&mut accounts, "ada", 1), Waits);
 }
 
 fn running(running_bytes: u64, leftover_bytes: u64) -> Recounted {
