@@ -86,7 +86,7 @@ def cluster(kiln: str, folder: Path, nodes: int) -> Iterator[str]:
 def compare(build: Build, kiln: str, image: str) -> None:
     wall_s, used_s = build.make("ninja")
     expected = build.outputs()
-    our_wall_s, our_used_s = build.make(kiln, "ninja", "--no-cache", "--remote=*", "--upload=**", "--image", image)
+    our_wall_s, our_used_s = build.make(kiln, "ninja", "--no-cache", "--remote=*", "--upload=**", "--drop-env", "--image", image)
     if build.outputs() != expected:
         sys.exit(f"{build.folder.name}: the outputs differ from Ninja's")
     print(

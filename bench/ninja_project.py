@@ -83,7 +83,7 @@ class Project:
     def command(self, case: str, tool: str) -> list[object]:
         if tool.startswith("kiln"):
             cache = ["--no-cache"] if tool == "kiln-no-cache" else []
-            return [self.args.kiln, "ninja", "--json", "--upload=**", *cache]
+            return [self.args.kiln, "ninja", "--json", "--upload=**", "--drop-env", *cache]
         is_spread = tool in LAUNCHERS and self.args.hosts and (tool, case) != ("ccache", "empty")
         jobs = ["-j", len(self.args.hosts) * self.args.jobs_each] if is_spread else []
         return [*(["distcc-pump"] if tool == "pump" else []), "ninja", *jobs]

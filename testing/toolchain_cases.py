@@ -135,7 +135,7 @@ class Project:
         self.write(edits or {})
         if blind:
             self.sh("rm build/.ninja_log")
-        tool = f"{KILN} ninja --explain --strategy remote --upload '**' {self.kiln_args}" if self.by_kiln else "ninja"
+        tool = f"{KILN} ninja --explain --strategy remote --upload '**' --drop-env {self.kiln_args}" if self.by_kiln else "ninja"
         command = f"{self.before}\n{tool} -C build"
         done = self.run(command + (" --json" if must_reuse and self.by_kiln else ""))
         said = done.stdout + done.stderr

@@ -41,6 +41,8 @@ pub struct Options {
     pub uploads: Vec<String>,
     /// More environment variables for steps on the farm, each as `NAME` or `NAME=VALUE`.
     pub variables: Vec<String>,
+    /// Whether the steps that `remote` names may go without the variables that are not sent.
+    pub drops_variables: bool,
     /// An absolute path of this machine, and the one at which steps on the farm see that folder.
     pub mapping: Option<(String, String)>,
     /// Whether to share compiles with checkouts at other paths, unless there is a `mapping`.

@@ -23,8 +23,7 @@ use std::{fmt::Display, path::Path};
 use kiln_objects::{StoreClient, StoreError};
 pub use linux::{boot_id, tags_of};
 pub use local::{
-    Exclusion, Filter, IGNORE_FILE, IgnoreFile, Ignores, LinkedName, LocalPath, ignored_by,
-    is_below_strangers_file,
+    Exclusion, Filter, IGNORE_FILE, IgnoreFile, Ignores, LinkedName, LocalPath, ProvedStamp,
 };
 pub use modes::ModeTable;
 pub use put_image::ImageAdditions;

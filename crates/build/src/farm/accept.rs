@@ -35,11 +35,17 @@ use super::{
     variables::{CLOCK_MARKER, SEARCH_MARKER, Variables, is_found_as_usual},
 };
 
-/// These describe a machine. Programs read them as they start, and make the same files without them.
-const MACHINE: &str = "/dev /etc/OpenCL /etc/ccache.conf /etc/crypto-policies /etc/gcrypt /etc/gnutls \
-    /etc/lsb-release /etc/pki /etc/selinux /etc/ssl /etc/terminfo /proc /run /sys /var/run";
-/// Of those, a script that reads one of these means to.
-const ASKED_ON_PURPOSE: &str = "/etc/lsb-release /run";
+/// Compilers, linkers and CMake's libraries read these as they start, to count processors or to set up what
+/// a compile does not use. Any other step may mean to read them.
+const READ_AT_START: &str = "/etc/ccache.conf /etc/crypto-policies /etc/gcrypt /etc/gnutls /etc/lsb-release \
+    /etc/pki/tls/openssl.cnf /etc/selinux/config /etc/ssl/openssl.cnf /proc /sys/devices/system/cpu/online \
+    /sys/devices/system/cpu/possible /sys/fs/cgroup /sys/fs/selinux /sys/kernel/mm";
+/// Bash looks for this as it starts, and a step has no terminal under Ninja either.
+const TERMINAL: &str = "/dev/tty";
+/// The sandbox has its own of these.
+const OF_SANDBOX: [&str; 2] = ["/dev", "/proc"];
+/// Many machines have `/lib` and the like as symlinks into this.
+const MERGED: &str = "/usr";
 /// The programs that a compiler starts.
 const HELPERS: &str = "as cc1 cc1plus collect2 ld ld.bfd ld.gold ld.lld ld.mold";
 /// What compilers and linkers write beside an output, under a name that differs only in its ending.
@@ -166,17 +172,28 @@ impl Terms {
     /// Whether the step met `path` only because it was mapped. It fails if the mapping may have misled it.
     fn is_only_of_mapping(&self, letter: u8, path: &str) -> Result<bool, Objection> {
         let Some((here, there)) = &self.mapping else { return Ok(false) };
-        if is_within(path, here) && !is_within(path, there) {
+        let aliases = || sharing::aliases(there);
+        if aliases().any(|it| is_within(path, it)) {
+            return Ok(sharing::is_hidden_header(path));
+        } else if is_within(path, here) {
             return Err(Objection::RealPath);
-        } else if is_within(there, path) && path != there || sharing::is_hidden_header(path) {
-            return Ok(true);
+        } else if aliases().any(|it| is_within(it, path)) {
+            return if letter == LISTED { Err(Objection::RealPath) } else { Ok(true) };
         }
-        // `..` leads out of the folder to other neighbours than it has here.
+        // `..` leads out of the folder to other neighbours than it has here. The placeholder is so deep that
+        // such a path ends beside it. From a shallow `--map-path`, it may end anywhere.
         let (folder, name) = paths::split(path);
-        let mut above = paths::ancestors(paths::parent(here)).filter(|it| *it != folder);
-        let has_left = letter == MISSING
-            && is_within(paths::parent(there), folder)
-            && above.any(|it| !is_missing(&paths::join(it, name)));
+        let is_beside = letter == MISSING && aliases().any(|it| is_within(it, folder));
+        let is_anywhere = there != sharing::PLACEHOLDER && matches!(letter, MISSING | FILE);
+        let unmerged = path.strip_prefix(MERGED).filter(|it| it.starts_with('/'));
+        let has_left = paths::ancestors(paths::parent(here)).any(|above| {
+            let is_there = |path: &str| !is_missing(&[above, path].concat());
+            is_beside && above != folder && !is_missing(&paths::join(above, name))
+                || is_anywhere
+                    && above != "/"
+                    && (is_there(path)
+                        || unmerged.is_some_and(|it| above != MERGED && is_there(it)))
+        });
         if has_left { Err(Objection::RealPath) } else { Ok(false) }
     }
 
@@ -208,7 +225,7 @@ impl Terms {
     fn replaces(&self, place: &str) -> bool {
         let is_output = self.outputs.iter().any(|it| it == place);
         // An assembler never adds to an object.
-        (!self.updates_outputs || place.ends_with(".o"))
+        (!self.updates_outputs || place.ends_with(".o") && !self.line.contains(">>"))
             && (is_output || has(SIDE_ENDINGS, paths::ending(place)) && self.may_write(place))
     }
 }
@@ -267,7 +284,11 @@ impl View {
         for (&letter, path) in rows.filter(|it| *it.0 != LeftTime::LETTER) {
             self.compare(letter, &format!("/{}", String::from_utf8_lossy(path)), &mut differences);
         }
-        differences.retain(|it| !terms.outputs.contains(&it.place) && !self.is_text(&it.place));
+        // A replay's bytes are compared, so it is not sent again for what it can well do without.
+        differences.retain(|Difference { place, .. }| {
+            let is_spare = place.contains(PYTHON_CACHE) || is_read_at_start(place);
+            !is_spare && !terms.outputs.contains(place) && !self.is_text(place)
+        });
         differences
     }
 
@@ -362,16 +383,6 @@ impl View {
                 continue;
             }
             let place = terms.inward(path);
-            let is_of_this_machine = letter == MISSING && has(ASKED_ON_PURPOSE, &place);
-            if is_of_this_machine
-                && terms.kind == Kind::Named
-                && !self.territory.is_given
-                && !is_missing(&place)
-            {
-                return Err(Objection::Final(format!(
-                    "it looked for {place}, which describes this machine"
-                )));
-            }
             let is_harmless = match letter {
                 // Clang looks there for the libraries of graphics cards, whatever it is to compile.
                 LISTED => is_clang && place == "/opt" && !terms.line.contains("hip"),
@@ -401,7 +412,7 @@ impl View {
         if reads_clock && !self.is_dateless_nasm(terms, &read) {
             return Err(Objection::Clock);
         } else if terms.kind == Kind::Compile && read.iter().any(|it| it.ends_with("ld.gold")) {
-            keep_what_gold_minds(&mut differences, &read);
+            keep_what_gold_minds(&mut differences, terms, effects);
         }
         if differences.is_empty() { Ok(read) } else { Err(Objection::Differs(differences)) }
     }
@@ -423,8 +434,8 @@ impl View {
 
     /// Adds to `differences` unless this machine has what a step found at `place`.
     fn compare(&self, letter: u8, place: &str, differences: &mut Vec<Difference>) {
-        let is_of_machine = || MACHINE.split(' ').any(|it| is_within(place, it));
-        if self.territory.is_images(place) && (self.territory.is_given || is_of_machine()) {
+        let is_sandboxs = || letter != MISSING && OF_SANDBOX.iter().any(|it| is_within(place, it));
+        if self.territory.is_images(place) && (self.territory.is_given || is_sandboxs()) {
             return;
         }
         let is_same = match self.mirror.get(place) {
@@ -436,16 +447,15 @@ impl View {
             }
             Some(Node::Folder(sent)) if letter == LISTED => names_in(place).is_ok_and(|names| {
                 let sent = BTreeSet::from_iter(sent.entries.keys().cloned());
-                let odd = names.symmetric_difference(&sent).filter(|it| *it != PYTHON_CACHE);
-                let places = odd.map(|it| paths::join(place, it));
+                let places = names.symmetric_difference(&sent).map(|it| paths::join(place, it));
                 differences.extend(places.map(|place| Difference { place, is_only_listed: true }));
                 true
             }),
             Some(Node::Folder(_)) => fs::symlink_metadata(place).is_ok_and(|it| it.is_dir()),
             Some(Node::Text(_)) => false,
             None if letter == MISSING => is_missing(place),
-            // Only `--image`, or the sandbox itself, can have put it there.
-            None => self.territory.is_given || is_of_machine(),
+            // Only `--image` can have put it there.
+            None => self.territory.is_given,
         };
         if !is_same {
             differences.push(Difference { place: place.into(), is_only_listed: false });
@@ -526,19 +536,30 @@ fn objection_to_path(kind: Kind, path: &str) -> Option<String> {
     }
 }
 
-/// gold lists each folder of libraries, in place of looking for names in them. A file that it was not shown
-/// matters only if it could have stood for one that gold read.
-fn keep_what_gold_minds(differences: &mut Vec<Difference>, read: &[String]) {
+/// gold lists each folder of libraries, and uses that only to learn whether `libx.so` or `libx.a` is there. If it
+/// has succeeded, it has then opened a file or a symlink of that stem somewhere. So an entry that it was not
+/// shown matters only if the step has met its stem. That says nothing of a folder that another program lists.
+fn keep_what_gold_minds(differences: &mut Vec<Difference>, terms: &Terms, effects: &Effects) {
     fn stem(place: &str) -> &str {
         paths::split(place).1.split('.').next().unwrap_or_default()
     }
-    let stems = AHashSet::<_>::from_iter(read.iter().map(|it| stem(it)));
+    if terms.line.contains(['*', '?', '[']) {
+        return;
+    }
+    let observed = String::from_utf8_lossy(&effects.observed);
+    let stems =
+        AHashSet::<_>::from_iter(observed.split('\0').filter_map(|it| it.get(1..)).map(stem));
     differences.retain(|Difference { place, is_only_listed }| {
-        // Clang lists folders too, in search of the newest version of GCC.
+        // Clang lists folders in search of the newest version of GCC, and `ar` for its plugins.
         !is_only_listed
             || stems.contains(stem(place))
             || stem(place).starts_with(|it: char| it.is_ascii_digit())
+            || place.contains("/bfd-plugins/")
     });
+}
+
+fn is_read_at_start(place: &str) -> bool {
+    READ_AT_START.split(' ').any(|it| is_within(place, it))
 }
 
 /// Such as `__DATE__`, `__?UTC_TIME?__` and `__POSIX_TIME__`.
@@ -579,10 +600,14 @@ pub fn is_unread_counts(place: &str, line: &str) -> bool {
 /// Whether it makes no difference to a step that it did not find `place`.
 fn is_missed_in_vain(terms: &Terms, effects: &Effects, place: &str) -> bool {
     // CMake looks for its manual as it starts, and a capture has no manuals.
-    if place == "/usr/share/doc" && terms.line.contains("cmake") {
+    if place == "/usr/share/doc" && terms.line.contains("cmake") || place == TERMINAL {
         return true;
     } else if terms.kind == Kind::Named {
-        return paths::split(place).1 == PYTHON_CACHE;
+        // Python compiles the source instead. The sandbox itself says if a step has looked in `/proc`.
+        return place.ends_with(".pyc") && paths::parent(place).ends_with(PYTHON_CACHE)
+            || is_within(place, "/proc");
+    } else if is_read_at_start(place) {
+        return true;
     }
     let is_replaced = effects.changes.iter().any(|it| it.0 == place) || effects.code != 0;
     // `-I.` and `<app/app.h>` make a compiler look for a folder where the build makes a program.

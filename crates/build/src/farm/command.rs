@@ -115,7 +115,9 @@ impl Command {
             let (mut all, mut read, mut index) = (words, BTreeSet::new(), 0);
             while let Some(word) = all.get(index) {
                 index += 1;
-                let file = Known::file_of_options(word).filter(|it| read.insert(it.to_string()));
+                let next = all.get(index).map(String::as_str).filter(|_| word == "--config");
+                let file =
+                    Known::file_of_options(word).or(next).filter(|it| read.insert(it.to_string()));
                 let text = match file {
                     None => continue,
                     _ if file == step.response_file() => step.response().into(),
@@ -161,6 +163,14 @@ impl Command {
         self.commands.iter().any(|(_, words)| Known::starts_compiler(words))
     }
 
+    /// Whether it has a compile or a link among its words, as after `time` or a wrapper of the project's own.
+    pub fn passes_compile_on(&self) -> bool {
+        let is_tool = |it: &str| !it.contains('=') && Known::is_in_toolchain(paths::split(it).1);
+        self.commands.iter().any(|(_, words)| {
+            words.iter().skip_while(|it| !is_tool(it)).any(|it| it == "-c" || it == "-o")
+        })
+    }
+
     /// Whether it runs only plain tools, such as `cp` and `cat`, whose files follow from what they read.
     pub fn is_plain(&self) -> bool {
         let is_program = |it: &String| {
@@ -179,23 +189,32 @@ impl Command {
 
     /// The flag with which it builds for the processor that it runs on.
     pub fn native_flag(&self) -> Option<&str> {
-        let is_native =
-            |it: &&str| it.ends_with("=native") && !it.starts_with("-D") || *it == "-xHost";
+        let is_native = |it: &&str| {
+            (it.ends_with("=native") || it.contains("=native+")) && !it.starts_with("-D")
+                || *it == "-xHost"
+        };
         self.words().find(is_native)
     }
 
     /// Whether it runs `ar` on an archive that it has not removed.
     pub fn updates_archive(&self) -> bool {
-        let mut removed = Vec::<&String>::new();
-        self.commands.iter().any(|(_, words)| {
+        let is_ar = |program: &str| paths::split(program).1.split('-').any(|it| it == "ar");
+        let (mut removed, mut fresh_count) = (Vec::<&String>::new(), 0);
+        for (_, words) in &self.commands {
             let name = words.first().map_or("", |it| paths::split(it).1);
             if name == "rm" || name == "cmake" && words.iter().any(|it| has("remove rm", it)) {
                 removed.extend(words);
             }
-            let is_ar = name.split('-').any(|it| it == "ar");
-            let archive = words.iter().skip(2).find(|it| !it.starts_with('-'));
-            is_ar && archive.is_none_or(|it| !removed.contains(&it))
-        })
+            let mut words = words.iter().skip_while(|it| it.contains('=') || *it == "env");
+            if words.next().is_some_and(|it| is_ar(it)) {
+                match words.skip(1).find(|it| !it.starts_with('-')) {
+                    Some(archive) if removed.contains(&archive) => fresh_count += 1,
+                    _ => return true,
+                }
+            }
+        }
+        // Any other is behind a launcher or in another shell.
+        self.programs().filter(|it| is_ar(it)).count() > fresh_count
     }
 
     /// Whether it makes or uses a precompiled header of clang's, which records its sources' times.
@@ -408,7 +427,13 @@ pub mod tests {
         let fresh =
             ["rm -f a.a && gcc-ar csrDT a.a a.o", "cmake -E rm -f a.a && ar qc a.a a.o", "cc a.c"];
         assert!(!fresh.iter().any(|it| command(it).updates_archive()));
-        let old = ["ar rcs a.a a.o", "rm -f b.a && llvm-ar-18 -r -c a.a a.o"];
+        let old = [
+            "ar rcs a.a a.o",
+            "rm -f b.a && llvm-ar-18 -r -c a.a a.o",
+            "A=1 ar rcs a.a a.o",
+            "/bin/env ar rcs a.a a.o",
+            "sh -c 'ar rcs a.a a.o'",
+        ];
         assert!(old.iter().all(|it| command(it).updates_archive()));
     }
 

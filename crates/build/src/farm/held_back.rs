@@ -1,4 +1,4 @@
-//! Ends a build that unvouched files have held back with their names, and the lines that would send them.
+//! Ends a build that was held back by unvouched files or withheld variables with the lines that would free it.
 
 use std::collections::BTreeSet;
 
@@ -13,11 +13,11 @@ use super::{
 };
 use crate::{
     project::{Project, Step},
-    run::committed::{FILE, UPLOAD_LINE},
+    run::committed::{DROP_LINE, FILE, UPLOAD_LINE},
 };
 
 /// With more files than this, one line for all is suggested.
-const MAX_NAMED: usize = 8;
+const MAX_NAMED: usize = 20;
 
 #[derive(Default)]
 pub struct HeldBack {
@@ -26,6 +26,8 @@ pub struct HeldBack {
     places: BTreeSet<String>,
     /// The paths in their depfiles.
     deps: AHashSet<String>,
+    /// The named steps that might have missed a variable.
+    pub by_variables: AHashSet<EdgeId>,
 }
 
 impl HeldBack {
@@ -48,9 +50,20 @@ impl Farm<'_> {
         }
     }
 
-    /// The closing message, if the user can do something about it.
-    pub(super) fn advice(&mut self, project: &Project) -> Option<String> {
-        let HeldBack { steps, mut places, deps } = std::mem::take(&mut self.held_back);
+    pub(super) fn advice_on_variables(&self, project: &Project) -> Option<String> {
+        let count = Some(self.held_back.by_variables.len()).filter(|&it| it > 0)?;
+        let names = Vec::from_iter(self.variables.lacked().take(3)).join(", ");
+        Some(format!(
+            "{} kept off the cluster by variables that are not sent, such as {names}.\n\
+            Send those that steps need with --env. If they need no others, add this to {}:\n    {DROP_LINE}",
+            steps_were(count),
+            paths::join(project.top_or_folder(), FILE)
+        ))
+    }
+
+    /// `None` unless the user can do something about those files.
+    pub(super) fn advice_on_files(&mut self, project: &Project) -> Option<String> {
+        let HeldBack { steps, mut places, deps, .. } = std::mem::take(&mut self.held_back);
         let list = self.list.as_mut().filter(|_| !steps.is_empty())?;
         for place in Vec::from_iter(deps.iter().filter_map(|it| list.withheld(it))) {
             if list.privacy.producer(&place).is_none_or(|it| self.replays.has_failed(it)) {
@@ -73,10 +86,7 @@ impl Farm<'_> {
         let is_many = failure.is_some() || places.len() > MAX_NAMED && !self.uploads.has_everything;
         let lines = patterns.filter(|_| !is_many).unwrap_or_else(|| vec![EVERYTHING.into()]);
 
-        let count = match steps.len() {
-            1 => "1 step was".into(),
-            count => format!("{count} steps were"),
-        };
+        let count = steps_were(steps.len());
         let cause = failure.map(|it| format!(" ({it})")).unwrap_or_default();
         let mut text =
             format!("{count} kept off the cluster by files that Git does not track{cause}:\n");
@@ -92,6 +102,10 @@ impl Farm<'_> {
         text.extend(lines.iter().map(|it| format!("\n    {UPLOAD_LINE}{it}")));
         (!places.is_empty()).then_some(text)
     }
+}
+
+fn steps_were(count: usize) -> String {
+    if count == 1 { "1 step was".into() } else { format!("{count} steps were") }
 }
 
 /// A pattern for just this file, in any build folder. `None` if it is outside the project.

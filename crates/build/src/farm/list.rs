@@ -388,7 +388,8 @@ impl List {
         let place = self.resolver.place(path);
         if let Some((stamp, object)) = from_farm {
             self.privacy.proven.add(&place, stamp);
-            let sent = object.map(|object| SentFile { stamp, object, sent_ns: now_ns() });
+            let sent =
+                object.map(|object| SentFile { stamp, proof: None, object, sent_ns: now_ns() });
             self.stored.extend(sent.map(|it| (place.clone(), it)));
         }
         self.written.push(place);
@@ -606,11 +607,13 @@ impl List {
         let node = allowed.and_then(|()| match kind {
             FileType::Directory => Ok(Node::folder()),
             FileType::RegularFile if rustix::fs::access(place, Access::READ_OK).is_ok() => {
-                let stored = self.stored.remove(place).filter(|it| it.stamp == stamp);
+                let stored = self.stored.remove(place).filter(|it| {
+                    it.stamp == stamp && it.proof.is_none_or(|it| it.holds(place.as_ref()))
+                });
                 if stored.is_none() && self.toolchain.is_some() && !place.ends_with(".o") {
                     self.unread.push(place.into());
                 }
-                Ok(Node::file(stamp, stored.map(|it| it.object)))
+                Ok(Node::file(stamp, stored))
             }
             FileType::Symlink => {
                 let target = fs::read_link(place).ok().and_then(|it| it.to_str().map(String::from));

@@ -8,13 +8,13 @@ use std::{
     collections::BTreeMap,
     fs::File,
     io::{self, Read},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use futures::{FutureExt, future::BoxFuture};
 use kiln_client::{Client, Error};
-use kiln_files::ModeTable;
+use kiln_files::{ModeTable, ProvedStamp};
 use kiln_format::times::{self, PathKey};
 use kiln_objects::Piece;
 use kiln_types::{Home, Item, Object, TreeEntry};
@@ -25,11 +25,11 @@ use rustix::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::paths;
+use super::{image::is_systems, paths, remembered::SentFile};
 
 const PAGE_LEN: usize = 1024;
 /// Twice the kernel's longest tick, and the tick of file systems that keep whole seconds.
-pub const TICK_NS: i64 = 20_000_000;
+const TICK_NS: i64 = 20_000_000;
 const SLOW_TICK_NS: i64 = 2_000_000_000;
 const LABEL: &str = "a build's files";
 
@@ -78,11 +78,15 @@ impl Stamp {
 /// Where something is stored, once it is. Copies of a mirror share this.
 type Stored = Arc<Mutex<Option<Object>>>;
 
+/// What shows a later build that a file has not changed, if that could be proved when it was first read.
+type Proof = Arc<OnceLock<Option<ProvedStamp>>>;
+
 #[derive(Clone)]
 pub enum Node {
     File {
         stamp: Stamp,
         stored: Stored,
+        proof: Proof,
     },
     Symlink {
         stamp: Stamp,
@@ -119,9 +123,11 @@ impl Node {
         Self::Folder(Arc::default())
     }
 
-    /// `object` has its bytes, if they are known to be stored.
-    pub fn file(stamp: Stamp, object: Option<Object>) -> Self {
-        Self::File { stamp, stored: Arc::new(Mutex::new(object)) }
+    /// `sent` has its bytes, if they are known to be stored.
+    pub fn file(stamp: Stamp, sent: Option<SentFile>) -> Self {
+        let proof = sent.as_ref().and_then(|it| it.proof).map(|it| OnceLock::from(Some(it)));
+        let stored = Arc::new(Mutex::new(sent.map(|it| it.object)));
+        Self::File { stamp, stored, proof: Arc::new(proof.unwrap_or_default()) }
     }
 
     /// Its entries, for a change. What was no folder becomes an empty one.
@@ -266,16 +272,16 @@ impl Upload {
                     self.pieces.push(Piece::File { name, executable: false, bytes });
                     self.cells.push(Stored::default());
                 }
-                Node::File { stamp, stored } | Node::Blank { stamp, stored } => {
+                Node::File { stamp, stored, .. } | Node::Blank { stamp, stored } => {
                     let executable = stamp.mode & 0o100 != 0;
-                    self.pieces.push(match stored.lock().clone() {
-                        Some(object) => Piece::Stored { name, executable, object },
-                        None if matches!(node, Node::Blank { .. }) => {
-                            let bytes = Box::new(io::repeat(0).take(stamp.len_bytes as u64));
+                    self.pieces.push(match (stored.lock().clone(), node) {
+                        (Some(object), _) => Piece::Stored { name, executable, object },
+                        (None, Node::File { proof, .. }) => {
+                            let bytes = Box::new(Source::Unopened(place, *stamp, proof.clone()));
                             Piece::File { name, executable, bytes }
                         }
-                        None => {
-                            let bytes = Box::new(Source::Unopened(place, *stamp));
+                        (None, _) => {
+                            let bytes = Box::new(io::repeat(0).take(stamp.len_bytes as u64));
                             Piece::File { name, executable, bytes }
                         }
                     });
@@ -335,19 +341,21 @@ impl Upload {
 /// One that no longer has its stamp is cut short, since a step may have written it. No result that
 /// has seen it will be accepted, and the other steps need not suffer.
 enum Source {
-    Unopened(String, Stamp),
+    Unopened(String, Stamp, Proof),
     Open(File, Stamp),
     Changed,
 }
 
 impl Read for Source {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if let Self::Unopened(place, stamp) = self {
+        if let Self::Unopened(place, stamp, proof) = self {
             stamp.settle();
             let flags = OFlags::CLOEXEC | OFlags::NOFOLLOW | OFlags::NONBLOCK;
             *self = match rustix::fs::open(&**place, flags, Mode::empty()) {
                 Ok(file) if Stamp::of(&rustix::fs::fstat(&file)?) == *stamp => {
-                    Self::Open(file.into(), *stamp)
+                    let file = File::from(file);
+                    proof.get_or_init(|| ProvedStamp::of(&file, is_systems(place)));
+                    Self::Open(file, *stamp)
                 }
                 Err(error) if Stamp::at(place) == Some(*stamp) => {
                     return Err(io::Error::other(format!("{place}: {error}")));

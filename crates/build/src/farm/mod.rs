@@ -5,7 +5,7 @@
 //!
 //! | Module | Its job |
 //! |---|---|
-//! | `command` | Whether a step may go, and what its words name. |
+//! | `command`, `ccache` | Whether a step may go, and what its words name. |
 //! | `list`, `private` | Which files are sent, and which never are. |
 //! | `held_back` | What to tell the user of the files that were not. |
 //! | `replay` | How the farm gets what a step has made here. |
@@ -23,6 +23,7 @@
 //! | `retry`, `memory` | Whether a step that was not accepted gets another try. |
 
 mod accept;
+mod ccache;
 mod command;
 mod cores;
 mod held_back;
@@ -67,6 +68,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::{
     accept::{Searched, View},
+    ccache::Ccache,
     command::{Command, Kind},
     held_back::HeldBack,
     image::Territory,
@@ -98,7 +100,7 @@ const CLOSING_TIME: Duration = Duration::from_secs(3);
 /// Connects to the farm, or says why it cannot. It is first polled once a step has been sent.
 pub type Connect<'a> = LocalBoxFuture<'a, Result<Client, String>>;
 
-/// Where a step may run. The caller has already kept console, generator and `--local` steps.
+/// Where a step may run. The caller has already kept generator and `--local` steps.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Placement {
     /// It is no compile, link or archive, and `--remote` does not name it.
@@ -194,6 +196,9 @@ pub struct Farm<'a> {
     scripts: AHashMap<String, bool>,
     /// The commands of the steps that may be sent, and have yet to be.
     placed: AHashMap<EdgeId, Command>,
+    /// Under `--image`, why each compile that is about to be sent cannot be. It fails instead.
+    refused: AHashMap<EdgeId, String>,
+    ccache: Ccache,
     /// This is made when the first step is sent, so a build that stays here pays nothing for it.
     list: Option<List>,
     /// Under `--image`, another for the replays that need this machine's tools, and their variables.
@@ -266,6 +271,8 @@ impl<'a> Farm<'a> {
             declared,
             scripts: AHashMap::new(),
             placed: AHashMap::new(),
+            refused: AHashMap::new(),
+            ccache: Ccache::default(),
             list: None,
             own_tools: None,
             link: Link::Closed(connect),
@@ -295,22 +302,49 @@ impl<'a> Farm<'a> {
     /// Judges a step by its command. `is_named` says that `--remote` matches it.
     pub fn placement(&mut self, step: Step, is_named: bool) -> Placement {
         let command = Command::of(step, &self.build_folder);
-        if !is_named && !command.has_compiler() {
+        let is_given = self.territory.is_given;
+        let compiles = command.has_compiler() || is_given && command.passes_compile_on();
+        if !is_named && !compiles {
             return Placement::Here;
         }
         let obstacle = match command.native_flag() {
             Some(flag) => Some(format!("it uses {flag}")),
-            None if is_named => None,
+            None if step.edge.is_console() => Some("it needs the terminal".into()),
+            None if is_named => self.lacks_variables(step, &command),
             None => self.obstacle(step, &command),
         };
-        self.placed.extend(obstacle.is_none().then_some((step.id, command)));
-        obstacle.map_or(Placement::Anywhere, Placement::Kept)
+        let line = &step.command.line;
+        let cached = || (!is_given).then(|| self.ccache.objection(line, &self.build_folder))?;
+        match obstacle.or_else(cached) {
+            None => _ = self.placed.insert(step.id, command),
+            // An object from this machine's compiler would pass for one from the image's ever after.
+            Some(reason) if is_given && compiles => _ = self.refused.insert(step.id, reason),
+            Some(reason) => return Placement::Kept(reason),
+        }
+        Placement::Anywhere
+    }
+
+    /// What keeps a named step here that may read any variable, since nothing could see it miss one.
+    fn lacks_variables(&mut self, step: Step, command: &Command) -> Option<String> {
+        let name =
+            self.variables.lacked().next().filter(|_| !self.options.drops_variables)?.to_owned();
+        let reads_none = command.is_plain() && self.variables.expanded_in(&command.line).is_none();
+        if reads_none || self.declared.name(step) || self.obstacle(step, command).is_none() {
+            return None;
+        }
+        self.held_back.by_variables.insert(step.id);
+        Some(format!(
+            "it may read a variable that is not sent, such as ${name}; `--drop-env` sends it all the same"
+        ))
     }
 
     /// What keeps a step from being a [`Kind::Compile`].
     fn obstacle(&mut self, step: Step, command: &Command) -> Option<String> {
         if !command.is_compile() {
-            return Some("it does more than compile, link or archive".into());
+            return Some(
+                "it does more than compile, link or archive; `--remote` sends it all the same"
+                    .into(),
+            );
         } else if let Some(name) = self.variables.expanded_in(&command.line) {
             return Some(format!("it uses ${name}"));
         }
@@ -341,7 +375,9 @@ impl<'a> Farm<'a> {
     /// sent close together become one batch.
     pub fn send(&mut self, project: &Project, ready: Ready) {
         let Ready { step, cost, cost_after, .. } = ready;
-        if let Link::Down(reason) = &self.link {
+        if let Some(reason) = self.refused.remove(&step.id) {
+            return self.discard(step.id, reason, Vec::new());
+        } else if let Link::Down(reason) = &self.link {
             return self.hand_back(step.id, reason.clone());
         } else if self.replays.is_out(step.id) {
             // Another step has read its old output, and does not follow it.
@@ -708,7 +744,8 @@ impl<'a> Farm<'a> {
         let unread = self.list.as_mut().and_then(|it| it.privacy.rules.error.take());
         let unread =
             unread.map(|it| News::Warning(format!("{it}; nothing in its folder was sent")));
-        let advice = self.advice(project).map(News::Advice);
+        let advice = [self.advice_on_variables(project), self.advice_on_files(project)];
+        let advice = advice.into_iter().flatten().map(News::Advice);
         self.closing.cancel();
         self.queued.clear();
         self.held.clear();

@@ -1,7 +1,7 @@
 //! What earlier builds in one folder have sent, kept in the user's cache.
 //!
 //! It spares a build from finding this machine's tools again, and from reading files that have not changed.
-//! An entry counts only while its file has the same [`Stamp`], so to lose all this costs only time.
+//! An entry counts only while its file has the same [`ProvedStamp`], so to lose all this costs only time.
 
 use std::{
     fs,
@@ -11,6 +11,7 @@ use std::{
 };
 
 use ahash::AHashMap;
+use kiln_files::ProvedStamp;
 use kiln_types::Object;
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +21,7 @@ use super::{
 };
 
 /// It is part of each file's name. Raise it when what is kept, or the rules for keeping it, change.
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 /// Half of the time for which the cluster keeps an upload.
 const KEEP_OBJECT_NS: u64 = 12 * 3600 * 1_000_000_000;
 /// What is remembered of a folder is deleted once nobody has built there for this long.
@@ -41,6 +42,8 @@ pub struct Remembered {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SentFile {
     pub stamp: Stamp,
+    /// Without this, it counts only in the build that it came from the farm in.
+    pub proof: Option<ProvedStamp>,
     pub object: Object,
     /// When it was last part of an upload, or came from the farm.
     pub sent_ns: i64,

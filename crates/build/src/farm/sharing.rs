@@ -30,12 +30,13 @@ use super::{
     toolchain::is_driver,
 };
 
-/// Where compiles see the checkout. A real path must be no longer.
-pub const PLACEHOLDER: &str = "/kiln-checkout-0________________________________________________\
-    ________________________________________________________________";
+/// Where compiles see the checkout. A real path must be no longer. It is deep, so that a path which leaves it
+/// by `..` meets none of the sandbox's folders.
+pub const PLACEHOLDER: &str = "/kiln-checkout-0/_______/_______/_______/_______/_______/_______\
+    /_______/_______/_______/_______/_______/_______/_______/_______";
 /// Where they see copies of the generator's own sources, whose includes have been given the placeholder.
-const COPIES: &str = "/kiln-checkout-1________________________________________________\
-    ________________________________________________________________";
+const COPIES: &str = "/kiln-checkout-1/_______/_______/_______/_______/_______/_______\
+    /_______/_______/_______/_______/_______/_______/_______/_______";
 /// How both begin.
 const TRACE: &str = "/kiln-checkout-";
 /// To expand this formats a date, which the sandbox sees, and nearly always ends the compile early.
@@ -79,6 +80,8 @@ pub fn line(
     if !command.is_simple() || !is_driver(words.first()?) || !words.contains(&"-c") || hides_paths {
         return None;
     }
+    // From a deeper checkout, `..` could lead past the top of the placeholder.
+    (top.matches('/').count() < PLACEHOLDER.matches('/').count()).then_some(())?;
     let mut line = command.line.clone();
     for &word in words.iter().filter(|it| is_source(it)) {
         let place = paths::join(build_folder, word);

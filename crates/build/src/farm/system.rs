@@ -5,6 +5,7 @@
 
 use std::fs;
 
+use kiln_files::ProvedStamp;
 use kiln_image::capture;
 use rustix::fs::FileType;
 
@@ -21,6 +22,16 @@ const SMALL_FOLDER_BYTES: u64 = 16 << 20;
 const SMALL_FOLDER_ENTRIES: usize = 2_000;
 /// A step that lists a folder must see all of it. One that lists more than this runs here.
 const MAX_LISTED_BYTES: i64 = 64 << 20;
+
+/// These describe a machine, and no file in them is sent. The names of their folders are, as steps ask for
+/// them, so that a result shows exactly which file its step has missed.
+const MACHINE: &str = "/etc/OpenCL /etc/crypto-policies /etc/gcrypt /etc/gnutls /etc/pki /etc/selinux \
+    /etc/ssl /etc/terminfo /run /sys";
+const OPEN_FOLDER: u32 = 0o040_005;
+
+fn is_of_machine(place: &str) -> bool {
+    MACHINE.split(' ').any(|it| paths::is_within(place, it))
+}
 
 impl List {
     /// Adds all that the toolchain predicts from the files that are new on the list.
@@ -70,6 +81,7 @@ impl List {
             }
             _ = self.add(place);
             match self.mirror.get(place) {
+                _ if is_of_machine(place) => {}
                 Some(Node::Folder(_)) if is_new && !is_only_listed => self.add_small(place),
                 Some(_) if is_new => self.add_small(paths::parent(place)),
                 _ => {}
@@ -106,7 +118,10 @@ impl List {
 
     /// Whether what is at `place`, in the system's folders, may be sent as far as an image's rules go.
     pub(super) fn may_be_in_image(&self, place: &str, stamp: Stamp) -> bool {
-        let is_included = |place: &str, mode| capture::includes_by_mode(place[1..].as_ref(), mode);
+        let is_included = |place: &str, mode| {
+            capture::includes_by_mode(place[1..].as_ref(), mode)
+                || mode & 0o170_005 == OPEN_FOLDER && is_of_machine(place)
+        };
         let unsent = paths::ancestors(paths::parent(place));
         let mut unsent = unsent.take_while(|it| self.mirror.get(it).is_none());
         is_included(place, stamp.mode)
@@ -124,12 +139,24 @@ impl List {
         self.mirror.walk(|place, node| {
             tools.extend(self.territory.is_images(place).then(|| place.to_owned()));
             // A file that changed as it was opened was sent empty.
-            if let Node::File { stamp, stored } = node
+            if let Node::File { stamp, stored, proof } = node
                 && let Some(object) = stored.lock().clone()
                 && object.handle.len_bytes == stamp.len_bytes as u64
+                && proof.get().is_none_or(Option::is_some)
             {
-                self.stored.insert(place.into(), SentFile { stamp: *stamp, object, sent_ns });
+                let proof = proof.get().copied().flatten();
+                self.stored
+                    .insert(place.into(), SentFile { stamp: *stamp, proof, object, sent_ns });
             }
+        });
+        // What came from the farm was new, so any mapping of it has moved its times.
+        self.stored.retain(|place, sent| {
+            let is_same = || Stamp::at(place) == Some(sent.stamp);
+            if sent.proof.is_none() && is_same() {
+                sent.proof = fs::File::open(place).ok().and_then(|it| ProvedStamp::of(&it, false));
+                return sent.proof.is_some() && is_same();
+            }
+            sent.proof.is_some()
         });
         if let Some(toolchain) = self.toolchain {
             let granted = self.granted.into_iter().collect();

@@ -31,7 +31,8 @@ use super::{
 /// folder's entries too.
 const ALWAYS: &str = "/bin/sh /etc/debian_version /etc/ld.so.cache /etc/ld.so.conf /etc/ld.so.conf.d/ \
     /etc/ld.so.preload /etc/os-release /usr/lib/locale/C.utf8/ /usr/lib/locale/C.utf8/LC_MESSAGES/ \
-    /usr/lib/locale/locale-archive /usr/share/locale/locale.alias";
+    /usr/lib/locale/locale-archive /usr/share/locale/locale.alias /etc/selinux /etc/ssl \
+    /sys/devices/system/cpu /sys/fs/selinux";
 const LOADER_FOLDERS: &str = "/lib /lib64 /usr/lib /usr/lib64 /usr/local/lib";
 /// These compilers say where they search.
 const DRIVERS: &str = "c++ cc clang clang++ g++ gcc";

@@ -123,9 +123,10 @@ impl Trip {
         env.retain(|(name, _)| !(is_shared && setting.variables.is_personal(name)));
         if *kind == Kind::Named && !is_repeatable {
             env.push(variables::identity());
+            env.extend(std::env::var("OLDPWD").map(|it| ("OLDPWD".into(), it)));
         }
-        // GCC adds to the files that these name.
-        let appends = ["DEPENDENCIES_OUTPUT", "SUNPRO_DEPENDENCIES", "-fopt-info"]
+        // GCC or the shell adds to the files that these name.
+        let appends = [">>", "<>", "DEPENDENCIES_OUTPUT", "SUNPRO_DEPENDENCIES", "-fopt-info"]
             .iter()
             .any(|&name| command.line.contains(name) || env.iter().any(|it| it.0 == name));
         let label = if self.is_scripts_replay() { " (replay)" } else { "" };

@@ -1,10 +1,10 @@
 //! The environment of steps on the farm.
 //!
 //! Variables often hold secrets, so a step gets only those on a list, and what `--env` names. It gets their
-//! real values, and all others are unset. A compiler reads no other, and to name a step with `--remote`
-//! declares that it needs no other. The sandbox cannot see a program read a variable. But a named step that
-//! plainly breaks that word runs here: one that has read the name of a variable that it lacked, or one of
-//! whose scripts has a way to reach variables without naming them.
+//! real values, and all others are unset. A compiler reads no other. The sandbox cannot see a program read a
+//! variable, so a step that `--remote` names goes only if none is withheld, or if the user has said with
+//! `--drop-env` that it needs none of those. Even then it runs here if it plainly does: if it has read such
+//! a name, or if one of its scripts has a way to reach variables without naming them.
 
 use std::{collections::BTreeMap, env, fs, os::unix::fs::MetadataExt, sync::LazyLock};
 
@@ -162,6 +162,11 @@ impl Variables {
         all.into_iter().collect()
     }
 
+    /// The names of the variables that a named step would lack. Kiln's own are not for steps.
+    pub fn lacked(&self) -> impl Iterator<Item = &str> {
+        self.withheld.iter().map(String::as_str).filter(|it| !it.starts_with("KILN_"))
+    }
+
     /// Whether a step that is declared shared goes without this variable.
     pub fn is_personal(&self, name: &str) -> bool {
         PERSONAL.split_whitespace().any(|it| it == name) && !self.common.contains_key(name)
@@ -192,11 +197,23 @@ impl Variables {
 
     /// The name of a withheld variable that a shell would expand in `line`.
     pub fn expanded_in(&self, line: &str) -> Option<&str> {
+        let begins_word = |at: usize| {
+            !line[..at].ends_with(|it: char| it.is_alphanumeric() || "._-+/".contains(it))
+        };
+        let after = |word| {
+            line.match_indices(word)
+                .filter(|it| begins_word(it.0))
+                .map(|(at, it): (usize, &str)| &line[at + it.len()..])
+        };
+        let is_bare = |rest: &str| {
+            rest.trim_start_matches([' ', '\t']).starts_with([';', '&', '|', '\n', '-'])
+        };
         // A shell puts `$HOME` for a tilde, and a `TZ` of the command's own would hide its use of the date.
-        if let Some(found) =
-            [(" ~", "HOME"), (" TZ=", "TZ")].iter().find(|it| format!(" {line}").contains(it.0))
+        if after("~").next().is_some() || after("cd").any(|it| !it.starts_with('-') && is_bare(it))
         {
-            return Some(found.1);
+            return Some("HOME");
+        } else if after("TZ=").next().is_some() {
+            return Some("TZ");
         }
         let names = line.split('$').skip(1).map(|it| it.trim_start_matches('{'));
         let mut names =
@@ -204,7 +221,8 @@ impl Variables {
         names.find_map(|name| {
             let lacked = self.withheld.iter().chain(self.for_named.keys()).map(String::as_str);
             // A compile has its own values for these, whether the user has them or not.
-            lacked.chain(["HOME", "LANG", "PATH", "PWD", "TMPDIR", "TZ"]).find(|it| *it == name)
+            let own = ALWAYS_SET.split(' ').chain(["HOME", "LANG", "TMPDIR", "TZ"]);
+            lacked.chain(own).find(|it| *it == name)
         })
     }
 }
@@ -267,5 +285,18 @@ fn a_script_may_read_variables_only_by_names_that_it_spells_out() {
         scripts.iter().for_each(|it| {
             assert_eq!(variables.unnamed_in(it.as_bytes()).is_some(), is_found, "{it}")
         });
+    }
+}
+
+#[test]
+fn a_line_that_a_shell_would_expand_otherwise_on_the_farm_is_noticed() {
+    let variables = Variables::new(&[], false, "/").unwrap();
+    for line in
+        ["CPATH=~/a cc", "CPATH=/a:~/a cc", "cc\t~/a.c", "cd && cc", "cd -; cc", "cc -I$OLDPWD"]
+    {
+        assert!(variables.expanded_in(line).is_some(), "{line}");
+    }
+    for line in ["cc -DV=1.0~rc a.c~", "cd /a && cc -o cd-rom -Wl,$ORIGIN"] {
+        assert_eq!(variables.expanded_in(line), None, "{line}");
     }
 }

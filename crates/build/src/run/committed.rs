@@ -14,6 +14,7 @@ pub const FILE: &str = ".kiln-remote";
 /// The lines of it that are no such patterns.
 const SHARE_LINE: &str = "--share";
 const CACHE_LINE: &str = "--cache=shared";
+pub const DROP_LINE: &str = "--drop-env";
 pub const UPLOAD_LINE: &str = "--upload=";
 
 /// What the project's file says.
@@ -23,6 +24,7 @@ pub struct Committed {
     pub uploads: Vec<String>,
     pub shares: bool,
     pub declares_shared: bool,
+    pub drops_variables: bool,
 }
 
 impl Committed {
@@ -57,10 +59,11 @@ impl Committed {
             match (line, line.strip_prefix(UPLOAD_LINE)) {
                 (_, Some(pattern)) if !pattern.is_empty() => this.uploads.push(pattern.into()),
                 (SHARE_LINE, _) => this.shares = true,
+                (DROP_LINE, _) => this.drops_variables = true,
                 (CACHE_LINE, _) => this.declares_shared = true,
                 _ if line.starts_with(['-', '\u{2013}', '\u{2014}']) => {
                     return Err(format!(
-                        "`{line}` is no pattern, and the only options here are {SHARE_LINE}, {CACHE_LINE} and {UPLOAD_LINE}PATTERN"
+                        "`{line}` is no pattern, and the only options here are {SHARE_LINE}, {CACHE_LINE}, {DROP_LINE} and {UPLOAD_LINE}PATTERN"
                     ));
                 }
                 _ => this.remote.push(line.into()),

@@ -15,6 +15,7 @@ pub struct Placer<'a> {
     pub farm: Farm<'a>,
     local: Patterns,
     remote: Patterns,
+    has_image: bool,
 }
 
 impl<'a> Placer<'a> {
@@ -37,17 +38,19 @@ impl<'a> Placer<'a> {
         if (options.shares || committed.shares) && options.mapping.is_none() {
             options.mapping = checkout(project).map(|it| (it, PLACEHOLDER.into()));
         }
+        options.drops_variables |= committed.drops_variables;
         options.uploads.splice(..0, committed.uploads);
         let local = Patterns::to_keep(&options.local, &project.folder)?;
         let farm = Farm::new(&options, (declared, local.clone()), project, connect)?;
-        Ok(Self { farm, local, remote })
+        Ok(Self { farm, local, remote, has_image: options.image.is_some() })
     }
 
     pub fn placement(&mut self, step: Step) -> Placement {
-        if step.edge.is_console() || step.command.generator || self.local.name(step) {
+        let is_console = step.edge.is_console();
+        if is_console && !self.has_image || step.command.generator || self.local.name(step) {
             return Placement::Here;
         }
-        self.farm.placement(step, self.remote.name(step))
+        self.farm.placement(step, !is_console && self.remote.name(step))
     }
 
     /// Whether a step is a compile, a link or an archive, and so needs no pattern to be sent.

@@ -81,11 +81,15 @@ pub struct NinjaArgs {
     /// Uploads the files that match this glob, although Git does not track them. It counts from the build
     /// folder and from the project's top, as in .gitignore. '**' is every file that a step needs, apart from
     /// private ones. May be repeated, or be a line of `.kiln-remote`.
-    #[arg(long = "upload", value_name = "PATTERN")]
+    #[arg(long = "upload", env = "KILN_NINJA_UPLOAD", value_name = "PATTERN")]
     uploads: Vec<String>,
     /// Sets a variable for steps on the cluster. With no value, passes on this shell's value. May be repeated.
     #[arg(long = "env", value_name = "NAME[=VALUE]")]
     variables: Vec<String>,
+    /// Lets the steps that --remote names go to the cluster without the variables that are not sent. A project
+    /// can put this line in `.kiln-remote`.
+    #[arg(long, env = "KILN_NINJA_DROP_ENV", value_parser = clap::builder::FalseyValueParser::new())]
+    drop_env: bool,
     /// Shares compiles with checkouts at other paths. `__FILE__` is then relative to the build folder.
     /// A project can put this line in `.kiln-remote`.
     #[arg(long)]
@@ -287,6 +291,7 @@ impl NinjaArgs {
             dirs: dirs.collect::<Result<_>>()?,
             uploads: self.uploads.clone(),
             variables: self.variables.clone(),
+            drops_variables: self.drop_env,
             mapping: self.map_path.as_deref().map(mapping).transpose()?,
             shares: self.share,
             local: self.local.clone(),

@@ -23,7 +23,7 @@ use std::{
 };
 
 pub use hard_links::LinkedName;
-pub use ignore::{IGNORE_FILE, IgnoreFile, ignored_by, is_below_strangers_file};
+pub use ignore::{IGNORE_FILE, IgnoreFile};
 use kiln_types::{Handle, PackId};
 pub use privacy::{Exclusion, Ignores, is_ignored};
 pub(super) use read::{CheckedFile, hash_file};
@@ -31,7 +31,7 @@ pub use read::{Verdict, handle_of};
 use rustix::fs::Stat;
 pub(super) use scan::inode_of;
 use serde::{Deserialize, Serialize};
-pub use stamp::{Mount, Stamp};
+pub use stamp::{Mount, ProvedStamp, Stamp};
 
 use super::folder::Folder;
 

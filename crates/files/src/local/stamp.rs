@@ -9,12 +9,12 @@
 //!   only at the first write to a page.
 //! - The clock's tick was over, since a second write in the same tick leaves the times as they are.
 
-use std::{fs::File, io, os::fd::AsFd};
+use std::{fs::File, io, os::fd::AsFd, path::Path};
 
-use rustix::fs::{Stat, fstat, fstatfs};
+use rustix::fs::{Mode, OFlags, Stat, fstat, fstatfs};
 use serde::{Deserialize, Serialize};
 
-use crate::linux::{file_clock, is_on_known_disk, lasting_mount_id, try_read_lease};
+use crate::linux::{OPEN_AS_PLACE, file_clock, is_on_known_disk, lasting_mount_id, try_read_lease};
 
 /// Twice the kernel's longest tick.
 const TICK_NS: i128 = 20_000_000;
@@ -88,14 +88,36 @@ impl Stamp {
         let now = file_clock();
         let (changed_ns, is_installed) = (self.times.changed_ns, self.mount.is_installed);
         let tick_ns = if changed_ns % ns(1, 0) == 0 { SLOW_TICK_NS } else { TICK_NS };
-        let mount = if is_installed { Mount::of_installed(file) } else { Mount::of(file) };
         let is_excused = |it: io::Error| {
             is_installed && it.kind() != io::ErrorKind::WouldBlock && is_flushed(file)
         };
         changed_ns + tick_ns < ns(now.tv_sec, now.tv_nsec)
             && try_read_lease(file).err().is_none_or(is_excused)
-            && fstat(file).is_ok_and(|it| Self::of(&it, mount) == Some(*self))
+            && stamp_of(file, is_installed) == Some(*self)
     }
+}
+
+/// A [`Stamp`] that has been proved, for a cache of files' contents other than the index. It means nothing
+/// after a reboot.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ProvedStamp(Stamp);
+
+impl ProvedStamp {
+    /// To be called before the file is read. `is_installed` says that it changes only by being installed.
+    pub fn of(file: &File, is_installed: bool) -> Option<Self> {
+        stamp_of(file, is_installed).filter(|it| it.prove(file)).map(Self)
+    }
+
+    /// Whether the file at `path` still has the bytes that it had then.
+    pub fn holds(&self, path: &Path) -> bool {
+        let opened = rustix::fs::open(path, OPEN_AS_PLACE | OFlags::CLOEXEC, Mode::empty());
+        opened.is_ok_and(|it| stamp_of(it, self.0.mount.is_installed) == Some(self.0))
+    }
+}
+
+fn stamp_of(file: impl AsFd, is_installed: bool) -> Option<Stamp> {
+    let mount = if is_installed { Mount::of_installed(&file) } else { Mount::of(&file) };
+    Stamp::of(&fstat(file).ok()?, mount)
 }
 
 /// A file system that cannot be written, such as SquashFS, refuses to.

@@ -132,6 +132,7 @@ impl Site {
         let path = format!("{tools}/bin:{}", std::env::var("PATH").unwrap());
         command.env("PATH", path).env("PYTHONPATH", tools).env("HOME", self.cluster.path("home"));
         command
+            .env("KILN_NINJA_DROP_ENV", "1")
             .env("XDG_CACHE_HOME", self.cluster.path("cache"))
             .env("XDG_STATE_HOME", self.cluster.path("state"))
             .env("KILN_CLUSTER", &self.cluster.dir)

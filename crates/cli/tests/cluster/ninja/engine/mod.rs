@@ -73,7 +73,10 @@ impl Folder {
         let path = format!("{}/bin:{}", tools(), std::env::var("PATH").unwrap());
         command.env("PATH", path).env("PYTHONPATH", tools()).env_remove("CLICOLOR_FORCE");
         command.env("KILN_CLUSTER", &self.scratch.dir).env("HOME", self.scratch.path("home"));
-        command.env_remove("XDG_CACHE_HOME").env_remove("XDG_STATE_HOME");
+        command
+            .env_remove("XDG_CACHE_HOME")
+            .env_remove("XDG_STATE_HOME")
+            .env("KILN_NINJA_DROP_ENV", "1");
         command
     }
 

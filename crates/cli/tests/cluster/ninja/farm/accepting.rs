@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::fs::MetadataExt};
 
-use super::{RULES, build, remove, site};
+use super::{RULES, build, remove, site, tools::build_with_own_tools};
 use crate::harness::wait_until;
 
 #[test]
@@ -114,7 +114,9 @@ fn steps_that_go_by_this_processor_or_run_other_code_are_not_sent() {
         site.describe(&format!(
             "rule cc\n  command = cc -E $in {flags} >$out || :\nbuild a.i: cc ../src/a.c"
         ));
-        assert_eq!(site.start_kiln(&[]).ok()["job"], serde_json::Value::Null, "{flags}");
+        assert!(site.kiln_fails(&[]).contains("unless --local names it"), "{flags}");
+        assert_eq!(build_with_own_tools(&site, "build")["job"], serde_json::Value::Null, "{flags}");
+        remove(&site, "build/a.i");
     }
 }
 

@@ -4,6 +4,7 @@
 //! `--image` a compile that is not accepted fails the build, and says why.
 
 mod accepting;
+mod exactness;
 mod failing;
 mod made_here;
 mod one_job;
