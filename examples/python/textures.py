@@ -4,8 +4,9 @@ from pathlib import Path
 
 import kiln
 import numpy as np
-from dds import header
 from PIL import Image
+
+from dds import header
 
 GAMMA = 2.2
 # Light adds up only in linear space, so that is where pixels are averaged.

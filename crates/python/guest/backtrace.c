@@ -10,7 +10,7 @@
 
 #include "module.h"
 
-// `MOUNT` in sdk/python/kiln/_project.py.
+// `MOUNT` in sdk/python/kiln/_watch.py.
 static const char PROJECT[] = "/project/_/_/_/_/";
 // About 20 ms of calls and of turns of loops.
 static const unsigned SAMPLE_STEPS = 1 << 17;

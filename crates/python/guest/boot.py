@@ -54,13 +54,19 @@ class Library:
         file = module.__spec__.origin
         data = zlib.decompress(self.files[file])
         module.__file__ = "/python/" + file.removesuffix("c")
-        if file.endswith(".pyc"):
-            exec(marshal.loads(data[PYC_HEADER_BYTES:]), module.__dict__)
-        else:
-            exec(compile(data, module.__file__, "exec"), module.__dict__)
+        is_compiled = file.endswith(".pyc")
+        code = marshal.loads(data[PYC_HEADER_BYTES:]) if is_compiled else compile(data, module.__file__, "exec")
+        try:
+            exec(code, module.__dict__)
+        except ModuleNotFoundError:
+            # A module such as `sqlite3` is here without its half in C.
+            if watch := sys.modules.get("kiln._watch"):
+                watch.missed_module(module.__name__)
+            raise
 
 
-sys.meta_path.append(Library(LIBRARY))
+library = Library(LIBRARY)
+sys.meta_path.append(library)
 
 
 def prepare() -> "Callable[..., object]":
@@ -87,6 +93,10 @@ def prepare() -> "Callable[..., object]":
         for it in (1, 2)
     )
     site.setquit()
+    # As at home, `sys.path` decides whether a module is the user's or the library's. Submodules are found last.
+    sys.path[:] = ["/python"]
+    sys.path_importer_cache["/python"] = library
+    sys.meta_path.append(sys.meta_path.pop(sys.meta_path.index(library)))
     defer_seeding()
     for name in PRELOADED.split():
         __import__(name)

@@ -9,6 +9,9 @@ static const int NEW_FOLDER = 1 << 4;
 // The one folder that a task starts with, `/`.
 static const __wasi_fd_t ROOT = 3;
 
+// This is in modes.c.
+__wasi_errno_t note_mode(__wasi_errno_t error, const __wasi_filestat_t *status);
+
 // main.c sets this.
 PyObject *allows;
 
@@ -47,7 +50,7 @@ __wasi_errno_t __wrap___wasi_path_filestat_get(__wasi_fd_t folder, __wasi_lookup
                                                __wasi_filestat_t *status) {
   OWN_COPY(path);
   if (!is_allowed(folder, path, 0)) return __WASI_ERRNO_ACCES;
-  return __real___wasi_path_filestat_get(folder, lookup, path, status);
+  return note_mode(__real___wasi_path_filestat_get(folder, lookup, path, status), status);
 }
 
 __wasi_errno_t __wrap___wasi_path_create_directory(__wasi_fd_t folder, const char *path) {

@@ -275,12 +275,20 @@ CALL(start_timer) {
 
 CALL(monotonic_ns) { return PyLong_FromUnsignedLongLong(HOST(monotonic_ns)()); }
 
+// This is in modes.c.
+extern int mode_for_utime;
+
+static PyObject *call_mode_for_utime(PyObject *, PyObject *args) {
+  PARSE("i", &mode_for_utime);
+  Py_RETURN_NONE;
+}
+
 #define METHOD(name) {#name, call_##name, METH_VARARGS}
 static PyMethodDef methods[] = {
     METHOD(spawn),      METHOD(wait),         METHOD(cancel),      METHOD(describe),     METHOD(length),
     METHOD(read),       METHOD(lookup),       METHOD(entries),     METHOD(create),       METHOD(write),
     METHOD(finish),     METHOD(make_tree),    METHOD(publish),     METHOD(mount),        METHOD(store_file),
-    METHOD(store_folder), METHOD(start_timer), METHOD(monotonic_ns), {},
+    METHOD(store_folder), METHOD(start_timer), METHOD(monotonic_ns), METHOD(mode_for_utime), {},
 };
 
 PyObject *init_kiln(void) {

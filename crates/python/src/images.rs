@@ -14,6 +14,7 @@ use serde::Deserialize;
 use crate::interpreter::{cache_name, sdk_files};
 
 const SCRIPT: &str = include_str!("../image.py");
+const SITE: &str = include_str!("../sitecustomize.py");
 const SETTINGS_FILE: &str = "pyproject.toml";
 
 /// One table `[tool.kiln.images.NAME]`. It has one of `lock`, `venv` and `handle`.
@@ -67,7 +68,9 @@ pub fn native_sdk() -> impl Iterator<Item = (PathBuf, Vec<u8>)> {
     );
     let package =
         sdk_files().map(|(name, contents)| (Path::new("kiln").join(name), contents.into()));
-    package.chain([("__main__.py".into(), start.into())])
+    let others =
+        [("__main__.py", start), ("sitecustomize.py", SITE.replace("KILN_SDK", &sdk_name()))];
+    package.chain(others.map(|(name, text)| (name.into(), text.into())))
 }
 
 fn sdk_name() -> String {

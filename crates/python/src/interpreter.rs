@@ -25,6 +25,10 @@ static SDK: Dir = include_dir!("$CARGO_MANIFEST_DIR/../../sdk/python/kiln");
 /// The Rust that decides the module's bytes.
 const BUILDER: [&str; 2] = [include_str!("interpreter.rs"), include_str!("snapshot.rs")];
 
+/// The C library's functions that `guest/` stands in front of.
+const WRAPPED: &str = "sbrk write stat lstat fstat fstatat __wasi_path_open __wasi_path_create_directory \
+    __wasi_path_filestat_get __wasi_path_filestat_set_times __wasi_fd_filestat_get __wasi_fd_filestat_set_times";
+
 const MODULE_FILE: &str = "python.wasm";
 /// The one entrypoint of an interpreter. See `Manifest::is_interpreter` in `kiln-types`.
 const ENTRYPOINTS: &str = r#"{"name": "*.*"}"#;
@@ -107,17 +111,15 @@ fn build(compiler: &CCompiler, cpython: &Path) -> Result<Vec<u8>> {
     let mut clang = compiler.clang();
     clang.current_dir(work).args(["-c", "-std=c23", "-O2", "-DNDEBUG", "-Wall", "-Werror", "-I"]);
     clang.arg(cpython.join("include")).arg("-I").arg(cpython.join("include/internal"));
-    output(clang.args(["main.c", "host.c", "backtrace.c", "files.c", "module.c"]))?;
-    let objects =
-        ["main.o", "host.o", "backtrace.o", "files.o", "module.o", "module_component_type.o"];
-    let objects = objects.map(PathBuf::from);
+    let units = ["main", "host", "backtrace", "files", "modes", "module"];
+    output(clang.args(units.map(|it| format!("{it}.c"))))?;
+    let objects = units.iter().chain(&["module_component_type"]);
+    let objects = Vec::from_iter(objects.map(|it| PathBuf::from(format!("{it}.o"))));
     let libraries = ["python3.13", "mpdec", "expat", "Hacl_Hash_SHA2", "z"];
     let libraries = libraries.map(|name| cpython.join(format!("lib/lib{name}.a")));
     let mut linker = compiler.linker(&[&objects[..], &libraries].concat());
     linker.current_dir(work).args(["-z", &format!("stack-size={STACK_BYTES}"), "-o", "core.wasm"]);
-    let paths =
-        ["open", "filestat_get", "create_directory"].map(|it| format!("--wrap=__wasi_path_{it}"));
-    output(linker.args(["--wrap=sbrk", "--wrap=write"]).args(paths))?;
+    output(linker.args(WRAPPED.split_whitespace().map(|it| format!("--wrap={it}"))))?;
 
     let started = snapshot::take(&fs::read(work.join("core.wasm"))?);
     let mut wasm = component(&started.map_err(|error| anyhow!("{error:?}"))?)?;

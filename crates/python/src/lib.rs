@@ -4,11 +4,13 @@
 //! tree beside each task's arguments, and each call declares the task that it wants.
 //! `journal/python-interpreter.md` and `journal/python-code.md` say why.
 
+mod home;
 mod images;
 mod interpreter;
 mod project;
 mod snapshot;
 
+pub use home::Home;
 pub use images::{Image, native_sdk};
 pub use interpreter::{build_interpreter, cpython, installed_path, interpreter};
 pub use project::Project;

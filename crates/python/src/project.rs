@@ -3,7 +3,7 @@
 //! A script often lies in a folder with much else, such as a home folder. So a module or a package
 //! beside it goes only if its name is a word in a file that goes. That takes no parser, and covers
 //! imports inside functions and `importlib.import_module("name")`. A file too many costs no reuse,
-//! since a task depends only on the files that it imports.
+//! since a task depends only on the files that it imports. What a `.kilnignore` lists never goes.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,10 +11,17 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, bail};
+use kiln_files::Ignores;
 use walkdir::{DirEntry, WalkDir};
 
-use crate::images::{self, Image};
+use crate::{
+    Home,
+    images::{self, Image},
+};
+
+/// Code can go on without a module only if it has one of these words.
+const CATCHERS: [&str; 3] = ["except", "find_spec", "suppress"];
 
 /// A script, and the Python files that it may import.
 #[derive(Debug)]
@@ -23,8 +30,8 @@ pub struct Project {
     pub module: String,
     /// The contents of each file, by its path from the script's folder.
     pub files: BTreeMap<PathBuf, Vec<u8>>,
-    /// What else is in those folders, so that a task which looks for any of it can be refused.
-    pub local_paths: Vec<u8>,
+    /// What else this machine has, so that a task which misses any of it can be refused.
+    pub home: Home,
     /// The images of `pyproject.toml` whose names are in those files.
     pub images: BTreeMap<String, Image>,
 }
@@ -34,7 +41,14 @@ impl Project {
     pub fn read(script: &Path) -> Result<Self> {
         // As in Python, the folder of a symlink's target is the one that imports are found in.
         let script = script.canonicalize().with_context(|| unreadable(script))?;
-        Self::read_in(script.parent().context("a script is a file")?, &script)
+        let mut project = Self::read_in(script.parent().context("a script is a file")?, &script)?;
+        // Starting Python takes 20 ms, and a task that cannot catch a failed import fails anyway.
+        let catches =
+            |it: &Vec<u8>| CATCHERS.iter().any(|word| String::from_utf8_lossy(it).contains(word));
+        if project.files.values().any(catches) {
+            project.home.add_default_python();
+        }
+        Ok(project)
     }
 
     /// The same for a script that may be in one of the packages of `folder`.
@@ -47,7 +61,13 @@ impl Project {
         let mut unread = vec![script.to_owned()];
         let package = script.parent().and_then(|it| it.strip_prefix(folder).ok()?.iter().next());
         unread.extend(package.iter().flat_map(|it| files_named(folder, &it.to_string_lossy())));
+        let mut ignores = Ignores::default();
         while let Some(path) = unread.pop() {
+            match ignores.exclusion(&path)? {
+                Some(why) if path == script => bail!("{why}, so the script cannot be sent"),
+                Some(_) => continue,
+                None => {}
+            }
             let contents = fs::read(&path).with_context(|| unreadable(&path))?;
             for word in String::from_utf8_lossy(&contents).split(|it| !is_in_name(it)) {
                 if is_name(word) && words.insert(word.to_owned()) {
@@ -59,41 +79,21 @@ impl Project {
         let mut images = images::declared(folder)?;
         images
             .retain(|name, _| files.values().any(|it| String::from_utf8_lossy(it).contains(name)));
-        let local_paths = local_paths(folder, &files)?;
-        Ok(Self { module: module.into(), files, local_paths, images })
+        Ok(Self { module: module.into(), home: Home::of(folder, &files), files, images })
     }
-}
 
-/// Checksums of four bytes, which `sdk/python/kiln/_beside.py` searches, so that no name is sent. For each
-/// folder that has some of `files`, they are of each `PATH` in it, of `PATH/` if all of that is left
-/// out, and of `FOLDER/*` if anything below the folder is left out. They are also of `./NAME` for each
-/// name in this process's working folder, where plain Python would look for a relative path.
-fn local_paths(top: &Path, files: &BTreeMap<PathBuf, Vec<u8>>) -> Result<Vec<u8>> {
-    let folders = BTreeSet::from_iter(files.keys().flat_map(|it| it.ancestors().skip(1)));
-    let mut keys = BTreeSet::new();
-    let mut add = |path: &Path, ending: &str| {
-        let key = [path.as_os_str().as_encoded_bytes(), ending.as_bytes()].concat();
-        keys.insert(crc32fast::hash(&key).to_be_bytes());
-    };
-    for folder in &folders {
-        let here = top.join(folder);
-        for entry in fs::read_dir(&here).with_context(|| unreadable(&here))? {
-            let path = folder.join(entry?.file_name());
-            if path.ends_with("__pycache__") {
-                continue;
+    /// Refuses a module or a package that has one of these names, as `check_names` in
+    /// `sdk/python/kiln/_project.py` does for `kiln run`.
+    pub fn check_names(&self, reserved: &[String]) -> Result<()> {
+        let files =
+            reserved.iter().flat_map(|it| [format!("{it}.py"), format!("{it}/__init__.py")]);
+        match files.into_iter().find(|it| self.files.contains_key(Path::new(it))) {
+            Some(file) => {
+                bail!("{file} has the name of one of Python's own modules, or of Kiln's; rename it")
             }
-            add(&path, "");
-            if !files.contains_key(&path) && !folders.contains(path.as_path()) {
-                add(&path, "/");
-                folder.ancestors().for_each(|it| add(it, "/*"));
-            }
+            None => Ok(()),
         }
     }
-    // A working folder that is gone, or closed to this user, is no reason to refuse a script.
-    for entry in fs::read_dir(".").into_iter().flatten().flatten() {
-        add(&entry.path(), "");
-    }
-    Ok(keys.into_iter().flatten().collect())
 }
 
 /// The files of the module or package called `name`. What cannot be listed cannot be imported.
@@ -129,7 +129,7 @@ fn only_the_python_that_a_script_may_import_is_read() {
         ("art/deep/more.py", ""),
         ("helper.py", "import_module('late')"),
         ("late.py", "import helper"),
-        ("my-job.py", "\u{feff}from art import cook  # Not in a venv.\r\n"),
+        ("my-job.py", "\u{feff}from art import cook  # Not in a venv.\r\nimport keys"),
     ];
     let others =
         ["art/stone.png", "art/.old/cook.py", "private.py", "venv/pyvenv.cfg", "venv/a.py"];
@@ -137,6 +137,9 @@ fn only_the_python_that_a_script_may_import_is_read() {
         let path = folder.path().join(path);
         fs::create_dir_all(path.parent().unwrap()).unwrap();
         fs::write(path, text).unwrap();
+    }
+    for (path, text) in [("keys.py", ""), ("art/keys.py", ""), (".kilnignore", "keys.py")] {
+        fs::write(folder.path().join(path), text).unwrap();
     }
     let project = Project::read(&folder.path().join("my-job.py")).unwrap();
     assert_eq!(project.module, "my-job");

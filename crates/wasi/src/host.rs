@@ -20,7 +20,7 @@ pub enum HostItem {
     File {
         /// Its bytes.
         blob: ObjectId,
-        /// Its executable bit, which WASI cannot see but a changed file keeps.
+        /// Its executable bit, which a changed file keeps.
         executable: bool,
     },
     /// Another tree.

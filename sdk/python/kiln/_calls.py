@@ -21,6 +21,9 @@ class Call(Coroutine[Any, Any, T]):
     It is a coroutine, so `asyncio.gather` and `TaskGroup.create_task` take it.
     """
 
+    # How often it is spawned again if its result says that it failed, as a native task's can.
+    _retries = 0
+
     def __init__(
         self, name: str, child: tuple[Any, ...], decode: Callable[[_host.Received], T], item: str | None = None
     ) -> None:
@@ -61,13 +64,16 @@ class Task(asyncio.Future[T]):
                 "or `kiln.testing.run(function, ...)`"
             )
         super().__init__(loop=loop)
-        self._name, self._decode, self._item = call._name, call._decode, call._item
+        self._call, self._retries_left, self._children = call, call._retries, loop.children
+        self._start()
+
+    def _start(self) -> None:
         try:
-            self._id = _host.spawn(*call._child)
+            self._id = _host.spawn(*self._call._child)
         except _host.Refused as refused:
             self._end(None, refused.args)
         else:
-            loop.children[self._id] = self._end
+            self._children[self._id] = self._end
 
     def cancel(self, msg: Any = None) -> bool:
         """Cancels the child, and returns once nothing below it can start."""
@@ -79,12 +85,15 @@ class Task(asyncio.Future[T]):
         if self.cancelled():
             return
         if failure:
-            return self.set_exception(TaskError(self._name, *failure, item=self._item))
+            return self.set_exception(TaskError(self._call._name, *failure, item=self._call._item))
         assert result
         try:
-            self.set_result(self._decode(result))
+            self.set_result(self._call._decode(result))
         except Exception as error:
-            self.set_exception(error)
+            if not (isinstance(error, TaskError) and self._retries_left):
+                return self.set_exception(error)
+            self._retries_left -= 1
+            self._start()
 
 
 def spawn(call: Call[T]) -> Task[T]:
@@ -108,6 +117,6 @@ def call(module: Blob, entrypoint: str, /, *args: Any, returns: Any = Any) -> Ca
     plain = _values.send_untyped(f"in a call of `{entrypoint}`, arguments", args)
 
     def decode(result: _host.Received) -> Any:
-        return _values.receive(f"in the result of `{entrypoint}`, value", _wire.decode(result), returns)
+        return _values.receive(f"in the result of `{entrypoint}`, value", _wire.decode(result, True), returns)
 
     return Call(entrypoint, (entrypoint, _wire.encode(plain), module._id), decode)

@@ -75,6 +75,8 @@ class Client:
             "folder": str(folder),
             "script": str(file),
             "declaration": json.dumps(declaration),
+            "import_folders": [os.path.abspath(it) for it in sys.path],
+            "reserved_names": [*sys.stdlib_module_names, "kiln"],
             "value": value.hex(),
             "objects": [it.path if isinstance(it, Unsent) else spool.describe(it) for it in objects],
         }

@@ -21,14 +21,14 @@ class FatalError(Exception):
 fatal_errors: list[FatalError] = []
 
 
-def doom(message: str) -> None:
+def doom(message: str, package: str | None = None) -> None:
     """Fails the task when it ends, with the lines that are running now."""
     import traceback
 
     lines = None
     for frame, line in traceback.walk_stack(sys._getframe()):
         lines = TracebackType(lines, frame, frame.f_lasti, line)
-    fatal_errors.append(FatalError(message, None).with_traceback(lines))
+    fatal_errors.append(FatalError(message, package).with_traceback(lines))
 
 
 class TaskError(Exception):

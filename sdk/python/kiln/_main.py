@@ -10,7 +10,7 @@ from pathlib import PurePath
 from types import ModuleType
 from typing import Any
 
-from . import _files, _host, _project, _skipping, _values, _wire
+from . import _files, _host, _linux, _project, _skipping, _values
 from ._errors import fatal_errors, report
 from ._loop import new_loop
 from ._objects import Blob, File, Tree
@@ -41,7 +41,7 @@ def run(entrypoint: str, args: _host.Received) -> tuple[_host.Sent, None] | tupl
         function = _project.defined(entrypoint)
         if not isinstance(function, Function):
             raise LookupError(f"`{entrypoint}` is not a function under `@kiln.task`")
-        result = new_loop().run_until_complete(function.run(_wire.decode(args)))
+        result = new_loop().run_until_complete(function.run(args))
         if fatal_errors:
             raise fatal_errors[0]
         return result, None
@@ -97,11 +97,12 @@ def shape(hint: Any) -> str:
 def warm_up() -> None:
     """Does before the snapshot what would otherwise be slow the first time in each task."""
     importlib.import_module("kiln._native")
-    _project.install()
     # Python rewrites code as it learns what that does, and each page that a task rewrites is copied.
     for _ in range(WARM_UP_RUNS):
         module = sys.modules["warm_up"] = ModuleType("warm_up")
         _skipping.execute(WARM_UP, "warm_up", module)
-        new_loop().run_until_complete(module.add.run(_wire.decode((b"\x92\x01\x91\x01", [], []))))
+        new_loop().run_until_complete(module.add.run((b"\x92\x01\x91\x01", [], [])))
         json.dumps(describe(module.add))
     del sys.modules["warm_up"]
+    _files.install()
+    _linux.install()

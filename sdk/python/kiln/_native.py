@@ -2,40 +2,39 @@
 
 A batch succeeds even if some of its items fail, so that the others' results are reused. But a failure
 may be bad luck, and is never reused. So the failed items run again in a *strict* batch, which fails if
-any of them does. A batch that crashes is halved until the item that crashed it is alone. If an item
-changes a global, the batch ends there, and each of the rest runs alone.
-
-Items share their caches, whose keys are often paths. So in one batch, a path always has the same contents,
-and an input that several items are given has the same path for each, though each has its own copy.
+any of them does. A batch that exceeds a limit is halved until the item to blame is alone. If an item changes
+a file that the others could see, the batch ends there, and each of the rest runs alone.
 """
 
 from __future__ import annotations
 
 import asyncio
 import hashlib
-import re
 import sys
-from collections import Counter
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
-from . import _beside, _host, _project, _values, _wire
+from . import _looks, _project, _values, _wire
 from ._calls import Call
 from ._commands import Output, command_call, ending_of, image_named
 from ._errors import TaskError
 from ._objects import FOLDER, Blob, File, Object, Tree, entries_of, nested
 from ._tasks import NativeFunction
+from ._watch import INPUTS, MOUNT, NATIVE_MOUNT, SDK, WORK
 
 # This puts only the SDK's folder on `sys.path`, and runs its `__main__.py`.
-PYTHON = ["python3", "-Bs", f"{_project.NATIVE_MOUNT}/.kiln/sdk"]
+PYTHON = ["python3", "-Bs", SDK]
 # With a fixed seed, a set has the same order in each run.
 ENV = {"HOME": "/tmp", "USER": "kiln", "PYTHONHASHSEED": "0", "PYTHONUTF8": "1"}
+ENV |= {"KILN_IN_TASK": "1", "PYTHONDONTWRITEBYTECODE": "1"}
 # glibc would give each item's arrays back to the kernel, and fault them in again for the next. It raises
 # these two thresholds as far by itself, but only after it has freed a block of 32 MiB.
 ENV |= {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": str(64 << 20)}
 # One item may be to blame for these, or fewer items may avoid them.
 CRASHES = ("memory_limit", "time_limit", "write_limit", "misuse", "oversized_arguments")
+# The blobs of `File`s are read here, where no task writes.
+SOURCES = "/.kiln-files"
 NAMED_FAILURES = 10
 FORWARDED_BYTES = 4 << 10
 
@@ -43,21 +42,23 @@ FORWARDED_BYTES = 4 << 10
 @dataclass(eq=False)
 class Item:
     name: str | None
-    # The arguments, as `_values.send_native` gave them.
-    plain: list[Any]
+    # Each argument's name, and what `_values.send_native` gave for it.
+    plain: list[tuple[str, Any]]
+    retries_left: int = 0
+    # Its files and folders, as its last batch placed them.
+    inputs: list[_wire.Mounted] = field(default_factory=list)
     result: Any = None
     error: TaskError | None = None
     has_run: bool = False
 
 
 class Crash(TaskError):
-    """Python ended while it was working on an item."""
+    """The whole batch ended while it was working on an item."""
 
 
 def call_once(function: NativeFunction[Any], arguments: dict[str, Any]) -> Call[Any]:
-    plain = [_values.send_native(function.place(name), it, function.hint(name)) for name, it in arguments.items()]
     first = next(iter(arguments.values()), None)
-    item = Item(first.path if isinstance(first, File) else None, plain)
+    item = Item(first.path if isinstance(first, File) else None, sent(function, arguments.items()))
 
     def finish(output: Output) -> Any:
         read_results(function, [item], output)
@@ -65,7 +66,13 @@ def call_once(function: NativeFunction[Any], arguments: dict[str, Any]) -> Call[
             raise item.error
         return item.result
 
-    return batch_call(function, [item], True, finish)
+    call = batch_call(function, [item], True, finish)
+    call._retries = function.settings["retries"]
+    return call
+
+
+def sent(function: NativeFunction[Any], arguments: Iterable[tuple[str, Any]]) -> list[tuple[str, Any]]:
+    return [(name, _values.send_native(function.place(name), it, function.hint(name))) for name, it in arguments]
 
 
 async def call_for_each(
@@ -82,12 +89,12 @@ async def call_for_each(
             raise TypeError("a dict for `map` has blobs by their paths, as `tree.files()` gives; otherwise pass a list")
         values = [File(path, blob) for path, blob in values.items()]
     (first, _), *others = function.bind((None, *args), keywords).items()
-    shared = [_values.send_native(function.place(name), it, function.hint(name)) for name, it in others]
+    shared = sent(function, others)
     place, hint = function.place(first), function.hint(first)
     items, keyed = [], []
     for index, value in enumerate(values):
         plain = _values.send_native(place, value, hint)
-        items.append(Item(name_of(value, index), [plain, *shared]))
+        items.append(Item(name_of(value, index), [(first, plain), *shared], function.settings["retries"]))
         keyed.append((key_of(plain), items[-1]))
     await settle_all(function, batches(keyed, function.settings["batch"], 0))
     errors = [it.error for it in items if it.error]
@@ -148,9 +155,6 @@ async def settle(function: NativeFunction[Any], items: list[Item], is_strict: bo
         failures = await asyncio.gather(*(settle(function, it, is_strict) for it in parts))
         return [it for part in failures for it in part]
 
-    agreeing, others = split_by_paths(items)
-    if others:
-        return await settle_apart(agreeing, others)
     is_strict = is_strict or len(items) == 1
     for item in items:
         item.has_run = False
@@ -163,120 +167,81 @@ async def settle(function: NativeFunction[Any], items: list[Item], is_strict: bo
         for item in items:
             item.error = TaskError(function.name, error.code, error.message, error.backtrace, item.name)
         return []
-    failed = [it for it in items if it.error and not is_strict]
-    await asyncio.gather(*(settle(function, [it], True) for it in items if not it.has_run))
-    return failed
-
-
-def split_by_paths(items: list[Item]) -> tuple[list[Item], list[Item]]:
-    """The items that agree about which file is at each path, and the others."""
-    known: dict[str, _host.Id] = {}
-    agreeing, others = [], []
-    for item in items:
-        files = {it.name: it.object._id for it in reversed(_wire.mounted_in(item.plain)) if it.name}
-        if all(known.get(path, id) == id for path, id in files.items()):
-            known |= files
-            agreeing.append(item)
-        else:
-            others.append(item)
-    return agreeing, others
+    failed = [it for it in items if it.has_run and it.error]
+    again = [it for it in failed if is_strict and it.retries_left]
+    for item in again:
+        item.retries_left -= 1
+    later = [[it] for it in items if not it.has_run] + [again] * bool(again)
+    await asyncio.gather(*(settle(function, it, True) for it in later))
+    return [] if is_strict else failed
 
 
 def batch_call(function: NativeFunction[Any], items: list[Item], is_strict: bool, finish: Any) -> Call[Any]:
     mounts: dict[str, Object] = {}
-    numbers: dict[_host.Id, int] = {}
-    copies = Counter[tuple[int, int]]()
     empty = Tree.from_paths({})
 
     def placed(plain: Any, index: int) -> Any:
         """A file goes at its own path in the item's folder, unless another has that path. Items share no mount."""
-        if isinstance(plain, _wire.Mounted):
-            path = mount = f"{_beside.WORK}/{index}/{plain.name}"
-            if plain.name is None or mounts.get(path, plain.object)._id != plain.object._id:
-                number = numbers.setdefault(plain.object._id, len(numbers))
-                copies[index, number] += 1
-                name = f"{number}-{copies[index, number]}" + (f"/{plain.name}" if plain.name else "")
-                path, mount = f"{_beside.INPUTS}/item/{name}", f"{_beside.INPUTS}/{index}/{name}"
-            mounts[mount] = plain.object
-            return _wire.Mounted(plain.object, plain.name, path)
-        return type(plain)(placed(it, index) for it in plain) if isinstance(plain, list | tuple) else plain
+        if not isinstance(plain, _wire.Mounted):
+            return type(plain)(placed(it, index) for it in plain) if isinstance(plain, list | tuple) else plain
+        inputs = items[index].inputs
+        path = mount = f"{WORK}/{index}/{plain.name}"
+        if plain.name is None or mounts.get(path, plain.object)._id != plain.object._id:
+            name = f"{len(inputs)}/{plain.name}" if plain.name else len(inputs)
+            path, mount = f"{INPUTS}/item/{name}", f"{INPUTS}/{index}/{name}"
+        source = f"{SOURCES}/{index}-{len(inputs)}" if plain.is_file else None
+        mounts.update(dict.fromkeys([mount, source or mount], plain.object))
+        inputs.append(_wire.Mounted(plain.object, plain.name, path, source))
+        inputs[-1].mount = mount
+        return inputs[-1]
 
+    for each in items:
+        each.inputs = []
     request = [function.name, is_strict, [placed(item.plain, index) for index, item in enumerate(items)]]
-    # The sandbox lists what was looked for only in a folder that is mounted.
-    mounts[f"{_beside.WORK}/top"] = empty
     for index, each in enumerate(items):
-        if not any(it.name for it in _wire.mounted_in(each.plain)):
-            mounts[f"{_beside.WORK}/{index}"] = empty
+        if not any(it.name for it in each.inputs):
+            mounts[f"{WORK}/{index}"] = empty
     stdin = Blob.from_bytes(_wire.encode(request)[0])
     if _project.code is not None:
-        mounts[_project.MOUNT] = mounts[_project.NATIVE_MOUNT] = Tree._held(_project.code)
+        mounts[MOUNT] = mounts[NATIVE_MOUNT] = Tree._held(_project.code)
     image, item = image_named(function.settings["image"]), items[0].name if len(items) == 1 else None
     # These are only for lists of tasks. An item's index is not among them, since it may change.
-    names = [it.name for it in _wire.mounted_in(items[0].plain) if it.name][:1]
+    names = [it.name for it in items[0].inputs if it.name][:1]
     words = [*PYTHON, *names, f"({len(items)} items)"] if len(items) > 1 else [*PYTHON, *names]
     settings = {**function.settings, "observes": True}
     return command_call(function.name, image, words, ENV, stdin, mounts, settings, finish, item)
 
 
 def read_results(function: NativeFunction[Any], items: list[Item], output: Output) -> None:
-    problems = wrong_looks(items, output)
-    if None in problems:
-        raise TaskError(function.name, "error", problems[None], [], items[0].name if len(items) == 1 else None)
+    only = items[0].name if len(items) == 1 else None
     out = output.files.find("out")
     made = dict(entries_of(out._id)) if isinstance(out, Tree) else None
     if made is None or "results" not in made:
-        # The runner makes `out` only once it has imported the task.
-        kind = TaskError if made is None else Crash
-        raise kind(function.name, "error", ending_of(output), [], items[0].name if len(items) == 1 else None)
+        # The runner makes `out` just before it starts the first item.
+        raise (TaskError if made is None else Crash)(function.name, "error", ending_of(output), [], only)
     forward(output)
     place, hint = function.place("return"), function.hint_for_caller("return")
-    failure, outcomes = _wire.decode((Blob._held(made["results"][1]).read_bytes(), [], []))
-    if failure:
-        raise TaskError(function.name, "error", failure[0], failure[1:])
-    for index, (item, (lines, value, names)) in enumerate(zip(items, outcomes, strict=False)):
+    outcomes = _wire.decode((Blob._held(made["results"][1]).read_bytes(), [], []))
+    problems: dict[int | None, str] = {}
+    if output._observed:
+        notes = [it[-1] for it in outcomes]
+        problems = _looks.wrong_looks([it.inputs for it in items], notes, output._observed.read_bytes())
+    if None in problems:
+        raise TaskError(function.name, "error", problems[None], [], only)
+    has_left = function.out and (WORK[1:] in output.files or INPUTS[1:] in output.files)
+    for index, (item, (lines, value, names, is_out_empty, _)) in enumerate(zip(items, outcomes, strict=False)):
         item.has_run = True
-        if index in problems:
-            lines = [problems[index], *(lines or [])[1:]]
+        problem = problems.get(index)
+        if has_left and not (lines or problem):
+            problem = _looks.misplaced_output(item.inputs, output.files, is_out_empty)
+        if problem:
+            lines = [problem, *(lines or [])[1:]]
         item.error = TaskError(function.name, "error", lines[0], lines[1:], item.name) if lines else None
         if not lines and value is None:
             item.result = Tree._unmade(nested((path, made[f"{index}.{n}"]) for n, path in enumerate(names)))
         elif not lines:
             objects = [(made[name][1], int(made[name][0] == FOLDER)) for name in names]
             item.result = _values.receive(place, _wire.decode((value, objects, [])), hint)
-
-
-def wrong_looks(items: list[Item], output: Output) -> dict[int | None, str]:
-    """What `_beside` finds wrong, by the index of the item that did it, or by None if that is not known."""
-    observed = output._observed.read_bytes() if output._observed else b""
-    problems: dict[int | None, str] = {}
-    # "From other clients" in docs/native.md has the format.
-    for letter, raw in re.findall(rb"\0([ml])((?:project|work)(?:/[^\0]*)?)(?=\0)", observed):
-        path = "/" + raw.decode()
-        folder, _, inside = path.removeprefix(f"{_beside.WORK}/").partition("/")
-        index = int(folder) if folder.isdecimal() and int(folder) < len(items) else None
-        problem = _beside.problem_with(path, letter == b"l")
-        if not problem and index is not None and inside:
-            problem = missed_neighbour(items[index], inside, letter == b"l")
-        if problem:
-            problems.setdefault(index, problem)
-    return problems
-
-
-def missed_neighbour(item: Item, path: str, is_listing: bool) -> str | None:
-    """Says so if the tree that an input came from has what the item did not find, at `path` or in that folder."""
-    inputs = {it.name: getattr(it.object, "_origin", (None, None)) for it in _wire.mounted_in(item.plain) if it.name}
-    for tree in {id(tree): tree for name, (tree, at) in inputs.items() if tree and at == name}.values():
-        found = tree.find(path)
-        missed = [path] if found and not is_listing else []
-        if is_listing and isinstance(found, Tree):
-            given = {it.removeprefix(f"{path}/").partition("/")[0] for it in inputs if it.startswith(f"{path}/")}
-            missed = [f"{path}/{name}" for name, _ in entries_of(found._id) if name not in given]
-        if missed:
-            return (
-                f"the task missed `{missed[0]}`, which is in its input's tree. A `File` arrives alone, "
-                "so pass that file or the tree as an argument too; for scratch files use `tempfile`"
-            )
-    return None
 
 
 def forward(output: Output) -> None:

@@ -6,9 +6,9 @@ import fnmatch
 import os
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass
-from typing import TYPE_CHECKING, Any, NoReturn, Self
+from typing import TYPE_CHECKING, Any, Final, Literal, NoReturn, Self
 
-from . import _host
+from . import _host, _project
 
 # The most that one call may read or write.
 STEP_BYTES = 4 << 20
@@ -18,6 +18,10 @@ LARGEST = 2**64 - 1
 FILE, EXECUTABLE, FOLDER, SYMLINK = range(4)
 # A folder that the host has not been asked to make yet. Each name has a `_host.Content` or another of these.
 Folder = dict[str, Any]
+# The origin of a blob that another task or a client found.
+ELSEWHERE: Final = "elsewhere"
+# Linux follows this many in one path.
+MAX_SYMLINKS = 40
 
 
 class Object:
@@ -59,14 +63,16 @@ class Object:
     def download(self, path: str | os.PathLike[str]) -> None:
         """Writes it at `path`, as `kiln get` does. A task has a file system of its own, and needs `read` for this."""
         _host.save(whole_path(path), self._id)
+        if _project.IS_WASM:
+            _project.downloads.add(whole_path(path))
 
 
 class Blob(Object):
     """A stored file."""
 
     __slots__ = ("_origin",)
-    # The tree and the path at which `glob` or `files` found it. Other blobs lack this.
-    _origin: tuple[Tree, str]
+    # The tree and the path at which it was found. A blob that this task made lacks this.
+    _origin: tuple[Tree, str] | Literal["elsewhere"]
 
     @classmethod
     def from_bytes(cls, data: bytes | bytearray | memoryview) -> Blob:
@@ -122,7 +128,7 @@ class Executable:
 
 @dataclass(frozen=True)
 class Symlink:
-    """A symlink in a tree. Kiln never follows one."""
+    """A symlink in a tree."""
 
     target: str
 
@@ -171,44 +177,92 @@ class Tree(Object):
         return cls._held(merged([getattr(it, "_folder", None) or it._id for it in trees], ""))
 
     async def get(self, path: str) -> Content | None:
-        """What is at a path of names joined by `/`. It does not list the tree."""
+        """What is at a path of names joined by `/`. It follows symlinks, except one that is the last name."""
         return self.find(path)
 
     def find(self, path: str) -> Content | None:
         """The same as `get`, for code that is not async."""
+        found = self._entry(path)
+        if found is None and "/" in path:
+            above, _, name = path.rpartition("/")
+            folder = self._followed(above)[1]
+            found = folder._entry(name) if isinstance(folder, Tree) else None
+        if blob := blob_of(found):
+            blob._origin = self, path
+        return found
+
+    def _entry(self, path: str) -> Content | None:
         found = _host.lookup(self._id, path)
         return None if found is None else from_host(found)
+
+    def _followed(self, path: str) -> tuple[str, Content | None]:
+        """The path without symlinks at which `path` ends, and what is there. It raises if that is outside."""
+        walked: list[tuple[str, Content | None]] = [("", self)]
+        names, link_count = path.split("/")[::-1], 0
+        while names:
+            name, (_, folder) = names.pop(), walked[-1]
+            if not isinstance(folder, Tree):
+                return path, None
+            found = None if name in ("", ".", "..") else folder._entry(name)
+            link_count += isinstance(found, Symlink)
+            if (name == ".." and len(walked) == 1) or (isinstance(found, Symlink) and found.target.startswith("/")):
+                raise _host.DataError(
+                    f"the symlink at `{path}` leads out of its tree; give a folder that has its target too, "
+                    "replace it with a copy, or list it in .kilnignore"
+                )
+            if link_count > MAX_SYMLINKS:
+                raise _host.DataError(f"the symlink at `{path}` leads round in a circle")
+            if isinstance(found, Symlink):
+                names += found.target.split("/")[::-1]
+            elif name == "..":
+                walked.pop()
+            elif name not in ("", "."):
+                walked.append((name, found))
+        return "/".join(name for name, _ in walked[1:]), walked[-1][1]
+
+    def _target(self, path: str) -> tuple[str, Content]:
+        real, found = self._followed(path)
+        if found is None:
+            raise _host.DataError(f"the symlink at `{path}` leads to nothing in its tree")
+        return real, found
 
     def __contains__(self, path: str) -> bool:
         return self.find(path) is not None
 
     def glob(self, pattern: str) -> list[File]:
-        """The files that match a pattern such as `**/*.png`, in order of path. It leaves out symlinks."""
-        found = self._found(self._matching(pattern.removeprefix("./").split("/"), ""))
+        """The files that match a pattern such as `**/*.png`, in order of path.
+
+        As in `pathlib`, symlinks are followed, but `**` enters none. One that matches and leaves the tree is an error.
+        """
+        found = self._found(self._matching(self, pattern.removeprefix("./").split("/"), ""))
         return [File(path, found[path]) for path in sorted(found)]
 
-    def _matching(self, pattern: list[str], prefix: str) -> Iterator[tuple[str, Blob]]:
+    def _matching(self, folder: Tree, pattern: list[str], prefix: str) -> Iterator[tuple[str, Blob]]:
         first, *rest = pattern
         if first == "**":
-            yield from self._matching(rest or ["*"], prefix)
+            yield from self._matching(folder, rest or ["*"], prefix)
             rest = pattern
         # A task that has listed a folder runs again when anything is added there.
         if {"*", "?", "["}.isdisjoint(first):
-            entries: dict[str, Content | None] = {first: self.find(first)}
+            entries: dict[str, Content | None] = {first: folder._entry(first)}
         else:
-            entries = dict(self._entries())
+            entries = dict(folder._entries())
         for name in fnmatch.filter(entries, first):
             content = entries[name]
+            if isinstance(content, Symlink) and first != "**":
+                content = (self._followed if rest else self._target)(prefix + name)[1]
             if rest and isinstance(content, Tree):
-                yield from content._matching(rest, f"{prefix}{name}/")
+                yield from self._matching(content, rest, f"{prefix}{name}/")
             elif not rest and (blob := blob_of(content)):
                 yield prefix + name, blob
 
     async def file(self, path: str) -> Blob:
         """The file at `path`. It raises FileNotFoundError if there is none."""
-        blob = blob_of(await self.get(path))
+        found = self.find(path)
+        blob = blob_of(self._followed(path)[1] if isinstance(found, Symlink) else found)
         if blob is None:
             raise FileNotFoundError(f"the tree has no file at {path!r}")
+        blob._origin = self, path
         return blob
 
     async def entries(self) -> dict[str, Content]:
@@ -216,8 +270,8 @@ class Tree(Object):
         return dict(self._entries())
 
     async def files(self) -> dict[str, Blob]:
-        """Every file below this folder by its path, in order of name. It leaves out symlinks."""
-        return self._found(self._files(""))
+        """Every file below this folder by its path, in order of name. A symlink that leaves it is an error."""
+        return self._found(self._files(self, "", [""]))
 
     def _found(self, files: Iterable[tuple[str, Blob]]) -> dict[str, Blob]:
         found = dict(files)
@@ -228,10 +282,14 @@ class Tree(Object):
     def _entries(self) -> Iterator[tuple[str, Content]]:
         return ((name, from_host(content)) for name, content in entries_of(self._id))
 
-    def _files(self, prefix: str) -> Iterator[tuple[str, Blob]]:
-        for name, content in self._entries():
-            if isinstance(content, Tree):
-                yield from content._files(f"{prefix}{name}/")
+    def _files(self, folder: Tree, prefix: str, entered: list[str]) -> Iterator[tuple[str, Blob]]:
+        """`entered` has the real paths of the folders that lead here. A link back to one of them adds no file."""
+        for name, content in folder._entries():
+            real = f"{entered[-1]}/{name}".removeprefix("/")
+            if isinstance(content, Symlink):
+                real, content = self._target(prefix + name)
+            if isinstance(content, Tree) and real not in entered:
+                yield from self._files(content, f"{prefix}{name}/", [*entered, real])
             elif blob := blob_of(content):
                 yield prefix + name, blob
 

@@ -35,8 +35,8 @@ class Refused(Exception):
     pass
 
 
-# `_runner` sets this.
-is_native = False
+# Whether this is a native task, or a Python that one has started.
+is_native = "KILN_IN_TASK" in os.environ
 # The task that `kiln.testing` is running, if any.
 attempt: ContextVar[Attempt | None] = ContextVar("attempt", default=None)
 
@@ -168,6 +168,8 @@ def read(blob: Held, start: int, end: int) -> list[bytes]:
 def lookup(tree: Held, path: str) -> Content | None:
     need("read", "lookup")
     found: Content | None = (FOLDER, tree)
+    if "\0" in path or not {"", ".", ".."}.isdisjoint(path.split("/")):
+        raise DataError(f"`{path}` is not a relative path without `.` or `..`")
     for name in path.split("/"):
         found = found[1].entries().get(name) if found and found[0] == FOLDER else None
     return found

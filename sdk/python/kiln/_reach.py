@@ -184,12 +184,15 @@ def is_constant(value: Any) -> bool:
     kind = type(value)
     if kind in (tuple, frozenset):
         return all(is_constant(it) for it in value)
+    if kind is FunctionType and value.__module__ == "_struct":
+        # `_linux` wraps these.
+        return True
     if kind is FunctionType:
         return value is task or (is_stateless(value.__globals__.get("__name__")) and not value.__closure__)
     if kind is BuiltinFunctionType:
         return is_stateless(value.__module__) and value.__name__ not in STATEFUL_BUILTINS
     if issubclass(kind, type):
-        return is_stateless(value.__module__) or value.__module__ == "kiln._objects"
+        return is_stateless(value.__module__) or value.__module__ in ("kiln._linux", "kiln._objects")
     if kind.__module__ == "typing":
         return is_constant(typing.get_args(value))
     return kind in SCALARS or value is sys.version_info or (issubclass(kind, PurePosixPath) and is_constant(kind))

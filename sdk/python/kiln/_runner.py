@@ -1,7 +1,10 @@
 """Runs one batch of a native task, in the user's own Python. `_native` is the other end.
 
-The request is on standard input, and each item has a working folder in `_beside.WORK`. It leaves the objects
-in each item's result under `/out`, and the values and errors in `/out/results`.
+No item sees another. Each has a process of its own, forked before any of the user's code has run, and a working
+folder of its own. Its outputs are taken once it has exited, and then the scratch folders are emptied. If it has
+changed any other file, the batch ends there, and the caller starts a new sandbox for each item that is left.
+
+The request is on standard input. The objects in the items' results go in `/out`, and the rest in `/out/results`.
 """
 
 from __future__ import annotations
@@ -9,121 +12,179 @@ from __future__ import annotations
 import contextlib
 import faulthandler
 import gc
+import marshal
 import os
+import shutil
+import signal
 import sys
-from collections.abc import Callable
+import time
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
 
-from . import _outside, _project, _values, _wire
-from ._beside import INPUTS, WORK
-from ._errors import report
-from ._objects import Object, Tree
-from ._tasks import NativeFunction
+from . import _item, _project, _watch, _wire
+from ._preload import preload
+from ._watch import INPUTS, ITEM, WORK
 
 MAX_LIFTED = 32
+QUOTED_BYTES = 3000
+SCRATCH_FOLDERS = ("/tmp", "/dev/shm")
+# A change in any other folder of `/` would reach the next item.
+UNSHARED = ("tmp", "dev", "proc", ITEM[1:])
 
 
-def main() -> None:
+def main() -> NoReturn:
+    """Only the sandbox runs this, since it empties `/tmp` and kills every other process."""
+    assert os.path.isdir(_watch.NATIVE_MOUNT)
+    # Some code finds its data files from here.
+    sys.argv[:] = [f"{_watch.MOUNT}/task"]
+    # Each Python that the task starts finds `sitecustomize` there, which sets it up like this one.
+    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [_watch.SDK, os.environ.get("PYTHONPATH")]))
+    os.mkdir(ITEM)
+    _watch.install_natively()
+    run_batch("", None)
+
+
+def main_in_test(root: str, folder: str, name: str) -> NoReturn:
+    """`root` is a folder that stands for `/`, and `folder` is the one from which the task `name` is imported."""
+    _project.root = folder
+    os.mkdir(root + ITEM)
+    os.environ["TMPDIR"] = f"{root}{ITEM}/tmp"
+    run_batch(root, name)
+
+
+def run_batch(root: str, name: str | None) -> NoReturn:
     # A crash in a package then shows the Python lines that led to it.
     faulthandler.enable()
-    _project.install()
-    _outside.is_native = True
-    # Some code finds its data files from here.
-    sys.argv[:] = [f"{_project.MOUNT}/task"]
-    sys.exit(run_batch(sys.stdin.buffer.read(), "", start_collecting))
-
-
-def start_collecting() -> None:
-    """`native_sdk` in crates/python/src/images.rs turns the collector off, since imports leave little garbage."""
+    sent_name, is_strict, items = _wire.decode((sys.stdin.buffer.read(), [], []))
+    name = name or sent_name
+    if len(items) > 1:
+        preload(name.rpartition(".")[0])
+    # `native_sdk` in crates/python/src/images.rs turns the collector off, since imports leave little garbage.
     gc.freeze()
     gc.enable()
-
-
-def run_batch(request: bytes, root: str, on_imported: Callable[[], None] = lambda: None) -> int:
-    """Gives the exit code. `root` is a folder that stands for `/`, or is empty."""
-    name, is_strict, items = _wire.decode((request, [], []))
-    failure, outcomes = None, []
-    os.chdir(f"{root}{WORK}/top")
-    try:
-        function = _project.defined(name)
-        if not isinstance(function, NativeFunction):
-            raise LookupError(f"`{name}` is not a function under `@kiln.task(image=...)`")
-    except BaseException as error:
-        failure = report(error)
-    on_imported()
     os.mkdir(f"{root}/out")
-    if failure is None:
-        assert isinstance(function, NativeFunction)
-        outcomes = run_items(function, items, root)
-    Path(f"{root}/out/results").write_bytes(_wire.encode([failure, outcomes])[0])
-    errors = [failure] if failure else [lines for lines, *_ in outcomes if lines and is_strict]
+    first_notes, outcomes = take_notes(root), []
+    for index, plain in enumerate(items):
+        prepare(root, index, plain)
+        is_watched = not root and index + 1 < len(items)
+        before = shared_state() if is_watched else None
+        outcome = run_apart(name, root, index, plain)
+        changed = {it[0] for it in before ^ shared_state()} if before else None
+        outcomes.append([*collect(outcome, root, index), first_notes + take_notes(root)])
+        if changed:
+            print(f"`{name}` changed /{min(changed)}, so each item runs in a sandbox of its own; use `tempfile`")
+            break
+        for folder in [root + ITEM, *SCRATCH_FOLDERS * is_watched]:
+            empty(folder)
+    Path(f"{root}/out/results").write_bytes(_wire.encode(outcomes)[0])
+    errors = [lines for lines, *_ in outcomes if lines and is_strict]
     for lines in errors:
         print(*lines, sep="\n    at ", file=sys.stderr)
-    return int(bool(errors))
+    sys.stdout.flush()
+    sys.stderr.flush()
+    # Nothing of the user's has run in this process, so it has nothing to finish.
+    os._exit(bool(errors))
 
 
-def run_items(function: NativeFunction[Any], items: list[list[Any]], root: str) -> list[list[Any]]:
-    """Stops after an item that has changed what the next would start with."""
-    if len(items) == 1 or not _project.is_in_task:
-        return [run_item(function, index, plain, root) for index, plain in enumerate(items)]
-    from ._state import Baseline
-
-    baseline, outcomes = Baseline(), list[list[Any]]()
-    for index, plain in enumerate(items):
-        if index and (changed := baseline.changed()):
-            advice = "use `functools.cache` for what is loaded once, and `tempfile` for scratch files"
-            print(f"`{function.name}` changed {changed}, so each item runs in a Python of its own; {advice}")
-            break
-        outcomes.append(run_item(function, index, plain, root))
-    return outcomes
+def prepare(root: str, index: int, plain: Any) -> None:
+    if root:
+        os.mkdir(os.environ["TMPDIR"])
+    # The item's first write in a folder of its own would otherwise count as a change to the one above.
+    os.utime(f"{root}{WORK}/{index}")
+    if any(it.path.startswith(INPUTS) for it in _wire.mounted_in(plain)):
+        link = Path(f"{root}{INPUTS}/item")
+        link.unlink(missing_ok=True)
+        link.symlink_to(str(index))
+        os.utime(link)
 
 
-def run_item(function: NativeFunction[Any], index: int, plain: list[Any], root: str) -> list[Any]:
-    """Gives the lines of its error, or else its encoded result and the names of the objects in that.
+def run_apart(name: str, root: str, index: int, plain: Any) -> _item.Outcome:
+    """As in a shell, an item ends when its process has exited and all that it started have closed their output."""
+    sys.stdout.flush()
+    reader, writer = os.pipe()
+    result = os.memfd_create("result")
+    if (child := os.fork()) == 0:
+        for stream in (1, 2):
+            os.dup2(writer, stream)
+        os.close(reader)
+        os.close(writer)
+        _item.run(name, root, index, plain, result)
+    os.close(writer)
+    tail = b""
+    while printed := os.read(reader, 1 << 16):
+        sys.stdout.buffer.write(printed)
+        sys.stdout.flush()
+        tail = (tail + printed)[-QUOTED_BYTES:]
+    os.close(reader)
+    code = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+    if not root:
+        end_other_processes()
+    with open(result, "rb") as file:
+        file.seek(0)
+        if code == 0 and (written := file.read()):
+            return marshal.loads(written)  # type: ignore[no-any-return]
+    ending = f"it ended with exit code {code if code >= 0 else 128 - code}\n{tail.decode(errors='replace')}"
+    return [ending.rstrip()], None, 0, None
+
+
+def end_other_processes() -> None:
+    with contextlib.suppress(ProcessLookupError):
+        while True:
+            os.kill(-1, signal.SIGKILL)
+            time.sleep(0.001)
+
+
+def shared_state() -> set[tuple[str, int]]:
+    """The sandbox's root is an overlay. The first change below a folder copies that up, which changes its times."""
+    folders = [*(it for it in os.listdir("/") if it not in UNSHARED), os.path.dirname(WORK)[1:], WORK[1:]]
+    state = {(it, os.lstat(f"/{it}").st_ctime_ns) for it in folders}
+    return state | {(it[1:], os.lstat(it).st_mode if os.path.lexists(it) else 0) for it in (*SCRATCH_FOLDERS, ITEM)}
+
+
+def empty(folder: str) -> None:
+    for entry in list(os.scandir(folder)):
+        if entry.is_dir(follow_symlinks=False):
+            os.chmod(entry.path, 0o700)
+            empty(entry.path)
+            os.rmdir(entry.path)
+        else:
+            os.unlink(entry.path)
+
+
+def take_notes(root: str) -> bytes:
+    try:
+        with open(os.open(root + _watch.NOTES, os.O_RDONLY | os.O_CREAT), "rb") as file:
+            return file.read()
+    finally:
+        os.unlink(root + _watch.NOTES)
+
+
+def collect(outcome: _item.Outcome, root: str, index: int) -> list[Any]:
+    """Gives the lines of its error, its encoded result, the names of the objects in that, and whether `out` is empty.
 
     If its result is a folder whose files were lifted, it gives their paths and no value.
     """
-    folder, out = f"{root}{WORK}/{index}", f"{root}/out/{index}"
-    try:
-        mounted = _wire.mounted_in(plain)
-        if any(it.path.startswith(INPUTS) for it in mounted):
-            link = Path(f"{root}{INPUTS}/item")
-            link.unlink(missing_ok=True)
-            link.symlink_to(str(index))
-        for it in mounted:
-            it.open(root, folder)
-        os.chdir(folder)
-        bound = function.whole_signature.bind_partial()
-        for name, it in zip(function.signature.parameters, plain, strict=True):
-            bound.arguments[name] = _values.receive(function.place(name), it, function.hint(name))
-        # So `out / png.with_suffix(".dds")` can be written at once.
-        prepared = {os.path.dirname(it.name) for it in mounted if it.name and function.out} - {""}
-        if function.out:
-            bound.arguments[function.out] = Path(out)
-            os.mkdir(out)
-            for path in prepared:
-                os.makedirs(f"{out}/{path}", exist_ok=True)
-        result = function.function(*bound.args, **bound.kwargs)
-        remove_if_empty(out, prepared)
-        return [None, *store(function, result, out)]
-    except KeyboardInterrupt:
-        raise
-    except BaseException as error:
-        return [report(error), None, None]
+    lines, value, object_count, made_folders = outcome
+    out, kept = f"{root}{ITEM}/out", f"{root}/out/{index}"
+    if lines:
+        return [lines, None, None, False]
+    if made_folders is not None and not os.path.isdir(out):
+        return [["the task removed its `kiln.Out` folder"], None, None, False]
+    _item.remove_if_empty(out, made_folders or [])
+    is_empty = made_folders is not None and not os.listdir(out)
+    if value is not None:
+        for number in range(object_count):
+            os.rename(f"{root}{ITEM}/{number}", f"{kept}.{number}")
+        return [None, value, [f"{index}.{it}" for it in range(object_count)], is_empty]
+    if paths := lift_files(out, kept):
+        return [None, None, paths, False]
+    shutil.move(out, kept)
+    return [None, _item.ONE_TREE, [str(index)], is_empty]
 
 
-def remove_if_empty(out: str, folders: set[str]) -> None:
-    for path in sorted(folders, reverse=True):
-        with contextlib.suppress(OSError):
-            while path:
-                os.rmdir(f"{out}/{path}")
-                path = os.path.dirname(path)
-
-
-def lift_files(out: str) -> list[str]:
-    """Moves a few files up beside their folder, so that the caller lists one folder for the whole batch."""
-    levels = list(os.walk(out, topdown=False))
+def lift_files(out: str, kept: str) -> list[str]:
+    """Moves a few files straight into `/out`, so that the caller lists one folder for the whole batch."""
+    levels = list(os.walk(out))
     files = sorted(f"{folder}/{name}" for folder, _, names in levels for name in names)
     has_other = any(
         not folders + names or any(os.path.islink(f"{top}/{it}") for it in folders) for top, folders, names in levels
@@ -131,26 +192,8 @@ def lift_files(out: str) -> list[str]:
     # A name that is not UTF-8 is left for the sandbox to refuse.
     if has_other or len(files) > MAX_LIFTED or not all(it.isprintable() for it in files):
         return []
-    for number, file in enumerate(files):
-        os.rename(file, f"{out}.{number}")
     for folder, *_ in levels:
-        os.rmdir(folder)
+        os.chmod(folder, 0o700)
+    for number, file in enumerate(files):
+        os.rename(file, f"{kept}.{number}")
     return [it.removeprefix(out + "/") for it in files]
-
-
-def store(function: NativeFunction[Any], result: Any, out: str) -> tuple[bytes | None, list[str]]:
-    if function.gives_out:
-        if result is not None:
-            raise TypeError(
-                f"`{function.name}` returned a value, and its callers get its `kiln.Out` folder; to give them both, "
-                "add a type hint such as `-> tuple[int, kiln.Tree]`, and return `kiln.Tree.from_path(out)` too"
-            )
-        if paths := lift_files(out):
-            return None, paths
-        return _wire.encode(Tree._held(out))[0], [os.path.basename(out)]
-    plain = _values.send(function.place("return"), result, function.hint("return"))
-    value, ids, _ = _wire.encode(plain)
-    names = [f"{os.path.basename(out)}.{number}" for number in range(len(ids))]
-    for name, id in zip(names, ids, strict=True):
-        Object._held(id).download(f"{os.path.dirname(out)}/{name}")
-    return value, names

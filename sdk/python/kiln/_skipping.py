@@ -17,10 +17,12 @@ import re
 import sys
 import traceback
 from collections.abc import Iterator
+from importlib.machinery import SourceFileLoader
 from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any, NoReturn
 
-from . import _files, _project
+from . import _files, _project, _values
+from ._effects import run_for_effects
 from ._errors import FatalError, fatal_errors
 from ._reach import Codes, Lost, Names, Reach, Unbounded, lost_in
 from ._tasks import Decorator, NativeDecorator, task
@@ -70,6 +72,18 @@ class PartialModule(ModuleType):
         return [*{*super().__dir__(), *vars(self)["__builtins__"].lost}]
 
 
+class Loader(SourceFileLoader):
+    def get_code(self, fullname: str | None) -> CodeType:
+        """There is no bytecode to look for."""
+        return self.source_to_code(self.get_data(self.path), self.path)
+
+    def exec_module(self, module: ModuleType) -> None:
+        if not _project.path_of(self.path):
+            return exec(self.get_code(None), vars(module))
+        execute(self.get_data(self.path), self.path, module)
+        _values.remember_classes(vars(module).values())
+
+
 def execute(source: bytes, path: str, module: ModuleType) -> None:
     """Runs a file's top level."""
     # Most files of async tasks need not be parsed twice.
@@ -82,6 +96,8 @@ def execute(source: bytes, path: str, module: ModuleType) -> None:
     try:
         for node in statements(tree, module):
             flags = code.co_flags & __future__.annotations.compiler_flag
+            if fallback.lost and isinstance(node, ast.FunctionDef):
+                drop_lost_defaults(node, vars(module))
             # A plain `def` can be skipped, whatever its body.
             if fallback.lost and not (flags or (isinstance(node, Definition) and only_defines(node, vars(module)))):
                 quote_hints(node, vars(module))
@@ -119,6 +135,24 @@ def statements(tree: ast.Module, module: ModuleType) -> Iterator[ast.stmt]:
                 yield node
 
 
+def drop_lost_defaults(node: ast.FunctionDef, names: Names) -> None:
+    """A native task computes its own defaults, so its caller needs only to know which parameters have one."""
+    calls = [it for it in node.decorator_list if isinstance(it, ast.Call) and value_of(it.func, names) is task]
+    if len(calls) == len(node.decorator_list) == 1 and any(it.arg == "image" for it in calls[0].keywords):
+        defaults: list[Any]
+        for defaults in (node.args.defaults, node.args.kw_defaults):
+            for at, default in enumerate(defaults):
+                if default and needs_lost_name(default, names):
+                    defaults[at] = ast.copy_location(ast.Constant(...), default)
+
+
+def needs_lost_name(expression: ast.expr, names: Names) -> bool:
+    """Whether it needs a lost name, and calls nothing."""
+    parts = list(ast.walk(expression))
+    is_lost = any(isinstance(it, ast.Name) and lost_in(names, it.id) for it in parts)
+    return is_lost and not any(isinstance(it, ast.Call | ast.NamedExpr) for it in parts)
+
+
 def quote_hints(node: ast.AST, names: Names) -> None:
     """Makes a string of each type hint that needs a lost name. Evaluating that string fails the task."""
     if isinstance(node, ast.arg | ast.AnnAssign) and node.annotation:
@@ -132,11 +166,9 @@ def quote_hints(node: ast.AST, names: Names) -> None:
 
 
 def quoted(hint: ast.expr, names: Names) -> ast.expr:
-    parts = list(ast.walk(hint))
-    lost = [it for it in parts if isinstance(it, ast.Name) and lost_in(names, it.id)]
-    if not lost or any(isinstance(it, ast.Call | ast.NamedExpr) for it in parts):
+    if not needs_lost_name(hint, names):
         return hint
-    for it in lost:
+    for it in [it for it in ast.walk(hint) if isinstance(it, ast.Name) and lost_in(names, it.id)]:
         # For a class, `typing.get_type_hints` uses other builtins, and a bare name would only raise NameError.
         it.id = f"__builtins__[{it.id!r}]"
     return ast.copy_location(ast.Constant(ast.unparse(hint)), hint)
@@ -211,6 +243,7 @@ def package_needed_by(code: CodeType, names: Names) -> str | None:
             raise met
         # Its frames hold the statement's objects, whose references `_reach` counts.
         package, met.__traceback__ = met.package, None
+        absent.add(package)
     del fatal_errors[before:]
     return package
 
@@ -223,6 +256,9 @@ def lose_import(node: ast.Import | ast.ImportFrom, module: ModuleType, package: 
         "use it only in a plain `def` under `@kiln.task(image=...)`"
     )
     lost = Lost(message, package, {})
+    whole_name = alias.name if isinstance(node, ast.Import) else "" if node.level else node.module or ""
+    if whole_name.partition(".")[0] == package:
+        run_for_effects(whole_name)
     if isinstance(node, ast.ImportFrom) and (node.level or (node.module or "").partition(".")[0] not in absent):
         lost = lost_in(vars(source_of(node, module)), alias.name) or lost
     lose(module, name, lost)
@@ -231,7 +267,7 @@ def lose_import(node: ast.Import | ast.ImportFrom, module: ModuleType, package: 
 def skip(node: ast.stmt, code: CodeType, module: ModuleType, place: str, package: str) -> None:
     names, body = vars(module), Codes()
     reach = Reach(names, is_absent)
-    if not isinstance(node, SKIPPABLE):
+    if not (isinstance(node, SKIPPABLE) or is_optional_import(node)):
         raise Unbounded("is not an import, an assignment, a `def` or a `class`")
     if isinstance(node, Definition) and only_defines(node, names):
         # It would keep its defaults, and its body waits for a call.
@@ -248,6 +284,16 @@ def skip(node: ast.stmt, code: CodeType, module: ModuleType, place: str, package
     exposed.update(reach.codes)
     for name in sorted(reach.doomed):
         lose(module, name, Lost(skipped(name, place, package), package, body))
+
+
+def is_optional_import(node: ast.stmt) -> bool:
+    """Whether it is a `try` with an import, whose branches only bind names."""
+    inner = [it for it in ast.walk(node) if isinstance(it, ast.stmt)]
+    return (
+        isinstance(node, ast.Try)
+        and any(isinstance(it, ast.Import | ast.ImportFrom) for it in node.body)
+        and all(isinstance(it, ast.Try | ast.Import | ast.ImportFrom | ast.Assign | ast.Pass) for it in inner)
+    )
 
 
 def skipped(name: str, place: str, package: str) -> str:

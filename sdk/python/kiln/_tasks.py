@@ -68,13 +68,12 @@ class Function(Generic[T]):
             )
 
     def bind(self, args: tuple[Any, ...], keywords: Mapping[str, Any]) -> dict[str, Any]:
-        """A call's arguments by name, with the defaults."""
+        """A call's arguments by name. The task itself computes its defaults, in its own Python."""
         self.check_name()
         try:
             bound = self.signature.bind(*args, **keywords)
         except TypeError as error:
             raise TypeError(f"`{self.name}`: {error}") from None
-        bound.apply_defaults()
         return bound.arguments
 
     def hint(self, name: str) -> Any:
@@ -88,22 +87,30 @@ class Function(Generic[T]):
         return f"in the result of `{self.name}`, value" if name == "return" else f"in a call of `{self.name}`, {name}"
 
     def encode(self, arguments: Mapping[str, Any]) -> _host.Sent:
-        plain = [_values.send(self.place(name), it, self.hint_for_caller(name)) for name, it in arguments.items()]
-        return _wire.encode(plain, last=_project.code)
+        """They go as a list, or by name if one that has a default is left out before another."""
+        plain = [_values.send_argument(self.place(it), arguments[it], self.hint_for_caller(it)) for it in arguments]
+        has_gap = list(arguments) != list(self.signature.parameters)[: len(arguments)]
+        sent = _wire.Map(zip(arguments, plain, strict=True)) if has_gap else plain
+        return _wire.encode_arguments(sent, "native" in self.declaration["grants"] + self.declaration["caps"])
 
     def decode(self, result: _host.Received) -> T:
-        value: T = _values.receive(self.place("return"), _wire.decode(result), self.hint_for_caller("return"))
+        plain = _wire.decode(result, is_from_task=True)
+        value: T = _values.receive(self.place("return"), plain, self.hint_for_caller("return"))
         return value
 
     def start(self, bound: inspect.BoundArguments) -> Awaitable[T]:
         raise NotImplementedError
 
-    async def run(self, plain: list[Any]) -> _host.Sent:
-        """Runs as this WebAssembly task. A command line may leave out arguments that have defaults."""
-        if not isinstance(plain, list) or len(plain) > len(self.signature.parameters):
+    async def run(self, args: _host.Received) -> _host.Sent:
+        """Runs as this WebAssembly task. A caller may leave out arguments that have defaults."""
+        plain, names = _wire.decode(args, is_from_task=True), self.signature.parameters
+        is_named = isinstance(plain, _wire.Map)
+        if not isinstance(plain, list) or len(plain) > len(names) or (is_named and dict(plain).keys() - names.keys()):
             raise TypeError(f"`{self.name}` takes {self.signature}, and was given other arguments")
+        for tree in (id for id, is_tree in args[1] if is_tree):
+            _project.know_tree(tree)
         bound = self.signature.bind_partial()
-        for name, it in zip(self.signature.parameters, plain, strict=False):
+        for name, it in plain if is_named else zip(names, plain, strict=False):
             bound.arguments[name] = _values.receive(self.place(name), it, self.hint_for_caller(name))
         result = await self.start(bound)
         return _wire.encode(_values.send(self.place("return"), result, self.hint_for_caller("return")))

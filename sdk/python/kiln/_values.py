@@ -6,6 +6,7 @@ that, the sender reads back what it is about to send, and compares the two.
 
 from __future__ import annotations
 
+import contextlib
 import dataclasses
 import enum
 import functools
@@ -30,7 +31,12 @@ ALLOWED = (
     "None, bool, int, float, str, bytes, list, tuple, set, dict, a dataclass, an Enum, a Path, a Blob, a Tree or a File"
 )
 
+# The key of the class attributes that go with a dataclass's fields.
+CLASS_STATE = "$class"
+
 hints_of = functools.cache(typing.get_type_hints)
+# In an async task, the attributes of each of the user's dataclasses once its file had been imported.
+imported_classes: dict[type, dict[str, object]] = {}
 
 
 class Misfit(TypeError):
@@ -57,6 +63,17 @@ class FlatFile(Map):
     """The plain form of a `File`."""
 
 
+class FlatInstance(Map):
+    """The plain form of a dataclass's instance."""
+
+    kind: type
+
+
+def send_argument(place: str, value: Any, hint: Any) -> Any:
+    """The same as `send`, with the class attributes that this task has set."""
+    return with_place(place, checked, value, lambda it: with_class_state(flatten(it)), hint)
+
+
 def send(place: str, value: Any, hint: Any) -> Any:
     """The plain form of `value`, which `receive` is sure to turn into an equal value of the same type."""
     return with_place(place, checked, value, flatten, hint)
@@ -66,7 +83,7 @@ def send_native(place: str, value: Any, hint: Any) -> Any:
     """The same for a native task, which may take a file or a folder as a `Path`."""
     if type(value) is File and hint in (Path, Any):
         return Mounted(value.blob, value.path)
-    return with_place(place, checked, value, lambda it: mounted(flatten(it)), hint)
+    return with_place(place, checked, value, lambda it: mounted(with_class_state(flatten(it))), hint)
 
 
 def send_untyped(place: str, value: Any) -> Any:
@@ -91,6 +108,35 @@ def with_place(place: str, convert: abc.Callable[..., Any], *args: Any) -> Any:
 
 def receive(place: str, plain: Any, hint: Any) -> Any:
     return with_place(place, restore, plain, hint)
+
+
+def remember_classes(values: abc.Iterable[object]) -> None:
+    for it in values:
+        if isinstance(it, type) and dataclasses.is_dataclass(it) and it not in imported_classes:
+            imported_classes[it] = class_state(it)
+
+
+def class_state(kind: type) -> dict[str, object]:
+    """A text for each attribute that could be sent, and any other itself."""
+    state = {name: it for base in reversed(kind.__mro__) for name, it in vars(base).items() if name[:2] != "__"}
+    for name, it in state.items():
+        with contextlib.suppress(Misfit, RecursionError):
+            state[name] = repr(flatten(it))
+    return state
+
+
+def with_class_state(plain: Any) -> Any:
+    if not (imported_classes and isinstance(plain, list | tuple)):
+        return plain
+    rebuilt: Any = type(plain)(with_class_state(it) for it in plain)
+    if isinstance(plain, FlatInstance) and (former := imported_classes.get(plain.kind)) is not None:
+        changed = Map(
+            (name, send(f"the class attribute `{name}`", getattr(plain.kind, name), Any))
+            for name, it in class_state(plain.kind).items()
+            if not (it is former.get(name) or (isinstance(it, str) and it == former.get(name)))
+        )
+        rebuilt += [(CLASS_STATE, changed)] * bool(changed)
+    return rebuilt
 
 
 def mounted(plain: Any) -> Any:
@@ -125,7 +171,9 @@ def flatten(value: Any) -> Any:
     if isinstance(value, list | tuple | set | frozenset):
         return [inside(f"[{index}]", flatten, it) for index, it in enumerate(in_order(value))]
     if dataclasses.is_dataclass(value) and not isinstance(value, type):
-        return Map((name, inside(f".{name}", flatten, it)) for name, it in fields_of(value).items())
+        fields = FlatInstance((name, inside(f".{name}", flatten, it)) for name, it in fields_of(value).items())
+        fields.kind = type(value)
+        return fields
     advice = f"use {ALLOWED}"
     if isinstance(value, abc.Awaitable):
         advice = "await it first"
@@ -187,8 +235,9 @@ def restore(plain: Any, hint: Any) -> Any:
         return restore_list(plain, kind, args)
     if kind is Any or type(plain) is kind:
         return plain
-    if kind is float and type(plain) is int and abs(plain) <= 2**53:
-        return float(plain)
+    # As for a type checker, a hint of `float` allows an int, which stays one.
+    if kind is float and type(plain) is int:
+        return plain
     if kind is typing.Literal and any(type(plain) is type(it) and plain == it for it in args):
         return plain
     if isinstance(kind, type) and isinstance(plain, str):
@@ -204,6 +253,7 @@ def restore_mounted(plain: Mounted, kind: Any) -> Any:
         make: Any = Path if kind is Any else kind
         return make(plain.path)
     if kind is File and plain.name and isinstance(plain.object, Blob):
+        plain.is_file = True
         return File(plain.name, plain.object)
     if kind is type(plain.object):
         return plain.object
@@ -258,7 +308,10 @@ def restore_map(plain: Map, kind: Any, args: tuple[Any, ...]) -> Any:
 def restore_dataclass(plain: Map, kind: Any) -> Any:
     fields = {field.name: field for field in dataclasses.fields(kind)}
     values = {}
-    for name, value in plain:
+    for name, value in dict(it for it in plain if it[0] == CLASS_STATE).get(CLASS_STATE, ()):
+        if repr(value) != class_state(kind).get(name):
+            setattr(kind, name, restore(value, Any))
+    for name, value in (it for it in plain if it[0] != CLASS_STATE):
         if not isinstance(name, str) or name not in fields:
             raise Misfit(f"must be {kind.__qualname__}, which has no field {name!r}")
         values[name] = inside(f".{name}", restore, value, hints_of(kind)[name])
@@ -290,11 +343,9 @@ def compare(sent: Any, arrives: Any) -> None:
         return
     if isinstance(sent, File) and arrives is sent.blob:
         return
-    # A hint of `float` allows an int, and one of `Path` any kind of path.
-    is_widened = (type(sent), type(arrives)) == (int, float) or (
-        isinstance(sent, PurePath) and isinstance(arrives, PurePath)
-    )
-    if type(sent) is not type(arrives) and not is_widened:
+    # A native task's `out` is of a subclass of Kiln's own.
+    is_out = type(sent).__module__ == "kiln._item" and isinstance(arrives, Path)
+    if type(sent) is not type(arrives) and not is_out:
         was, becomes = type(sent).__qualname__, type(arrives).__qualname__
         raise Misfit(
             f"is of type {was}, and would arrive as {becomes}; "

@@ -9,8 +9,8 @@ from __future__ import annotations
 import struct
 from typing import Any
 
-from . import _host
-from ._objects import Blob, Object, Tree
+from . import _host, _project
+from ._objects import ELSEWHERE, Blob, Object, Tree
 
 MARKERS = ("$blob", "$tree", "$task", "$some", "$int", "$map")
 # MessagePack never uses this byte. Only a request to `_runner` has it.
@@ -47,16 +47,23 @@ class HandleText:
 class Mounted:
     """An input of a native task. `name` is a `File`'s path, and `path` is where the task finds it."""
 
-    def __init__(self, object: Object, name: str | None, path: str = "") -> None:
+    # Whether the task takes it as a `File`, whose blob must not change when the task writes at its path.
+    is_file = False
+    # Where it is mounted. `path` leads there.
+    mount = ""
+
+    def __init__(self, object: Object, name: str | None, path: str = "", source: str | None = None) -> None:
         self.object = object
         self.name = name
         self.path = path
+        # Where the object is read from, if not at `path`.
+        self.source = source
 
     def open(self, root: str, working_folder: str) -> None:
         """Readies it in the native task, where `root` stands for `/`."""
         from ._outside import OnDisk
 
-        self.object._id = OnDisk(root + self.path, isinstance(self.object, Tree))
+        self.object._id = OnDisk(root + (self.source or self.path), isinstance(self.object, Tree))
         self.path = (root + self.path).removeprefix(working_folder + "/")
 
 
@@ -66,16 +73,33 @@ def mounted_in(plain: Any) -> list[Mounted]:
     return [plain] if isinstance(plain, Mounted) else []
 
 
-def encode(plain: Any, last: _host.Id | None = None) -> _host.Sent:
-    """`last` is one more object for the end of the table, to which the value does not refer."""
+def encode(plain: Any) -> _host.Sent:
     writer = Writer()
     writer.write(plain)
-    ids = [*writer.indexes] if last is None else [*writer.indexes, last]
-    return bytes(writer.out), _host.pack(ids), b""
+    return bytes(writer.out), _host.pack([*writer.indexes]), b""
 
 
-def decode(received: _host.Received) -> Any:
-    reader = Reader(received)
+def encode_arguments(plain: Any, sends_origins: bool) -> _host.Sent:
+    """The table ends with objects to which the value does not refer: the trees that its files came from, and the code.
+
+    `_looks` needs those trees to tell what was beside a file.
+    """
+    writer = Writer()
+    writer.write(plain)
+    origins: dict[_host.Id, None] = {}
+    for it in writer.objects:
+        origin = getattr(it, "_origin", None)
+        if isinstance(it, Tree):
+            _project.know_tree(it._id)
+        elif origin and sends_origins and _project.IS_WASM and len(origins) < _project.MAX_KNOWN_TREES:
+            origins |= _project.known_trees if origin == ELSEWHERE else {origin[0]._id: None}
+    ids = [*writer.indexes, *(it for it in origins if it not in writer.indexes)]
+    return bytes(writer.out), _host.pack(ids if _project.code is None else [*ids, _project.code]), b""
+
+
+def decode(received: _host.Received, is_from_task: bool = False) -> Any:
+    """A blob that `is_from_task` may have been found beside other files."""
+    reader = Reader(received, is_from_task)
     plain = reader.read()
     if reader.at < len(reader.data):
         raise ValueError(f"the value failed its sender's check: {reader.read()}")
@@ -86,6 +110,7 @@ class Writer:
     def __init__(self) -> None:
         self.out = bytearray()
         self.indexes: dict[_host.Id, int] = {}
+        self.objects: list[Object] = []
 
     def write(self, plain: Any) -> None:
         match plain:
@@ -109,11 +134,12 @@ class Writer:
                 self.number(BYTES, len(plain))
                 self.out += plain
             case Object():
+                self.objects.append(plain)
                 index = self.indexes.setdefault(plain._id, len(self.indexes))
                 self.marked("$blob" if isinstance(plain, Blob) else "$tree", index)
             case Mounted():
                 self.out.append(MOUNTED)
-                self.write([isinstance(plain.object, Tree), plain.name, plain.path])
+                self.write([isinstance(plain.object, Tree), plain.name, plain.path, plain.source])
             case Map():
                 if len(plain) == 1 and plain[0][0] in MARKERS:
                     self.marker("$map")
@@ -148,7 +174,8 @@ class Writer:
 
 
 class Reader:
-    def __init__(self, received: _host.Received) -> None:
+    def __init__(self, received: _host.Received, is_from_task: bool) -> None:
+        self.is_from_task = is_from_task
         self.data, self.objects, _ = received
         self.at = 0
 
@@ -165,8 +192,8 @@ class Reader:
         if first in (NIL, FALSE, TRUE):
             return None if first == NIL else first == TRUE
         if first == MOUNTED:
-            is_tree, name, path = self.read()
-            return Mounted((Blob, Tree)[is_tree]._held(None), name, path)
+            is_tree, *places = self.read()
+            return Mounted((Blob, Tree)[is_tree]._held(None), *places)
         if first < NIL:
             number = first & (0x0F if first < SHORT_TEXT else 0x1F)
         elif first in LAYOUTS:
@@ -199,6 +226,8 @@ class Reader:
             case "$blob" | "$tree":
                 id, kind = self.objects[inner]
                 handle = (Blob, Tree)[kind]._held(id)
+                if self.is_from_task and isinstance(handle, Blob):
+                    handle._origin = ELSEWHERE
                 return HandleText(handle) if is_text else handle
             case "$task":
                 raise ValueError("a Python task cannot be given a Task; give it the task's result")

@@ -3,9 +3,9 @@
     def test_build():
         assert "stone.dds" in kiln.testing.run(build, Path("tests/art"))
 
-Values are encoded and capabilities are checked as on a cluster. Native tasks run here too, in the same
-batches, so the packages that they import must be installed. Time passes only when all tasks are waiting,
-so an hour's timeout takes no time. Nothing is reused, and no limit on memory or time applies.
+Values are encoded and capabilities are checked as on a cluster. Native tasks run in new processes of this
+Python, in the same batches, so the packages that they import must be installed. Time passes only when
+all tasks are waiting, so an hour's timeout takes no time. Nothing is reused, and no limit on memory or time applies.
 """
 
 from __future__ import annotations
@@ -15,24 +15,28 @@ import contextvars
 import itertools
 import json
 import os
+import subprocess
+import sys
 import tempfile
 from dataclasses import dataclass, field
+from pathlib import Path
 from typing import Any, TypeVar
 
 from . import _host, _outside, _program, _project, _wire
 from ._client import arguments_from_outside, project_of
 from ._errors import TaskError, report
 from ._loop import new_loop
-from ._native import PYTHON
+from ._native import ENV, PYTHON
 from ._objects import Blob, Tree
-from ._runner import run_batch
 from ._tasks import CAPS, Function
+from ._watch import INPUTS, WORK
 
 __all__ = ["run"]
 
 T = TypeVar("T")
 MAX_PAYLOAD_BYTES = 64 << 10
 HANDLE_BYTES = 48
+START_BATCH = "import sys; from kiln._runner import main_in_test; main_in_test(*sys.argv[1:])"
 
 
 def run(function: Function[T], /, *args: Any, published: dict[str, Blob | Tree] | None = None, **keywords: Any) -> T:
@@ -140,10 +144,10 @@ class Attempt:
         while True:
             try:
                 if is_native:
-                    return received(contextvars.Context().run(run_command, args))
+                    return received(contextvars.Context().run(run_command, self.name, args))
                 function = _project.defined(self.name)
                 assert isinstance(function, Function)
-                result = await function.run(_wire.decode(args))
+                result = await function.run(args)
                 if (size := size_of(result)) > MAX_PAYLOAD_BYTES:
                     raise Failed(
                         "misuse",
@@ -213,20 +217,35 @@ def received(sent: _host.Sent) -> _host.Received:
     return sent[0], [(it, it.is_tree) for it in sent[1]], []
 
 
-def run_command(args: _host.Received) -> _host.Sent:
+def run_command(name: str, args: _host.Received) -> _host.Sent:
     """Runs a batch of a native task, in a temporary folder that stands for its root."""
     _, _, stdin, mounts, *_ = _wire.decode(args)
-    former_folder = os.getcwd()
-    with tempfile.TemporaryDirectory() as root:
+    request = stdin.read_bytes()
+    function = _project.defined(_wire.decode((request, [], []))[0])
+    assert isinstance(function, Function)
+    if function.file_version is None:
+        raise TypeError(f"`{name}` is not in a file; in a notebook, begin its cell with `%%writefile`, and import it")
+    folder, module, _ = project_of(function)
+    paths = [str(folder), str(Path(__file__).parent.parent), *map(os.path.abspath, sys.path)]
+    env = {**os.environ, **ENV, "HOME": str(Path.home()), "PYTHONPATH": os.pathsep.join(paths)}
+    with tempfile.TemporaryDirectory() as scratch:
+        root = os.path.realpath(scratch)
         for path, it in mounts:
             os.makedirs(os.path.dirname(root + path), exist_ok=True)
             _outside.write_in_scratch(it._id, root + path)
-        _outside.is_native = True
-        try:
-            code = run_batch(stdin.read_bytes(), root)
-            out = Tree.from_path(f"{root}/out")
-        finally:
-            _outside.is_native = False
-            os.chdir(former_folder)
-        files, empty = Tree.from_paths({"out": out}), Blob.from_bytes(b"")
-    return _wire.encode(_wire.Map([("code", code), ("stdout", empty), ("stderr", empty), ("files", files)]))
+        before = inputs_below(root)
+        command = [sys.executable, "-Pc", START_BATCH, root, str(folder), f"{module}.{function.function.__name__}"]
+        ended = subprocess.run(command, input=request, capture_output=True, env=env)
+        # Only the names of these are looked at.
+        files: dict[str, Blob | Tree] = {path: Blob.from_bytes(b"") for path, _ in inputs_below(root) - before}
+        if os.path.isdir(f"{root}/out"):
+            files["out"] = Tree._held(_outside.copied(_outside.OnDisk(f"{root}/out", True)))
+    streams = [("stdout", Blob.from_bytes(ended.stdout)), ("stderr", Blob.from_bytes(ended.stderr))]
+    return _wire.encode(_wire.Map([("code", ended.returncode), *streams, ("files", Tree.from_paths(files))]))
+
+
+def inputs_below(root: str) -> set[tuple[str, int]]:
+    """The files in the items' folders, and when each last changed."""
+    levels = (it for top in (WORK, INPUTS) for it in os.walk(root + top))
+    files = (f"{folder}/{name}" for folder, _, names in levels for name in names)
+    return {(os.path.relpath(it, root), os.lstat(it).st_ctime_ns) for it in files}

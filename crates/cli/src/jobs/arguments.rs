@@ -82,7 +82,9 @@ impl CallArgs {
         let path = Path::new(&self.project);
         if path.extension() == Some("py".as_ref()) && !path.is_dir() {
             self.cargo.check_unused(&self.project)?;
-            let source = ModuleSource::Python(Script::of(Project::read(path)?)?);
+            let mut project = Project::read(path)?;
+            project.home.add_arguments(&self.args);
+            let source = ModuleSource::Python(Script::of(project)?);
             return Ok(PreparedCall { words: self, source });
         }
         let module = ModuleFile::at(self.project.as_ref(), &self.cargo)?;
@@ -211,6 +213,8 @@ fn value(shape: &str, word: &str) -> Result<Value, Error> {
         (("Option", inner), _) if unmarked != "null" => value(inner, word)?,
         _ if json::is_text(shape) => word.into(),
         _ if Wanted::by(shape).is_some() => word.into(),
+        // A Python task gets a number as it is sent, and a word has no type of its own.
+        (("float", _), Ok(parsed)) if parsed.is_number() => parsed.as_f64().into(),
         // JSON would round an integer of over 64 bits.
         (("u128" | "i128", _), Ok(parsed)) if parsed.is_f64() => unmarked.into(),
         (_, Ok(parsed)) => parsed,

@@ -62,6 +62,8 @@ struct Call {
     folder: PathBuf,
     script: PathBuf,
     declaration: String,
+    import_folders: Vec<PathBuf>,
+    reserved_names: Vec<String>,
     value: String,
     objects: Vec<Source>,
 }
@@ -117,7 +119,14 @@ async fn given_object(context: &Context) -> Result<(Client, Object)> {
 }
 
 async fn submit(context: &Context, options: JobArgs, call: Call) -> Result<Value> {
-    let script = Script::of(Project::read_in(&call.folder, &call.script)?)?;
+    let mut project = Project::read_in(&call.folder, &call.script)?;
+    project.check_names(&call.reserved_names)?;
+    project.home.add_import_folders(call.import_folders);
+    project.home.add_arguments(call.objects.iter().filter_map(|it| match it {
+        Source::Here(path) => Some(path),
+        Source::Described(_) => None,
+    }));
+    let script = Script::of(project)?;
     if context.cluster.is_none() {
         cluster::start_local(context, script.has_images()).await?;
     }

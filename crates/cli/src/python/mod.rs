@@ -2,7 +2,7 @@
 //!
 //! Every Python task is given the script's files as one tree. If it has images, that also has a folder
 //! `.kiln`, in which `sdk` is what a native task's Python runs, and `images/NAME` is each image.
-//! Its file [`LOCAL_PATHS`] tells what was left out.
+//! Its folder [`LOCAL_PATHS`] tells what was left out.
 
 pub mod client;
 pub mod image;
@@ -33,7 +33,7 @@ const DECLARE: &str = r#"{"name": "kiln._main.declare", "time_ms": 30000}"#;
 
 /// After this long, the user is told of that job.
 const QUIET_TIME: Duration = Duration::from_secs(2);
-/// The name of [`Project::local_paths`] in a script's tree.
+/// The folder of a script's tree that has a name for each fact of [`Project::home`].
 const LOCAL_PATHS: &str = ".kiln-local-paths";
 
 /// A script that has been read, and the interpreter that will run it.
@@ -61,6 +61,8 @@ pub struct PythonTask {
 enum Part {
     Bytes(Vec<u8>),
     Stored(Object),
+    /// Only its name matters, and a symlink is the smallest entry.
+    Mark,
 }
 
 impl Script {
@@ -180,8 +182,8 @@ async fn store_code(
     more: Vec<(PathBuf, Part)>,
 ) -> Result<Object> {
     let files = project.files.iter().map(|(path, it)| (path.clone(), Part::Bytes(it.clone())));
-    let local_paths = (LOCAL_PATHS.into(), Part::Bytes(project.local_paths.clone()));
-    let parts = files.chain([local_paths]).chain(more);
+    let facts = project.home.names().map(|it| (Path::new(LOCAL_PATHS).join(it), Part::Mark));
+    let parts = files.chain(facts).chain(more);
     store_tree(client, &format!("code of {}.py", project.module), parts).await
 }
 
@@ -212,6 +214,7 @@ async fn store_tree(
             Part::Bytes(it) => {
                 Piece::File { name, executable: false, bytes: Box::new(Cursor::new(it)) }
             }
+            Part::Mark => Piece::Symlink { name, to: ".".into() },
             Part::Stored(object) => Piece::Stored { name, executable: false, object },
         });
     }

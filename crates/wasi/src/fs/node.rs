@@ -27,6 +27,8 @@ pub(crate) struct FsNode {
     pub(crate) modified_ns: Option<u64>,
     /// Whether the guest gave that time.
     pub(crate) has_chosen_time: bool,
+    /// The permissions that the guest gave it. They last as long as the attempt, except the executable bit.
+    pub(super) chosen_mode: Option<u16>,
     pub(crate) body: NodeData,
 }
 
@@ -99,6 +101,7 @@ impl FsNode {
             accessed_ns: None,
             modified_ns: None,
             has_chosen_time: false,
+            chosen_mode: None,
             body,
         }
     }
@@ -108,6 +111,22 @@ impl FsNode {
             NodeData::File { .. } => FileType::File,
             NodeData::Folder(_) => FileType::Folder,
             NodeData::Symlink(_) => FileType::Symlink,
+        }
+    }
+
+    /// Its permissions. Until they are set, they are those of a native command's mounts.
+    pub(crate) fn mode(&self) -> u16 {
+        self.chosen_mode.unwrap_or(match self.body {
+            NodeData::File { executable: false, .. } => 0o644,
+            NodeData::File { executable: true, .. } | NodeData::Folder(_) => 0o755,
+            NodeData::Symlink(_) => 0o777,
+        })
+    }
+
+    pub(crate) fn set_mode(&mut self, mode: u16) {
+        self.chosen_mode = Some(mode);
+        if let NodeData::File { executable, .. } = &mut self.body {
+            *executable = mode & 0o100 != 0;
         }
     }
 

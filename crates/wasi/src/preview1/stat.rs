@@ -1,4 +1,7 @@
 //! The calls that get and set a file's attributes.
+//!
+//! WASI has no permissions, and Python's tasks need them. So a record has the mode in the padding after
+//! its type, and a flag that WASI does not define sets it. `crates/python/guest/modes.c` uses both.
 
 use kiln_format::times::UNDATED_NS;
 
@@ -11,6 +14,10 @@ use super::{
 };
 use crate::{Errno, Result, WasiHost, fs::FsNodeId};
 
+/// How far after a record's type its mode is.
+const MODE_OFFSET_BYTES: u32 = 2;
+/// With just this flag, a call that sets times sets the mode, to the value of the first time.
+const SETS_MODE: u32 = 1 << 15;
 /// All mounts are one device, so a file can be moved or linked from one to another.
 const DEVICE: u64 = 1;
 /// What `stat` says of anything in `/dev`.
@@ -49,7 +56,7 @@ impl<H: WasiHost> WasiCall<'_, H> {
         let size = self.process.fs.size(self.host, id)?;
         let (accessed, modified) = self.process.fs.times_of(self.host, id).await?;
         let node = &self.process.fs[id];
-        let kind = file_type(Some(node.kind()));
+        let kind = file_type(Some(node.kind())) | u64::from(node.mode()) << (8 * MODE_OFFSET_BYTES);
         let links = node.links.into();
         let record = [DEVICE, node.inode.0, kind, links, size, accessed, modified, modified];
         Ok(self.memory.put_words(stat, &record)?)
@@ -88,6 +95,10 @@ impl<H: WasiHost> WasiCall<'_, H> {
 
     /// Sets a node's times, which last only as long as the attempt, since a tree stores none.
     fn set_times(&mut self, id: FsNodeId, accessed: u64, modified: u64, flags: u32) -> Result<()> {
+        if flags == SETS_MODE {
+            self.process.fs[id].set_mode(accessed as u16 & 0o7777);
+            return Ok(());
+        }
         let now_ns = self.process.fs.times.next_ns(self.host);
         let new_time = |bits, given, old| match bits {
             0b00 => Ok(old),

@@ -90,7 +90,9 @@ impl Pair<'_> {
         let linux = linux.map(|it| (!it.is_dir()).then(|| (it.is_symlink(), it.nlink(), it.len())));
         let ours = self.guest.stat(path, follows);
         same(
-            ours.map(|[_, _, kind, links, len, ..]| (kind != 3).then_some((kind == 7, links, len))),
+            ours.map(|[_, _, kind, links, len, ..]| {
+                (kind as u8 != 3).then_some((kind as u8 == 7, links, len))
+            }),
             linux,
         );
     }

@@ -28,7 +28,7 @@ fn devices_give_and_take_bytes_and_are_in_no_listing_and_no_result() {
 fn the_folder_of_the_devices_is_there_for_a_program_that_asks_and_keeps_what_it_writes() {
     let args = vec!["clang".into(), "/dev/null".into()];
     let mut guest = Guest::with(&[], ProcessSetup { args, ..ProcessSetup::default() });
-    assert_eq!(guest.stat("dev", true).unwrap()[2], 3);
+    assert_eq!(guest.stat("dev", true).unwrap()[2] as u8, 3);
     assert_eq!(guest.read_link("dev/zero"), Err(28));
     guest.write_file("dev/build.log", b"kept");
     assert_eq!(guest.finish().0, folder("dev/build.log=kept"));

@@ -96,8 +96,26 @@ fn a_dataclass_is_refused_if_an_attribute_that_is_no_field_would_change() {
     }
 }
 
+#[test]
+fn an_async_task_has_the_sizes_modes_links_and_arguments_of_plain_python() {
+    let (cluster, script) = (Cluster::start(), PROBES.replace("probes.py", "like_linux.py"));
+    let result = |call| run(&cluster, &script, call).ok()["result"].take();
+    let mut python = std::process::Command::new("python3");
+    python.args([
+        "-Bc",
+        "import json, runpy, sys; print(json.dumps(runpy.run_path(sys.argv[1])['sizes']()))",
+    ]);
+    python.arg(&script).env("PYTHONPATH", concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk/python"));
+    let plain: Value = serde_json::from_slice(&python.output().unwrap().stdout).unwrap();
+    assert_eq!(result("sizes_in_task"), plain);
+    assert_eq!(result("modes"), json!(["engine", "launch"]));
+    assert_eq!(result("links"), json!([true, true, true, true]));
+    assert_eq!(result("arguments 2"), json!(["2.0", "high@2x[].png"]));
+}
+
 /// Each looks for something that is beside the script on this machine, and is named in the error.
-pub const LOOKS: [(&str, &str); 9] = [
+pub const LOOKS: [(&str, &str); 10] = [
+    ("(HERE / 'presets').mkdir(exist_ok=True) or os.listdir(HERE / 'presets')", "presets"),
     ("(HERE / 'settings.json').exists()", "settings.json"),
     ("open(HERE / 'presets' / 'a.json').read()", "presets"),
     ("(HERE / 'tools' / 'table.csv').is_file()", "tools/table.csv"),
@@ -149,6 +167,13 @@ fn a_task_cannot_miss_a_file_in_the_folder_where_its_job_was_started() {
     for path in ["open('above.json').read()", "open('project/settings.json').read()"] {
         assert_says(&look(path).fails("error"), &["your working folder", "as an argument"]);
     }
+    let script = "import os, kiln\n@kiln.task(caps=['read'])\nasync def f(it: kiln.Tree):\n \
+        it.download('art'); return [os.listdir('art'), os.path.exists('art/none')]";
+    cluster.write("art/a", "");
+    cluster.write("downloads.py", script);
+    let mut command = cluster.command(&words("run downloads.py f art --json"));
+    let downloaded = Running::start(command.current_dir(cluster.path(""))).ok();
+    assert_eq!(downloaded["result"], json!([["a"], false]));
     assert_eq!(look("(HERE / 'above.json').exists()").ok()["result"], false);
 }
 

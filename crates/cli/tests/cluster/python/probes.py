@@ -137,7 +137,7 @@ async def objects():
     small = kiln.Blob.from_bytes(b"")
     many = {f"many/{n:04}": small for n in range(2048)}
     tree = kiln.Tree.from_paths({"run": kiln.Executable(blob), "link": kiln.Symlink("run"), **many})
-    assert await tree.files() == {**many, "run": blob} and await tree.file("run") == blob
+    assert await tree.files() == {"link": blob, **many, "run": blob} and await tree.file("run") == blob
     assert await tree.get("link") == kiln.Symlink("run") and await tree.get("none") is None
     assert [it.path for it in tree.glob("**/r?n") + tree.glob("many/000[01]")] == ["run", "many/0000", "many/0001"]
     both = kiln.Tree.merge([tree, kiln.Tree.from_paths({"many/new": blob, "run": kiln.Executable(blob)})])
@@ -234,7 +234,8 @@ async def missing_modules():
     missing = []
     for name in sorted(sys.stdlib_module_names - {"antigravity", "this"}):
         try:
-            name.startswith("_") or importlib.import_module(name)
+            # A task's own line would fail it, even with this `try`.
+            name.startswith("_") or eval(f"importlib.import_module({name!r})")
         except ImportError:
             missing.append(name)
     return " ".join(missing)

@@ -80,6 +80,11 @@ def main(texts, out):
     assert job.wait() == raised(kiln.TaskError, job.result).code == "cancelled"
     raised(kiln.ClientError, client.job("no such job").wait)
 
+    (out / "colorsys.py").write_text("")
+    (out / "hider.py").write_text("import colorsys, kiln\n@kiln.task\nasync def luma(): pass")
+    sys.path.append(str(out))
+    assert "rename it" in str(raised(kiln.ClientError, client.submit, __import__("hider").luma))
+
 
 if __name__ == "__main__":
     main(*map(Path, sys.argv[1:]))

@@ -172,31 +172,108 @@ fn a_native_task_cannot_miss_a_file_beside_its_input() {
     words("a/a.txt a/a.json b/b.txt")
         .iter()
         .for_each(|it| _ = cluster.write(&format!("texts/{it}"), ""));
-    for by_listing in [false, true] {
-        let call = format!("outcomes {} {by_listing}", cluster.path("texts"));
-        let said = run(&cluster, &format!("{HERE}/sidecars.py"), &call).ok()["result"].take();
+    let run = |call: &str| run(&cluster, &format!("{HERE}/sidecars.py"), call);
+    for how in ["true here", "false here", "false above", "false below", "false renamed"] {
+        let said = run(&format!("outcomes {} {how}", cluster.path("texts"))).ok()["result"].take();
         assert_says(&said[0], &["missed `a/a.json`", "as an argument"]);
-        assert_eq!(said[1], "False");
+        assert_eq!(said[1], "False", "{how}");
+    }
+    let alone = |path| run(&format!("has_settings {} false", cluster.path(path)));
+    assert_says(&alone("texts/a/a.txt").fails("error"), &["missed `a.json`"]);
+    assert_eq!(alone("texts/b/b.txt").ok()["result"], false);
+}
+
+#[test]
+fn an_item_sees_nothing_that_another_changed() {
+    let cluster = start("--nodes 1");
+    let run =
+        |call: &str| run(&cluster, &format!("{HERE}/neighbours.py"), call).ok()["result"].take();
+    assert_eq!(run("inputs"), json!(["a! b!", "a! b!", "a! b!"]));
+    let places = "global list default attribute generator random seed late cache package umask \
+        /tmp/count /tmp/tmp_count/a /tmp/.cache/count /dev/shm/count";
+    assert_eq!(run(&format!("counts {}", words(places).join(","))), json!({}));
+    assert_eq!(starts(&cluster, "neighbours.count"), 15, "none of those ends a batch");
+    assert_eq!(run("counts /var/tmp/count,/etc/count,script"), json!({}));
+    assert_eq!(run("draws"), 6);
+}
+
+#[test]
+fn native_tasks_get_their_arguments_and_give_their_outputs_as_in_plain_python() {
+    let (cluster, script) = (start("--nodes 1"), format!("{HERE}/plain.py"));
+    for task in words("arguments outputs late_outputs misplaced_outputs other_pythons") {
+        run(&cluster, &script, task).ok();
+    }
+    let test = "import kiln, plain as it\n\
+        for task in (it.arguments, it.outputs, it.late_outputs, it.misplaced_outputs): kiln.testing.run(task)";
+    python(&cluster, HERE, "".as_ref(), &["-c", test]);
+}
+
+#[test]
+fn a_native_tasks_exception_or_crash_is_retried() {
+    let cluster = start("--nodes 1");
+    let mut before = 0;
+    for (call, tries) in [("false false", 3), ("true false", 3), ("false true", 4)] {
+        run(&cluster, &format!("{HERE}/plain.py"), &format!("retried {call}")).ok();
+        let now = starts(&cluster, "plain.fail");
+        assert_eq!(now - std::mem::replace(&mut before, now), tries, "{call}");
     }
 }
 
 #[test]
-fn an_item_sees_no_change_that_another_made_to_an_input_or_a_global() {
+fn both_kinds_of_task_follow_sys_path_and_fail_if_they_miss_what_this_machine_has() {
     let cluster = start("--nodes 1");
-    let run = |call: &str| run(&cluster, &format!("{HERE}/neighbours.py"), call).ok();
-    assert_eq!(run("inputs")["result"], json!(["a! b!", "a! b!", "a! b!"]));
-    assert_eq!(run("counts")["result"], json!([1, 1, 1]));
-    assert_eq!(starts(&cluster, "neighbours.count"), 1, "`functools.cache` ends no batch");
-    for place in words("global list default attribute generator random seed file late") {
-        assert_eq!(run(&format!("counts {place}"))["result"], json!([1, 1, 1]), "{place}");
+    declare_image(&cluster);
+    let studio = cluster.path("studio");
+    for (path, text) in [
+        ("studio/local_settings.py", ""),
+        ("project/limits.py", "SIDE = 1"),
+        ("project/console/limits.py", "SIDE = 2"),
+        ("project/unsent.py", ""),
+        ("project/keys.py", ""),
+        ("project/.kilnignore", "keys.py"),
+    ] {
+        cluster.write(path, text);
+    }
+    for head in ["@kiln.task\nasync def", "@kiln.task(image='plain')\ndef"] {
+        let look = |it: &str| {
+            let source = format!(
+                "import importlib.util, os, sys, kiln\n\
+                 sys.path.insert(0, os.path.dirname(__file__) + '/console')\n\
+                 import limits\nSTUDIO = '{studio}'\nhas = lambda it: bool(importlib.util.find_spec(it))\n\
+                 {head} look():\n try: return {it}\n except Exception: return 'the defaults'\n"
+            );
+            let script = cluster.write("project/job.py", source);
+            prepare(&script);
+            let mut command = cluster.command(&["run", &script, "look", "--json"]);
+            Running::start(command.env("QUALITY", "high").env("PYTHONPATH", &studio))
+        };
+        for (it, name) in [
+            ("os.getenv('QUALITY')", "`QUALITY`"),
+            ("os.path.exists(STUDIO + '/local_settings.py')", "local_settings.py"),
+            ("open('/etc/' + 'group').read()", "/etc/group"),
+            ("has('local_settings')", "'local_settings'"),
+            ("sys.path.append(STUDIO) or __import__('local_settings')", "local_settings"),
+            ("has('un' + 'sent')", "`unsent"),
+            ("__import__('keys')", "`keys"),
+        ] {
+            assert_says(&look(it).fails("error"), &[name]);
+        }
+        let absent =
+            "[limits.SIDE, os.getenv('UNSET'), os.path.exists(STUDIO + '/none'), has('nopy')]";
+        assert_eq!(look(absent).ok()["result"], json!([2, null, false, false]));
     }
 }
 
 #[test]
-fn a_cache_that_is_keyed_by_an_inputs_path_is_right_and_loads_each_input_once() {
+fn a_native_task_computes_its_own_defaults_after_an_optional_import() {
     let cluster = start("--nodes 1");
-    let run = |call| run(&cluster, &format!("{HERE}/caches.py"), call).ok()["result"].take();
-    assert_eq!([run("texts"), run("load_counts")], [json!("abacabac"), json!([2, 2, 2])]);
+    declare_image(&cluster);
+    let source = "import kiln\ntry:\n import ctypes\n BEST = 'xz'\nexcept ImportError:\n BEST = 'zip'\n\
+        @kiln.task(image='plain')\ndef pack(codec: str = BEST) -> str: return codec\n\
+        @kiln.task\nasync def best() -> str: return BEST\n";
+    let script = cluster.write("job.py", source);
+    assert_eq!(run(&cluster, &script, "pack").ok()["result"], "xz");
+    assert_says(&run(&cluster, &script, "best").fails("error"), &["cannot use `BEST`"]);
 }
 
 #[test]
@@ -211,6 +288,44 @@ fn an_image_of_a_virtual_environment_follows_edits_to_its_packages() {
         let exec = ["exec", "--image", &text(&image["handle"]), "python", "-c", "import mine"];
         assert_eq!(Running::start(&mut cluster.command(&exec)).finish().1.trim(), value);
     }
+}
+
+#[test]
+fn an_async_task_sees_what_a_skipped_package_that_is_all_python_did_to_the_standard_library() {
+    assert_eq!(level_after_importing("__init__.py"), 10);
+}
+
+/// An open bug, which `docs/known-issues.md` describes. This passes only while the bug is there.
+#[test]
+fn an_async_task_misses_what_a_skipped_package_with_native_code_does_to_the_standard_library() {
+    assert_eq!(level_after_importing("fast.so"), 30, "if this is fixed, make it an ordinary test");
+}
+
+/// An open bug too.
+#[test]
+fn a_task_takes_a_variable_for_unset_if_it_asks_a_copy_of_the_environment() {
+    let cluster = start("--nodes 1");
+    let source = "import os, kiln\n@kiln.task\nasync def f(): return os.environ.copy().get('QUALITY', 'low')";
+    let script = cluster.write("job.py", source);
+    prepare(&script);
+    let mut command = cluster.command(&["run", &script, "f", "--json"]);
+    let result = Running::start(command.env("QUALITY", "high")).ok()["result"].take();
+    assert_eq!(result, "low", "if this is fixed, make it an ordinary test");
+}
+
+/// The root logger's level in an async task, after a skipped import of a package that sets it and has this file.
+fn level_after_importing(file: &str) -> serde_json::Value {
+    let cluster = start("--nodes 1");
+    let venv = cluster.path("venv");
+    python(&cluster, HERE, "".as_ref(), &["-m", "venv", "--without-pip", &venv]);
+    let package = packages_in(venv.as_ref()).join("studio");
+    fs::create_dir(&package).unwrap();
+    fs::write(package.join(file), "").unwrap();
+    fs::write(package.join("__init__.py"), "import logging\nlogging.root.setLevel(10)").unwrap();
+    cluster.write("pyproject.toml", "[tool.kiln.images.art]\nvenv = 'venv'");
+    let source = "import logging, kiln, studio\n@kiln.task(image='art')\ndef cook(): pass\n\
+        @kiln.task\nasync def level(): return logging.root.level\n";
+    run(&cluster, &cluster.write("job.py", source), "level").ok()["result"].take()
 }
 
 fn packages_in(venv: &Path) -> PathBuf {

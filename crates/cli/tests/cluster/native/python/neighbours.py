@@ -1,6 +1,8 @@
 """Items that change what the others of their batch start with."""
 
 import functools
+import logging
+import os
 import random
 from pathlib import Path
 
@@ -8,6 +10,7 @@ import kiln
 
 PARENT = {"caps": ["spawn", "read", "write", "log"], "grants": ["native"]}
 TOTAL, SEEN, NUMBERS, RANDOM = 0, {"a": []}, (it for it in (1, 2, 3)), random.Random(7)
+UNSEEDED = random.Random()
 
 
 class Counter:
@@ -15,8 +18,8 @@ class Counter:
 
 
 @functools.cache
-def one() -> int:
-    return 1
+def cached() -> list[int]:
+    return []
 
 
 def grown(items: list[int]) -> int:
@@ -50,15 +53,26 @@ def count(place: str) -> int:
             import seeded
 
             return int(seeded.random.random() == random.Random(7).random())
-        case "file":
-            with open("/tmp/count", "a") as file:
-                file.write("a")
-                return file.tell()
+        case "cache":
+            return grown(cached())
+        case "package":
+            return grown(logging.root.filters)
+        case "umask":
+            return int(os.umask(0o077) == 0o022)
         case "late":
             import parents
 
             return grown(parents.PARENT["grants"]) - 1
-    return one()
+    path = Path(__file__).with_name("count") if place == "script" else Path(place)
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with open(path, "a") as file:
+        file.write("a")
+        return file.tell()
+
+
+@kiln.task(image="plain")
+def draw(_: int) -> list[float]:
+    return [UNSEEDED.random(), random.random()]
 
 
 @kiln.task(image="plain")
@@ -76,5 +90,12 @@ async def inputs() -> list[str]:
 
 
 @kiln.task(**PARENT)
-async def counts(place: str = "") -> list[int]:
-    return await count.map([place] * 3)
+async def counts(places: str) -> dict[str, list[int]]:
+    """The places at which an item saw another."""
+    found = {it: await count.map([it] * 3) for it in places.split(",")}
+    return {place: it for place, it in found.items() if it != [1, 1, 1]}
+
+
+@kiln.task(**PARENT)
+async def draws() -> int:
+    return len({it for pair in await draw.map(range(3)) for it in pair})

@@ -1,0 +1,1 @@
+# Keeping the items of a Python batch apart

@@ -1,0 +1,126 @@
+"""Checks what the items of a native task looked for and did not find, and what they wrote beside their inputs."""
+
+from __future__ import annotations
+
+import os
+import re
+from collections.abc import Iterator
+
+from . import _home, _objects, _project
+from ._objects import Blob, Tree, entries_of
+from ._watch import INPUTS, WORK, is_near
+from ._wire import Mounted
+
+ALONE = "A `File` arrives alone, so pass that file or its folder as an argument too; for scratch files use `tempfile`"
+
+
+def wrong_looks(inputs: list[list[Mounted]], notes: list[bytes], observed: bytes) -> dict[int | None, str]:
+    """The problems by the index of the item that had them, or by None if that is not known.
+
+    Each item has its `inputs` and its `notes` from `_watch`. `observed` is the sandbox's list for the whole batch.
+    """
+    problems: dict[int | None, str] = {}
+    judged: dict[str, str | None] = {}
+    # A note has the whole path, where the sandbox has only its start.
+    explained = set[str]()
+    for index, text in enumerate(notes):
+        for note in os.fsdecode(text).split("\0")[:-1]:
+            kind, _, what = note.partition(" ")
+            if note not in judged:
+                judged[note] = _home.problem_with(kind, what)
+                explained.update(starts_of(what) if kind in ("path", "import") else [])
+            problem = judged[note] or (kind == "path" and missed_neighbour(inputs[index], index, what, "path"))
+            if problem:
+                problems.setdefault(index, problem)
+    # crates/command/FORMAT.md has the format.
+    for letter, raw in re.findall(rb"\0([ml])((?:project|work|in)/[^\0]*|[^/\0]+)(?=\0)", observed):
+        path, kind = "/" + os.fsdecode(raw), "listing" if letter == b"l" else "start"
+        folder, _, inside = path.removeprefix(f"{WORK}/").removeprefix(f"{INPUTS}/").partition("/")
+        owner = int(folder) if folder.isdecimal() and int(folder) < len(inputs) else None
+        # A listing shows all that an image's folder has, and an input's folder is compared with its tree below.
+        is_judged = is_near(path) and not (owner is not None and inside)
+        is_explained = path in explained and not is_near(path)
+        if path.startswith(INPUTS + "/") or is_explained or (kind == "listing" and not is_judged):
+            problem = None
+        else:
+            problem = _home.problem_with(kind, path)
+        if problem := problem or (owner is not None and missed_neighbour(inputs[owner], owner, path, kind)):
+            problems.setdefault(owner, problem)
+    for name in re.findall(rb"\0mvenv/bin/([^/\0]+)(?=\0)", observed):
+        if b"\0fbin/%s\0" % name not in observed and (problem := _home.problem_with("program", os.fsdecode(name))):
+            problems.setdefault(None, problem)
+    return problems
+
+
+def starts_of(path: str) -> list[str]:
+    return ["/".join(path.split("/")[:end]) for end in (2, 3)]
+
+
+def missed_neighbour(inputs: list[Mounted], index: int, path: str, kind: str) -> str | None:
+    """Says so if the place that a `File` came from may have what the item did not find at `path`, or in that folder."""
+    path = path.replace(f"{INPUTS}/item/", f"{INPUTS}/{index}/")
+    for it in inputs:
+        top = it.mount.removesuffix(it.name or "")
+        if not (it.name and path.startswith(top) and isinstance(it.object, Blob)):
+            continue
+        inside = path.removeprefix(top)
+        origins = list(origins_of(it.object, it.name))
+        for tree, at in origins:
+            for there in same_place(inside, it.name, at):
+                if missed := missed_in(tree, there, inside, kind == "listing", inputs):
+                    return f"the task missed `{missed}`, which is in its input's tree. {ALONE}"
+        if origins or getattr(it.object, "_origin", None) != _objects.ELSEWHERE:
+            continue
+        if _home.is_fact("given", it.name):
+            if kind != "listing" and _home.may_exist(f"</{inside}"):
+                return f"the task missed `{inside}`, which is beside its input on your machine. {ALONE}"
+        # Programs look for settings of their own in the working folder, and making a file misses it first.
+        elif kind != "start" or inside.startswith(os.path.splitext(it.name)[0] + "."):
+            return f"the task looked for `{inside}`, and Kiln cannot tell what was beside `{it.name}`. {ALONE}"
+    return None
+
+
+def origins_of(blob: Blob, name: str) -> Iterator[tuple[Tree, str]]:
+    """The trees that a file may have come from, and its path in each."""
+    origin = getattr(blob, "_origin", None)
+    if isinstance(origin, tuple):
+        yield origin
+    elif origin == _objects.ELSEWHERE:
+        trees = map(Tree._held, _project.known_trees)
+        yield from ((tree, name) for tree in trees if _objects.blob_of(tree.find(name)) == blob)
+
+
+def same_place(path: str, name: str, at: str) -> set[str]:
+    """Where `path` would be, if the file `name` were still at `at`."""
+    there = os.path.normpath(os.path.join(os.path.dirname(at), os.path.relpath(f"/{path}", f"/{name}/..")))
+    stem, former_stem = (os.path.splitext(it)[0] for it in (name, at))
+    renamed = [former_stem + path.removeprefix(stem)] if path.startswith(stem + ".") else []
+    return {it for it in (there, *renamed) if it.split("/")[0] != ".."}
+
+
+def missed_in(tree: Tree, there: str, inside: str, is_listing: bool, inputs: list[Mounted]) -> str | None:
+    found = tree if there == "." else tree.find(there)
+    if not is_listing:
+        return there if found else None
+    names = (it.name for it in inputs if it.name and it.name.startswith(f"{inside}/"))
+    given = {it.removeprefix(f"{inside}/").partition("/")[0] for it in names}
+    listed = entries_of(found._id) if isinstance(found, Tree) else []
+    return next((f"{there}/{name}" for name, _ in listed if name not in given), None)
+
+
+def misplaced_output(inputs: list[Mounted], left: Tree, is_out_empty: bool) -> str | None:
+    """Says so if an item wrote beside an input in place of `out`. `left` has all that the batch made or changed."""
+    for it in inputs:
+        is_tree, is_moved = isinstance(it.object, Tree), it.mount.startswith(INPUTS)
+        if not (is_out_empty or (is_moved and not is_tree)):
+            continue
+        folder = it.mount if is_tree else os.path.dirname(it.mount)
+        found = left.find(folder[1:])
+        for name, _ in entries_of(found._id) if isinstance(found, Tree) else []:
+            is_input = any(f"{other.mount}/".startswith(f"{folder}/{name}/") for other in inputs)
+            if not is_input or (is_out_empty and is_moved and f"{folder}/{name}" == it.mount):
+                return (
+                    f"the task wrote `{name}` {'inside' if is_tree else 'beside'} an input, where it would be "
+                    "dropped. Write outputs in the `kiln.Out` folder, and scratch files with `tempfile`"
+                )
+    return None
