@@ -2,7 +2,7 @@
 
 **Found** by CI: `a_hostile_user_holds_nobody_up` failed about one run in seven. Small jobs took over the 5 s that it allows.
 
-**How it showed.** On a machine with a load of 80 to 120, 9 of 28 runs failed, with small jobs of up to 27 s. In each one that was traced, the ordinary user's
+**How it showed.** On a machine with a load of 80 to 120, 9 of 30 runs failed, with small jobs of up to 27 s. In each one that was traced, the ordinary user's
 tasks had ended or spawned, and then waited "for its user's storage quota to be recounted". The guess had been that full disks or the flood of the log delayed them. It was neither.
 
 **Cause.** A user's write may take five eighths of the room that others leave. Printing the accounts at each wait, on disks with room for 175 MB in three copies, showed two errors in that room.

@@ -18,7 +18,7 @@ use kiln_net::Problem;
 use kiln_objects::Result;
 use tokio::time::{Instant, sleep};
 
-use super::{collector::Collector, plan::Plan};
+use super::{collector::Collector, fullness::Margin, plan::Plan};
 use crate::wire::Retire;
 
 /// Holders are told of their collected packs at the end of a sweep, or once this many copies wait.
@@ -42,6 +42,7 @@ impl Collector<'_> {
             try_join_all(catalog.shards().map(|it| catalog.tick(it, period, None))).await?;
         sleep(period).await;
         let live = self.scan().await?.end(|it| it.live_packs().map(Plan::new)).await?;
+        let mut margin = Margin::default();
         loop {
             let advance = |(shard, from_ms)| catalog.tick(shard, period, Some(from_ms));
             since_ms = try_join_all(catalog.shards().zip(since_ms).map(advance)).await?;
@@ -55,7 +56,7 @@ impl Collector<'_> {
                 Ok((Plan::new(recount), garbage.has_spare(), Plan::new(garbage), lost))
             };
             let (recount, has_spare, garbage, lost) = self.scan().await?.end(plan).await?;
-            if has_spare && node.is_nearly_full().await? {
+            if margin.is_used_up(node.used_share().await?) && has_spare {
                 let packs = garbage.with(Garbage::evict).await?;
                 tracing::warn!(packs, "disks are nearly full; dropping old inner results");
             }

@@ -1,0 +1,21 @@
+# A burst of writes onto evictable results filled the disks
+
+**Found** as the second cause of `a_hostile_user_holds_nobody_up`'s failures. [The first](anothers-garbage-holds-up-small-jobs.md) was in the accounts.
+
+**How it showed.** While the hostile user filled her quota, others' writes waited for disk space: 3.8 s in one run, and 2.8 s in one of 30 more.
+Sampling the disks and the accounts every 2 s showed about 420 MB of 524 in use while all accounts together had 23 MB. She then wrote 42 MB within 2 s, and all five disks were full.
+
+**Cause.** Quotas count finished jobs' inner results as free room, since they can be evicted. But eviction happened only at a collection, and only above 80%.
+The other 20% was assumed to take a period's writes. Here one period had already filled 44%.
+
+| Option | Why not, or why |
+|---|---|
+| Count evictable data in the accounts, and make large writers wait | By totals, the ordinary user (30 MB) was larger than the hostile one at that moment. Only their rates differed, and a limit on the rate gave the ordinary user new waits on paper. |
+| Evict when a write finds the disks full | The best rule. It needs the last collection's plan to be kept for a period, in tables of up to 256 MiB. Not built. |
+| **Leave room for the largest recent burst,** from a fifth to half of the disks | Chosen. |
+
+**Cost.** After a burst, inner results are evicted sooner, so less is reused. A farm whose disks take many periods to fill never notices.
+
+**Still open.** The first burst onto disks that are nearly full of evictable results makes writes wait until the next collection.
+
+**Test.** `eviction_leaves_room_for_a_burst_like_the_last`. The scenario is unchanged.
